@@ -20,6 +20,7 @@
 //! - `cpu_share`, `memory` and `release` divide the thread and the node between databases.
 
 mod caching_allocator;
+mod clause_state;
 mod config;
 mod connection;
 mod coroutine;

@@ -1,4 +1,4 @@
-//! The time and the random values of one step.
+//! The time, the random values and the decisions of the locking clauses of one step.
 //!
 //! A statement that restarts, and a portal that is opened again, get the same ones. They therefore choose
 //! the rows whose locks and pages they have waited for.
@@ -7,10 +7,14 @@ use chacha20::ChaCha12Rng;
 use rand::{Rng, SeedableRng};
 use serde::{Deserialize, Serialize};
 
+use crate::clause_state::ClauseState;
+
 #[derive(Default, Serialize, Deserialize)]
 pub struct StepInputs {
     /// A Unix time.
     pub time_us: Option<u64>,
+    /// Present for a statement with a locking clause.
+    pub clause_state: Option<Box<ClauseState>>,
     random_seed: Option<[u8; 32]>,
     /// A named algorithm, which gives the same values in every build.
     #[serde(skip)]
@@ -35,6 +39,7 @@ impl StepInputs {
 impl Clone for StepInputs {
     fn clone(&self) -> Self {
         Self {
+            clause_state: self.clause_state.clone(),
             generator: None,
             ..*self
         }

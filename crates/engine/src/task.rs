@@ -81,6 +81,8 @@ pub struct Task {
     /// The session's state, which SQL functions read and statements update.
     pub state: Cell<SessionState>,
     pub inputs: RefCell<StepInputs>,
+    /// The result of `pg_backend_pid()`.
+    pub process_id: Cell<i32>,
     pub progress: StepProgress,
     /// The transaction's `PRAGMA defer_foreign_keys`, for a statement that reads it.
     pub defers_foreign_keys: Cell<bool>,
@@ -121,6 +123,7 @@ impl Task {
             context,
             state: Cell::new(state),
             inputs: RefCell::default(),
+            process_id: Cell::new(0),
             progress: StepProgress::default(),
             defers_foreign_keys: Cell::new(false),
             has_changed_table_option: Cell::new(false),

@@ -3,6 +3,8 @@
 //! The generated query calls the engine for each row that a clause returns, after any sorting and before
 //! `OFFSET` and `LIMIT`.
 
+use std::sync::Arc;
+
 use tenure_protocol::SqlError;
 use tenure_transaction::TableMode;
 
@@ -35,7 +37,7 @@ const TABLE_MODES: [(&str, TableMode); 8] = [
 
 #[derive(Clone, Debug, Default, PartialEq)]
 pub struct RequestedLocks {
-    pub clauses: Vec<LockingClause>,
+    pub clauses: Arc<Vec<LockingClause>>,
     /// A clause reaches rows that have no keys, such as those of a virtual table.
     pub locks_database: bool,
     pub tables: Option<TableLocks>,
@@ -48,6 +50,14 @@ pub struct LockingClause {
     /// Selects the result columns again for the rows with given keys. It has the statement's parameters.
     /// Only a clause whose rows go directly to the client has one.
     pub recheck_query: Option<String>,
+}
+
+impl LockingClause {
+    /// Returns whether its query must restart when it meets a changed row, which it cannot recheck or skip.
+    pub fn may_need_restart(&self) -> bool {
+        let mut locks = self.tables.iter().filter_map(|table| table.lock);
+        self.recheck_query.is_none() && locks.any(|lock| lock.wait_policy != WaitPolicy::SkipLocked)
+    }
 }
 
 #[derive(Clone, Debug, PartialEq)]

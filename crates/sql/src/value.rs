@@ -10,7 +10,7 @@ use crate::errors::abbreviate_text;
 use crate::quoting::quote_string;
 use crate::types::{Type, get_type_name, oid};
 
-#[derive(Clone, Debug, PartialEq)]
+#[derive(Clone, Debug, PartialEq, serde::Serialize, serde::Deserialize)]
 pub enum Value<'a> {
     Null,
     Integer(i64),

@@ -7,6 +7,7 @@
 mod later_writes;
 mod plan;
 mod pool;
+mod recheck;
 mod running_plan;
 mod schema;
 mod sqlite_transaction;

@@ -156,6 +156,16 @@ impl RunningPlan {
 
     pub(super) fn bind_plan(plan: Rc<Plan>, execution: &Execution) -> Result<Self, SqlError> {
         plan.check_clock_literal(execution)?;
+        let clauses = &plan.translation.locks.clauses;
+        if !clauses.is_empty() {
+            with_current_task(|task| {
+                task.inputs
+                    .borrow_mut()
+                    .clause_state
+                    .get_or_insert_default()
+                    .start_run(clauses)
+            });
+        }
         plan.is_running.set(true);
         let running_plan = Self {
             columns: plan.columns.clone(),

@@ -85,6 +85,12 @@ impl Locks {
             .excludes_mode(session, &LockTarget::Database, excluded_mode)
     }
 
+    /// Returns whether `session` has the database exclusively, and no other one has row locks.
+    pub fn is_only_writer(&self, session: SessionId) -> bool {
+        self.holds_database_lock(session, true)
+            && self.get_table().count_holders(&LockTarget::Database) == 1
+    }
+
     pub fn is_empty(&self) -> bool {
         self.get_table().is_empty()
     }
@@ -107,6 +113,16 @@ impl Locks {
 
     pub fn is_waiting(&self, session: SessionId) -> bool {
         self.get_table().is_waiting(session)
+    }
+
+    /// Returns the process ids of the sessions for which one with `process_id` waits.
+    pub fn list_blocking_processes(&self, process_id: i64) -> Vec<i32> {
+        let table = self.get_table();
+        (table.iter_sessions())
+            .filter(|session| i64::from(session.get_process_id()) == process_id)
+            .flat_map(|session| table.list_blocking_sessions(session))
+            .map(SessionId::get_process_id)
+            .collect()
     }
 
     pub fn is_awaited(&self, session: SessionId) -> bool {

@@ -36,7 +36,7 @@ pub struct Attempts {
     state: SessionState,
     buffer_length: usize,
     deferred_position: DeferredPosition,
-    had_snapshot: bool,
+    pub had_snapshot: bool,
     miss_count: usize,
     /// How often the reads of an autocommit statement have changed before its commit.
     pub conflict_count: usize,

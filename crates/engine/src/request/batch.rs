@@ -226,6 +226,7 @@ impl Batch<'_> {
             return None;
         }
         let task = self.create_speculative_task(*statement.state);
+        task.process_id.set(statement.session.get_process_id());
         task.set_transaction_time(false);
         let execute = |connection: &mut Connection| {
             execute_plan(connection, &task, &statement.plan, statement.execution)

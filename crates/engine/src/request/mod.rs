@@ -4,10 +4,10 @@
 //! - `running` takes a session out of the table, and runs the steps of its request in order.
 //! - `step` runs one step, in the session's transaction or in one of its own.
 //! - `commit` and `savepoint` end a transaction or a part of it.
-//! - `statement` runs one statement. `write`, `advisory` and `read_locks` are parts of that.
+//! - `statement` runs one statement. `write`, `advisory`, `table_locks` and `read_locks` are parts of that.
 //! - `attempts` undoes a statement that must restart, and waits for what it lacked.
 //! - `exclusive` gives a transaction the whole database, and `snapshots` chooses what it sees.
-//! - `portal` produces and sends the rows of a query.
+//! - `portal` produces and sends the rows of a query, and `recheck` updates those that it has locked.
 //! - `scope` gives a transaction a connection, and `output` collects what the client gets.
 
 mod advisory;
@@ -19,12 +19,14 @@ mod exclusive;
 mod output;
 mod portal;
 mod read_locks;
+mod recheck;
 mod running;
 mod savepoint;
 mod scope;
 mod snapshots;
 mod statement;
 mod step;
+mod table_locks;
 mod write;
 
 pub use self::batch::execute_batch;

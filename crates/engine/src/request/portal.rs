@@ -7,13 +7,16 @@ use std::time::Duration;
 
 use bytes::{Buf, Bytes};
 use tenure_protocol::statement::{CursorId, Output, RowLimit};
-use tenure_protocol::{SqlError, SqlState};
+use tenure_protocol::{IsolationLevel, SqlError, SqlState};
+use tenure_sql::LockingClause;
 
 use super::output::OutputBuffer;
 use super::read_locks::lock_fetched_reads;
+use super::recheck::recheck_changed_rows;
 use super::scope::TransactionScope;
-use super::snapshots::{abort_for_conflict, create_update_conflict_error};
+use super::snapshots::{abort_for_conflict, create_update_conflict_error, refresh_stale_snapshot};
 use crate::OutputSink;
+use crate::clause_state::ClauseState;
 use crate::config::create_limit_error;
 use crate::connection::{Connection, Progress, RunningPlan};
 use crate::transaction::{AccessOptions, Portal, PortalQuery, Stream, WriteTarget};
@@ -115,12 +118,17 @@ pub async fn fetch_rows(
         .ok_or_else(|| create_missing_cursor_error(limit.cursor))?;
     let initial_rows = portal.rows.clone();
     let initial_count = (portal.query.as_ref()).map_or(0, |it| it.definition.produced_row_count);
+    let clause_state =
+        (portal.query.as_ref()).and_then(|it| it.definition.inputs.clause_state.as_deref());
+    let settled_count = clause_state.map_or(0, ClauseState::get_settled_count);
     let result = send_rows(scope, &mut portal, get_max_row_count(Some(limit)), outputs).await;
     // After a freeze the step runs again.
     if result.is_err() {
         portal.rows = initial_rows;
         if let Some(query) = &mut portal.query {
             query.definition.produced_row_count = initial_count;
+            (query.definition.inputs.clause_state.iter_mut())
+                .for_each(|it| it.truncate(settled_count));
             scope.context.shared.close_stream(query.stream.take());
         }
     }
@@ -219,6 +227,44 @@ async fn produce_rows(
     max_size: usize,
     max_row_count: u64,
 ) -> Result<(Bytes, bool), SqlError> {
+    let Some(state) = &query.definition.inputs.clause_state else {
+        return advance_stream(scope, query, max_size, max_row_count).await;
+    };
+    let (max_size, max_row_count) = match must_lock_all_rows(scope, &state.clauses) {
+        true => (scope.get_free_row_size(), u64::MAX),
+        false => (max_size, max_row_count),
+    };
+    loop {
+        let result = advance_stream(scope, query, max_size, max_row_count).await;
+        let state = query.definition.inputs.clause_state.get_or_insert_default();
+        if result.is_ok() && state.has_changed_rows() {
+            scope.context.shared.close_stream(query.stream.take());
+            recheck_changed_rows(scope, query).await?;
+        } else if query.definition.produced_row_count == 0
+            && result == Err(create_update_conflict_error())
+        {
+            state.truncate(0);
+            refresh_stale_snapshot(scope)?;
+            query.snapshot = scope.get_snapshot();
+        } else {
+            return result.inspect(|_| state.settle_rows());
+        }
+    }
+}
+
+/// Returns whether a later fetch could meet a changed row, and then neither fail nor restart.
+pub fn must_lock_all_rows(scope: &TransactionScope<'_>, clauses: &[LockingClause]) -> bool {
+    scope.transaction.isolation == IsolationLevel::ReadCommitted
+        && clauses.iter().any(LockingClause::may_need_restart)
+}
+
+/// The rows do not count as produced if some must be rechecked.
+async fn advance_stream(
+    scope: &mut TransactionScope<'_>,
+    query: &mut PortalQuery,
+    max_size: usize,
+    max_row_count: u64,
+) -> Result<(Bytes, bool), SqlError> {
     let mut stream = match query.stream.take() {
         Some(stream) => stream,
         None => open_stream(scope, query).await?,
@@ -235,7 +281,15 @@ async fn produce_rows(
         _ => scope.context.shared.close_stream(Some(stream)),
     }
     let is_done = result? == Progress::Done;
-    query.definition.produced_row_count += row_count;
+    if !query
+        .definition
+        .inputs
+        .clause_state
+        .as_deref()
+        .is_some_and(ClauseState::has_changed_rows)
+    {
+        query.definition.produced_row_count += row_count;
+    }
     Ok((scope.context.reserve_rows(rows), is_done))
 }
 
@@ -267,32 +321,9 @@ async fn restart_query(
     own_connection: &mut Option<Box<Connection>>,
 ) -> Result<RunningPlan, SqlError> {
     let (context, execution) = (scope.context, query.definition.execution.clone());
-    let connection = if query.definition.is_private {
-        let content_lsn = query.snapshot.get_version().content_lsn;
-        for other in scope
-            .transaction
-            .portals
-            .iter_mut()
-            .flat_map(|it| &mut it.query)
-        {
-            if other.definition.is_private
-                && other.snapshot.get_version().content_lsn != content_lsn
-            {
-                context.shared.close_stream(other.stream.take());
-            }
-        }
-        scope.open_connection(&query.snapshot).await?
-    } else {
-        let connection = own_connection.insert(
-            context
-                .take_connection(query.snapshot.get_version().schema_lsn)
-                .await?,
-        );
-        connection
-            .view
-            .open_transaction_snapshot(&query.snapshot, false);
-        connection
-    };
+    let connection = scope
+        .open_portal_connection(&query.snapshot, query.definition.is_private, own_connection)
+        .await?;
     let plan = (connection.prepare_plan(&context.task, &execution.sql, &execution.parameter_types))
         .await?;
     plan.check_execution(&execution)?;

@@ -101,6 +101,7 @@ impl<'a> RunningRequest<'a> {
             return Ok(None);
         }
         let task = Rc::new(Task::new(shared.task_context.clone(), request.state));
+        task.process_id.set(id.get_process_id());
         let session = match shared.sessions.borrow_mut().entry(id) {
             Entry::Vacant(entry) => {
                 entry.insert(SessionSlot::Running(task.clone()));

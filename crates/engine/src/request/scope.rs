@@ -122,6 +122,36 @@ impl TransactionScope<'_> {
         Ok(connection)
     }
 
+    /// Returns a connection at `snapshot` for a portal: the session's if `is_private`, and otherwise a new
+    /// `own_connection`.
+    pub async fn open_portal_connection<'c>(
+        &'c mut self,
+        snapshot: &Rc<Snapshot>,
+        is_private: bool,
+        own_connection: &'c mut Option<Box<Connection>>,
+    ) -> Result<&'c mut Connection, SqlError> {
+        let version = snapshot.get_version();
+        if !is_private {
+            let connection =
+                own_connection.insert(self.context.take_connection(version.schema_lsn).await?);
+            connection.view.open_transaction_snapshot(snapshot, false);
+            return Ok(connection);
+        }
+        for other in self
+            .transaction
+            .portals
+            .iter_mut()
+            .flat_map(|it| &mut it.query)
+        {
+            if other.definition.is_private
+                && other.snapshot.get_version().content_lsn != version.content_lsn
+            {
+                self.context.shared.close_stream(other.stream.take());
+            }
+        }
+        self.open_connection(snapshot).await
+    }
+
     pub fn get_connection(&mut self) -> &mut Connection {
         self.connection
             .as_mut()
@@ -178,6 +208,7 @@ impl TransactionScope<'_> {
             },
             is_query,
             can_restart: true,
+            isolation: transaction.isolation,
             can_refresh: transaction.has_statement_snapshots() || transaction.is_serializable(),
         }
     }

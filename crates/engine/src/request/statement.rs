@@ -13,11 +13,12 @@ use super::exclusive::check_writable;
 use super::output::describe_plan;
 use super::portal::{
     INITIAL_ROWS_CAPACITY, close_outdated_streams, create_row_limit_error, finish_private_queries,
-    get_max_row_count,
+    get_max_row_count, must_lock_all_rows,
 };
 use super::read_locks::{can_lock_reads, lock_attempt_reads};
 use super::scope::TransactionScope;
 use super::snapshots::{advance_snapshot, choose_snapshot};
+use super::table_locks::lock_tables;
 use super::write::run_write;
 use crate::connection::{Connection, Plan, Progress, RunningPlan};
 use crate::foreign_keys::DeferredChecks;
@@ -130,6 +131,14 @@ async fn run_attempt(
         }))
         .await?;
         Portal::create_empty()
+    } else if let Some(tables) = &translation.locks.tables {
+        let result = Box::pin(lock_tables(scope, tables)).await;
+        // As in PostgreSQL, only the next query gives the transaction its snapshot.
+        scope
+            .transaction
+            .snapshot
+            .take_if(|_| !attempts.had_snapshot);
+        result.map(|()| Portal::create_empty())?
     } else if let Some(assignment) = plan.effects.assignment {
         Box::pin(assign_pragma(scope, assignment)).await?;
         Portal::create_empty()
@@ -163,7 +172,8 @@ fn admit_statement(scope: &mut TransactionScope<'_>, plan: &Plan) -> Result<(), 
     } else if needs_pages {
         return Err(Stop::Restart(Restart::PageWrites));
     }
-    let is_exclusive = transaction.mode == ConcurrencyControl::Lock && !transaction.is_autocommit;
+    let is_exclusive = plan.translation.locks.locks_database
+        || transaction.mode == ConcurrencyControl::Lock && !transaction.is_autocommit;
     let request = LockRequest::for_database(is_exclusive);
     if !context.get_locks().try_acquire(context.session, &request) {
         return Err(Stop::Restart(Restart::Wait(request)));
@@ -235,7 +245,11 @@ impl Attempt<'_> {
         }
         // An autocommit statement releases its locks before it waits for its client.
         let must_finish = plan.needs_write_lock && scope.transaction.is_autocommit;
-        let max_row_count = get_max_row_count(execution.row_limit.filter(|_| !must_finish));
+        let locks_all_rows = must_lock_all_rows(scope, &plan.translation.locks.clauses);
+        let row_limit = execution
+            .row_limit
+            .filter(|it| !must_finish && (it.row_count == 0 || !locks_all_rows));
+        let max_row_count = get_max_row_count(row_limit);
         let may_restart = plan.needs_write_lock
             || options.records_reads && context.has_started_locking() && can_lock_reads(scope);
         let max_size = if may_restart {
@@ -264,11 +278,16 @@ impl Attempt<'_> {
             }
             let is_private = scope.transaction.page_writes.is_some()
                 || scope.get_connection().has_private_state();
+            let mut inputs = context.task.inputs.take();
+            inputs
+                .clause_state
+                .iter_mut()
+                .for_each(|it| it.settle_rows());
             portal.query = Some(Box::new(PortalQuery {
                 definition: QueryDefinition {
                     execution: execution.clone(),
                     state: context.task.state.get(),
-                    inputs: context.task.inputs.take(),
+                    inputs,
                     buffer_length: scope.transaction.buffer.len(),
                     produced_row_count: row_count,
                     is_private,

@@ -40,6 +40,15 @@ impl Environment for SystemEnvironment {
         with_current_task(|task| task.context.database_name.borrow().clone()).unwrap_or_default()
     }
 
+    fn get_process_id(&self) -> i32 {
+        with_current_task(|task| task.process_id.get()).unwrap_or_default()
+    }
+
+    fn list_blocking_processes(&self, process_id: i64) -> Vec<i32> {
+        with_current_task(|task| task.context.locks.list_blocking_processes(process_id))
+            .unwrap_or_default()
+    }
+
     fn get_isolation(&self) -> SessionIsolation {
         with_current_task(|task| task.state.get().isolation).unwrap_or_default()
     }

@@ -19,7 +19,7 @@ use super::pager_cache::PagerCache;
 use super::row_hook::set_row_hook;
 use super::statement::{ConflictAction, Statement, convert_string};
 use super::text_functions::register_text_functions;
-use super::trees::TreeHook;
+use super::trees::{TreeHook, register_lock_functions};
 use super::vfs::{File, VFS_NAME, attach_main_file};
 use crate::Limits;
 use crate::coroutine::{record_instructions, report_failure, with_current_task};
@@ -53,10 +53,13 @@ impl Handle {
     pub fn open(main_file: Rc<dyn File>, limits: &Limits) -> Result<Rc<Self>, SqlError> {
         let connection = open_connection(main_file).map_err(convert_error)?;
         restrict_connection(&connection, limits).map_err(convert_error)?;
+        let tree_hook = Rc::new(TreeHook::new(unsafe { connection.handle() }));
+        // SAFETY: the handle owns both, each statement owns the handle, and none of them is `Send`.
+        unsafe { register_lock_functions(&connection, &tree_hook) }.map_err(convert_error)?;
         register_functions(&connection, limits.max_value_size_bytes).map_err(convert_error)?;
         enable_key_queue(&connection);
         let handle = Self {
-            tree_hook: Rc::new(TreeHook::new(unsafe { connection.handle() })),
+            tree_hook,
             connection,
             authorizer: Rc::default(),
             conflict_action: Cell::default(),

@@ -42,7 +42,7 @@ pub use rows::read_rows;
 pub use statement::{ConflictAction, Statement, StepResult};
 pub use temp_copy::{PageSet, TempCopy};
 pub use temp_file::TempSpace;
-pub use trees::{KeyLookup, SCHEMA_TREE, TreeAccess};
+pub use trees::{ClauseOutcome, ClauseRow, KeyLookup, SCHEMA_TREE, TreeAccess};
 pub use vfs::{BufferStamp, File};
 
 use crate::EngineError;

@@ -4,19 +4,22 @@ use std::cell::RefCell;
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use tenure_protocol::{Lsn, SessionId, SqlError, SqlState};
+use tenure_protocol::{IsolationLevel, Lsn, SessionId, SqlError, SqlState};
+use tenure_sql::{LockStrength, WaitPolicy};
 use tenure_transaction::{
-    Key, LockMode, LockRequest, Read, ReadSet, RowWrite, TreeId, TreeSchema, WriteBuffer,
+    Key, KeyRange, LockMode, LockRequest, Read, ReadSet, RowWrite, TreeId, TreeSchema, WriteBuffer,
 };
 
 use crate::coroutine::{block_on, record_work};
 use crate::locks::LockWaiter;
 use crate::memory::{MIN_RESERVED_SIZE, Reservation};
-use crate::sqlite::{KeyLookup, SCHEMA_TREE, TreeAccess};
+use crate::sqlite::{ClauseOutcome, ClauseRow, KeyLookup, SCHEMA_TREE, TreeAccess};
 use crate::task::{Task, create_stop_error};
 
 /// The cost of a lock and a buffer entry, in the unit of [`record_work`].
 const WRITE_COST: usize = 2048;
+/// A transaction whose locking clauses need more locks becomes exclusive.
+const MAX_LOCK_COUNT: usize = 300_000;
 
 /// Why an attempt of a statement must be undone, and what precedes the next one.
 pub enum Restart {
@@ -51,6 +54,7 @@ pub struct AccessOptions {
     pub can_restart: bool,
     /// A restart gets a newer snapshot, so a stale attempt goes on to collect its other locks.
     pub can_refresh: bool,
+    pub isolation: IsolationLevel,
 }
 
 #[derive(Default)]
@@ -141,13 +145,28 @@ impl<'a> StatementAccess<'a> {
     }
 
     fn lock_key(&self, tree: &TreeSchema, key: Key, mode: LockMode) -> Result<(), SqlError> {
-        if self.acquire_key_lock(tree, key, mode)? {
-            let error = self.stop_for(Restart::Stale);
-            if !self.options.can_refresh {
-                return Err(error);
-            }
+        match self.acquire_key_lock(tree, key, mode)? {
+            true => self.mark_stale(),
+            false => Ok(()),
         }
-        Ok(())
+    }
+
+    fn mark_stale(&self) -> Result<(), SqlError> {
+        let error = self.stop_for(Restart::Stale);
+        self.options.can_refresh.then_some(()).ok_or(error)
+    }
+
+    /// Returns whether the transaction has written `key` since this portal's query started.
+    fn has_later_write(&self, tree: TreeId, key: &Key) -> bool {
+        let buffer = self.buffer.borrow();
+        let find_write = |length| {
+            buffer
+                .view_tree(tree, length)
+                .find_write(key)
+                .map(std::ptr::from_ref)
+        };
+        self.options.visible_length < buffer.len()
+            && find_write(self.options.visible_length) != find_write(usize::MAX)
     }
 
     fn reserve_buffer(&self, size: usize) -> Result<(), SqlError> {
@@ -203,6 +222,72 @@ impl TreeAccess for StatementAccess<'_> {
         lookup: KeyLookup,
     ) -> Result<(), SqlError> {
         self.lock_key(tree, key, lookup.get_lock_mode())
+    }
+
+    fn lock_clause_row(&self, row: ClauseRow<'_>) -> Result<ClauseOutcome, SqlError> {
+        let (locks, tree, session) = (&self.task.context.locks, row.tree.id, self.session);
+        let mode = match row.lock.strength {
+            LockStrength::KeyShare => LockMode::KeyShare,
+            LockStrength::Share => LockMode::Share,
+            LockStrength::NoKeyUpdate => LockMode::NoKeyExclusive,
+            LockStrength::Update => LockMode::Exclusive,
+        };
+        record_work(WRITE_COST)?;
+        let request = LockRequest::for_key(tree, tree, row.key.clone(), mode);
+        match row.lock.wait_policy {
+            _ if self.has_later_write(tree, &row.key) => return Ok(ClauseOutcome::Skipped),
+            _ if locks.is_only_writer(session) => {}
+            _ if self.options.can_restart
+                && !locks.holds_database_lock(session, true)
+                && (locks.count_locks_of(session) >= MAX_LOCK_COUNT
+                    || locks.check_memory(session).is_err()) =>
+            {
+                return Err(self.stop_for(Restart::Exclusive));
+            }
+            WaitPolicy::Wait if locks.try_acquire(session, &request) => {}
+            WaitPolicy::Wait => self.wait_for_lock(request)?,
+            _ if locks.try_preempt(session, &request) => {}
+            // Both policies apply only to rows.
+            _ if let Some(table_request) = request
+                .get_parent()
+                .filter(|it| !locks.try_acquire(session, it)) =>
+            {
+                self.wait_for_lock(table_request)?;
+                return self.lock_clause_row(row);
+            }
+            WaitPolicy::SkipLocked => return Ok(ClauseOutcome::Skipped),
+            WaitPolicy::NoWait => {
+                let message = format!(
+                    "could not obtain lock on row in relation \"{}\"",
+                    row.table_name
+                );
+                return Err(SqlError::new(SqlState::LOCK_NOT_AVAILABLE, message));
+            }
+        }
+        if !self.options.can_restart {
+            locks.check_memory(session)?;
+        }
+        if !locks
+            .commits
+            .borrow()
+            .is_stale(tree, &row.key, mode, self.options.snapshot_lsn)
+        {
+            if row.lock.wait_policy == WaitPolicy::SkipLocked {
+                // A rollback to a savepoint ends the lock, but not what the client knows.
+                self.record_read(Read::new(tree, KeyRange::with_prefix(&row.key)));
+            }
+            return Ok(ClauseOutcome::Locked);
+        }
+        match (self.options.can_restart, self.options.isolation) {
+            (false, IsolationLevel::ReadCommitted) if row.can_recheck => Ok(ClauseOutcome::Changed),
+            // The row was locked at some time during the query.
+            (false, IsolationLevel::ReadCommitted | IsolationLevel::Serializable)
+                if row.lock.wait_policy == WaitPolicy::SkipLocked =>
+            {
+                Ok(ClauseOutcome::Skipped)
+            }
+            _ => self.mark_stale().map(|()| ClauseOutcome::Locked),
+        }
     }
 
     fn write_entry(&self, tree: &TreeSchema, write: RowWrite) -> Result<(), SqlError> {

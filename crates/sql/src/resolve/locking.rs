@@ -386,7 +386,7 @@ impl Resolver<'_> {
         RowKeys { tables, keys }: RowKeys,
         recheck_query: Option<String>,
     ) {
-        let clauses = &mut self.requested_locks.clauses;
+        let clauses = Arc::make_mut(&mut self.requested_locks.clauses);
         if tables.iter().any(|table| table.lock.is_some()) {
             let operands = Vec::from_iter([create_integer(clauses.len())].into_iter().chain(keys));
             let placeholders =

@@ -88,7 +88,7 @@ impl LockRequest {
     }
 
     /// Returns the request that must be granted before this one.
-    pub(super) fn get_parent(&self) -> Option<Self> {
+    pub fn get_parent(&self) -> Option<Self> {
         match (&self.target, self.table) {
             (LockTarget::Table(_), _) => Some(Self::for_database(false)),
             (_, Some(table)) => Some(Self::new(

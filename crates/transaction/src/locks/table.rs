@@ -320,6 +320,10 @@ impl LockTable {
         self.owners.values().map(Owner::count_locks).sum()
     }
 
+    pub fn count_holders(&self, target: &LockTarget) -> usize {
+        self.locks.get(target).map_or(0, |lock| lock.holders.len())
+    }
+
     pub fn count_locks_of(&self, session: SessionId) -> usize {
         self.owners.get(&session).map_or(0, Owner::count_locks)
     }

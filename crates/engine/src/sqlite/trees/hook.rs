@@ -60,6 +60,12 @@ impl TreeHook {
         Ok(schemas.entry(tree).or_insert(schema.into()).clone())
     }
 
+    pub(super) fn find_table_tree(&self, name: &str) -> Option<TreeId> {
+        let name = CString::new(name).ok()?;
+        let root = unsafe { ffi::tenure_find_table_root(self.connection, name.as_ptr()) };
+        (root != 0).then_some(TreeId(root))
+    }
+
     fn load_tree_schema(&self, tree: TreeId) -> Option<TreeSchema> {
         let mut description = TreeDescription::default();
         if unsafe { ffi::tenure_describe_tree(self.connection, tree.0, &mut description) } == 0 {
@@ -126,8 +132,6 @@ impl Handle {
 
     /// Returns the tree of the ordinary table `name` in the loaded schema of the main database.
     pub fn find_table_tree(&self, name: &str) -> Option<TreeId> {
-        let name = CString::new(name).ok()?;
-        let root = unsafe { ffi::tenure_find_table_root(self.get_raw(), name.as_ptr()) };
-        (root != 0).then_some(TreeId(root))
+        self.get_tree_hook().find_table_tree(name)
     }
 }

@@ -10,16 +10,19 @@ mod cursor;
 mod ffi;
 mod filter;
 mod hook;
+mod lock_functions;
 mod stored;
 #[cfg(test)]
 mod tests;
 
 use std::cell::RefCell;
 
-use tenure_protocol::SqlError;
+use tenure_protocol::{SqlError, SqlState};
 use tenure_transaction::{Key, LockMode, Read, RowWrite, TreeId, TreeSchema, WriteBuffer};
 
 pub(super) use self::hook::TreeHook;
+pub(super) use self::lock_functions::register_lock_functions;
+pub use self::lock_functions::{ClauseOutcome, ClauseRow};
 
 /// The tree of `sqlite_schema`.
 pub const SCHEMA_TREE: TreeId = TreeId(1);
@@ -66,6 +69,14 @@ pub trait TreeAccess {
         key: Key,
         lookup: KeyLookup,
     ) -> Result<(), SqlError>;
+
+    /// The default suits an access whose statements have no locking clause.
+    fn lock_clause_row(&self, _row: ClauseRow<'_>) -> Result<ClauseOutcome, SqlError> {
+        Err(SqlError::new(
+            SqlState::INTERNAL_ERROR,
+            "this statement cannot lock rows",
+        ))
+    }
 
     /// Adds `write` to the buffer.
     fn write_entry(&self, tree: &TreeSchema, write: RowWrite) -> Result<(), SqlError>;

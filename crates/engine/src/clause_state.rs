@@ -1,0 +1,89 @@
+//! What the locking clauses of one statement have decided about each row that reached them.
+//!
+//! Those decisions depend on other transactions. A portal that is opened again repeats the *settled* ones
+//! instead of locking, so that it passes the same rows.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+use tenure_sql::{LockingClause, Value};
+
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub struct ClauseState {
+    #[serde(skip)]
+    pub clauses: Arc<Vec<LockingClause>>,
+    /// The number of rows that have reached a clause in this run of the query.
+    #[serde(skip)]
+    row_count: u64,
+    settled_count: u64,
+    skipped_rows: BTreeSet<u64>,
+    /// The result of each changed row at a newer snapshot, or `None` if the query no longer selects it.
+    rechecked_rows: BTreeMap<u64, Option<Vec<Value<'static>>>>,
+    /// The index and the keys of each locked row that has changed and must be rechecked.
+    #[serde(skip)]
+    pub changed_rows: Vec<(u64, Vec<Value<'static>>)>,
+    /// The keys for a running recheck query.
+    #[serde(skip)]
+    pub recheck_keys: Option<Vec<Value<'static>>>,
+}
+
+impl ClauseState {
+    pub fn start_run(&mut self, clauses: &Arc<Vec<LockingClause>>) {
+        (self.clauses, self.row_count) = (clauses.clone(), 0);
+        self.skipped_rows.split_off(&self.settled_count);
+        self.changed_rows.clear();
+    }
+
+    /// Moves to the next row, and returns whether it passes if that is known already.
+    pub fn start_row(&mut self) -> Option<bool> {
+        let index = self.row_count;
+        self.row_count += 1;
+        let settled_decision =
+            (index < self.settled_count).then(|| !self.skipped_rows.contains(&index));
+        self.rechecked_rows
+            .get(&index)
+            .map(Option::is_some)
+            .or(settled_decision)
+    }
+
+    pub fn skip_row(&mut self) {
+        self.skipped_rows.insert(self.row_count - 1);
+    }
+
+    pub fn mark_row_changed(&mut self, keys: Vec<Value<'static>>) {
+        self.changed_rows.push((self.row_count - 1, keys));
+    }
+
+    pub fn record_recheck(&mut self, index: u64, values: Option<Vec<Value<'static>>>) {
+        self.rechecked_rows.insert(index, values);
+    }
+
+    /// Returns the keys of a running recheck query, or else what replaces the current row.
+    pub fn get_recheck_values(&self) -> Option<&[Value<'static>]> {
+        (self.recheck_keys.as_deref()).or_else(|| {
+            self.rechecked_rows
+                .get(&self.row_count.checked_sub(1)?)?
+                .as_deref()
+        })
+    }
+
+    /// Follows the production of rows that the client will get.
+    pub fn settle_rows(&mut self) {
+        self.settled_count = self.settled_count.max(self.row_count);
+    }
+
+    pub fn has_changed_rows(&self) -> bool {
+        !self.changed_rows.is_empty()
+    }
+
+    pub fn get_settled_count(&self) -> u64 {
+        self.settled_count
+    }
+
+    /// Follows a fetch that has been undone.
+    pub fn truncate(&mut self, settled_count: u64) {
+        self.settled_count = settled_count;
+        self.rechecked_rows.split_off(&settled_count);
+    }
+}

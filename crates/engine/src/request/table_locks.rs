@@ -1,0 +1,43 @@
+//! `LOCK TABLE`. It delays writes and locking clauses, but no plain query.
+
+use tenure_protocol::{SqlError, SqlState};
+use tenure_sql::TableLocks;
+use tenure_transaction::LockRequest;
+
+use super::attempts::Stop;
+use super::scope::TransactionScope;
+use crate::connection::Connection;
+use crate::transaction::Restart;
+
+pub async fn lock_tables(
+    scope: &mut TransactionScope<'_>,
+    tables: &TableLocks,
+) -> Result<(), Stop> {
+    let context = scope.context;
+    if scope.transaction.is_autocommit {
+        let message = "LOCK TABLE can only be used in transaction blocks";
+        return Err(SqlError::new(SqlState::NO_ACTIVE_SQL_TRANSACTION, message).into());
+    }
+    let find_trees = |connection: &mut Connection| {
+        connection.synchronize_schema()?;
+        Ok(Vec::from_iter(tables.names.iter().filter_map(|name| {
+            Some((name, connection.handle.find_table_tree(name)?))
+        })))
+    };
+    let trees = scope
+        .get_connection()
+        .run(&context.task, find_trees)
+        .await?;
+    context.suspend_if_frozen()?;
+    for (name, tree) in trees {
+        let request = LockRequest::for_table(tree, tables.mode);
+        if context.get_locks().try_preempt(context.session, &request) {
+            continue;
+        } else if tables.can_wait {
+            return Err(Stop::Restart(Restart::Wait(request)));
+        }
+        let message = format!("could not obtain lock on relation \"{name}\"");
+        return Err(SqlError::new(SqlState::LOCK_NOT_AVAILABLE, message).into());
+    }
+    Ok(())
+}

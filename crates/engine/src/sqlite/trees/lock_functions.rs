@@ -1,0 +1,169 @@
+//! The SQL functions to which `tenure_sql` translates locking clauses.
+
+use std::rc::Rc;
+
+use rusqlite::Connection;
+use rusqlite::functions::{Context, FunctionFlags};
+use rusqlite::types::ValueRef;
+use tenure_protocol::SqlError;
+use tenure_sql::{
+    ClauseTable, IS_RECHECKED_FUNCTION, LOCK_ROWS_FUNCTION, LockingClause, RECHECK_VALUE_FUNCTION,
+    RowLock, Value,
+};
+use tenure_transaction::{Key, KeyValue, TreeSchema, encode_field};
+
+use super::hook::TreeHook;
+use crate::clause_state::ClauseState;
+use crate::coroutine::with_current_task;
+use crate::sqlite::allocator::load_arguments;
+use crate::sqlite::functions::{convert_result, convert_value, encode_error};
+
+/// One table's part of a row that a locking clause is about to return.
+pub struct ClauseRow<'a> {
+    pub table_name: &'a str,
+    pub tree: Rc<TreeSchema>,
+    pub key: Key,
+    pub lock: RowLock,
+    /// The clause has a recheck query.
+    pub can_recheck: bool,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub enum ClauseOutcome {
+    Locked,
+    /// It is locked, and must be rechecked at a newer snapshot.
+    Changed,
+    Skipped,
+}
+
+struct HookPointer(*const TreeHook);
+
+// SAFETY: the connection that owns the function is not `Send`.
+unsafe impl Send for HookPointer {}
+
+impl HookPointer {
+    fn get_hook(&self) -> &TreeHook {
+        // SAFETY: by the contract of `register_lock_functions`.
+        unsafe { &*self.0 }
+    }
+}
+
+/// # Safety
+///
+/// `hook` must outlive every statement of `connection`, which must stay on this thread.
+pub unsafe fn register_lock_functions(
+    connection: &Connection,
+    hook: &TreeHook,
+) -> rusqlite::Result<()> {
+    let (flags, hook) = (
+        FunctionFlags::SQLITE_UTF8 | FunctionFlags::SQLITE_DIRECTONLY,
+        HookPointer(hook),
+    );
+    connection.create_scalar_function(LOCK_ROWS_FUNCTION, -1, flags, move |context| {
+        load_arguments(context)?;
+        decide_row(hook.get_hook(), context.get::<u32>(0)? as usize, context).map_err(encode_error)
+    })?;
+    connection.create_scalar_function(IS_RECHECKED_FUNCTION, 0, flags, |_| {
+        Ok(with_clause_state(|state| {
+            state.get_recheck_values().is_some()
+        }))
+    })?;
+    connection.create_scalar_function(RECHECK_VALUE_FUNCTION, 1, flags, |context| {
+        let index = context.get::<u32>(0)? as usize;
+        let value = with_clause_state(|state| state.get_recheck_values()?.get(index).cloned());
+        Ok(value.flatten().map(convert_result))
+    })
+}
+
+fn with_clause_state<T>(function: impl FnOnce(&mut ClauseState) -> T) -> Option<T> {
+    with_current_task(|task| {
+        task.inputs
+            .borrow_mut()
+            .clause_state
+            .as_deref_mut()
+            .map(function)
+    })
+    .flatten()
+}
+
+/// Returns whether the row passes. A statement of a schema change has no clause state, and needs no lock.
+fn decide_row(
+    hook: &TreeHook,
+    clause_index: usize,
+    context: &Context<'_>,
+) -> Result<bool, SqlError> {
+    let clauses = match with_clause_state(|state| (state.start_row(), state.clauses.clone())) {
+        Some((None, clauses)) if clause_index < clauses.len() => clauses,
+        Some((Some(decision), _)) => return Ok(decision),
+        _ => return Ok(true),
+    };
+    let keys = Vec::from_iter((1..context.len()).map(|index| context.get_raw(index)));
+    let outcome = lock_rows(hook, &clauses[clause_index], &keys)?;
+    match outcome {
+        ClauseOutcome::Locked => None,
+        ClauseOutcome::Skipped => with_clause_state(ClauseState::skip_row),
+        ClauseOutcome::Changed => {
+            let keys = keys
+                .iter()
+                .map(|key| convert_value(*key).map(Value::into_owned))
+                .collect::<Result<_, _>>()?;
+            with_clause_state(|state| state.mark_row_changed(keys))
+        }
+    };
+    Ok(outcome != ClauseOutcome::Skipped)
+}
+
+fn lock_rows(
+    hook: &TreeHook,
+    clause: &LockingClause,
+    mut keys: &[ValueRef<'_>],
+) -> Result<ClauseOutcome, SqlError> {
+    let mut outcome = ClauseOutcome::Locked;
+    for ClauseTable {
+        name,
+        key_count,
+        lock,
+    } in &clause.tables
+    {
+        let values = keys
+            .split_off(..*key_count)
+            .filter(|values| !values.contains(&ValueRef::Null));
+        if outcome != ClauseOutcome::Skipped
+            && let (Some(values), Some(lock)) = (values, *lock)
+            && let Some(tree) = hook.find_table_tree(name)
+        {
+            let tree = hook.get_tree_schema(tree)?;
+            let (key, can_recheck) = (encode_key(&tree, values), clause.recheck_query.is_some());
+            let row = ClauseRow {
+                table_name: name,
+                tree,
+                key,
+                lock,
+                can_recheck,
+            };
+            let table_outcome = hook
+                .with_access(|access| access.lock_clause_row(row))
+                .transpose()?;
+            outcome = outcome.max(table_outcome.unwrap_or(outcome));
+        }
+    }
+    Ok(outcome)
+}
+
+fn encode_key(tree: &TreeSchema, values: &[ValueRef<'_>]) -> Key {
+    if let (&[ValueRef::Integer(rowid)], true) = (values, tree.has_rowid_keys()) {
+        return Key::from_rowid(rowid);
+    }
+    let mut key = Vec::new();
+    for (value, format) in values.iter().zip(&tree.key_fields) {
+        let value = match *value {
+            ValueRef::Null => KeyValue::Null,
+            ValueRef::Integer(integer) => KeyValue::Integer(integer),
+            ValueRef::Real(real) => KeyValue::Real(real),
+            ValueRef::Text(text) => KeyValue::Text(text),
+            ValueRef::Blob(blob) => KeyValue::Blob(blob),
+        };
+        encode_field(&mut key, value, *format);
+    }
+    key[..].into()
+}
