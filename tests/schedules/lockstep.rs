@@ -1,0 +1,81 @@
+//! Checks a schedule below `SERIALIZABLE`: PostgreSQL must have the same results, waits and errors.
+//!
+//! A statement that waits has no defined position. Tenure restarts it where PostgreSQL checks one
+//! row again, and PostgreSQL wakes its waiters in any order. So a difference is accepted if PostgreSQL
+//! agrees once the waiting statements arrive later. The servers can then hold different locks, which
+//! ends the comparison.
+
+use crate::generator::{Step, Transcript};
+use crate::server::{Outcomes, Server, Status};
+
+/// Returns the number of steps that were equal.
+pub async fn compare_steps(
+    reference: &mut Server,
+    transcript: &Transcript,
+) -> Result<usize, String> {
+    reference.reset_database().await;
+    for (index, (step, actual)) in transcript.0.iter().enumerate() {
+        let expected = reference.run_step(step).await;
+        if expected == *actual {
+            continue;
+        }
+        // PostgreSQL's victim is the session whose `deadlock_timeout` expires first.
+        let has_deadlock = |outcomes: &Outcomes| {
+            outcomes
+                .values()
+                .any(|status| *status == Status::Failed("40P01".into()))
+        };
+        if has_deadlock(&expected) && has_deadlock(actual) {
+            return Ok(index);
+        }
+        for (prefix, suffix) in list_delayed_schedules(&transcript.0[..=index]) {
+            if run_schedule(reference, &prefix, &suffix).await.as_ref() == Some(actual) {
+                return Ok(index);
+            }
+        }
+        return Err(format!(
+            "step {index}, {step:?}:\nexpected {expected:?}\n  actual {actual:?}"
+        ));
+    }
+    Ok(transcript.0.len())
+}
+
+/// Splits off the statements that took part in the last step, and returns each order of them.
+fn list_delayed_schedules(steps: &[(Step, Outcomes)]) -> Vec<(Vec<&Step>, Vec<&Step>)> {
+    let mut prefix = Vec::from_iter(steps.iter().map(|(step, _)| step));
+    let mut suffixes = vec![Vec::new()];
+    for &session in steps.last().unwrap().1.keys() {
+        let step = prefix.remove(
+            prefix
+                .iter()
+                .rposition(|step| step.session == session)
+                .unwrap(),
+        );
+        let insert_step = |suffix: Vec<_>| {
+            (0..=suffix.len())
+                .map(move |index| [&suffix[..index], &[step], &suffix[index..]].concat())
+        };
+        suffixes = suffixes.into_iter().flat_map(insert_step).collect();
+    }
+    Vec::from_iter(suffixes.into_iter().map(|suffix| (prefix.clone(), suffix)))
+}
+
+/// Returns the outcomes of `suffix`, or `None` if a step's session is still waiting.
+async fn run_schedule(
+    reference: &mut Server,
+    prefix: &[&Step],
+    suffix: &[&Step],
+) -> Option<Outcomes> {
+    reference.reset_database().await;
+    let mut outcomes = Outcomes::new();
+    for steps in [prefix, suffix] {
+        outcomes.clear();
+        for step in steps {
+            if reference.is_waiting(step.session) {
+                return None;
+            }
+            outcomes.extend(reference.run_step(step).await);
+        }
+    }
+    Some(outcomes)
+}
