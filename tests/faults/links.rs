@@ -323,3 +323,18 @@ async fn idle_session_of_a_gateway_that_cannot_reach_the_new_writer_delays_no_lo
     other.batch_execute(lock).await.unwrap();
     assert!(!idle.is_closed());
 }
+
+#[tokio::test]
+async fn leader_that_accepts_no_connection_passes_leadership_on() {
+    let (cluster, proxies) = FaultCluster::start_behind_proxies().await;
+    let quiet = QuietDatabase::create(&cluster, "quiet").await;
+    let leader = [cluster.find_leader().await];
+    let ids = cluster.manifest.nodes.iter().map(|node| node.id.clone());
+    proxies.impair_links(
+        &Vec::from_iter(ids.filter(|id| *id != leader[0])),
+        &leader,
+        Cut,
+    );
+    quiet.wake_and_stop().await;
+    assert_ne!(cluster.find_leader().await, leader[0]);
+}

@@ -337,6 +337,7 @@ impl Node {
             is_draining,
             recipient,
             link_plan,
+            directory,
         }: Probe,
     ) {
         if let Some((id, incarnation)) = recipient {
@@ -344,6 +345,9 @@ impl Node {
                 return;
             }
             self.shared.probed_incarnation.send_replace(incarnation);
+            if let Some(directory) = directory {
+                self.get_links().set_directory(directory);
+            }
             if let Some(plan) = link_plan {
                 self.get_links().set_plan(plan);
             }
@@ -375,6 +379,8 @@ impl Node {
             abnormal_links: self.list_abnormal_links(),
             scheduling_delay: self.get_links().get_scheduling_delay(),
             build: self.get_reported_build(),
+            directory_revision: (self.get_links().get_directory_revision())
+                .min(self.shared.live_gateways.borrow().revision),
         }
     }
 

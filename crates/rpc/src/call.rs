@@ -128,13 +128,14 @@ impl<S: Service> Client<S> {
 
     async fn connect(&self) -> Result<Connection<S>, RpcError> {
         let (endpoint, secret) = (&self.shared.endpoint, &self.shared.secret);
+        let use_flag = secret.used_peers.record_attempt(endpoint, S::KIND);
         let socket = match &self.shared.relay {
             Some(relay) => {
                 Box::pin(connect_through_relay(relay, endpoint, S::KIND, secret)).await?
             }
             None => connect_socket(endpoint, S::KIND, secret).await?,
         };
-        let (sender, receiver) = open_channel(socket, secret);
+        let (sender, receiver) = open_channel(socket, secret, use_flag);
         let pending_calls = Arc::new(PendingCalls(Mutex::new(Some(FxHashMap::default()))));
         tokio::spawn(dispatch_responses::<S>(
             receiver,
@@ -185,7 +186,7 @@ pub(crate) async fn serve_calls<S: Service, F: Future<Output = S::Response>>(
     mut handler: impl FnMut(S::Request) -> F,
 ) -> RpcError {
     let (sender, mut receiver) =
-        open_channel::<(CallId, S::Response), (CallId, S::Request)>(socket, secret);
+        open_channel::<(CallId, S::Response), (CallId, S::Request)>(socket, secret, None);
     let mut calls = FuturesUnordered::new();
     loop {
         tokio::select! {

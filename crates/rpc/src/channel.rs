@@ -27,6 +27,7 @@ use tokio::time::MissedTickBehavior;
 use crate::frames::{Frames, LENGTH_SIZE, VERSION_FLAG};
 use crate::known_versions::CommittedVersion;
 use crate::socket::{ReadHalf, Socket, WriteHalf};
+use crate::used_peers::UseFlag;
 use crate::{ClusterSecret, RpcError};
 
 /// The largest message: a record of the largest size, with room for a batch around it.
@@ -148,6 +149,7 @@ impl Shared {
 pub(crate) fn open_channel<S, R>(
     socket: Socket,
     secret: &ClusterSecret,
+    use_flag: Option<UseFlag>,
 ) -> (Sender<S>, Receiver<R>) {
     let Socket {
         read_half,
@@ -158,6 +160,7 @@ pub(crate) fn open_channel<S, R>(
     tokio::spawn(run_connection(write_half, Arc::clone(&shared)));
     let sender = Sender {
         shared: Arc::clone(&shared),
+        use_flag,
         message_type: PhantomData,
     };
     (
@@ -236,6 +239,7 @@ async fn run_keepalive(shared: Arc<Shared>) {
 /// The sending half of a connection. Clones share it, on any thread.
 pub struct Sender<M> {
     shared: Arc<Shared>,
+    use_flag: Option<UseFlag>,
     message_type: PhantomData<fn(M)>,
 }
 
@@ -247,11 +251,14 @@ impl<M: Serialize> Sender<M> {
 
     /// Queues a value that serializes exactly like an `M`, such as a tuple of references.
     pub fn send_as(&self, message: &impl Serialize) {
-        self.shared.queue_frame(message, &[]);
+        self.send_sharing(message, &[]);
     }
 
     /// Like [`Self::send_as`], without copying the large ones among `payloads`, which `message` contains.
     pub fn send_sharing(&self, message: &impl Serialize, payloads: &[Bytes]) {
+        if let Some(flag) = &self.use_flag {
+            flag.record_use();
+        }
         self.shared.queue_frame(message, payloads);
     }
 }
@@ -293,6 +300,7 @@ impl<M> Clone for Sender<M> {
     fn clone(&self) -> Self {
         Self {
             shared: Arc::clone(&self.shared),
+            use_flag: self.use_flag.clone(),
             message_type: PhantomData,
         }
     }

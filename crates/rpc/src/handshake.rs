@@ -155,10 +155,9 @@ pub async fn connect<S: Service>(
     endpoint: &Endpoint,
     secret: &ClusterSecret,
 ) -> Result<(Sender<S::Request>, Receiver<S::Response>), RpcError> {
-    Ok(open_channel(
-        connect_socket(endpoint, S::KIND, secret).await?,
-        secret,
-    ))
+    let use_flag = secret.used_peers.record_attempt(endpoint, S::KIND);
+    let socket = connect_socket(endpoint, S::KIND, secret).await?;
+    Ok(open_channel(socket, secret, use_flag))
 }
 
 pub(crate) async fn connect_socket(

@@ -25,6 +25,7 @@ mod resolver;
 mod secret;
 mod socket;
 mod tls;
+mod used_peers;
 
 pub use backoff::Backoff;
 pub use call::Client;

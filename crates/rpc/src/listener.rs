@@ -106,7 +106,11 @@ impl Incoming {
         self,
     ) -> Result<(Sender<S::Response>, Receiver<S::Request>), RpcError> {
         let secret = self.secret.clone();
-        Ok(open_channel(self.authenticate(S::KIND).await?, &secret))
+        Ok(open_channel(
+            self.authenticate(S::KIND).await?,
+            &secret,
+            None,
+        ))
     }
 
     /// Authenticates the peer and answers its calls until the connection closes.

@@ -6,10 +6,11 @@ use std::sync::atomic::{AtomicU64, Ordering};
 
 use hmac::{Hmac, KeyInit, Mac};
 use sha2::Sha256;
-use tenure_protocol::{ClusterVersion, Revision, VersionRange};
+use tenure_protocol::{ClusterVersion, NodeId, Revision, VersionRange};
 
 use crate::known_versions::{CommittedVersion, KnownVersions};
 use crate::tls::TlsIdentity;
+use crate::used_peers::UsedPeers;
 use crate::{CallerId, ProcessIdentity};
 
 /// Which connections a node requires to use TLS. A connection uses it if either end requires it.
@@ -35,6 +36,7 @@ pub struct ClusterSecret {
     connection_generation: Arc<AtomicU64>,
     pub(crate) versions: VersionRange,
     pub(crate) known_versions: Arc<KnownVersions>,
+    pub(crate) used_peers: Arc<UsedPeers>,
 }
 
 impl ClusterSecret {
@@ -45,6 +47,7 @@ impl ClusterSecret {
             connection_generation: Arc::default(),
             versions: VersionRange::SUPPORTED,
             known_versions: Arc::new(KnownVersions::new()),
+            used_peers: Arc::default(),
             key: secret.as_ref().into(),
             tls_identity: TlsIdentity::derive(&seed.into_bytes().into()),
             tls_policy: TlsPolicy::default(),
@@ -85,6 +88,11 @@ impl ClusterSecret {
     /// Sets the incarnation that later callers see.
     pub fn set_incarnation(&self, incarnation: Revision) {
         self.incarnation.store(incarnation.0, Ordering::Relaxed);
+    }
+
+    /// Returns the nodes that this process has sent its databases' traffic to since the previous call.
+    pub fn take_used_peers(&self) -> Vec<NodeId> {
+        self.used_peers.take_used()
     }
 
     /// Closes every open connection at its next keepalive.

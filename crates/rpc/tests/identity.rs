@@ -3,9 +3,10 @@
 use std::time::Duration;
 
 use smol_str::SmolStr;
+use tenure_protocol::messages::append::AppendService;
 use tenure_protocol::messages::links::PingService;
 use tenure_protocol::{ClusterVersion, NodeId, Peer, Revision, ServiceKind, VersionRange};
-use tenure_rpc::{ClientPool, ClusterSecret, Endpoint, Listener, RpcError};
+use tenure_rpc::{ClientPool, ClusterSecret, Endpoint, Listener, RpcError, connect};
 
 type Pool = ClientPool<PingService>;
 
@@ -87,4 +88,22 @@ async fn outdated_build_is_called_only_until_the_next_version_is_committed() {
         matches!(result, Err(RpcError::OutdatedBuild(ClusterVersion(5)))),
         "{result:?}"
     );
+}
+
+#[tokio::test]
+async fn peer_is_in_use_after_a_failed_connection_attempt_of_a_data_service() {
+    let (peer, secret) = (
+        start_node("acceptor-1", create_secret()).await,
+        create_secret(),
+    );
+    let endpoint = Endpoint::from(&peer);
+    send_ping(&Pool::new(&secret), &endpoint, None)
+        .await
+        .unwrap();
+    assert_eq!(secret.take_used_peers(), []);
+    connect::<AppendService>(&endpoint, &secret)
+        .await
+        .unwrap_err();
+    assert_eq!(secret.take_used_peers(), [peer.id]);
+    assert_eq!(secret.take_used_peers(), []);
 }

@@ -11,6 +11,7 @@ mod handoff;
 mod history;
 mod lifecycle;
 mod link_faults;
+mod link_plans;
 mod ownership;
 mod placement;
 mod random_schedules;

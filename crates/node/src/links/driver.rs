@@ -3,6 +3,7 @@
 //! A ping has its own connection, and is answered by the thread that accepts connections. So neither
 //! a backlog of requests nor a slow disk delays it.
 
+use std::collections::HashMap;
 use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::Duration;
@@ -11,9 +12,9 @@ use futures::future::join_all;
 use parking_lot::Mutex;
 use smol_str::SmolStr;
 use tenure_protocol::messages::links::{
-    LINK_CHECK_TIMEOUT, LinkPlan, LinkStatus, NetworkPath, PingService,
+    LINK_CHECK_TIMEOUT, LinkPlan, LinkStatus, NetworkPath, PeerDirectory, PingService,
 };
-use tenure_protocol::{NodeId, Peer};
+use tenure_protocol::{NodeId, Peer, Revision};
 use tenure_rpc::{ClientPool, ClusterSecret, Endpoint, Sender};
 use tokio::sync::watch;
 use tokio::task::JoinSet;
@@ -106,6 +107,14 @@ impl Links {
         self.publish_plan(monitor.get_plan());
     }
 
+    pub(crate) fn set_directory(&self, directory: PeerDirectory) {
+        self.monitor.lock().set_directory(directory);
+    }
+
+    pub(crate) fn get_directory_revision(&self) -> Revision {
+        self.monitor.lock().get_directory_revision()
+    }
+
     pub(crate) fn list_abnormal_links(&self) -> Vec<(NodeId, LinkStatus)> {
         self.monitor.lock().list_abnormal_links()
     }
@@ -123,16 +132,23 @@ impl Links {
         loop {
             let now = Instant::now();
             while pings.try_join_next().is_some() {}
+            self.monitor
+                .lock()
+                .record_used_peers(self.secret.take_used_peers());
             let addresses = self.monitor.lock().begin_round(now - self.created_at);
-            for address in addresses {
-                let (links, endpoint) = (Arc::clone(&self), self.find_endpoint(&address));
+            let hedged_addresses = self.monitor.lock().list_hedged_pings();
+            let endpoints = self.list_endpoints();
+            self.clients
+                .retain_endpoints(|endpoint| endpoints.get(&endpoint.address) == Some(endpoint));
+            for endpoint in addresses.iter().filter_map(|it| endpoints.get(it)).cloned() {
+                let (links, address) = (Arc::clone(&self), endpoint.address.clone());
                 pings.spawn(async move {
                     let round_trip = links.send_ping(endpoint, PING_TIMEOUT).await;
                     links.monitor.lock().record_ping(&address, round_trip);
                 });
             }
-            for address in self.monitor.lock().list_hedged_pings() {
-                pings.spawn(Arc::clone(&self).send_hedged_ping(address));
+            for endpoint in hedged_addresses.iter().filter_map(|it| endpoints.get(it)) {
+                pings.spawn(Arc::clone(&self).send_hedged_ping(endpoint.clone()));
             }
             self.publish_plan(self.monitor.lock().get_plan());
             sleep_until(now + ROUND_INTERVAL).await;
@@ -141,21 +157,20 @@ impl Links {
 
     fn publish_plan(&self, plan: &LinkPlan) {
         if *self.plan.borrow() != *plan {
-            self.clients.retain_endpoints(|endpoint| {
-                iter_peers(plan).any(|peer| Endpoint::from(peer) == *endpoint)
-            });
             self.plan.send_replace(plan.clone());
         }
     }
 
-    fn find_endpoint(&self, address: &SmolStr) -> Endpoint {
-        let plan = self.plan.borrow();
-        let mut peers = iter_peers(&plan).filter(|peer| peer.address == *address);
-        match (peers.next(), peers.next()) {
-            (Some(peer), None) => peer.into(),
+    /// Returns the endpoint of each pinged address.
+    fn list_endpoints(&self) -> HashMap<SmolStr, Endpoint> {
+        let mut endpoints = HashMap::new();
+        for peer in self.monitor.lock().iter_pinged_peers() {
             // Two nodes share an address only until the leader finds that one of them is down.
-            _ => Endpoint::new(address.clone(), 0),
+            (endpoints.entry(peer.address.clone()))
+                .and_modify(|endpoint: &mut Endpoint| endpoint.node = None)
+                .or_insert_with(|| peer.into());
         }
+        endpoints
     }
 
     async fn wait_for_plan(&self, is_match: impl FnMut(&LinkPlan) -> bool) {
@@ -163,9 +178,9 @@ impl Links {
         let _ = self.plan.subscribe().wait_for(is_match).await;
     }
 
-    async fn send_hedged_ping(self: Arc<Self>, address: SmolStr) {
+    async fn send_hedged_ping(self: Arc<Self>, endpoint: Endpoint) {
         let clients = ClientPool::<PingService>::new(&self.secret);
-        let endpoint = self.find_endpoint(&address);
+        let address = endpoint.address.clone();
         if clients
             .call(endpoint, None, &(), PING_TIMEOUT)
             .await
@@ -180,8 +195,4 @@ impl Links {
         let remote_delay = self.clients.call(endpoint, None, &(), timeout).await.ok()?;
         Some(self.measure_round_trip(sent_at, remote_delay))
     }
-}
-
-fn iter_peers(plan: &LinkPlan) -> impl Iterator<Item = &Peer> {
-    plan.peers.iter().chain(&plan.leader).chain(&plan.followers)
 }

@@ -1,10 +1,11 @@
 //! Decides which links to ping, and keeps their estimates.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use smol_str::SmolStr;
-use tenure_protocol::messages::links::{LinkPlan, LinkStatus, NetworkPath};
-use tenure_protocol::{NodeId, Peer};
+use tenure_protocol::messages::links::{LinkPlan, LinkStatus, NetworkPath, PeerDirectory};
+use tenure_protocol::{NodeId, Peer, Revision};
 
 use super::round_timer::RoundTimer;
 use super::{LinkEstimate, ROUND_INTERVAL, RoundTrip, choose_relay};
@@ -17,12 +18,17 @@ const HEALTHY_PING_PERIOD: u64 = 2;
 const MAX_LEADER_SILENCE: Duration = Duration::from_millis(500);
 /// Without a leader for this long, the node itself decides when a fault has ended.
 const PLAN_LIFETIME: Duration = Duration::from_secs(5);
+/// A link is pinged for this many rounds after its last use, which is enough for any verdict.
+const USE_ROUND_COUNT: u64 = 100;
 
 /// Times count from its creation.
 #[derive(Clone, Debug, Default)]
 pub struct LinkMonitor {
     plan: LinkPlan,
     plan_age: Duration,
+    directory: PeerDirectory,
+    /// The round of each recently used peer's last use.
+    use_rounds: BTreeMap<NodeId, u64>,
     links: Vec<(Peer, LinkEstimate)>,
     /// Whether `links` includes the plan's followers.
     needs_relay: bool,
@@ -37,6 +43,32 @@ impl LinkMonitor {
             self.plan = plan;
             self.update_links();
         }
+    }
+
+    pub fn set_directory(&mut self, directory: PeerDirectory) {
+        self.directory = directory;
+        self.update_links();
+    }
+
+    pub fn get_directory_revision(&self) -> Revision {
+        self.directory.revision
+    }
+
+    /// Call it before each round, with the nodes that this one has sent requests to since the last.
+    pub fn record_used_peers(&mut self, ids: Vec<NodeId>) {
+        let previous_count = self.use_rounds.len();
+        self.use_rounds
+            .extend(ids.into_iter().map(|id| (id, self.round_count)));
+        let extended_count = self.use_rounds.len();
+        self.use_rounds
+            .retain(|_, round| *round + USE_ROUND_COUNT > self.round_count);
+        if extended_count > previous_count.min(self.use_rounds.len()) {
+            self.update_links();
+        }
+    }
+
+    pub fn iter_pinged_peers(&self) -> impl Iterator<Item = &Peer> {
+        self.links.iter().map(|(peer, _)| peer)
     }
 
     pub fn get_plan(&self) -> &LinkPlan {
@@ -141,12 +173,17 @@ impl LinkMonitor {
 
     fn update_links(&mut self) {
         let followers = self.plan.followers.iter().filter(|_| self.needs_relay);
+        let is_used = |peer: &&Peer| {
+            self.use_rounds.contains_key(&peer.id)
+                && self.plan.peers.iter().all(|it| it.id != peer.id)
+        };
         let peers = self
             .plan
             .peers
             .iter()
             .chain(&self.plan.leader)
-            .chain(followers);
+            .chain(followers)
+            .chain(self.directory.peers.iter().filter(is_used));
         let create_link = |peer: &Peer| {
             (
                 peer.clone(),
@@ -160,6 +197,29 @@ impl LinkMonitor {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn peer_of_the_directory_is_pinged_only_while_it_is_in_use() {
+        let create_peer = |id: &str| Peer {
+            id: id.into(),
+            address: format!("{id}:1").into(),
+        };
+        let mut monitor = LinkMonitor::default();
+        monitor.set_directory(PeerDirectory {
+            revision: Revision(1),
+            peers: ["used", "unused"].map(create_peer).into(),
+        });
+        monitor.record_used_peers(vec!["used".into(), "down".into()]);
+        let mut pinged = Vec::new();
+        for _ in 0..USE_ROUND_COUNT {
+            monitor.record_used_peers(Vec::new());
+            pinged.extend(monitor.begin_round(Duration::ZERO));
+        }
+        assert_eq!(pinged, ["used:1"]);
+        assert_eq!(monitor.list_abnormal_links().len(), 1);
+        monitor.record_used_peers(Vec::new());
+        assert_eq!(monitor.iter_pinged_peers().count(), 0);
+    }
 
     #[test]
     fn relay_outlives_the_leader_until_the_direct_link_answers() {

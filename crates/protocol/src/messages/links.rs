@@ -1,13 +1,13 @@
-//! Each node pings the nodes that it sends requests to. The leader's [probes](super::probe) tell it
-//! which those are, and collect what it has seen.
+//! Each node pings the nodes that it sends requests to. The leader's [probes](super::probe) add a few
+//! others, and collect what it has seen.
 
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use smol_str::SmolStr;
 
-use crate::Peer;
 use crate::service::define_service;
+use crate::{Peer, Revision};
 
 define_service! {
     /// The response says how late the answering thread's timers have recently fired.
@@ -49,10 +49,17 @@ impl From<SmolStr> for NetworkPath {
     }
 }
 
+/// The nodes that are up and that the recipient may send requests to, except the controllers.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct PeerDirectory {
+    pub revision: Revision,
+    pub peers: Vec<Peer>,
+}
+
 /// What the leader tells one node about its links.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct LinkPlan {
-    /// The nodes that are up and that this one may send requests to, except the leader.
+    /// The nodes to ping even if they are not in use, except the leader.
     pub peers: Vec<Peer>,
     pub leader: Option<Peer>,
     /// The controllers that can relay calls to the leader.

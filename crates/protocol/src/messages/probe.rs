@@ -4,8 +4,9 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
-use super::links::{LinkPlan, LinkStatus};
+use super::links::{LinkPlan, LinkStatus, PeerDirectory};
 use crate::service::define_service;
+use crate::version::FieldSince;
 use crate::{Build, NodeId, Revision};
 
 define_service! {
@@ -42,6 +43,7 @@ impl LiveGateways {
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Probe {
+    /// It is empty, with revision 0, if the recipient has reported the current `directory_revision`.
     pub live_gateways: LiveGateways,
     /// The node that the catalog has at the probed address, and its incarnation.
     pub recipient: Option<(NodeId, Revision)>,
@@ -49,6 +51,9 @@ pub struct Probe {
     pub is_draining: bool,
     /// `None` from a leader that may have been replaced.
     pub link_plan: Option<LinkPlan>,
+    /// `None` if the recipient has the current one.
+    #[serde(with = "FieldSince::<5>")]
+    pub directory: Option<PeerDirectory>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -79,4 +84,7 @@ pub struct ProbeResponse {
     /// A gateway can replace its process without registering again.
     pub build: Build,
     pub is_disk_full: bool,
+    /// The revision for which the node has both the directory and the live gateways.
+    #[serde(with = "FieldSince::<5>")]
+    pub directory_revision: Revision,
 }

@@ -183,9 +183,13 @@ impl LinkTable {
             .map(|(link, _)| link)
             .filter(|link| is_session_link(link))
             .collect();
+        let (gateway_count, compute_count) =
+            (count_nodes(Role::Gateway), count_nodes(Role::Compute));
+        let report_counts = count_occurrences(suspected.iter().map(|link| &link.1));
         let is_corroborated = |compute: &NodeId| {
-            let gateway_count = suspected.iter().filter(|link| link.1 == *compute).count();
-            gateway_count >= 2 && gateway_count * 2 > count_nodes(Role::Gateway)
+            report_counts
+                .get(compute)
+                .is_some_and(|&count| count >= 2 && count * 2 > gateway_count)
         };
         let uncorroborated = suspected.iter().filter(|link| !is_corroborated(&link.1));
         let mut accusations: BTreeSet<Link> = uncorroborated.map(|&link| link.clone()).collect();
@@ -196,11 +200,28 @@ impl LinkTable {
                 false => accusations.insert(link.clone()),
             };
         }
+        let accused_counts = count_occurrences(accusations.iter().map(|link| &link.0));
         for (link, history) in self.0.iter_mut().filter(|(link, _)| is_session_link(link)) {
-            let accused_count = accusations.iter().filter(|other| other.0 == link.0).count();
+            let accused_count = accused_counts.get(&link.0).copied().unwrap_or(0);
             history.is_peer_blamed =
-                history.is_corroborated || accused_count <= (count_nodes(Role::Compute) / 3).max(1);
+                history.is_corroborated || accused_count <= (compute_count / 3).max(1);
         }
+    }
+
+    /// Returns the links that have a verdict, or are halfway to one.
+    pub fn iter_suspect_links<'a>(
+        &'a self,
+        reports: &'a BTreeMap<Link, Report>,
+    ) -> impl Iterator<Item = &'a Link> {
+        let faulty = self
+            .0
+            .iter()
+            .filter_map(|(link, history)| history.fault.and(Some(link)));
+        faulty.chain(
+            reports
+                .iter()
+                .filter_map(|(link, report)| report.is_significant().then_some(link)),
+        )
     }
 
     pub fn get_fault(&self, node: &NodeId, peer: &NodeId) -> Option<LinkFault> {
@@ -244,4 +265,10 @@ impl LinkTable {
 fn is_session_link(nodes: &Nodes, node: &NodeId, peer: &NodeId) -> bool {
     let get_role = |id| nodes.get(id).map(|node| node.registration.role);
     (get_role(node), get_role(peer)) == (Some(Role::Gateway), Some(Role::Compute))
+}
+
+fn count_occurrences<'a>(ids: impl Iterator<Item = &'a NodeId>) -> BTreeMap<&'a NodeId, usize> {
+    let mut counts = BTreeMap::new();
+    ids.for_each(|id| *counts.entry(id).or_default() += 1);
+    counts
 }

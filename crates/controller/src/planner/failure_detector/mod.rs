@@ -9,6 +9,7 @@ mod link_plans;
 mod link_table;
 mod observation;
 mod paths;
+mod topology;
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -19,10 +20,11 @@ use tenure_protocol::messages::probe::{NodeLoad, Probe, ProbeResponse};
 use tenure_protocol::{NodeId, Peer, Revision, Role};
 use tenure_rpc::Endpoint;
 
-use self::link_plans::build_link_plan;
+use self::link_plans::{LinkPlanner, Suspects};
 pub use self::link_table::grade_round_trip;
 use self::link_table::{LinkTable, Report};
 use self::observation::{DOWN_AFTER, MAX_RESPONSIVE_SILENCE, MIN_DOWN_AFTER, Observation};
+use self::topology::Topology;
 use crate::catalog::{
     Catalog, Command, HealthChange, LinkFault, NodeEntry, Nodes, grade_alternative, grade_current,
     grade_majority,
@@ -69,6 +71,8 @@ pub struct FailureDetector {
     replace_after: Duration,
     observations: BTreeMap<NodeId, Observation>,
     links: LinkTable,
+    topology: Topology,
+    suspects: Suspects,
     has_quorum: bool,
     round_count: u64,
     next_transfer_round: u64,
@@ -82,6 +86,8 @@ impl FailureDetector {
             replace_after: replace_after.max(DOWN_AFTER),
             observations: BTreeMap::new(),
             links: LinkTable::new(nodes),
+            topology: Topology::default(),
+            suspects: Suspects::default(),
             has_quorum: false,
             round_count: 0,
             next_transfer_round: 0,
@@ -123,6 +129,7 @@ impl FailureDetector {
             let node = nodes.get(id).filter(|node| node.is_up());
             node.is_none() || observations[id].response.is_some()
         });
+        self.suspects = Suspects::new(nodes, self.links.iter_suspect_links(&reports));
     }
 
     /// Makes the probes of `node` due without waiting for the next round.
@@ -134,8 +141,9 @@ impl FailureDetector {
 
     /// Call it after a round begins, a probe is requested, or one is refused.
     pub fn take_due_probes(&mut self, catalog: &Catalog) -> Vec<(ProbeTarget, Probe)> {
-        let (nodes, live_gateways) = (catalog.get_nodes(), catalog.list_live_gateways());
-        let (leader, has_quorum) = (self.leader.clone(), self.has_quorum);
+        let nodes = catalog.get_nodes();
+        self.topology.update_from(catalog);
+        let leader = self.leader.clone();
         let mut probes = Vec::new();
         for node in nodes.iter() {
             let list_relays = || {
@@ -146,26 +154,43 @@ impl FailureDetector {
                 relays.map(|relay| relay.get_peer().address).collect()
             };
             let observation = self.get_observation(node.get_id(), node.incarnation);
-            for relay in observation.paths.start_probes(list_relays) {
+            let relays = observation.paths.start_probes(list_relays);
+            if observation.paths.is_refused() {
+                observation.is_alive = Some(false);
+            }
+            for relay in relays {
                 let Peer { id, address } = node.get_peer();
-                let probe = Probe {
-                    live_gateways: live_gateways.clone(),
-                    recipient: Some((id.clone(), node.incarnation)),
-                    is_draining: node.is_draining,
-                    link_plan: has_quorum.then(|| build_link_plan(nodes, node, &leader)),
-                };
                 let target = ProbeTarget {
                     node: id,
                     incarnation: node.incarnation,
                     path: NetworkPath { address, relay },
                 };
-                probes.push((target, probe));
-            }
-            if observation.paths.is_refused() {
-                observation.is_alive = Some(false);
+                probes.push((target, self.build_probe(catalog, node)));
             }
         }
         probes
+    }
+
+    fn build_probe(&self, catalog: &Catalog, node: &NodeEntry) -> Probe {
+        let planner = LinkPlanner {
+            nodes: catalog.get_nodes(),
+            topology: &self.topology,
+            suspects: &self.suspects,
+            leader: &self.leader,
+        };
+        let mut probe = Probe {
+            recipient: Some((node.get_id().clone(), node.incarnation)),
+            is_draining: node.is_draining,
+            link_plan: self.has_quorum.then(|| planner.build_plan(node)),
+            ..Probe::default()
+        };
+        let known_revision = self.get_response(node).map(|it| it.directory_revision);
+        if known_revision != Some(self.topology.get_revision()) {
+            probe.live_gateways = catalog.list_live_gateways();
+            probe.directory = (self.has_quorum && node.is_up())
+                .then(|| self.topology.build_directory(node.registration.role));
+        }
+        probe
     }
 
     pub fn record_probe(&mut self, target: &ProbeTarget, result: ProbeResult) {
@@ -238,12 +263,16 @@ impl FailureDetector {
     }
 
     /// Returns a controller that should lead, because it has better links to a majority.
+    /// A link counts in both directions, since a leader that accepts no connection serves no request.
     pub fn poll_successor(&mut self, nodes: &Nodes) -> Option<Peer> {
         let controllers = || nodes.iter_role(Role::Controller);
         let grade_quorum = |id: &NodeId| {
-            grade_majority(controllers().map(|peer| match peer.is_up() {
-                true => self.links.get_fault(id, peer.get_id()),
-                false => Some(LinkFault::Cut),
+            grade_majority(controllers().map(|peer| {
+                match peer.is_up() {
+                    true => (self.links.get_fault(id, peer.get_id()))
+                        .max(self.links.get_fault(peer.get_id(), id)),
+                    false => Some(LinkFault::Cut),
+                }
             }))
         };
         let current_grade = grade_current(grade_quorum(&self.leader.id));

@@ -149,6 +149,7 @@ fn answer_probe(node: NodeIndex, probe: Probe) -> ProbeResponse {
         links.set_plan(node, plan);
     }
     ProbeResponse {
+        directory_revision: Default::default(),
         incarnation: get_cluster().incarnations.borrow().get(&node).copied(),
         is_recovering: acceptor.is_some_and(|acceptor| acceptor.is_recovering()),
         abnormal_links: links.monitor.borrow().list_abnormal_links(),
