@@ -134,6 +134,9 @@ pub struct SessionState {
     /// Every transaction is serializable before cluster version 5.
     #[serde(default, with = "FieldSince::<5>")]
     pub isolation: SessionIsolation,
+    /// How many statements have changed a `currval`. A writer that has counted another number discards those values.
+    #[serde(default, with = "FieldSince::<5>")]
+    pub sequence_use_count: u32,
 }
 
 /// The session parameters that the writer enforces. Zero disables a timeout.
