@@ -1,7 +1,7 @@
 //! What a run's nodes share: the network, the disks, the catalog's log and the object store.
 
 use std::cell::{Cell, RefCell};
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
 
 use bytes::Bytes;
@@ -96,6 +96,23 @@ impl Cluster {
     pub fn get_role(&self, node: NodeIndex) -> Option<Role> {
         let entry = self.nodes.iter().find(|(other, _)| *other == node);
         entry.map(|(_, role)| *role)
+    }
+
+    /// The nodes of each role are assigned to zones round-robin.
+    pub fn get_zone(&self, node: NodeIndex) -> Option<u64> {
+        let nodes = self.list_nodes(self.get_role(node)?);
+        let index = nodes.iter().position(|other| *other == node)?;
+        (index as u64).checked_rem(self.scenario.zone_count)
+    }
+
+    pub fn count_zones(&self, nodes: impl IntoIterator<Item = NodeIndex>) -> usize {
+        BTreeSet::from_iter(nodes.into_iter().filter_map(|node| self.get_zone(node))).len()
+    }
+
+    /// Returns whether the acceptors other than `excluded` are in at least three zones.
+    pub fn has_three_zones(&self, excluded: Option<NodeIndex>) -> bool {
+        let acceptors = self.list_nodes(Role::Acceptor).into_iter();
+        self.count_zones(acceptors.filter(|node| Some(*node) != excluded)) >= 3
     }
 
     pub fn is_deleted(&self, database: DatabaseId) -> bool {

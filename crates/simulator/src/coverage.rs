@@ -115,6 +115,15 @@ define_events! {
     JointMembershipCompleted,
     SealedMembershipSwapped,
 
+    /// Every node of a zone was away for longer than it takes to replace an acceptor.
+    ZoneExpired,
+    /// A zone lost all its disks.
+    ZoneDestroyed,
+    /// The same, after the expiry of another zone.
+    ZoneDestroyedAfterOutage,
+    /// A log that had a majority in one zone no longer has.
+    LogSpread,
+
     LinkCut,
     LinkSlow,
     /// A handoff was requested because of a faulty link.
@@ -124,6 +133,8 @@ define_events! {
     LeadershipTransferred,
     /// A command committed although its proposer was told nothing.
     ProposalOutcomeLost,
+    /// A command was proposed again, with other nodes.
+    PlacementOutdated,
 }
 
 pub type Coverage = BTreeMap<Event, u64>;

@@ -1,13 +1,15 @@
 //! Injects faults at random times, and right after the protocol steps whose windows are too short
 //! for a random time to hit. Each fault is a task that undoes it later, at the latest on healing.
 //!
-//! Only one running acceptor at a time lacks data that it once had. Another may be destroyed as well,
-//! which exceeds the fault model: a log may then wait forever, but must stay safe.
+//! Only one running acceptor at a time, or one of three zones, lacks data that it once had. Another
+//! acceptor may be destroyed as well, which exceeds the fault model: a log may then wait forever, but
+//! must stay safe.
 
 mod handoff;
 mod identity;
+mod zones;
 
-use std::cell::Cell;
+use std::cell::{Cell, RefCell};
 use std::time::Duration;
 
 use tenure_protocol::Role;
@@ -35,6 +37,10 @@ pub enum FaultKind {
     CorrelatedPowerLoss,
     /// An acceptor restarts on an empty, outdated or corrupt disk.
     DamageDisk,
+    /// A zone loses power, pauses or is cut off, usually until its acceptors expire.
+    InterruptZone,
+    /// One of at least three zones loses every disk, and returns empty.
+    DestroyZone,
     /// An acceptor never returns.
     DestroyAcceptor,
     /// An acceptor starts on an empty disk while its previous process keeps its connections.
@@ -72,6 +78,8 @@ impl FaultKind {
         Self::PowerLoss,
         Self::CorrelatedPowerLoss,
         Self::DamageDisk,
+        Self::InterruptZone,
+        Self::DestroyZone,
         Self::DestroyAcceptor,
         Self::SupersedeAcceptor,
         Self::SwapAddresses,
@@ -94,37 +102,36 @@ impl FaultKind {
 #[derive(Default)]
 pub struct FaultState {
     pub destroyed_acceptor: Cell<Option<NodeIndex>>,
-    /// The acceptor whose disk was damaged last.
-    pub damaged_acceptor: Cell<Option<NodeIndex>>,
-    /// Whether that acceptor has yet to recover.
-    pub has_damaged_disk: Cell<bool>,
+    /// The acceptors whose disks the last damage affected: one, or those of one zone.
+    pub damaged_acceptors: RefCell<Vec<NodeIndex>>,
+    /// Those of them that have yet to recover.
+    unrecovered_acceptors: RefCell<Vec<NodeIndex>>,
+    is_zone_interrupted: Cell<bool>,
+    last_expired_zone: Cell<Option<u64>>,
     /// Set while a fault may outlast the scenario's duration.
     pub is_gateway_isolated: Cell<bool>,
 }
 
 impl FaultState {
     /// Returns false if another acceptor has yet to recover from its damage.
-    fn reserve_damage(&self, node: NodeIndex) -> bool {
-        let is_allowed = self
-            .get_outdated_acceptor()
-            .is_none_or(|other| other == node);
+    fn reserve_damage(&self, nodes: &[NodeIndex]) -> bool {
+        let is_covered = |node: &NodeIndex| nodes.contains(node) || !self.is_outdated(*node);
+        let is_allowed = self.unrecovered_acceptors.borrow().iter().all(is_covered);
         if is_allowed {
-            self.damaged_acceptor.set(Some(node));
-            self.has_damaged_disk.set(true);
+            self.damaged_acceptors.replace(nodes.to_vec());
+            self.unrecovered_acceptors.replace(nodes.to_vec());
         }
         is_allowed
     }
 
     pub fn record_recovery(&self, node: NodeIndex) {
-        if self.damaged_acceptor.get() == Some(node) {
-            self.has_damaged_disk.set(false);
-        }
+        (self.unrecovered_acceptors.borrow_mut()).retain(|other| *other != node);
     }
 
-    /// Returns the acceptor that may lack data which it once had, unless it is destroyed.
-    pub fn get_outdated_acceptor(&self) -> Option<NodeIndex> {
-        let node = self.damaged_acceptor.get();
-        node.filter(|_| self.has_damaged_disk.get() && node != self.destroyed_acceptor.get())
+    /// Returns whether the acceptor may lack data which it once had, and is not destroyed.
+    pub fn is_outdated(&self, node: NodeIndex) -> bool {
+        self.unrecovered_acceptors.borrow().contains(&node)
+            && Some(node) != self.destroyed_acceptor.get()
     }
 }
 
@@ -269,6 +276,8 @@ async fn inject_fault(node: NodeIndex) {
             }
         }
         FaultKind::DamageDisk => damage_disk(choose(&cluster.list_nodes(Role::Acceptor))).await,
+        FaultKind::InterruptZone => zones::interrupt_zones().await,
+        FaultKind::DestroyZone => zones::destroy_zone().await,
         FaultKind::DestroyAcceptor => destroy_acceptor(node),
         FaultKind::SupersedeAcceptor => identity::supersede_acceptor(node).await,
         FaultKind::SwapAddresses => identity::swap_addresses(node),
@@ -287,13 +296,17 @@ async fn inject_fault(node: NodeIndex) {
 }
 
 async fn pause_node(node: NodeIndex) {
+    pause_node_until(node, wait_for_undo()).await;
+}
+
+async fn pause_node_until(node: NodeIndex, undo: impl Future) {
     if !node.is_running() {
         return;
     }
     trace!("{node} pauses");
     node.pause();
     let transition_count = node.get_transition_count();
-    wait_for_undo().await;
+    undo.await;
     if node.get_transition_count() == transition_count {
         trace!("{node} resumes");
         node.start();
@@ -417,6 +430,10 @@ async fn isolate_gateway() {
 }
 
 async fn restart_node(node: NodeIndex, state: ProcessState) {
+    stop_node_until(node, state, wait_for_undo()).await;
+}
+
+async fn stop_node_until(node: NodeIndex, state: ProcessState, undo: impl Future) {
     let cluster = get_cluster();
     if !node.has_process() {
         return;
@@ -428,14 +445,14 @@ async fn restart_node(node: NodeIndex, state: ProcessState) {
     {
         disk.lose_power();
     }
-    wait_for_undo().await;
+    undo.await;
     trace!("{node} restarts");
     start_process(node);
 }
 
 async fn damage_disk(node: NodeIndex) {
     let cluster = get_cluster();
-    if !node.has_process() || !cluster.faults.reserve_damage(node) {
+    if !node.has_process() || !cluster.faults.reserve_damage(&[node]) {
         return;
     }
     kill_process(node, ProcessState::Exited);
@@ -464,7 +481,9 @@ fn destroy_acceptor(node: NodeIndex) {
     let cluster = get_cluster();
     let acceptors = cluster.list_nodes(Role::Acceptor);
     let is_first = cluster.faults.destroyed_acceptor.get().is_none();
-    if is_first && acceptors.len() > 3 && acceptors.contains(&node) && node.has_process() {
+    let has_spare =
+        acceptors.len() > 3 && cluster.has_three_zones(Some(node)) == cluster.has_three_zones(None);
+    if is_first && has_spare && acceptors.contains(&node) && node.has_process() {
         cluster.faults.destroyed_acceptor.set(Some(node));
         kill_process(
             node,

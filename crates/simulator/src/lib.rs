@@ -33,6 +33,7 @@ pub use coverage::{Coverage, Event};
 pub use link_matrix::{Activity, Impairment, LinkCase, run_link_seed};
 use runtime::{sleep, spawn, trace};
 use scenario::Scenario;
+use tenure_protocol::Role;
 
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
 
@@ -124,15 +125,24 @@ pub fn run_seeds(
 async fn start_cluster() {
     let cluster = get_cluster();
     trace!("{:?}", cluster.scenario);
-    for &(node, _) in &cluster.nodes {
+    let (late_nodes, first_nodes): (Vec<_>, Vec<_>) =
+        cluster.nodes.iter().partition(|(node, role)| {
+            cluster.scenario.has_late_zone
+                && *role == Role::Acceptor
+                && cluster.get_zone(*node) == Some(2)
+        });
+    for &(node, _) in &first_nodes {
         nodes::start_process(node);
     }
     spawn(nodes::controller::run_raft());
     spawn(network::run_keepalive());
-    while cluster.incarnations.borrow().len() < cluster.nodes.len() {
+    while cluster.incarnations.borrow().len() < first_nodes.len() {
         sleep(POLL_INTERVAL).await;
     }
     workload::create_databases().await;
+    for (node, _) in late_nodes {
+        nodes::start_process(node);
+    }
 }
 
 async fn run_scenario() {

@@ -1,19 +1,40 @@
 //! Shows that a check fails for the bug that it is meant to find.
 
+use tenure_protocol::ClusterVersion;
+
 use crate::scenario::Scenario;
-use crate::{run_scenario, run_seeds, run_simulation};
+use crate::{run_scenario, run_simulation};
+
+/// Returns the violation of the first seed that fails.
+fn find_violation(draw_scenario: fn() -> Scenario) -> String {
+    let run_seed = |seed| {
+        Some((
+            seed,
+            run_simulation(seed, false, draw_scenario, run_scenario()).violation?,
+        ))
+    };
+    let (seed, violation) = (0..2000)
+        .find_map(run_seed)
+        .expect("no seed found the planted bug");
+    println!("seed {seed}: {violation}");
+    violation
+}
 
 #[test]
 fn empty_result_that_skips_the_output_gate_is_reported() {
-    let run_seed = |seed, is_traced| {
-        let draw_scenario = || Scenario {
-            has_ungated_results: true,
-            ..Scenario::draw()
-        };
-        run_simulation(seed, is_traced, draw_scenario, run_scenario())
-    };
-    let failures = run_seeds(run_seed, 0..2000, 1, 1).failures;
-    let (seed, violation) = failures.first().expect("no seed found the planted bug");
-    println!("seed {seed}: {violation}");
+    let violation = find_violation(|| Scenario {
+        has_ungated_results: true,
+        ..Scenario::draw()
+    });
     assert!(violation.starts_with("output gate:"));
+}
+
+#[test]
+fn spare_acceptor_in_a_used_zone_is_reported() {
+    let violation = find_violation(|| Scenario {
+        cluster_version: ClusterVersion(4),
+        has_late_zone: false,
+        ..Scenario::draw()
+    });
+    assert!(violation.starts_with("zone majority:"));
 }

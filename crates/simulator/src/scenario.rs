@@ -3,7 +3,7 @@
 
 use std::time::Duration;
 
-use tenure_protocol::{DatabaseSettings, SessionStatePolicy};
+use tenure_protocol::{ClusterVersion, DatabaseSettings, SessionStatePolicy};
 
 use crate::faults::FaultKind;
 use crate::runtime::random::{choose, draw_bool, draw_duration, draw_integer};
@@ -16,6 +16,10 @@ pub struct Scenario {
     pub database_count: u64,
     pub compute_count: u64,
     pub acceptor_count: u64,
+    /// If 0, no node has a failure domain.
+    pub zone_count: u64,
+    /// Whether the acceptors of the third zone start only after the databases have been created.
+    pub has_late_zone: bool,
     pub settings: DatabaseSettings,
     pub replace_after: Duration,
     pub latency_us: u64,
@@ -38,6 +42,8 @@ pub struct Scenario {
     pub targeted_fault_percent: u64,
     /// A planted bug: in a transaction with writes, an append to an empty list skips the output gate.
     pub has_ungated_results: bool,
+    /// Version 4 is a planted bug: it replaces an acceptor with a spare of any zone.
+    pub cluster_version: ClusterVersion,
 }
 
 impl Scenario {
@@ -47,6 +53,8 @@ impl Scenario {
             database_count: 1,
             compute_count: 3,
             acceptor_count: 3,
+            zone_count: 0,
+            has_late_zone: false,
             settings: build_settings(100, SessionStatePolicy::Pin),
             latency_us: 200,
             max_sync_time_us: 400,
@@ -66,11 +74,15 @@ impl Scenario {
         let fault_percent = choose(&[0, 15, 15, 30, 30, 50, 50, 100]);
         let mut operations = draw_subset(OperationKind::ALL, 50);
         operations.push(OperationKind::RequestHandoff);
+        let (acceptor_count, zone_count) =
+            (draw_integer(3..=6), choose(&[0, 0, 0, 1, 2, 3, 3, 3, 3, 4]));
         Self {
             duration: Duration::from_secs(draw_integer(4..=16)),
             database_count: choose(&[1, 1, 2]),
             compute_count: draw_integer(2..=3),
-            acceptor_count: draw_integer(3..=5),
+            acceptor_count,
+            zone_count,
+            has_late_zone: zone_count == 3 && acceptor_count > 3 && draw_bool(30),
             settings: build_settings(
                 draw_duration(10_000, 3_000_000).as_millis() as u64,
                 choose(&[SessionStatePolicy::Pin, SessionStatePolicy::Migrate]),
@@ -90,6 +102,7 @@ impl Scenario {
             max_fault_duration_us: choose(&[200_000, 3_000_000, 8_000_000]),
             targeted_fault_percent: choose(&[0, 3, 10, 30]),
             has_ungated_results: false,
+            cluster_version: ClusterVersion::NEWEST,
         }
     }
 }

@@ -98,6 +98,8 @@ impl From<CatalogError> for ApiError {
             | CatalogError::InvalidRegistration => return Self::invalid(error),
             CatalogError::TooFewNodes { .. }
             | CatalogError::NoComputeNode
+            | CatalogError::PlacementOutdated
+            | CatalogError::TooFewZones
             | CatalogError::Restoring
             | CatalogError::OtherCatalog
             | CatalogError::OtherObjectStore

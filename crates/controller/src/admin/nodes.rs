@@ -274,6 +274,11 @@ async fn describe_node(controller: &Controller, node: &NodeEntry) -> Value {
         .borrow()
         .leader_address
         .clone();
+    let mut notices = controller.read_failure_detector(|detector| detector.list_notices(node));
+    notices.extend(controller.read_catalog(|catalog| {
+        let zone_report = controller.zone_report.lock();
+        zone_report.list_notices(catalog, node, controller.acceptors_per_database)
+    }));
     json!({
         "id": node.get_id(),
         "role": node.registration.role,
@@ -288,6 +293,6 @@ async fn describe_node(controller: &Controller, node: &NodeEntry) -> Value {
         "is_accepting_sessions": is_accepting_sessions,
         "build": node.registration.build.name,
         "versions": node.registration.build.versions,
-        "notices": controller.read_failure_detector(|detector| detector.list_notices(node)),
+        "notices": notices,
     })
 }

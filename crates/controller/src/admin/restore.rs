@@ -16,7 +16,7 @@ use super::databases::{RETENTION_RANGE_MS, build_new_database};
 use super::{ApiError, ApiResult, JsonBody};
 use crate::catalog::{Catalog, CatalogError, Command, RestoreStep};
 use crate::driver::{Controller, InventoryError, StoreEndpoint};
-use crate::planner::{DamagedDatabase, Restoration, plan_restoration};
+use crate::planner::{DamagedDatabase, Restoration, place_restored_databases, plan_restoration};
 
 /// A step ends at this many databases, or at one that refers to objects of another.
 const DATABASES_PER_STEP: usize = 1024;
@@ -142,7 +142,7 @@ async fn run_restore(controller: &Arc<Controller>, body: RestoreBody) -> ApiResu
     let restoration = plan_restoration(&backup, &inventory, &template);
     let dependent_names = restoration.list_dependent_names();
     let Restoration {
-        databases,
+        mut databases,
         damaged_databases,
         skipped_pins,
     } = restoration;
@@ -154,6 +154,12 @@ async fn run_restore(controller: &Arc<Controller>, body: RestoreBody) -> ApiResu
     }
     (controller.fence_object_store(&store, &inventory, &databases)).await?;
     (controller.truncate_logs(epoch, &inventory, &databases)).await?;
+    if controller.read_catalog(Catalog::requires_placements) {
+        let nodes = controller.read_catalog(|catalog| catalog.get_nodes().clone());
+        let fenced_acceptors = fenced_acceptors.clone();
+        let place = move || place_restored_databases(nodes, &fenced_acceptors, databases);
+        databases = (tokio::task::spawn_blocking(place).await).map_err(ApiError::unavailable)??;
+    }
     let steps = databases.split_inclusive(|database| !database.borrowed_objects.is_empty());
     for step in Vec::from_iter(steps.flat_map(|step| step.chunks(DATABASES_PER_STEP))) {
         apply_step(RestoreStep::AddDatabases(step.to_vec())).await?;

@@ -9,7 +9,18 @@ use tenure_protocol::{
     StoreOwner, Term, TermGrant, UnsupportedVersion, WriterId,
 };
 
-use super::{Cleanup, HandoffRequest, Health, HistoryCommand, LinkFaults, RestoreStep, ShardUsage};
+use super::{
+    Cleanup, HandoffRequest, Health, HistoryCommand, LinkFaults, Placement, ProposalTime,
+    RestoreStep, ShardUsage,
+};
+
+/// What the Raft log stores for one command.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct LogEntry {
+    pub command: Command,
+    pub time: ProposalTime,
+    pub placement: Option<Placement>,
+}
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Command {
@@ -151,6 +162,8 @@ pub enum DatabaseCommand {
     },
     /// Moves the log, the pages and the upload generation off nodes that are down or draining.
     RepairStorage,
+    /// Moves replicas out of a zone that has more of them than necessary.
+    SpreadStorage,
     /// Gives a generation to a page server that is up, so that it can collect garbage.
     RepairUploader,
     /// A majority of the next acceptors has adopted this seal, so they become the members.
@@ -227,6 +240,14 @@ pub enum CatalogError {
         required_count: usize,
         actual_count: usize,
     },
+    #[error(
+        "too few zones have an acceptor that is up, and no zone may have a majority of a log. Start \
+         the acceptors, or remove those that are gone with `tenure node remove`"
+    )]
+    TooFewZones,
+    /// The leader proposes the command again, with a new placement.
+    #[error("the cluster changed while nodes were being chosen; try again")]
+    PlacementOutdated,
     #[error(transparent)]
     UnsupportedVersion(#[from] UnsupportedVersion),
     #[error(

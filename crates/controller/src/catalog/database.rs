@@ -304,6 +304,11 @@ impl Database {
         self.handoffs.iter().find(|handoff| handoff.id == id)
     }
 
+    /// Returns the acceptors that the log has once the membership change in progress, if any, ends.
+    pub fn get_target_acceptors(&self) -> &[NodeId] {
+        self.next_acceptors.as_ref().unwrap_or(&self.acceptors)
+    }
+
     /// Iterates once over each acceptor that stores the log or is about to.
     pub fn iter_acceptors(&self) -> impl Iterator<Item = &NodeId> {
         let joining = self.next_acceptors.iter().flatten();

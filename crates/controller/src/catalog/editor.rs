@@ -6,6 +6,7 @@ use tenure_protocol::{
     ClusterVersion, ConsumedSeal, Membership, Revision, Term, TermGrant, WriterId,
 };
 
+use super::placement::NodeChooser;
 use super::{
     Assignment, CatalogError, Cleanup, Database, DatabaseCommand, Effect, Instance, Lifecycle,
     Nodes, Outcome, SettingsPatch,
@@ -15,6 +16,7 @@ pub(super) type EditResult<T = ()> = Result<T, CatalogError>;
 
 pub(super) struct Editor<'a> {
     pub nodes: &'a Nodes,
+    pub chooser: NodeChooser<'a>,
     pub revision: Revision,
     pub version: ClusterVersion,
     pub time_us: u64,
@@ -63,7 +65,9 @@ impl Editor<'_> {
                 is_confirmed,
                 reason,
             } => self.drop_candidate(candidate, is_confirmed, reason)?,
-            DatabaseCommand::RepairStorage => self.repair_storage(),
+            DatabaseCommand::RepairStorage | DatabaseCommand::SpreadStorage => {
+                self.repair_storage()?
+            }
             DatabaseCommand::RepairUploader => self.repair_uploader(),
             DatabaseCommand::SwapSealedAcceptors(seal) => self.swap_sealed_acceptors(seal)?,
             DatabaseCommand::FinishCleanups(finished) => self

@@ -8,12 +8,76 @@ use tenure_protocol::{HandoffId, NodeId, Size, Term, WriterId};
 
 use super::editor::{EditResult, Editor};
 use super::{
-    Candidate, CatalogError, Cleanup, Effect, Handoff, HandoffRequest, HandoffRequester,
-    HandoffState, Outcome,
+    Candidate, CatalogError, Cleanup, Connectivity, Database, Effect, Handoff, HandoffRequest,
+    HandoffRequester, HandoffState, NodeEntry, Nodes, Outcome,
 };
 
 const MAX_HISTORY_LENGTH: usize = 16;
 const MAX_CANDIDATE_COUNT: usize = 3;
+
+impl Handoff {
+    /// Returns the handoff that `request` starts, without its id and time.
+    pub fn from_request(
+        request: HandoffRequest,
+        nodes: &Nodes,
+        database: &Database,
+    ) -> Result<Self, CatalogError> {
+        let assignment = database.get_assignment();
+        Ok(Self {
+            id: HandoffId(0),
+            size: resolve_size(&request, nodes, database)?,
+            request,
+            state: HandoffState::InProgress,
+            from_node: assignment.map(|assignment| assignment.writer.location.node.id.clone()),
+            to_nodes: Vec::new(),
+            failure: None,
+            requested_at_us: 0,
+            ended_at_us: None,
+            phases: None,
+            abandoned_phases: None,
+        })
+    }
+
+    /// Returns whether a writer on `node` fulfils the request. A writer that must leave accepts any size.
+    pub fn accepts_node(&self, node: &NodeEntry) -> bool {
+        let id = node.get_id();
+        self.from_node.as_ref() != Some(id)
+            && self.request.node.as_ref().is_none_or(|target| target == id)
+            && (matches!(
+                self.request.requester,
+                HandoffRequester::Drain | HandoffRequester::LinkFault
+            ) || node.registration.size == Some(self.size))
+    }
+
+    /// Returns whether the writer may move from a node with `current` to one with `candidate`.
+    pub fn accepts_connectivity(&self, candidate: Connectivity, current: Connectivity) -> bool {
+        match self.request.requester {
+            HandoffRequester::LinkFault => candidate.is_better_than(current),
+            _ => candidate.rank() <= current.rank(),
+        }
+    }
+}
+
+fn resolve_size(request: &HandoffRequest, nodes: &Nodes, database: &Database) -> EditResult<Size> {
+    let Some(id) = &request.node else {
+        return Ok(request.size.unwrap_or(database.size));
+    };
+    let unknown_node = || CatalogError::UnknownNode(id.clone());
+    let registration = &nodes.get(id).ok_or_else(unknown_node)?.registration;
+    match (registration.size, request.size) {
+        (None, _) => Err(CatalogError::WrongRole {
+            node: id.clone(),
+            role: registration.role,
+            restriction: "cannot host a writer",
+        }),
+        (Some(actual), Some(requested)) if actual != requested => Err(CatalogError::SizeMismatch {
+            node: id.clone(),
+            actual,
+            requested,
+        }),
+        (Some(size), _) => Ok(size),
+    }
+}
 
 impl Editor<'_> {
     pub(super) fn request_handoff(&mut self, request: HandoffRequest) -> EditResult {
@@ -28,16 +92,8 @@ impl Editor<'_> {
         }
         let mut handoff = Handoff {
             id: HandoffId(self.revision.0),
-            size: self.resolve_size(&request)?,
-            request,
-            state: HandoffState::InProgress,
-            from_node: assignment.map(|assignment| assignment.writer.location.node.id.clone()),
-            to_nodes: Vec::new(),
-            failure: None,
             requested_at_us: self.time_us,
-            ended_at_us: None,
-            phases: None,
-            abandoned_phases: None,
+            ..Handoff::from_request(request, self.nodes, &self.database)?
         };
         let needs_move = match handoff.from_node.clone() {
             Some(from_node) => self.check_move(&mut handoff, from_node)?,
@@ -55,36 +111,13 @@ impl Editor<'_> {
         Ok(())
     }
 
-    fn resolve_size(&self, request: &HandoffRequest) -> EditResult<Size> {
-        let Some(id) = &request.node else {
-            return Ok(request.size.unwrap_or(self.database.size));
-        };
-        let unknown_node = || CatalogError::UnknownNode(id.clone());
-        let registration = &self.nodes.get(id).ok_or_else(unknown_node)?.registration;
-        match (registration.size, request.size) {
-            (None, _) => Err(CatalogError::WrongRole {
-                node: id.clone(),
-                role: registration.role,
-                restriction: "cannot host a writer",
-            }),
-            (Some(actual), Some(requested)) if actual != requested => {
-                Err(CatalogError::SizeMismatch {
-                    node: id.clone(),
-                    actual,
-                    requested,
-                })
-            }
-            (Some(size), _) => Ok(size),
-        }
-    }
-
     /// Returns whether the writer can move, or `false` if it need not: `from_node` is the only node
     /// that fulfils an explicit request.
     fn check_move(&self, handoff: &mut Handoff, from_node: NodeId) -> EditResult<bool> {
-        if self
-            .nodes
-            .choose_candidate_node(&self.database, handoff, &from_node)
-            .is_some()
+        if (self
+            .chooser
+            .choose_candidate(self.nodes, &self.database, handoff, self.revision)?)
+        .is_some()
         {
             return Ok(true);
         }
@@ -115,8 +148,8 @@ impl Editor<'_> {
             None => handoff.to_nodes.len() < MAX_CANDIDATE_COUNT,
         };
         let target =
-            self.nodes
-                .choose_candidate_node(&self.database, handoff, writer_node.get_id());
+            self.chooser
+                .choose_candidate(self.nodes, &self.database, handoff, self.revision)?;
         if handoff.accepts_node(writer_node) {
             // A failover has already moved the writer.
             let handoff = self.get_active_handoff_mut()?;
@@ -126,10 +159,10 @@ impl Editor<'_> {
                 handoff.failure =
                     Some("the writer was lost, and a failover moved the database".to_owned());
             }
-        } else if let Some(node) = target.filter(|_| has_attempt_left) {
-            let instance = node.place_instance(self.get_new_writer_id());
+        } else if let Some(shard) = target.filter(|_| has_attempt_left) {
+            let instance = shard.build_instance(self.nodes, self.get_new_writer_id());
             let handoff = self.get_active_handoff_mut()?;
-            handoff.to_nodes.push(node.get_id().clone());
+            handoff.to_nodes.push(shard.node);
             self.get_assignment_mut()?.candidate = Some(Candidate {
                 instance,
                 grant: None,

@@ -13,6 +13,7 @@ use tenure_protocol::messages::page_server::{BorrowedObject, CollectionReport, P
 use tenure_protocol::{ClusterVersion, DatabaseId, Lsn, Revision, Role};
 
 use super::editor::Editor;
+use super::placement::NodeChooser;
 use super::{
     Catalog, CatalogError, Cleanup, Database, Effect, Lifecycle, NewDatabase, Nodes, Outcome,
     storage,
@@ -129,9 +130,10 @@ impl Catalog {
         &mut self,
         new_database: NewDatabase,
         ancestor: Option<DatabaseId>,
+        chooser: NodeChooser,
     ) -> Outcome {
         self.check_creation(&new_database.name, ancestor)?;
-        let database = storage::place_database(&self.nodes, self.revision, new_database)?;
+        let database = storage::place_database(&self.nodes, chooser, self.revision, new_database)?;
         self.creations
             .insert(database.id, Creation { database, ancestor });
         Ok(Effect::Done)
@@ -152,6 +154,7 @@ impl Catalog {
         &mut self,
         id: DatabaseId,
         command: HistoryCommand,
+        chooser: NodeChooser,
     ) -> Outcome {
         let database = match command {
             HistoryCommand::FinishCreation {
@@ -164,7 +167,7 @@ impl Catalog {
                 let mut database = self.take_creation(id)?;
                 // A drain ignores creations. No acceptor has this log yet, so nothing must move.
                 if self.get_version() >= ClusterVersion(4) {
-                    while self.nodes.replace_one_acceptor(&mut database.acceptors) {}
+                    database.acceptors = chooser.choose_first_acceptors(&self.nodes, &database)?;
                     database.history.advanced_at = (lsn > Lsn::ZERO).then_some(self.revision);
                 }
                 database.verifier = verifier;
@@ -183,6 +186,7 @@ impl Catalog {
                     version: self.get_version(),
                     time_us: self.time_us,
                     nodes: &self.nodes,
+                    chooser,
                     revision: self.revision,
                     database,
                 };

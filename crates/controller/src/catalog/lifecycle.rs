@@ -33,19 +33,17 @@ impl Editor<'_> {
             .retain(|cleanup| !matches!(cleanup, Cleanup::AdoptSeal { .. }));
         self.assign_writer()?;
         self.database.uploader = None;
-        self.repair_storage();
-        Ok(())
+        self.repair_storage()
     }
 
     /// Makes a new instance the writer, under a new term, and removes the previous instances.
     pub(super) fn assign_writer(&mut self) -> EditResult<&mut Assignment> {
         let previous = self.database.get_assignment().cloned();
-        let previous_node = previous.as_ref().map(|old| &old.writer.location.node.id);
         let writer = self
-            .nodes
-            .choose_writer_node(&self.database, previous_node)
+            .chooser
+            .choose_writer(self.nodes, &self.database)?
             .ok_or(CatalogError::NoComputeNode)?
-            .place_instance(self.get_new_writer_id());
+            .build_instance(self.nodes, self.get_new_writer_id());
         if let Some(previous) = previous {
             self.remove_instance(previous.writer, false);
             if let Some(candidate) = previous.candidate {
@@ -205,8 +203,10 @@ impl Editor<'_> {
         if stop.is_wake_requested {
             // Without a compute node the database stays sealed, and the gateway asks again.
             let sealed = self.database.clone();
-            if self.wake_database().is_err() {
-                self.database = sealed;
+            match self.wake_database() {
+                Err(error @ CatalogError::PlacementOutdated) => return Err(error),
+                Err(_) => self.database = sealed,
+                Ok(()) => {}
             }
         }
         Ok(())

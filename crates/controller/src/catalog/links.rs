@@ -76,7 +76,7 @@ impl Connectivity {
             .count()
     }
 
-    pub(super) fn sort_grades(self) -> [Grade; 4] {
+    pub fn sort_grades(self) -> [Grade; 4] {
         let controllers = self.controllers.filter(|fault| *fault == LinkFault::Cut);
         let mut grades = [
             self.acceptors,

@@ -2,8 +2,8 @@
 //!
 //! The catalog changes only through [`Catalog::apply`], which is deterministic. A command names the
 //! writer, stop or handoff that its proposer saw, and changes nothing if that is no longer current,
-//! so a late or repeated command is harmless. Node health is recorded here too, which lets commands
-//! choose placements themselves: a thousand wakes in one batch each see the load of the others.
+//! so a late or repeated command is harmless. The leader chooses the nodes that a command needs, and
+//! proposes them with it as a [`Placement`].
 //!
 //! A command's revision supplies the incarnation, generation or id that it creates.
 
@@ -16,6 +16,7 @@ mod deletion;
 mod editor;
 mod handoff;
 mod history;
+mod legacy_placement;
 mod lifecycle;
 mod links;
 mod nodes;
@@ -41,7 +42,7 @@ pub use acceptor_records::AcceptorRecords;
 pub use access::AccessChange;
 pub use clock_steps::{ProposalTime, Uptime};
 pub use command::{
-    CatalogError, Command, DatabaseCommand, Effect, HealthChange, NewDatabase, Outcome,
+    CatalogError, Command, DatabaseCommand, Effect, HealthChange, LogEntry, NewDatabase, Outcome,
     SettingsPatch,
 };
 pub use database::{
@@ -53,6 +54,8 @@ pub use history::{Creation, History, HistoryCommand};
 pub use links::{Connectivity, LinkFault, LinkFaults};
 pub(crate) use links::{grade_alternative, grade_current, grade_majority};
 pub use nodes::{Health, NodeEntry, Nodes};
+use placement::NodeChooser;
+pub use placement::{ComputeShard, Placement, ReplicaChange};
 pub use restoration::{RestoreStep, RestoredDatabase, RestoredLog};
 pub use usage::{ShardUsage, Usage, UsageClock};
 
@@ -90,9 +93,23 @@ pub struct Catalog {
 }
 
 impl Catalog {
-    /// Applies `command` entirely or not at all. `revision` must exceed every earlier one.
+    /// Applies a `command` that has no placement.
     pub fn apply(&mut self, revision: Revision, command: Command) -> Outcome {
+        self.apply_with_placement(revision, command, None)
+    }
+
+    /// Applies `command` entirely or not at all. `revision` must exceed every earlier one.
+    pub fn apply_with_placement(
+        &mut self,
+        revision: Revision,
+        command: Command,
+        placement: Option<&Placement>,
+    ) -> Outcome {
         self.revision = revision;
+        if placement.is_some_and(|placement| placement.is_outdated(&self.nodes)) {
+            return Err(CatalogError::PlacementOutdated);
+        }
+        let chooser = self.get_node_chooser(placement);
         match command {
             Command::Register(registration) => self.register_node(registration),
             Command::RemoveNode(node) => self.remove_node(&node),
@@ -159,15 +176,15 @@ impl Catalog {
                 self.record_usage(reports);
                 Ok(Effect::Done)
             }
-            Command::CreateDatabase(new_database) => self.create_database(*new_database),
+            Command::CreateDatabase(new_database) => self.create_database(*new_database, chooser),
             Command::Database(id, command) => {
-                let (database, effect) = self.edit_copy(revision, id, command)?;
+                let (database, effect) = self.edit_copy(revision, id, command, chooser)?;
                 Ok(self.store_database(database).unwrap_or(effect))
             }
             Command::BeginCreation { database, ancestor } => {
-                self.begin_creation(*database, ancestor)
+                self.begin_creation(*database, ancestor, chooser)
             }
-            Command::History(id, command) => self.apply_history_command(id, command),
+            Command::History(id, command) => self.apply_history_command(id, command, chooser),
         }
     }
 
@@ -179,8 +196,14 @@ impl Catalog {
     }
 
     /// Returns whether `command` would change the entry of `id` if it were applied now.
-    pub fn has_effect(&self, id: DatabaseId, command: &DatabaseCommand) -> bool {
-        self.edit_copy(self.revision.next(), id, command.clone())
+    pub fn has_effect(
+        &self,
+        id: DatabaseId,
+        command: &DatabaseCommand,
+        placement: Option<&Placement>,
+    ) -> bool {
+        let chooser = self.get_node_chooser(placement);
+        self.edit_copy(self.revision.next(), id, command.clone(), chooser)
             .is_ok_and(|(edited, _)| self.databases.get(&id) != Some(&edited))
     }
 
@@ -322,11 +345,11 @@ impl Catalog {
         Ok(Effect::Done)
     }
 
-    fn create_database(&mut self, new_database: NewDatabase) -> Outcome {
+    fn create_database(&mut self, new_database: NewDatabase, chooser: NodeChooser) -> Outcome {
         if self.ids_by_name.contains_key(&new_database.name) {
             return Err(CatalogError::DatabaseExists(new_database.name));
         }
-        let database = storage::place_database(&self.nodes, self.revision, new_database)?;
+        let database = storage::place_database(&self.nodes, chooser, self.revision, new_database)?;
         self.ids_by_name.insert(database.name.clone(), database.id);
         self.store_database(database);
         Ok(Effect::Done)
@@ -337,11 +360,13 @@ impl Catalog {
         revision: Revision,
         id: DatabaseId,
         command: DatabaseCommand,
+        chooser: NodeChooser,
     ) -> Result<(Database, Effect), CatalogError> {
         let database = self.get_entry(id).ok_or(CatalogError::UnknownDatabase)?;
         let mut editor = Editor {
             version: self.get_version(),
             nodes: &self.nodes,
+            chooser,
             revision,
             time_us: self.time_us,
             database: database.clone(),

@@ -8,7 +8,7 @@ use tenure_protocol::messages::compute_control::WriterConfig;
 use tenure_protocol::messages::controller::Registration;
 use tenure_protocol::messages::page_server::LogSource;
 use tenure_protocol::messages::usage::UsageReportId;
-use tenure_protocol::{Membership, NodeId, Peer, Revision, Role, Route, SessionStatePolicy};
+use tenure_protocol::{Membership, NodeId, Peer, Revision, Role, Route, SessionStatePolicy, Size};
 
 use super::{CatalogError, Database, Effect, HealthChange, Instance, LinkFaults, Outcome};
 
@@ -65,6 +65,34 @@ impl NodeEntry {
     /// Returns whether the data on the node must move elsewhere.
     pub fn needs_replacement(&self) -> bool {
         self.is_draining || self.is_disk_full || self.health == Health::Expired
+    }
+
+    /// A node without a `--failure-domain` has no zone.
+    pub fn get_zone(&self) -> Option<&str> {
+        self.registration.failure_domain.as_deref()
+    }
+
+    pub fn get_max_writer_count(&self) -> u32 {
+        (self.registration.max_writer_count).map_or(u32::MAX, u32::from)
+    }
+
+    pub fn has_writer_capacity(&self) -> bool {
+        self.database_count < self.get_max_writer_count()
+    }
+
+    pub fn get_shard_load(&self, shard: u16) -> u32 {
+        self.shard_loads.get(&shard).copied().unwrap_or(0)
+    }
+
+    /// Returns the fraction of the capacity that `writer_count` writers use, with 32 fractional bits.
+    pub fn compute_utilization(&self, writer_count: u32) -> u64 {
+        (u64::from(writer_count) << 32) / u64::from(self.get_max_writer_count())
+    }
+
+    /// Ranks `size` first, then larger sizes from the nearest, then smaller ones.
+    pub fn rank_size(&self, size: Size) -> (bool, u8) {
+        let node_size = self.registration.size.unwrap_or(size);
+        (node_size < size, (node_size as u8).abs_diff(size as u8))
     }
 }
 
@@ -207,6 +235,18 @@ impl Nodes {
                 && (node.registration.role, node.health) != (Role::Gateway, Health::Expired)
             {
                 node.health = change.health;
+            }
+        }
+    }
+
+    /// After a restore, every acceptor other than `fenced_acceptors` counts as gone.
+    pub fn expire_unfenced_acceptors(&mut self, fenced_acceptors: &[NodeId]) {
+        for (id, node) in &mut self.0 {
+            if node.registration.role == Role::Acceptor && !node.is_removed {
+                node.health = match fenced_acceptors.contains(id) {
+                    true => Health::Up,
+                    false => Health::Expired,
+                };
             }
         }
     }

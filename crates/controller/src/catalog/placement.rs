@@ -1,209 +1,200 @@
-//! Chooses nodes. Each choice is the minimum of a ranking, and ties go to the lowest node id.
+//! The nodes that the leader has chosen for a command.
 //!
-//! A full compute node is avoided, and overcommitted if there is no better one: most writers are
-//! idle, so their number proves no shortage. Only the autoscaler waits for room.
+//! The catalog has no opinion on a choice, so the rules can change without a new cluster version. It
+//! only refuses a placement whose premises another command has changed since the leader read them.
 
-use tenure_protocol::{NodeId, Role, Size, WriterId, WriterLocation};
+use tenure_protocol::{ClusterVersion, NodeId, Revision, Role, WriterId, WriterLocation};
 
-use super::{Connectivity, Database, Handoff, HandoffRequester, Instance, NodeEntry, Nodes};
+use super::editor::EditResult;
+use super::{Catalog, CatalogError, Database, Handoff, Instance, NodeEntry, Nodes};
 
-/// Ranks `size` first, then larger sizes from the nearest, then smaller ones.
-fn rank_size(node: &NodeEntry, size: Size) -> (bool, u8) {
-    let node_size = node.registration.size.unwrap_or(size);
-    (node_size < size, (node_size as u8).abs_diff(size as u8))
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Placement {
+    /// The revision of the catalog that the choice is based on.
+    pub revision: Revision,
+    /// The database's writer at `revision`.
+    pub previous_writer: Option<WriterId>,
+    /// For a new writer or candidate. `None` if no compute node qualifies.
+    pub shard: Option<ComputeShard>,
+    /// `None` changes neither the acceptors nor a membership change in progress.
+    pub acceptors: Option<ReplicaChange>,
+    pub page_servers: Option<ReplicaChange>,
 }
 
-/// The margin keeps creations and deletions from moving databases back and forth.
-fn exceeds_load(database_count: u32, other_count: u32) -> bool {
-    database_count > other_count + other_count / 4 + 1
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct ComputeShard {
+    pub node: NodeId,
+    pub shard: u16,
 }
 
-impl Handoff {
-    /// Returns whether a writer on `node` fulfils the request. A writer that must leave accepts any size.
-    pub(super) fn accepts_node(&self, node: &NodeEntry) -> bool {
-        let id = node.get_id();
-        self.from_node.as_ref() != Some(id)
-            && self.request.node.as_ref().is_none_or(|target| target == id)
-            && (matches!(
-                self.request.requester,
-                HandoffRequester::Drain | HandoffRequester::LinkFault
-            ) || node.registration.size == Some(self.size))
-    }
-
-    /// Returns whether the writer may move from a node with `current` to one with `candidate`.
-    pub fn accepts_connectivity(&self, candidate: Connectivity, current: Connectivity) -> bool {
-        match self.request.requester {
-            HandoffRequester::LinkFault => candidate.is_better_than(current),
-            _ => candidate.rank() <= current.rank(),
-        }
-    }
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct ReplicaChange {
+    /// Empty for a new database.
+    pub previous: Vec<NodeId>,
+    pub next: Vec<NodeId>,
 }
 
-impl Nodes {
-    /// Chooses the node for a wake or failover. Any node that is up is better than none.
-    pub(super) fn choose_writer_node(
-        &self,
-        database: &Database,
-        avoided_node: Option<&NodeId>,
-    ) -> Option<&NodeEntry> {
-        let (size, handoff) = (database.size, database.get_active_handoff());
-        self.iter_role(Role::Compute)
-            .filter(|node| node.is_up())
-            .min_by_key(|node| {
-                let connectivity = self.get_connectivity(&node.link_faults, database);
-                (
-                    connectivity.count_cuts(),
-                    node.is_draining,
-                    connectivity.rank(),
-                    handoff.is_some_and(|handoff| !handoff.accepts_node(node)),
-                    !node.has_room_for(size),
-                    rank_size(node, size),
-                    connectivity.sort_grades(),
-                    connectivity.controllers,
-                    avoided_node == Some(node.get_id()),
-                    node.get_utilization(),
-                )
-            })
-    }
-
-    pub(super) fn choose_candidate_node(
-        &self,
-        database: &Database,
-        handoff: &Handoff,
-        writer_node: &NodeId,
-    ) -> Option<&NodeEntry> {
-        let get_connectivity =
-            |node: &NodeEntry| self.get_connectivity(&node.link_faults, database);
-        let current = get_connectivity(&self[writer_node]);
-        self.iter_role(Role::Compute)
-            .filter(|node| node.is_eligible() && node.get_id() != writer_node)
-            .filter(|node| handoff.accepts_node(node))
-            .filter(|node| handoff.accepts_connectivity(get_connectivity(node), current))
-            .filter(|node| match handoff.request.requester {
-                HandoffRequester::Operator | HandoffRequester::Drain => true,
-                HandoffRequester::Autoscaler => node.has_writer_capacity(),
-                HandoffRequester::LinkFault => {
-                    node.has_writer_capacity() || current.count_cuts() > 0
-                }
-            })
-            .min_by_key(|node| {
-                (
-                    get_connectivity(node).rank(),
-                    self[writer_node].get_link_fault(node.get_id()),
-                    handoff.to_nodes.contains(node.get_id()),
-                    !node.has_room_for(handoff.size),
-                    rank_size(node, handoff.size),
-                    get_connectivity(node).sort_grades(),
-                    node.get_utilization(),
-                )
-            })
-    }
-
-    /// Chooses an acceptor or page server to join `replicas`, outside their failure domains if
-    /// possible. It is ineligible only if every other one is.
-    pub(super) fn choose_replica_node(
-        &self,
-        role: Role,
-        replicas: &[NodeId],
-        excluded: &[NodeId],
-    ) -> Option<&NodeEntry> {
-        let count_domain_peers = |node: &NodeEntry| {
-            let domain = &node.registration.failure_domain;
-            let is_in_domain = |id: &&NodeId| &self[id].registration.failure_domain == domain;
-            match domain {
-                Some(_) => replicas.iter().filter(is_in_domain).count(),
-                None => 0,
-            }
+impl Placement {
+    pub(super) fn is_outdated(&self, nodes: &Nodes) -> bool {
+        let has_registered = |node: &NodeEntry| node.incarnation > self.revision;
+        let is_shard_lost = self.shard.as_ref().is_some_and(|shard| {
+            (nodes.get(&shard.node)).is_none_or(|node| !node.is_up() || has_registered(node))
+        });
+        let has_removed_node = |change: &ReplicaChange| {
+            let mut added = change
+                .next
+                .iter()
+                .filter(|id| !change.previous.contains(id));
+            added.any(|id| nodes.get(id).is_none())
         };
-        self.iter_role(role)
-            .filter(|node| !replicas.contains(node.get_id()) && !excluded.contains(node.get_id()))
-            .min_by_key(|node| {
-                (
-                    node.health,
-                    node.is_draining,
-                    node.is_disk_full,
-                    count_domain_peers(node),
-                    node.database_count,
-                )
-            })
+        is_shard_lost
+            || (self.acceptors.iter().chain(&self.page_servers)).any(has_removed_node)
+            // Only a registration adds a zone, or moves an acceptor to another.
+            || (self.acceptors.is_some() && nodes.iter_role(Role::Acceptor).any(has_registered))
     }
 }
 
-impl Nodes {
-    /// Returns whether [`Self::plan_rebalancing`] can move any database.
-    pub fn are_page_servers_unbalanced(&self) -> bool {
-        let page_servers = self
-            .iter_role(Role::PageServer)
-            .filter(|node| node.is_eligible());
-        let counts: Vec<_> = page_servers.map(|node| node.database_count).collect();
-        let extremes = counts.iter().max().zip(counts.iter().min());
-        extremes.is_some_and(|(max_count, min_count)| exceeds_load(*max_count, *min_count))
-    }
-
-    /// Returns the index of a page server of `database` that has over a quarter more databases than
-    /// a spare one, such as one that has just joined, with that spare.
-    pub fn plan_rebalancing(&self, database: &Database) -> Option<(usize, &NodeId)> {
-        let current = &database.page_servers;
-        let node_count = self
-            .iter_role(Role::PageServer)
-            .filter(|node| node.is_eligible())
-            .count();
-        // Only a fair share of the databases may move, or the awake ones, planned first, all would.
-        let hash = database.id.0.wrapping_mul(0x9e37_79b9_7f4a_7c15) >> 32;
-        if node_count <= current.len()
-            || hash as usize % node_count >= current.len()
-            || !current.iter().all(|id| self[id].is_up())
-        {
-            return None;
-        }
-        let index = (0..current.len()).max_by_key(|index| self[&current[*index]].database_count)?;
-        let mut remaining = current.clone();
-        let replaced = &self[&remaining.remove(index)];
-        let spare = self.choose_replica_node(Role::PageServer, &remaining, current)?;
-        let shares_domain = |node: &NodeEntry| {
-            let domain = &node.registration.failure_domain;
-            let is_in_domain = |id: &NodeId| &self[id].registration.failure_domain == domain;
-            domain.is_some() && remaining.iter().any(is_in_domain)
-        };
-        let is_worthwhile = spare.is_eligible()
-            && shares_domain(spare) <= shares_domain(replaced)
-            && exceeds_load(replaced.database_count, spare.database_count);
-        is_worthwhile.then(|| (index, spare.get_id()))
-    }
-}
-
-impl NodeEntry {
-    pub fn get_max_writer_count(&self) -> u32 {
-        (self.registration.max_writer_count).map_or(u32::MAX, u32::from)
-    }
-
-    pub fn has_writer_capacity(&self) -> bool {
-        self.database_count < self.get_max_writer_count()
-    }
-
-    /// A full node of the right size is better than a smaller one, whose cache may not suffice.
-    fn has_room_for(&self, size: Size) -> bool {
-        self.has_writer_capacity() && self.registration.size >= Some(size)
-    }
-
-    /// Returns the fraction of the capacity that is in use, with 32 fractional bits.
-    fn get_utilization(&self) -> u64 {
-        (u64::from(self.database_count) << 32) / u64::from(self.get_max_writer_count())
-    }
-
-    /// Places writer `id` on this compute node's least loaded shard.
-    pub(super) fn place_instance(&self, id: WriterId) -> Instance {
-        let shard = (0..self.registration.shard_count)
-            .min_by_key(|shard| self.shard_loads.get(shard).copied().unwrap_or(0))
-            .unwrap_or(0);
+impl ComputeShard {
+    pub(super) fn build_instance(&self, nodes: &Nodes, id: WriterId) -> Instance {
+        let node = &nodes[&self.node];
         Instance {
             location: WriterLocation {
                 id,
-                node: self.get_peer(),
-                shard,
+                node: node.get_peer(),
+                shard: self.shard,
             },
-            node_incarnation: self.incarnation,
+            node_incarnation: node.incarnation,
             is_marked_lost: false,
+        }
+    }
+}
+
+impl Catalog {
+    pub fn requires_placements(&self) -> bool {
+        self.get_version() >= ClusterVersion(5)
+    }
+
+    pub(super) fn get_node_chooser<'a>(&self, placement: Option<&'a Placement>) -> NodeChooser<'a> {
+        match self.requires_placements() {
+            true => NodeChooser::Leader(placement),
+            false => NodeChooser::LegacyRules,
+        }
+    }
+}
+
+/// Where the command that is being applied gets its nodes from.
+#[derive(Clone, Copy)]
+pub(super) enum NodeChooser<'a> {
+    LegacyRules,
+    /// `None` if the command needed no node in the state that the leader saw.
+    Leader(Option<&'a Placement>),
+}
+
+fn require_choice<T>(choice: Option<T>) -> EditResult<T> {
+    choice.ok_or(CatalogError::PlacementOutdated)
+}
+
+impl NodeChooser<'_> {
+    pub fn choose_writer(
+        self,
+        nodes: &Nodes,
+        database: &Database,
+    ) -> EditResult<Option<ComputeShard>> {
+        let Self::Leader(placement) = self else {
+            let previous_node = database
+                .get_assignment()
+                .map(|it| &it.writer.location.node.id);
+            return Ok(
+                (nodes.choose_writer_node(database, previous_node)).map(NodeEntry::choose_shard)
+            );
+        };
+        Ok(require_choice(placement)?.shard.clone())
+    }
+
+    /// `revision` is that of the command, which may itself have requested `handoff`.
+    pub fn choose_candidate(
+        self,
+        nodes: &Nodes,
+        database: &Database,
+        handoff: &Handoff,
+        revision: Revision,
+    ) -> EditResult<Option<ComputeShard>> {
+        let assignment = database.get_assignment().ok_or(CatalogError::Stale)?;
+        let writer = &assignment.writer.location;
+        let Self::Leader(placement) = self else {
+            let node = nodes.choose_candidate_node(database, handoff, &writer.node.id);
+            return Ok(node.map(NodeEntry::choose_shard));
+        };
+        let is_current = |placement: &&Placement| {
+            let node = placement.shard.as_ref().map(|shard| &nodes[&shard.node]);
+            placement.previous_writer == Some(writer.id)
+                && (database.handoffs.last())
+                    .is_none_or(|last| last.id.0 <= placement.revision.0 || last.id.0 == revision.0)
+                && node.is_none_or(NodeEntry::is_eligible)
+        };
+        Ok(require_choice(placement.filter(is_current))?.shard.clone())
+    }
+
+    /// Returns the acceptors and the page servers of a new database.
+    pub fn choose_replicas(
+        self,
+        nodes: &Nodes,
+        acceptor_count: usize,
+    ) -> EditResult<(Vec<NodeId>, Vec<NodeId>)> {
+        let Self::Leader(placement) = self else {
+            return nodes.choose_replicas(acceptor_count);
+        };
+        let placement = require_choice(placement)?;
+        let acceptors = require_choice(placement.acceptors.as_ref())?;
+        let page_servers = require_choice(placement.page_servers.as_ref())?;
+        Ok((acceptors.next.clone(), page_servers.next.clone()))
+    }
+
+    /// Returns the acceptors with which a branch or import finishes its creation.
+    pub fn choose_first_acceptors(
+        self,
+        nodes: &Nodes,
+        database: &Database,
+    ) -> EditResult<Vec<NodeId>> {
+        let Self::LegacyRules = self else {
+            return self.choose_next_acceptors(nodes, database);
+        };
+        let mut acceptors = database.acceptors.clone();
+        while nodes.replace_one_acceptor(&mut acceptors) {}
+        Ok(acceptors)
+    }
+
+    /// Returns the acceptors that the log should move to, which may be its current ones.
+    pub fn choose_next_acceptors(
+        self,
+        nodes: &Nodes,
+        database: &Database,
+    ) -> EditResult<Vec<NodeId>> {
+        let Self::Leader(placement) = self else {
+            return Ok(nodes.choose_next_acceptors(database));
+        };
+        match &require_choice(placement)?.acceptors {
+            None => Ok(database.get_target_acceptors().to_vec()),
+            Some(change) if change.previous == database.acceptors => Ok(change.next.clone()),
+            Some(_) => Err(CatalogError::PlacementOutdated),
+        }
+    }
+
+    /// Returns `None` if the page servers stay.
+    pub fn choose_page_servers(
+        self,
+        nodes: &Nodes,
+        database: &Database,
+    ) -> EditResult<Option<Vec<NodeId>>> {
+        let Self::Leader(placement) = self else {
+            return Ok(nodes.choose_page_servers(database));
+        };
+        match &require_choice(placement)?.page_servers {
+            None => Ok(None),
+            Some(change) if change.previous == database.page_servers => {
+                Ok(Some(change.next.clone()))
+            }
+            Some(_) => Err(CatalogError::PlacementOutdated),
         }
     }
 }

@@ -10,9 +10,10 @@ use tenure_protocol::messages::page_server::{AcceptorRecord, BorrowedObject};
 use tenure_protocol::{CatalogId, ClusterVersion, DatabaseId, Epoch, Lsn, NodeId, Revision, Role};
 
 use super::editor::{EditResult, Editor};
+use super::placement::NodeChooser;
 use super::{
-    Catalog, CatalogError, Database, Effect, Health, HealthChange, Lifecycle, NewDatabase, Outcome,
-    Usage, storage,
+    Catalog, CatalogError, Database, Effect, Lifecycle, NewDatabase, Outcome, Placement, Usage,
+    storage,
 };
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -47,6 +48,8 @@ pub struct RestoredDatabase {
     pub borrowed_objects: Vec<BorrowedObject>,
     pub is_suspended: bool,
     pub usage: Usage,
+    /// `None` below cluster version 5.
+    pub placement: Option<Placement>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -180,16 +183,7 @@ impl Catalog {
     }
 
     fn finish_restoration(&mut self, fenced_acceptors: &[NodeId]) -> EditResult {
-        let acceptors = self.nodes.iter_role(Role::Acceptor);
-        let changes = acceptors.map(|node| HealthChange {
-            node: node.get_id().clone(),
-            incarnation: node.incarnation,
-            health: match fenced_acceptors.contains(node.get_id()) {
-                true => Health::Up,
-                false => Health::Expired,
-            },
-        });
-        self.nodes.set_health(changes.collect());
+        self.nodes.expire_unfenced_acceptors(fenced_acceptors);
         self.acceptor_records.required_ids.clear();
         for restored in self.restored_databases.take().unwrap_or_default() {
             let mut database = self.build_restored_entry(restored)?;
@@ -208,14 +202,11 @@ impl Catalog {
     fn build_restored_entry(&self, restored: RestoredDatabase) -> EditResult<Database> {
         let acceptor_count = restored.definition.acceptor_count;
         let id = Revision(restored.id.0);
-        let mut database = storage::place_database(&self.nodes, id, restored.definition)?;
-        database.acceptors = restored.holders;
-        database.acceptors.truncate(acceptor_count);
-        while database.acceptors.len() < acceptor_count
-            && let Some(node) =
-                (self.nodes).choose_replica_node(Role::Acceptor, &database.acceptors, &[])
-        {
-            database.acceptors.push(node.get_id().clone());
+        let chooser = self.get_node_chooser(restored.placement.as_ref());
+        let mut database = storage::place_database(&self.nodes, chooser, id, restored.definition)?;
+        if let NodeChooser::LegacyRules = chooser {
+            database.acceptors =
+                (self.nodes).choose_restored_acceptors(restored.holders, acceptor_count);
         }
         database.config_revision = self.revision;
         database.is_suspended = restored.is_suspended;
@@ -232,6 +223,7 @@ impl Catalog {
             version: self.get_version(),
             time_us: self.time_us,
             nodes: &self.nodes,
+            chooser,
             revision: self.revision,
             database,
         };

@@ -4,47 +4,23 @@
 //! each step. The last step waits until the new set holds everything that the old one committed:
 //! a writer reports that for an awake log, and for a sealed one a majority adopts the seal.
 
-use tenure_protocol::{DatabaseId, Lsn, NodeId, Revision, Role, Seal, Term};
+use tenure_protocol::{DatabaseId, Lsn, NodeId, Revision, Seal, Term};
 
 use super::editor::{EditResult, Editor};
+use super::placement::NodeChooser;
 use super::{
     CatalogError, Cleanup, Database, History, Lifecycle, NewDatabase, Nodes, Uploader, Usage,
     grade_alternative, grade_current,
 };
 
-/// A database has this many page servers if the cluster does.
-const PAGE_SERVER_COUNT: usize = 2;
-
 /// Returns the entry of a new database, sealed at term 0 and LSN 0.
 pub(super) fn place_database(
     nodes: &Nodes,
+    chooser: NodeChooser,
     revision: Revision,
     new_database: NewDatabase,
 ) -> EditResult<Database> {
-    let choose_replicas = |role, required_count, max_count| {
-        let mut replicas = Vec::new();
-        while replicas.len() < max_count
-            && let Some(node) = nodes.choose_replica_node(role, &replicas, &[])
-            && (replicas.len() < required_count || !node.is_draining)
-        {
-            replicas.push(node.get_id().clone());
-        }
-        match replicas.len() {
-            actual_count if actual_count < required_count => Err(CatalogError::TooFewNodes {
-                role,
-                required_count,
-                actual_count,
-            }),
-            _ => Ok(replicas),
-        }
-    };
-    let acceptor_count = new_database.acceptor_count;
-    let acceptors = choose_replicas(Role::Acceptor, acceptor_count, acceptor_count)?;
-    let mut page_servers = choose_replicas(Role::PageServer, 1, PAGE_SERVER_COUNT)?;
-    // The first page server uploads and serves reads, so equally loaded ones take turns.
-    let rotation = nodes[&page_servers[0]].database_count as usize % page_servers.len();
-    page_servers.rotate_left(rotation);
-    page_servers.sort_by_key(|id| !nodes[id].is_up());
+    let (acceptors, page_servers) = chooser.choose_replicas(nodes, new_database.acceptor_count)?;
     Ok(Database {
         id: DatabaseId(revision.0),
         name: new_database.name,
@@ -69,55 +45,29 @@ pub(super) fn place_database(
     })
 }
 
-impl Nodes {
-    /// Replaces the least healthy of `acceptors` that needs it, and returns whether it did.
-    pub(super) fn replace_one_acceptor(&self, acceptors: &mut Vec<NodeId>) -> bool {
-        let Some(index) = (0..acceptors.len())
-            .filter(|index| self[&acceptors[*index]].needs_replacement())
-            .max_by_key(|index| self[&acceptors[*index]].health)
-        else {
-            return false;
-        };
-        let replaced = acceptors.remove(index);
-        let spare = self
-            .choose_replica_node(Role::Acceptor, acceptors, std::slice::from_ref(&replaced))
-            .filter(|node| node.is_eligible());
-        acceptors.insert(index, spare.map_or(replaced, |node| node.get_id().clone()));
-        spare.is_some()
-    }
-}
-
 impl Editor<'_> {
-    pub(super) fn repair_storage(&mut self) {
-        self.repair_page_servers();
+    pub(super) fn repair_storage(&mut self) -> EditResult {
+        self.repair_page_servers()?;
         if self.database.get_assignment().is_some() {
             self.repair_uploader();
         }
-        self.repair_acceptors();
+        self.repair_acceptors()
     }
 
-    fn repair_acceptors(&mut self) {
+    fn repair_acceptors(&mut self) -> EditResult {
         let database = &self.database;
         // Every term of a joint membership needs a majority of `acceptors`, so the other set may
         // change at any time. A new change waits for the previous one's last term to be won.
         let is_sealed = database.get_seal().is_some();
-        let mut next_acceptors = match &database.next_acceptors {
-            Some(next_acceptors) => next_acceptors.clone(),
-            None if is_sealed || self.is_membership_elected() => database.acceptors.clone(),
-            None => return,
-        };
-        let is_failed_joiner =
-            |id: &NodeId| !database.acceptors.contains(id) && self.nodes[id].needs_replacement();
-        if next_acceptors.iter().any(is_failed_joiner) {
-            next_acceptors.clone_from(&database.acceptors);
+        if database.next_acceptors.is_none() && !is_sealed && !self.is_membership_elected() {
+            return Ok(());
         }
-        if next_acceptors == database.acceptors {
-            while self.nodes.replace_one_acceptor(&mut next_acceptors) {}
-        }
+        let next_acceptors = self.chooser.choose_next_acceptors(self.nodes, database)?;
         let next_acceptors = Some(next_acceptors).filter(|next| *next != database.acceptors);
         if next_acceptors != database.next_acceptors {
             self.set_membership(database.acceptors.clone(), next_acceptors);
         }
+        Ok(())
     }
 
     pub(super) fn swap_sealed_acceptors(&mut self, seal: Seal) -> EditResult {
@@ -216,46 +166,20 @@ impl Editor<'_> {
     }
 
     /// Page servers hold only a cache, so they are replaced without copying anything.
-    fn repair_page_servers(&mut self) {
-        let nodes = self.nodes;
-        let current = self.database.page_servers.clone();
-        let is_awake = self.database.get_assignment().is_some();
-        let is_urgent = is_awake && !current.iter().any(|id| nodes[id].is_up());
-        let (mut chosen, mut replaced): (Vec<_>, Vec<_>) = current
-            .iter()
-            .cloned()
-            .partition(|id| !is_urgent && !nodes[id].needs_replacement());
-        while chosen.len() < PAGE_SERVER_COUNT
-            && let Some(spare) = nodes.choose_replica_node(Role::PageServer, &chosen, &current)
-            && spare.is_eligible()
-        {
-            chosen.push(spare.get_id().clone());
-        }
-        // Without a spare, a failed page server stays because it may return, and a draining one
-        // stays only if no other is up.
-        let has_live_server = chosen.iter().any(|id| nodes[id].is_up());
-        replaced.retain(|id| {
-            let is_kept =
-                chosen.len() < PAGE_SERVER_COUNT && !(nodes[id].is_draining && has_live_server);
-            if is_kept {
-                chosen.push(id.clone());
-            }
-            !is_kept
-        });
-        if replaced.is_empty() && chosen.len() == current.len() {
-            let Some((index, spare)) = nodes.plan_rebalancing(&self.database) else {
-                return;
-            };
-            chosen = current;
-            replaced.push(std::mem::replace(&mut chosen[index], spare.clone()));
-        }
+    fn repair_page_servers(&mut self) -> EditResult {
+        let Some(chosen) = (self.chooser).choose_page_servers(self.nodes, &self.database)? else {
+            return Ok(());
+        };
+        let mut replaced = std::mem::take(&mut self.database.page_servers);
+        replaced.retain(|id| !chosen.contains(id));
         self.database.page_servers = chosen;
         self.database.config_revision = self.revision;
-        if is_awake {
+        if self.database.get_assignment().is_some() {
             for page_server in replaced {
                 self.detach_page_server(page_server);
             }
         }
+        Ok(())
     }
 
     /// Each page server process that uploads gets its own generation, even after a restart.

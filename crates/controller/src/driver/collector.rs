@@ -191,7 +191,7 @@ impl Controller {
             return Some(None);
         }
         let repair = DatabaseCommand::RepairUploader;
-        if self.read_catalog(|catalog| catalog.has_effect(id, &repair)) {
+        if self.read_catalog(|catalog| catalog.has_effect(id, &repair, None)) {
             self.propose_edit(id, repair).await.ok()?;
         }
         let released_lsn = fetch_released_lsn(self, id).await.ok()?;

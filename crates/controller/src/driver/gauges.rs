@@ -37,6 +37,11 @@ pub(super) async fn update_gauges(controller: Arc<Controller>) -> Infallible {
                 .filter(|fault| **fault != LinkFault::Recovering)
                 .count();
             gauge!("tenure_controller_faulty_links").set(fault_count as f64);
+            let zone_report = controller.zone_report.lock();
+            for (role, count) in zone_report.count_databases_at_risk(catalog.get_nodes()) {
+                gauge!("tenure_controller_databases_at_zone_risk", "role" => role.to_string())
+                    .set(count as f64);
+            }
         });
         tokio::time::sleep(UPDATE_INTERVAL).await;
     }

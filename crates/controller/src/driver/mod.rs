@@ -24,6 +24,7 @@ mod term_records;
 mod usage;
 mod versions;
 mod wakes;
+mod zones;
 
 use std::convert::Infallible;
 use std::sync::Arc;
@@ -33,17 +34,17 @@ use parking_lot::Mutex;
 use rustc_hash::{FxHashMap, FxHashSet};
 use tenure_node::{Node, get_unix_time_us};
 use tenure_protocol::messages::page_server::StoreWrite;
-use tenure_protocol::{DatabaseId, NodeId, Revision};
+use tenure_protocol::{ClusterVersion, DatabaseId, NodeId, Revision};
 use tokio::sync::Notify;
 use tokio::task::JoinSet;
 use tokio::time::Instant;
 
 use crate::Options;
 use crate::catalog::{
-    Catalog, CatalogError, Command, Database, DatabaseCommand, Effect, Nodes, ProposalTime,
-    RestoreStep, Uptime,
+    Catalog, CatalogError, Command, Database, DatabaseCommand, Effect, LogEntry, Nodes, Outcome,
+    ProposalTime, RestoreStep, Uptime,
 };
-use crate::planner::FailureDetector;
+use crate::planner::{FailureDetector, Placer, ZoneReport};
 use crate::raft::{Replica, ReplicaError};
 use crate::requests::{RequestError, Watchers};
 use clients::NodeClients;
@@ -79,6 +80,8 @@ pub(crate) struct Controller {
     replace_after: Duration,
     scale_down_after: Duration,
     failure_detector: Mutex<FailureDetector>,
+    placer: Placer,
+    pub zone_report: Mutex<ZoneReport>,
     probe_requested: Notify,
     work_queue: WorkQueue,
     collection_schedule: collector::Schedule,
@@ -116,6 +119,8 @@ impl Controller {
                 replace_after,
             )
             .into(),
+            placer: Placer::default(),
+            zone_report: Mutex::default(),
             probe_requested: Notify::new(),
             work_queue: WorkQueue::default(),
             collection_schedule: collector::Schedule::default(),
@@ -157,6 +162,7 @@ impl Controller {
                 tasks.spawn(gauges::update_gauges(Arc::clone(self)));
                 tasks.spawn(wakes::admit_wakes(Arc::clone(self)));
                 tasks.spawn(scaling::scale_databases(Arc::clone(self)));
+                tasks.spawn(zones::audit_zones(Arc::clone(self)));
                 tasks.spawn(usage::record_usage(Arc::clone(self)));
                 tasks.spawn(Arc::clone(self).resynchronize());
             }
@@ -234,16 +240,7 @@ impl Controller {
         let version = self.choose_proposal_version(&command)?;
         let controller = Arc::clone(self);
         let task = tokio::spawn(async move {
-            let proposal = Proposal {
-                command: command.clone(),
-                time: ProposalTime {
-                    time_us: get_unix_time_us(),
-                    uptime: Some(controller.get_uptime()),
-                },
-                version,
-            };
-            let result = controller.replica.propose(proposal).await;
-            let result = result.map(|(_, applied)| applied);
+            let result = controller.commit_with_placement(&command, version).await;
             match &result {
                 Ok((revision, outcome)) => {
                     tracing::debug!(%revision, ?command, ?outcome, "applied");
@@ -261,6 +258,37 @@ impl Controller {
         });
         let (revision, outcome) = task.await.map_err(|_| ReplicaError::Unavailable)??;
         Ok((revision, outcome?))
+    }
+
+    /// Chooses the nodes for `command`, and again if a concurrent command outdates the choice.
+    async fn commit_with_placement(
+        &self,
+        command: &Command,
+        min_version: ClusterVersion,
+    ) -> Result<(Revision, Outcome), ReplicaError> {
+        let mut attempt_count = 0;
+        loop {
+            attempt_count += 1;
+            let (version, reservation) = self.read_catalog(|catalog| {
+                (
+                    catalog.get_version().max(min_version),
+                    self.placer.reserve_nodes(catalog, command),
+                )
+            });
+            let entry = LogEntry {
+                command: command.clone(),
+                time: ProposalTime {
+                    time_us: get_unix_time_us(),
+                    uptime: Some(self.get_uptime()),
+                },
+                placement: reservation.get_placement().cloned(),
+            };
+            let (_, (revision, outcome)) =
+                self.replica.propose(Proposal { entry, version }).await?;
+            if let Some(outcome) = reservation.finish_attempt(outcome, attempt_count) {
+                return Ok((revision, outcome));
+            }
+        }
     }
 
     pub async fn propose_edit(
@@ -302,8 +330,11 @@ impl Controller {
                 self.work_queue.request_scan();
                 self.watchers.notify_all();
             }
-            Command::CreateDatabase(_)
-            | Command::RecordUsage(_)
+            // One of its nodes may have begun to drain since it was chosen.
+            Command::CreateDatabase(_) => self
+                .work_queue
+                .schedule_database(DatabaseId(revision.0), None),
+            Command::RecordUsage(_)
             | Command::BindObjectStore(_)
             | Command::SetSkippedPins { .. }
             | Command::RequireAcceptors(_)

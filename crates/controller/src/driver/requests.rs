@@ -93,7 +93,7 @@ impl requests::Leader for Arc<Controller> {
 
     fn find_command(&self, revision: Revision) -> Option<(Command, u64)> {
         let proposal = self.replica.find_command(revision.get_index())?;
-        Some((proposal.command, proposal.time.time_us))
+        Some((proposal.entry.command, proposal.entry.time.time_us))
     }
 
     fn list_validated_ids(&self) -> Vec<DatabaseId> {

@@ -6,12 +6,11 @@ use tenure_node::get_build;
 use tenure_protocol::{ClusterVersion, Epoch, Revision};
 
 use crate::catalog::stored::{self, Stored};
-use crate::catalog::{Catalog, Command, Outcome, ProposalTime, RestoreStep};
+use crate::catalog::{Catalog, Command, LogEntry, Outcome, RestoreStep};
 use crate::raft::{Payload, StateMachine};
 
 pub struct Proposal {
-    pub command: Command,
-    pub time: ProposalTime,
+    pub entry: LogEntry,
     /// The format to encode in. Applying a command does not depend on it.
     pub version: ClusterVersion,
 }
@@ -25,14 +24,12 @@ fn decode_stored<T: Stored>(bytes: &[u8]) -> io::Result<T> {
 
 impl Payload for Proposal {
     fn encode(&self) -> Vec<u8> {
-        stored::encode_value(&(self.command.clone(), self.time), self.version)
+        stored::encode_value(&self.entry, self.version)
     }
 
     fn decode(bytes: &[u8]) -> io::Result<Self> {
-        let (command, time) = decode_stored(bytes)?;
         Ok(Self {
-            command,
-            time,
+            entry: decode_stored(bytes)?,
             version: ClusterVersion::NEWEST,
         })
     }
@@ -53,9 +50,11 @@ impl StateMachine for Catalog {
     type Outcome = (Revision, Outcome);
 
     fn apply(&mut self, index: Revision, proposal: Proposal) -> Self::Outcome {
-        self.set_time(proposal.time.time_us, proposal.time.uptime);
+        let entry = proposal.entry;
+        self.set_time(entry.time.time_us, entry.time.uptime);
         let revision = self.get_revision().get_epoch().build_revision(index.0);
-        (revision, Self::apply(self, revision, proposal.command))
+        let outcome = self.apply_with_placement(revision, entry.command, entry.placement.as_ref());
+        (revision, outcome)
     }
 
     fn is_restored(&self) -> bool {
@@ -67,7 +66,7 @@ impl StateMachine for Catalog {
     }
 
     fn get_proposal_epoch(proposal: &Proposal) -> Epoch {
-        match proposal.command {
+        match proposal.entry.command {
             // The catalog may refuse this step.
             Command::Restore(_, RestoreStep::Begin { .. }) => Epoch::ZERO,
             Command::Restore(epoch, _) => epoch,

@@ -66,6 +66,61 @@ impl CommandGenerator {
         }
     }
 
+    /// Returns `None` below version 5. Some placements are missing or outdated.
+    pub fn generate_placement(
+        &mut self,
+        catalog: &Catalog,
+        command: &Command,
+    ) -> Option<Placement> {
+        let database = match command {
+            Command::Database(id, _) => catalog.get_entry(*id),
+            Command::History(id, _) => catalog.get_creation(*id).map(|it| &it.database),
+            Command::CreateDatabase(_) | Command::BeginCreation { .. } => None,
+            _ => return None,
+        };
+        let mut placement = self.draw_placement(catalog, database)?;
+        match self.draw_below(40) {
+            0 => return None,
+            1 => placement.revision.0 -= self.draw_below(REGISTRATION_COUNT),
+            2 => placement = self.draw_placement(catalog, None)?,
+            _ => {}
+        }
+        Some(placement)
+    }
+
+    fn draw_placement(
+        &mut self,
+        catalog: &Catalog,
+        database: Option<&Database>,
+    ) -> Option<Placement> {
+        if self.version < ClusterVersion(5) {
+            return None;
+        }
+        let nodes = catalog.get_nodes();
+        let mut draw_change = |role, count, previous: Option<&Vec<NodeId>>| {
+            let ids = nodes.iter_role(role).map(|node| node.get_id().clone());
+            let change = ReplicaChange {
+                previous: previous.cloned().unwrap_or_default(),
+                next: ids.skip(self.draw_below(2) as usize).take(count).collect(),
+            };
+            (!change.next.is_empty() && (previous.is_none() || self.draw_bool())).then_some(change)
+        };
+        let acceptors = draw_change(Role::Acceptor, 3, database.map(|it| &it.acceptors));
+        let page_servers = draw_change(Role::PageServer, 2, database.map(|it| &it.page_servers));
+        let compute_node = self.choose_item(nodes.iter_role(Role::Compute).filter(|it| it.is_up()));
+        Some(Placement {
+            revision: catalog.get_revision(),
+            previous_writer: (database.and_then(Database::get_assignment))
+                .map(|it| it.writer.location.id),
+            shard: compute_node.map(|node| ComputeShard {
+                node: node.get_id().clone(),
+                shard: self.draw_below(2) as u16,
+            }),
+            acceptors,
+            page_servers,
+        })
+    }
+
     fn draw_below(&mut self, bound: u64) -> u64 {
         self.state = self
             .state
@@ -190,6 +245,7 @@ impl CommandGenerator {
                 definition: self.generate_definition(),
                 log: logs[index],
                 holders: acceptors,
+                placement: self.draw_placement(catalog, None),
                 usage: Usage::default(),
                 borrowed_objects: Vec::new(),
                 is_suspended: self.version >= ClusterVersion(3) && self.draw_bool(),
@@ -381,6 +437,7 @@ impl CommandGenerator {
                 is_confirmed: self.draw_bool(),
                 reason: String::new(),
             },
+            23 if self.version >= ClusterVersion(5) => DatabaseCommand::SpreadStorage,
             23..25 => DatabaseCommand::RepairStorage,
             25 => DatabaseCommand::RepairUploader,
             26 => DatabaseCommand::SwapSealedAcceptors(database.get_seal()?),

@@ -86,12 +86,13 @@ fn apply_random_commands(
             catalog.get_revision().next(),
             generator.generate_command(&catalog),
         );
+        let placement = generator.generate_placement(&catalog, &command);
         catalog.set_time(time_us, None);
         let mut unchanged = catalog.clone();
         unchanged
             .apply(revision, Command::SetHealth(Vec::new()))
             .unwrap();
-        let outcome = catalog.apply(revision, command.clone());
+        let outcome = catalog.apply_with_placement(revision, command.clone(), placement.as_ref());
         hasher.update(&[outcome.is_ok().into()]);
         if catalog != unchanged {
             effective_variants.extend(stored::list_variants(&command));

@@ -8,6 +8,7 @@
 //!
 //! [`FailureDetector`] turns probe results into the health of nodes and links.
 //! [`Admission`] decides when a wake may start, and [`Autoscaler`] when a database changes its size.
+//! [`Placer`] chooses the nodes for each command, and [`ZoneAudit`] finds what a zone's loss would harm.
 
 mod admission;
 mod autoscaler;
@@ -19,10 +20,14 @@ mod link_faults;
 mod membership;
 mod ownership;
 mod pass;
+mod placement;
 mod restoration;
 mod stop;
 mod suspension;
 mod writer;
+mod zone_audit;
+mod zone_report;
+mod zones;
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -39,7 +44,11 @@ pub use ownership::{
     StoreMismatch, StoreProblem, check_backup_store, check_commit_times, check_record_times,
     check_store,
 };
+use placement::has_effect;
+pub use placement::{Placer, Reservation, apply_placed_command, place_restored_databases};
 pub use restoration::{Damage, DamagedDatabase, Inventory, Restoration, plan_restoration};
+pub use zone_audit::{AUDIT_STEP_INTERVAL, ZoneAudit};
+pub use zone_report::ZoneReport;
 
 use crate::catalog::{Catalog, Database, DatabaseCommand};
 use calls::CallTable;
@@ -136,7 +145,7 @@ pub fn iter_unsettled_databases(catalog: &Catalog) -> impl Iterator<Item = &Data
         .filter(|node| node.needs_replacement() && node.database_count > 0)
         .map(|node| node.get_id())
         .collect();
-    let is_unbalanced = nodes.are_page_servers_unbalanced();
+    let is_unbalanced = placement::are_page_servers_unbalanced(nodes);
     catalog.iter_entries().filter(move |database| {
         let is_stored_on =
             |id: &&NodeId| database.acceptors.contains(id) || database.page_servers.contains(id);
@@ -144,6 +153,6 @@ pub fn iter_unsettled_databases(catalog: &Catalog) -> impl Iterator<Item = &Data
             || database.next_acceptors.is_some()
             || !database.cleanups.is_empty()
             || replaced_nodes.iter().any(is_stored_on)
-            || (is_unbalanced && nodes.plan_rebalancing(database).is_some())
+            || (is_unbalanced && placement::needs_rebalancing(nodes, database))
     })
 }

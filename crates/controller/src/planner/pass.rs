@@ -7,7 +7,7 @@ use tenure_protocol::messages::page_server::LogSource;
 use tenure_protocol::{HandoffId, Revision, WriterId};
 
 use super::calls::CallEntry;
-use super::{Call, Plan, Planner, Reply};
+use super::{Call, Plan, Planner, Reply, has_effect};
 use crate::catalog::{Catalog, Database, DatabaseCommand, Instance, Nodes};
 
 /// A timer starts at the first pass that asks about it, and ends at the first that does not.
@@ -56,8 +56,7 @@ impl Pass<'_> {
     /// Proposes `command`, unless the catalog would reject or ignore it. What a command requires
     /// is thus written once, in the catalog.
     pub fn propose_command(&mut self, command: DatabaseCommand) {
-        if !self.planner.is_command_in_flight && self.catalog.has_effect(self.database.id, &command)
-        {
+        if !self.planner.is_command_in_flight && has_effect(self.catalog, self.database, &command) {
             self.planner.is_command_in_flight = true;
             self.plan.command = Some(command);
         }

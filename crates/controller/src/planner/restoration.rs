@@ -363,6 +363,7 @@ pub fn plan_restoration(
                 is_suspended,
                 usage,
                 log,
+                placement: None,
                 holders: logs.iter().map(|(node, _)| node.clone()).collect(),
                 borrowed_objects: index
                     .filter(|_| log != RestoredLog::Deleted)

@@ -41,6 +41,7 @@ impl From<RequestError> for ControllerError {
                 | CatalogError::OtherCatalog
                 | CatalogError::OtherObjectStore
                 | CatalogError::NoComputeNode
+                | CatalogError::PlacementOutdated
                 | CatalogError::CandidateNotServing,
             ) => Self::Unavailable(error.to_string()),
             RequestError::Catalog(_)

@@ -6,11 +6,7 @@ use tenure_controller::catalog::{
 use tenure_protocol::messages::page_server::{BorrowedObject, CollectionReport};
 use tenure_protocol::{DatabaseId, Lsn};
 
-use crate::script::{NODES, build_create_command, build_registration};
-
-fn apply_command(catalog: &mut Catalog, command: Command) -> Outcome {
-    catalog.apply(catalog.get_revision().next(), command)
-}
+use crate::script::{NODES, apply_command, build_create_command, build_registration};
 
 fn begin_branch(catalog: &mut Catalog, name: &str, ancestor: DatabaseId) -> DatabaseId {
     let Command::CreateDatabase(database) = build_create_command(name) else {

@@ -3,7 +3,9 @@
 use tenure_controller::catalog::{
     Catalog, CatalogError, Command, DatabaseCommand, RestoreStep, RestoredDatabase, RestoredLog,
 };
-use tenure_controller::planner::{Damage, Inventory, Restoration, plan_restoration};
+use tenure_controller::planner::{
+    Damage, Inventory, Restoration, place_restored_databases, plan_restoration,
+};
 use tenure_protocol::messages::acceptor_control::FencedLog;
 use tenure_protocol::messages::append::LogPosition;
 use tenure_protocol::messages::page_server::{StoredDatabase, StoredIndex};
@@ -61,9 +63,7 @@ fn plan_inventory(backup: &Catalog, inventory: &Inventory) -> Restoration {
 }
 
 fn apply_command(catalog: &mut Catalog, command: Command) -> Result<(), CatalogError> {
-    catalog
-        .apply(catalog.get_revision().next(), command)
-        .map(drop)
+    crate::script::apply_command(catalog, command).map(drop)
 }
 
 fn begin_restoration() -> Catalog {
@@ -169,10 +169,12 @@ fn restored_databases_get_new_terms_seals_and_writers() {
     let ids = [DatabaseId(1000), DatabaseId(1001)];
     let [first, second] = ids.map(|id| RestoredDatabase { id, ..open.clone() });
     let mut catalog = begin_restoration();
-    let step = RestoreStep::AddDatabases(vec![sealed, first, second]);
+    let fenced_acceptors = Vec::from_iter(NODES[..3].iter().map(|name| (*name).into()));
+    let (nodes, databases) = (catalog.get_nodes().clone(), vec![sealed, first, second]);
+    let databases = place_restored_databases(nodes, &fenced_acceptors, databases).unwrap();
+    let step = RestoreStep::AddDatabases(databases);
     apply_command(&mut catalog, Command::Restore(EPOCH, step)).unwrap();
     assert_eq!(catalog.iter_entries().count(), 0);
-    let fenced_acceptors = NODES[..3].iter().map(|name| (*name).into()).collect();
     let step = RestoreStep::Finish { fenced_acceptors };
     apply_command(&mut catalog, Command::Restore(EPOCH, step)).unwrap();
 

@@ -7,7 +7,7 @@ use tenure_controller::catalog::{
     Assignment, Catalog, Command, Database, DatabaseCommand, Effect, Handoff, HandoffRequest,
     HandoffRequester, Health, HealthChange, NewDatabase, Outcome, stored,
 };
-use tenure_controller::planner::{Call, CallId, Planner, Reply};
+use tenure_controller::planner::{Call, CallId, Planner, Reply, apply_placed_command};
 use tenure_protocol::messages::acceptor_control::AcceptorResponse;
 use tenure_protocol::messages::compute_control::{ComputeRequest, ComputeResponse};
 use tenure_protocol::messages::controller::{Registration, ScramVerifier, WriterRequest};
@@ -92,6 +92,10 @@ pub fn build_create_command(name: &str) -> Command {
     }))
 }
 
+pub fn apply_command(catalog: &mut Catalog, command: Command) -> Outcome {
+    apply_placed_command(catalog, catalog.get_revision().next(), command)
+}
+
 pub fn build_handoff_command(size: Option<Size>, node: Option<&str>) -> DatabaseCommand {
     DatabaseCommand::RequestHandoff(HandoffRequest {
         requester: HandoffRequester::Operator,
@@ -161,7 +165,7 @@ impl Script {
     /// Applies `command` and then every command that the planner proposes.
     pub fn apply_command(&mut self, command: Command) -> Outcome {
         let revision = Revision(self.catalog.get_revision().0 + 2);
-        let outcome = self.catalog.apply(revision, command);
+        let outcome = apply_placed_command(&mut self.catalog, revision, command);
         self.run_planner();
         outcome
     }
@@ -184,7 +188,7 @@ impl Script {
             };
             let revision = self.catalog.get_revision().next();
             let command = Command::Database(self.id, command);
-            self.catalog.apply(revision, command).unwrap();
+            apply_placed_command(&mut self.catalog, revision, command).unwrap();
             self.planner.finish_command();
         }
         panic!("the planner proposes without end: {:#?}", self.get_entry());

@@ -6,7 +6,9 @@ use tenure_protocol::messages::acceptor_control::AcceptorRequest;
 use tenure_protocol::messages::controller::WriterRequest;
 use tenure_protocol::{Lsn, Revision, Seal, Term, TermGrant};
 
-use crate::script::{Script, build_create_command, build_registration, list_names, unwrap_grant};
+use crate::script::{
+    Script, apply_command, build_create_command, build_registration, list_names, unwrap_grant,
+};
 
 /// Returns the digits of each set's acceptors, such as `"123+124"`.
 fn describe_membership(grant: &TermGrant) -> String {
@@ -54,7 +56,7 @@ fn create_joint_script() -> Script {
 #[test]
 fn replicas_spread_over_failure_domains_and_load() {
     let mut catalog = Catalog::default();
-    let mut apply = |command| catalog.apply(catalog.get_revision().next(), command);
+    let mut apply = |command| apply_command(&mut catalog, command);
     let outcome = apply(build_create_command("early"));
     assert!(matches!(outcome, Err(CatalogError::TooFewNodes { .. })));
     apply(Command::Register(build_registration("pages-1", 0))).unwrap();

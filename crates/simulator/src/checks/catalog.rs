@@ -16,6 +16,7 @@ use crate::runtime::check;
 impl Oracle {
     pub fn check_catalog_change(&self, previous: &Catalog, catalog: &Catalog, command: &Command) {
         self.snapshots.record_catalog_change(catalog, command);
+        self.zones.check_memberships(catalog);
         if let Command::SetLinkFaults(changes) = command {
             check_link_faults(changes);
         }

@@ -82,7 +82,7 @@ async fn trust_waiting_disks() -> bool {
         if !(cluster.raft).read_catalog(|catalog| catalog.iter_entries().any(is_blocked)) {
             continue;
         }
-        if cluster.faults.get_outdated_acceptor() == Some(node) {
+        if cluster.faults.is_outdated(node) {
             cluster.oracle.check_histories();
             return false;
         }
@@ -172,6 +172,11 @@ fn check_operations_ended() -> Verdict {
             Err("a member is gone or does not count")
         } else if (database.cleanups.iter()).any(|it| Some(it.get_node().into()) != destroyed) {
             Err("a cleanup is pending")
+        } else if cluster.has_three_zones(destroyed)
+            && !database.acceptors.is_empty()
+            && !cluster.oracle.zones.is_spread(database.id)
+        {
+            Err("a zone has a majority of the log")
         } else {
             Ok(())
         }

@@ -4,6 +4,7 @@
 mod catalog;
 pub mod liveness;
 mod snapshots;
+mod zones;
 
 use std::cell::{Cell, RefCell};
 use std::collections::{BTreeMap, BTreeSet};
@@ -21,6 +22,7 @@ use crate::runtime::{check, get_time};
 #[derive(Default)]
 pub struct Oracle {
     pub snapshots: snapshots::Snapshots,
+    pub zones: zones::Zones,
     histories: RefCell<BTreeMap<DatabaseId, History>>,
     value_count: Cell<Value>,
     executed_values: RefCell<BTreeSet<Value>>,
@@ -181,13 +183,24 @@ impl Oracle {
 /// P1: a record commits only once a majority has synced it. A disk may have been damaged since.
 fn check_durability(database: DatabaseId, lsn: Lsn, record: &Bytes) {
     let cluster = get_cluster();
-    let disks = cluster.disks.borrow();
-    let copies = disks.iter().filter(|(node, disk)| {
-        cluster.faults.damaged_acceptor.get() == Some(**node)
-            || (disk.logs.get(&database)).is_some_and(|log| log.has_record(lsn, record))
+    let (disks, damaged) = (
+        cluster.disks.borrow(),
+        cluster.faults.damaged_acceptors.borrow(),
+    );
+    let intact_copies = disks.iter().filter(|(node, disk)| {
+        !damaged.contains(node)
+            && (disk.logs.get(&database)).is_some_and(|log| log.has_record(lsn, record))
     });
+    // The damaged disks are in one zone, which has one member of the log.
+    let holders = Vec::from_iter(
+        intact_copies
+            .map(|(node, _)| node)
+            .chain(damaged.first())
+            .copied(),
+    );
     check!(
-        copies.count() >= 2,
+        holders.len() >= 2,
         "durability: database {database} committed LSN {lsn} without two synced copies"
     );
+    cluster.oracle.zones.check_copies(database, lsn, holders);
 }

@@ -46,7 +46,7 @@ pub fn restart_acceptor(node: NodeIndex, event: Event) {
         if candidate.is_some() {
             spawn(restart_node(node, ProcessState::PoweredOff));
         }
-        if restarting.has_process() && cluster.faults.reserve_damage(restarting) {
+        if restarting.has_process() && cluster.faults.reserve_damage(&[restarting]) {
             kill_process(restarting, ProcessState::Exited);
             if let Some(disk) = cluster.disks.borrow_mut().get_mut(&restarting) {
                 disk.lose_power();

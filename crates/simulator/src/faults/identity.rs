@@ -16,7 +16,7 @@ pub async fn supersede_acceptor(node: NodeIndex) {
     let Some(predecessor) = predecessor.filter(|it| !it.is_superseded.get()) else {
         return;
     };
-    if cluster.faults.reserve_damage(node) {
+    if cluster.faults.reserve_damage(&[node]) {
         predecessor.is_superseded.set(true);
         cluster.disks.borrow_mut().insert(node, Default::default());
         spawn_on(node, run_acceptor());

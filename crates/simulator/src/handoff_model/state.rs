@@ -10,6 +10,7 @@ use tenure_controller::catalog::{
     Assignment, Catalog, CatalogError, Command, DatabaseCommand, Effect, HandoffRequest,
     HandoffRequester, Instance, Outcome,
 };
+use tenure_controller::planner::apply_placed_command;
 use tenure_protocol::messages::append::{AcceptorMessage, ProposerMessage};
 use tenure_protocol::messages::compute_control::*;
 use tenure_protocol::messages::controller::{ControllerError, ControllerResponse, WriterRequest};
@@ -266,7 +267,8 @@ impl State {
 
     fn apply_command(&mut self, command: Command) -> Outcome {
         let mut catalog = (*self.catalog.0).clone();
-        let outcome = catalog.apply(catalog.get_revision().next(), command);
+        let revision = catalog.get_revision().next();
+        let outcome = apply_placed_command(&mut catalog, revision, command);
         self.catalog = catalog.into();
         outcome
     }

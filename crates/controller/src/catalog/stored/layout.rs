@@ -65,6 +65,7 @@ store_enums! {
         20 since 3 => SetSuspended(is_suspended),
         21 => SetInitialPageCount(page_count),
         30 since 4 => DeferSeal { stop },
+        50 since 5 => SpreadStorage,
     }
     WriterRequest {
         0 => RenewTerm { held_term, is_final_lsn_outstanding },
@@ -128,6 +129,10 @@ store_structs! {
     AcceptorRecord { revision, addresses, disk_ids }
     AccessChange { database, revision }
     DiskStatus { id, is_new }
+    LogEntry { command, time, placement since 5 }
+    Placement { revision, previous_writer, shard, acceptors, page_servers }
+    ComputeShard { node, shard }
+    ReplicaChange { previous, next }
     ProposalTime { time_us, uptime since 4 }
     Uptime { process_nonce, elapsed }
     StoreOwner { catalog, store_id }
@@ -197,6 +202,7 @@ store_structs! {
     Creation { database, ancestor }
     RestoredDatabase {
         id, definition, log, holders, borrowed_objects, usage since 2, is_suspended since 3,
+        placement since 5,
     }
 
     Usage { reported, awake_time, page_time, updated_at }

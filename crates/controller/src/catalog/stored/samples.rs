@@ -537,12 +537,29 @@ fn list_cleanups() -> Vec<Cleanup> {
     ]
 }
 
+#[rustfmt::skip]
+pub fn list_placed_commands() -> Vec<(&'static str, Command, Option<Placement>)> {
+    let placement = Some(Placement {
+        revision: Revision(500),
+        previous_writer: Some(WriterId(501)),
+        shard: Some(ComputeShard { node: "c1".into(), shard: 502 }),
+        acceptors: Some(ReplicaChange { previous: vec!["a1".into()], next: vec!["a2".into()] }),
+        page_servers: Some(ReplicaChange { previous: Vec::new(), next: vec!["p1".into()] }),
+    });
+    let restored = RestoredDatabase { placement: placement.clone(), ..list_restored_databases().remove(0) };
+    vec![
+        ("spread_storage", Command::Database(DatabaseId(503), DatabaseCommand::SpreadStorage), placement),
+        ("restore_placed_database", Command::Restore(Epoch(1), RestoreStep::AddDatabases(vec![restored])), None),
+    ]
+}
+
 fn list_restored_databases() -> Vec<RestoredDatabase> {
     let build_entry = |log| RestoredDatabase {
         id: DatabaseId(87),
         definition: build_definition(),
         log,
         holders: vec!["a1".into()],
+        placement: None,
         is_suspended: false,
         usage: Usage::default(),
         borrowed_objects: vec![BORROWED_OBJECT],

@@ -9,7 +9,7 @@ use base64::prelude::{BASE64_STANDARD, Engine};
 use tenure_golden::{assert_stored_golden, get_golden_path};
 
 use super::*;
-use crate::catalog::{Catalog, Command, ProposalTime, SettingsPatch};
+use crate::catalog::{Catalog, Command, LogEntry, ProposalTime, SettingsPatch};
 
 const NEWEST: ClusterVersion = ClusterVersion::NEWEST;
 const PROPOSAL_TIME: ProposalTime = ProposalTime {
@@ -34,7 +34,7 @@ pub(crate) fn list_variants(value: &impl Stored) -> BTreeSet<(&'static str, &'st
 
 #[derive(Debug, PartialEq)]
 enum Sample {
-    LogEntry((Command, ProposalTime)),
+    LogEntry(LogEntry),
     Snapshot(Catalog),
 }
 
@@ -56,9 +56,21 @@ impl Sample {
 
 fn iter_samples() -> impl Iterator<Item = (&'static str, Sample)> {
     let commands = samples::list_commands().into_iter();
+    let commands = commands
+        .map(|(name, command)| (name, command, None))
+        .chain(samples::list_placed_commands());
     let catalogs = samples::list_catalogs().into_iter();
     commands
-        .map(|(name, command)| (name, Sample::LogEntry((command, PROPOSAL_TIME))))
+        .map(|(name, command, placement)| {
+            (
+                name,
+                Sample::LogEntry(LogEntry {
+                    command,
+                    time: PROPOSAL_TIME,
+                    placement,
+                }),
+            )
+        })
         .chain(catalogs.map(|(name, catalog)| (name, Sample::Snapshot(catalog))))
 }
 

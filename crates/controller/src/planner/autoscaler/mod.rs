@@ -273,7 +273,7 @@ impl Decision<'_> {
         });
         self.history.requested_at = self.now;
         self.history.is_withdrawing = false;
-        (self.catalog.has_effect(self.database.id, &command)).then_some(command)
+        super::has_effect(self.catalog, self.database, &command).then_some(command)
     }
 
     fn evaluate_active_handoff(&mut self, handoff: &Handoff) -> Option<DatabaseCommand> {

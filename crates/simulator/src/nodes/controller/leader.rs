@@ -6,8 +6,11 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use futures::future::join3;
-use tenure_controller::catalog::{Catalog, Command, Outcome};
-use tenure_controller::planner::{Call, FailureDetector, Planner, Reply, iter_unsettled_databases};
+use tenure_controller::catalog::{Catalog, Command, DatabaseCommand, Outcome};
+use tenure_controller::planner::{
+    AUDIT_STEP_INTERVAL, Call, FailureDetector, Placer, Planner, Reply, ZoneAudit,
+    iter_unsettled_databases,
+};
 use tenure_controller::requests::{Watchers, fetch_head_lsn, fetch_oldest_snapshot};
 use tenure_protocol::messages::links::NetworkPath;
 use tenure_protocol::messages::page_server::PageServerRequest;
@@ -33,6 +36,7 @@ pub struct Leader {
     pub is_deposed: Cell<bool>,
     pub has_stepped_down: Cell<bool>,
     pub watchers: Watchers,
+    pub placer: Placer,
     pub detector: RefCell<FailureDetector>,
     /// Set when the detector may have work before its next round.
     pub needs_detector_turn: Cell<bool>,
@@ -55,6 +59,7 @@ impl Leader {
             is_deposed: Cell::new(false),
             has_stepped_down: Cell::new(false),
             watchers: Watchers::default(),
+            placer: Placer::default(),
             changed: Signal::default(),
             planners: RefCell::default(),
             ready_databases: RefCell::default(),
@@ -66,7 +71,11 @@ impl Leader {
             join3(
                 task_leader.run_planners(),
                 task_leader.monitor_nodes(),
-                futures::future::join(task_leader.collect_garbage(), task_leader.check_heads()),
+                join3(
+                    task_leader.collect_garbage(),
+                    task_leader.check_heads(),
+                    task_leader.audit_zones(),
+                ),
             )
             .await;
         });
@@ -135,6 +144,18 @@ impl Leader {
             let has_work =
                 || self.has_stepped_down.get() || !self.ready_databases.borrow().is_empty();
             run_with_timeout(timeout, self.changed.wait_until(has_work)).await;
+        }
+    }
+
+    async fn audit_zones(&self) {
+        let mut audit = ZoneAudit::default();
+        while !self.has_stepped_down.get() {
+            let ids = audit.run_step(&self.catalog.borrow(), get_local_time());
+            for id in ids {
+                self.propose_command(Command::Database(id, DatabaseCommand::SpreadStorage))
+                    .await;
+            }
+            sleep(AUDIT_STEP_INTERVAL).await;
         }
     }
 

@@ -10,7 +10,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use futures::channel::oneshot;
-use tenure_controller::catalog::{Catalog, Command, Outcome};
+use tenure_controller::catalog::{Catalog, Command, Outcome, Placement};
 use tenure_protocol::Role;
 
 use super::leader::Leader;
@@ -21,10 +21,16 @@ use crate::runtime::{NodeIndex, Signal, run_with_timeout, sleep, spawn_on, trace
 
 const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(100);
 
+struct Proposal {
+    command: Command,
+    placement: Option<Placement>,
+    sender: oneshot::Sender<Outcome>,
+}
+
 #[derive(Default)]
 pub struct Raft {
     leader: RefCell<Option<Rc<Leader>>>,
-    proposals: RefCell<VecDeque<(Command, oneshot::Sender<Outcome>)>>,
+    proposals: RefCell<VecDeque<Proposal>>,
     is_election_requested: Cell<bool>,
     successor: Cell<Option<NodeIndex>>,
     changed: Signal,
@@ -69,18 +75,40 @@ impl Raft {
 
     /// Returns `None` if the leader changes first. The command may then have committed or not.
     pub async fn propose(&self, command: Command) -> Option<Outcome> {
-        let (sender, receiver) = oneshot::channel();
-        self.proposals.borrow_mut().push_back((command, sender));
-        self.changed.notify_all();
-        receiver.await.ok()
+        let (leader, mut attempt_count) = (self.get_leader(), 0);
+        loop {
+            attempt_count += 1;
+            let reservation =
+                self.read_catalog(|catalog| leader.placer.reserve_nodes(catalog, &command));
+            let (sender, receiver) = oneshot::channel();
+            self.proposals.borrow_mut().push_back(Proposal {
+                command: command.clone(),
+                placement: reservation.get_placement().cloned(),
+                sender,
+            });
+            self.changed.notify_all();
+            match reservation.finish_attempt(receiver.await.ok()?, attempt_count) {
+                Some(outcome) => return Some(outcome),
+                None if leader.is_deposed.get() => return None,
+                None => record_event(Event::PlacementOutdated),
+            }
+        }
     }
 
     fn commit_proposal(&self) -> Option<(Outcome, oneshot::Sender<Outcome>)> {
-        let (command, sender) = self.proposals.borrow_mut().pop_front()?;
+        let Proposal {
+            command,
+            placement,
+            sender,
+        } = self.proposals.borrow_mut().pop_front()?;
         let leader = self.get_leader();
         let previous = leader.catalog.borrow().clone();
         let revision = previous.get_revision().next();
-        let outcome = leader.catalog.borrow_mut().apply(revision, command.clone());
+        let outcome = (leader.catalog.borrow_mut()).apply_with_placement(
+            revision,
+            command.clone(),
+            placement.as_ref(),
+        );
         trace!("revision {revision}: {command:?} => {outcome:?}");
         if outcome.is_ok() {
             let (oracle, catalog) = (&get_cluster().oracle, leader.catalog.borrow());

@@ -1,0 +1,124 @@
+//! Chooses the compute shard of a writer or candidate.
+//!
+//! A full node is avoided, and overcommitted if there is no better one: most writers are idle, so
+//! their number proves no shortage. Only the autoscaler waits for capacity. Writers go to the least
+//! utilized zone, so that a zone's loss fails over no more than its share of the capacity.
+
+use std::collections::BTreeMap;
+
+use tenure_protocol::{Role, Size};
+
+use super::loads::Fleet;
+use crate::catalog::{ComputeShard, Database, Handoff, HandoffRequester, NodeEntry};
+use crate::planner::zones::is_same_zone;
+
+impl<'a> Fleet<'a> {
+    /// Chooses the shard for a wake or failover. Any node that is up is better than none.
+    pub(super) fn choose_writer(self, database: &Database) -> Option<ComputeShard> {
+        let handoff = database.get_active_handoff();
+        let previous =
+            (database.get_assignment()).map(|it| &self.nodes[&it.writer.location.node.id]);
+        // The other nodes in the zone of one that is down may be about to be found down too.
+        let is_avoided = |node: &NodeEntry| {
+            previous.is_some_and(|previous| match previous.is_up() {
+                true => previous.get_id() == node.get_id(),
+                false => is_same_zone(previous, node),
+            })
+        };
+        self.choose_shard(|node| {
+            let links = self.nodes.get_connectivity(&node.link_faults, database);
+            Some((
+                (links.count_cuts(), node.is_draining, links.rank()),
+                handoff.is_some_and(|handoff| !handoff.accepts_node(node)),
+                self.rank_capacity(node, database.size),
+                (links.sort_grades(), links.controllers),
+                is_avoided(node),
+            ))
+        })
+    }
+
+    pub(super) fn choose_candidate(
+        self,
+        database: &Database,
+        handoff: &Handoff,
+    ) -> Option<ComputeShard> {
+        let source = &self.nodes[&database.get_assignment()?.writer.location.node.id];
+        let source_links = self.nodes.get_connectivity(&source.link_faults, database);
+        let may_overcommit = match handoff.request.requester {
+            HandoffRequester::Operator | HandoffRequester::Drain => true,
+            HandoffRequester::Autoscaler => false,
+            HandoffRequester::LinkFault => source_links.count_cuts() > 0,
+        };
+        self.choose_shard(|node| {
+            let (id, links) = (
+                node.get_id(),
+                self.nodes.get_connectivity(&node.link_faults, database),
+            );
+            let is_allowed = node.is_eligible()
+                && id != source.get_id()
+                && handoff.accepts_node(node)
+                && handoff.accepts_connectivity(links, source_links)
+                && (may_overcommit || self.has_writer_capacity(node));
+            is_allowed.then(|| {
+                (
+                    (links.rank(), source.get_link_fault(id)),
+                    handoff.to_nodes.contains(id),
+                    self.rank_capacity(node, handoff.size),
+                    links.sort_grades(),
+                )
+            })
+        })
+    }
+
+    /// The writer that a restore gives an open log never starts. A failover replaces it.
+    pub(super) fn choose_placeholder_writer(self) -> Option<ComputeShard> {
+        // The node may restart with fewer shards before the restore finishes.
+        (self.choose_shard(|_| Some(()))).map(|chosen| ComputeShard { shard: 0, ..chosen })
+    }
+
+    fn has_writer_capacity(self, node: &NodeEntry) -> bool {
+        self.get_load(node) < node.get_max_writer_count()
+    }
+
+    /// A full node of the right size is better than a smaller one, whose cache may not suffice.
+    fn rank_capacity(self, node: &NodeEntry, size: Size) -> (bool, (bool, u8)) {
+        let has_capacity = self.has_writer_capacity(node) && node.registration.size >= Some(size);
+        (!has_capacity, node.rank_size(size))
+    }
+
+    /// Among the nodes that are up and have the lowest rank, chooses the least loaded zone, then node,
+    /// then shard. `rank_node` returns `None` for a node that does not qualify.
+    fn choose_shard<R: Ord>(
+        self,
+        rank_node: impl Fn(&NodeEntry) -> Option<R>,
+    ) -> Option<ComputeShard> {
+        let nodes = self
+            .nodes
+            .iter_role(Role::Compute)
+            .filter(|node| node.is_up());
+        let ranked = Vec::from_iter(nodes.filter_map(|node| Some((rank_node(node)?, node))));
+        let best_rank = ranked.iter().map(|(rank, _)| rank).min()?;
+        let best_nodes = ranked.iter().filter(|(rank, _)| rank == best_rank);
+        let best_nodes = Vec::from_iter(best_nodes.map(|(_, node)| (*node, self.get_load(node))));
+
+        // The load and the capacity of each zone. Here, the nodes without a zone form one.
+        let mut zones = BTreeMap::<Option<&'a str>, (u64, u64)>::new();
+        for (node, load) in &best_nodes {
+            let (zone_load, capacity) = zones.entry(node.get_zone()).or_default();
+            *zone_load += u64::from(*load);
+            *capacity += u64::from(node.get_max_writer_count());
+        }
+        let (node, _) = best_nodes.into_iter().min_by_key(|(node, load)| {
+            let (zone_load, capacity) = zones[&node.get_zone()];
+            (
+                (u128::from(zone_load) << 64) / u128::from(capacity),
+                node.compute_utilization(*load),
+            )
+        })?;
+        let shards = 0..node.registration.shard_count;
+        Some(ComputeShard {
+            node: node.get_id().clone(),
+            shard: shards.min_by_key(|shard| self.get_shard_load(node, *shard))?,
+        })
+    }
+}
