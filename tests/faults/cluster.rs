@@ -37,9 +37,18 @@ impl Deref for FaultCluster {
 
 impl FaultCluster {
     pub async fn start(arguments: &[&str]) -> Self {
+        Self::start_with_executable(None, arguments).await
+    }
+
+    /// `None` is this build.
+    pub async fn start_with_executable(executable: Option<&str>, arguments: &[&str]) -> Self {
         let gateways = format!("--gateways={GATEWAY_COUNT}");
         let common = ["--no-restart", "--compute=small=3", &gateways];
-        let cluster = TestCluster::start(&[&common, arguments].concat()).await;
+        let mut cluster = TestCluster::new(&[&common, arguments].concat(), &[]);
+        if let Some(executable) = executable {
+            cluster.install_executable(executable);
+        }
+        cluster.start_again().await;
         let cluster = Self {
             proxied_nodes: None,
             cluster,
@@ -128,19 +137,31 @@ impl FaultCluster {
     pub fn undo_fault(&self, fault: Fault, id: &str) {
         eprintln!("Undo {fault:?} {id}");
         match fault {
-            Fault::Kill => {
-                let entry = (id.to_owned(), self.count_registrations(id));
-                self.past_registration_counts.borrow_mut().extend([entry]);
-                self.start_node(id);
-            }
+            Fault::Kill => self.start_killed_node(id, |_| {}),
             Fault::Pause => self.resume_node(id),
         }
     }
 
+    fn start_killed_node(&self, id: &str, edit_argv: impl FnOnce(&mut Vec<String>)) {
+        let entry = (id.to_owned(), self.count_registrations(id));
+        self.past_registration_counts.borrow_mut().extend([entry]);
+        self.start_node_with(id, edit_argv);
+    }
+
     /// Starts the nodes together, and waits until they are `up`.
     pub async fn start_nodes(&self, ids: &[impl AsRef<str>]) {
-        for id in ids {
-            self.undo_fault(Fault::Kill, id.as_ref());
+        self.start_nodes_with(ids, |_, _| {}).await;
+    }
+
+    /// Like [`Self::start_nodes`]. `edit_argv` gets each node's id and argv.
+    pub async fn start_nodes_with(
+        &self,
+        ids: &[impl AsRef<str>],
+        edit_argv: impl Fn(&str, &mut Vec<String>),
+    ) {
+        for id in ids.iter().map(AsRef::as_ref) {
+            eprintln!("Start {id}");
+            self.start_killed_node(id, |argv| edit_argv(id, argv));
         }
         for id in ids {
             self.wait_until_up(id.as_ref()).await;

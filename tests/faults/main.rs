@@ -17,6 +17,7 @@ mod observers;
 mod promises;
 mod quiet_database;
 mod run;
+mod zone_layout;
 
 mod benchmark;
 mod controllers;
@@ -31,5 +32,6 @@ mod partitions;
 mod planted_violations;
 mod random_mix;
 mod restarts;
+mod zones;
 
 use tenure_test_support as support;

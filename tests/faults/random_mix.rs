@@ -4,20 +4,23 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use rand::rngs::SmallRng;
-use rand::seq::{IndexedRandom, IteratorRandom};
+use rand::seq::{IndexedRandom, IteratorRandom, SliceRandom};
 use rand::{RngExt, SeedableRng};
 use reqwest::Method;
+use serde_json::json;
 
 use crate::churn::Churn;
 use crate::cluster::{Fault, FaultCluster};
-use crate::disk_damage::{DAMAGES, Disk};
+use crate::disk_damage::{DAMAGES, Damage, Disk};
 use crate::fault_intervals::Subject;
 use crate::promises::Faults;
 use crate::quiet_database::QuietDatabase;
 use crate::run::Run;
 use crate::support::{wait_for_value, wait_until};
+use crate::zone_layout::{list_unspread_databases, list_zone_nodes};
 
 const EVENT_COUNT: usize = 80;
+const EVENT_COUNT_PER_ZONE: usize = 20;
 const MAX_EVENT_INTERVAL_MS: u64 = 400;
 const MAX_FAULT_COUNT: usize = 4;
 const ADMIN_TIMEOUT: Duration = Duration::from_millis(500);
@@ -42,11 +45,93 @@ struct Schedule<'a> {
     severity: Severity,
     random: SmallRng,
     faults: BTreeMap<String, Fault>,
-    disks: BTreeMap<&'static str, Disk>,
+    disks: BTreeMap<String, Disk>,
     handoff_path: Option<String>,
 }
 
-impl Schedule<'_> {
+impl<'a> Schedule<'a> {
+    fn new(run: &'a Run<'a>, severity: Severity, default_seed: u64) -> Self {
+        let seed = std::env::var("TENURE_FAULT_SEED").map_or(default_seed, |seed| {
+            default_seed + 1000 * seed.parse::<u64>().unwrap()
+        });
+        eprintln!("== Seed {seed}");
+        Self {
+            run,
+            severity,
+            random: SmallRng::seed_from_u64(seed),
+            faults: BTreeMap::new(),
+            disks: BTreeMap::new(),
+            handoff_path: None,
+        }
+    }
+
+    /// Runs `event_count` events, then heals the cluster.
+    async fn run_events(&mut self, event_count: usize) {
+        for _ in 0..event_count {
+            self.run_event().await;
+        }
+        for (id, fault) in std::mem::take(&mut self.faults) {
+            self.run.cluster.undo_fault(fault, &id);
+        }
+        wait_for_failovers(self.run.cluster).await;
+        wait_for_value("the last handoff has ended", async || {
+            let state = self.run.get_status().await["handoff"]["state"].clone();
+            (!matches!(state.as_str(), Some("preparing" | "postponed" | "draining"))).then_some(())
+        })
+        .await;
+    }
+
+    /// Stops the nodes of `zone` at one instant. Later events bring them back one by one.
+    async fn stop_zone(&mut self, zone: usize, fault: Fault) {
+        let cluster = self.run.cluster;
+        let mut ids = list_zone_nodes(cluster, zone);
+        ids.retain(|id| id != "gateway-2");
+        match fault {
+            Fault::Kill => cluster.kill_nodes(&ids).await,
+            Fault::Pause => ids.iter().for_each(|id| cluster.pause_node(id)),
+        }
+        self.faults.extend(ids.into_iter().map(|id| (id, fault)));
+    }
+
+    /// Lasts until the acceptors of `zone` have expired, and creates a database and a branch then.
+    async fn interrupt_zone(&mut self, zone: usize) {
+        let cluster = self.run.cluster;
+        let fault = *[Fault::Kill, Fault::Pause]
+            .choose(&mut self.random)
+            .unwrap();
+        eprintln!("== {fault:?} zone {zone}");
+        self.stop_zone(zone, fault).await;
+        cluster.wait_for_notice("its logs stay").await;
+        self.run.wait_for_progress().await;
+        let live_zone = zone % 3 + 1;
+        for body in [
+            json!({ "name": format!("branch_{zone}"), "ancestor": { "name": "quiet" } }),
+            json!({ "name": format!("new_{zone}") }),
+        ] {
+            let call =
+                cluster.call_controller(live_zone - 1, Method::POST, "/v1/databases", Some(&body));
+            call.await.unwrap().expect_status(201);
+        }
+        assert_eq!(list_unspread_databases(cluster, live_zone).await, [""; 0]);
+    }
+
+    /// The last commits are only in `zone` and one other, because `lagging_zone` is restarting.
+    async fn destroy_zone(&mut self, zone: usize, lagging_zone: usize) {
+        eprintln!("== Destroy zone {zone}");
+        let cluster = self.run.cluster;
+        let mut lagging_ids = list_zone_nodes(cluster, lagging_zone);
+        lagging_ids.retain(|id| id.starts_with("acceptor") || id.starts_with("page-server"));
+        cluster.kill_nodes(&lagging_ids).await;
+        self.run.wait_for_progress().await;
+        self.stop_zone(zone, Fault::Kill).await;
+        self.disks
+            .values()
+            .for_each(|disk| disk.apply_damage(Damage::Empty));
+        for id in lagging_ids {
+            cluster.undo_fault(Fault::Kill, &id);
+        }
+    }
+
     async fn run_event(&mut self) {
         match self.random.random_range(0..10) {
             0..4 if self.faults.len() < MAX_FAULT_COUNT => self.inject_fault().await,
@@ -131,36 +216,15 @@ async fn wait_for_failovers(cluster: &FaultCluster) {
 }
 
 async fn run_random_mix(severity: Severity, default_seed: u64) {
-    let seed = std::env::var("TENURE_FAULT_SEED").map_or(default_seed, |seed| {
-        default_seed + 1000 * seed.parse::<u64>().unwrap()
-    });
-    eprintln!("== Seed {seed}");
     let cluster = FaultCluster::start(&["--acceptors=4"]).await;
     let quiet = QuietDatabase::create(&cluster, "quiet").await;
     let run = Run::start(&cluster).await;
-    let disks = DAMAGEABLE_IDS.map(|id| (id, Disk::copy_from_node(&cluster, id)));
+    let disks = DAMAGEABLE_IDS.map(|id| (id.to_owned(), Disk::copy_from_node(&cluster, id)));
     quiet.wake_and_stop().await;
     let churn = Churn::start(&cluster).await;
-    let mut schedule = Schedule {
-        run: &run,
-        severity,
-        random: SmallRng::seed_from_u64(seed),
-        faults: BTreeMap::new(),
-        disks: disks.into(),
-        handoff_path: None,
-    };
-    for _ in 0..EVENT_COUNT {
-        schedule.run_event().await;
-    }
-    for (id, fault) in schedule.faults {
-        cluster.undo_fault(fault, &id);
-    }
-    wait_for_failovers(&cluster).await;
-    wait_for_value("the last handoff has ended", async || {
-        let state = run.get_status().await["handoff"]["state"].clone();
-        (!matches!(state.as_str(), Some("preparing" | "postponed" | "draining"))).then_some(())
-    })
-    .await;
+    let mut schedule = Schedule::new(&run, severity, default_seed);
+    schedule.disks = disks.into();
+    schedule.run_events(EVENT_COUNT).await;
     quiet.wake_and_stop().await;
     let faults = match severity {
         Severity::Invisible => Faults::default(),
@@ -169,6 +233,41 @@ async fn run_random_mix(severity: Severity, default_seed: u64) {
             paused_gateways: [0].into(),
             ..Faults::lose_database()
         },
+    };
+    churn.check_promises(&cluster, &faults).await;
+    run.check_promises(&faults).await;
+}
+
+/// Two zones have an outage in sequence, and the third is destroyed. Random faults overlap each return.
+async fn run_zone_mix(default_seed: u64) {
+    let cluster = FaultCluster::start(&["--zones=3", "--acceptors=6"]).await;
+    let quiet = QuietDatabase::create(&cluster, "quiet").await;
+    let run = Run::start(&cluster).await;
+    let churn = Churn::start(&cluster).await;
+    let mut schedule = Schedule::new(&run, Severity::Unlimited, default_seed);
+    let mut zones = [1, 2, 3];
+    zones.shuffle(&mut schedule.random);
+    // The fault model lets every disk of one zone fail.
+    let mut damageable_ids = list_zone_nodes(&cluster, zones[2]);
+    damageable_ids.retain(|id| cluster.get_node(id).data_dir.is_some());
+    for id in damageable_ids {
+        schedule
+            .disks
+            .insert(id.clone(), Disk::copy_from_node(&cluster, &id));
+    }
+    for zone in zones {
+        match zone == zones[2] {
+            true => schedule.destroy_zone(zone, zones[1]).await,
+            false => schedule.interrupt_zone(zone).await,
+        }
+        schedule.run_events(EVENT_COUNT_PER_ZONE).await;
+        quiet.wake_and_stop().await;
+        assert_eq!(list_unspread_databases(&cluster, zone).await, [""; 0]);
+    }
+    let faults = Faults {
+        killed_gateways: [0, 2].into(),
+        paused_gateways: [0, 2].into(),
+        ..Faults::lose_database()
     };
     churn.check_promises(&cluster, &faults).await;
     run.check_promises(&faults).await;
@@ -192,4 +291,14 @@ async fn any_losses_give_no_wrong_answer_1() {
 #[tokio::test]
 async fn any_losses_give_no_wrong_answer_2() {
     run_random_mix(Severity::Unlimited, 2).await;
+}
+
+#[tokio::test]
+async fn zone_destroyed_after_outages_loses_no_commit_1() {
+    run_zone_mix(1).await;
+}
+
+#[tokio::test]
+async fn zone_destroyed_after_outages_loses_no_commit_2() {
+    run_zone_mix(2).await;
 }
