@@ -78,19 +78,19 @@ fn handle_request(shard: &Shard, request: ComputeRequest) -> ComputeResponse {
     }
 }
 
-/// Returns false while the engine commits the ids that it has only in memory. The controller then
+/// Returns false while the engine logs the exact values of its sequences. The controller then
 /// repeats its command.
 fn prepare_stop(writer: &WriterHandle) -> bool {
     let engine = writer
         .get_engine()
         .filter(|_| writer.get_machine().is_unused());
-    let Some(engine) = engine.filter(|engine| engine.has_id_floors()) else {
+    let Some(engine) = engine.filter(|engine| engine.has_inexact_marks()) else {
         return true;
     };
     let database = writer.database;
     tokio::task::spawn_local(async move {
-        if let Err(error) = engine.commit_id_floors().await {
-            tracing::warn!(%database, %error, "cannot store the ids of rolled-back transactions");
+        if let Err(error) = engine.log_exact_marks().await {
+            tracing::warn!(%database, %error, "cannot log the exact values of sequences");
         }
     });
     false

@@ -1,6 +1,6 @@
 //! The handle through which a writer uses one database.
 
-use std::cell::{Cell, RefCell};
+use std::cell::{Cell, RefCell, RefMut};
 use std::rc::Rc;
 use std::time::Duration;
 
@@ -13,7 +13,8 @@ use tenure_transaction::{Key, RowWrite, TreeId};
 use crate::connection::{Connection, ConnectionPool};
 use crate::locks::{Locks, Predictions};
 use crate::pages::{PageCache, PageStore, Version};
-use crate::request::{execute_batch, execute_request};
+use crate::request::{execute_batch, execute_request, log_exact_marks};
+use crate::sequences::{Marks, Sequences};
 use crate::session::{SessionSlot, SessionTable};
 use crate::task::{Interrupt, TaskContext};
 use crate::transaction::{Portal, Stream};
@@ -41,10 +42,21 @@ pub(crate) struct Shared {
     pub restart_count: Cell<u64>,
     pub task_context: Rc<TaskContext>,
     pub is_closed: Cell<bool>,
+    pub has_failed_exact_marks: Cell<bool>,
     last_state_sequence: Cell<u64>,
 }
 
 impl Shared {
+    pub fn get_sequences(&self) -> RefMut<'_, Sequences> {
+        self.task_context.sequences.borrow_mut()
+    }
+
+    /// Follows the commit of the transactions of `sessions`, which has stored `marks`.
+    pub fn confirm_sequences(&self, sessions: &[SessionId], marks: Marks) {
+        self.get_sequences()
+            .confirm_commit(sessions, marks, self.store.get_head().lsn);
+    }
+
     pub fn get_locks(&self) -> &Locks {
         &self.task_context.locks
     }
@@ -148,6 +160,7 @@ impl Database {
                 restart_count: Cell::new(0),
                 task_context: Rc::new(TaskContext::new(&config)),
                 is_closed: Cell::new(false),
+                has_failed_exact_marks: Cell::new(false),
                 last_state_sequence: Cell::new(0),
             }),
         };
@@ -193,6 +206,7 @@ impl Database {
     /// Aborts the session's transaction and drops its temp objects and advisory locks.
     pub fn close_session(&self, session: SessionId) {
         self.interrupt_session(session, Interrupt::Close);
+        self.shared.get_sequences().remove_session(session);
         self.shared.get_locks().remove_session(session);
     }
 
@@ -258,15 +272,16 @@ impl Database {
             .take_new_hints()
     }
 
-    /// Returns whether a later writer could repeat an id or undo a `setval` of an uncommitted transaction.
-    pub fn has_id_floors(&self) -> bool {
-        false
+    /// Returns whether a writer that starts after a stop would leave a gap in a sequence. It is false once
+    /// [`Self::log_exact_marks`] has failed, so that a database which cannot be written can still stop.
+    pub fn has_inexact_marks(&self) -> bool {
+        self.shared.get_sequences().counters.has_inexact_mark()
+            && !self.shared.has_failed_exact_marks.get()
     }
 
-    /// Commits a transaction that prevents this, unless a request is running or a freeze intervenes. An
-    /// error discards the ids, so that a database which cannot be written can still stop.
-    pub async fn commit_id_floors(&self) -> Result<(), SqlError> {
-        Ok(())
+    /// Prevents that gap, unless a request is logging marks or a freeze intervenes.
+    pub async fn log_exact_marks(&self) -> Result<(), SqlError> {
+        log_exact_marks(&self.shared).await
     }
 
     /// Applies to the transactions that begin afterwards.

@@ -37,6 +37,7 @@ mod pages;
 mod prefetch;
 mod release;
 mod request;
+mod sequences;
 mod session;
 mod sqlite;
 mod stall_budget;

@@ -65,6 +65,7 @@ impl Session {
             transaction.discard_buffer();
         }
         self.reset_connection(shared);
+        shared.get_sequences().end_transaction(id);
         shared.get_locks().release_transaction_locks(id);
     }
 

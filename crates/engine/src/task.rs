@@ -21,6 +21,7 @@ use crate::freeze::StepProgress;
 use crate::locks::Locks;
 use crate::memory::{MemoryAccount, Reservation, SqliteAccount};
 use crate::pages::PageMiss;
+use crate::sequences::{Sequences, StatementSequences};
 use crate::sqlite::TempSpace;
 use crate::stall_budget::StallBudget;
 use crate::step_inputs::StepInputs;
@@ -41,6 +42,7 @@ pub enum Interrupt {
 /// What the tasks of one database share.
 pub struct TaskContext {
     pub locks: Locks,
+    pub sequences: RefCell<Sequences>,
     pub cpu_share: CpuShare,
     pub stall_budget: StallBudget,
     /// Admits one translation at a time to a background thread.
@@ -64,6 +66,7 @@ impl TaskContext {
         Self {
             database_name: RefCell::default(),
             locks: Locks::new(&memory_account),
+            sequences: RefCell::default(),
             cpu_share: CpuShare::new(config.time_slice),
             stall_budget: StallBudget::default(),
             translation_queue: Arc::new(Semaphore::new(1)),
@@ -83,6 +86,8 @@ pub struct Task {
     pub inputs: RefCell<StepInputs>,
     /// The result of `pg_backend_pid()`.
     pub process_id: Cell<i32>,
+    /// Present from the first attempt of a write until its statement ends.
+    pub sequences: RefCell<Option<StatementSequences>>,
     pub progress: StepProgress,
     /// The transaction's `PRAGMA defer_foreign_keys`, for a statement that reads it.
     pub defers_foreign_keys: Cell<bool>,
@@ -124,6 +129,7 @@ impl Task {
             state: Cell::new(state),
             inputs: RefCell::default(),
             process_id: Cell::new(0),
+            sequences: RefCell::default(),
             progress: StepProgress::default(),
             defers_foreign_keys: Cell::new(false),
             has_changed_table_option: Cell::new(false),

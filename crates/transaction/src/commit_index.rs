@@ -288,7 +288,7 @@ impl CommitIndex {
             .unwrap_or_default()
     }
 
-    fn has_tree_changed(&self, tree: TreeId, since: Lsn) -> bool {
+    pub fn has_tree_changed(&self, tree: TreeId, since: Lsn) -> bool {
         self.floor_lsn > since
             || self
                 .tree_change_lsns

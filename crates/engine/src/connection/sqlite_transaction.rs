@@ -5,9 +5,11 @@
 //! Rollbacks and savepoints read only memory, and need no coroutine.
 
 use tenure_protocol::{SqlError, SqlState};
+use tenure_sql::schema::Namespace;
 use tenure_transaction::RowWrite;
 
 use super::Connection;
+use crate::sequences::Marks;
 
 #[derive(Default)]
 pub(super) struct SqliteSavepoints {
@@ -114,14 +116,16 @@ impl Connection {
         }
     }
 
-    /// Writes `changes` to the head, which the view must have open for writes, and commits them together
+    /// Writes `changes` and `marks` to the head, which the view must have open for writes, and commits them together
     /// with any writes to temp objects. Runs on a coroutine.
-    pub fn commit_changes(&mut self, changes: &[RowWrite]) -> Result<(), SqlError> {
+    pub fn commit_changes(&mut self, changes: &[RowWrite], marks: &Marks) -> Result<(), SqlError> {
         self.synchronize_schema()?;
         if self.handle.is_autocommit() {
             self.handle.execute_cached("BEGIN")?;
         }
         self.handle.apply_changes(changes)?;
+        self.handle
+            .write_sequence_values(Namespace::Main, &marks.values)?;
         self.commit_sqlite_transaction()?;
         self.finish_commit();
         Ok(())

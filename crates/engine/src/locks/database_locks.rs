@@ -22,6 +22,8 @@ pub struct Locks {
     pub(super) state: RefCell<LockState>,
     pub commits: RefCell<CommitIndex>,
     pub write_lock: Rc<WriteLock>,
+    /// See `request/marks.rs`. It is taken before `write_lock`, except by a holder that can be bypassed.
+    pub mark_lock: Rc<WriteLock>,
     pub predictions: RefCell<Predictions>,
     pub advisory_releases: RefCell<ReleaseHistory>,
     account: Arc<MemoryAccount>,
@@ -40,6 +42,7 @@ impl Locks {
             }),
             commits: RefCell::default(),
             write_lock: Rc::default(),
+            mark_lock: Rc::default(),
             predictions: RefCell::default(),
             advisory_releases: RefCell::default(),
             account: account.clone(),

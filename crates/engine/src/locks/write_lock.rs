@@ -12,6 +12,7 @@ use tenure_protocol::SessionId;
 #[derive(Default)]
 pub struct WriteLock {
     holder: Cell<Option<SessionId>>,
+    can_be_bypassed: Cell<bool>,
     waiters: RefCell<VecDeque<(SessionId, Waker)>>,
 }
 
@@ -24,6 +25,11 @@ pub struct WriteGuard {
 impl WriteLock {
     pub fn get_holder(&self) -> Option<SessionId> {
         self.holder.get()
+    }
+
+    /// Returns whether the holder writes private pages, beside which the marks of sequences can be logged.
+    pub fn can_be_bypassed(&self) -> bool {
+        self.can_be_bypassed.get()
     }
 
     pub fn try_acquire(self: &Rc<Self>, session: SessionId) -> Option<WriteGuard> {
@@ -60,12 +66,20 @@ impl WriteLock {
     }
 }
 
+impl WriteGuard {
+    pub fn allow_bypass(&self) {
+        self.lock.can_be_bypassed.set(true);
+    }
+}
+
 impl Drop for WriteGuard {
     fn drop(&mut self) {
         let mut waiters = self.lock.waiters.borrow_mut();
         if self.lock.holder.get() != Some(self.session) {
-            waiters.retain(|(session, _)| *session != self.session);
-        } else if let Some((session, waker)) = waiters.pop_front() {
+            return waiters.retain(|(session, _)| *session != self.session);
+        }
+        self.lock.can_be_bypassed.set(false);
+        if let Some((session, waker)) = waiters.pop_front() {
             self.lock.holder.set(Some(session));
             waker.wake();
         } else {

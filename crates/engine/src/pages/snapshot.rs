@@ -78,6 +78,21 @@ impl Snapshot {
             .prepare_commit(self.version.lsn, pages.iter_pages(), self.get_page_count())
     }
 
+    /// Like [`Self::prepare_commit`], but also undoes the commits after its version. `own_pages` must have its
+    /// contents of each page that those changed, unless that is past its end.
+    pub fn prepare_overwriting_commit(
+        &self,
+        own_pages: BTreeMap<PageNumber, StampedPage>,
+    ) -> Result<PreparedCommit, SqlError> {
+        self.add_private_pages(own_pages, self.get_page_count());
+        let pages = self.private_pages.borrow();
+        self.store.prepare_commit(
+            self.store.get_head().lsn,
+            pages.iter_pages(),
+            self.get_page_count(),
+        )
+    }
+
     /// Makes the private pages the new head.
     pub fn publish_commit(&self, commit: PreparedCommit) -> Result<(), SqlError> {
         self.store

@@ -8,7 +8,7 @@
 //! refuses every read, write and commit at another one.
 
 use std::cell::{Cell, RefCell};
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
 
 use tenure_protocol::page::{PAGE_SIZE, Page, PageNumber, ZERO_PAGE};
@@ -221,6 +221,22 @@ impl PageView {
             Access::Transaction { .. } => drop(self.snapshot.take()),
             Access::Closed | Access::Write => {}
         }
+    }
+
+    /// Omits the pages past the end. Runs on a coroutine.
+    pub fn copy_pages(
+        &self,
+        numbers: &BTreeSet<PageNumber>,
+    ) -> Result<BTreeMap<PageNumber, StampedPage>, SqlError> {
+        let copy_page = |&number: &PageNumber| {
+            let mut page = ZERO_PAGE;
+            self.read_page(number, 0, &mut page, &BufferStamp::default())?;
+            Ok((number, StampedPage::copy_from(&page)))
+        };
+        numbers
+            .range(..=self.version.get().page_count)
+            .map(copy_page)
+            .collect()
     }
 
     pub(super) fn read_page(

@@ -12,6 +12,7 @@ use super::scope::TransactionScope;
 use super::snapshots::{refresh_stale_snapshot, try_advance_reader};
 use crate::foreign_keys::DeferredPosition;
 use crate::pages::PageMiss;
+use crate::sequences::SequencePosition;
 use crate::transaction::Restart;
 
 /// A statement waits for any further page on its connection, so a scan does not keep starting again.
@@ -36,6 +37,7 @@ pub struct Attempts {
     state: SessionState,
     buffer_length: usize,
     deferred_position: DeferredPosition,
+    sequence_position: SequencePosition,
     pub had_snapshot: bool,
     miss_count: usize,
     /// How often the reads of an autocommit statement have changed before its commit.
@@ -48,6 +50,7 @@ impl Attempts {
             state: scope.context.task.state.get(),
             buffer_length: scope.transaction.buffer.len(),
             deferred_position: scope.transaction.deferred_checks.get_position(),
+            sequence_position: scope.save_sequence_position(),
             had_snapshot: scope.transaction.snapshot.is_some(),
             miss_count: 0,
             conflict_count: 0,
@@ -66,12 +69,19 @@ impl Attempts {
     ) -> Result<(), SqlError> {
         let (context, task) = (scope.context, &scope.context.task);
         scope.transaction.buffer.truncate(self.buffer_length);
+        context
+            .get_sequences()
+            .roll_back_to(context.session, self.sequence_position);
         (scope.transaction.deferred_checks).roll_back_to(&self.deferred_position);
         if scope.transaction.is_autocommit {
             scope.transaction.read_set = ReadSet::default();
         }
         if !matches!(stop, Stop::Error(_)) {
             task.state.set(self.state);
+            task.sequences
+                .borrow_mut()
+                .iter_mut()
+                .for_each(|it| it.undo_attempt());
             task.inputs.borrow_mut().rewind();
             task.check_interrupt()?;
             context.shared.restart_count.update(|count| count + 1);

@@ -21,11 +21,13 @@ use tenure_transaction::{
 use super::commit_batch::{MAX_BATCH_BUFFER_SIZE, is_commit, run_commits, try_commit_changes};
 use super::output::describe_plan;
 use super::portal::INITIAL_ROWS_CAPACITY;
+use super::sequences::enable_sequences;
 use super::write::count_changes;
 use crate::Completion;
 use crate::connection::{Connection, Plan, Progress, RunningPlan};
 use crate::cpu_share::EXEMPT_TIME;
 use crate::database::Shared;
+use crate::sequences::{Marks, StatementSequences};
 use crate::sqlite::{KeyLookup, TreeAccess};
 use crate::task::{Task, create_stop_error};
 use crate::transaction::get_write_mode;
@@ -82,6 +84,7 @@ pub fn execute_batch(
         shared,
         connection: &mut connection,
         completions: &mut completions,
+        sequence_uses: Vec::new(),
     };
     if batch.run_reads(&reads).is_some() {
         (writes.chunks(MAX_WRITES_PER_COMMIT)).try_for_each(|writes| batch.run_writes(writes));
@@ -145,6 +148,8 @@ struct Batch<'a> {
     shared: &'a Shared,
     connection: &'a mut Connection,
     completions: &'a mut [Option<Completion>],
+    /// One for each write that has run since the last commit.
+    sequence_uses: Vec<StatementSequences>,
 }
 
 impl Batch<'_> {
@@ -161,6 +166,30 @@ impl Batch<'_> {
     }
 
     fn run_writes(&mut self, writes: &[BatchedStatement<'_>]) -> Option<()> {
+        let replies = self.try_commit_writes(writes);
+        let (statements, mut sequences) = (
+            std::mem::take(&mut self.sequence_uses),
+            self.shared.get_sequences(),
+        );
+        let Some(replies) = replies else {
+            statements
+                .into_iter()
+                .rev()
+                .for_each(|it| it.release_values(&mut sequences));
+            writes
+                .iter()
+                .for_each(|it| sequences.end_transaction(it.session));
+            return None;
+        };
+        for ((write, mut reply), statement) in writes.iter().zip(replies).zip(statements) {
+            let use_count = &mut reply.state.sequence_use_count;
+            *use_count = statement.keep_current_values(&mut sequences, *use_count);
+            self.complete_statement(write, reply);
+        }
+        Some(())
+    }
+
+    fn try_commit_writes(&mut self, writes: &[BatchedStatement<'_>]) -> Option<Vec<Reply>> {
         let (shared, session) = (self.shared, writes[0].session);
         if !(shared.get_locks()).is_available(session, &LockRequest::for_database(false))
             || shared.get_locks().write_lock.get_holder().is_some()
@@ -196,13 +225,14 @@ impl Batch<'_> {
             shared.store.get_head(),
             Vec::from_iter(access.buffer.borrow().iter_changes()),
         );
-        if !changes.is_empty() && !try_commit_changes(shared, self.connection, session, &changes) {
+        let sessions = Vec::from_iter(writes.iter().map(|it| it.session));
+        if changes.is_empty() && !self.sequence_uses.iter().any(|it| it.has_unlogged_value) {
+            shared.confirm_sequences(&sessions, Marks::default());
+        } else if !try_commit_changes(shared, self.connection, &sessions, &changes) {
             return None;
         }
         shared.record_unlocked_commit(base, &changes, access.parent_keys.take());
-        (writes.iter().zip(replies))
-            .for_each(|(write, reply)| self.complete_statement(write, reply));
-        Some(())
+        Some(replies)
     }
 
     fn complete_statement(&mut self, statement: &BatchedStatement<'_>, reply: Reply) {
@@ -231,7 +261,12 @@ impl Batch<'_> {
         let execute = |connection: &mut Connection| {
             execute_plan(connection, &task, &statement.plan, statement.execution)
         };
-        let Some(Ok(outputs)) = self.connection.run(&task, execute).now_or_never() else {
+        if !statement.plan.is_read_only {
+            enable_sequences(&task, statement.session, self.connection.view.get_lsn());
+        }
+        let result = self.connection.run(&task, execute).now_or_never();
+        self.sequence_uses.extend(task.sequences.take());
+        let Some(Ok(outputs)) = result else {
             exclusion_count.set(EXCLUSION_COUNT);
             return None;
         };

@@ -6,13 +6,16 @@
 use std::future::poll_fn;
 
 use tenure_protocol::SqlError;
+use tenure_sql::schema::Namespace;
 use tenure_transaction::RowWrite;
 
+use super::marks::write_private_marks;
 use super::scope::{RequestContext, TransactionScope};
 use super::snapshots::are_reads_current;
 use super::statement::run_command;
 use crate::connection::Connection;
 use crate::memory::free_memory;
+use crate::sequences::Marks;
 use crate::sqlite::SCHEMA_TREE;
 use crate::transaction::PageChanges;
 
@@ -50,9 +53,20 @@ pub async fn commit_transaction(
     } else if (scope.connection.as_ref()).is_some_and(|it| it.has_uncommitted_temp_objects()) {
         Box::pin(commit_temp_objects(scope)).await?;
     }
+    if outcome == CommitOutcome::Committed && changes.is_empty() {
+        context
+            .shared
+            .confirm_sequences(&[context.session], Marks::default());
+    }
     let change_count = changes.len();
     free_memory(changes, change_count);
     Ok(outcome)
+}
+
+/// Follows a commit that has stored `marks`, which cover the values of its own statement.
+fn confirm_marks(context: &RequestContext<'_>, marks: Marks) {
+    context.shared.confirm_sequences(&[context.session], marks);
+    (context.task.sequences.borrow_mut().iter_mut()).for_each(|it| it.has_unlogged_value = false);
 }
 
 async fn wait_for_log_capacity(context: &RequestContext<'_>) -> Result<(), SqlError> {
@@ -102,10 +116,14 @@ async fn commit_buffer(
         task.set_miss_deferral(
             miss_count < MAX_DEFERRED_MISS_COUNT && !connection.has_private_state(),
         );
-        let result = connection.run(task, |it| it.commit_changes(changes)).await;
+        let marks = context.get_sequences().list_commit_marks(&[*session]);
+        let result = connection
+            .run(task, |it| it.commit_changes(changes, &marks))
+            .await;
         task.set_miss_deferral(false);
         let (Err(error), miss) = (result, task.deferred_miss.take()) else {
             shared.record_commit(*session, head, changes);
+            confirm_marks(context, marks);
             return Ok(CommitOutcome::Committed);
         };
         connection.release_snapshot()?;
@@ -127,14 +145,29 @@ async fn commit_pages(
     context.suspend_if_frozen()?;
     wait_for_log_capacity(context).await?;
     let snapshot = scope.get_snapshot();
+    let connection = scope.open_connection(&snapshot).await?;
+    let _mark_guard = context.acquire_mark_lock().await?;
+    let list_marks = |_: &Connection| {
+        let mut sequences = context.get_sequences();
+        let (changes, counters) = sequences.get_changes(context.session, Namespace::Main);
+        Ok(changes.list_all_marks(counters))
+    };
+    let marks = write_private_marks(connection, task, list_marks).await?;
+    let mark_pages = context.get_sequences().mark_pages.clone();
     let commit = |connection: &mut Connection| {
-        connection.synchronize_schema()?;
         let mut trees = page_changes.list_changed_trees(&connection.handle)?;
-        let prepared_commit = snapshot.prepare_commit()?;
+        let prepared_commit = match mark_pages.is_empty() {
+            true => snapshot.prepare_commit()?,
+            false => {
+                snapshot.prepare_overwriting_commit(connection.view.copy_pages(&mark_pages)?)?
+            }
+        };
         task.begin_commit()?;
         connection.commit_sqlite_transaction()?;
+        let base = shared.store.get_head();
         snapshot.publish_commit(prepared_commit)?;
-        let (base, head) = (snapshot.get_version(), shared.store.get_head());
+        confirm_marks(context, marks);
+        let head = shared.store.get_head();
         trees.extend((head.schema_lsn != base.schema_lsn).then_some(SCHEMA_TREE));
         shared.record_commit(context.session, base, changes);
         let mut commits = context.get_locks().commits.borrow_mut();
@@ -150,11 +183,7 @@ async fn commit_pages(
         connection.finish_commit();
         Ok(())
     };
-    scope
-        .open_connection(&snapshot)
-        .await?
-        .run(task, commit)
-        .await
+    connection.run(task, commit).await
 }
 
 async fn commit_temp_objects(scope: &mut TransactionScope<'_>) -> Result<(), SqlError> {

@@ -21,16 +21,16 @@ use crate::task::Task;
 /// Bounds one apply, which cannot yield.
 pub const MAX_BATCH_BUFFER_SIZE: usize = 64 << 10;
 
-/// Writes `changes` to the head under the write lock, which it takes for `session`. Returns false, with no
+/// Writes the `changes` of `sessions` to the head, under the write lock. Returns false, with no
 /// effect, if that fails or would have to wait.
 pub fn try_commit_changes(
     shared: &Shared,
     connection: &mut Connection,
-    session: SessionId,
+    sessions: &[SessionId],
     changes: &[RowWrite],
 ) -> bool {
     let context = &mut Context::from_waker(Waker::noop());
-    let Some(_write_guard) = shared.get_locks().write_lock.try_acquire(session) else {
+    let Some(_write_guard) = shared.get_locks().write_lock.try_acquire(sessions[0]) else {
         return false;
     };
     if shared
@@ -45,10 +45,15 @@ pub fn try_commit_changes(
     task.can_yield = false;
     task.set_miss_deferral(true);
     connection.view.allow_writes();
-    let result = (connection.run(&task, |it| it.commit_changes(changes))).now_or_never();
+    let marks = shared.get_sequences().list_commit_marks(sessions);
+    let result = (connection.run(&task, |it| it.commit_changes(changes, &marks))).now_or_never();
     // The connection's next use reports a failed rollback.
     let _ = connection.release_snapshot();
-    result == Some(Ok(()))
+    let is_committed = result == Some(Ok(()));
+    if is_committed {
+        shared.confirm_sequences(sessions, marks);
+    }
+    is_committed
 }
 
 pub fn is_commit(request: &Request) -> bool {
@@ -115,10 +120,8 @@ pub fn run_commits(
             }
         }
         let base = shared.store.get_head();
-        let commit = |(index, _): &(usize, _)| {
-            try_commit_changes(shared, connection, requests[*index].0, &changes)
-        };
-        if !members.first().is_some_and(commit) {
+        let sessions = Vec::from_iter(members.iter().map(|(index, _)| requests[*index].0));
+        if sessions.is_empty() || !try_commit_changes(shared, connection, &sessions, &changes) {
             return;
         }
         for (index, range) in members {

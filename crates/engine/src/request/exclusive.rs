@@ -37,7 +37,11 @@ pub async fn start_page_writes(scope: &mut TransactionScope<'_>) -> Result<(), S
     finish_private_queries(scope).await?;
     become_exclusive(scope).await?;
     let (context, task) = (scope.context, &scope.context.task);
+    let mark_guard = context.acquire_mark_lock().await?;
     let write_guard = context.waiter.acquire_write_lock(task).await?;
+    write_guard.allow_bypass();
+    context.get_sequences().mark_pages.clear();
+    drop(mark_guard);
     advance_snapshot(scope)?;
     let snapshot = Snapshot::open_at_head(&context.shared.store);
     let changes = Vec::from_iter(scope.transaction.buffer.iter_changes());

@@ -5,6 +5,7 @@
 //! - `step` runs one step, in the session's transaction or in one of its own.
 //! - `commit` and `savepoint` end a transaction or a part of it.
 //! - `statement` runs one statement. `write`, `advisory`, `table_locks` and `read_locks` are parts of that.
+//! - `sequences` gives a statement their values, and `marks` logs those that no commit has stored.
 //! - `attempts` undoes a statement that must restart, and waits for what it lacked.
 //! - `exclusive` gives a transaction the whole database, and `snapshots` chooses what it sees.
 //! - `portal` produces and sends the rows of a query, and `recheck` updates those that it has locked.
@@ -16,6 +17,7 @@ mod batch;
 mod commit;
 mod commit_batch;
 mod exclusive;
+mod marks;
 mod output;
 mod portal;
 mod read_locks;
@@ -23,6 +25,7 @@ mod recheck;
 mod running;
 mod savepoint;
 mod scope;
+mod sequences;
 mod snapshots;
 mod statement;
 mod step;
@@ -30,4 +33,5 @@ mod table_locks;
 mod write;
 
 pub use self::batch::execute_batch;
+pub use self::marks::log_exact_marks;
 pub use self::running::execute_request;

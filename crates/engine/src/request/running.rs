@@ -340,6 +340,7 @@ impl Drop for RunningRequest<'_> {
         let interrupt = self.context.task.get_interrupt();
         if interrupt == Some(Interrupt::Close) {
             self.session.release_locks(shared, id);
+            shared.get_sequences().remove_session(id);
         } else if !self.is_finished || interrupt >= Some(Interrupt::Abort) {
             self.session.end_transaction(shared, id);
         }

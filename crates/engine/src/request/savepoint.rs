@@ -16,6 +16,7 @@ pub fn create_savepoint(scope: &mut TransactionScope<'_>, name: &str) -> Result<
         return Err(SqlError::new(SqlState::PROGRAM_LIMIT_EXCEEDED, message));
     }
     update_connection(scope, |it| it.create_savepoint(index))?;
+    let sequence_position = scope.save_sequence_position();
     let transaction = &mut *scope.transaction;
     let private_snapshot = transaction
         .page_writes
@@ -27,6 +28,7 @@ pub fn create_savepoint(scope: &mut TransactionScope<'_>, name: &str) -> Result<
         lock_position: context.get_locks().get_position(context.session),
         deferred_position: transaction.deferred_checks.get_position(),
         page_position: private_snapshot.map(|snapshot| snapshot.create_savepoint()),
+        sequence_position,
         has_later_write: false,
     });
     Ok(())
@@ -81,6 +83,10 @@ pub fn roll_back_to_savepoint(
     }
     let transaction = &mut *scope.transaction;
     transaction.buffer.truncate(savepoint.buffer_length);
+    scope
+        .context
+        .get_sequences()
+        .roll_back_to(scope.context.session, savepoint.sequence_position);
     (transaction.deferred_checks).roll_back_to(&savepoint.deferred_position);
     if let Some(snapshot) = transaction
         .page_writes

@@ -1,5 +1,6 @@
 //! A transaction while one of its steps runs, and the connection that it uses meanwhile.
 
+use std::cell::RefMut;
 use std::rc::Rc;
 
 use bytes::Bytes;
@@ -8,9 +9,10 @@ use tenure_protocol::{IsolationLevel, Lsn, SessionId, SqlError};
 use crate::connection::Connection;
 use crate::database::Shared;
 use crate::foreign_keys::DeferredChecks;
-use crate::locks::{AdvisoryLocks, LockWaiter, Locks};
+use crate::locks::{AdvisoryLocks, LockWaiter, Locks, WriteGuard};
 use crate::memory;
 use crate::pages::Snapshot;
+use crate::sequences::{SequencePosition, Sequences};
 use crate::sqlite::SCHEMA_TREE;
 use crate::task::{Interrupt, Task};
 use crate::transaction::{AccessOptions, AccessOutcome, StatementAccess, Transaction, WriteTarget};
@@ -29,6 +31,16 @@ pub struct RequestContext<'a> {
 impl<'a> RequestContext<'a> {
     pub fn get_locks(&self) -> &'a Locks {
         self.shared.get_locks()
+    }
+
+    pub fn get_sequences(&self) -> RefMut<'a, Sequences> {
+        self.shared.get_sequences()
+    }
+
+    pub async fn acquire_mark_lock(&self) -> Result<WriteGuard, SqlError> {
+        self.task
+            .wait(self.get_locks().mark_lock.acquire(self.session))
+            .await
     }
 
     /// A long read that the freeze let finish may not go on to another step, a lock or a write.
@@ -179,6 +191,17 @@ impl TransactionScope<'_> {
             .limits
             .max_buffered_rows_size_bytes;
         max_size.saturating_sub(self.transaction.get_unsent_size())
+    }
+
+    /// The position stays valid until the next call, or for as long as a savepoint has it.
+    pub fn save_sequence_position(&self) -> SequencePosition {
+        let last_savepoint = self
+            .transaction
+            .savepoints
+            .last()
+            .map(|it| it.sequence_position);
+        (self.context.get_sequences())
+            .save_position(self.context.session, last_savepoint.unwrap_or_default())
     }
 
     /// Makes the step's error end the whole transaction.

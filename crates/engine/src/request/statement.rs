@@ -17,6 +17,7 @@ use super::portal::{
 };
 use super::read_locks::{can_lock_reads, lock_attempt_reads};
 use super::scope::TransactionScope;
+use super::sequences::{enable_sequences, track_redefinitions};
 use super::snapshots::{advance_snapshot, choose_snapshot};
 use super::table_locks::lock_tables;
 use super::write::run_write;
@@ -318,16 +319,13 @@ impl Attempt<'_> {
             options.write_target = WriteTarget::Buffer { max_size: 0 };
         }
         let is_autocommit = scope.transaction.is_autocommit;
+        let (context, writes_pages) = (scope.context, options.write_target == WriteTarget::Pages);
+        enable_sequences(task, context.session, options.snapshot_lsn);
         let mut conflict_action = ConflictAction::Abort;
-        let write = |connection: &mut Connection, checks: &mut DeferredChecks| {
-            // SQLite refuses `VACUUM` in a transaction.
-            if !(is_autocommit && plan.is_vacuum()) {
-                connection.begin_statement()?;
-            }
+        let mut run_statements = |connection: &mut Connection, checks: &mut DeferredChecks| {
             let result = run_write(connection, task, checks, (plan, self.execution), max_size);
             conflict_action = connection.handle.take_conflict_action();
             match &result {
-                Ok(returned) if returned.is_too_large => return Ok(result),
                 Ok(_) => {}
                 Err(error)
                     if conflict_action == ConflictAction::Fail
@@ -339,7 +337,24 @@ impl Attempt<'_> {
                 }
                 Err(error) => return Err(error.clone()),
             }
-            if is_autocommit {
+            Ok(result)
+        };
+        let write = |connection: &mut Connection, checks: &mut DeferredChecks| {
+            // SQLite refuses `VACUUM` in a transaction.
+            if !(is_autocommit && plan.is_vacuum()) {
+                connection.begin_statement()?;
+            }
+            let result = match plan.can_redefine_sequences() {
+                true => {
+                    track_redefinitions(context, &connection.handle.clone(), writes_pages, || {
+                        run_statements(connection, checks)
+                    })
+                }
+                false => run_statements(connection, checks),
+            }?;
+            if result.as_ref().is_ok_and(|it| it.is_too_large) {
+                return Ok(result);
+            } else if is_autocommit {
                 checks.check_all(&*connection.handle)?;
             }
             flush_write(connection, task).map(|()| result)

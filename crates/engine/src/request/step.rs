@@ -12,6 +12,7 @@ use super::savepoint::{
     create_savepoint, find_savepoint, release_savepoint, roll_back_to_savepoint,
 };
 use super::scope::{RequestContext, TransactionScope};
+use super::sequences::finish_sequence_use;
 use super::snapshots::abort_for_conflict;
 use super::statement::{StartedStatement, describe_statement, run_command, start_statement};
 use crate::OutputSink;
@@ -157,7 +158,10 @@ async fn execute_statement(
             Some(declaration) => {
                 Box::pin(open_declared_cursor(scope, declaration, execution)).await?
             }
-            None => run_and_autocommit(scope, execution, outputs.get_free_size()).await?,
+            None => {
+                let result = run_and_autocommit(scope, execution, outputs.get_free_size()).await;
+                finish_sequence_use(scope, result).await?
+            }
         };
         outputs.has_commit |= scope.context.task.is_committing();
         let mut portal = statement.portal?;

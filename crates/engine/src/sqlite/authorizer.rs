@@ -35,6 +35,8 @@ pub struct Effects {
     pub reads_main_database: bool,
     pub writes_rows: bool,
     pub writes_main_database: bool,
+    /// It names `sqlite_sequence` as the target of a write.
+    pub writes_sequence_table: bool,
     pub changes_schema: bool,
     pub has_pragma: bool,
     /// It runs `integrity_check` or `quick_check`, as a PRAGMA or as a table.
@@ -133,6 +135,7 @@ impl Authorizer {
             }
             ffi::SQLITE_INSERT | ffi::SQLITE_UPDATE | ffi::SQLITE_DELETE => {
                 effects.writes_rows = true;
+                effects.writes_sequence_table |= first == "sqlite_sequence";
                 effects.writes_main_database |=
                     schema == Some("main") && first != "sqlite_temp_master";
             }

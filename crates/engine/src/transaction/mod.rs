@@ -23,6 +23,7 @@ pub use self::portal::{Portal, PortalQuery, QueryDefinition, Stream};
 use crate::foreign_keys::{DeferredChecks, DeferredPosition};
 use crate::memory::{MemoryAccount, Reservation, free_memory};
 use crate::pages::Snapshot;
+use crate::sequences::SequencePosition;
 
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Savepoint {
@@ -30,6 +31,7 @@ pub struct Savepoint {
     pub buffer_length: usize,
     pub lock_position: LockPosition,
     pub deferred_position: DeferredPosition,
+    pub sequence_position: SequencePosition,
     /// Present if the transaction was writing pages.
     pub page_position: Option<crate::pages::UndoPosition>,
     /// A statement has written between this savepoint and the next.

@@ -209,11 +209,11 @@ async fn only_a_rollback_leaves_floors_to_commit_before_a_stop() {
     for (end, has_floors) in [("COMMIT", false), ("ROLLBACK", true)] {
         client.query(&format!("BEGIN;; {INSERT}")).await;
         client.query(end).await;
-        assert_eq!(fixture.database.has_id_floors(), has_floors);
+        assert_eq!(fixture.database.has_inexact_marks(), has_floors);
     }
     drop(fixture.database.release_memory());
-    fixture.database.commit_id_floors().await.unwrap();
-    assert!(!fixture.database.has_id_floors());
+    fixture.database.log_exact_marks().await.unwrap();
+    assert!(!fixture.database.has_inexact_marks());
     let [mut client] = fixture.reopen(100).connect();
     assert_eq!(client.query(INSERT).await, ["3"]);
 }
@@ -238,13 +238,13 @@ async fn floors_postpone_a_stop_until_their_commit_has_ended() {
         .set(Some(Duration::from_millis(1)));
     let (lsn, mut commit) = (
         successor.get_head_lsn(),
-        std::pin::pin!(successor.commit_id_floors()),
+        std::pin::pin!(successor.log_exact_marks()),
     );
     while futures::poll!(&mut commit).is_pending() {
-        assert!(successor.has_id_floors() || successor.get_head_lsn() > lsn);
+        assert!(successor.has_inexact_marks() || successor.get_head_lsn() > lsn);
         tokio::task::yield_now().await;
     }
-    assert!(!successor.has_id_floors());
+    assert!(!successor.has_inexact_marks());
     let [mut client] = fixture.reopen(100).connect();
     assert_eq!(client.query(INSERT).await, ["2"]);
 }
@@ -535,9 +535,9 @@ async fn rollback_keeps_a_setval_that_lowers_a_sequence() {
         let [mut client] = fixture.connect();
         client.query(&format!("{BEGIN_LOWERING};; ROLLBACK")).await;
         if has_stop {
-            assert!(fixture.database.has_id_floors());
-            fixture.database.commit_id_floors().await.unwrap();
-            assert!(!fixture.database.has_id_floors());
+            assert!(fixture.database.has_inexact_marks());
+            fixture.database.log_exact_marks().await.unwrap();
+            assert!(!fixture.database.has_inexact_marks());
             [client] = fixture.reopen(100).connect();
         }
         assert_eq!(client.query(INSERT).await, ["6"]);

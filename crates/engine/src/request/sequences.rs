@@ -1,0 +1,113 @@
+//! Connects a statement to [`crate::sequences`].
+
+use tenure_protocol::statement::SessionState;
+use tenure_protocol::{Lsn, SessionId, SqlError};
+use tenure_sql::schema::Namespace;
+
+use super::marks::log_due_marks;
+use super::scope::{RequestContext, TransactionScope};
+use crate::sequences::{StatementSequences, StoredTables};
+use crate::sqlite::Handle;
+use crate::task::{Task, is_suspension_error};
+
+/// Lets the attempt of a write take values.
+pub fn enable_sequences(task: &Task, session: SessionId, snapshot_lsn: Lsn) {
+    let mut statement = task.sequences.borrow_mut();
+    statement
+        .get_or_insert_with(|| StatementSequences::new(session))
+        .snapshot_lsn = snapshot_lsn;
+}
+
+/// Runs `write`, which changes the schema or `sqlite_sequence`, and records what it does to the sequences. Only
+/// a transaction that `writes_pages` can do that to the main database. Runs on a coroutine.
+pub fn track_redefinitions<T>(
+    context: &RequestContext<'_>,
+    handle: &Handle,
+    writes_pages: bool,
+    write: impl FnOnce() -> Result<T, SqlError>,
+) -> Result<T, SqlError> {
+    let namespaces = &[Namespace::Temp, Namespace::Main][..1 + usize::from(writes_pages)];
+    let old_tables: Vec<_> = (namespaces
+        .iter()
+        .map(|it| store_exact_values(context, handle, *it)))
+    .collect::<Result<_, _>>()?;
+    let set_namespaces = |namespaces: &[Namespace]| {
+        (context.task.sequences.borrow_mut().iter_mut())
+            .for_each(|it| it.redefined_namespaces = namespaces.to_vec());
+    };
+    set_namespaces(namespaces);
+    let result = write();
+    set_namespaces(&[]);
+    let output = result?;
+    for (&namespace, old_tables) in namespaces.iter().zip(old_tables) {
+        let new_tables = handle.read_sequence_tables(namespace)?;
+        if new_tables != old_tables {
+            let mut sequences = context.get_sequences();
+            let (changes, counters) = sequences.get_changes(context.session, namespace);
+            changes.record_redefinitions(counters, &old_tables, &new_tables);
+        }
+    }
+    Ok(output)
+}
+
+/// Replaces the marks in the transaction's `sqlite_sequence`, and returns the tables afterwards.
+fn store_exact_values(
+    context: &RequestContext<'_>,
+    handle: &Handle,
+    namespace: Namespace,
+) -> Result<StoredTables, SqlError> {
+    let tables = handle.read_sequence_tables(namespace)?;
+    if tables.is_empty() {
+        return Ok(tables);
+    }
+    let mut values = {
+        let mut sequences = context.get_sequences();
+        let (changes, counters) = sequences.get_changes(context.session, namespace);
+        counters.resolve_floors(tables.iter().map(|(name, it)| (name, it.value)));
+        changes.list_exact_values(counters)
+    };
+    values.retain(|name, value| tables.get(name).is_some_and(|it| it.value != *value));
+    if values.is_empty() {
+        return Ok(tables);
+    }
+    handle.write_sequence_values(namespace, &values)?;
+    handle.read_sequence_tables(namespace)
+}
+
+/// Follows the last attempt of a statement and any commit of its own, and precedes its output.
+pub async fn finish_sequence_use<T>(
+    scope: &mut TransactionScope<'_>,
+    result: Result<T, SqlError>,
+) -> Result<T, SqlError> {
+    let (context, task) = (scope.context, &scope.context.task);
+    let Some(statement) = task.sequences.take() else {
+        return result;
+    };
+    if result.as_ref().is_err_and(is_suspension_error) {
+        statement.release_values(&mut context.get_sequences());
+        return result;
+    }
+    if statement.has_unlogged_value && context.get_sequences().counters.has_unlogged_value() {
+        scope.release_connection();
+        // Requests that each kept a connection of the pool could wait for each other.
+        scope
+            .connection
+            .iter_mut()
+            .for_each(|it| it.release_pool_slot());
+        // The statement can no longer be undone, so a freeze must wait.
+        let had_sent_partial = task.progress.has_sent_partial.replace(true);
+        let log_result = Box::pin(log_due_marks(context)).await;
+        task.progress.has_sent_partial.set(had_sent_partial);
+        if let Err(error) = log_result {
+            return result.and(Err(error));
+        }
+    }
+    let state = task.state.get();
+    let sequence_use_count =
+        statement.keep_current_values(&mut context.get_sequences(), state.sequence_use_count);
+    task.state.set(SessionState {
+        sequence_use_count,
+        ..state
+    });
+    result
+}

@@ -1,0 +1,162 @@
+//! The counters of the committed tables of one SQLite database, the main one or a session's temp one.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use serde::{Deserialize, Serialize};
+
+use super::counter::Counter;
+
+/// Values for `sqlite_sequence`, by the name of their table.
+pub type Values = BTreeMap<String, i64>;
+
+/// The marks that one commit stores.
+#[derive(Default)]
+pub struct Marks {
+    pub values: Values,
+    /// Those of the counters from which `values` were chosen.
+    versions: BTreeSet<u64>,
+}
+
+impl Marks {
+    pub(super) fn add_mark(&mut self, table: &str, counter: &Counter) {
+        let mark = self.values.entry(table.to_owned()).or_default();
+        *mark = counter.choose_mark().max(*mark);
+        self.versions.insert(counter.version);
+    }
+}
+
+/// A table has a counter from its first use on. Until then, every snapshot has the same mark for it.
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub struct Counters {
+    counters: BTreeMap<String, Counter>,
+    /// Includes every table whose mark is due.
+    due_tables: BTreeSet<String>,
+    last_version: u64,
+    /// The ids that a writer of cluster version 4 has given without storing them, by [`hash_table_name`].
+    floors: BTreeMap<u64, i64>,
+}
+
+/// FNV-1a, by which cluster version 4 names a table.
+fn hash_table_name(name: &str) -> u64 {
+    let add_byte = |hash: u64, byte: u8| {
+        (hash ^ u64::from(byte.to_ascii_lowercase())).wrapping_mul(0x100_0000_01b3)
+    };
+    name.bytes().fold(0xcbf2_9ce4_8422_2325, add_byte)
+}
+
+impl Counters {
+    pub(super) fn create_version(&mut self) -> u64 {
+        self.last_version += 1;
+        self.last_version
+    }
+
+    pub(super) fn find_counter(&self, table: &str) -> Option<Counter> {
+        self.counters.get(table).copied()
+    }
+
+    pub(super) fn iter_tables(&self) -> impl Iterator<Item = &String> {
+        self.counters.keys()
+    }
+
+    pub(super) fn iter_counters_mut(&mut self) -> impl Iterator<Item = &mut Counter> {
+        self.counters.values_mut()
+    }
+
+    /// Returns the counter of `table`, which starts at `stored_value` if this is its first use.
+    pub(super) fn load_counter(&mut self, table: &str, stored_value: i64) -> Counter {
+        self.find_counter(table).unwrap_or_else(|| {
+            let mut counter = Counter::new(self.create_version(), stored_value);
+            counter.advance_to(self.floors.remove(&hash_table_name(table)).unwrap_or(0));
+            self.set_counter(table, counter);
+            counter
+        })
+    }
+
+    pub(super) fn set_counter(&mut self, table: &str, counter: Counter) {
+        match self.counters.get_mut(table) {
+            Some(previous) => *previous = counter,
+            None => drop(self.counters.insert(table.to_owned(), counter)),
+        }
+        if counter.is_mark_due() && !self.due_tables.contains(table) {
+            self.due_tables.insert(table.to_owned());
+        }
+    }
+
+    pub(super) fn remove_counter(&mut self, table: &str) {
+        self.counters.remove(table);
+        self.due_tables.remove(table);
+    }
+
+    pub fn has_unlogged_value(&self) -> bool {
+        self.due_tables
+            .iter()
+            .any(|table| !self.counters[table].is_logged())
+    }
+
+    pub fn list_due_marks(&self) -> Marks {
+        let mut marks = Marks::default();
+        (self.due_tables.iter()).for_each(|table| marks.add_mark(table, &self.counters[table]));
+        marks
+    }
+
+    /// Follows the commit that has stored `marks`. No other marks may have been stored since they were chosen.
+    pub fn confirm_marks(&mut self, marks: Marks) {
+        for (table, mark) in marks.values {
+            if let Some(counter) = self.counters.get_mut(&table)
+                && marks.versions.contains(&counter.version)
+            {
+                counter.mark = Some(mark);
+            }
+        }
+        self.due_tables
+            .retain(|table| self.counters[table].is_mark_due());
+    }
+
+    /// Returns whether a writer without these counters would continue at another value.
+    pub fn has_inexact_mark(&self) -> bool {
+        !self.floors.is_empty() || self.counters.values().any(|it| it.mark != Some(it.value))
+    }
+
+    /// Makes the next commit store the exact value of each counter.
+    pub fn discard_inexact_marks(&mut self) {
+        for (table, counter) in &mut self.counters {
+            if counter.mark != Some(counter.value) || counter.is_mark_due() {
+                counter.discard_mark();
+                self.due_tables.insert(table.clone());
+            }
+        }
+    }
+
+    pub(super) fn skip_to_marks(&mut self) {
+        for counter in self.counters.values_mut() {
+            counter.value = counter.value.max(counter.mark.unwrap_or(0));
+        }
+    }
+
+    /// Must precede the first use of any counter.
+    pub fn import_floors(&mut self, floors: impl IntoIterator<Item = (u64, i64)>) {
+        self.floors = BTreeMap::from_iter(floors);
+    }
+
+    /// Returns what a writer of cluster version 4 cannot read from `sqlite_sequence`.
+    pub fn export_floors(&self) -> impl Iterator<Item = (u64, i64)> {
+        let unlogged_counters = self
+            .counters
+            .iter()
+            .filter(|(_, counter)| !counter.is_logged());
+        (unlogged_counters.map(|(table, counter)| (hash_table_name(table), counter.value)))
+            .chain(self.floors.clone())
+    }
+
+    pub fn has_floors(&self) -> bool {
+        !self.floors.is_empty()
+    }
+
+    /// Turns the floors into counters. `stored_values` must yield every committed table.
+    pub fn resolve_floors<'a>(&mut self, stored_values: impl Iterator<Item = (&'a String, i64)>) {
+        if self.has_floors() {
+            stored_values.for_each(|(table, value)| _ = self.load_counter(table, value));
+            self.floors.clear();
+        }
+    }
+}

@@ -1,0 +1,99 @@
+//! Derives what a schema change, or a client's write to `sqlite_sequence`, has done to the sequences.
+//!
+//! Such a statement starts with the exact values in `sqlite_sequence`, and SQLite maintains them while it runs.
+
+use std::collections::BTreeMap;
+
+use tenure_sql::schema::parse_max_id;
+
+use super::changes::{Binding, SequenceChanges, Source};
+use super::counter::Counter;
+use super::counters::Counters;
+
+/// By name. It may include tables without `AUTOINCREMENT`.
+pub type StoredTables = BTreeMap<String, StoredTable>;
+
+#[derive(Clone, Default, PartialEq, Eq)]
+pub struct StoredTable {
+    pub root_page: u32,
+    pub sql: String,
+    /// The rowid of its row of `sqlite_sequence`, which a restart changes.
+    pub sequence_rowid: Option<i64>,
+    pub value: i64,
+}
+
+impl StoredTable {
+    fn continues_sequence_of(&self, old: &Self) -> bool {
+        match self.root_page == old.root_page {
+            true => (self.sequence_rowid, self.value) == (old.sequence_rowid, old.value),
+            // The rows that a rebuild copies can raise the value.
+            false => self.value >= old.value,
+        }
+    }
+}
+
+impl SequenceChanges {
+    /// Takes the tables before and after one statement.
+    pub fn record_redefinitions(
+        &mut self,
+        counters: &mut Counters,
+        old_tables: &StoredTables,
+        new_tables: &StoredTables,
+    ) {
+        let removed_tables = old_tables
+            .iter()
+            .filter(|(name, _)| !new_tables.contains_key(*name));
+        // A renamed table keeps its root page.
+        let removed_pages = BTreeMap::from_iter(
+            removed_tables
+                .clone()
+                .map(|entry| (entry.1.root_page, entry)),
+        );
+        for (name, table) in new_tables
+            .iter()
+            .filter(|(name, table)| old_tables.get(*name) != Some(table))
+        {
+            match (old_tables.get_key_value(name)).or(removed_pages.get(&table.root_page).copied())
+            {
+                Some(old_entry) if table.continues_sequence_of(old_entry.1) => {
+                    self.continue_sequence(counters, old_entry, (name, table))
+                }
+                old_entry => {
+                    let mut counter = Counter::new(counters.create_version(), table.value);
+                    if let Some((old_name, old)) = old_entry {
+                        counter.id = self.load_counter(counters, old_name, old.value).id;
+                    }
+                    self.add_private_counter(name, counter);
+                }
+            }
+        }
+        for (name, _) in removed_tables {
+            self.set_binding(
+                name,
+                Binding {
+                    source: Source::Dropped,
+                    explicit_id: None,
+                },
+            );
+        }
+    }
+
+    fn continue_sequence(
+        &mut self,
+        counters: &mut Counters,
+        (old_name, old): (&String, &StoredTable),
+        (name, new): (&String, &StoredTable),
+    ) {
+        let counter = self.load_counter(counters, old_name, old.value);
+        let mut binding = self.get_binding(old_name).clone();
+        if let Source::Unchanged = binding.source {
+            let max_value = parse_max_id(&old.sql).unwrap_or(i64::MAX);
+            binding.source = Source::Committed {
+                table: old_name.clone(),
+                max_value,
+            };
+        }
+        self.set_binding(name, binding);
+        self.record_explicit_id(name, &counter, new.value);
+    }
+}

@@ -1,0 +1,135 @@
+//! The sequences of one database and of its sessions, which a handoff moves as one value.
+
+use rustc_hash::FxHashMap;
+use serde::{Deserialize, Serialize};
+use std::collections::{BTreeMap, BTreeSet};
+use tenure_protocol::page::PageNumber;
+use tenure_protocol::{Lsn, SessionId};
+use tenure_sql::schema::Namespace;
+
+use super::changes::SequenceChanges;
+use super::counters::{Counters, Marks};
+
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(super) struct SequenceId {
+    pub is_temp: bool,
+    pub counter_id: u64,
+}
+
+/// What `currval` and `lastval` return.
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub(super) struct CurrentValues {
+    /// The session's `sequence_use_count` after the last change.
+    pub use_count: u32,
+    pub values: BTreeMap<SequenceId, i64>,
+    /// The sequence that last gave the session a value.
+    pub last_sequence: Option<SequenceId>,
+}
+
+#[derive(Clone, Default, Serialize, Deserialize)]
+struct TransactionChanges {
+    main: SequenceChanges,
+    temp: SequenceChanges,
+}
+
+/// The state of a transaction's changes at a savepoint or before a statement.
+#[derive(Clone, Copy, Default, Serialize, Deserialize)]
+pub struct SequencePosition {
+    main_length: usize,
+    temp_length: usize,
+}
+
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub struct Sequences {
+    pub counters: Counters,
+    /// The last commit that took a name away from its counter.
+    pub removal_lsn: Lsn,
+    /// The pages in which marks were logged since a transaction last started to write pages.
+    pub mark_pages: BTreeSet<PageNumber>,
+    temp_counters: FxHashMap<SessionId, Counters>,
+    transactions: FxHashMap<SessionId, TransactionChanges>,
+    pub(super) current_values: FxHashMap<SessionId, CurrentValues>,
+}
+
+impl Sequences {
+    /// Returns the changes of the session's transaction, and the counters that they apply to.
+    pub fn get_changes(
+        &mut self,
+        session: SessionId,
+        namespace: Namespace,
+    ) -> (&mut SequenceChanges, &mut Counters) {
+        let changes = self.transactions.entry(session).or_default();
+        match namespace {
+            Namespace::Main => (&mut changes.main, &mut self.counters),
+            Namespace::Temp => (
+                &mut changes.temp,
+                self.temp_counters.entry(session).or_default(),
+            ),
+        }
+    }
+
+    /// Invalidates the positions after `last_savepoint`.
+    pub fn save_position(
+        &mut self,
+        session: SessionId,
+        last_savepoint: SequencePosition,
+    ) -> SequencePosition {
+        (self.transactions.get_mut(&session)).map_or_else(Default::default, |changes| {
+            SequencePosition {
+                main_length: changes.main.save_position(last_savepoint.main_length),
+                temp_length: changes.temp.save_position(last_savepoint.temp_length),
+            }
+        })
+    }
+
+    pub fn roll_back_to(&mut self, session: SessionId, position: SequencePosition) {
+        if let Some(changes) = self.transactions.get_mut(&session) {
+            changes.main.roll_back_to(position.main_length);
+            changes.temp.roll_back_to(position.temp_length);
+        }
+    }
+
+    /// Returns the marks that the commit of the buffers of `sessions` must store.
+    pub fn list_commit_marks(&self, sessions: &[SessionId]) -> Marks {
+        let mut marks = self.counters.list_due_marks();
+        for changes in sessions.iter().filter_map(|it| self.transactions.get(it)) {
+            changes.main.add_due_marks(&self.counters, &mut marks);
+        }
+        marks
+    }
+
+    /// Follows the commit of the transactions of `sessions`, which has stored `marks` and left the head at `lsn`.
+    pub fn confirm_commit(&mut self, sessions: &[SessionId], marks: Marks, lsn: Lsn) {
+        for session in sessions {
+            let Some(changes) = self.transactions.remove(session) else {
+                continue;
+            };
+            if changes.main.removes_table() {
+                self.removal_lsn = lsn;
+            }
+            changes.main.commit_to(&mut self.counters);
+            if let Some(counters) = self.temp_counters.get_mut(session) {
+                changes.temp.commit_to(counters);
+            }
+        }
+        self.counters.confirm_marks(marks);
+    }
+
+    /// Discards the changes that the session has not committed.
+    pub fn end_transaction(&mut self, session: SessionId) {
+        self.transactions.remove(&session);
+    }
+
+    pub fn remove_session(&mut self, session: SessionId) {
+        self.end_transaction(session);
+        self.temp_counters.remove(&session);
+        self.current_values.remove(&session);
+    }
+
+    /// Returns the state for the candidate of a handoff.
+    pub fn export_state(&mut self) -> Self {
+        let state = self.clone();
+        self.counters.skip_to_marks();
+        state
+    }
+}

@@ -1,0 +1,224 @@
+//! One statement's use of sequences, through all of its attempts.
+
+use tenure_protocol::{Lsn, SessionId};
+use tenure_sql::schema::Namespace;
+
+use super::counter::Counter;
+use super::rowids::find_free_rowid;
+use super::state::{CurrentValues, SequenceId, Sequences};
+use super::usage::Usage;
+
+/// See [`is_sentinel_id`].
+const MIN_SENTINEL_DISTANCE: i64 = 10_000;
+
+/// A sequence's row of `sqlite_sequence`, as a statement sees it.
+#[derive(Clone, Copy)]
+pub struct SequenceRow<'a> {
+    pub namespace: Namespace,
+    pub table: &'a str,
+    /// 0 if the row is missing.
+    pub stored_value: i64,
+}
+
+struct SequenceUse {
+    id: SequenceId,
+    usage: Usage,
+    /// The `currval` that the attempt has set.
+    current_value: Option<i64>,
+}
+
+pub struct StatementSequences {
+    pub session: SessionId,
+    /// That of the running attempt.
+    pub snapshot_lsn: Lsn,
+    /// The attempt may redefine their sequences, so SQLite generates their ids from `sqlite_sequence`.
+    pub redefined_namespaces: Vec<Namespace>,
+    /// A value that it has taken or assigned may be above the logged mark.
+    pub has_unlogged_value: bool,
+    uses: Vec<SequenceUse>,
+    last_sequence: Option<SequenceId>,
+}
+
+/// Returns whether `id` is far above `counter_value` and near the maximum of an integer type. A sequence that
+/// continued there would be exhausted, even if the row is rolled back.
+fn is_sentinel_id(id: i64, counter_value: i64) -> bool {
+    let is_near = |max_id: i64| (max_id - max_id / 16..=max_id).contains(&id);
+    id.saturating_sub(counter_value) > MIN_SENTINEL_DISTANCE
+        && [i16::MAX.into(), i32::MAX.into(), i64::MAX]
+            .into_iter()
+            .any(is_near)
+}
+
+impl SequenceRow<'_> {
+    fn get_id(&self, counter: &Counter) -> SequenceId {
+        SequenceId {
+            is_temp: self.namespace == Namespace::Temp,
+            counter_id: counter.id,
+        }
+    }
+}
+
+impl StatementSequences {
+    pub fn new(session: SessionId) -> Self {
+        Self {
+            session,
+            snapshot_lsn: Lsn::ZERO,
+            redefined_namespaces: Vec::new(),
+            has_unlogged_value: false,
+            uses: Vec::new(),
+            last_sequence: None,
+        }
+    }
+
+    /// Returns the next value that is above `largest_id` and not `is_taken`, or `None` past `max_value`. A value
+    /// can be below `largest_id` if that is a sentinel, or if an undone attempt had taken the value.
+    pub fn take_value(
+        &mut self,
+        sequences: &mut Sequences,
+        row: SequenceRow<'_>,
+        (largest_id, max_value): (i64, i64),
+        is_taken: impl Fn(i64) -> bool,
+    ) -> Option<i64> {
+        let (changes, counters) = sequences.get_changes(self.session, row.namespace);
+        let mut counter = changes.load_counter(counters, row.table, row.stored_value);
+        let sequence_use = self.get_use(row, &counter);
+        let value = match sequence_use
+            .usage
+            .reuse_value()
+            .filter(|value| !is_taken(*value))
+        {
+            Some(value) => value,
+            None => {
+                let ids = [largest_id, changes.get_last_id(row.table, &counter)].into_iter();
+                let last_id = ids
+                    .filter(|id| !is_sentinel_id(*id, counter.value))
+                    .fold(counter.value, i64::max);
+                let value = Some(find_free_rowid(last_id.checked_add(1)?, is_taken))
+                    .filter(|it| *it <= max_value)?;
+                counter.advance_to(value);
+                changes.update_counter(counters, row.table, counter);
+                value
+            }
+        };
+        sequence_use.usage.record_value(value);
+        sequence_use.current_value = Some(value);
+        self.last_sequence = Some(sequence_use.id);
+        self.has_unlogged_value |= row.namespace == Namespace::Main && !counter.is_logged();
+        Some(value)
+    }
+
+    /// Implements `setval`.
+    pub fn assign_value(
+        &mut self,
+        sequences: &mut Sequences,
+        row: SequenceRow<'_>,
+        value: i64,
+        is_called: bool,
+    ) {
+        let (changes, counters) = sequences.get_changes(self.session, row.namespace);
+        let mut counter = changes.load_counter(counters, row.table, row.stored_value);
+        let (sequence_use, last_value) =
+            (self.get_use(row, &counter), value - i64::from(!is_called));
+        if is_called {
+            sequence_use.current_value = Some(value);
+        }
+        if !sequence_use.usage.record_assignment(last_value) {
+            counter.assign_value(counters.create_version(), last_value);
+            sequence_use.usage.counter_version = counter.version;
+            changes.update_counter(counters, row.table, counter);
+            self.has_unlogged_value |= row.namespace == Namespace::Main;
+        }
+    }
+
+    /// Follows the insert of a row with `id`, whether or not that was generated.
+    pub fn record_id(&self, sequences: &mut Sequences, row: SequenceRow<'_>, id: i64) {
+        let (changes, counters) = sequences.get_changes(self.session, row.namespace);
+        let counter = changes.load_counter(counters, row.table, row.stored_value);
+        changes.record_explicit_id(row.table, &counter, id);
+    }
+
+    /// Implements `currval`, or `lastval` without `row`. `use_count` is that of the session's state.
+    pub fn find_current_value(
+        &self,
+        sequences: &mut Sequences,
+        row: Option<SequenceRow<'_>>,
+        use_count: u32,
+    ) -> Option<i64> {
+        let id = row.map(|row| {
+            let (changes, counters) = sequences.get_changes(self.session, row.namespace);
+            row.get_id(&changes.load_counter(counters, row.table, row.stored_value))
+        });
+        let earlier =
+            (sequences.current_values.get(&self.session)).filter(|it| it.use_count == use_count);
+        let id = (id.or(self.last_sequence)).or_else(|| earlier?.last_sequence)?;
+        let own_value = self
+            .uses
+            .iter()
+            .find(|it| it.id == id)
+            .and_then(|it| it.current_value);
+        own_value.or_else(|| earlier?.values.get(&id).copied())
+    }
+
+    pub fn undo_attempt(&mut self) {
+        self.last_sequence = None;
+        for sequence_use in &mut self.uses {
+            sequence_use.usage.undo_attempt();
+            sequence_use.current_value = None;
+        }
+    }
+
+    /// Ends a statement that has shown nothing and will be sent again. Its values return to their counters,
+    /// unless another statement has taken later ones.
+    pub fn release_values(self, sequences: &mut Sequences) {
+        for SequenceUse { id, usage, .. } in self.uses {
+            let namespace = if id.is_temp {
+                Namespace::Temp
+            } else {
+                Namespace::Main
+            };
+            let (changes, counters) = sequences.get_changes(self.session, namespace);
+            if let Some(counter) = changes.find_version(counters, usage.counter_version) {
+                counter.value = usage
+                    .find_previous_value(counter.value)
+                    .unwrap_or(counter.value);
+            }
+        }
+    }
+
+    /// Ends any other statement, once its values are logged. Takes and returns the session's `sequence_use_count`.
+    pub fn keep_current_values(self, sequences: &mut Sequences, use_count: u32) -> u32 {
+        if self.uses.is_empty() {
+            return use_count;
+        }
+        let current = sequences.current_values.entry(self.session).or_default();
+        if current.use_count != use_count {
+            *current = CurrentValues::default();
+        }
+        (current.values).extend(
+            self.uses
+                .iter()
+                .filter_map(|it| Some((it.id, it.current_value?))),
+        );
+        current.last_sequence = self.last_sequence.or(current.last_sequence);
+        current.use_count = use_count.wrapping_add(1);
+        current.use_count
+    }
+
+    fn get_use(&mut self, row: SequenceRow<'_>, counter: &Counter) -> &mut SequenceUse {
+        let id = row.get_id(counter);
+        let index = self
+            .uses
+            .iter()
+            .position(|it| it.id == id)
+            .unwrap_or_else(|| {
+                self.uses.push(SequenceUse {
+                    id,
+                    usage: Usage::default(),
+                    current_value: None,
+                });
+                self.uses.len() - 1
+            });
+        self.uses[index].usage.check_version(counter.version);
+        &mut self.uses[index]
+    }
+}

@@ -1,0 +1,89 @@
+//! Lets the next attempt of a statement reuse the values of the undone one, so that it leaves no gap and
+//! repeats no `setval`.
+
+use std::collections::VecDeque;
+
+/// A statement with more operations on one counter takes new values in its next attempt.
+const MAX_OPERATION_COUNT: usize = 4096;
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Operation {
+    Take { first: i64, last: i64 },
+    Assign(i64),
+}
+
+/// One statement's operations on one counter.
+#[derive(Default)]
+pub struct Usage {
+    /// The version of the counter after the last of them.
+    pub counter_version: u64,
+    completed: VecDeque<Operation>,
+    /// Those of earlier attempts that this one has not repeated.
+    undone: VecDeque<Operation>,
+}
+
+impl Usage {
+    pub fn undo_attempt(&mut self) {
+        self.completed.append(&mut self.undone);
+        std::mem::swap(&mut self.completed, &mut self.undone);
+    }
+
+    /// Forgets everything if another session has assigned or replaced the counter.
+    pub fn check_version(&mut self, counter_version: u64) {
+        if self.counter_version != counter_version {
+            *self = Self {
+                counter_version,
+                ..Self::default()
+            };
+        }
+    }
+
+    pub fn reuse_value(&mut self) -> Option<i64> {
+        let Operation::Take { first, last } = self.undone.pop_front()? else {
+            self.undone.clear();
+            return None;
+        };
+        if first < last {
+            self.undone.push_front(Operation::Take {
+                first: first + 1,
+                last,
+            });
+        }
+        Some(first)
+    }
+
+    pub fn record_value(&mut self, value: i64) {
+        match self.completed.back_mut() {
+            Some(Operation::Take { last, .. }) if *last == value - 1 => *last = value,
+            _ => self.push_operation(Operation::Take {
+                first: value,
+                last: value,
+            }),
+        }
+    }
+
+    /// Returns whether an earlier attempt has made this assignment.
+    pub fn record_assignment(&mut self, value: i64) -> bool {
+        let is_repeated = self.undone.pop_front() == Some(Operation::Assign(value));
+        if !is_repeated {
+            self.undone.clear();
+        }
+        self.push_operation(Operation::Assign(value));
+        is_repeated
+    }
+
+    /// Returns the value before the statement's last consecutive ones, if those end at `counter_value`.
+    pub fn find_previous_value(&self, counter_value: i64) -> Option<i64> {
+        match self.undone.back().or(self.completed.back())? {
+            &Operation::Take { first, last } if last == counter_value => Some(first - 1),
+            _ => None,
+        }
+    }
+
+    fn push_operation(&mut self, operation: Operation) {
+        if self.completed.len() >= MAX_OPERATION_COUNT {
+            self.completed.clear();
+        }
+        self.completed.push_back(operation);
+    }
+}

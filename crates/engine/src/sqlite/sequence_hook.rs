@@ -1,0 +1,133 @@
+//! Connects SQLite's inserts to [`crate::sequences`]. `patches/210-generated-ids.patch` has the calls.
+
+use std::ffi::{CStr, c_char, c_int};
+
+use tenure_sql::schema::Namespace;
+use tenure_transaction::{Key, LockMode, LockRequest, TreeId};
+
+use crate::coroutine::{record_work, report_failure, with_current_task};
+use crate::sequences::{SequenceRow, StatementSequences, find_free_rowid};
+use crate::task::Task;
+
+/// The cost of one id and of SQLite's search for it, in the unit of [`record_work`].
+const ID_COST: usize = 256;
+
+/// Calls `function` unless SQLite must act by itself: outside a client's write, in `VACUUM`, and on a table that has
+/// been rewritten since the snapshot, whose rowids are outdated and where the insert is about to be undone.
+fn with_statement<T>(
+    database_index: c_int,
+    tree: TreeId,
+    function: impl FnOnce(&Task, &mut StatementSequences, Namespace) -> T,
+) -> Option<T> {
+    let namespace =
+        *[Namespace::Main, Namespace::Temp].get(usize::try_from(database_index).ok()?)?;
+    with_current_task(|task| {
+        let mut statement = task.sequences.borrow_mut();
+        let statement = statement.as_mut()?;
+        let is_outdated =
+            || (task.context.locks.commits.borrow()).has_tree_changed(tree, statement.snapshot_lsn);
+        let is_excluded = statement.redefined_namespaces.contains(&namespace)
+            || namespace == Namespace::Main && is_outdated();
+        (!is_excluded).then(|| function(task, statement, namespace))
+    })?
+}
+
+/// Returns a function that tells whether the insert of a rowid into `tree` would wait or be stale.
+fn create_rowid_probe<'a>(
+    task: &'a Task,
+    statement: &StatementSequences,
+    namespace: Namespace,
+    tree: TreeId,
+) -> impl Fn(i64) -> bool + use<'a> {
+    let (locks, session, lsn) = (
+        &task.context.locks,
+        statement.session,
+        statement.snapshot_lsn,
+    );
+    move |rowid| {
+        let (key, mode) = (Key::from_rowid(rowid), LockMode::Insert);
+        namespace == Namespace::Main
+            && (locks.commits.borrow().is_stale(tree, &key, mode, lsn)
+                || !locks.is_available(session, &LockRequest::for_key(tree, tree, key, mode)))
+    }
+}
+
+/// Returns the rowid to use instead of SQLite's `next_rowid`, in a table without a sequence.
+#[unsafe(no_mangle)]
+extern "C" fn tenure_choose_rowid(database_index: c_int, root_page: u32, next_rowid: i64) -> i64 {
+    let tree = TreeId(root_page);
+    let rowid = with_statement(database_index, tree, |task, statement, namespace| {
+        find_free_rowid(
+            next_rowid,
+            create_rowid_probe(task, statement, namespace, tree),
+        )
+    });
+    rowid.unwrap_or(next_rowid)
+}
+
+/// Returns the next id of a table with a sequence, 0 if SQLite must generate it, or -1 for a failure.
+///
+/// # Safety
+///
+/// `table` must be a C string.
+#[unsafe(no_mangle)]
+unsafe extern "C" fn tenure_generate_id(
+    database_index: c_int,
+    root_page: u32,
+    table: *const c_char,
+    stored_value: i64,
+    largest_id: i64,
+) -> i64 {
+    if let Err(error) = record_work(ID_COST) {
+        report_failure(error);
+        return -1;
+    }
+    let (tree, table) = (
+        TreeId(root_page),
+        &*unsafe { CStr::from_ptr(table) }.to_string_lossy(),
+    );
+    let id = with_statement(database_index, tree, |task, statement, namespace| {
+        let is_taken = create_rowid_probe(task, statement, namespace, tree);
+        let (row, sequences) = (
+            SequenceRow {
+                namespace,
+                table,
+                stored_value,
+            },
+            &mut task.context.sequences.borrow_mut(),
+        );
+        statement.take_value(sequences, row, (largest_id, i64::MAX), is_taken)
+    });
+    id.map_or(0, |id| id.unwrap_or(-1))
+}
+
+/// Reports the `id` of a row that has passed its constraints. Returns whether SQLite must store it in
+/// `sqlite_sequence`. A temp table has no mark, and its row is kept exact so that a schema change need not write it.
+///
+/// # Safety
+///
+/// `table` must be a C string.
+#[unsafe(no_mangle)]
+unsafe extern "C" fn tenure_record_id(
+    database_index: c_int,
+    root_page: u32,
+    table: *const c_char,
+    stored_value: i64,
+    id: i64,
+) -> c_int {
+    let table = &*unsafe { CStr::from_ptr(table) }.to_string_lossy();
+    let namespace = with_statement(
+        database_index,
+        TreeId(root_page),
+        |task, statement, namespace| {
+            let row = SequenceRow {
+                namespace,
+                table,
+                stored_value,
+            };
+            statement.record_id(&mut task.context.sequences.borrow_mut(), row, id);
+            namespace
+        },
+    );
+    (namespace != Some(Namespace::Main)).into()
+}

@@ -1,0 +1,91 @@
+//! Reads and writes `sqlite_sequence`. Everything here runs on a coroutine.
+
+use std::collections::BTreeSet;
+
+use rusqlite::{Connection, Row};
+use tenure_protocol::SqlError;
+use tenure_sql::schema::Namespace;
+
+use super::Handle;
+use crate::sequences::{StoredTable, StoredTables, Values};
+
+impl Handle {
+    /// Returns the tables that may have a sequence.
+    pub fn read_sequence_tables(&self, namespace: Namespace) -> Result<StoredTables, SqlError> {
+        let (schema, mut tables) = (namespace.get_sqlite_name(), StoredTables::new());
+        // A query would create the temp database.
+        if namespace == Namespace::Temp && self.get_temp_version().is_none() {
+            return Ok(tables);
+        }
+        self.run_trusted(|connection| {
+            if !connection.table_exists(Some(schema), "sqlite_sequence")? {
+                return Ok(tables);
+            }
+            let sql = format!("SELECT name, sql, rootpage FROM {schema}.sqlite_schema WHERE type = 'table' AND rootpage AND instr(lower(sql), 'autoincrement')");
+            let read_table = |row: &Row<'_>| {
+                let table = StoredTable { sql: read_text(row, 1)?.into_owned(), root_page: row.get(2)?, ..StoredTable::default() };
+                Ok((read_text(row, 0)?.into_owned(), table))
+            };
+            tables = (connection.prepare_cached(&sql)?.query_map([], read_table)?).collect::<Result<_, _>>()?;
+            scan_sequence_rows(connection, schema, |rowid, name, value| {
+                if let Some(table) = tables.get_mut(name).filter(|it| it.sequence_rowid.is_none()) {
+                    (table.sequence_rowid, table.value) = (Some(rowid), value);
+                }
+            })?;
+            Ok(tables)
+        })
+    }
+
+    /// Writes only the rows that differ. A missing row counts as 0.
+    pub fn write_sequence_values(
+        &self,
+        namespace: Namespace,
+        values: &Values,
+    ) -> Result<(), SqlError> {
+        if values.is_empty() {
+            return Ok(());
+        }
+        let schema = namespace.get_sqlite_name();
+        self.run_trusted(|connection| {
+            let (mut rows, mut stored_names) = (Vec::new(), BTreeSet::new());
+            scan_sequence_rows(connection, schema, |rowid, name, stored_value| {
+                if let Some((name, value)) = values.get_key_value(name)
+                    && stored_names.insert(name)
+                    && *value != stored_value
+                {
+                    rows.push((Some(rowid), name, value));
+                }
+            })?;
+            let missing_values = values
+                .iter()
+                .filter(|(name, value)| **value != 0 && !stored_names.contains(name));
+            rows.extend(missing_values.map(|(name, value)| (None, name, value)));
+            let sql = format!(
+                "REPLACE INTO {schema}.sqlite_sequence (rowid, name, seq) VALUES (?1, ?2, ?3)"
+            );
+            rows.into_iter()
+                .try_for_each(|row| connection.prepare_cached(&sql)?.execute(row).map(drop))
+        })
+    }
+}
+
+fn read_text<'a>(row: &'a Row<'_>, index: usize) -> rusqlite::Result<std::borrow::Cow<'a, str>> {
+    Ok(String::from_utf8_lossy(row.get_ref(index)?.as_bytes()?))
+}
+
+/// Passes each row's rowid, name and value to `visit`. SQLite uses the first row with a table's name.
+fn scan_sequence_rows(
+    connection: &Connection,
+    schema: &str,
+    mut visit: impl FnMut(i64, &str, i64),
+) -> rusqlite::Result<()> {
+    let sql = format!(
+        "SELECT name, rowid, ifnull(CAST(seq AS INTEGER), 0) FROM {schema}.sqlite_sequence WHERE typeof(name) = 'text'"
+    );
+    let mut statement = connection.prepare_cached(&sql)?;
+    let mut rows = statement.query([])?;
+    while let Some(row) = rows.next()? {
+        visit(row.get(1)?, &read_text(row, 0)?, row.get(2)?);
+    }
+    Ok(())
+}
