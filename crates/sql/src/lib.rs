@@ -36,6 +36,7 @@ mod quoting;
 mod resolve;
 pub mod routines;
 pub mod schema;
+pub mod sequence_calls;
 mod session_state;
 mod set_value;
 mod split;

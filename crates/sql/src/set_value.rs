@@ -1,14 +1,13 @@
 //! Translates `SELECT setval(...)`, with which dumps and fixture loaders move a sequence.
-//!
-//! A query cannot write in SQLite, so the statement becomes an `INSERT` into `sqlite_sequence`.
 
+use tenure_protocol::SqlError;
 use tenure_protocol::statement::{Column, TypeOid};
-use tenure_protocol::{SqlError, SqlState};
 
-use crate::ddl::{create_sequence_error, find_object, render_error};
+use crate::ddl::{create_sequence_error, find_object};
 use crate::quoting::quote_string;
 use crate::schema::definition::Parser;
-use crate::schema::{ObjectKind, Schema, StoredSequence};
+use crate::schema::{Namespace, ObjectKind, Schema, StoredSequence};
+use crate::sequence_calls::{self, SequenceTarget};
 use crate::translate::{ResultShape, Translation, translate_data_statement};
 use crate::types::oid;
 
@@ -26,7 +25,7 @@ pub(crate) fn translate_set_value(
     let Some(StoredSequence {
         object,
         column: Some(column),
-        ..
+        sequence,
     }) = take_sequence(parser, schema)?
     else {
         return Err(create_sequence_error("setval on this sequence"));
@@ -53,25 +52,17 @@ pub(crate) fn translate_set_value(
     let query =
         format!("SELECT CAST(({value}) AS bigint), CAST(({is_called}) AS boolean) {clauses}");
     let mut translation = translate_data_statement(&query, declared_types, schema)?;
-
-    let (query, max_id) = (&translation.statements[0], column.get_max_id());
-    let sequences = format!("{}.sqlite_sequence", object.namespace.get_sqlite_name());
-    let table = quote_string(&object.name);
-    let range_error = render_error(
-        SqlState::NUMERIC_VALUE_OUT_OF_RANGE,
-        &format!("setval: the value is out of bounds (1..{max_id})"),
-    );
-    let count_error = render_error(
-        SqlState::FEATURE_NOT_SUPPORTED,
-        "setval in a query with several rows is not supported",
-    );
+    let target = SequenceTarget {
+        name: sequence.name,
+        is_temp: object.namespace == Namespace::Temp,
+        table: object.name,
+        max_value: column.get_max_id(),
+    };
     translation.statements[0] = format!(
-        "WITH tenure_arguments (value, is_called) AS MATERIALIZED ({query}) \
-         INSERT OR REPLACE INTO {sequences} (rowid, name, seq) SELECT s.rowid, {table}, CASE \
-         WHEN count(*) OVER () > 1 THEN {count_error} WHEN value + is_called IS NULL THEN ifnull(s.seq, 0) \
-         WHEN value BETWEEN 1 AND {max_id} THEN value - 1 + is_called ELSE {range_error} END \
-         FROM tenure_arguments LEFT JOIN {sequences} AS s ON s.name = {table} \
-         RETURNING (SELECT seq + (NOT is_called) + 0 * value FROM tenure_arguments)"
+        "WITH tenure_arguments (value, is_called) AS ({}) SELECT {}({}, value, is_called) FROM tenure_arguments",
+        translation.statements[0],
+        sequence_calls::SET_VALUE_FUNCTION,
+        quote_string(&target.encode_argument())
     );
     translation.result_shape = ResultShape::Resolved(vec![Column::new(name, oid::INT8)]);
     Ok(translation)

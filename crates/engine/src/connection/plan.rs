@@ -170,7 +170,8 @@ impl Plan {
             && !self.translation.needs_write_lock
             && self.translation.advisory_call.is_none()
             && self.translation.locks.tables.is_none()
-            && !self.translation.is_definition
+            && !self.can_redefine_sequences()
+            && !self.effects.uses_sequence
             && !self.effects.has_pragma
             && (self.is_read_only || self.is_row_change() && self.effects.writes_main_database)
     }

@@ -147,7 +147,7 @@ async fn run_attempt(
         admit_statement(scope, &plan)?;
         if translation.is_definition && translation.statements.is_empty() {
             Portal::with_rows(Default::default(), Some(CommandTag::SKIPPED_ROW_COUNT))
-        } else if plan.is_read_only && !plan.is_script() {
+        } else if plan.is_read_only && !plan.is_script() && !plan.effects.uses_sequence {
             return attempt.start_query(scope, first_part_size).await;
         } else {
             return attempt.run_write(scope).await;
@@ -165,7 +165,7 @@ fn admit_statement(scope: &mut TransactionScope<'_>, plan: &Plan) -> Result<(), 
     // An integrity check counts the cells of pages.
     let needs_pages =
         plan.writes_pages() || plan.effects.checks_integrity && !transaction.buffer.is_empty();
-    if plan.needs_write_lock || plan.translation.is_definition {
+    if plan.needs_write_lock || plan.translation.is_definition || plan.effects.changes_sequence {
         check_writable(scope)?;
     }
     if transaction.page_writes.is_some() || !needs_pages && !plan.needs_write_lock {

@@ -107,6 +107,11 @@ impl StatementSequences {
         Some(value)
     }
 
+    pub fn has_counter(&self, sequences: &mut Sequences, row: SequenceRow<'_>) -> bool {
+        let (changes, counters) = sequences.get_changes(self.session, row.namespace);
+        changes.find_counter(counters, row.table).is_some()
+    }
+
     /// Implements `setval`.
     pub fn assign_value(
         &mut self,

@@ -5,6 +5,7 @@ use std::collections::BTreeSet;
 
 use rusqlite::ffi;
 use tenure_protocol::{SqlError, SqlState};
+use tenure_sql::sequence_calls::{CURRENT_VALUE_FUNCTION, NEXT_VALUE_FUNCTION, SET_VALUE_FUNCTION};
 
 use super::pragma::{PragmaAssignment, check_pragma};
 
@@ -37,6 +38,10 @@ pub struct Effects {
     pub writes_main_database: bool,
     /// It names `sqlite_sequence` as the target of a write.
     pub writes_sequence_table: bool,
+    /// It calls `nextval` or `setval`.
+    pub changes_sequence: bool,
+    /// It calls one of those, `currval` or `lastval`, and so must run exactly once, like a write.
+    pub uses_sequence: bool,
     pub changes_schema: bool,
     pub has_pragma: bool,
     /// It runs `integrity_check` or `quick_check`, as a PRAGMA or as a table.
@@ -119,6 +124,12 @@ impl Authorizer {
             }
             ffi::SQLITE_FUNCTION if is_listed(DENIED_FUNCTIONS) => {
                 return deny(format!("function {second} is not allowed"));
+            }
+            ffi::SQLITE_FUNCTION if is_listed(&[NEXT_VALUE_FUNCTION, SET_VALUE_FUNCTION]) => {
+                (effects.changes_sequence, effects.uses_sequence) = (true, true);
+            }
+            ffi::SQLITE_FUNCTION if is_listed(&[CURRENT_VALUE_FUNCTION]) => {
+                effects.uses_sequence = true
             }
             ffi::SQLITE_CREATE_VTABLE if !is_listed(ALLOWED_MODULES) => {
                 let allowed_names = ALLOWED_MODULES.join(", ");

@@ -11,6 +11,7 @@ use super::aggregates::register_aggregates;
 use super::allocator::load_arguments;
 use super::environment::{CollationEnvironment, SystemEnvironment};
 use super::scalar_calls::register_function;
+use super::sequence_functions::register_sequence_functions;
 use super::slow_functions::{SLOW_BUILT_INS, call_built_in, estimate_cost, run_slow_function};
 use crate::coroutine::{report_failure, with_current_task};
 
@@ -48,6 +49,7 @@ pub(super) fn register_functions(
     max_value_size_bytes: usize,
 ) -> rusqlite::Result<()> {
     register_dialect_functions(connection)?;
+    register_sequence_functions(connection)?;
     register_random_functions(connection, max_value_size_bytes)?;
     for name in SLOW_BUILT_INS {
         let flags = FunctionFlags::SQLITE_UTF8

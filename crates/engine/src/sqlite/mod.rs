@@ -17,6 +17,7 @@ mod pragma;
 mod row_hook;
 mod rows;
 mod scalar_calls;
+mod sequence_functions;
 mod sequence_hook;
 mod sequence_table;
 mod slow_functions;

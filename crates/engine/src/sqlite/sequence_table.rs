@@ -1,5 +1,6 @@
 //! Reads and writes `sqlite_sequence`. Everything here runs on a coroutine.
 
+use std::borrow::Cow;
 use std::collections::BTreeSet;
 
 use rusqlite::{Connection, Row};
@@ -12,28 +13,11 @@ use crate::sequences::{StoredTable, StoredTables, Values};
 impl Handle {
     /// Returns the tables that may have a sequence.
     pub fn read_sequence_tables(&self, namespace: Namespace) -> Result<StoredTables, SqlError> {
-        let (schema, mut tables) = (namespace.get_sqlite_name(), StoredTables::new());
         // A query would create the temp database.
         if namespace == Namespace::Temp && self.get_temp_version().is_none() {
-            return Ok(tables);
+            return Ok(StoredTables::new());
         }
-        self.run_trusted(|connection| {
-            if !connection.table_exists(Some(schema), "sqlite_sequence")? {
-                return Ok(tables);
-            }
-            let sql = format!("SELECT name, sql, rootpage FROM {schema}.sqlite_schema WHERE type = 'table' AND rootpage AND instr(lower(sql), 'autoincrement')");
-            let read_table = |row: &Row<'_>| {
-                let table = StoredTable { sql: read_text(row, 1)?.into_owned(), root_page: row.get(2)?, ..StoredTable::default() };
-                Ok((read_text(row, 0)?.into_owned(), table))
-            };
-            tables = (connection.prepare_cached(&sql)?.query_map([], read_table)?).collect::<Result<_, _>>()?;
-            scan_sequence_rows(connection, schema, |rowid, name, value| {
-                if let Some(table) = tables.get_mut(name).filter(|it| it.sequence_rowid.is_none()) {
-                    (table.sequence_rowid, table.value) = (Some(rowid), value);
-                }
-            })?;
-            Ok(tables)
-        })
+        self.run_trusted(|connection| read_sequence_tables(connection, namespace))
     }
 
     /// Writes only the rows that differ. A missing row counts as 0.
@@ -69,7 +53,39 @@ impl Handle {
     }
 }
 
-fn read_text<'a>(row: &'a Row<'_>, index: usize) -> rusqlite::Result<std::borrow::Cow<'a, str>> {
+pub(super) fn read_sequence_tables(
+    connection: &Connection,
+    namespace: Namespace,
+) -> rusqlite::Result<StoredTables> {
+    let schema = namespace.get_sqlite_name();
+    if !connection.table_exists(Some(schema), "sqlite_sequence")? {
+        return Ok(StoredTables::new());
+    }
+    let sql = format!(
+        "SELECT name, sql, rootpage FROM {schema}.sqlite_schema WHERE type = 'table' AND rootpage AND instr(lower(sql), 'autoincrement')"
+    );
+    let read_table = |row: &Row<'_>| {
+        let table = StoredTable {
+            sql: read_text(row, 1)?.into_owned(),
+            root_page: row.get(2)?,
+            ..StoredTable::default()
+        };
+        Ok((read_text(row, 0)?.into_owned(), table))
+    };
+    let mut tables: StoredTables =
+        (connection.prepare_cached(&sql)?.query_map([], read_table)?).collect::<Result<_, _>>()?;
+    scan_sequence_rows(connection, schema, |rowid, name, value| {
+        if let Some(table) = tables
+            .get_mut(name)
+            .filter(|it| it.sequence_rowid.is_none())
+        {
+            (table.sequence_rowid, table.value) = (Some(rowid), value);
+        }
+    })?;
+    Ok(tables)
+}
+
+fn read_text<'a>(row: &'a Row<'_>, index: usize) -> rusqlite::Result<Cow<'a, str>> {
     Ok(String::from_utf8_lossy(row.get_ref(index)?.as_bytes()?))
 }
 

@@ -1,0 +1,156 @@
+//! Implements the functions of [`tenure_sql::sequence_calls`].
+
+use rusqlite::functions::{Context, FunctionFlags};
+use rusqlite::types::ValueRef;
+use rusqlite::{Connection, Error};
+use tenure_protocol::{SqlError, SqlState};
+use tenure_sql::schema::Namespace;
+use tenure_sql::sequence_calls::{
+    CURRENT_VALUE_FUNCTION, NEXT_VALUE_FUNCTION, SET_VALUE_FUNCTION, SequenceTarget,
+};
+
+use super::allocator::load_arguments;
+use super::functions::encode_error;
+use super::sequence_table::read_sequence_tables;
+use crate::coroutine::with_current_task;
+use crate::sequences::{SequenceRow, Sequences, StatementSequences};
+
+type Function = fn(&Context<'_>, &SequenceTarget, SequenceRow<'_>) -> rusqlite::Result<i64>;
+
+pub(super) fn register_sequence_functions(connection: &Connection) -> rusqlite::Result<()> {
+    let flags = FunctionFlags::SQLITE_UTF8 | FunctionFlags::SQLITE_DIRECTONLY;
+    for (name, argument_count, function) in [
+        (NEXT_VALUE_FUNCTION, 1, take_next_value as Function),
+        (SET_VALUE_FUNCTION, 3, set_value),
+        (CURRENT_VALUE_FUNCTION, 1, |_, target, row| {
+            find_current_value(
+                Some(row),
+                &format!("currval of sequence \"{}\"", target.name),
+            )
+        }),
+    ] {
+        connection.create_scalar_function(name, argument_count, flags, move |context| {
+            load_arguments(context)?;
+            if (0..context.len()).any(|index| context.get_raw(index) == ValueRef::Null) {
+                return Ok(None);
+            }
+            let target = SequenceTarget::decode_argument(context.get_raw(0).as_bytes()?)
+                .map_err(encode_error)?;
+            function(context, &target, find_row(context, &target)?).map(Some)
+        })?;
+    }
+    connection.create_scalar_function(CURRENT_VALUE_FUNCTION, 0, flags, |_| {
+        find_current_value(None, "lastval")
+    })
+}
+
+fn create_error(state: SqlState, message: String) -> Error {
+    encode_error(SqlError::new(state, message))
+}
+
+fn with_sequences<T>(
+    function: impl FnOnce(&mut StatementSequences, &mut Sequences) -> T,
+) -> rusqlite::Result<T> {
+    let output = with_current_task(|task| {
+        Some(function(
+            task.sequences.borrow_mut().as_mut()?,
+            &mut task.context.sequences.borrow_mut(),
+        ))
+    });
+    (output.flatten()).ok_or_else(|| {
+        create_error(
+            SqlState::FEATURE_NOT_SUPPORTED,
+            "this statement cannot use a sequence".into(),
+        )
+    })
+}
+
+/// Reads `sqlite_sequence` only at the first use of the sequence.
+fn find_row<'a>(
+    context: &Context<'_>,
+    target: &'a SequenceTarget,
+) -> rusqlite::Result<SequenceRow<'a>> {
+    let (name, table) = (&target.name, &*target.table);
+    let namespace = if target.is_temp {
+        Namespace::Temp
+    } else {
+        Namespace::Main
+    };
+    let mut row = SequenceRow {
+        namespace,
+        table,
+        stored_value: 0,
+    };
+    if with_sequences(|statement, sequences| statement.has_counter(sequences, row))? {
+        return Ok(row);
+    }
+    // SAFETY: the connection is used only on this thread, and only during this call.
+    let tables = read_sequence_tables(&*unsafe { context.get_connection() }?, namespace)?;
+    let Some(stored_table) = tables.get(table) else {
+        return Err(create_error(
+            SqlState::UNDEFINED_TABLE,
+            format!("sequence \"{name}\" does not exist"),
+        ));
+    };
+    // Its counter may now have another name, under which it has given the values above this snapshot's mark.
+    if !target.is_temp
+        && with_sequences(|statement, sequences| statement.snapshot_lsn < sequences.removal_lsn)?
+    {
+        let message = format!(
+            "could not serialize access to sequence \"{name}\" due to a concurrent schema change"
+        );
+        return Err(create_error(SqlState::SERIALIZATION_FAILURE, message));
+    }
+    row.stored_value = stored_table.value;
+    Ok(row)
+}
+
+fn take_next_value(
+    _: &Context<'_>,
+    target: &SequenceTarget,
+    row: SequenceRow<'_>,
+) -> rusqlite::Result<i64> {
+    let SequenceTarget {
+        name, max_value, ..
+    } = target;
+    let value = with_sequences(|statement, sequences| {
+        statement.take_value(sequences, row, (0, *max_value), |_| false)
+    })?;
+    value.ok_or_else(|| {
+        let message =
+            format!("nextval: reached maximum value of sequence \"{name}\" ({max_value})");
+        create_error(SqlState::SEQUENCE_GENERATOR_LIMIT_EXCEEDED, message)
+    })
+}
+
+fn set_value(
+    context: &Context<'_>,
+    target: &SequenceTarget,
+    row: SequenceRow<'_>,
+) -> rusqlite::Result<i64> {
+    let SequenceTarget {
+        name, max_value, ..
+    } = target;
+    let (value, is_called) = (context.get(1)?, context.get(2)?);
+    if !(1..=*max_value).contains(&value) {
+        let message = format!(
+            "setval: value {value} is out of bounds for sequence \"{name}\" (1..{max_value})"
+        );
+        return Err(create_error(SqlState::NUMERIC_VALUE_OUT_OF_RANGE, message));
+    }
+    with_sequences(|statement, sequences| {
+        statement.assign_value(sequences, row, value, is_called)
+    })?;
+    Ok(value)
+}
+
+fn find_current_value(row: Option<SequenceRow<'_>>, description: &str) -> rusqlite::Result<i64> {
+    let use_count = with_current_task(|task| task.state.get().sequence_use_count).unwrap_or(0);
+    with_sequences(|statement, sequences| statement.find_current_value(sequences, row, use_count))?
+        .ok_or_else(|| {
+            create_error(
+                SqlState::OBJECT_NOT_IN_PREREQUISITE_STATE,
+                format!("{description} is not yet defined in this session"),
+            )
+        })
+}
