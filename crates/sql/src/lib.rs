@@ -68,9 +68,7 @@ pub use functions::{
     SERVER_VERSION,
 };
 pub use identifier::LookupName;
-pub use insert::{
-    CHOOSE_ROWID_FUNCTION, INITIAL_ROWID_FUNCTION, Insert, RowidTable, has_insert_into,
-};
+pub use insert::{INITIAL_ROWID_FUNCTION, format_with_initial_rowid};
 pub use jiff::tz::TimeZone;
 pub use lexer::check_token_count;
 pub use locking::{

@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 use tenure_protocol::statement::{Column, TypeOid, checksum_names};
 use tenure_protocol::{SqlError, SqlState};
 use tenure_sql::schema::Schema;
-use tenure_sql::{Insert, ParameterSource, Translation, oid};
+use tenure_sql::{ParameterSource, Translation, format_with_initial_rowid, oid};
 
 use super::Connection;
 use crate::coroutine::with_current_task;
@@ -66,7 +66,7 @@ impl Plan {
             None => Default::default(),
         };
         if effects.reads_rowid
-            && let Some(sql) = sql.and_then(|sql| Insert::parse(sql)?.format_with_initial_rowid())
+            && let Some(sql) = sql.and_then(format_with_initial_rowid)
         {
             (statement, _) = handle.prepare_client_statement(&sql)?;
         }
