@@ -25,6 +25,8 @@ enum Resolution {
     RevokeLock,
     /// A write ignores the holder's read lock, which may fail the holder's validation.
     IgnoreReadLock,
+    /// The waiter for the whole database does not wait for the holder.
+    OvertakeHolder,
     FailWaiter,
     /// A large transaction meets a deadlock at most of its attempts to become exclusive, so it must win.
     FailExclusiveWaiter,
@@ -64,6 +66,7 @@ impl LockTable {
                 Resolution::RevokeLock => {
                     self.update_lock(&target, |lock| lock.revoke_optional_modes(holder))
                 }
+                Resolution::OvertakeHolder => self.overtake_holders(waiter, &[holder]),
                 Resolution::FailWaiter | Resolution::FailExclusiveWaiter => {
                     self.end_wait(waiter, WaitOutcome::Deadlock)
                 }
@@ -118,7 +121,10 @@ impl LockTable {
         } else if !holder.get_required_modes().conflicts_with(waiter.mode) {
             Resolution::RevokeLock
         } else if (target, waiter.mode) == (&LockTarget::Database, LockMode::Exclusive) {
-            Resolution::FailExclusiveWaiter
+            match holder.get_all_modes().contains(LockMode::Exclusive) {
+                true => Resolution::FailExclusiveWaiter,
+                false => Resolution::OvertakeHolder,
+            }
         } else {
             Resolution::FailWaiter
         }
@@ -164,6 +170,7 @@ fn iter_edges<'a>(
     let waiter = &lock.waiters[lock.find_waiter_index(session)?];
     let holders = lock.holders.iter().filter(move |holder| {
         holder.session != session
+ && !waiter.overtakes(holder)
             && (!waiter.bypasses_queue || holder.get_all_modes().conflicts_with(waiter.mode))
     });
     Some(holders.map(move |holder| Edge {

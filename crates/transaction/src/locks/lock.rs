@@ -6,6 +6,9 @@
 //!   have finished. PostgreSQL always lets them pass a waiter for a row.
 //! - Waiters that can share a key get it together.
 //! - In a long queue, a waiter for which other sessions wait is promoted.
+//!
+//! A waiter for the whole database can also *overtake* a holder: it gets its lock although that holder has
+//! not finished. An overtaken transaction keeps its locks, but cannot take another or commit meanwhile.
 
 use std::collections::VecDeque;
 
@@ -53,6 +56,14 @@ pub(super) struct Waiter {
     pub is_position_fixed: bool,
     /// It lets later requests pass while it conflicts with a holder whose `grant_number` is less.
     pub initial_grant_count: u64,
+    /// The holders of the shared lock on the database beside which it gets the exclusive one.
+    pub overtaken_sessions: Vec<SessionId>,
+}
+
+impl Waiter {
+    pub fn overtakes(&self, holder: &Holder) -> bool {
+        self.overtaken_sessions.contains(&holder.session) && !holder.get_all_modes().contains(LockMode::Exclusive)
+    }
 }
 
 #[derive(Clone, Default, Serialize, Deserialize)]
@@ -119,8 +130,12 @@ impl Lock {
         mode == LockMode::DuplicateCheck || self.find_holder(session).is_some()
     }
 
+    pub fn iter_awaited_holders(&self, waiter: &Waiter) -> impl Iterator<Item = &Holder> {
+        (self.iter_conflicting_holders(waiter.session, waiter.mode)).filter(|it| !waiter.overtakes(it))
+    }
+
     fn delays_later_requests(&self, waiter: &Waiter) -> bool {
-        (self.iter_conflicting_holders(waiter.session, waiter.mode))
+        (self.iter_awaited_holders(waiter))
             .all(|holder| holder.grant_number >= waiter.initial_grant_count)
     }
 
@@ -159,6 +174,9 @@ impl Lock {
         if holder.get_all_modes().is_empty() {
             self.holders.remove(index);
         }
+        if mode == Some(LockMode::Exclusive) {
+            self.possible_modes = (self.holders.iter()).fold(ModeSet::default(), |all, it| all | it.get_all_modes());
+        }
     }
 
     /// Removes the optional and predicted modes of `session`.
@@ -180,7 +198,7 @@ impl Lock {
             let is_next = waiter.bypasses_queue
                 || shared_modes.contains(waiter.mode)
                 || !awaited_modes.conflicts_with(waiter.mode);
-            if !is_next || self.has_conflicting_holder(waiter.session, waiter.mode) {
+            if !is_next || self.iter_awaited_holders(waiter).next().is_some() {
                 if !awaited_modes.contains(waiter.mode) && self.delays_later_requests(waiter) {
                     awaited_modes = awaited_modes | waiter.mode.into();
                 }

@@ -41,7 +41,9 @@ impl LockTable {
         session: SessionId,
         request: &LockRequest,
     ) -> Option<LockRequest> {
-        if let Some(parent) = request.get_parent()
+        if request.get_parent().is_some() && self.is_overtaken(session) {
+            return Some(LockRequest::for_database(false));
+        } else if let Some(parent) = request.get_parent()
             && !self.holds_lock(session, &parent.target, parent.mode)
             && let Some(conflict) = self.acquire_until_conflict(session, &parent)
         {
@@ -60,6 +62,17 @@ impl LockTable {
             self.record_acquisition(session, Acquisition::Lock(target.clone(), *mode, *kind));
         }
         None
+    }
+
+    /// Returns whether another session has the exclusive lock on the database.
+    pub fn is_overtaken(&self, session: SessionId) -> bool {
+        (self.locks.get(&LockTarget::Database)).is_some_and(|it| it.has_conflicting_holder(session, LockMode::Share))
+    }
+
+    /// Iterates over the sessions that have written or locked rows.
+    pub fn iter_writing_sessions(&self) -> impl Iterator<Item = SessionId> {
+        let holders = self.locks.get(&LockTarget::Database).into_iter().flat_map(|it| &it.holders);
+        holders.map(|holder| holder.session)
     }
 
     pub(super) fn record_acquisition(&mut self, session: SessionId, acquisition: Acquisition) {
@@ -173,6 +186,17 @@ impl LockTable {
                 .acquisitions
                 .extract_if(position.0.., is_released)
                 .collect();
+            self.release_acquisitions(session, acquisitions);
+        }
+    }
+
+    /// Like [`Self::release_after`], without its exception.
+    pub fn release_all_after(&mut self, session: SessionId, position: LockPosition) {
+        if let Some(owner) = self.owners.get_mut(&session)
+            && position.0 < owner.acquisitions.len()
+        {
+            owner.statement_start = owner.statement_start.min(position.0);
+            let acquisitions = owner.acquisitions.split_off(position.0);
             self.release_acquisitions(session, acquisitions);
         }
     }

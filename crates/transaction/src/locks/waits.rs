@@ -57,6 +57,7 @@ impl LockTable {
                 || mode == LockMode::Insert && is_statement_undone,
             bypasses_queue: lock.can_bypass_queue(session, mode),
             is_position_fixed: false,
+overtaken_sessions: Vec::new(),
             initial_grant_count: match target {
                 LockTarget::Key(..) | LockTarget::Database => lock.grant_count,
                 _ => 0,
@@ -68,6 +69,14 @@ impl LockTable {
         });
         self.resolve_deadlocks(session);
         self.promote_awaited_sessions(session);
+    }
+
+    /// Ends the wait of `session` for those of `holders` that only share the lock on the database.
+    pub fn overtake_holders(&mut self, session: SessionId, holders: &[SessionId]) {
+        self.update_lock(&LockTarget::Database, |lock| {
+            let waiters = lock.waiters.iter_mut().filter(|it| it.session == session);
+            waiters.for_each(|waiter| waiter.overtaken_sessions.extend(holders));
+        });
     }
 
     /// A session that waits in a long queue would stop the queues of all the keys that it holds.
