@@ -1,5 +1,6 @@
 mod client;
 mod router;
+mod schedule;
 mod storage;
 
 use std::pin::Pin;
@@ -10,6 +11,7 @@ pub use client::{
     decode_rows, parse_steps,
 };
 pub use router::{Router, copy_temp_objects, send_ahead};
+pub use schedule::run_schedule;
 pub use storage::MemoryStorage;
 use tenure_engine::{Database, DatabaseConfig, Limits};
 use tenure_protocol::WriterId;
