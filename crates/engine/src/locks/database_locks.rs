@@ -131,6 +131,19 @@ impl Locks {
         self.update_state(|state| state.table.release_after(session, position));
     }
 
+    pub fn release_all_after(&self, session: SessionId, position: LockPosition) {
+        self.update_state(|state| state.table.release_all_after(session, position));
+    }
+
+    pub fn overtake_initial_holders(&self, session: SessionId) {
+        self.update_state(|state| state.table.overtake_initial_holders(session));
+    }
+
+    /// Returns whether another session's transaction has written or locked rows.
+    pub fn has_other_writer(&self, session: SessionId) -> bool {
+        self.get_table().iter_writing_sessions().any(|it| it != session)
+    }
+
     pub fn release_statement_locks(&self, session: SessionId) {
         self.update_state(|state| state.table.release_statement_locks(session));
     }

@@ -5,9 +5,9 @@
 
 use tenure_protocol::SqlError;
 use tenure_protocol::statement::SessionState;
-use tenure_transaction::{LockTarget, ReadSet};
+use tenure_transaction::{LockPosition, LockTarget, ReadSet};
 
-use super::exclusive::{become_exclusive, start_page_writes};
+use super::exclusive::{become_exclusive, release_locks_after, start_page_writes};
 use super::scope::TransactionScope;
 use super::snapshots::{refresh_stale_snapshot, try_advance_reader};
 use crate::foreign_keys::DeferredPosition;
@@ -36,7 +36,9 @@ pub struct Attempts {
     state: SessionState,
     buffer_length: usize,
     deferred_position: DeferredPosition,
+    lock_position: LockPosition,
     had_snapshot: bool,
+had_page_writes: bool,
     miss_count: usize,
     /// How often the reads of an autocommit statement have changed before its commit.
     pub conflict_count: usize,
@@ -49,6 +51,8 @@ impl Attempts {
             buffer_length: scope.transaction.buffer.len(),
             deferred_position: scope.transaction.deferred_checks.get_position(),
             had_snapshot: scope.transaction.snapshot.is_some(),
+had_page_writes: scope.transaction.page_writes.is_some(),
+lock_position: scope.context.get_locks().get_position(scope.context.session),
             miss_count: 0,
             conflict_count: 0,
         }
@@ -56,6 +60,12 @@ impl Attempts {
 
     pub fn can_defer_miss(&self) -> bool {
         self.miss_count < MAX_DEFERRED_MISS_COUNT
+    }
+
+    /// A transaction starts only after the schema change or exclusive transaction for which its first
+    /// statement waits.
+    fn drop_own_snapshot(&self, scope: &mut TransactionScope<'_>) {
+        scope.transaction.snapshot.take_if(|_| !self.had_snapshot);
     }
 
     /// Undoes the last attempt. Unless that has failed, the next one can start afterwards.
@@ -87,22 +97,24 @@ impl Attempts {
             }
             Stop::Restart(Restart::Wait(request)) => {
                 context.suspend_if_frozen()?;
-                scope.release_connection();
-                // A first statement starts only after the schema change for which it waits.
-                if !self.had_snapshot && request.target == LockTarget::Database {
-                    scope.transaction.snapshot = None;
+                // The holder could not commit otherwise.
+                if scope.transaction.page_writes.take_if(|_| !self.had_page_writes).is_some() {
+                    release_locks_after(scope, self.lock_position);
+                    self.drop_own_snapshot(scope);
                 }
+                scope.release_connection();
+if request.target == LockTarget::Database { self.drop_own_snapshot(scope); }
                 context.waiter.wait_before_restart(task, &request).await?;
                 // The previous holder has probably changed the rows.
                 try_advance_reader(scope);
                 Ok(())
             }
-            Stop::Restart(Restart::Stale) => refresh_stale_snapshot(scope),
+            Stop::Restart(Restart::Stale | Restart::Recheck(_)) => refresh_stale_snapshot(scope),
             Stop::Restart(Restart::Exclusive) => {
-                scope.transaction.snapshot.take_if(|_| !self.had_snapshot);
-                become_exclusive(scope).await
+                self.drop_own_snapshot(scope);
+                become_exclusive(scope, None).await
             }
-            Stop::Restart(Restart::PageWrites) => start_page_writes(scope).await,
+            Stop::Restart(Restart::PageWrites { is_oversized }) => { self.drop_own_snapshot(scope); start_page_writes(scope, is_oversized).await }
         }
     }
 }

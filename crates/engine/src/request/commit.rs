@@ -6,7 +6,7 @@
 use std::future::poll_fn;
 
 use tenure_protocol::SqlError;
-use tenure_transaction::RowWrite;
+use tenure_transaction::{LockRequest, RowWrite};
 
 use super::scope::{RequestContext, TransactionScope};
 use super::snapshots::are_reads_current;
@@ -76,12 +76,17 @@ async fn commit_buffer(
     let mut miss_count = 0;
     loop {
         context.suspend_if_frozen()?;
+        // A wait for the write lock would be hidden from the detection of deadlocks.
+        if context.get_locks().get_table().is_overtaken(*session) {
+            scope.release_connection();
+            Box::pin(waiter.acquire(task, &LockRequest::for_database(false))).await?;
+        }
         if context.get_locks().write_lock.get_holder().is_some() {
             scope.release_connection();
         }
         let write_guard = waiter.acquire_write_lock(task).await?;
         wait_for_log_capacity(context).await?;
-        if scope.transaction.is_serializable() && !are_reads_current(scope) {
+        if context.get_locks().get_table().is_overtaken(*session) { continue; } else if scope.transaction.is_serializable() && !are_reads_current(scope) {
             return Ok(CommitOutcome::Conflict);
         } else if let Some(request) = context.get_locks().find_commit_conflict(*session, changes) {
             drop(write_guard);

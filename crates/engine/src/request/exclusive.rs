@@ -1,7 +1,15 @@
 //! Gives a transaction the whole database, and then lets it write pages instead of a buffer.
+//!
+//! No other commit applies meanwhile. So a wait for another transaction's lock is then a deadlock, and the
+//! transaction first lets the other writers finish. It overtakes one that waits for it, and for a schema
+//! change also a long one. Their locks still protect their rows and tables.
 
-use tenure_protocol::{SqlError, SqlState};
-use tenure_transaction::LockRequest;
+use std::pin::pin;
+use std::time::Duration;
+
+use tenure_protocol::{ConcurrencyControl, SqlError, SqlState};
+use tenure_transaction::{LockPosition, LockRequest};
+use tokio::time::timeout;
 
 use super::portal::finish_private_queries;
 use super::scope::TransactionScope;
@@ -9,6 +17,9 @@ use super::snapshots::advance_snapshot;
 use crate::connection::Connection;
 use crate::pages::Snapshot;
 use crate::transaction::{PageChanges, PageWrites};
+
+/// How long a schema change waits for the writers of all tables, before it waits only for those of its own.
+const OVERTAKE_DELAY: Duration = Duration::from_millis(250);
 
 pub fn check_writable(scope: &TransactionScope<'_>) -> Result<(), SqlError> {
     if scope.transaction.is_read_only {
@@ -19,7 +30,7 @@ pub fn check_writable(scope: &TransactionScope<'_>) -> Result<(), SqlError> {
 }
 
 /// Waits for all transactions that write or lock rows, and keeps new ones from doing so.
-pub async fn become_exclusive(scope: &mut TransactionScope<'_>) -> Result<(), SqlError> {
+pub async fn become_exclusive(scope: &mut TransactionScope<'_>, overtake_delay: Option<Duration>) -> Result<(), SqlError> {
     check_writable(scope)?;
     let (context, request) = (scope.context, LockRequest::for_database(true));
     if context.get_locks().try_acquire(context.session, &request) {
@@ -28,14 +39,21 @@ pub async fn become_exclusive(scope: &mut TransactionScope<'_>) -> Result<(), Sq
     // Two statements that each kept the locks of an undone attempt would wait for each other.
     context.get_locks().release_statement_locks(context.session);
     scope.release_connection();
-    context.waiter.acquire(&context.task, &request).await
+    let mut acquisition = pin!(context.waiter.acquire(&context.task, &request));
+    if let Some(delay) = overtake_delay {
+        match timeout(delay, &mut acquisition).await {
+            Ok(result) => return result,
+            Err(_) => context.get_locks().overtake_initial_holders(context.session),
+        }
+    }
+    acquisition.await
 }
 
 /// Moves the transaction to the head, and applies its buffer to private pages there.
-pub async fn start_page_writes(scope: &mut TransactionScope<'_>) -> Result<(), SqlError> {
+pub async fn start_page_writes(scope: &mut TransactionScope<'_>, is_oversized: bool) -> Result<(), SqlError> {
     check_writable(scope)?;
     finish_private_queries(scope).await?;
-    become_exclusive(scope).await?;
+    become_exclusive(scope, (!is_oversized).then_some(OVERTAKE_DELAY)).await?;
     let (context, task) = (scope.context, &scope.context.task);
     let write_guard = context.waiter.acquire_write_lock(task).await?;
     advance_snapshot(scope)?;
@@ -67,4 +85,14 @@ pub async fn start_page_writes(scope: &mut TransactionScope<'_>) -> Result<(), S
         _write_guard: write_guard,
     });
     Ok(())
+}
+
+/// Releases the locks after `position`. Under
+/// [`ConcurrencyControl::Lock`] it keeps the database, so that it cannot meet a conflict.
+pub fn release_locks_after(scope: &TransactionScope<'_>, position: LockPosition) {
+    let (locks, session) = (scope.context.get_locks(), scope.context.session);
+    match scope.transaction.mode == ConcurrencyControl::Lock && !locks.has_other_writer(session) {
+        true => locks.release_after(session, position),
+        false => locks.release_all_after(session, position),
+    }
 }

@@ -267,12 +267,7 @@ impl<'a> RunningRequest<'a> {
 
     fn get_shared_schema(&self) -> Option<SchemaId> {
         let (context, transaction) = (&self.context, self.session.transaction.as_ref()?);
-        let version = match &transaction.snapshot {
-            Some(snapshot) => snapshot.get_version(),
-            // No schema change commits before this transaction ends.
-            None if context.has_started_locking() => context.shared.store.get_head(),
-            None => return None,
-        };
+let version = transaction.snapshot.as_ref()?.get_version();
         let is_shared = transaction.page_writes.is_none()
             && self.session.connection.is_none()
             && context.task.state.get().pragmas == PragmaSet::default();

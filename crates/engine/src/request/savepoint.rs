@@ -3,6 +3,7 @@
 use tenure_protocol::{SqlError, SqlState};
 use tenure_sql::truncate_savepoint_name;
 
+use super::exclusive::release_locks_after;
 use super::portal::close_queries;
 use super::scope::TransactionScope;
 use crate::connection::Connection;
@@ -90,7 +91,7 @@ pub fn roll_back_to_savepoint(
         snapshot.roll_back_to(savepoint.page_position.unwrap_or_default());
         transaction.page_writes.take_if(|_| ends_page_writes);
     }
-    (scope.context.get_locks()).release_after(scope.context.session, savepoint.lock_position);
+    release_locks_after(scope, savepoint.lock_position);
     Ok(())
 }
 

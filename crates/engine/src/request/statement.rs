@@ -3,9 +3,9 @@
 use std::rc::Rc;
 
 use tenure_protocol::statement::{Column, Execution, Output, SessionState, TypeOid};
-use tenure_protocol::{ConcurrencyControl, IsolationLevel, SqlError};
+use tenure_protocol::{ConcurrencyControl, IsolationLevel, SqlError, SqlState};
 use tenure_sql::{CommandTag, ParameterSource};
-use tenure_transaction::{KeyRange, LockRequest};
+use tenure_transaction::{KeyRange, LockRequest, TableMode};
 
 use super::advisory::run_advisory_call;
 use super::attempts::{Attempts, Stop};
@@ -17,12 +17,12 @@ use super::portal::{
 };
 use super::read_locks::{can_lock_reads, lock_attempt_reads};
 use super::scope::TransactionScope;
-use super::snapshots::{advance_snapshot, choose_snapshot};
+use super::snapshots::{advance_snapshot, choose_snapshot, create_update_conflict_error};
 use super::write::run_write;
 use crate::connection::{Connection, Plan, Progress, RunningPlan};
 use crate::foreign_keys::DeferredChecks;
 use crate::sqlite::{ConflictAction, PragmaAssignment, SCHEMA_TREE};
-use crate::task::Task;
+use crate::task::{Task, create_stop_error};
 use crate::transaction::{
     AccessOptions, Portal, PortalQuery, QueryDefinition, Restart, Stream, WriteTarget,
 };
@@ -95,9 +95,31 @@ pub async fn start_statement(
     loop {
         match run_attempt(scope, attempts, execution, first_part_size).await {
             Ok(statement) => return Ok(statement),
-            // The box keeps the future of an ordinary request small.
+            // The boxes keep the future of an ordinary request small.
+            Err(Stop::Restart(Restart::Recheck(state))) => {
+                return Err(Box::pin(choose_conflict_error(scope, attempts, execution, state)).await);
+            }
             Err(stop) => Box::pin(attempts.handle_stop(scope, stop)).await?,
         }
+    }
+}
+
+/// For a statement whose snapshot cannot advance. As in PostgreSQL, a constraint sees every commit, so a
+/// violation with `state` at the head takes the place of the serialization failure.
+async fn choose_conflict_error(
+    scope: &mut TransactionScope<'_>,
+    attempts: &Attempts,
+    execution: &Execution,
+    state: SqlState,
+) -> SqlError {
+    attempts.undo_writes(scope);
+    let snapshot = scope.transaction.snapshot.take();
+    let result = run_attempt(scope, attempts, execution, 0).await;
+    attempts.undo_writes(scope);
+    scope.transaction.snapshot = snapshot;
+    match result {
+        Err(Stop::Error(error)) if [state, SqlState::QUERY_CANCELED].contains(&error.state) => error,
+        _ => create_update_conflict_error(),
     }
 }
 
@@ -161,7 +183,7 @@ fn admit_statement(scope: &mut TransactionScope<'_>, plan: &Plan) -> Result<(), 
     if transaction.page_writes.is_some() || !needs_pages && !plan.needs_write_lock {
         return Ok(());
     } else if needs_pages {
-        return Err(Stop::Restart(Restart::PageWrites));
+        return Err(Stop::Restart(Restart::PageWrites { is_oversized: false }));
     }
     let is_exclusive = transaction.mode == ConcurrencyControl::Lock && !transaction.is_autocommit;
     let request = LockRequest::for_database(is_exclusive);
@@ -299,7 +321,14 @@ impl Attempt<'_> {
             options.write_target = WriteTarget::Buffer { max_size: 0 };
         }
         let is_autocommit = scope.transaction.is_autocommit;
-        let mut conflict_action = ConflictAction::Abort;
+        if let (Some(page_writes), true) = (&mut scope.transaction.page_writes, plan.is_vacuum()) {
+            page_writes.changes.has_rewritten_database = true;
+        }
+        let (mut conflict_action, mut awaited_lock) = (ConflictAction::Abort, None);
+        let (locks, session) = (scope.context.get_locks(), scope.context.session);
+        let page_changes = (scope.transaction.page_writes.as_ref())
+            .filter(|_| !plan.is_row_change() && locks.has_other_writer(session))
+            .map(|it| it.changes.clone());
         let write = |connection: &mut Connection, checks: &mut DeferredChecks| {
             // SQLite refuses `VACUUM` in a transaction.
             if !(is_autocommit && plan.is_vacuum()) {
@@ -320,13 +349,21 @@ impl Attempt<'_> {
                 }
                 Err(error) => return Err(error.clone()),
             }
+            if let Some(changes) = &page_changes {
+                let trees = changes.list_changed_trees(&connection.handle)?.into_iter();
+                let mut requests = trees.map(|tree| LockRequest::for_table(tree, TableMode::Exclusive));
+                awaited_lock = requests.find(|request| !locks.try_acquire(session, request));
+                if awaited_lock.is_some() {
+                    return Err(create_stop_error());
+                }
+            }
             if is_autocommit {
                 checks.check_all(&*connection.handle)?;
             }
             flush_write(connection, task).map(|()| result)
         };
         let mut result = self.run(scope, options, write).await;
-        if matches!(&result, Ok(Ok(returned)) if returned.is_too_large) {
+        if let Some(request) = awaited_lock { result = Err(Stop::Restart(Restart::Wait(request))); } else if matches!(&result, Ok(Ok(returned)) if returned.is_too_large) {
             result = Err(create_row_limit_error(
                 scope,
                 "the size of the rows that the write returns",
@@ -338,9 +375,6 @@ impl Attempt<'_> {
             scope.forbid_recovery();
         }
         let result = end_write(scope, result)?;
-        if let (Some(page_writes), true) = (&mut scope.transaction.page_writes, plan.is_vacuum()) {
-            page_writes.changes.has_rewritten_database = true;
-        }
         Ok(StartedStatement {
             description: result
                 .as_ref()

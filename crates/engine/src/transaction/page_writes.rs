@@ -69,7 +69,7 @@ impl PageChanges {
         })?;
         let objects = objects
             .union(&self.initial_objects)
-            .filter(|it| names.contains(&it.table_name));
+            .filter(|it| self.has_rewritten_database || names.contains(&it.table_name));
         Ok((objects
             .map(|it| it.tree)
             .chain(self.written_trees.iter().copied()))

@@ -53,10 +53,7 @@ async fn schema_change_lets_earlier_writes_commit() {
 async fn exclusive_transaction_waits_at_its_start_and_cannot_fail() {
     for start in [
         "BEGIN IMMEDIATE".to_owned(),
-        format!("CREATE TEMP TABLE t(x);; BEGIN;; {INCREMENT}"),
         format!("BEGIN;; {INCREMENT};; SELECT count(*) FROM event;; CREATE TABLE t(x)"),
-        format!("BEGIN;; {INCREMENT};; CREATE TEMP TABLE t AS SELECT 1"),
-        format!("BEGIN;; {INCREMENT};; PRAGMA defer_foreign_keys = ON"),
         format!(
             "BEGIN;; INSERT INTO account SELECT i + 3, 0 FROM {}",
             format_series(60_000)
@@ -75,6 +72,22 @@ async fn exclusive_transaction_waits_at_its_start_and_cannot_fail() {
         assert_eq!(migration.query("SELECT count(*) FROM event").await, ["1"]);
         migration.query(ADD_COLUMN).await;
         migration.query("COMMIT").await;
+    }
+}
+
+#[tokio::test]
+async fn temp_objects_and_pragmas_exclude_no_writer() {
+    for start in [
+        format!("CREATE TEMP TABLE t(x);; BEGIN;; {INCREMENT}"),
+        format!("BEGIN;; {INCREMENT};; CREATE TEMP TABLE t AS SELECT 1"),
+        format!("BEGIN;; {INCREMENT};; PRAGMA defer_foreign_keys = ON"),
+    ] {
+        let [mut client, mut other] = create_fixture(ConcurrencyControl::Hybrid).await.connect();
+        other.query(INSERT).await;
+        client.query(&start).await;
+        other.query("COMMIT").await;
+        let sql = format!("COMMIT;; {SELECT_FIRST};; SELECT count(*) FROM event");
+        assert_eq!(client.query(&sql).await, ["11", "1"]);
     }
 }
 
@@ -130,15 +143,15 @@ async fn canceled_schema_change_keeps_its_transaction_and_admits_others() {
 }
 
 #[tokio::test]
-async fn transaction_becomes_exclusive_when_its_log_is_full() {
+async fn transaction_becomes_exclusive_when_its_buffer_is_full() {
     let fixture = create_fixture(ConcurrencyControl::Hybrid).await;
     let [mut client, mut loader] = fixture.connect();
     client.query(INSERT).await;
     loader
         .query(&format!("BEGIN;; {SELECT_FIRST} FOR UPDATE"))
         .await;
-    let increment = format!("{INCREMENT} -- {}", "x".repeat(1 << 20));
-    for _ in 0..15 {
+    let increment = format!("{INCREMENT};; INSERT INTO file(data) VALUES (zeroblob(1048576))");
+    for _ in 0..7 {
         loader.query(&increment).await;
     }
     {
@@ -149,6 +162,6 @@ async fn transaction_becomes_exclusive_when_its_log_is_full() {
     }
     assert_eq!(
         loader.query(&format!("COMMIT;; {SELECT_FIRST}")).await,
-        ["26"]
+        ["18"]
     );
 }

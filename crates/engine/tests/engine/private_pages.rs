@@ -62,24 +62,20 @@ async fn burst_of_transactions_on_a_large_schema_shares_a_few_connections() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn long_transaction_on_changing_pages_replays_a_linear_number_of_steps() {
+async fn long_transaction_beside_commits_runs_each_statement_once() {
     let fixture = create_fixture(ConcurrencyControl::Hybrid).await;
     let [mut client, mut other] = fixture.connect();
     other.timeouts.lock_ms = 1;
-    for (read_sql, max_step_count) in [("SELECT 1", 1000), (SELECT_FIRST, 6000)] {
-        let initial_count = fixture.database.get_statistics().restart_count;
+    for read_sql in ["SELECT 1", SELECT_FIRST] {
         client.query("BEGIN").await;
         for _ in 0..500 {
             client.query(&format!("{INCREMENT};; {read_sql}")).await;
-            // The transaction that reads ends up locking the table.
-            let _ = other
-                .try_query("UPDATE account SET value = value + 1 WHERE id = 2")
+other.query("UPDATE account SET value = value + 1 WHERE id = 2")
                 .await;
             other.query("INSERT INTO event DEFAULT VALUES").await;
         }
         client.query("COMMIT").await;
-        let step_count = fixture.database.get_statistics().restart_count - initial_count;
-        assert!(step_count <= max_step_count, "{step_count}");
+assert_eq!(fixture.database.get_statistics().restart_count, 0);
     }
     assert_eq!(client.query(SELECT_FIRST).await, ["1010"]);
 }
@@ -128,7 +124,7 @@ async fn cursor_without_a_connection_does_not_see_later_writes() {
     let fixture = create_fixture(ConcurrencyControl::Hybrid).await;
     let [mut client] = fixture.connect();
     client
-        .query("BEGIN;; SAVEPOINT s;; UPDATE account SET value = 0 WHERE id = 2")
+        .query("BEGIN;; UPDATE account SET value = 0 WHERE id = 2;; SAVEPOINT s")
         .await;
     assert_eq!(
         open_cursor(&mut client, "SELECT value FROM account").await,
@@ -143,14 +139,13 @@ async fn cursor_without_a_connection_does_not_see_later_writes() {
 }
 
 #[tokio::test]
-async fn replay_repeats_an_expensive_query_only_if_its_pages_have_changed() {
-    // The series makes it expensive on any machine.
+async fn commit_validates_a_query_without_repeating_it() {
     let query = format!("SELECT sum(value) FROM account, {}", format_series(20_000));
     let insert = "INSERT INTO event DEFAULT VALUES";
     for (sql, concurrent_write, expected) in [
-        (format!("{query};; {insert}"), insert, Ok(1)),
-        (format!("{insert};; {query}"), insert, Ok(1)),
-        (format!("{insert};; {INCREMENT};; {query}"), insert, Ok(3)),
+        (format!("{query};; {insert}"), insert, Ok(0)),
+        (format!("{insert};; {query}"), insert, Ok(0)),
+        (format!("{insert};; {INCREMENT};; {query}"), insert, Ok(0)),
         (
             format!("{query};; {insert}"),
             INCREMENT,
@@ -171,7 +166,7 @@ async fn replay_repeats_an_expensive_query_only_if_its_pages_have_changed() {
 }
 
 #[tokio::test]
-async fn query_that_one_replay_has_skipped_is_validated_by_the_next() {
+async fn read_is_still_validated_after_the_snapshot_has_advanced() {
     let fixture = create_fixture(ConcurrencyControl::Hybrid).await;
     let [mut client, mut other] = fixture.connect();
     let insert = "INSERT INTO event DEFAULT VALUES";

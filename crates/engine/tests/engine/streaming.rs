@@ -238,6 +238,9 @@ async fn buffered_rows_and_cursors_are_limited() {
         .await;
     client.query("BEGIN").await;
     run_step(&mut client, open_cursor("SELECT * FROM t", 1, 1)).await;
+    // Only a cursor on private pages must be read to its end before a write.
+    client.query("DELETE FROM t;; ROLLBACK;; BEGIN;; CREATE TABLE u(x)").await;
+    run_step(&mut client, open_cursor("SELECT * FROM t", 1, 1)).await;
     client
         .expect_error("DELETE FROM t", SqlState::PROGRAM_LIMIT_EXCEEDED)
         .await;
@@ -260,14 +263,18 @@ async fn write_is_rolled_back_if_a_sampled_row_cannot_be_encoded() {
 }
 
 #[tokio::test]
-async fn cursor_does_not_see_a_rollback_to_a_savepoint() {
+async fn rollback_to_a_savepoint_closes_only_the_cursors_that_saw_its_writes() {
     let fixture = Fixture::create(&format_filled_table("t", 4)).await;
     let [mut client] = fixture.connect();
-    (client.query("BEGIN;; SAVEPOINT s;; DELETE FROM t WHERE id = 3")).await;
+    (client.query("BEGIN;; DELETE FROM t WHERE id = 3")).await;
     assert_eq!(run_step(&mut client, open_cursor(IDS, 1, 1)).await.0, "1");
+    (client.query("SAVEPOINT s;; DELETE FROM t WHERE id = 1")).await;
+    assert_eq!(run_step(&mut client, open_cursor(IDS, 2, 1)).await.0, "2");
     client.query("ROLLBACK TO s").await;
     let fetch = Step::Fetch(create_limit(1, RowLimit::UNLIMITED));
     assert_eq!(run_step(&mut client, fetch).await.0, "2 4");
+    let reply = client.send_steps(vec![Step::Fetch(create_limit(2, 1))]).await.reply;
+    assert_eq!(reply.error.unwrap().state, SqlState::INVALID_CURSOR_NAME);
 }
 
 #[tokio::test]
@@ -300,7 +307,7 @@ async fn request_with_a_commit_does_not_hold_the_write_lock_while_its_client_rea
 }
 
 #[tokio::test]
-async fn suspended_request_with_a_commit_releases_the_write_lock() {
+async fn suspended_request_with_a_commit_resumes_on_the_successor() {
     let config = DatabaseConfig {
         max_repeated_cpu_time: Duration::MAX,
         ..DatabaseConfig::default()
@@ -318,7 +325,7 @@ async fn suspended_request_with_a_commit_releases_the_write_lock() {
     );
     {
         let mut request = pin!(client.send_steps(steps.clone()));
-        while !fixture.database.holds_write_lock(session) {
+        while !fixture.database.is_writing(session) {
             assert!(futures::poll!(&mut request).is_pending());
             tokio::task::yield_now().await;
         }

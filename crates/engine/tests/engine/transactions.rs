@@ -66,18 +66,18 @@ async fn writers_get_the_lock_in_arrival_order() {
         time_slice: std::time::Duration::MAX,
         ..Default::default()
     };
-    let fixture = Fixture::create_with_config(config, "CREATE TABLE log(session INTEGER)").await;
+    let fixture = Fixture::create_with_config(config, "CREATE TABLE log AS SELECT 0 AS sessions").await;
     let [mut holder, mut first, mut second, mut third] = fixture.connect();
-    holder.query("BEGIN IMMEDIATE").await;
-    let mut first = pin!(first.query("INSERT INTO log VALUES (1)"));
-    let mut second = pin!(second.query("BEGIN;; INSERT INTO log VALUES (2);; COMMIT"));
+    holder.query("BEGIN;; UPDATE log SET sessions = 9").await;
+    let mut first = pin!(first.query("UPDATE log SET sessions = 10 * sessions + 1"));
+    let mut second = pin!(second.query("BEGIN;; UPDATE log SET sessions = 10 * sessions + 2;; COMMIT"));
     assert_blocked(first.as_mut()).await;
     assert_blocked(second.as_mut()).await;
     holder.query("COMMIT").await;
-    tokio::join!(third.query("INSERT INTO log VALUES (3)"), second, first);
+    tokio::join!(third.query("UPDATE log SET sessions = 10 * sessions + 3"), second, first);
     assert_eq!(
-        holder.query("SELECT session FROM log ORDER BY rowid").await,
-        ["1", "2", "3"]
+        holder.query("SELECT sessions FROM log").await,
+        ["9123"]
     );
     assert_eq!(fixture.database.get_statistics().idle_connection_count, 1);
 }

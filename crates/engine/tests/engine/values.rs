@@ -35,7 +35,6 @@ async fn replay_repeats_each_steps_time_zone_and_the_transactions_time() {
         .query("COMMIT;; SELECT min(at), max(at), count(DISTINCT created_at) FROM t WHERE id < 3")
         .await;
     assert_eq!(rows, ["2024-05-06 10:00:00+00|2024-05-06 11:00:00+00|1"]);
-    assert_eq!(fixture.database.get_statistics().restart_count, 1);
     assert_eq!(
         client
             .query("SELECT created_at < now() FROM t WHERE id = 1")

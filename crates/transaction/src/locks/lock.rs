@@ -61,6 +61,9 @@ pub(super) struct Waiter {
 }
 
 impl Waiter {
+/// Returns whether `holder` had the lock when the wait started.
+pub fn has_met(&self, holder: &Holder) -> bool { holder.grant_number < self.initial_grant_count }
+
     pub fn overtakes(&self, holder: &Holder) -> bool {
         self.overtaken_sessions.contains(&holder.session) && !holder.get_all_modes().contains(LockMode::Exclusive)
     }
@@ -136,7 +139,7 @@ impl Lock {
 
     fn delays_later_requests(&self, waiter: &Waiter) -> bool {
         (self.iter_awaited_holders(waiter))
-            .all(|holder| holder.grant_number >= waiter.initial_grant_count)
+            .all(|holder| !waiter.has_met(holder))
     }
 
     /// Returns false if `session` had that mode and kind already.

@@ -72,11 +72,21 @@ overtaken_sessions: Vec::new(),
     }
 
     /// Ends the wait of `session` for those of `holders` that only share the lock on the database.
-    pub fn overtake_holders(&mut self, session: SessionId, holders: &[SessionId]) {
+    pub(super) fn overtake_holders(&mut self, session: SessionId, holders: &[SessionId]) {
         self.update_lock(&LockTarget::Database, |lock| {
             let waiters = lock.waiters.iter_mut().filter(|it| it.session == session);
             waiters.for_each(|waiter| waiter.overtaken_sessions.extend(holders));
         });
+    }
+
+    /// Like [`Self::overtake_holders`], for those that have had their lock since before the wait started.
+    pub fn overtake_initial_holders(&mut self, session: SessionId) {
+        if let Some(lock) = self.locks.get(&LockTarget::Database)
+            && let Some(index) = lock.find_waiter_index(session)
+        {
+            let holders = lock.holders.iter().filter(|it| lock.waiters[index].has_met(it));
+            self.overtake_holders(session, &Vec::from_iter(holders.map(|it| it.session)));
+        }
     }
 
     /// A session that waits in a long queue would stop the queues of all the keys that it holds.
