@@ -37,8 +37,8 @@ pub struct Attempts {
     buffer_length: usize,
     deferred_position: DeferredPosition,
     lock_position: LockPosition,
-    had_snapshot: bool,
-had_page_writes: bool,
+    pub had_snapshot: bool,
+    had_page_writes: bool,
     miss_count: usize,
     /// How often the reads of an autocommit statement have changed before its commit.
     pub conflict_count: usize,
@@ -51,8 +51,11 @@ impl Attempts {
             buffer_length: scope.transaction.buffer.len(),
             deferred_position: scope.transaction.deferred_checks.get_position(),
             had_snapshot: scope.transaction.snapshot.is_some(),
-had_page_writes: scope.transaction.page_writes.is_some(),
-lock_position: scope.context.get_locks().get_position(scope.context.session),
+            had_page_writes: scope.transaction.page_writes.is_some(),
+            lock_position: scope
+                .context
+                .get_locks()
+                .get_position(scope.context.session),
             miss_count: 0,
             conflict_count: 0,
         }
@@ -68,6 +71,11 @@ lock_position: scope.context.get_locks().get_position(scope.context.session),
         scope.transaction.snapshot.take_if(|_| !self.had_snapshot);
     }
 
+    pub fn undo_writes(&self, scope: &mut TransactionScope<'_>) {
+        scope.transaction.buffer.truncate(self.buffer_length);
+        (scope.transaction.deferred_checks).roll_back_to(&self.deferred_position);
+    }
+
     /// Undoes the last attempt. Unless that has failed, the next one can start afterwards.
     pub async fn handle_stop(
         &mut self,
@@ -75,8 +83,7 @@ lock_position: scope.context.get_locks().get_position(scope.context.session),
         stop: Stop,
     ) -> Result<(), SqlError> {
         let (context, task) = (scope.context, &scope.context.task);
-        scope.transaction.buffer.truncate(self.buffer_length);
-        (scope.transaction.deferred_checks).roll_back_to(&self.deferred_position);
+        self.undo_writes(scope);
         if scope.transaction.is_autocommit {
             scope.transaction.read_set = ReadSet::default();
         }
@@ -98,12 +105,19 @@ lock_position: scope.context.get_locks().get_position(scope.context.session),
             Stop::Restart(Restart::Wait(request)) => {
                 context.suspend_if_frozen()?;
                 // The holder could not commit otherwise.
-                if scope.transaction.page_writes.take_if(|_| !self.had_page_writes).is_some() {
+                if scope
+                    .transaction
+                    .page_writes
+                    .take_if(|_| !self.had_page_writes)
+                    .is_some()
+                {
                     release_locks_after(scope, self.lock_position);
                     self.drop_own_snapshot(scope);
                 }
                 scope.release_connection();
-if request.target == LockTarget::Database { self.drop_own_snapshot(scope); }
+                if request.target == LockTarget::Database {
+                    self.drop_own_snapshot(scope);
+                }
                 context.waiter.wait_before_restart(task, &request).await?;
                 // The previous holder has probably changed the rows.
                 try_advance_reader(scope);
@@ -114,7 +128,10 @@ if request.target == LockTarget::Database { self.drop_own_snapshot(scope); }
                 self.drop_own_snapshot(scope);
                 become_exclusive(scope, None).await
             }
-            Stop::Restart(Restart::PageWrites { is_oversized }) => { self.drop_own_snapshot(scope); start_page_writes(scope, is_oversized).await }
+            Stop::Restart(Restart::PageWrites { is_oversized }) => {
+                self.drop_own_snapshot(scope);
+                start_page_writes(scope, is_oversized).await
+            }
         }
     }
 }

@@ -15,7 +15,7 @@ use futures::FutureExt;
 use tenure_protocol::statement::{Execution, Output, Reply, Request, SessionState, Step};
 use tenure_protocol::{SessionId, SqlError};
 use tenure_transaction::{
-    Key, KeyRange, LockMode, LockRequest, RowWrite, TreeId, TreeSchema, WriteBuffer,
+    Key, LockMode, LockRequest, Read, RowWrite, TreeId, TreeSchema, WriteBuffer,
 };
 
 use super::commit_batch::{MAX_BATCH_BUFFER_SIZE, is_commit, run_commits, try_commit_changes};
@@ -226,6 +226,7 @@ impl Batch<'_> {
             return None;
         }
         let task = self.create_speculative_task(*statement.state);
+        task.process_id.set(statement.session.get_process_id());
         task.set_transaction_time(false);
         let execute = |connection: &mut Connection| {
             execute_plan(connection, &task, &statement.plan, statement.execution)
@@ -315,7 +316,11 @@ impl TreeAccess for BatchAccess<'_> {
         true
     }
 
-    fn record_read(&self, _: TreeId, _: KeyRange) {}
+    fn records_reads(&self) -> bool {
+        false
+    }
+
+    fn record_read(&self, _: Read) {}
 
     fn lock_found_key(
         &self,
@@ -349,7 +354,7 @@ impl TreeAccess for BatchAccess<'_> {
         Ok(())
     }
 
-    fn prepare_page_write(&self, _: TreeId) -> Result<(), SqlError> {
+    fn prepare_page_write(&self, _: TreeId, _: bool) -> Result<(), SqlError> {
         Err(create_stop_error())
     }
 }

@@ -86,7 +86,9 @@ async fn commit_buffer(
         }
         let write_guard = waiter.acquire_write_lock(task).await?;
         wait_for_log_capacity(context).await?;
-        if context.get_locks().get_table().is_overtaken(*session) { continue; } else if scope.transaction.is_serializable() && !are_reads_current(scope) {
+        if context.get_locks().get_table().is_overtaken(*session) {
+            continue;
+        } else if scope.transaction.is_serializable() && !are_reads_current(scope) {
             return Ok(CommitOutcome::Conflict);
         } else if let Some(request) = context.get_locks().find_commit_conflict(*session, changes) {
             drop(write_guard);

@@ -30,7 +30,10 @@ pub fn check_writable(scope: &TransactionScope<'_>) -> Result<(), SqlError> {
 }
 
 /// Waits for all transactions that write or lock rows, and keeps new ones from doing so.
-pub async fn become_exclusive(scope: &mut TransactionScope<'_>, overtake_delay: Option<Duration>) -> Result<(), SqlError> {
+pub async fn become_exclusive(
+    scope: &mut TransactionScope<'_>,
+    overtake_delay: Option<Duration>,
+) -> Result<(), SqlError> {
     check_writable(scope)?;
     let (context, request) = (scope.context, LockRequest::for_database(true));
     if context.get_locks().try_acquire(context.session, &request) {
@@ -43,14 +46,19 @@ pub async fn become_exclusive(scope: &mut TransactionScope<'_>, overtake_delay: 
     if let Some(delay) = overtake_delay {
         match timeout(delay, &mut acquisition).await {
             Ok(result) => return result,
-            Err(_) => context.get_locks().overtake_initial_holders(context.session),
+            Err(_) => context
+                .get_locks()
+                .overtake_initial_holders(context.session),
         }
     }
     acquisition.await
 }
 
 /// Moves the transaction to the head, and applies its buffer to private pages there.
-pub async fn start_page_writes(scope: &mut TransactionScope<'_>, is_oversized: bool) -> Result<(), SqlError> {
+pub async fn start_page_writes(
+    scope: &mut TransactionScope<'_>,
+    is_oversized: bool,
+) -> Result<(), SqlError> {
     check_writable(scope)?;
     finish_private_queries(scope).await?;
     become_exclusive(scope, (!is_oversized).then_some(OVERTAKE_DELAY)).await?;

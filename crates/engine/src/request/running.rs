@@ -101,6 +101,7 @@ impl<'a> RunningRequest<'a> {
             return Ok(None);
         }
         let task = Rc::new(Task::new(shared.task_context.clone(), request.state));
+        task.process_id.set(id.get_process_id());
         let session = match shared.sessions.borrow_mut().entry(id) {
             Entry::Vacant(entry) => {
                 entry.insert(SessionSlot::Running(task.clone()));
@@ -220,7 +221,7 @@ impl<'a> RunningRequest<'a> {
             result = run_step(
                 context,
                 &mut self.session,
-                (step, request.steps.get(index + 1)),
+                (step, &request.steps[index + 1..]),
                 outputs,
             )
             .await;
@@ -267,7 +268,7 @@ impl<'a> RunningRequest<'a> {
 
     fn get_shared_schema(&self) -> Option<SchemaId> {
         let (context, transaction) = (&self.context, self.session.transaction.as_ref()?);
-let version = transaction.snapshot.as_ref()?.get_version();
+        let version = transaction.snapshot.as_ref()?.get_version();
         let is_shared = transaction.page_writes.is_none()
             && self.session.connection.is_none()
             && context.task.state.get().pragmas == PragmaSet::default();

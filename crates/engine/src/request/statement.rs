@@ -2,7 +2,7 @@
 
 use std::rc::Rc;
 
-use tenure_protocol::statement::{Column, Execution, Output, SessionState, TypeOid};
+use tenure_protocol::statement::{Column, Execution, Output, SessionState, Step, TypeOid};
 use tenure_protocol::{ConcurrencyControl, IsolationLevel, SqlError, SqlState};
 use tenure_sql::{CommandTag, ParameterSource};
 use tenure_transaction::{KeyRange, LockRequest, TableMode};
@@ -13,11 +13,12 @@ use super::exclusive::check_writable;
 use super::output::describe_plan;
 use super::portal::{
     INITIAL_ROWS_CAPACITY, close_outdated_streams, create_row_limit_error, finish_private_queries,
-    get_max_row_count,
+    get_max_row_count, must_lock_all_rows,
 };
 use super::read_locks::{can_lock_reads, lock_attempt_reads};
 use super::scope::TransactionScope;
 use super::snapshots::{advance_snapshot, choose_snapshot, create_update_conflict_error};
+use super::table_locks::lock_tables;
 use super::write::run_write;
 use crate::connection::{Connection, Plan, Progress, RunningPlan};
 use crate::foreign_keys::DeferredChecks;
@@ -97,7 +98,9 @@ pub async fn start_statement(
             Ok(statement) => return Ok(statement),
             // The boxes keep the future of an ordinary request small.
             Err(Stop::Restart(Restart::Recheck(state))) => {
-                return Err(Box::pin(choose_conflict_error(scope, attempts, execution, state)).await);
+                return Err(
+                    Box::pin(choose_conflict_error(scope, attempts, execution, state)).await,
+                );
             }
             Err(stop) => Box::pin(attempts.handle_stop(scope, stop)).await?,
         }
@@ -118,7 +121,9 @@ async fn choose_conflict_error(
     attempts.undo_writes(scope);
     scope.transaction.snapshot = snapshot;
     match result {
-        Err(Stop::Error(error)) if [state, SqlState::QUERY_CANCELED].contains(&error.state) => error,
+        Err(Stop::Error(error)) if [state, SqlState::QUERY_CANCELED].contains(&error.state) => {
+            error
+        }
         _ => create_update_conflict_error(),
     }
 }
@@ -152,6 +157,14 @@ async fn run_attempt(
         }))
         .await?;
         Portal::create_empty()
+    } else if let Some(tables) = &translation.locks.tables {
+        let result = Box::pin(lock_tables(scope, tables)).await;
+        // As in PostgreSQL, only the next query gives the transaction its snapshot.
+        scope
+            .transaction
+            .snapshot
+            .take_if(|_| !attempts.had_snapshot);
+        result.map(|()| Portal::create_empty())?
     } else if let Some(assignment) = plan.effects.assignment {
         Box::pin(assign_pragma(scope, assignment)).await?;
         Portal::create_empty()
@@ -183,9 +196,19 @@ fn admit_statement(scope: &mut TransactionScope<'_>, plan: &Plan) -> Result<(), 
     if transaction.page_writes.is_some() || !needs_pages && !plan.needs_write_lock {
         return Ok(());
     } else if needs_pages {
-        return Err(Stop::Restart(Restart::PageWrites { is_oversized: false }));
+        return Err(Stop::Restart(Restart::PageWrites {
+            is_oversized: false,
+        }));
     }
-    let is_exclusive = transaction.mode == ConcurrencyControl::Lock && !transaction.is_autocommit;
+    // A migration then has read nothing that the other writers could still change.
+    if !transaction.is_autocommit
+        && !context.has_started_locking()
+        && has_schema_change(scope.later_steps)
+    {
+        return Err(Stop::Restart(Restart::Exclusive));
+    }
+    let is_exclusive = plan.translation.locks.locks_database
+        || transaction.mode == ConcurrencyControl::Lock && !transaction.is_autocommit;
     let request = LockRequest::for_database(is_exclusive);
     if !context.get_locks().try_acquire(context.session, &request) {
         return Err(Stop::Restart(Restart::Wait(request)));
@@ -204,6 +227,15 @@ fn admit_statement(scope: &mut TransactionScope<'_>, plan: &Plan) -> Result<(), 
         connection.view.open_transaction_snapshot(&snapshot, false);
     }
     Ok(())
+}
+
+/// Returns whether a schema change precedes the first commit in `steps`.
+fn has_schema_change(steps: &[Step]) -> bool {
+    let is_schema_change = |step: &Step| matches!(step, Step::Execute(it) if str::from_utf8(&it.sql).is_ok_and(tenure_sql::is_schema_statement));
+    (steps
+        .iter()
+        .take_while(|step| !matches!(step, Step::Commit)))
+    .any(is_schema_change)
 }
 
 impl Attempt<'_> {
@@ -257,7 +289,11 @@ impl Attempt<'_> {
         }
         // An autocommit statement releases its locks before it waits for its client.
         let must_finish = plan.needs_write_lock && scope.transaction.is_autocommit;
-        let max_row_count = get_max_row_count(execution.row_limit.filter(|_| !must_finish));
+        let locks_all_rows = must_lock_all_rows(scope, &plan.translation.locks.clauses);
+        let row_limit = execution
+            .row_limit
+            .filter(|it| !must_finish && (it.row_count == 0 || !locks_all_rows));
+        let max_row_count = get_max_row_count(row_limit);
         let may_restart = plan.needs_write_lock
             || options.records_reads && context.has_started_locking() && can_lock_reads(scope);
         let max_size = if may_restart {
@@ -286,11 +322,16 @@ impl Attempt<'_> {
             }
             let is_private = scope.transaction.page_writes.is_some()
                 || scope.get_connection().has_private_state();
+            let mut inputs = context.task.inputs.take();
+            inputs
+                .clause_state
+                .iter_mut()
+                .for_each(|it| it.settle_rows());
             portal.query = Some(Box::new(PortalQuery {
                 definition: QueryDefinition {
                     execution: execution.clone(),
                     state: context.task.state.get(),
-                    inputs: context.task.inputs.take(),
+                    inputs,
                     buffer_length: scope.transaction.buffer.len(),
                     produced_row_count: row_count,
                     is_private,
@@ -351,7 +392,8 @@ impl Attempt<'_> {
             }
             if let Some(changes) = &page_changes {
                 let trees = changes.list_changed_trees(&connection.handle)?.into_iter();
-                let mut requests = trees.map(|tree| LockRequest::for_table(tree, TableMode::Exclusive));
+                let mut requests =
+                    trees.map(|tree| LockRequest::for_table(tree, TableMode::Exclusive));
                 awaited_lock = requests.find(|request| !locks.try_acquire(session, request));
                 if awaited_lock.is_some() {
                     return Err(create_stop_error());
@@ -363,7 +405,9 @@ impl Attempt<'_> {
             flush_write(connection, task).map(|()| result)
         };
         let mut result = self.run(scope, options, write).await;
-        if let Some(request) = awaited_lock { result = Err(Stop::Restart(Restart::Wait(request))); } else if matches!(&result, Ok(Ok(returned)) if returned.is_too_large) {
+        if let Some(request) = awaited_lock {
+            result = Err(Stop::Restart(Restart::Wait(request)));
+        } else if matches!(&result, Ok(Ok(returned)) if returned.is_too_large) {
             result = Err(create_row_limit_error(
                 scope,
                 "the size of the rows that the write returns",

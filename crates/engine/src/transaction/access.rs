@@ -4,29 +4,38 @@ use std::cell::RefCell;
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use tenure_protocol::{Lsn, SessionId, SqlError, SqlState};
+use tenure_protocol::{IsolationLevel, Lsn, SessionId, SqlError, SqlState};
+use tenure_sql::{LockStrength, WaitPolicy};
 use tenure_transaction::{
-    Key, KeyRange, LockMode, LockRequest, ReadSet, RowWrite, TreeId, TreeSchema, WriteBuffer,
+    Key, KeyRange, LockMode, LockRequest, Read, ReadSet, RowWrite, TableMode, TreeId, TreeSchema,
+    WriteBuffer,
 };
 
 use crate::coroutine::{block_on, record_work};
 use crate::locks::LockWaiter;
 use crate::memory::{MIN_RESERVED_SIZE, Reservation};
-use crate::sqlite::{KeyLookup, SCHEMA_TREE, TreeAccess};
+use crate::sqlite::{ClauseOutcome, ClauseRow, KeyLookup, SCHEMA_TREE, TreeAccess};
 use crate::task::{Task, create_stop_error};
 
 /// The cost of a lock and a buffer entry, in the unit of [`record_work`].
 const WRITE_COST: usize = 2048;
+/// A transaction whose locking clauses need more locks becomes exclusive.
+const MAX_LOCK_COUNT: usize = 300_000;
+const MAX_LOOKUP_COUNT: usize = 16;
 
 /// Why an attempt of a statement must be undone, and what precedes the next one.
 pub enum Restart {
     Wait(LockRequest),
     /// A commit after its snapshot has changed a key that it has locked.
     Stale,
+    /// Like `Stale`, for a snapshot that cannot advance. At the head it may fail with this state.
+    Recheck(SqlState),
     /// It needs the exclusive lock on the database.
     Exclusive,
-    /// It must write pages instead of a buffer.
-    PageWrites,
+    /// It must write pages, because its buffer is full or else cannot hold its kind of change.
+    PageWrites {
+        is_oversized: bool,
+    },
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -51,6 +60,7 @@ pub struct AccessOptions {
     pub can_restart: bool,
     /// A restart gets a newer snapshot, so a stale attempt goes on to collect its other locks.
     pub can_refresh: bool,
+    pub isolation: IsolationLevel,
 }
 
 #[derive(Default)]
@@ -70,6 +80,8 @@ pub struct StatementAccess<'a> {
     buffer: RefCell<WriteBuffer>,
     /// The size of the buffer that is counted against the node, and the part of it that this statement holds.
     reserved_growth: RefCell<(usize, Vec<Reservation>)>,
+    /// The latest reads of single keys. If the statement inserts such a key, its lock replaces the read.
+    lookups: RefCell<Vec<Read>>,
     outcome: RefCell<AccessOutcome>,
 }
 
@@ -98,11 +110,13 @@ impl<'a> StatementAccess<'a> {
             initial_cpu_time: task.cpu_time.get(),
             reserved_growth: RefCell::new((buffer.get_size(), Vec::new())),
             buffer: RefCell::new(buffer),
+            lookups: RefCell::default(),
             outcome: RefCell::default(),
         }
     }
 
     pub fn finish(self) -> (WriteBuffer, AccessOutcome) {
+        self.keep_lookups();
         (self.buffer.into_inner(), self.outcome.into_inner())
     }
 
@@ -117,11 +131,22 @@ impl<'a> StatementAccess<'a> {
     fn wait_for_lock(&self, request: LockRequest) -> Result<(), SqlError> {
         let time_slice = self.task.context.cpu_share.time_slice;
         let is_short = self.task.cpu_time.get() - self.initial_cpu_time < time_slice;
-        // A stale attempt may not need the lock at a newer snapshot.
-        if self.options.can_restart && (is_short || self.outcome.borrow().restart.is_some()) {
+        // A stale attempt may not need the lock at a newer snapshot, and page writes delay the holder's commit.
+        if self.options.can_restart
+            && (is_short || !self.is_buffered() || self.outcome.borrow().restart.is_some())
+        {
             return Err(self.stop_for(Restart::Wait(request)));
         }
         block_on(self.waiter.acquire(self.task, &request))?
+    }
+
+    /// For a statement that writes pages, beside which no other transaction can take a lock.
+    fn wait_until_available(&self, request: LockRequest) -> Result<(), SqlError> {
+        let locks = &self.task.context.locks;
+        match locks.has_other_writer(self.session) && !locks.is_available(self.session, &request) {
+            true => self.wait_for_lock(request),
+            false => Ok(()),
+        }
     }
 
     /// Returns whether a commit after the snapshot conflicts with the lock.
@@ -137,17 +162,61 @@ impl<'a> StatementAccess<'a> {
             self.wait_for_lock(request)?;
         }
         locks.check_memory(self.session)?;
+        // A duplicate is none if a later commit has deleted it.
+        let mode = if mode == LockMode::DuplicateCheck {
+            LockMode::KeyShare
+        } else {
+            mode
+        };
         Ok((locks.commits.borrow()).is_stale(tree.id, &key, mode, self.options.snapshot_lsn))
     }
 
     fn lock_key(&self, tree: &TreeSchema, key: Key, mode: LockMode) -> Result<(), SqlError> {
-        if self.acquire_key_lock(tree, key, mode)? {
-            let error = self.stop_for(Restart::Stale);
-            if !self.options.can_refresh {
-                return Err(error);
-            }
+        if !self.acquire_key_lock(tree, key.clone(), mode)? {
+            return Ok(());
         }
-        Ok(())
+        let commits = self.task.context.locks.commits.borrow();
+        let violation_state = match mode {
+            _ if self.options.can_refresh => None,
+            LockMode::Insert => Some(SqlState::UNIQUE_VIOLATION),
+            // The row itself is unchanged, so it has a new child.
+            LockMode::Delete
+                if !commits.is_stale(tree.id, &key, LockMode::Write, self.options.snapshot_lsn) =>
+            {
+                Some(SqlState::FOREIGN_KEY_VIOLATION)
+            }
+            _ => None,
+        };
+        violation_state.map_or_else(
+            || self.mark_stale(),
+            |state| Err(self.stop_for(Restart::Recheck(state))),
+        )
+    }
+
+    fn keep_lookups(&self) {
+        let reads = &mut self.outcome.borrow_mut().reads;
+        self.lookups
+            .borrow_mut()
+            .drain(..)
+            .for_each(|read| reads.add_read(read));
+    }
+
+    fn mark_stale(&self) -> Result<(), SqlError> {
+        let error = self.stop_for(Restart::Stale);
+        self.options.can_refresh.then_some(()).ok_or(error)
+    }
+
+    /// Returns whether the transaction has written `key` since this portal's query started.
+    fn has_later_write(&self, tree: TreeId, key: &Key) -> bool {
+        let buffer = self.buffer.borrow();
+        let find_write = |length| {
+            buffer
+                .view_tree(tree, length)
+                .find_write(key)
+                .map(std::ptr::from_ref)
+        };
+        self.options.visible_length < buffer.len()
+            && find_write(self.options.visible_length) != find_write(usize::MAX)
     }
 
     fn reserve_buffer(&self, size: usize) -> Result<(), SqlError> {
@@ -186,10 +255,19 @@ impl TreeAccess for StatementAccess<'_> {
             .is_empty()
     }
 
-    fn record_read(&self, tree: TreeId, range: KeyRange) {
-        if self.options.records_reads && (tree != SCHEMA_TREE || self.options.is_query) {
-            self.outcome.borrow_mut().reads.add_range(tree, range);
+    fn records_reads(&self) -> bool {
+        self.options.records_reads
+    }
+
+    fn record_read(&self, read: Read) {
+        if !self.options.records_reads || read.tree == SCHEMA_TREE && !self.options.is_query {
+            return;
+        } else if self.options.is_query || read.range.get_prefix().is_none() {
+            return self.outcome.borrow_mut().reads.add_read(read);
+        } else if self.lookups.borrow().len() == MAX_LOOKUP_COUNT {
+            self.keep_lookups();
         }
+        self.lookups.borrow_mut().push(read);
     }
 
     fn lock_found_key(
@@ -199,6 +277,72 @@ impl TreeAccess for StatementAccess<'_> {
         lookup: KeyLookup,
     ) -> Result<(), SqlError> {
         self.lock_key(tree, key, lookup.get_lock_mode())
+    }
+
+    fn lock_clause_row(&self, row: ClauseRow<'_>) -> Result<ClauseOutcome, SqlError> {
+        let (locks, tree, session) = (&self.task.context.locks, row.tree.id, self.session);
+        let mode = match row.lock.strength {
+            LockStrength::KeyShare => LockMode::KeyShare,
+            LockStrength::Share => LockMode::Share,
+            LockStrength::NoKeyUpdate => LockMode::NoKeyExclusive,
+            LockStrength::Update => LockMode::Exclusive,
+        };
+        record_work(WRITE_COST)?;
+        let request = LockRequest::for_key(tree, tree, row.key.clone(), mode);
+        match row.lock.wait_policy {
+            _ if self.has_later_write(tree, &row.key) => return Ok(ClauseOutcome::Skipped),
+            _ if locks.is_only_writer(session) => {}
+            _ if self.options.can_restart
+                && !locks.holds_database_lock(session, true)
+                && (locks.count_locks_of(session) >= MAX_LOCK_COUNT
+                    || locks.check_memory(session).is_err()) =>
+            {
+                return Err(self.stop_for(Restart::Exclusive));
+            }
+            WaitPolicy::Wait if locks.try_acquire(session, &request) => {}
+            WaitPolicy::Wait => self.wait_for_lock(request)?,
+            _ if locks.try_preempt(session, &request) => {}
+            // Both policies apply only to rows.
+            _ if let Some(table_request) = request
+                .get_parent()
+                .filter(|it| !locks.try_acquire(session, it)) =>
+            {
+                self.wait_for_lock(table_request)?;
+                return self.lock_clause_row(row);
+            }
+            WaitPolicy::SkipLocked => return Ok(ClauseOutcome::Skipped),
+            WaitPolicy::NoWait => {
+                let message = format!(
+                    "could not obtain lock on row in relation \"{}\"",
+                    row.table_name
+                );
+                return Err(SqlError::new(SqlState::LOCK_NOT_AVAILABLE, message));
+            }
+        }
+        if !self.options.can_restart {
+            locks.check_memory(session)?;
+        }
+        if !locks
+            .commits
+            .borrow()
+            .is_stale(tree, &row.key, mode, self.options.snapshot_lsn)
+        {
+            if row.lock.wait_policy == WaitPolicy::SkipLocked {
+                // A rollback to a savepoint ends the lock, but not what the client knows.
+                self.record_read(Read::new(tree, KeyRange::with_prefix(&row.key)));
+            }
+            return Ok(ClauseOutcome::Locked);
+        }
+        match (self.options.can_restart, self.options.isolation) {
+            (false, IsolationLevel::ReadCommitted) if row.can_recheck => Ok(ClauseOutcome::Changed),
+            // The row was locked at some time during the query.
+            (false, IsolationLevel::ReadCommitted | IsolationLevel::Serializable)
+                if row.lock.wait_policy == WaitPolicy::SkipLocked =>
+            {
+                Ok(ClauseOutcome::Skipped)
+            }
+            _ => self.mark_stale().map(|()| ClauseOutcome::Locked),
+        }
     }
 
     fn write_entry(&self, tree: &TreeSchema, write: RowWrite) -> Result<(), SqlError> {
@@ -211,11 +355,19 @@ impl TreeAccess for StatementAccess<'_> {
         let record = write.get_record();
         let size = self.buffer.borrow().get_size() + record.len();
         if size > max_size {
-            return Err(self.stop_for(Restart::PageWrites));
+            return Err(self.stop_for(Restart::PageWrites {
+                is_oversized: max_size > 0,
+            }));
         }
         record_work(WRITE_COST + record.len())?;
         self.reserve_buffer(size)?;
         if let Some(key) = tree.find_lock_key(&write.key, record) {
+            let is_own_key =
+                |read: &Read| read.tree == tree.id && read.range.get_prefix() == Some(&key);
+            match write.old_record {
+                None => self.lookups.borrow_mut().retain(|read| !is_own_key(read)),
+                Some(_) => self.keep_lookups(),
+            }
             self.lock_key(tree, key, get_write_mode(&write))?;
         }
         if let Some(request) =
@@ -227,11 +379,29 @@ impl TreeAccess for StatementAccess<'_> {
         Ok(())
     }
 
-    fn prepare_page_write(&self, tree: TreeId) -> Result<(), SqlError> {
+    fn prepare_page_write(&self, tree: TreeId, is_whole_tree: bool) -> Result<(), SqlError> {
         if self.is_buffered() {
-            return Err(self.stop_for(Restart::PageWrites));
+            return Err(self.stop_for(Restart::PageWrites {
+                is_oversized: false,
+            }));
         }
         self.outcome.borrow_mut().written_trees.insert(tree);
-        Ok(())
+        match is_whole_tree {
+            true => self.wait_until_available(LockRequest::for_table(tree, TableMode::Exclusive)),
+            false => Ok(()),
+        }
+    }
+
+    fn checks_page_entries(&self) -> bool {
+        self.task.context.locks.has_other_writer(self.session)
+    }
+
+    fn check_page_entry(
+        &self,
+        tree: &TreeSchema,
+        key: Key,
+        mode: LockMode,
+    ) -> Result<(), SqlError> {
+        self.wait_until_available(LockRequest::for_key(tree.table, tree.id, key, mode))
     }
 }

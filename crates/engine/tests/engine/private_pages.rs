@@ -70,12 +70,13 @@ async fn long_transaction_beside_commits_runs_each_statement_once() {
         client.query("BEGIN").await;
         for _ in 0..500 {
             client.query(&format!("{INCREMENT};; {read_sql}")).await;
-other.query("UPDATE account SET value = value + 1 WHERE id = 2")
+            other
+                .query("UPDATE account SET value = value + 1 WHERE id = 2")
                 .await;
             other.query("INSERT INTO event DEFAULT VALUES").await;
         }
         client.query("COMMIT").await;
-assert_eq!(fixture.database.get_statistics().restart_count, 0);
+        assert_eq!(fixture.database.get_statistics().restart_count, 0);
     }
     assert_eq!(client.query(SELECT_FIRST).await, ["1010"]);
 }

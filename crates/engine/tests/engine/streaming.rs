@@ -239,7 +239,9 @@ async fn buffered_rows_and_cursors_are_limited() {
     client.query("BEGIN").await;
     run_step(&mut client, open_cursor("SELECT * FROM t", 1, 1)).await;
     // Only a cursor on private pages must be read to its end before a write.
-    client.query("DELETE FROM t;; ROLLBACK;; BEGIN;; CREATE TABLE u(x)").await;
+    client
+        .query("DELETE FROM t;; ROLLBACK;; BEGIN;; CREATE TABLE u(x)")
+        .await;
     run_step(&mut client, open_cursor("SELECT * FROM t", 1, 1)).await;
     client
         .expect_error("DELETE FROM t", SqlState::PROGRAM_LIMIT_EXCEEDED)
@@ -273,7 +275,10 @@ async fn rollback_to_a_savepoint_closes_only_the_cursors_that_saw_its_writes() {
     client.query("ROLLBACK TO s").await;
     let fetch = Step::Fetch(create_limit(1, RowLimit::UNLIMITED));
     assert_eq!(run_step(&mut client, fetch).await.0, "2 4");
-    let reply = client.send_steps(vec![Step::Fetch(create_limit(2, 1))]).await.reply;
+    let reply = client
+        .send_steps(vec![Step::Fetch(create_limit(2, 1))])
+        .await
+        .reply;
     assert_eq!(reply.error.unwrap().state, SqlState::INVALID_CURSOR_NAME);
 }
 

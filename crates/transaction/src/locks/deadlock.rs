@@ -19,14 +19,14 @@ enum Resolution {
     ReleaseStatementLocks {
         lock_count: usize,
     },
+    /// The waiter for the whole database does not wait for the holder.
+    OvertakeHolder,
     /// A read goes on without its optional lock.
     AbandonRead,
     /// The holder loses its optional lock.
     RevokeLock,
     /// A write ignores the holder's read lock, which may fail the holder's validation.
     IgnoreReadLock,
-    /// The waiter for the whole database does not wait for the holder.
-    OvertakeHolder,
     FailWaiter,
     /// A large transaction meets a deadlock at most of its attempts to become exclusive, so it must win.
     FailExclusiveWaiter,
@@ -114,6 +114,10 @@ impl LockTable {
             Resolution::BypassQueue
         } else if let Some(lock_count) = self.count_releasable_locks(edge) {
             Resolution::ReleaseStatementLocks { lock_count }
+        } else if *target == LockTarget::Database
+            && !holder.get_all_modes().contains(LockMode::Exclusive)
+        {
+            Resolution::OvertakeHolder
         } else if !waiter.kind.is_required() && waiter.mode == LockMode::Write {
             Resolution::IgnoreReadLock
         } else if !waiter.kind.is_required() {
@@ -121,10 +125,7 @@ impl LockTable {
         } else if !holder.get_required_modes().conflicts_with(waiter.mode) {
             Resolution::RevokeLock
         } else if (target, waiter.mode) == (&LockTarget::Database, LockMode::Exclusive) {
-            match holder.get_all_modes().contains(LockMode::Exclusive) {
-                true => Resolution::FailExclusiveWaiter,
-                false => Resolution::OvertakeHolder,
-            }
+            Resolution::FailExclusiveWaiter
         } else {
             Resolution::FailWaiter
         }
@@ -170,7 +171,7 @@ fn iter_edges<'a>(
     let waiter = &lock.waiters[lock.find_waiter_index(session)?];
     let holders = lock.holders.iter().filter(move |holder| {
         holder.session != session
- && !waiter.overtakes(holder)
+            && !waiter.overtakes(holder)
             && (!waiter.bypasses_queue || holder.get_all_modes().conflicts_with(waiter.mode))
     });
     Some(holders.map(move |holder| Edge {

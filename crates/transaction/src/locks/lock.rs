@@ -61,11 +61,14 @@ pub(super) struct Waiter {
 }
 
 impl Waiter {
-/// Returns whether `holder` had the lock when the wait started.
-pub fn has_met(&self, holder: &Holder) -> bool { holder.grant_number < self.initial_grant_count }
+    /// Returns whether `holder` had the lock when the wait started.
+    pub fn has_met(&self, holder: &Holder) -> bool {
+        holder.grant_number < self.initial_grant_count
+    }
 
     pub fn overtakes(&self, holder: &Holder) -> bool {
-        self.overtaken_sessions.contains(&holder.session) && !holder.get_all_modes().contains(LockMode::Exclusive)
+        self.overtaken_sessions.contains(&holder.session)
+            && !holder.get_all_modes().contains(LockMode::Exclusive)
     }
 }
 
@@ -134,12 +137,12 @@ impl Lock {
     }
 
     pub fn iter_awaited_holders(&self, waiter: &Waiter) -> impl Iterator<Item = &Holder> {
-        (self.iter_conflicting_holders(waiter.session, waiter.mode)).filter(|it| !waiter.overtakes(it))
+        (self.iter_conflicting_holders(waiter.session, waiter.mode))
+            .filter(|it| !waiter.overtakes(it))
     }
 
     fn delays_later_requests(&self, waiter: &Waiter) -> bool {
-        (self.iter_awaited_holders(waiter))
-            .all(|holder| !waiter.has_met(holder))
+        (self.iter_awaited_holders(waiter)).all(|holder| !waiter.has_met(holder))
     }
 
     /// Returns false if `session` had that mode and kind already.
@@ -178,7 +181,8 @@ impl Lock {
             self.holders.remove(index);
         }
         if mode == Some(LockMode::Exclusive) {
-            self.possible_modes = (self.holders.iter()).fold(ModeSet::default(), |all, it| all | it.get_all_modes());
+            self.possible_modes =
+                (self.holders.iter()).fold(ModeSet::default(), |all, it| all | it.get_all_modes());
         }
     }
 

@@ -41,7 +41,12 @@ impl LockTable {
         session: SessionId,
         request: &LockRequest,
     ) -> Option<LockRequest> {
-        if request.get_parent().is_some() && self.is_overtaken(session) {
+        // Its holder may have overtaken others.
+        if *request == LockRequest::for_database(true)
+            && self.holds_lock(session, &request.target, request.mode)
+        {
+            return None;
+        } else if request.get_parent().is_some() && self.is_overtaken(session) {
             return Some(LockRequest::for_database(false));
         } else if let Some(parent) = request.get_parent()
             && !self.holds_lock(session, &parent.target, parent.mode)
@@ -66,12 +71,17 @@ impl LockTable {
 
     /// Returns whether another session has the exclusive lock on the database.
     pub fn is_overtaken(&self, session: SessionId) -> bool {
-        (self.locks.get(&LockTarget::Database)).is_some_and(|it| it.has_conflicting_holder(session, LockMode::Share))
+        (self.locks.get(&LockTarget::Database))
+            .is_some_and(|it| it.has_conflicting_holder(session, LockMode::Share))
     }
 
     /// Iterates over the sessions that have written or locked rows.
     pub fn iter_writing_sessions(&self) -> impl Iterator<Item = SessionId> {
-        let holders = self.locks.get(&LockTarget::Database).into_iter().flat_map(|it| &it.holders);
+        let holders = self
+            .locks
+            .get(&LockTarget::Database)
+            .into_iter()
+            .flat_map(|it| &it.holders);
         holders.map(|holder| holder.session)
     }
 
@@ -342,6 +352,10 @@ impl LockTable {
 
     pub fn count_locks(&self) -> usize {
         self.owners.values().map(Owner::count_locks).sum()
+    }
+
+    pub fn count_holders(&self, target: &LockTarget) -> usize {
+        self.locks.get(target).map_or(0, |lock| lock.holders.len())
     }
 
     pub fn count_locks_of(&self, session: SessionId) -> usize {

@@ -57,7 +57,7 @@ impl LockTable {
                 || mode == LockMode::Insert && is_statement_undone,
             bypasses_queue: lock.can_bypass_queue(session, mode),
             is_position_fixed: false,
-overtaken_sessions: Vec::new(),
+            overtaken_sessions: Vec::new(),
             initial_grant_count: match target {
                 LockTarget::Key(..) | LockTarget::Database => lock.grant_count,
                 _ => 0,
@@ -84,7 +84,10 @@ overtaken_sessions: Vec::new(),
         if let Some(lock) = self.locks.get(&LockTarget::Database)
             && let Some(index) = lock.find_waiter_index(session)
         {
-            let holders = lock.holders.iter().filter(|it| lock.waiters[index].has_met(it));
+            let holders = lock
+                .holders
+                .iter()
+                .filter(|it| lock.waiters[index].has_met(it));
             self.overtake_holders(session, &Vec::from_iter(holders.map(|it| it.session)));
         }
     }

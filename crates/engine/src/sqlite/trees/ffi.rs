@@ -69,6 +69,7 @@ pub enum HookMode {
     None,
     Buffer,
     Pages,
+    CheckedPages,
 }
 
 unsafe extern "C" {

@@ -8,17 +8,21 @@ mod apply;
 mod callbacks;
 mod cursor;
 mod ffi;
+mod filter;
 mod hook;
+mod lock_functions;
 mod stored;
 #[cfg(test)]
 mod tests;
 
 use std::cell::RefCell;
 
-use tenure_protocol::SqlError;
-use tenure_transaction::{Key, KeyRange, LockMode, RowWrite, TreeId, TreeSchema, WriteBuffer};
+use tenure_protocol::{SqlError, SqlState};
+use tenure_transaction::{Key, LockMode, Read, RowWrite, TreeId, TreeSchema, WriteBuffer};
 
 pub(super) use self::hook::TreeHook;
+pub(super) use self::lock_functions::register_lock_functions;
+pub use self::lock_functions::{ClauseOutcome, ClauseRow};
 
 /// The tree of `sqlite_schema`.
 pub const SCHEMA_TREE: TreeId = TreeId(1);
@@ -53,7 +57,10 @@ pub trait TreeAccess {
     /// read of all its keys.
     fn must_merge_tree(&self, tree: TreeId) -> bool;
 
-    fn record_read(&self, tree: TreeId, range: KeyRange);
+    /// Returns false if [`Self::record_read`] does nothing.
+    fn records_reads(&self) -> bool;
+
+    fn record_read(&self, read: Read);
 
     /// Follows a lookup that has found the entry whose lock key is `key`.
     fn lock_found_key(
@@ -63,9 +70,32 @@ pub trait TreeAccess {
         lookup: KeyLookup,
     ) -> Result<(), SqlError>;
 
+    /// The default suits an access whose statements have no locking clause.
+    fn lock_clause_row(&self, _row: ClauseRow<'_>) -> Result<ClauseOutcome, SqlError> {
+        Err(SqlError::new(
+            SqlState::INTERNAL_ERROR,
+            "this statement cannot lock rows",
+        ))
+    }
+
     /// Adds `write` to the buffer.
     fn write_entry(&self, tree: &TreeSchema, write: RowWrite) -> Result<(), SqlError>;
 
-    /// Precedes a change of `tree` that bypasses the buffer.
-    fn prepare_page_write(&self, tree: TreeId) -> Result<(), SqlError>;
+    /// Precedes a change of `tree` that bypasses the buffer. Unless `is_whole_tree`, a cursor makes it.
+    fn prepare_page_write(&self, tree: TreeId, is_whole_tree: bool) -> Result<(), SqlError>;
+
+    /// Returns whether a statement that writes pages needs [`Self::check_page_entry`].
+    fn checks_page_entries(&self) -> bool {
+        false
+    }
+
+    /// Reports a key that a buffered statement would lock in `mode`.
+    fn check_page_entry(
+        &self,
+        _tree: &TreeSchema,
+        _key: Key,
+        _mode: LockMode,
+    ) -> Result<(), SqlError> {
+        Ok(())
+    }
 }

@@ -27,9 +27,13 @@ pub async fn run_schedule(setup: &str, script: &str) {
     for (level_index, level) in ISOLATION_LEVELS.into_iter().enumerate() {
         let fixture = Fixture::create(setup).await;
         (fixture.database).set_concurrency_control(ConcurrencyControl::Optimistic);
-        LocalSet::new().run_until(run_lines(&fixture, script, level_index)).await;
+        LocalSet::new()
+            .run_until(run_lines(&fixture, script, level_index))
+            .await;
         let mut client = Client::new(&fixture.database, 0);
-        let problems = client.query("PRAGMA integrity_check;; PRAGMA foreign_key_check").await;
+        let problems = client
+            .query("PRAGMA integrity_check;; PRAGMA foreign_key_check")
+            .await;
         assert_eq!(problems, ["ok"], "{level:?}: {script}");
     }
 }
@@ -41,11 +45,18 @@ async fn run_lines(fixture: &Fixture, script: &str, level_index: usize) {
         let (step, outcomes) = line.split_once("->").unwrap_or((line, "ok"));
         let (name, sql) = step.split_once(':').unwrap();
         let outcomes = Vec::from_iter(outcomes.split('/').map(str::trim));
-        let (expected, sql) = (*outcomes.get(level_index).unwrap_or(&outcomes[0]), sql.trim().to_owned());
+        let (expected, sql) = (
+            *outcomes.get(level_index).unwrap_or(&outcomes[0]),
+            sql.trim().to_owned(),
+        );
         if expected == "skip" {
             continue;
         }
-        assert_eq!(sql.is_empty(), requests.contains_key(name), "{level:?}: {line}");
+        assert_eq!(
+            sql.is_empty(),
+            requests.contains_key(name),
+            "{level:?}: {line}"
+        );
         let mut request = requests.remove(name).unwrap_or_else(|| {
             let mut client = (clients.remove(name))
                 .unwrap_or_else(|| Client::new(&fixture.database, name.as_bytes()[0].into()));
