@@ -3,6 +3,7 @@
 use std::rc::Rc;
 
 use bytes::Bytes;
+use tenure_protocol::statement::Step;
 use tenure_protocol::{IsolationLevel, Lsn, SessionId, SqlError};
 
 use crate::connection::Connection;
