@@ -173,14 +173,15 @@ void tenure_set_tree_hook(sqlite3 *db, void *pHook, int eMode){
   changeDataVersion(db);
 }
 
-/* Follows BEGIN. Fails unless the connection has loaded the schema of the file. */
+/* Follows BEGIN. Fails if the connection has another schema than the file. */
 int tenure_begin_page_writes(sqlite3 *db){
+  char *zError = 0;
   int iCookie = 0;
   int rc = sqlite3BtreeBeginTrans(db->aDb[0].pBt, 1, &iCookie);
   changeDataVersion(db);
-  if( rc ) return rc;
-  return DbHasProperty(db, 0, DB_SchemaLoaded) && iCookie==db->aDb[0].pSchema->schema_cookie
-    ? SQLITE_OK : SQLITE_SCHEMA;
+  if( rc==SQLITE_OK && !DbHasProperty(db, 0, DB_SchemaLoaded) ) rc = sqlite3Init(db, &zError);
+  sqlite3DbFree(db, zError);
+  return rc==SQLITE_OK && iCookie!=db->aDb[0].pSchema->schema_cookie ? SQLITE_SCHEMA : rc;
 }
 
 /* Commits the main database alone. The transaction stays open on the temp database. */

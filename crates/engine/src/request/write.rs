@@ -83,7 +83,7 @@ fn run_plan(
             })
         })
     };
-    if plan.effects.changes_schema {
+    if plan.effects.changes_schema || plan.is_vacuum() {
         connection.begin_schema_change();
         return connection.track_temp_objects(run);
     }

@@ -283,7 +283,8 @@ async fn rollback_and_error_release_only_the_locks_after_the_savepoint() {
                 ROWS,
                 &format!(
                     "
-                a: BEGIN;; UPDATE t SET value = 11 WHERE id = 1;; SAVEPOINT s;; {write}
+                a: BEGIN;; UPDATE t SET value = 11 WHERE id = 1;; SAVEPOINT s
+                a: {write}
                 b: DELETE FROM t WHERE id = 2 RETURNING * -> waits
                 a: {end}
                 b: -> 2|20

@@ -158,17 +158,17 @@ fn undone_statement_gives_up_its_locks_in_a_deadlock() {
 }
 
 #[test]
-fn transaction_that_becomes_exclusive_wins_a_deadlock() {
+fn transaction_that_becomes_exclusive_overtakes_one_that_waits_for_it() {
     let mut table = LockTable::default();
     let row = LockRequest::for_key(TREE, TREE, Key::from_rowid(1), Write);
     acquire(&mut table, 0, &row);
     assert_eq!(acquire(&mut table, 1, &row), None);
     assert_eq!(
         acquire(&mut table, 0, &LockRequest::for_database(true)),
-        None
+        Some(Granted)
     );
-    assert_eq!(table.take_outcome(create_session(1)), Some(Deadlock));
-    assert_eq!(commit(&mut table, 1), [0]);
+    assert!(table.is_waiting(create_session(1)) && table.is_overtaken(create_session(1)));
+    assert_eq!(commit(&mut table, 0), [1]);
 }
 
 #[test]
