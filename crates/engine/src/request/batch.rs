@@ -389,7 +389,7 @@ impl TreeAccess for BatchAccess<'_> {
         Ok(())
     }
 
-    fn prepare_page_write(&self, _: TreeId) -> Result<(), SqlError> {
+    fn prepare_page_write(&self, _: TreeId, _: bool) -> Result<(), SqlError> {
         Err(create_stop_error())
     }
 }

@@ -4,6 +4,7 @@ use std::cell::RefMut;
 use std::rc::Rc;
 
 use bytes::Bytes;
+use tenure_protocol::statement::Step;
 use tenure_protocol::{IsolationLevel, Lsn, SessionId, SqlError};
 
 use crate::connection::Connection;
@@ -87,6 +88,8 @@ pub struct TransactionScope<'a> {
     /// The session's.
     pub connection: &'a mut Option<Box<Connection>>,
     pub advisory_locks: &'a mut AdvisoryLocks,
+    /// The steps that follow in the same request.
+    pub later_steps: &'a [Step],
 }
 
 impl TransactionScope<'_> {

@@ -18,36 +18,61 @@ pub fn enable_sequences(task: &Task, session: SessionId, snapshot_lsn: Lsn) {
         .snapshot_lsn = snapshot_lsn;
 }
 
-/// Runs `write`, which changes the schema or `sqlite_sequence`, and records what it does to the sequences. Only
-/// a transaction that `writes_pages` can do that to the main database. Runs on a coroutine.
-pub fn track_redefinitions<T>(
-    context: &RequestContext<'_>,
-    handle: &Handle,
-    writes_pages: bool,
-    write: impl FnOnce() -> Result<T, SqlError>,
-) -> Result<T, SqlError> {
-    let namespaces = &[Namespace::Temp, Namespace::Main][..1 + usize::from(writes_pages)];
-    let old_tables: Vec<_> = (namespaces
-        .iter()
-        .map(|it| store_exact_values(context, handle, *it)))
-    .collect::<Result<_, _>>()?;
-    let set_namespaces = |namespaces: &[Namespace]| {
-        (context.task.sequences.borrow_mut().iter_mut())
-            .for_each(|it| it.redefined_namespaces = namespaces.to_vec());
-    };
-    set_namespaces(namespaces);
-    let result = write();
-    set_namespaces(&[]);
-    let output = result?;
-    for (&namespace, old_tables) in namespaces.iter().zip(old_tables) {
-        let new_tables = handle.read_sequence_tables(namespace)?;
-        if new_tables != old_tables {
-            let mut sequences = context.get_sequences();
-            let (changes, counters) = sequences.get_changes(context.session, namespace);
-            changes.record_redefinitions(counters, &old_tables, &new_tables);
-        }
+/// A running statement that changes the schema or `sqlite_sequence`. Its methods run on a coroutine.
+pub struct Redefinition<'a> {
+    context: &'a RequestContext<'a>,
+    old_tables: Vec<(Namespace, StoredTables)>,
+}
+
+impl<'a> Redefinition<'a> {
+    /// Only a transaction that `writes_pages` can redefine the sequences of the main database.
+    pub fn start(
+        context: &'a RequestContext<'a>,
+        handle: &Handle,
+        writes_pages: bool,
+    ) -> Result<Self, SqlError> {
+        let namespaces: &[_] = if writes_pages {
+            &[Namespace::Main, Namespace::Temp]
+        } else {
+            &[Namespace::Temp]
+        };
+        let store_values =
+            |&namespace| Ok((namespace, store_exact_values(context, handle, namespace)?));
+        let old_tables = namespaces
+            .iter()
+            .map(store_values)
+            .collect::<Result<_, SqlError>>()?;
+        set_redefined_namespaces(&context.task, namespaces);
+        Ok(Self {
+            context,
+            old_tables,
+        })
     }
-    Ok(output)
+
+    /// Records what the statement has done to the sequences.
+    pub fn finish(self, handle: &Handle) -> Result<(), SqlError> {
+        for (namespace, old_tables) in &self.old_tables {
+            let new_tables = handle.read_sequence_tables(*namespace)?;
+            if new_tables != *old_tables {
+                let mut sequences = self.context.get_sequences();
+                let (changes, counters) = sequences.get_changes(self.context.session, *namespace);
+                changes.record_redefinitions(counters, old_tables, &new_tables);
+            }
+        }
+        Ok(())
+    }
+}
+
+impl Drop for Redefinition<'_> {
+    fn drop(&mut self) {
+        set_redefined_namespaces(&self.context.task, &[]);
+    }
+}
+
+fn set_redefined_namespaces(task: &Task, namespaces: &'static [Namespace]) {
+    if let Some(statement) = &mut *task.sequences.borrow_mut() {
+        statement.redefined_namespaces = namespaces;
+    }
 }
 
 /// Replaces the marks in the transaction's `sqlite_sequence`, and returns the tables afterwards.

@@ -32,7 +32,7 @@ pub struct StatementSequences {
     /// That of the running attempt.
     pub snapshot_lsn: Lsn,
     /// The attempt may redefine their sequences, so SQLite generates their ids from `sqlite_sequence`.
-    pub redefined_namespaces: Vec<Namespace>,
+    pub redefined_namespaces: &'static [Namespace],
     /// A value that it has taken or assigned may be above the logged mark.
     pub has_unlogged_value: bool,
     uses: Vec<SequenceUse>,
@@ -63,7 +63,7 @@ impl StatementSequences {
         Self {
             session,
             snapshot_lsn: Lsn::ZERO,
-            redefined_namespaces: Vec::new(),
+            redefined_namespaces: &[],
             has_unlogged_value: false,
             uses: Vec::new(),
             last_sequence: None,

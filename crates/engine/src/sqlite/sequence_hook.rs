@@ -12,24 +12,31 @@ use crate::task::Task;
 /// The cost of one id and of SQLite's search for it, in the unit of [`record_work`].
 const ID_COST: usize = 256;
 
-/// Calls `function` unless SQLite must act by itself: outside a client's write, in `VACUUM`, and on a table that has
-/// been rewritten since the snapshot, whose rowids are outdated and where the insert is about to be undone.
+/// Calls `function` unless SQLite must act by itself: outside a client's write, in a redefinition, and in `VACUUM`.
 fn with_statement<T>(
     database_index: c_int,
-    tree: TreeId,
     function: impl FnOnce(&Task, &mut StatementSequences, Namespace) -> T,
 ) -> Option<T> {
     let namespace =
         *[Namespace::Main, Namespace::Temp].get(usize::try_from(database_index).ok()?)?;
     with_current_task(|task| {
         let mut statement = task.sequences.borrow_mut();
-        let statement = statement.as_mut()?;
-        let is_outdated =
-            || (task.context.locks.commits.borrow()).has_tree_changed(tree, statement.snapshot_lsn);
-        let is_excluded = statement.redefined_namespaces.contains(&namespace)
-            || namespace == Namespace::Main && is_outdated();
-        (!is_excluded).then(|| function(task, statement, namespace))
+        let statement =
+            (statement.as_mut()).filter(|it| !it.redefined_namespaces.contains(&namespace))?;
+        Some(function(task, statement, namespace))
     })?
+}
+
+/// Returns whether the table has been rewritten since the snapshot. The insert is then about to be undone, and
+/// must not move a sequence by the old rows.
+fn is_table_outdated(
+    task: &Task,
+    statement: &StatementSequences,
+    namespace: Namespace,
+    tree: TreeId,
+) -> bool {
+    namespace == Namespace::Main
+        && (task.context.locks.commits.borrow()).has_tree_changed(tree, statement.snapshot_lsn)
 }
 
 /// Returns a function that tells whether the insert of a rowid into `tree` would wait or be stale.
@@ -56,13 +63,33 @@ fn create_rowid_probe<'a>(
 #[unsafe(no_mangle)]
 extern "C" fn tenure_choose_rowid(database_index: c_int, root_page: u32, next_rowid: i64) -> i64 {
     let tree = TreeId(root_page);
-    let rowid = with_statement(database_index, tree, |task, statement, namespace| {
+    let rowid = with_statement(database_index, |task, statement, namespace| {
         find_free_rowid(
             next_rowid,
             create_rowid_probe(task, statement, namespace, tree),
         )
     });
     rowid.unwrap_or(next_rowid)
+}
+
+/// Returns whether SQLite need not read the row of `table` in `sqlite_sequence`, and can pass 0 as its value.
+///
+/// # Safety
+///
+/// `table` must be a C string.
+#[unsafe(no_mangle)]
+unsafe extern "C" fn tenure_has_counter(database_index: c_int, table: *const c_char) -> c_int {
+    let table = &*unsafe { CStr::from_ptr(table) }.to_string_lossy();
+    let has_counter = with_statement(database_index, |task, statement, namespace| {
+        let row = SequenceRow {
+            namespace,
+            table,
+            stored_value: 0,
+        };
+        namespace == Namespace::Main
+            && statement.has_counter(&mut task.context.sequences.borrow_mut(), row)
+    });
+    (has_counter == Some(true)).into()
 }
 
 /// Returns the next id of a table with a sequence, 0 if SQLite must generate it, or -1 for a failure.
@@ -86,7 +113,10 @@ unsafe extern "C" fn tenure_generate_id(
         TreeId(root_page),
         &*unsafe { CStr::from_ptr(table) }.to_string_lossy(),
     );
-    let id = with_statement(database_index, tree, |task, statement, namespace| {
+    let id = with_statement(database_index, |task, statement, namespace| {
+        if is_table_outdated(task, statement, namespace, tree) {
+            return largest_id.max(0).checked_add(1);
+        }
         let is_taken = create_rowid_probe(task, statement, namespace, tree);
         let (row, sequences) = (
             SequenceRow {
@@ -116,18 +146,16 @@ unsafe extern "C" fn tenure_record_id(
     id: i64,
 ) -> c_int {
     let table = &*unsafe { CStr::from_ptr(table) }.to_string_lossy();
-    let namespace = with_statement(
-        database_index,
-        TreeId(root_page),
-        |task, statement, namespace| {
-            let row = SequenceRow {
-                namespace,
-                table,
-                stored_value,
-            };
+    let namespace = with_statement(database_index, |task, statement, namespace| {
+        let row = SequenceRow {
+            namespace,
+            table,
+            stored_value,
+        };
+        if !is_table_outdated(task, statement, namespace, TreeId(root_page)) {
             statement.record_id(&mut task.context.sequences.borrow_mut(), row, id);
-            namespace
-        },
-    );
+        }
+        namespace
+    });
     (namespace != Some(Namespace::Main)).into()
 }

@@ -7,10 +7,14 @@
 
 use std::ffi::c_int;
 use std::ptr;
+use std::rc::Rc;
 
 use rusqlite::ffi::{SQLITE_MISUSE, SQLITE_OK};
 use tenure_sql::map_error;
-use tenure_transaction::{Direction, FieldFormat, FieldSet, KeyRange, Position, Read, TreeId};
+use tenure_transaction::{
+    Direction, FieldFormat, FieldSet, Key, KeyRange, LockMode, Position, Read, StoredCursor,
+    TreeId, TreeSchema,
+};
 
 use super::cursor::{TreeCursor, report_access_error};
 use super::ffi::{
@@ -71,7 +75,7 @@ unsafe extern "C" fn tenure_open_cursor<'a>(
             return Ok(());
         } else if is_write {
             access
-                .prepare_page_write(tree)
+                .prepare_page_write(tree, false)
                 .map_err(report_access_error)?;
         }
         access.record_read(Read::new(tree, KeyRange::all()));
@@ -221,7 +225,63 @@ extern "C" fn tenure_count_added_entries(state: &mut CursorState<'_>, count: &mu
 #[unsafe(no_mangle)]
 extern "C" fn tenure_prepare_page_write(hook: &TreeHook, root: u32) -> c_int {
     call_access(hook, |access| {
-        (access.prepare_page_write(TreeId(root))).map_err(report_access_error)
+        (access.prepare_page_write(TreeId(root), true)).map_err(report_access_error)
+    })
+}
+
+/// `find_lock_key` returns that of the entry. A tree that the statement is creating has no schema yet.
+fn check_page_entry(
+    hook: &TreeHook,
+    root: u32,
+    mode: LockMode,
+    find_lock_key: impl FnOnce(&Rc<TreeSchema>) -> CodeResult<Option<Key>>,
+) -> c_int {
+    let (true, Ok(schema)) = (
+        TreeId(root) != SCHEMA_TREE,
+        hook.get_tree_schema(TreeId(root)),
+    ) else {
+        return SQLITE_OK;
+    };
+    call_access(hook, |access| match find_lock_key(&schema)? {
+        Some(key) => (access.check_page_entry(&schema, key, mode)).map_err(report_access_error),
+        None => Ok(()),
+    })
+}
+
+/// `number` is the size of `index_record`, or the rowid if that is null.
+#[unsafe(no_mangle)]
+unsafe extern "C" fn tenure_check_new_entry(
+    hook: &TreeHook,
+    root: u32,
+    number: i64,
+    index_record: *const u8,
+) -> c_int {
+    check_page_entry(hook, root, LockMode::Write, |schema| {
+        if index_record.is_null() {
+            return Ok(Some(Key::from_rowid(number)));
+        }
+        let record = unsafe { borrow_bytes(index_record, number as usize) };
+        let key = schema.encode_key(record, &mut Vec::new());
+        Ok(key.and_then(|key| schema.find_lock_key(&key, record)))
+    })
+}
+
+/// `cursor` is at an entry that it deletes, or else at a foreign key's parent.
+#[unsafe(no_mangle)]
+unsafe extern "C" fn tenure_check_stored_entry(
+    hook: &TreeHook,
+    root: u32,
+    cursor: *mut BtCursor,
+    is_deleted: c_int,
+) -> c_int {
+    let mode = if is_deleted != 0 {
+        LockMode::Delete
+    } else {
+        LockMode::KeyShare
+    };
+    check_page_entry(hook, root, mode, |schema| {
+        let mut stored = unsafe { StoredTree::new(cursor, schema.clone()) };
+        Ok(schema.find_lock_key(&stored.read_key()?, &stored.read_record()?))
     })
 }
 

@@ -112,6 +112,8 @@ impl Handle {
         let hook = self.get_tree_hook();
         let mode = if access.is_buffered() {
             HookMode::Buffer
+        } else if access.checks_page_entries() {
+            HookMode::CheckedPages
         } else {
             HookMode::Pages
         };
