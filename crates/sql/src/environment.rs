@@ -7,7 +7,7 @@ use tenure_protocol::{SessionIsolation, SqlError, SqlState};
 /// Applies where the engine sets no limit.
 const MAX_VALUE_SIZE: usize = 64 << 20;
 
-/// The sources of nondeterminism, which a replay must repeat, and the limits on time and memory.
+/// The sources of nondeterminism, which a restarted statement repeats, and the limits on time and memory.
 pub trait Environment {
     /// Returns when the current statement started.
     fn get_unix_time_micros(&self) -> i64;

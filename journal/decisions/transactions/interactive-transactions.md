@@ -1,5 +1,7 @@
 # Interactive transactions across a network
 
+Superseded by [Transactions as write buffers](write-buffers.md).
+
 [Private pages](transactions-as-values.md) and [row locks](row-locks.md) have since replaced parts of this design.
 
 ## Problem

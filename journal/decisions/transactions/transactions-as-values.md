@@ -1,5 +1,7 @@
 # A transaction is a value
 
+Superseded by [Transactions as write buffers](write-buffers.md).
+
 ## Problem
 
 An open transaction was a SQLite connection, which caused three faults.

@@ -4,7 +4,7 @@
 //! client's own text. The second statement with a template also compiles the template, which is kept
 //! only if it agrees with that statement's plan.
 //!
-//! The two plans of a condition can find rows in different orders, and a replay must not depend on what
+//! The two plans of a condition can find rows in different orders, and a reopened portal must not depend on what
 //! a connection has seen. So a template with a condition is compiled at once, and runs from the start.
 
 use std::collections::HashSet;

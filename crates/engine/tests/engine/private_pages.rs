@@ -66,6 +66,7 @@ async fn long_transaction_beside_commits_runs_each_statement_once() {
     let fixture = create_fixture(ConcurrencyControl::Hybrid).await;
     let [mut client, mut other] = fixture.connect();
     other.timeouts.lock_ms = 1;
+    let initial_count = fixture.database.get_statistics().restart_count;
     for read_sql in ["SELECT 1", SELECT_FIRST] {
         client.query("BEGIN").await;
         for _ in 0..500 {
@@ -76,7 +77,10 @@ async fn long_transaction_beside_commits_runs_each_statement_once() {
             other.query("INSERT INTO event DEFAULT VALUES").await;
         }
         client.query("COMMIT").await;
-        assert_eq!(fixture.database.get_statistics().restart_count, 0);
+        assert_eq!(
+            fixture.database.get_statistics().restart_count,
+            initial_count
+        );
     }
     assert_eq!(client.query(SELECT_FIRST).await, ["1010"]);
 }
@@ -155,14 +159,15 @@ async fn commit_validates_a_query_without_repeating_it() {
     ] {
         let fixture = create_fixture(ConcurrencyControl::Hybrid).await;
         let [mut client, mut other] = fixture.connect();
+        let initial_count = fixture.database.get_statistics().restart_count;
         client.query(&format!("BEGIN;; {sql}")).await;
         other.query(concurrent_write).await;
         let result = client
             .try_query("COMMIT")
             .await
             .map_err(|error| error.state);
-        let step_count = fixture.database.get_statistics().restart_count;
-        assert_eq!(result.map(|_| step_count), expected, "{sql}");
+        let restart_count = fixture.database.get_statistics().restart_count - initial_count;
+        assert_eq!(result.map(|_| restart_count), expected, "{sql}");
     }
 }
 
@@ -355,10 +360,14 @@ async fn query_by_key_does_not_move_the_snapshot_of_a_declared_cursor() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn declaration_after_a_write_locks_its_rows() {
+async fn cursor_after_a_write_locks_the_rows_that_it_has_returned() {
     let [mut client, mut other] = create_fixture(ConcurrencyControl::Hybrid).await.connect();
     client.query("BEGIN;; DELETE FROM file WHERE id = 1").await;
     declare_cursor(&mut client, "SELECT value FROM account").await;
+    assert_eq!(
+        open_cursor(&mut client, "SELECT value FROM account").await,
+        ["10"]
+    );
     other.timeouts.lock_ms = 1000;
     other
         .expect_error(INCREMENT, SqlState::LOCK_NOT_AVAILABLE)
@@ -408,12 +417,14 @@ async fn portal_with_a_fetch_size_of_one_sees_no_later_commit() {
 }
 
 #[tokio::test]
-async fn query_beside_an_unchanged_cursor_takes_a_predicted_lock() {
+async fn query_beside_a_cursor_keeps_its_snapshot_and_loses_no_update() {
     let [mut client, mut other] = create_fixture(ConcurrencyControl::Hybrid).await.connect();
     declare_cursor(&mut client, "SELECT id FROM file").await;
     other.query(INCREMENT).await;
-    assert_eq!(client.query(SELECT_FIRST).await, ["11"]);
-    client.query(&format!("{INCREMENT};; COMMIT")).await;
+    assert_eq!(client.query(SELECT_FIRST).await, ["10"]);
+    client
+        .expect_error(INCREMENT, SqlState::SERIALIZATION_FAILURE)
+        .await;
 }
 
 #[tokio::test]
@@ -455,7 +466,7 @@ async fn free_advisory_lock_does_not_move_the_snapshot_of_a_declared_cursor() {
 }
 
 #[tokio::test]
-async fn lock_hashes_few_rows_of_a_single_row_query_and_others_within_its_timeout() {
+async fn lock_reads_no_row_of_an_open_cursor() {
     let sql = "WITH RECURSIVE s(i) AS (SELECT 1::bigint UNION ALL SELECT i + 1 FROM s) SELECT i FROM s WHERE i < 1000";
     for is_declared in [false, true] {
         let [mut client, mut other] = create_fixture(ConcurrencyControl::Hybrid).await.connect();
@@ -465,11 +476,6 @@ async fn lock_hashes_few_rows_of_a_single_row_query_and_others_within_its_timeou
         }
         open_cursor(&mut client, sql).await;
         other.query(INCREMENT).await;
-        client.timeouts.statement_ms = if is_declared { 50 } else { 0 };
-        let result = client.try_query("SELECT id FROM file FOR UPDATE").await;
-        assert_eq!(
-            result.err().map(|error| error.state),
-            is_declared.then_some(SqlState::QUERY_CANCELED)
-        );
+        client.query("SELECT id FROM file FOR UPDATE").await;
     }
 }
