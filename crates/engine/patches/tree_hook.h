@@ -58,11 +58,17 @@ static int hookedCursorSize(void){
   return sqlite3BtreeCursorSize() + ROUND8(sizeof(MergedCursor));
 }
 
+/* Sequences are outside transactions, so sqlite_sequence is in no read set and in no buffer. */
+static int isSequenceTree(Btree *p, Pgno iRoot){
+  Table *pTab = p->db->aDb[0].pSchema->pSeqTab;
+  return pTab && pTab->tnum==iRoot;
+}
+
 static int hookedCursor(Btree *p, Pgno iRoot, int wrFlag, KeyInfo *pKeyInfo, BtCursor *pCur){
   MergedCursor *pMerged = (MergedCursor*)((u8*)pCur + sqlite3BtreeCursorSize());
   void *pState = 0;
   int rc;
-  if( p->eHookMode!=HOOK_NONE && !p->db->init.busy ){
+  if( p->eHookMode!=HOOK_NONE && !p->db->init.busy && (wrFlag || !isSequenceTree(p, iRoot)) ){
     rc = tenure_open_cursor(p->pTreeHook, iRoot, wrFlag, &pMerged->stored, &pState);
     if( rc ) return rc;
   }
