@@ -4,6 +4,7 @@ use std::cell::RefCell;
 use std::rc::Rc;
 
 use rustc_hash::FxHashMap;
+use tenure_engine::TransferFormat;
 use tenure_protocol::messages::handoff::{CandidateMessage, HandoffService, PredecessorMessage};
 use tenure_protocol::{WriterId, WriterLocation};
 use tenure_rpc::{ClusterSecret, Endpoint, Receiver, RpcError, Sender};
@@ -94,6 +95,10 @@ async fn dispatch_messages(mut receiver: Receiver<(WriterId, CandidateMessage)>,
 impl CandidateChannel {
     pub fn send(&self, message: PredecessorMessage) {
         self.link.sender.send(&(self.candidate, message));
+    }
+
+    pub fn get_transfer_format(&self) -> TransferFormat {
+        TransferFormat::for_peer(self.link.sender.get_newest_version())
     }
 
     /// A part needs one of its permits until it is acknowledged.

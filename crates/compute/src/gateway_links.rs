@@ -6,8 +6,8 @@ use std::sync::Arc;
 use rustc_hash::FxHashMap;
 use tenure_consensus::writer::{LinkId, answer_for_unknown_writer};
 use tenure_node::links::Links;
-use tenure_protocol::WriterId;
-use tenure_protocol::messages::session::{SessionService, WriterMessage};
+use tenure_protocol::messages::session::{GatewayMessage, SessionService, WriterMessage};
+use tenure_protocol::{ClusterVersion, WriterId};
 use tenure_rpc::{FairSender, Incoming};
 
 use crate::writer_handle::WriterDirectory;
@@ -43,6 +43,7 @@ impl GatewayLinks {
         let Ok((sender, mut receiver)) = incoming.accept_stream::<SessionService>().await else {
             return;
         };
+        let is_upgraded = sender.get_newest_version() >= ClusterVersion::FIRST_WITH_WRITE_BUFFERS;
         let _closer =
             links.close_when_cut_off(sender.clone(), move |peer| caller == (&peer.id).into());
         self.senders
@@ -52,7 +53,13 @@ impl GatewayLinks {
         let mut message_count = 0u32;
         while let Ok((id, message)) = receiver.receive().await {
             if let Some(writer) = directory.get_writer(id) {
-                writer.update(|machine, now| machine.handle_gateway_message(link, message, now));
+                writer.update(|machine, now| {
+                    let is_watch = matches!(message, GatewayMessage::Watch);
+                    machine.handle_gateway_message(link, message, now);
+                    if is_watch && is_upgraded {
+                        machine.handle_upgraded_watch(link);
+                    }
+                });
             } else if let Some(answer) = answer_for_unknown_writer(&message) {
                 self.send(link, id, answer);
             }

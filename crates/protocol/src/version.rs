@@ -24,6 +24,8 @@ pub struct ClusterVersion(pub u16);
 impl ClusterVersion {
     /// The first version whose handshake and catalog have version ranges.
     pub const FIRST_NEGOTIATED: Self = Self(2);
+    /// Builds that support this version move transactions to each other, whichever one is committed.
+    pub const FIRST_WITH_WRITE_BUFFERS: Self = Self(5);
     pub const NEWEST: Self = Self(5);
     /// The golden files of this version and earlier ones never change.
     pub const LAST_RELEASED: Self = Self(4);

@@ -257,6 +257,11 @@ impl<M: Serialize> Sender<M> {
 }
 
 impl<M> Sender<M> {
+    /// Returns the newest cluster version that the builds at both ends support, committed or not.
+    pub fn get_newest_version(&self) -> ClusterVersion {
+        self.shared.versions.newest
+    }
+
     /// Returns the number of bytes that the socket has not accepted yet.
     pub fn get_queued_size(&self) -> usize {
         let outbox = self.shared.outbox.lock();

@@ -103,7 +103,12 @@ impl HostedFeed {
             Ok(_) if self.is_stopped.get() => {}
             Ok((channel, inbox)) => {
                 let is_link_slow = context.node.get_links().is_degraded(&candidate.node.id);
-                let source = EngineSource::new(&self.storage, engine, is_link_slow);
+                let source = EngineSource::new(
+                    &self.storage,
+                    engine,
+                    channel.get_transfer_format(),
+                    is_link_slow,
+                );
                 let feed = RefCell::new(Feed::new(source));
                 let (feed, channel) = self.connected.get_or_init(|| (feed, channel));
                 self.run_feed(feed, channel, inbox).await;

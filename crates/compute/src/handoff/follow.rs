@@ -6,6 +6,7 @@ use std::rc::Rc;
 
 use rustc_hash::FxHashMap;
 use tenure_consensus::feed::{FollowError, Follower, FollowerEvent, MAX_DEFERRAL_TIME};
+use tenure_engine::TransferFormat;
 use tenure_node::wait_at_failpoint;
 use tenure_protocol::WriterId;
 use tenure_protocol::messages::handoff::{CandidateMessage, HandoffService, PredecessorMessage};
@@ -55,7 +56,8 @@ impl Candidacy {
     }
 
     async fn follow_writer(self: Rc<Self>, sender: PredecessorSender, inbox: Inbox) {
-        let mut follower = Follower::new(EngineTarget::new(&self.storage));
+        let format = TransferFormat::for_peer(sender.get_newest_version());
+        let mut follower = Follower::new(EngineTarget::new(&self.storage, format));
         let Err(error) = self.apply_messages(&mut follower, &sender, inbox).await;
         if !follower.is_complete() {
             self.storage.writer.fail(error.to_string());

@@ -4,7 +4,7 @@ use std::rc::Rc;
 
 use tenure_consensus::feed::FeedSource;
 use tenure_consensus::writer::Timestamp;
-use tenure_engine::{Database, TempExporter, TempPart, TransactionExporter};
+use tenure_engine::{Database, TempExporter, TempPart, TransactionExporter, TransferFormat};
 use tenure_protocol::messages::compute_control::Blocker;
 use tenure_protocol::messages::handoff::{FinalState, StatePart};
 use tenure_protocol::messages::session::PinReason;
@@ -56,10 +56,15 @@ pub struct EngineSource {
 }
 
 impl EngineSource {
-    pub fn new(storage: &Rc<WriterStorage>, engine: Database, is_link_slow: bool) -> Self {
+    pub fn new(
+        storage: &Rc<WriterStorage>,
+        engine: Database,
+        format: TransferFormat,
+        is_link_slow: bool,
+    ) -> Self {
         Self {
             storage: Rc::clone(storage),
-            transactions: engine.create_exporter(),
+            transactions: engine.create_exporter().with_format(format),
             temp_objects: TempExporter::new(engine.clone()),
             engine,
             pages: PageCopy::default(),
@@ -162,7 +167,6 @@ impl FeedSource for EngineSource {
 
     fn start_copy(&mut self, cache_page_capacity: usize, now: Timestamp) {
         self.pages = PageCopy::start(&self.engine, cache_page_capacity, now);
-        self.transactions.set_cache_capacity(cache_page_capacity);
         if self.is_link_slow {
             self.pages.defer_all_pages();
         }

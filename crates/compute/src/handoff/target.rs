@@ -1,16 +1,19 @@
 //! Installs the parts of a feed in the candidate's engine.
 
 use std::rc::Rc;
+use std::time::Duration;
 
 use bytes::Bytes;
 use tenure_consensus::feed::FeedTarget;
-use tenure_engine::{Database, EngineError, HotStatement, TempImporter, TempPart};
+use tenure_engine::{Database, EngineError, HotStatement, TempImporter, TempPart, TransferFormat};
 use tenure_protocol::messages::handoff::StatePart;
 use tenure_protocol::page::{PAGE_SIZE, PageNumber, StartupImage};
 use tenure_protocol::{Lsn, SessionId, SqlError};
 use tokio::task::JoinSet;
 
 use crate::storage::WriterStorage;
+
+const QUIESCENCE_POLL_INTERVAL: Duration = Duration::from_millis(5);
 
 #[derive(Debug, thiserror::Error)]
 pub enum TargetError {
@@ -24,15 +27,17 @@ pub enum TargetError {
 
 pub struct EngineTarget {
     storage: Rc<WriterStorage>,
+    format: TransferFormat,
     temp_objects: TempImporter,
     /// The task that prepares statements. It ends with the feed.
     preparation: JoinSet<()>,
 }
 
 impl EngineTarget {
-    pub fn new(storage: &Rc<WriterStorage>) -> Self {
+    pub fn new(storage: &Rc<WriterStorage>, format: TransferFormat) -> Self {
         Self {
             storage: Rc::clone(storage),
+            format,
             temp_objects: TempImporter::default(),
             preparation: JoinSet::new(),
         }
@@ -40,6 +45,15 @@ impl EngineTarget {
 
     fn get_engine(&self) -> Result<Database, TargetError> {
         self.storage.writer.get_engine().ok_or(TargetError::Closed)
+    }
+
+    /// Delays the acknowledgement that lets the predecessor freeze.
+    async fn wait_for_quiescence(&self) -> Result<(), TargetError> {
+        while !(self.storage.writer).update(|machine, now| machine.poll_quiescence(now)) {
+            tokio::time::sleep(QUIESCENCE_POLL_INTERVAL).await;
+            self.get_engine()?;
+        }
+        Ok(())
     }
 }
 
@@ -92,7 +106,12 @@ impl FeedTarget for EngineTarget {
                     (engine.prepare_statements(statements, connection_count as usize)).await
                 });
             }
-            StatePart::AwaitStatements => drop(self.preparation.join_next().await),
+            StatePart::AwaitStatements => {
+                self.preparation.join_next().await;
+                if self.format == TransferFormat::Released {
+                    self.wait_for_quiescence().await?;
+                }
+            }
             StatePart::StagedTempObjects(contents) => {
                 let part = TempPart {
                     contents,
@@ -106,6 +125,10 @@ impl FeedTarget for EngineTarget {
                     completed_copy: Some((session, id)),
                 };
                 self.temp_objects.import_part(&engine, part).await?
+            }
+            StatePart::StagedTransactions(_) if self.format == TransferFormat::Released => {}
+            StatePart::Transactions(part) if self.format == TransferFormat::Released => {
+                engine.install_released_part(&part)?
             }
             StatePart::StagedTransactions(part) => engine.stage_transactions(&part)?,
             StatePart::Transactions(part) => engine.install_transactions(&part)?,

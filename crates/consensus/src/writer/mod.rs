@@ -29,6 +29,7 @@ mod gate;
 mod handoff;
 mod lock_timers;
 mod output;
+mod quiescence;
 mod requests;
 mod sessions;
 mod stall;
@@ -51,6 +52,7 @@ use candidate_terms::CandidateTerms;
 use gate::Gate;
 use handoff::Handoff;
 pub use output::Execution;
+use quiescence::Quiescence;
 pub use requests::answer_for_unknown_writer;
 use sessions::Sessions;
 use stall::Stall;
@@ -94,6 +96,7 @@ pub struct Writer {
     /// For a candidate: when it received the final LSN, and the handoff's phases until then.
     inherited_freeze: Option<(Timestamp, PhaseDurations)>,
     sessions: Sessions,
+    quiescence: Quiescence,
     gate: Gate,
     /// Set while the writer waits for acceptors.
     stall: Option<Stall>,
@@ -136,6 +139,7 @@ impl Writer {
             is_log_end_unverified: false,
             inherited_freeze: None,
             sessions: Sessions::default(),
+            quiescence: Quiescence::default(),
             gate: Gate::default(),
             stall: None,
             handoff: None,

@@ -7,5 +7,6 @@ mod handoff;
 mod host;
 mod leases;
 mod output_gate;
+mod quiescence;
 mod stalls;
 mod transactions;

@@ -344,6 +344,7 @@ impl Router {
     fn dispatch_command(&mut self, id: SessionId, now: Duration) {
         let (phase, recipient) = (self.get_phase(), self.get_attached_recipient());
         let has_lost_transactions = self.has_lost_transactions();
+        let is_admitted = phase == Phase::Serving && !self.check_quiescence_hold(id, now);
         let Some(session) = self.sessions.get_mut(&id) else {
             return;
         };
@@ -356,7 +357,7 @@ impl Router {
         let deadline = command.deadline;
         // An `Open` right behind the `Attach` saves a round trip, and a writer can always refuse it.
         let is_early_open = !session.has_lease && matches!(phase, Phase::Attaching { .. });
-        if let Some(recipient) = recipient.filter(|_| phase == Phase::Serving || is_early_open) {
+        if let Some(recipient) = recipient.filter(|_| is_admitted || is_early_open) {
             session.request_id.0 = session.request_id.0.wrapping_add(1);
             set_destination(&mut command.envelope, recipient.writer, session.request_id);
             let send = Action::Send(recipient.endpoint.clone(), command.envelope.clone());

@@ -21,6 +21,7 @@ mod commands;
 mod failures;
 mod interrupts;
 mod partial_results;
+mod quiescence;
 mod resumption;
 mod termination;
 mod timeouts;
@@ -38,6 +39,7 @@ use self::attachment::Attachment;
 use self::commands::Session;
 pub(crate) use self::failures::create_unknown_outcome_error;
 pub(crate) use self::interrupts::create_cancel_error;
+use self::quiescence::Quiescence;
 use self::timeouts::Backoff;
 pub use self::timeouts::HOLD_TIMEOUT;
 
@@ -84,6 +86,7 @@ pub struct Router {
     unanswered_since: Option<Duration>,
     /// The handoff candidate being watched.
     successor: Option<WriterLocation>,
+    quiescence: Option<Quiescence>,
     is_lookup_in_flight: bool,
     lookup_backoff: Backoff,
     attach_backoff: Backoff,
@@ -105,6 +108,7 @@ impl Router {
             attachment: None,
             unanswered_since: None,
             successor: None,
+            quiescence: None,
             is_lookup_in_flight: false,
             lookup_backoff: Backoff::LOOKUP,
             attach_backoff: Backoff::ATTACH,
@@ -138,6 +142,9 @@ impl Router {
     }
 
     pub fn poll_action(&mut self) -> Option<Action> {
+        if self.actions.is_empty() {
+            self.advance_quiescence();
+        }
         self.actions.pop_front()
     }
 

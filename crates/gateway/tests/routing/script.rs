@@ -117,6 +117,12 @@ impl Script {
         self.change_state(writer, session, |state, id| state.transaction = id);
     }
 
+    pub fn end_transaction(&mut self, writer: u64, session: u64) -> String {
+        self.submit_write(session);
+        self.states.entry(session).or_default().transaction = None;
+        self.send_reply(writer, session)
+    }
+
     pub fn create_temp_table(&mut self, writer: u64, session: u64) {
         self.change_state(writer, session, |state, id| state.temp_objects = id);
     }
@@ -208,7 +214,7 @@ impl Script {
         self.submit_step(session, Step::Commit, may_commit)
     }
 
-    fn submit_step(&mut self, session: u64, step: Step, may_commit: bool) -> String {
+    pub fn submit_step(&mut self, session: u64, step: Step, may_commit: bool) -> String {
         let request = Request {
             state: *self.states.entry(session).or_default(),
             timeouts: Timeouts::default(),

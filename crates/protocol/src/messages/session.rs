@@ -8,6 +8,8 @@
 //! A transaction follows its session from one writer to the next. A failed handoff can leave copies
 //! of it on both, so the gateway decides which one is current, by its [`TransactionVersion`].
 
+use std::time::Duration;
+
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
@@ -20,6 +22,10 @@ define_service! {
     /// A stream from one gateway shard to one compute shard.
     SessionService: Session, (WriterId, GatewayMessage) => (WriterId, WriterMessage)
 }
+
+/// How long a gateway holds new transactions after a candidate's [`Notice::Frozen`]. With the longest
+/// freeze, it stays within the 10 s for which a handoff may delay a request.
+pub const QUIESCENCE_HOLD_TIME: Duration = Duration::from_secs(4);
 
 /// The gateway thread that owns a set of sessions.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -162,6 +168,9 @@ pub enum Notice {
     /// The writer takes requests: it was elected, or it thawed.
     Serving(Route),
     /// The writer takes no request. Hold them until the next notice or a newer route.
+    ///
+    /// From a candidate: hold new transactions for [`QUIESCENCE_HOLD_TIME`], and repeat the
+    /// [`GatewayMessage::Watch`] once the open ones have ended. The last release ignores that.
     Frozen,
     /// A handoff is being prepared. Connect to the candidate and [`GatewayMessage::Watch`] it.
     Successor(WriterLocation),
