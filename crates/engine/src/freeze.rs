@@ -6,12 +6,23 @@
 use std::cell::Cell;
 use std::time::Duration;
 
-use tenure_protocol::{Lsn, SessionId};
+use tenure_protocol::page::PAGE_SIZE;
+use tenure_protocol::statement::StateId;
+use tenure_protocol::{IsolationLevel, Lsn, SessionId};
 
 use crate::Database;
-use crate::database::Shared;
 use crate::session::{Session, SessionSlot};
 use crate::task::{Interrupt, Task};
+use crate::transaction::Transaction;
+
+/// The successor starts the query of each unfinished cursor again, at its next fetch.
+const MAX_REOPEN_TIME: Duration = Duration::from_secs(1);
+/// Those queries share its one thread, so each may take as long as all of them.
+const MAX_TOTAL_REOPEN_TIME: Duration = Duration::from_secs(2);
+/// The final part names every private page.
+const MAX_PRIVATE_PAGE_COUNT: usize = 16 << 10;
+/// Deferred checks and the statements of cursors are not sent ahead.
+const MAX_UNSTAGED_SIZE: usize = 4 << 20;
 
 /// A step that has waited more often is too long to run again.
 const MAX_REPEATED_WAIT_COUNT: u32 = 256;
@@ -30,7 +41,7 @@ pub struct Blocker {
 pub enum BlockReason {
     /// A statement that is too long to repeat, in a session that writes or holds a lock.
     LongStatement,
-    /// A transaction that is too large to rebuild on another writer, alone or beside the others.
+    /// A transaction that is too large to move, or whose cursors are too slow to open again.
     LargeTransaction,
     /// A transaction with uncommitted writes to temp objects.
     TempWrites,
@@ -40,6 +51,12 @@ pub enum BlockReason {
 #[derive(Clone, Copy, Default)]
 pub(crate) struct Mobility {
     block_reason: Option<BlockReason>,
+    pub transaction: Option<StateId>,
+    /// See [`Transaction::get_transfer_size`].
+    pub size: usize,
+    reopen_time: Duration,
+    /// Its later writes are checked against the commits after its snapshot.
+    needs_recent_commits: bool,
     /// Temp objects, advisory locks and cursors move only at the freeze, and not after a late read.
     is_tied_to_connection: bool,
 }
@@ -84,24 +101,60 @@ impl StepProgress {
     }
 }
 
-impl Session {
-    pub(crate) fn get_mobility(&self, shared: &Shared, is_running: bool) -> Mobility {
-        let transaction = self.transaction.as_ref();
+impl Transaction {
+    /// Returns the memory of all that can be sent ahead of a freeze.
+    pub(crate) fn get_transfer_size(&self) -> usize {
+        self.buffer.get_size()
+            + self.read_set.get_size()
+            + self.get_unsent_size()
+            + self.count_private_pages() * PAGE_SIZE
+    }
+
+    fn count_private_pages(&self) -> usize {
+        self.snapshot
+            .as_ref()
+            .map_or(0, |snapshot| snapshot.get_private_page_count())
+    }
+
+    fn get_mobility(&self) -> Mobility {
+        let queries = self.portals.iter().flat_map(|portal| &portal.query);
+        let reopen_time = queries.clone().map(|query| query.definition.run_time).sum();
+        let query_size: usize = queries.map(|query| query.get_size()).sum();
+        let is_large = reopen_time > MAX_REOPEN_TIME
+            || self.count_private_pages() > MAX_PRIVATE_PAGE_COUNT
+            || self.deferred_checks.get_size() + query_size > MAX_UNSTAGED_SIZE;
         Mobility {
-            block_reason: self
-                .has_uncommitted_temp_writes()
-                .then_some(BlockReason::TempWrites),
-            is_tied_to_connection: self.temp_objects.is_some()
-                || !self.advisory_locks.is_empty()
-                || transaction.is_some_and(|it| !it.portals.is_empty()),
+            block_reason: is_large.then_some(BlockReason::LargeTransaction),
+            transaction: Some(self.id),
+            size: self.get_transfer_size(),
+            reopen_time,
+            needs_recent_commits: !self.is_read_only
+                && self.isolation != IsolationLevel::ReadCommitted,
+            is_tied_to_connection: !self.portals.is_empty(),
         }
     }
 }
 
+impl Session {
+    pub(crate) fn get_mobility(&self) -> Mobility {
+        let mut mobility = self
+            .transaction
+            .as_ref()
+            .map(|it| it.get_mobility())
+            .unwrap_or_default();
+        if self.transaction.is_some() && self.has_uncommitted_temp_writes() {
+            mobility.block_reason = Some(BlockReason::TempWrites);
+        }
+        mobility.is_tied_to_connection |=
+            self.temp_objects.is_some() || !self.advisory_locks.is_empty();
+        mobility
+    }
+}
+
 impl SessionSlot {
-    pub(crate) fn get_mobility(&self, shared: &Shared) -> Mobility {
+    pub(crate) fn get_mobility(&self) -> Mobility {
         match self {
-            Self::Idle(session) => session.get_mobility(shared, false),
+            Self::Idle(session) => session.get_mobility(),
             Self::Running(task) => task.progress.mobility.get(),
         }
     }
@@ -118,11 +171,23 @@ impl Mobility {
 
 impl Database {
     pub fn list_blockers(&self) -> Vec<Blocker> {
-        let mut blockers = Vec::new();
+        let (mut blockers, mut reopen_times) = (Vec::new(), Vec::new());
         for (&session, slot) in self.shared.sessions.borrow().iter() {
             if let FreezeAction::Postpone(reason) = self.choose_freeze_action(session, slot) {
                 blockers.push(Blocker { session, reason });
+            } else if let time = slot.get_mobility().reopen_time
+                && !time.is_zero()
+            {
+                reopen_times.push((time, session));
             }
+        }
+        reopen_times.sort_unstable();
+        let (mut total_time, reason) = (Duration::ZERO, BlockReason::LargeTransaction);
+        for (time, session) in reopen_times {
+            total_time += time;
+            blockers.extend(
+                (total_time > MAX_TOTAL_REOPEN_TIME).then_some(Blocker { session, reason }),
+            );
         }
         blockers
     }
@@ -143,6 +208,9 @@ impl Database {
                 (FreezeAction::FinishHere, SessionSlot::Running(task)) => {
                     task.progress.is_late.set(true);
                     late_readers.push(session);
+                    if slot.get_mobility().needs_recent_commits {
+                        self.record_transit(session);
+                    }
                 }
                 (_, SessionSlot::Running(task)) => task.interrupt(Interrupt::Suspend),
                 (_, SessionSlot::Idle(_)) => {}
@@ -150,6 +218,18 @@ impl Database {
         }
         self.shared.late_readers.replace(late_readers.clone());
         Ok(late_readers)
+    }
+
+    /// The transaction's snapshot is not in the session table, and is no older than any other.
+    fn record_transit(&self, session: SessionId) {
+        let cache = self.shared.store.cache.borrow();
+        let lsn = cache
+            .get_oldest_snapshot_lsn()
+            .unwrap_or(cache.get_head().lsn);
+        self.shared
+            .transit_snapshots
+            .borrow_mut()
+            .insert(session, lsn);
     }
 
     /// Serves requests again, from this writer's copies of the transactions.
@@ -168,11 +248,17 @@ impl Database {
 
     fn choose_freeze_action(&self, session: SessionId, slot: &SessionSlot) -> FreezeAction {
         match slot {
-            SessionSlot::Idle(_) => (slot.get_mobility(&self.shared).block_reason)
+            SessionSlot::Idle(_) => (slot.get_mobility().block_reason)
                 .map_or(FreezeAction::Move, FreezeAction::Postpone),
             SessionSlot::Running(task) => choose_request_action(
                 task,
-                self.is_writing(session),
+                (self
+                    .shared
+                    .get_locks()
+                    .get_table()
+                    .iter_transaction_locks(session)
+                    .next())
+                .is_some(),
                 self.shared.config.max_repeated_cpu_time,
             ),
         }

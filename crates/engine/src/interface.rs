@@ -63,6 +63,11 @@ pub struct Completion {
 pub enum EngineError {
     #[error(transparent)]
     Record(#[from] RecordError),
+    #[error(
+        "{0} open transactions cannot move between this build and the last release; upgrade the \
+         gateways first, and migrate session state"
+    )]
+    IncompatibleTransactions(usize),
     #[error("page {number} has {size} bytes, or is outside a database of {page_count} pages")]
     InvalidPage {
         number: PageNumber,
@@ -81,4 +86,8 @@ pub enum EngineError {
     InvalidTransfer(String),
     #[error("the open transactions do not fit: {0}")]
     TransferMemory(SqlError),
+}
+
+pub(crate) fn create_transfer_error(problem: impl ToString) -> EngineError {
+    EngineError::InvalidTransfer(problem.to_string())
 }

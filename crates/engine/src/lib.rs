@@ -59,4 +59,4 @@ pub use sqlite::{
     confine_definition, convert_result, convert_value, keeps_stored_forms, load_schema_with_limits,
     register_dialect_functions,
 };
-pub use transfer::{TempExporter, TempImporter, TempPart, TransactionExporter};
+pub use transfer::{TempExporter, TempImporter, TempPart, TransactionExporter, TransferFormat};

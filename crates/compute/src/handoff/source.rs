@@ -8,7 +8,7 @@ use tenure_engine::{Database, TempExporter, TempPart, TransactionExporter, Trans
 use tenure_protocol::messages::compute_control::Blocker;
 use tenure_protocol::messages::handoff::{FinalState, StatePart};
 use tenure_protocol::messages::session::PinReason;
-use tenure_protocol::{Lsn, SqlError};
+use tenure_protocol::{Lsn, SqlError, SqlState};
 
 use super::page_copy::PageCopy;
 use crate::storage::WriterStorage;
@@ -44,6 +44,7 @@ pub struct EngineSource {
     storage: Rc<WriterStorage>,
     /// Outlives the writer, for the deferred pages.
     engine: Database,
+    format: TransferFormat,
     pages: PageCopy,
     /// Page servers then warm the candidate sooner than this writer could.
     is_link_slow: bool,
@@ -64,9 +65,10 @@ impl EngineSource {
     ) -> Self {
         Self {
             storage: Rc::clone(storage),
-            transactions: engine.create_exporter().with_format(format),
+            transactions: engine.create_exporter(),
             temp_objects: TempExporter::new(engine.clone()),
             engine,
+            format,
             pages: PageCopy::default(),
             is_link_slow,
             remaining_stages: STAGES,
@@ -123,6 +125,9 @@ impl EngineSource {
     }
 
     fn take_transactions(&mut self) -> Option<StatePart> {
+        if self.format == TransferFormat::Released {
+            return None;
+        }
         (self.transactions.export_ahead(MAX_PART_SIZE)).map(StatePart::StagedTransactions)
     }
 
@@ -141,9 +146,16 @@ impl EngineSource {
             false => PinReason::TempCopy,
         };
         let sessions = self.temp_objects.list_blockers(&sessions).into_iter();
-        let transactions = self.transactions.list_blockers().into_iter();
+        let transactions = match self.format {
+            TransferFormat::Released => self.engine.list_open_transactions(),
+            TransferFormat::Current => self.transactions.list_blockers(),
+        };
         (sessions.map(|session| (session, reason)))
-            .chain(transactions.map(|session| (session, PinReason::OpenTransaction)))
+            .chain(
+                transactions
+                    .into_iter()
+                    .map(|session| (session, PinReason::OpenTransaction)),
+            )
             .map(|(session, reason)| Blocker { session, reason })
             .collect()
     }
@@ -185,7 +197,11 @@ impl FeedSource for EngineSource {
         let temp_parts = self.temp_objects.export_final(&sessions)?;
         let mut parts: Vec<_> = temp_parts.into_iter().map(convert_temp_part).collect();
         parts.extend(self.take_scan_results());
-        parts.push(StatePart::Transactions(self.transactions.export_final()));
+        parts.push(StatePart::Transactions(match self.format {
+            TransferFormat::Released => (self.engine.export_released_part())
+                .map_err(|error| SqlError::new(SqlState::OBJECT_IN_USE, error.to_string()))?,
+            TransferFormat::Current => self.transactions.export_final(),
+        }));
         Ok(parts)
     }
 

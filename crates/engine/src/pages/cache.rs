@@ -168,6 +168,16 @@ impl PageCache {
         self.recent_writes.add_older_writes(writes, lsn);
     }
 
+    /// In ascending order.
+    pub fn iter_snapshot_lsns(&self) -> impl Iterator<Item = Lsn> {
+        self.history.iter_snapshot_lsns()
+    }
+
+    pub fn list_superseded_pages(&self, max_count: usize) -> Vec<(PageNumber, Lsn)> {
+        self.history.list_visible_versions(max_count)
+    }
+
+    /// Returns `None` unless an open snapshot can read that version.
     pub fn copy_superseded_page(&self, number: PageNumber, lsn: Lsn) -> Option<PageVersion> {
         self.history.copy_version(number, lsn)
     }

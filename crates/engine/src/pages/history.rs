@@ -83,6 +83,23 @@ impl History {
             .find(|lsn| *lsn >= min_lsn)
     }
 
+    pub fn iter_snapshot_lsns(&self) -> impl Iterator<Item = Lsn> {
+        self.snapshots.iter().map(|(lsn, _)| *lsn)
+    }
+
+    /// Returns up to `max_count` versions that an open snapshot can read, starting with the newest.
+    pub fn list_visible_versions(&self, max_count: usize) -> Vec<(PageNumber, Lsn)> {
+        let keys = self
+            .old_queue
+            .iter()
+            .chain(&self.young_queue)
+            .rev()
+            .copied();
+        (keys.take(max_count))
+            .filter(|key| self.is_visible(&(self.versions[key].first_lsn..=key.1)))
+            .collect()
+    }
+
     pub fn add_snapshot(&mut self, lsn: Lsn) {
         let index = self.snapshots.partition_point(|(other, _)| *other < lsn);
         match self.snapshots.get_mut(index) {
@@ -120,9 +137,10 @@ impl History {
 
     pub fn copy_version(&self, number: PageNumber, lsn: Lsn) -> Option<PageVersion> {
         let (last_lsn, version) = self.find_version(number, lsn)?;
-        Some(PageVersion {
+        let lsns = version.first_lsn..=last_lsn;
+        self.is_visible(&lsns).then(|| PageVersion {
             number,
-            lsns: version.first_lsn..=last_lsn,
+            lsns,
             data: Bytes::copy_from_slice(&*version.page),
         })
     }

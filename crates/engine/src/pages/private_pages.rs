@@ -137,6 +137,10 @@ impl PrivatePages {
         }
     }
 
+    pub fn has_position(&self, position: UndoPosition) -> bool {
+        position.undo_length <= self.undo_log.len()
+    }
+
     pub fn roll_back_to(&mut self, position: UndoPosition) {
         if position.page_count.is_none() {
             *self = Self::default();

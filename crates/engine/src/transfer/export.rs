@@ -1,0 +1,277 @@
+//! The old writer's side of a transfer.
+
+use bytes::Bytes;
+use rustc_hash::FxHashMap;
+use tenure_protocol::page::{PAGE_SIZE, PageNumber};
+use tenure_protocol::{Lsn, SessionId};
+use tenure_transaction::LockExporter;
+
+use super::delta::SentTransaction;
+use super::image::TransactionImage;
+use super::parts::{AheadPart, Batch, FinalPart, LatePart, encode_part};
+use crate::Database;
+use crate::session::{SessionSlot, SessionTable};
+use crate::transaction::Transaction;
+
+/// Encoding a batch cannot yield, so it takes only about this many bytes of the writer's memory.
+const MAX_BATCH_SIZE: usize = 256 << 10;
+/// Less of a transaction is left for the final part, since most end before the freeze.
+const MIN_AHEAD_SIZE: usize = 16 << 10;
+/// The same for a session's locks, and for the keys of recent commits.
+const MIN_AHEAD_KEY_COUNT: usize = 64;
+/// If the transactions have more than this to send, they postpone the freeze.
+const MAX_FINAL_SIZE: usize = 4 << 20;
+/// The same for those that wait for a lock. Nothing is sent ahead during a request, and a wait can be long.
+const MAX_WAITING_FINAL_SIZE: usize = 32 << 20;
+/// The candidate keeps the page versions of a younger snapshot without being told of it.
+const MIN_AHEAD_SNAPSHOT_AGE: u64 = 128;
+/// The successor fetches any others from a page server.
+const MAX_SUPERSEDED_PAGE_COUNT: usize = 1024;
+
+/// Tracks what one candidate has been sent. The candidate must get all parts, in order.
+pub struct TransactionExporter {
+    database: Database,
+    transactions: FxHashMap<SessionId, SentTransaction>,
+    locks: LockExporter,
+    /// The candidate has the recent commits through this LSN.
+    commit_lsn: Lsn,
+    /// The head at the first part.
+    start_lsn: Option<Lsn>,
+    snapshot_lsns: Vec<Lsn>,
+    /// The page versions that were superseded before the first part, each with an LSN at which it was current.
+    unsent_versions: Vec<(PageNumber, Lsn)>,
+    was_batch_full: bool,
+    /// The rest of the encoded batch that is being sent.
+    unsent_data: Bytes,
+}
+
+impl Database {
+    pub fn create_exporter(&self) -> TransactionExporter {
+        TransactionExporter {
+            database: self.clone(),
+            transactions: FxHashMap::default(),
+            locks: LockExporter::default(),
+            commit_lsn: Lsn::ZERO,
+            start_lsn: None,
+            snapshot_lsns: Vec::new(),
+            unsent_versions: Vec::new(),
+            was_batch_full: false,
+            unsent_data: Bytes::new(),
+        }
+    }
+
+    /// Returns the transaction of a session that has finished a read after the freeze, if it has one.
+    pub fn export_late_transaction(&self, session: SessionId) -> Option<Bytes> {
+        let mut sessions = self.shared.sessions.borrow_mut();
+        let transaction = get_idle_transaction(sessions.get_mut(&session)?)?;
+        let part = LatePart {
+            head: self.shared.frozen_head.get(),
+            transaction: TransactionImage::new(session, transaction, None),
+        };
+        Some(encode_part(&self.shared, &part))
+    }
+}
+
+fn get_idle_transaction(slot: &mut SessionSlot) -> Option<&mut Transaction> {
+    match slot {
+        SessionSlot::Idle(session) => session.transaction.as_deref_mut(),
+        SessionSlot::Running(_) => None,
+    }
+}
+
+impl TransactionExporter {
+    /// Returns about `max_size` bytes of what the candidate lacks, or `None` if that is little enough
+    /// for the final part.
+    pub fn export_ahead(&mut self, max_size: usize) -> Option<Bytes> {
+        if self.unsent_data.is_empty() {
+            let batch = Some(self.create_ahead_batch()).filter(|batch| !batch.is_empty())?;
+            self.unsent_data = encode_part(&self.database.shared, &batch);
+        }
+        let part = self.take_ahead_part(max_size);
+        Some(encode_part(&self.database.shared, &part))
+    }
+
+    /// Returns whether only changes since the last part are left to send.
+    pub fn is_caught_up(&self) -> bool {
+        self.start_lsn.is_some() && self.unsent_data.is_empty() && !self.was_batch_full
+    }
+
+    /// Returns the sessions whose transactions the candidate lacks, if that is too much for a freeze.
+    pub fn list_blockers(&self) -> Vec<SessionId> {
+        let (mut blockers, mut total_size, mut waiting_size) = (Vec::new(), 0, 0);
+        for (&session, slot) in self.database.shared.sessions.borrow_mut().iter_mut() {
+            let size = match get_idle_transaction(slot) {
+                Some(transaction) => self.measure_unsent(session, transaction, MAX_FINAL_SIZE),
+                None => (slot.get_mobility().size)
+                    .saturating_sub(self.transactions.get(&session).map_or(0, |it| it.size)),
+            };
+            if size >= MIN_AHEAD_SIZE
+                || !self.unsent_data.is_empty() && self.transactions.contains_key(&session)
+            {
+                blockers.push(session);
+                match self.database.is_waiting_for_lock(session) {
+                    true => waiting_size += size,
+                    false => total_size += size,
+                }
+            }
+        }
+        if total_size + self.unsent_data.len() < MAX_FINAL_SIZE
+            && waiting_size < MAX_WAITING_FINAL_SIZE
+        {
+            blockers.clear();
+        }
+        blockers
+    }
+
+    /// Returns all that the candidate still lacks. The database must be frozen, and only its late
+    /// readers may have a request.
+    pub fn export_final(&mut self) -> Bytes {
+        let shared = self.database.shared.clone();
+        let (mut sessions, locks) = (shared.sessions.borrow_mut(), shared.get_locks());
+        let (batch, late_readers) = (
+            self.start_batch(&sessions),
+            shared.late_readers.borrow().clone(),
+        );
+        let (mut transactions, mut advisory_locks) = (Vec::new(), Vec::new());
+        for (&session, slot) in sessions.iter_mut() {
+            if let SessionSlot::Idle(state) = slot
+                && !state.advisory_locks.is_empty()
+            {
+                advisory_locks.push((session, state.advisory_locks.clone()));
+            }
+            if let Some(transaction) = get_idle_transaction(slot)
+                && !late_readers.contains(&session)
+            {
+                transactions.push(TransactionImage::new(
+                    session,
+                    transaction,
+                    self.transactions.remove(&session),
+                ));
+            }
+        }
+        let commits = locks
+            .commits
+            .borrow()
+            .export_since(&mut self.commit_lsn, &mut { usize::MAX });
+        let part = FinalPart {
+            remainder: (!self.unsent_data.is_empty()).then(|| self.take_ahead_part(usize::MAX)),
+            head: shared.store.get_head(),
+            batch: Batch {
+                commits: Some(commits),
+                ..batch
+            },
+            transactions,
+            // This changes the table.
+            locks: locks.export(),
+            lock_table: self.locks.export_image(&locks.get_table()),
+            advisory_locks,
+            late_readers,
+            transit_snapshots: shared
+                .transit_snapshots
+                .borrow()
+                .clone()
+                .into_iter()
+                .collect(),
+        };
+        encode_part(&shared, &part)
+    }
+
+    /// Returns what precedes the transactions, both ahead and in the final part.
+    fn start_batch(&mut self, sessions: &SessionTable) -> Batch {
+        let has_ended = |session: &_, sent: &mut SentTransaction| {
+            sessions
+                .get(session)
+                .and_then(|slot| slot.get_mobility().transaction)
+                != Some(sent.id)
+        };
+        let mut batch = Batch {
+            ended_transactions: self
+                .transactions
+                .extract_if(has_ended)
+                .map(|(session, _)| session)
+                .collect(),
+            ..Batch::default()
+        };
+        // The candidate records the later writes itself.
+        if self.start_lsn.is_none() {
+            let cache = self.database.shared.store.cache.borrow();
+            let lsn = *self.start_lsn.insert(cache.get_head().lsn);
+            batch.recent_writes = Some((cache.get_recent_writes().clone(), lsn));
+        }
+        batch
+    }
+
+    fn create_ahead_batch(&mut self) -> Batch {
+        let shared = self.database.shared.clone();
+        let (mut sessions, locks) = (shared.sessions.borrow_mut(), shared.get_locks());
+        let (mut batch, mut remaining_size) = (self.start_batch(&sessions), MAX_BATCH_SIZE);
+        self.add_snapshots(&mut batch, &mut remaining_size);
+        let commits = locks.commits.borrow();
+        if commits.count_keys_since(self.commit_lsn) >= MIN_AHEAD_KEY_COUNT as u64 {
+            batch.commits = Some(commits.export_since(&mut self.commit_lsn, &mut remaining_size));
+        }
+        batch.locks =
+            (self.locks).export_delta(&locks.get_table(), MIN_AHEAD_KEY_COUNT, &mut remaining_size);
+        for (&session, slot) in sessions.iter_mut() {
+            if let Some(transaction) = get_idle_transaction(slot)
+                && remaining_size > 0
+                && self.measure_unsent(session, transaction, MIN_AHEAD_SIZE) >= MIN_AHEAD_SIZE
+            {
+                let sent = (self.transactions.entry(session))
+                    .or_insert_with(|| SentTransaction::new(transaction.id));
+                batch
+                    .transactions
+                    .push((session, sent.take_delta(transaction, &mut remaining_size)));
+            }
+        }
+        self.was_batch_full = remaining_size == 0;
+        batch
+    }
+
+    /// Lets the successor serve old snapshots from its cache.
+    fn add_snapshots(&mut self, batch: &mut Batch, remaining_size: &mut usize) {
+        let cache = self.database.shared.store.cache.borrow();
+        let is_old = |lsn: &Lsn| {
+            Some(*lsn) <= self.start_lsn || lsn.0 + MIN_AHEAD_SNAPSHOT_AGE <= cache.get_head().lsn.0
+        };
+        let lsns = Vec::from_iter(cache.iter_snapshot_lsns().take_while(is_old));
+        if lsns != self.snapshot_lsns {
+            self.snapshot_lsns = batch.snapshot_lsns.insert(lsns).clone();
+        }
+        if batch.recent_writes.is_some() {
+            self.unsent_versions = cache.list_superseded_pages(MAX_SUPERSEDED_PAGE_COUNT);
+        }
+        while *remaining_size > 0
+            && let Some((number, lsn)) = self.unsent_versions.pop()
+        {
+            if let Some(page) = cache.copy_superseded_page(number, lsn) {
+                batch.superseded_pages.push(page);
+                *remaining_size = remaining_size.saturating_sub(PAGE_SIZE);
+            }
+        }
+    }
+
+    fn measure_unsent(
+        &self,
+        session: SessionId,
+        transaction: &mut Transaction,
+        max_size: usize,
+    ) -> usize {
+        match self
+            .transactions
+            .get(&session)
+            .filter(|sent| sent.id == transaction.id)
+        {
+            Some(sent) => sent.measure_unsent(transaction, max_size),
+            None => transaction.get_transfer_size(),
+        }
+    }
+
+    fn take_ahead_part(&mut self, max_size: usize) -> AheadPart {
+        let size = self.unsent_data.len().min(max_size.max(1));
+        AheadPart {
+            data: self.unsent_data.split_to(size),
+            is_last: self.unsent_data.is_empty(),
+        }
+    }
+}

@@ -1,0 +1,208 @@
+//! A transaction in the form in which it moves.
+
+use std::rc::Rc;
+
+use serde::{Deserialize, Serialize};
+use tenure_protocol::statement::{CursorId, StateId};
+use tenure_protocol::{ConcurrencyControl, IsolationLevel, SessionId};
+
+use super::delta::{SentTransaction, StagedTransaction, TransactionDelta};
+use super::page_delta::list_stamps;
+use crate::database::Shared;
+use crate::foreign_keys::DeferredChecks;
+use crate::interface::{EngineError, create_transfer_error};
+use crate::memory::reserve_rows;
+use crate::pages::{PrivatePages, Snapshot, Version};
+use crate::transaction::{
+    PageChanges, PageWrites, Portal, PortalQuery, QueryDefinition, Savepoint, Transaction,
+};
+
+#[derive(Serialize, Deserialize)]
+pub(super) struct TransactionImage {
+    pub session: SessionId,
+    id: StateId,
+    isolation: IsolationLevel,
+    mode: ConcurrencyControl,
+    is_read_only: bool,
+    step_count: u32,
+    snapshot: Option<Version>,
+    delta: TransactionDelta,
+    deferred_checks: DeferredChecks,
+    /// With the stamps of the private pages.
+    page_writes: Option<(PageChanges, PrivatePages<u64>)>,
+    savepoints: Vec<Savepoint>,
+    portals: Vec<PortalImage>,
+}
+
+#[derive(Serialize, Deserialize)]
+struct PortalImage {
+    id: CursorId,
+    /// Its rows are this many of the last bytes that the deltas have for it.
+    row_size: usize,
+    change_count: Option<u64>,
+    /// Without a version, it shares the snapshot and the private pages of its transaction.
+    query: Option<(QueryDefinition, Option<Version>)>,
+}
+
+impl TransactionImage {
+    pub fn new(
+        session: SessionId,
+        transaction: &mut Transaction,
+        sent: Option<SentTransaction>,
+    ) -> Self {
+        let mut sent = sent.unwrap_or_else(|| SentTransaction::new(transaction.id));
+        let delta = sent.take_delta(transaction, &mut { usize::MAX });
+        // A new field does not compile until it is transferred too.
+        let Transaction {
+            id,
+            isolation,
+            mode,
+            is_read_only,
+            is_autocommit: _,
+            step_count,
+            ref portals,
+            ref snapshot,
+            buffer: _,
+            read_set: _,
+            ref deferred_checks,
+            ref page_writes,
+            ref savepoints,
+            reservation: _,
+        } = *transaction;
+        let copy_portal = |portal: &Portal| PortalImage {
+            id: portal.id,
+            row_size: portal.rows.len(),
+            change_count: portal.change_count,
+            query: portal.query.as_ref().map(|query| {
+                let is_shared = snapshot
+                    .as_ref()
+                    .is_some_and(|it| Rc::ptr_eq(it, &query.snapshot));
+                (
+                    query.definition.clone(),
+                    (!is_shared).then(|| query.snapshot.get_version()),
+                )
+            }),
+        };
+        Self {
+            session,
+            id,
+            isolation,
+            mode,
+            is_read_only,
+            step_count,
+            snapshot: snapshot.as_ref().map(|snapshot| snapshot.get_version()),
+            delta,
+            deferred_checks: deferred_checks.clone(),
+            page_writes: (page_writes.as_ref().zip(snapshot.as_ref())).map(|(writes, snapshot)| {
+                (
+                    writes.changes.clone(),
+                    list_stamps(&snapshot.get_private_pages()),
+                )
+            }),
+            savepoints: savepoints.clone(),
+            portals: portals.iter().map(copy_portal).collect(),
+        }
+    }
+
+    /// `exporter_head` is the head of the writer that made the image, which is at most this one's.
+    pub fn into_transaction(
+        self,
+        shared: &Shared,
+        exporter_head: Version,
+        mut staged: StagedTransaction,
+    ) -> Result<Transaction, EngineError> {
+        let (account, session) = (&shared.task_context.memory_account, self.session);
+        let create_error = |problem| {
+            create_transfer_error(format!("the transaction of session {session} {problem}"))
+        };
+        staged.apply_delta(self.delta, account)?;
+        let snapshot = (self
+            .snapshot
+            .map(|version| open_snapshot(shared, version, exporter_head)))
+        .transpose()?;
+        let mut page_writes = None;
+        if let Some((changes, stamps)) = self.page_writes {
+            let head_lsn = shared.store.get_head().lsn;
+            (snapshot
+                .as_ref()
+                .filter(|it| it.get_version().lsn == head_lsn))
+            .ok_or_else(|| create_error("has private pages of an earlier version"))?
+            .replace_private_pages(staged.pages.into_pages(&stamps)?);
+            let guard = shared.get_locks().write_lock.try_acquire(session);
+            page_writes = Some(PageWrites {
+                changes,
+                _write_guard: guard.ok_or_else(|| create_error("cannot get the write lock"))?,
+            });
+        }
+        let mut portals = Vec::new();
+        for image in self.portals {
+            let rows = staged.portal_rows.remove(&image.id).unwrap_or_default();
+            let offset = (rows.len().checked_sub(image.row_size))
+                .ok_or_else(|| create_error("lacks a portal's rows"))?;
+            let open_query = |(definition, version): (QueryDefinition, Option<Version>)| {
+                let snapshot = match version {
+                    Some(version) => open_snapshot(shared, version, exporter_head)?,
+                    None => snapshot
+                        .clone()
+                        .ok_or_else(|| create_error("lacks a portal's snapshot"))?,
+                };
+                Ok::<_, EngineError>(Box::new(PortalQuery {
+                    definition,
+                    snapshot,
+                    stream: None,
+                }))
+            };
+            portals.push(Portal {
+                id: image.id,
+                rows: reserve_rows(account, rows.slice(offset..)),
+                change_count: image.change_count,
+                query: image.query.map(open_query).transpose()?,
+            });
+        }
+        let mut page_positions = self.savepoints.iter().flat_map(|it| it.page_position);
+        if !page_positions.all(|position| {
+            snapshot
+                .as_ref()
+                .is_some_and(|it| it.get_private_pages().has_position(position))
+        }) {
+            return Err(create_error("has a savepoint past the end of its undo log"));
+        }
+        let mut transaction = Transaction {
+            is_read_only: self.is_read_only,
+            step_count: self.step_count,
+            portals,
+            snapshot,
+            buffer: staged.buffer,
+            read_set: staged.read_set,
+            deferred_checks: self.deferred_checks,
+            page_writes,
+            savepoints: self.savepoints,
+            ..Transaction::new(self.id, self.isolation, self.mode)
+        };
+        transaction.reserve_memory(account);
+        Ok(transaction)
+    }
+}
+
+/// A writer that has seen no change of the contents or the schema knows them by the LSN at which it
+/// started. So a version that was current on the exporter must get this writer's LSNs to stay current.
+fn open_snapshot(
+    shared: &Shared,
+    mut version: Version,
+    exporter_head: Version,
+) -> Result<Rc<Snapshot>, EngineError> {
+    let head = shared.store.get_head();
+    if version.lsn > exporter_head.lsn {
+        let (lsn, head_lsn) = (version.lsn, exporter_head.lsn);
+        return Err(create_transfer_error(format!(
+            "a snapshot at LSN {lsn} is past the head at LSN {head_lsn}"
+        )));
+    }
+    if exporter_head.content_lsn <= version.lsn && head.content_lsn <= exporter_head.lsn {
+        version = head;
+    } else if version.schema_lsn == exporter_head.schema_lsn && head.schema_lsn <= exporter_head.lsn
+    {
+        version.schema_lsn = head.schema_lsn;
+    }
+    Ok(Snapshot::open(&shared.store, version))
+}
