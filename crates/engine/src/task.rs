@@ -82,9 +82,7 @@ pub struct Task {
     pub state: Cell<SessionState>,
     pub inputs: RefCell<StepInputs>,
     pub progress: StepProgress,
-    /// The calls of [`tenure_sql::COUNT_MATCH_FUNCTION`] in the running statement.
-    pub match_count: Cell<u64>,
-    /// Set during a write under `PRAGMA defer_foreign_keys`.
+    /// The transaction's `PRAGMA defer_foreign_keys`, for a statement that reads it.
     pub defers_foreign_keys: Cell<bool>,
     /// FTS5 has stored an option. It keeps that in the connection even after a rollback.
     pub has_changed_table_option: Cell<bool>,
@@ -124,7 +122,6 @@ impl Task {
             state: Cell::new(state),
             inputs: RefCell::default(),
             progress: StepProgress::default(),
-            match_count: Cell::new(0),
             defers_foreign_keys: Cell::new(false),
             has_changed_table_option: Cell::new(false),
             interrupt: Cell::new(None),

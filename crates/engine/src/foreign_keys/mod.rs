@@ -1,47 +1,20 @@
-//! The interface of the foreign key queue, which SQLite's own checks stand in for.
+//! The order in which foreign key actions and checks run, which is PostgreSQL's.
+//!
+//! Writing a row only queues *events*. They run after the statement's last row, first in, first out, and
+//! an action appends the events of the rows that it changes. So a cascade is breadth first. For one row, the
+//! keys that reference it come first and then its own, each from the oldest to the newest.
+//!
+//! SQLite compiles a *handler* for each kind of event into the statement (`patches/foreign_keys`). An event is
+//! the index of its handler and a record of values, which this module does not interpret.
+//!
+//! - [`EventQueue`] holds the events of one running statement.
+//! - [`DeferredChecks`] holds the checks that wait for a transaction's commit.
+//! - `sqlite/key_hook.rs` connects both to SQLite.
 
-use serde::{Deserialize, Serialize};
-use tenure_protocol::SqlError;
+mod deferred;
+mod event_list;
+mod memory_charge;
+mod queue;
 
-use crate::sqlite::Handle;
-
-#[derive(Clone, Default, Serialize, Deserialize)]
-pub struct DeferredChecks {}
-#[derive(Clone, Default, Serialize, Deserialize)]
-pub struct DeferredPosition {}
-
-impl DeferredChecks {
-    pub fn is_empty(&self) -> bool {
-        true
-    }
-    pub fn get_position(&self) -> DeferredPosition {
-        DeferredPosition {}
-    }
-    pub fn roll_back_to(&mut self, _: &DeferredPosition) {}
-    pub fn check_all(&mut self, _: &Handle) -> Result<(), SqlError> {
-        Ok(())
-    }
-    pub fn check_schema_change(&mut self, _: &Handle) -> Result<(), SqlError> {
-        Ok(())
-    }
-    pub fn set_defers_all(&mut self, _: &Handle, _: bool) -> Result<(), SqlError> {
-        Ok(())
-    }
-    pub fn set_mode(
-        &mut self,
-        _: &Handle,
-        _: &tenure_sql::schema::ConstraintMode,
-    ) -> Result<(), SqlError> {
-        Ok(())
-    }
-}
-
-impl Handle {
-    pub fn collect_deferred_checks<T>(
-        &self,
-        _: &mut DeferredChecks,
-        write: impl FnOnce() -> T,
-    ) -> T {
-        write()
-    }
-}
+pub use self::deferred::{DeferredChecks, DeferredPosition, KeyChecker, KeyDescription};
+pub use self::queue::{CheckKind, ChildWrite, Event, EventQueue, NextEvent, Violation};

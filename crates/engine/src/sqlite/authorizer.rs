@@ -73,8 +73,6 @@ impl Authorizer {
         schema: Option<&str>,
         trigger_or_view: Option<&str>,
     ) -> Result<Decision, SqlError> {
-        let trigger_or_view =
-            trigger_or_view.filter(|it| !tenure_sql::KEY_CHECK_TABLES.contains(it));
         let origin = self.origin.get();
         if origin == Origin::Engine {
             return Ok(Decision::Allow);

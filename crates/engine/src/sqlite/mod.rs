@@ -11,6 +11,7 @@ mod functions;
 mod handle;
 mod id_hook;
 mod imported;
+mod key_hook;
 mod pager_cache;
 mod pattern;
 mod pragma;
@@ -35,9 +36,8 @@ pub use environment::SystemEnvironment;
 pub use functions::{convert_result, convert_value, register_dialect_functions};
 pub use handle::{Handle, TransactionState};
 pub use imported::{confine_definition, keeps_stored_forms, load_schema_with_limits};
-pub use pragma::{
-    PragmaAssignment, are_foreign_keys_enabled, check_pragma_change, format_pragma_changes,
-};
+pub use key_hook::enable_key_queue;
+pub use pragma::{PragmaAssignment, check_pragma_change, format_pragma_changes};
 pub use rows::read_rows;
 pub use statement::{ConflictAction, Statement, StepResult};
 pub use temp_copy::{PageSet, TempCopy};
