@@ -5,6 +5,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use bytes::Bytes;
+use rustc_hash::FxHashMap;
 use tenure_protocol::page::StartupImage;
 use tenure_protocol::statement::{Request, StateId};
 use tenure_protocol::{ConcurrencyControl, Lsn, SessionId, SqlError};
@@ -17,6 +18,7 @@ use crate::request::{execute_batch, execute_request};
 use crate::session::{SessionSlot, SessionTable};
 use crate::task::{Interrupt, TaskContext};
 use crate::transaction::{Portal, Stream};
+use crate::transfer::StagedTransactions;
 use crate::{Completion, DatabaseConfig, EngineError, OutputSink, Storage, initialize_sqlite};
 
 /// One database on one thread. Clones share it.
@@ -31,8 +33,10 @@ pub(crate) struct Shared {
     pub pool: ConnectionPool,
     pub store: Rc<PageStore>,
     pub concurrency_control: Cell<ConcurrencyControl>,
-    /// The share of the cached pages for which the last candidate has no room.
-    pub candidate_miss_ratio: Cell<f64>,
+    pub staged_transactions: RefCell<StagedTransactions>,
+    /// For each late read, an LSN at or before the snapshot of its transaction. The commits after it are
+    /// kept until the session's next request, which brings that transaction.
+    pub transit_snapshots: RefCell<FxHashMap<SessionId, Lsn>>,
     pub is_frozen: Cell<bool>,
     /// The head at the last freeze. A thaw record after it is not in the successor's log.
     pub frozen_head: Cell<Version>,
@@ -94,8 +98,18 @@ impl Shared {
     /// Returns the LSN of the commit on `base`, unless that has changed nothing.
     fn trim_commit_index(&self, base: Version) -> Option<Lsn> {
         let oldest_lsn = self.store.cache.borrow().get_oldest_snapshot_lsn();
+        let oldest_lsn = (self.transit_snapshots.borrow().values().copied())
+            .chain(oldest_lsn)
+            .min();
         (self.get_locks().commits.borrow_mut()).remove_before(oldest_lsn.unwrap_or(base.lsn));
         Some(self.store.get_head().content_lsn).filter(|lsn| *lsn != base.content_lsn)
+    }
+
+    fn end_transit(&self, session: SessionId) {
+        let mut snapshots = self.transit_snapshots.borrow_mut();
+        if !snapshots.is_empty() {
+            snapshots.remove(&session);
+        }
     }
 
     pub fn create_state_id(&self) -> StateId {
@@ -141,7 +155,8 @@ impl Database {
                 pool: ConnectionPool::new(store.clone(), config.limits),
                 store,
                 concurrency_control: Cell::new(config.concurrency_control),
-                candidate_miss_ratio: Cell::new(0.0),
+                staged_transactions: RefCell::default(),
+                transit_snapshots: RefCell::default(),
                 frozen_head: Cell::default(),
                 is_frozen: Cell::new(false),
                 late_readers: RefCell::default(),
@@ -168,6 +183,7 @@ impl Database {
         sink: &mut impl OutputSink,
     ) -> Completion {
         self.finish_later_writes();
+        self.shared.end_transit(session);
         execute_request(&self.shared, session, request, sink).await
     }
 
@@ -176,6 +192,7 @@ impl Database {
     /// completion has had no effect.
     pub fn execute_batch(&self, requests: &[(SessionId, Request)]) -> Vec<Option<Completion>> {
         self.finish_later_writes();
+        (requests.iter()).for_each(|(session, _)| self.shared.end_transit(*session));
         execute_batch(&self.shared, requests)
     }
 
@@ -194,6 +211,7 @@ impl Database {
     pub fn close_session(&self, session: SessionId) {
         self.interrupt_session(session, Interrupt::Close);
         self.shared.get_locks().remove_session(session);
+        self.shared.end_transit(session);
     }
 
     /// Also rolls back the session's transaction. It must have no running request.

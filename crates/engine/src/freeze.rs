@@ -9,6 +9,7 @@ use std::time::Duration;
 use tenure_protocol::page::PAGE_SIZE;
 use tenure_protocol::statement::StateId;
 use tenure_protocol::{IsolationLevel, Lsn, SessionId};
+use tokio::time::Instant;
 
 use crate::Database;
 use crate::session::{Session, SessionSlot};
@@ -73,6 +74,7 @@ pub(crate) struct StepProgress {
     pub has_sent_partial: Cell<bool>,
     /// Mostly for pages.
     pub wait_count: Cell<u32>,
+    page_wait_time: Cell<Duration>,
     /// One for about 10 µs of work. Unlike its CPU time, this excludes any stall of the thread.
     pub check_count: Cell<u32>,
     /// Its CPU time, without the stalls of the thread.
@@ -92,6 +94,17 @@ impl StepProgress {
         self.wait_count.set(0);
         self.check_count.set(0);
         self.work_time.take();
+        self.page_wait_time.take();
+    }
+
+    pub fn record_page_wait(&self, started_at: Instant) {
+        self.page_wait_time
+            .update(|time| time + started_at.elapsed());
+    }
+
+    /// Returns how long the step would take again, without its waits for locks and for the thread.
+    pub fn get_run_time(&self) -> Duration {
+        self.work_time.get() + self.page_wait_time.get()
     }
 
     /// `duration` is the time for which the step has run since its last check.

@@ -103,7 +103,8 @@ impl WriteBuffer {
     }
 }
 
-fn measure_write(write: &RowWrite) -> usize {
+/// Returns the approximate number of bytes that `write` adds to a buffer.
+pub fn measure_write(write: &RowWrite) -> usize {
     let records = [&write.old_record, &write.new_record].into_iter().flatten();
     size_of::<(RowWrite, LogEntry, Key, usize)>()
         + 2 * write.key.get_heap_size()

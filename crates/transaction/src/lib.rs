@@ -20,7 +20,7 @@ mod row_write;
 mod scan;
 mod tree_schema;
 
-pub use buffer::{BufferMark, TreeWrites, WriteBuffer};
+pub use buffer::{BufferMark, TreeWrites, WriteBuffer, measure_write};
 pub use commit_index::{CommitDelta, CommitIndex};
 pub use key::{Key, KeyRange, TreeId};
 pub use key_encoding::{Collation, EncodedRecord, FieldFormat, encode_field, encode_record};

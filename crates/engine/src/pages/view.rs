@@ -279,7 +279,9 @@ impl PageView {
             if with_current_task(|task| task.try_defer_miss(miss)) == Some(true) {
                 return Err(create_stop_error());
             }
+            let started_at = tokio::time::Instant::now();
             let page = suspend_until(self.store.load_page(miss))??;
+            with_current_task(|task| task.progress.record_page_wait(started_at));
             target.copy_from_slice(&page[range]);
         }
         Ok(())

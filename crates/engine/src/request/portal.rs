@@ -61,6 +61,9 @@ pub async fn send_rows(
             return Ok(false);
         }
     }
+    if let Some(query) = &mut portal.query {
+        query.definition.run_time += scope.context.task.progress.get_run_time();
+    }
     outputs.push(Output::Suspended);
     Ok(true)
 }
@@ -221,7 +224,13 @@ async fn produce_rows(
 ) -> Result<(Bytes, bool), SqlError> {
     let mut stream = match query.stream.take() {
         Some(stream) => stream,
-        None => open_stream(scope, query).await?,
+        None => {
+            let task = &scope.context.task;
+            let stream = task.run_without_deadline(open_stream(scope, query)).await?;
+            // It counts again with this step.
+            query.definition.run_time = Duration::ZERO;
+            stream
+        }
     };
     let (mut rows, mut row_count) = (Vec::with_capacity(INITIAL_ROWS_CAPACITY), 0);
     let write_rows = || {

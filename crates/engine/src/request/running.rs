@@ -204,10 +204,8 @@ impl<'a> RunningRequest<'a> {
         let was_in_transaction = self.session.transaction.is_some();
         let opens_cursor =
             matches!(step, Step::Execute(it) if get_max_row_count(it.row_limit) < u64::MAX);
-        (task.progress.mobility).set(
-            (self.session.get_mobility(shared, true))
-                .with_cursor(opens_cursor && was_in_transaction),
-        );
+        (task.progress.mobility)
+            .set((self.session.get_mobility()).with_cursor(opens_cursor && was_in_transaction));
         let mut result = outputs.flush(task, &shared.store).await;
         let (output_position, state) = (outputs.get_position(), task.state.get());
         result = result

@@ -271,6 +271,7 @@ impl Attempt<'_> {
                     inputs: context.task.inputs.take(),
                     buffer_length: scope.transaction.buffer.len(),
                     produced_row_count: row_count,
+                    run_time: Default::default(),
                     is_private,
                     is_declared: false,
                 },

@@ -1,6 +1,7 @@
 //! The rows of a statement that its client has yet to fetch.
 
 use std::rc::Rc;
+use std::time::Duration;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
@@ -36,6 +37,8 @@ pub struct QueryDefinition {
     /// How many writes of its transaction's buffer it sees.
     pub buffer_length: usize,
     pub produced_row_count: u64,
+    /// The time that producing those rows took, which starting the query again would repeat.
+    pub run_time: Duration,
     /// It runs on its session's own connection. Temp objects and private pages have no earlier versions,
     /// so it must finish before its transaction writes again.
     pub is_private: bool,

@@ -6,11 +6,13 @@ use bytes::Bytes;
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 use tenure_protocol::statement::{CursorId, StateId};
-use tenure_transaction::{BufferMark, LogSuffix, Read, ReadSet, RowWrite, WriteBuffer};
+use tenure_transaction::{
+    BufferMark, LogSuffix, Read, ReadSet, RowWrite, WriteBuffer, measure_write,
+};
 
 use super::page_delta::{PageDelta, SentPages, StagedPages};
 use crate::interface::{EngineError, create_transfer_error};
-use crate::memory::{MemoryAccount, Reservation};
+use crate::memory::{MemoryAccount, Reservation, reserve_rows};
 use crate::transaction::{Portal, Transaction};
 
 /// A smaller transaction is no reason to refuse a handoff.
@@ -77,7 +79,7 @@ impl SentTransaction {
             &transaction.buffer.get_writes()[self.count_sent_writes(&transaction.buffer)..];
         let (reads, merge_count) = transaction.read_set.enable_log();
         let mut sizes = (pages.chain(portals.map(|portal| portal.rows.len())))
-            .chain(writes.iter().map(WriteBuffer::measure_write))
+            .chain(writes.iter().map(measure_write))
             .chain(
                 reads[self.count_sent_reads(merge_count)..]
                     .iter()
@@ -99,7 +101,7 @@ impl SentTransaction {
             buffer.get_writes(),
             first_index,
             remaining_size,
-            WriteBuffer::measure_write,
+            measure_write,
         );
         (self.write_count, self.buffer_mark) = (writes.get_end_index(), buffer.get_mark());
 
@@ -212,18 +214,21 @@ impl StagedTransaction {
             .for_each(|read| self.read_set.add_read(read));
 
         self.pages.apply_delta(pages)?;
-        let find_rows =
-            |(id, rows): (_, Option<_>)| Some((id, rows.or_else(|| self.portal_rows.remove(&id))?));
-        self.portal_rows = portal_rows.into_iter().filter_map(find_rows).collect();
+        let mut earlier_rows = std::mem::take(&mut self.portal_rows);
+        for (id, rows) in portal_rows {
+            let rows = rows
+                .map(|rows| reserve_rows(account, rows.into()))
+                .or_else(|| earlier_rows.remove(&id));
+            self.portal_rows.extend(rows.map(|rows| (id, rows)));
+        }
         self.reserve_memory(account)
     }
 
     fn reserve_memory(&mut self, account: &Arc<MemoryAccount>) -> Result<(), EngineError> {
         let row_size: usize = self.portal_rows.values().map(Bytes::len).sum();
-        let size =
-            self.buffer.get_size() + self.read_set.get_size() + self.pages.get_size() + row_size;
+        let size = self.buffer.get_size() + self.read_set.get_size() + self.pages.get_size();
         self.reservation = None;
-        if size >= MIN_CHECKED_SIZE {
+        if size + row_size >= MIN_CHECKED_SIZE {
             self.reservation =
                 Some(Reservation::try_new(account, size).map_err(EngineError::TransferMemory)?);
         }

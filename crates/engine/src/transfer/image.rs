@@ -11,7 +11,6 @@ use super::page_delta::list_stamps;
 use crate::database::Shared;
 use crate::foreign_keys::DeferredChecks;
 use crate::interface::{EngineError, create_transfer_error};
-use crate::memory::reserve_rows;
 use crate::pages::{PrivatePages, Snapshot, Version};
 use crate::transaction::{
     PageChanges, PageWrites, Portal, PortalQuery, QueryDefinition, Savepoint, Transaction,
@@ -154,7 +153,7 @@ impl TransactionImage {
             };
             portals.push(Portal {
                 id: image.id,
-                rows: reserve_rows(account, rows.slice(offset..)),
+                rows: rows.slice(offset..),
                 change_count: image.change_count,
                 query: image.query.map(open_query).transpose()?,
             });
