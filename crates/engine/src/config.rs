@@ -23,8 +23,6 @@ pub struct DatabaseConfig {
     pub time_slice: Duration,
     /// A freeze does not undo a step that has run for longer.
     pub max_repeated_cpu_time: Duration,
-    /// A small transaction that would take longer to run again moves with its private pages.
-    pub min_copied_rebuild_time: Duration,
     pub concurrency_control: ConcurrencyControl,
     pub limits: Limits,
 }
@@ -37,7 +35,6 @@ impl Default for DatabaseConfig {
             node_memory: &UNLIMITED_MEMORY,
             time_slice: Duration::from_micros(500),
             max_repeated_cpu_time: Duration::from_millis(20),
-            min_copied_rebuild_time: Duration::from_millis(5),
             concurrency_control: ConcurrencyControl::default(),
             limits: Limits::default(),
         }

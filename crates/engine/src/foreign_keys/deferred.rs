@@ -140,6 +140,10 @@ impl DeferredChecks {
         !self.keys.values().any(KeyChanges::is_pending)
     }
 
+    pub fn get_size(&self) -> usize {
+        self.keys.values().map(|key| key.changes.len()).sum()
+    }
+
     pub fn defers_all(&self) -> bool {
         self.defers_all
     }

@@ -266,7 +266,6 @@ async fn random_transactions_never_see_one_id_on_two_rows() {
     for seed in 0..48 {
         let config = DatabaseConfig {
             concurrency_control: MODES[seed % 3],
-            min_copied_rebuild_time: [Duration::MAX, Duration::ZERO][seed / 2 % 2],
             ..DatabaseConfig::default()
         };
         let mut fixture = Fixture::create_with_config(config, SCHEMA).await;

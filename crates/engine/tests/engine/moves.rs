@@ -220,15 +220,8 @@ async fn warm_successor_serves_older_snapshots_without_a_fetch() {
 }
 
 #[tokio::test]
-async fn long_log_is_sent_ahead_and_counts_only_with_the_final_part() {
-    let config = DatabaseConfig {
-        min_copied_rebuild_time: std::time::Duration::MAX,
-        ..DatabaseConfig::default()
-    };
-    let fixture = Fixture::open(
-        create_fixture(ConcurrencyControl::Hybrid).await.storage,
-        config,
-    );
+async fn large_buffer_is_sent_ahead_and_counts_only_with_the_final_part() {
+    let fixture = create_fixture(ConcurrencyControl::Hybrid).await;
     let [mut client] = fixture.connect();
     client
         .query(&format!("BEGIN;; {}", [INCREMENT; 500].join(";;")))
@@ -236,7 +229,7 @@ async fn long_log_is_sent_ahead_and_counts_only_with_the_final_part() {
     let [(successor, mut exporter), (failover_target, _)] = [(); 2].map(|()| {
         let (candidate, mut exporter) =
             (open_candidate(&fixture), fixture.database.create_exporter());
-        assert!(send_ahead(&mut exporter, &candidate, usize::MAX) > 500 * INCREMENT.len());
+        assert!(send_ahead(&mut exporter, &candidate, usize::MAX) > 500 * 10);
         (candidate, exporter)
     });
     let mut duplicate = Client::new(&failover_target, client.id.sequence);

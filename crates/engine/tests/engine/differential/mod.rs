@@ -63,18 +63,12 @@ impl Run {
             0 => Duration::ZERO,
             _ => Duration::MAX,
         };
-        // Every third writer copies each workspace that it can to its successor.
-        let min_copied_rebuild_time = match self.storage.writer_count.get() % 3 {
-            0 => Duration::ZERO,
-            _ => Duration::MAX,
-        };
         Fixture::open(
             self.storage.clone(),
             DatabaseConfig {
                 cache_size_bytes,
                 time_slice,
                 max_repeated_cpu_time,
-                min_copied_rebuild_time,
                 concurrency_control: self.mode,
                 ..Default::default()
             },

@@ -76,7 +76,6 @@ impl Run {
             // A small cache makes sessions interleave inside statements too.
             cache_size_bytes: [8, 1000][seed as usize % 2] * PAGE_SIZE,
             time_slice: Duration::MAX,
-            min_copied_rebuild_time: [Duration::MAX, Duration::ZERO][seed as usize / 2 % 2],
             ..DatabaseConfig::default()
         };
         let fixture = Fixture::open(Default::default(), config);

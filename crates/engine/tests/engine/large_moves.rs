@@ -1,4 +1,4 @@
-//! A handoff leaves its successor little to run again, or else it is postponed or refused.
+//! A large transaction goes ahead of the freeze, or else the handoff is postponed or refused.
 
 use std::pin::pin;
 use std::time::Duration;
@@ -27,32 +27,26 @@ fn list_block_reasons(fixture: &Fixture) -> Vec<BlockReason> {
 }
 
 #[tokio::test]
-async fn commit_after_a_handoff_repeats_no_expensive_query() {
-    let report = "SELECT count(*) FROM account, generate_series(1, 100000) i WHERE i > value";
-    for min_copied_rebuild_time in [Duration::ZERO, Duration::MAX] {
-        let config = DatabaseConfig {
-            min_copied_rebuild_time,
-            ..DatabaseConfig::default()
-        };
-        let fixture = Fixture::open(
-            create_fixture(ConcurrencyControl::Hybrid).await.storage,
-            config,
-        );
-        let [mut client, mut other] = fixture.connect();
-        let insert = "INSERT INTO file DEFAULT VALUES";
-        client
-            .query(&format!("BEGIN;; {report};; {insert};; {report}"))
-            .await;
-        let successor = hand_off(&fixture, [&mut client, &mut other]);
-        other.query(insert).await;
-        assert_eq!(
-            client.query("COMMIT;; SELECT count(*) FROM file").await,
-            ["2"]
-        );
-        // The validation repeats the insert, and so does a rebuild.
-        let expected = 1 + u64::from(min_copied_rebuild_time == Duration::MAX);
-        assert!(successor.get_statistics().restart_count <= expected);
-    }
+async fn commit_after_a_handoff_repeats_no_statement() {
+    let fixture = create_fixture(ConcurrencyControl::Hybrid).await;
+    let [mut client, mut other] = fixture.connect();
+    client.query(&format_filled_table("item", 2000)).await;
+    let (report, insert) = (
+        "SELECT sum(value) FROM item",
+        "INSERT INTO file DEFAULT VALUES",
+    );
+    let copy = "INSERT INTO file(data) SELECT max(padding) FROM item";
+    client
+        .query(&format!("BEGIN;; {report};; {copy};; {report}"))
+        .await;
+    let successor = hand_off(&fixture, [&mut client, &mut other]);
+    other.query(insert).await;
+    assert_eq!(
+        client.query("COMMIT;; SELECT count(*) FROM file").await,
+        ["2"]
+    );
+    // Each statement would read the 500 pages of `item`.
+    assert!(successor.get_statistics().cached_page_count < 50);
 }
 
 #[tokio::test(start_paused = true)]
@@ -82,24 +76,21 @@ async fn slow_transaction_moves_with_its_pages_savepoints_and_cursors() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn page_waits_postpone_a_transaction_that_cannot_be_copied() {
-    for (begin, version) in [
-        ("BEGIN IMMEDIATE", None),
-        ("BEGIN", Some(ClusterVersion(3))),
-    ] {
+async fn slow_exclusive_transaction_does_not_postpone_the_handoff() {
+    for begin in ["BEGIN IMMEDIATE", "BEGIN;; CREATE TABLE other(x)"] {
         let fixture = create_slow_fixture(10_000).await;
-        fixture.storage.cluster_version.set(version);
         let [mut client] = fixture.connect();
         client.query(&format!("{begin};; {INCREMENT}")).await;
+        hand_off(&fixture, [&mut client]);
         assert_eq!(
-            list_block_reasons(&fixture),
-            [BlockReason::LargeTransaction]
+            client.query(&format!("COMMIT;; {SELECT_FIRST}")).await,
+            ["11"]
         );
     }
 }
 
 #[tokio::test(start_paused = true)]
-async fn rebuilds_have_a_total_time_limit() {
+async fn reopened_cursors_have_a_total_time_limit() {
     let fixture = create_slow_fixture(700).await;
     let mut clients: [_; 30] = fixture.connect();
     futures::future::join_all(clients.iter_mut().map(async |client| {
@@ -116,20 +107,71 @@ async fn rebuilds_have_a_total_time_limit() {
 }
 
 #[tokio::test]
-async fn rebuild_that_would_miss_a_smaller_cache_postpones_the_handoff() {
-    let fixture = Fixture::create(&format_filled_table("item", 12_000)).await;
-    let [mut client] = fixture.connect();
+async fn every_large_part_goes_ahead_of_the_freeze() {
+    let point_reads =
+        Vec::from_iter((1..3000).map(|id| format!("SELECT value FROM item WHERE id = {id}")));
+    for (sql, other_sql, expected) in [
+        ("UPDATE item SET value = 1", "", "3000"),
+        ("SELECT 1 FROM item FOR UPDATE", "", "0"),
+        (&point_reads.join(";;"), "", "0"),
+        (
+            "CREATE INDEX padded ON item(padding);; UPDATE item SET value = 2",
+            "",
+            "6000",
+        ),
+        (SELECT_FIRST, "UPDATE item SET value = 3", "9000"),
+    ] {
+        let fixture = create_fixture(ConcurrencyControl::Hybrid).await;
+        let [mut client, mut other] = fixture.connect();
+        client.query(&format_filled_table("item", 3000)).await;
+        client.query(&format!("BEGIN;; {INCREMENT};; {sql}")).await;
+        let insert = "INSERT INTO file(id) VALUES (1), (2), (3) RETURNING id, hex(zeroblob(id / 3 * 500000))";
+        assert_eq!(open_cursor(&mut client, insert).await, ["1|"]);
+        other.query(other_sql).await;
+        let (successor, mut exporter) =
+            (open_candidate(&fixture), fixture.database.create_exporter());
+        send_ahead(&mut exporter, &successor, usize::MAX);
+        assert_eq!(fetch_row(&mut client).await, ["2|"]);
+        fixture.database.try_freeze().unwrap();
+        let final_part = exporter.export_final();
+        assert!(final_part.len() < 30_000, "{sql:.50}: {}", final_part.len());
+        successor.install_transactions(&final_part).unwrap();
+        let [lock_count, expected_count] =
+            [&successor, &fixture.database].map(|it| it.get_statistics().lock_count);
+        assert_eq!(lock_count, expected_count);
+        client.database = successor;
+        assert_eq!(fetch_row(&mut client).await[0].len(), 1_000_002);
+        let check = "COMMIT;; SELECT sum(value) FROM item;; PRAGMA integrity_check";
+        assert_eq!(client.query(check).await, [expected, "ok"]);
+    }
+}
+
+#[tokio::test]
+async fn damaged_part_does_not_end_the_candidate() {
+    let fixture = create_fixture(ConcurrencyControl::Hybrid).await;
+    let [mut reader, mut client] = fixture.connect();
+    reader.query("BEGIN;; SELECT * FROM event").await;
     client
-        .query("BEGIN IMMEDIATE;; SELECT sum(value) FROM item")
+        .query(&format!("{INCREMENT};; BEGIN;; {INCREMENT};; SAVEPOINT s"))
         .await;
-    let exporter = fixture.database.create_exporter();
-    exporter.set_cache_capacity(5000);
-    assert_eq!(list_block_reasons(&fixture), []);
-    exporter.set_cache_capacity(100);
-    assert_eq!(
-        list_block_reasons(&fixture),
-        [BlockReason::LargeTransaction]
-    );
+    open_cursor(&mut client, "SELECT value FROM account").await;
+    fixture.database.try_freeze().unwrap();
+    let part = fixture.database.create_exporter().export_final();
+    for index in 0..part.len() {
+        assert!(
+            open_candidate(&fixture)
+                .install_transactions(&part[..index])
+                .is_err()
+        );
+        for mask in [0x01, 0x7f, 0x80] {
+            let mut damaged = part.to_vec();
+            damaged[index] ^= mask;
+            let candidate = open_candidate(&fixture);
+            if candidate.install_transactions(&damaged).is_ok() {
+                candidate.close_session(client.id);
+            }
+        }
+    }
 }
 
 #[tokio::test]
@@ -204,15 +246,8 @@ async fn known_issue_transaction_with_a_slow_cursor_can_move() {
 }
 
 #[tokio::test]
-async fn lock_waiter_whose_workspace_cannot_be_sent_ahead_is_rebuilt() {
-    let config = DatabaseConfig {
-        min_copied_rebuild_time: Duration::ZERO,
-        ..DatabaseConfig::default()
-    };
-    let fixture = Fixture::open(
-        create_fixture(ConcurrencyControl::Hybrid).await.storage,
-        config,
-    );
+async fn lock_waiter_whose_buffer_cannot_be_sent_ahead_moves_with_the_final_part() {
+    let fixture = create_fixture(ConcurrencyControl::Hybrid).await;
     let [mut holder, mut waiter] = fixture.connect();
     let (lock, mut exporter) = (
         format!("{SELECT_FIRST} FOR UPDATE"),
@@ -230,7 +265,6 @@ async fn lock_waiter_whose_workspace_cannot_be_sent_ahead_is_rebuilt() {
         request.await;
     }
     let final_part = exporter.export_final();
-    assert!(final_part.len() < 30_000);
     waiter.database = open_candidate(&fixture);
     waiter.database.install_transactions(&final_part).unwrap();
     assert_eq!(waiter.query("COMMIT;; SELECT id FROM file").await, ["1"]);
