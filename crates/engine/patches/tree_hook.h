@@ -29,7 +29,7 @@ enum CursorOperation {
 };
 enum FilterHint { FILTER_START, FILTER_EQUAL, FILTER_LESS, FILTER_AT_MOST, FILTER_GREATER, FILTER_AT_LEAST };
 #define MAX_FILTER_VALUE_COUNT 1024
-enum HookMode { HOOK_NONE, HOOK_BUFFER, HOOK_PAGES };
+enum HookMode { HOOK_NONE, HOOK_BUFFER, HOOK_PAGES, HOOK_CHECKED_PAGES };
 
 int tenure_open_cursor(void *pHook, Pgno, int isWrite, BtCursor *pStored, void **ppState);
 void tenure_close_cursor(void *pState);
@@ -42,12 +42,15 @@ int tenure_start_filter_condition(void *pState, int iField);
 void tenure_add_filter_bound(void *pState, int eHint, UnpackedRecord *pRegisters, int iRegister);
 int tenure_count_added_entries(void *pState, i64*);
 int tenure_prepare_page_write(void *pHook, Pgno);
+int tenure_check_new_entry(void *pHook, Pgno, i64, const void *pIndexRecord);
+int tenure_check_stored_entry(void *pHook, Pgno, BtCursor*, int isDeleted);
 void tenure_begin_statement(void *pHook, int iSavepoint);
 void tenure_end_statement(void *pHook, int iSavepoint, int isUndone);
 
 #define isBuffered(pBtree) ((pBtree) && (pBtree)->eHookMode==HOOK_BUFFER)
 #define hasBufferedEntry(pCur) ((pCur)->pMerged && (pCur)->pMerged->entry.pRecord)
 #define getStoredCursor(pCur) ((pCur)->pMerged ? &(pCur)->pMerged->stored : (pCur))
+#define checksLocks(pCur) ((pCur)->pBtree->eHookMode==HOOK_CHECKED_PAGES)
 
 /* ---- Cursors ---- */
 
@@ -163,9 +166,22 @@ static int hookedEof(BtCursor *pCur){
   return sqlite3BtreeEof(pCur);
 }
 
+/* Precedes the deletion of a real cursor's entry, or follows a seek that has found a parent's. */
+static int checkStoredEntry(BtCursor *pCur, int isDeleted){
+  int rc = restoreCursorPosition(pCur);
+  if( rc || pCur->eState!=CURSOR_VALID ) return rc;
+  return tenure_check_stored_entry(pCur->pBtree->pTreeHook, pCur->pgnoRoot, pCur, isDeleted);
+}
+
+/* Follows a seek of a real cursor, and returns its result. */
+static SQLITE_INLINE int checkParent(BtCursor *pCur, int rc, const int *pRes){
+  if( (pCur->hints & BTREE_KEY_SHARE)==0 || rc || *pRes || !checksLocks(pCur) ) return rc;
+  return checkStoredEntry(pCur, 0);
+}
+
 static SQLITE_INLINE int hookedTableMoveto(BtCursor *pCur, i64 iRowid, int bias, int *pRes){
   int rc;
-  if( pCur->pMerged==0 ) return sqlite3BtreeTableMoveto(pCur, iRowid, bias, pRes);
+  if( pCur->pMerged==0 ) return checkParent(pCur, sqlite3BtreeTableMoveto(pCur, iRowid, bias, pRes), pRes);
   rc = acceptEntry(pCur, tenure_seek_rowid(pCur->pMerged->pState, iRowid, pCur->hints, &pCur->pMerged->entry));
   *pRes = pCur->eState==CURSOR_VALID ? 0 : -1;
   return rc;
@@ -174,7 +190,7 @@ static SQLITE_INLINE int hookedTableMoveto(BtCursor *pCur, i64 iRowid, int bias,
 static int hookedIndexMoveto(BtCursor *pCur, UnpackedRecord *pKey, int *pRes){
   MergedCursor *pMerged = pCur->pMerged;
   int rc;
-  if( pMerged==0 ) return sqlite3BtreeIndexMoveto(pCur, pKey, pRes);
+  if( pMerged==0 ) return checkParent(pCur, sqlite3BtreeIndexMoveto(pCur, pKey, pRes), pRes);
   rc = tenure_seek_fields(pMerged->pState, pKey, pKey->nField, pKey->default_rc, pCur->hints, &pMerged->entry);
   /* The cursor is at an entry only if that has the fields of pKey. */
   pKey->eqSeen = (u8)pMerged->entry.isPresent;
@@ -303,7 +319,11 @@ static int invalidateOtherCursors(BtCursor *pCur, const i64 *pRowid){
 static int hookedInsert(BtCursor *pCur, const BtreePayload *pX, int flags, int seekResult){
   MergedCursor *pMerged = pCur->pMerged;
   int rc;
-  if( pMerged==0 ) return sqlite3BtreeInsert(pCur, pX, flags, seekResult);
+  if( pMerged==0 ){
+    rc = checksLocks(pCur) && (flags & BTREE_PREFORMAT)==0
+      ? tenure_check_new_entry(pCur->pBtree->pTreeHook, pCur->pgnoRoot, pX->nKey, pX->pKey) : SQLITE_OK;
+    return rc ? rc : sqlite3BtreeInsert(pCur, pX, flags, seekResult);
+  }
   /* Only VACUUM copies cells, and it writes pages. */
   if( flags & BTREE_PREFORMAT ) return SQLITE_INTERNAL;
   rc = invalidateOtherCursors(pCur, &pX->nKey);
@@ -318,7 +338,10 @@ static int hookedInsert(BtCursor *pCur, const BtreePayload *pX, int flags, int s
 
 static int hookedDelete(BtCursor *pCur, u8 flags){
   int rc;
-  if( pCur->pMerged==0 ) return sqlite3BtreeDelete(pCur, flags);
+  if( pCur->pMerged==0 ){
+    rc = checksLocks(pCur) ? checkStoredEntry(pCur, 1) : SQLITE_OK;
+    return rc ? rc : sqlite3BtreeDelete(pCur, flags);
+  }
   rc = invalidateOtherCursors(pCur, &pCur->pMerged->entry.iRowid);
   return rc ? rc : operateCursor(pCur, MERGE_DELETE);
 }

@@ -33,9 +33,9 @@ pub struct Session {
 }
 
 impl SessionSlot {
-    pub fn get_idle_transaction(&self) -> Option<&Transaction> {
+    pub fn get_idle_transaction(&mut self) -> Option<&mut Transaction> {
         match self {
-            Self::Idle(session) => session.transaction.as_deref(),
+            Self::Idle(session) => session.transaction.as_deref_mut(),
             Self::Running(_) => None,
         }
     }

@@ -22,12 +22,11 @@ use crate::transaction::{Portal, PortalQuery, Restart, Transaction};
 /// An autocommit statement whose reads have changed this often before its commit excludes all writers.
 const MAX_CONFLICT_COUNT: usize = 8;
 
-/// Leaves the session's transaction open, also after `COMMIT` and `ROLLBACK`. `next_step` follows in the
-/// same request.
+/// Leaves the session's transaction open, also after `COMMIT` and `ROLLBACK`.
 pub async fn run_step(
     context: &RequestContext<'_>,
     session: &mut Session,
-    (step, next_step): (&Step, Option<&Step>),
+    (step, later_steps): (&Step, &[Step]),
     outputs: &mut OutputBuffer<'_, impl OutputSink>,
 ) -> Result<(), SqlError> {
     let (shared, mut own_transaction) = (context.shared, None);
@@ -59,9 +58,10 @@ pub async fn run_step(
         transaction,
         connection: &mut session.connection,
         advisory_locks: &mut session.advisory_locks,
+        later_steps,
     };
     let result = match step {
-        Step::Execute(execution) => execute_statement(scope, execution, next_step, outputs).await,
+        Step::Execute(execution) => execute_statement(scope, execution, outputs).await,
         // The boxes keep the future of an ordinary request small.
         Step::Fetch(limit) => Box::pin(fetch_rows(scope, *limit, outputs)).await,
         Step::Describe {
@@ -106,7 +106,9 @@ async fn run_control_step(
             let message = "there is no transaction in progress";
             Err(SqlError::new(SqlState::NO_ACTIVE_SQL_TRANSACTION, message))
         }
-        Step::Begin(TransactionMode::Immediate) if is_first_step => become_exclusive(scope).await,
+        Step::Begin(TransactionMode::Immediate) if is_first_step => {
+            become_exclusive(scope, None).await
+        }
         Step::Savepoint(name) => create_savepoint(scope, name),
         Step::ReleaseSavepoint(name) => release_savepoint(scope, find_savepoint(scope, name)?),
         Step::RollbackToSavepoint(name) => {
@@ -144,7 +146,6 @@ fn close_cursor(scope: &mut TransactionScope<'_>, id: CursorId) {
 async fn execute_statement(
     scope: &mut TransactionScope<'_>,
     execution: &Execution,
-    next_step: Option<&Step>,
     outputs: &mut OutputBuffer<'_, impl OutputSink>,
 ) -> Result<(), SqlError> {
     let shared = scope.context.shared;
@@ -182,7 +183,7 @@ async fn execute_statement(
         };
         portal.id = limit.cursor;
         if let Some(query) = &mut portal.query {
-            query.definition.is_declared = is_declaration(limit, next_step);
+            query.definition.is_declared = is_declaration(limit, scope.later_steps.first());
         }
         keep_new_portal(scope, portal)
     };

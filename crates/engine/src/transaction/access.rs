@@ -7,7 +7,8 @@ use std::time::Duration;
 use tenure_protocol::{IsolationLevel, Lsn, SessionId, SqlError, SqlState};
 use tenure_sql::{LockStrength, WaitPolicy};
 use tenure_transaction::{
-    Key, KeyRange, LockMode, LockRequest, Read, ReadSet, RowWrite, TreeId, TreeSchema, WriteBuffer,
+    Key, KeyRange, LockMode, LockRequest, Read, ReadSet, RowWrite, TableMode, TreeId, TreeSchema,
+    WriteBuffer,
 };
 
 use crate::coroutine::{block_on, record_work};
@@ -20,16 +21,21 @@ use crate::task::{Task, create_stop_error};
 const WRITE_COST: usize = 2048;
 /// A transaction whose locking clauses need more locks becomes exclusive.
 const MAX_LOCK_COUNT: usize = 300_000;
+const MAX_LOOKUP_COUNT: usize = 16;
 
 /// Why an attempt of a statement must be undone, and what precedes the next one.
 pub enum Restart {
     Wait(LockRequest),
     /// A commit after its snapshot has changed a key that it has locked.
     Stale,
+    /// Like `Stale`, for a snapshot that cannot advance. At the head it may fail with this state.
+    Recheck(SqlState),
     /// It needs the exclusive lock on the database.
     Exclusive,
-    /// It must write pages instead of a buffer.
-    PageWrites,
+    /// It must write pages, because its buffer is full or else cannot hold its kind of change.
+    PageWrites {
+        is_oversized: bool,
+    },
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -74,6 +80,8 @@ pub struct StatementAccess<'a> {
     buffer: RefCell<WriteBuffer>,
     /// The size of the buffer that is counted against the node, and the part of it that this statement holds.
     reserved_growth: RefCell<(usize, Vec<Reservation>)>,
+    /// The latest reads of single keys. If the statement inserts such a key, its lock replaces the read.
+    lookups: RefCell<Vec<Read>>,
     outcome: RefCell<AccessOutcome>,
 }
 
@@ -102,11 +110,13 @@ impl<'a> StatementAccess<'a> {
             initial_cpu_time: task.cpu_time.get(),
             reserved_growth: RefCell::new((buffer.get_size(), Vec::new())),
             buffer: RefCell::new(buffer),
+            lookups: RefCell::default(),
             outcome: RefCell::default(),
         }
     }
 
     pub fn finish(self) -> (WriteBuffer, AccessOutcome) {
+        self.keep_lookups();
         (self.buffer.into_inner(), self.outcome.into_inner())
     }
 
@@ -121,11 +131,22 @@ impl<'a> StatementAccess<'a> {
     fn wait_for_lock(&self, request: LockRequest) -> Result<(), SqlError> {
         let time_slice = self.task.context.cpu_share.time_slice;
         let is_short = self.task.cpu_time.get() - self.initial_cpu_time < time_slice;
-        // A stale attempt may not need the lock at a newer snapshot.
-        if self.options.can_restart && (is_short || self.outcome.borrow().restart.is_some()) {
+        // A stale attempt may not need the lock at a newer snapshot, and page writes delay the holder's commit.
+        if self.options.can_restart
+            && (is_short || !self.is_buffered() || self.outcome.borrow().restart.is_some())
+        {
             return Err(self.stop_for(Restart::Wait(request)));
         }
         block_on(self.waiter.acquire(self.task, &request))?
+    }
+
+    /// For a statement that writes pages, beside which no other transaction can take a lock.
+    fn wait_until_available(&self, request: LockRequest) -> Result<(), SqlError> {
+        let locks = &self.task.context.locks;
+        match locks.has_other_writer(self.session) && !locks.is_available(self.session, &request) {
+            true => self.wait_for_lock(request),
+            false => Ok(()),
+        }
     }
 
     /// Returns whether a commit after the snapshot conflicts with the lock.
@@ -141,14 +162,43 @@ impl<'a> StatementAccess<'a> {
             self.wait_for_lock(request)?;
         }
         locks.check_memory(self.session)?;
+        // A duplicate is none if a later commit has deleted it.
+        let mode = if mode == LockMode::DuplicateCheck {
+            LockMode::KeyShare
+        } else {
+            mode
+        };
         Ok((locks.commits.borrow()).is_stale(tree.id, &key, mode, self.options.snapshot_lsn))
     }
 
     fn lock_key(&self, tree: &TreeSchema, key: Key, mode: LockMode) -> Result<(), SqlError> {
-        match self.acquire_key_lock(tree, key, mode)? {
-            true => self.mark_stale(),
-            false => Ok(()),
+        if !self.acquire_key_lock(tree, key.clone(), mode)? {
+            return Ok(());
         }
+        let commits = self.task.context.locks.commits.borrow();
+        let violation_state = match mode {
+            _ if self.options.can_refresh => None,
+            LockMode::Insert => Some(SqlState::UNIQUE_VIOLATION),
+            // The row itself is unchanged, so it has a new child.
+            LockMode::Delete
+                if !commits.is_stale(tree.id, &key, LockMode::Write, self.options.snapshot_lsn) =>
+            {
+                Some(SqlState::FOREIGN_KEY_VIOLATION)
+            }
+            _ => None,
+        };
+        violation_state.map_or_else(
+            || self.mark_stale(),
+            |state| Err(self.stop_for(Restart::Recheck(state))),
+        )
+    }
+
+    fn keep_lookups(&self) {
+        let reads = &mut self.outcome.borrow_mut().reads;
+        self.lookups
+            .borrow_mut()
+            .drain(..)
+            .for_each(|read| reads.add_read(read));
     }
 
     fn mark_stale(&self) -> Result<(), SqlError> {
@@ -210,9 +260,14 @@ impl TreeAccess for StatementAccess<'_> {
     }
 
     fn record_read(&self, read: Read) {
-        if self.options.records_reads && (read.tree != SCHEMA_TREE || self.options.is_query) {
-            self.outcome.borrow_mut().reads.add_read(read);
+        if !self.options.records_reads || read.tree == SCHEMA_TREE && !self.options.is_query {
+            return;
+        } else if self.options.is_query || read.range.get_prefix().is_none() {
+            return self.outcome.borrow_mut().reads.add_read(read);
+        } else if self.lookups.borrow().len() == MAX_LOOKUP_COUNT {
+            self.keep_lookups();
         }
+        self.lookups.borrow_mut().push(read);
     }
 
     fn lock_found_key(
@@ -300,11 +355,19 @@ impl TreeAccess for StatementAccess<'_> {
         let record = write.get_record();
         let size = self.buffer.borrow().get_size() + record.len();
         if size > max_size {
-            return Err(self.stop_for(Restart::PageWrites));
+            return Err(self.stop_for(Restart::PageWrites {
+                is_oversized: max_size > 0,
+            }));
         }
         record_work(WRITE_COST + record.len())?;
         self.reserve_buffer(size)?;
         if let Some(key) = tree.find_lock_key(&write.key, record) {
+            let is_own_key =
+                |read: &Read| read.tree == tree.id && read.range.get_prefix() == Some(&key);
+            match write.old_record {
+                None => self.lookups.borrow_mut().retain(|read| !is_own_key(read)),
+                Some(_) => self.keep_lookups(),
+            }
             self.lock_key(tree, key, get_write_mode(&write))?;
         }
         if let Some(request) =
@@ -316,11 +379,29 @@ impl TreeAccess for StatementAccess<'_> {
         Ok(())
     }
 
-    fn prepare_page_write(&self, tree: TreeId) -> Result<(), SqlError> {
+    fn prepare_page_write(&self, tree: TreeId, is_whole_tree: bool) -> Result<(), SqlError> {
         if self.is_buffered() {
-            return Err(self.stop_for(Restart::PageWrites));
+            return Err(self.stop_for(Restart::PageWrites {
+                is_oversized: false,
+            }));
         }
         self.outcome.borrow_mut().written_trees.insert(tree);
-        Ok(())
+        match is_whole_tree {
+            true => self.wait_until_available(LockRequest::for_table(tree, TableMode::Exclusive)),
+            false => Ok(()),
+        }
+    }
+
+    fn checks_page_entries(&self) -> bool {
+        self.task.context.locks.has_other_writer(self.session)
+    }
+
+    fn check_page_entry(
+        &self,
+        tree: &TreeSchema,
+        key: Key,
+        mode: LockMode,
+    ) -> Result<(), SqlError> {
+        self.wait_until_available(LockRequest::for_key(tree.table, tree.id, key, mode))
     }
 }

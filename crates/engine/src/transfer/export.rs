@@ -63,19 +63,12 @@ impl Database {
     /// Returns the transaction of a session that has finished a read after the freeze, if it has one.
     pub fn export_late_transaction(&self, session: SessionId) -> Option<Bytes> {
         let mut sessions = self.shared.sessions.borrow_mut();
-        let transaction = get_idle_transaction(sessions.get_mut(&session)?)?;
+        let transaction = sessions.get_mut(&session)?.get_idle_transaction()?;
         let part = LatePart {
             head: self.shared.frozen_head.get(),
             transaction: TransactionImage::new(session, transaction, None),
         };
         Some(encode_part(&self.shared, &part))
-    }
-}
-
-fn get_idle_transaction(slot: &mut SessionSlot) -> Option<&mut Transaction> {
-    match slot {
-        SessionSlot::Idle(session) => session.transaction.as_deref_mut(),
-        SessionSlot::Running(_) => None,
     }
 }
 
@@ -100,7 +93,7 @@ impl TransactionExporter {
     pub fn list_blockers(&self) -> Vec<SessionId> {
         let (mut blockers, mut total_size, mut waiting_size) = (Vec::new(), 0, 0);
         for (&session, slot) in self.database.shared.sessions.borrow_mut().iter_mut() {
-            let size = match get_idle_transaction(slot) {
+            let size = match slot.get_idle_transaction() {
                 Some(transaction) => self.measure_unsent(session, transaction, MAX_FINAL_SIZE),
                 None => (slot.get_mobility().size)
                     .saturating_sub(self.transactions.get(&session).map_or(0, |it| it.size)),
@@ -139,7 +132,7 @@ impl TransactionExporter {
             {
                 advisory_locks.push((session, state.advisory_locks.clone()));
             }
-            if let Some(transaction) = get_idle_transaction(slot)
+            if let Some(transaction) = slot.get_idle_transaction()
                 && !late_readers.contains(&session)
             {
                 transactions.push(TransactionImage::new(
@@ -213,7 +206,7 @@ impl TransactionExporter {
         batch.locks =
             (self.locks).export_delta(&locks.get_table(), MIN_AHEAD_KEY_COUNT, &mut remaining_size);
         for (&session, slot) in sessions.iter_mut() {
-            if let Some(transaction) = get_idle_transaction(slot)
+            if let Some(transaction) = slot.get_idle_transaction()
                 && remaining_size > 0
                 && self.measure_unsent(session, transaction, MIN_AHEAD_SIZE) >= MIN_AHEAD_SIZE
             {

@@ -62,24 +62,25 @@ async fn burst_of_transactions_on_a_large_schema_shares_a_few_connections() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn long_transaction_on_changing_pages_replays_a_linear_number_of_steps() {
+async fn long_transaction_beside_commits_runs_each_statement_once() {
     let fixture = create_fixture(ConcurrencyControl::Hybrid).await;
     let [mut client, mut other] = fixture.connect();
     other.timeouts.lock_ms = 1;
-    for (read_sql, max_step_count) in [("SELECT 1", 1000), (SELECT_FIRST, 6000)] {
-        let initial_count = fixture.database.get_statistics().restart_count;
+    let initial_count = fixture.database.get_statistics().restart_count;
+    for read_sql in ["SELECT 1", SELECT_FIRST] {
         client.query("BEGIN").await;
         for _ in 0..500 {
             client.query(&format!("{INCREMENT};; {read_sql}")).await;
-            // The transaction that reads ends up locking the table.
-            let _ = other
-                .try_query("UPDATE account SET value = value + 1 WHERE id = 2")
+            other
+                .query("UPDATE account SET value = value + 1 WHERE id = 2")
                 .await;
             other.query("INSERT INTO event DEFAULT VALUES").await;
         }
         client.query("COMMIT").await;
-        let step_count = fixture.database.get_statistics().restart_count - initial_count;
-        assert!(step_count <= max_step_count, "{step_count}");
+        assert_eq!(
+            fixture.database.get_statistics().restart_count,
+            initial_count
+        );
     }
     assert_eq!(client.query(SELECT_FIRST).await, ["1010"]);
 }
@@ -128,7 +129,7 @@ async fn cursor_without_a_connection_does_not_see_later_writes() {
     let fixture = create_fixture(ConcurrencyControl::Hybrid).await;
     let [mut client] = fixture.connect();
     client
-        .query("BEGIN;; SAVEPOINT s;; UPDATE account SET value = 0 WHERE id = 2")
+        .query("BEGIN;; UPDATE account SET value = 0 WHERE id = 2;; SAVEPOINT s")
         .await;
     assert_eq!(
         open_cursor(&mut client, "SELECT value FROM account").await,
@@ -143,14 +144,13 @@ async fn cursor_without_a_connection_does_not_see_later_writes() {
 }
 
 #[tokio::test]
-async fn replay_repeats_an_expensive_query_only_if_its_pages_have_changed() {
-    // The series makes it expensive on any machine.
+async fn commit_validates_a_query_without_repeating_it() {
     let query = format!("SELECT sum(value) FROM account, {}", format_series(20_000));
     let insert = "INSERT INTO event DEFAULT VALUES";
     for (sql, concurrent_write, expected) in [
-        (format!("{query};; {insert}"), insert, Ok(1)),
-        (format!("{insert};; {query}"), insert, Ok(1)),
-        (format!("{insert};; {INCREMENT};; {query}"), insert, Ok(3)),
+        (format!("{query};; {insert}"), insert, Ok(0)),
+        (format!("{insert};; {query}"), insert, Ok(0)),
+        (format!("{insert};; {INCREMENT};; {query}"), insert, Ok(0)),
         (
             format!("{query};; {insert}"),
             INCREMENT,
@@ -159,19 +159,20 @@ async fn replay_repeats_an_expensive_query_only_if_its_pages_have_changed() {
     ] {
         let fixture = create_fixture(ConcurrencyControl::Hybrid).await;
         let [mut client, mut other] = fixture.connect();
+        let initial_count = fixture.database.get_statistics().restart_count;
         client.query(&format!("BEGIN;; {sql}")).await;
         other.query(concurrent_write).await;
         let result = client
             .try_query("COMMIT")
             .await
             .map_err(|error| error.state);
-        let step_count = fixture.database.get_statistics().restart_count;
-        assert_eq!(result.map(|_| step_count), expected, "{sql}");
+        let restart_count = fixture.database.get_statistics().restart_count - initial_count;
+        assert_eq!(result.map(|_| restart_count), expected, "{sql}");
     }
 }
 
 #[tokio::test]
-async fn query_that_one_replay_has_skipped_is_validated_by_the_next() {
+async fn read_is_still_validated_after_the_snapshot_has_advanced() {
     let fixture = create_fixture(ConcurrencyControl::Hybrid).await;
     let [mut client, mut other] = fixture.connect();
     let insert = "INSERT INTO event DEFAULT VALUES";
@@ -359,10 +360,14 @@ async fn query_by_key_does_not_move_the_snapshot_of_a_declared_cursor() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn declaration_after_a_write_locks_its_rows() {
+async fn cursor_after_a_write_locks_the_rows_that_it_has_returned() {
     let [mut client, mut other] = create_fixture(ConcurrencyControl::Hybrid).await.connect();
     client.query("BEGIN;; DELETE FROM file WHERE id = 1").await;
     declare_cursor(&mut client, "SELECT value FROM account").await;
+    assert_eq!(
+        open_cursor(&mut client, "SELECT value FROM account").await,
+        ["10"]
+    );
     other.timeouts.lock_ms = 1000;
     other
         .expect_error(INCREMENT, SqlState::LOCK_NOT_AVAILABLE)
@@ -412,12 +417,14 @@ async fn portal_with_a_fetch_size_of_one_sees_no_later_commit() {
 }
 
 #[tokio::test]
-async fn query_beside_an_unchanged_cursor_takes_a_predicted_lock() {
+async fn query_beside_a_cursor_keeps_its_snapshot_and_loses_no_update() {
     let [mut client, mut other] = create_fixture(ConcurrencyControl::Hybrid).await.connect();
     declare_cursor(&mut client, "SELECT id FROM file").await;
     other.query(INCREMENT).await;
-    assert_eq!(client.query(SELECT_FIRST).await, ["11"]);
-    client.query(&format!("{INCREMENT};; COMMIT")).await;
+    assert_eq!(client.query(SELECT_FIRST).await, ["10"]);
+    client
+        .expect_error(INCREMENT, SqlState::SERIALIZATION_FAILURE)
+        .await;
 }
 
 #[tokio::test]
@@ -459,7 +466,7 @@ async fn free_advisory_lock_does_not_move_the_snapshot_of_a_declared_cursor() {
 }
 
 #[tokio::test]
-async fn lock_hashes_few_rows_of_a_single_row_query_and_others_within_its_timeout() {
+async fn lock_reads_no_row_of_an_open_cursor() {
     let sql = "WITH RECURSIVE s(i) AS (SELECT 1::bigint UNION ALL SELECT i + 1 FROM s) SELECT i FROM s WHERE i < 1000";
     for is_declared in [false, true] {
         let [mut client, mut other] = create_fixture(ConcurrencyControl::Hybrid).await.connect();
@@ -469,11 +476,6 @@ async fn lock_hashes_few_rows_of_a_single_row_query_and_others_within_its_timeou
         }
         open_cursor(&mut client, sql).await;
         other.query(INCREMENT).await;
-        client.timeouts.statement_ms = if is_declared { 50 } else { 0 };
-        let result = client.try_query("SELECT id FROM file FOR UPDATE").await;
-        assert_eq!(
-            result.err().map(|error| error.state),
-            is_declared.then_some(SqlState::QUERY_CANCELED)
-        );
+        client.query("SELECT id FROM file FOR UPDATE").await;
     }
 }

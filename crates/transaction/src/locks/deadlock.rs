@@ -19,6 +19,8 @@ enum Resolution {
     ReleaseStatementLocks {
         lock_count: usize,
     },
+    /// The waiter for the whole database does not wait for the holder.
+    OvertakeHolder,
     /// A read goes on without its optional lock.
     AbandonRead,
     /// The holder loses its optional lock.
@@ -64,6 +66,7 @@ impl LockTable {
                 Resolution::RevokeLock => {
                     self.update_lock(&target, |lock| lock.revoke_optional_modes(holder))
                 }
+                Resolution::OvertakeHolder => self.overtake_holders(waiter, &[holder]),
                 Resolution::FailWaiter | Resolution::FailExclusiveWaiter => {
                     self.end_wait(waiter, WaitOutcome::Deadlock)
                 }
@@ -111,6 +114,10 @@ impl LockTable {
             Resolution::BypassQueue
         } else if let Some(lock_count) = self.count_releasable_locks(edge) {
             Resolution::ReleaseStatementLocks { lock_count }
+        } else if *target == LockTarget::Database
+            && !holder.get_all_modes().contains(LockMode::Exclusive)
+        {
+            Resolution::OvertakeHolder
         } else if !waiter.kind.is_required() && waiter.mode == LockMode::Write {
             Resolution::IgnoreReadLock
         } else if !waiter.kind.is_required() {
@@ -164,6 +171,7 @@ fn iter_edges<'a>(
     let waiter = &lock.waiters[lock.find_waiter_index(session)?];
     let holders = lock.holders.iter().filter(move |holder| {
         holder.session != session
+            && !waiter.overtakes(holder)
             && (!waiter.bypasses_queue || holder.get_all_modes().conflicts_with(waiter.mode))
     });
     Some(holders.map(move |holder| Edge {

@@ -81,6 +81,21 @@ pub trait TreeAccess {
     /// Adds `write` to the buffer.
     fn write_entry(&self, tree: &TreeSchema, write: RowWrite) -> Result<(), SqlError>;
 
-    /// Precedes a change of `tree` that bypasses the buffer.
-    fn prepare_page_write(&self, tree: TreeId) -> Result<(), SqlError>;
+    /// Precedes a change of `tree` that bypasses the buffer. Unless `is_whole_tree`, a cursor makes it.
+    fn prepare_page_write(&self, tree: TreeId, is_whole_tree: bool) -> Result<(), SqlError>;
+
+    /// Returns whether a statement that writes pages needs [`Self::check_page_entry`].
+    fn checks_page_entries(&self) -> bool {
+        false
+    }
+
+    /// Reports a key that a buffered statement would lock in `mode`.
+    fn check_page_entry(
+        &self,
+        _tree: &TreeSchema,
+        _key: Key,
+        _mode: LockMode,
+    ) -> Result<(), SqlError> {
+        Ok(())
+    }
 }

@@ -62,7 +62,7 @@ impl TreeAccess for RecordingAccess {
         Ok(())
     }
 
-    fn prepare_page_write(&self, tree: TreeId) -> Result<(), SqlError> {
+    fn prepare_page_write(&self, tree: TreeId, _: bool) -> Result<(), SqlError> {
         panic!("a buffered statement wrote a page of {tree:?}")
     }
 }
