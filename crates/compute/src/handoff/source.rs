@@ -4,11 +4,11 @@ use std::rc::Rc;
 
 use tenure_consensus::feed::FeedSource;
 use tenure_consensus::writer::Timestamp;
-use tenure_engine::{Database, TempExporter, TempPart, TransactionExporter};
+use tenure_engine::{Database, TempExporter, TempPart, TransactionExporter, TransferFormat};
 use tenure_protocol::messages::compute_control::Blocker;
 use tenure_protocol::messages::handoff::{FinalState, StatePart};
 use tenure_protocol::messages::session::PinReason;
-use tenure_protocol::{Lsn, SqlError};
+use tenure_protocol::{Lsn, SqlError, SqlState};
 
 use super::page_copy::PageCopy;
 use crate::storage::WriterStorage;
@@ -44,6 +44,7 @@ pub struct EngineSource {
     storage: Rc<WriterStorage>,
     /// Outlives the writer, for the deferred pages.
     engine: Database,
+    format: TransferFormat,
     pages: PageCopy,
     /// Page servers then warm the candidate sooner than this writer could.
     is_link_slow: bool,
@@ -56,12 +57,18 @@ pub struct EngineSource {
 }
 
 impl EngineSource {
-    pub fn new(storage: &Rc<WriterStorage>, engine: Database, is_link_slow: bool) -> Self {
+    pub fn new(
+        storage: &Rc<WriterStorage>,
+        engine: Database,
+        format: TransferFormat,
+        is_link_slow: bool,
+    ) -> Self {
         Self {
             storage: Rc::clone(storage),
             transactions: engine.create_exporter(),
             temp_objects: TempExporter::new(engine.clone()),
             engine,
+            format,
             pages: PageCopy::default(),
             is_link_slow,
             remaining_stages: STAGES,
@@ -118,6 +125,9 @@ impl EngineSource {
     }
 
     fn take_transactions(&mut self) -> Option<StatePart> {
+        if self.format == TransferFormat::Released {
+            return None;
+        }
         (self.transactions.export_ahead(MAX_PART_SIZE)).map(StatePart::StagedTransactions)
     }
 
@@ -136,9 +146,16 @@ impl EngineSource {
             false => PinReason::TempCopy,
         };
         let sessions = self.temp_objects.list_blockers(&sessions).into_iter();
-        let transactions = self.transactions.list_blockers().into_iter();
+        let transactions = match self.format {
+            TransferFormat::Released => self.engine.list_open_transactions(),
+            TransferFormat::Current => self.transactions.list_blockers(),
+        };
         (sessions.map(|session| (session, reason)))
-            .chain(transactions.map(|session| (session, PinReason::OpenTransaction)))
+            .chain(
+                transactions
+                    .into_iter()
+                    .map(|session| (session, PinReason::OpenTransaction)),
+            )
             .map(|(session, reason)| Blocker { session, reason })
             .collect()
     }
@@ -162,7 +179,6 @@ impl FeedSource for EngineSource {
 
     fn start_copy(&mut self, cache_page_capacity: usize, now: Timestamp) {
         self.pages = PageCopy::start(&self.engine, cache_page_capacity, now);
-        self.transactions.set_cache_capacity(cache_page_capacity);
         if self.is_link_slow {
             self.pages.defer_all_pages();
         }
@@ -181,7 +197,11 @@ impl FeedSource for EngineSource {
         let temp_parts = self.temp_objects.export_final(&sessions)?;
         let mut parts: Vec<_> = temp_parts.into_iter().map(convert_temp_part).collect();
         parts.extend(self.take_scan_results());
-        parts.push(StatePart::Transactions(self.transactions.export_final()));
+        parts.push(StatePart::Transactions(match self.format {
+            TransferFormat::Released => (self.engine.export_released_part())
+                .map_err(|error| SqlError::new(SqlState::OBJECT_IN_USE, error.to_string()))?,
+            TransferFormat::Current => self.transactions.export_final(),
+        }));
         Ok(parts)
     }
 

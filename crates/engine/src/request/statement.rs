@@ -335,6 +335,7 @@ impl Attempt<'_> {
                     inputs,
                     buffer_length: scope.transaction.buffer.len(),
                     produced_row_count: row_count,
+                    run_time: Default::default(),
                     is_private,
                     is_declared: false,
                 },
