@@ -46,6 +46,16 @@ pub fn abort_for_conflict(scope: &mut TransactionScope<'_>) -> SqlError {
     let snapshot_lsn = scope.get_snapshot().get_version().lsn;
     (scope.context.get_locks()).learn_from_conflict(scope.context.session, snapshot_lsn);
     scope.forbid_recovery();
+    if scope
+        .context
+        .get_locks()
+        .get_table()
+        .was_deadlocked(scope.context.session)
+    {
+        let message = "could not serialize access after a deadlock with another transaction";
+        return SqlError::new(SqlState::SERIALIZATION_FAILURE, message)
+            .with_hint("Retry the transaction. Access rows in one order to avoid deadlocks.");
+    }
     create_conflict_error()
 }
 

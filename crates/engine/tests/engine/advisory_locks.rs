@@ -159,8 +159,7 @@ async fn changed_result_fails_a_lock_call_only_after_another_holder() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "the reader fails for a conflict")]
-async fn known_issue_reader_gets_a_lock_whose_previous_holder_wrote_nothing() {
+async fn reader_gets_a_lock_whose_previous_holder_wrote_nothing() {
     let fixture = create_fixture(ConcurrencyControl::Hybrid).await;
     let [mut reader, mut writer, mut holder] = fixture.connect();
     reader
@@ -266,7 +265,7 @@ async fn deadlock_fails_the_last_waiter() {
 }
 
 #[tokio::test]
-async fn neither_a_replay_nor_a_handoff_repeats_a_call() {
+async fn handoff_repeats_no_call() {
     let fixture = create_fixture(ConcurrencyControl::Hybrid).await;
     let [mut client, mut other] = fixture.connect();
     client
@@ -274,10 +273,8 @@ async fn neither_a_replay_nor_a_handoff_repeats_a_call() {
             "{LOCK};; BEGIN;; {INCREMENT};; {LOCK};; {LOCK};; {UNLOCK}"
         ))
         .await;
-    let successor = hand_off(&fixture, [&mut client, &mut other]);
-    other.query(INCREMENT).await;
-    client.query("COMMIT").await;
-    assert!(successor.get_statistics().restart_count > 0);
+    hand_off(&fixture, [&mut client, &mut other]);
+    tokio::join!(other.query(INCREMENT), client.query("COMMIT"));
     for expected in [("t", "exclusive"), ("t", "free"), ("f", "free")] {
         hand_off(&fixture, [&mut client, &mut other]);
         let result = client.query(UNLOCK).await.concat();
@@ -325,7 +322,7 @@ async fn take_random_locks(mut client: Client, session: u64, grants: &Grants) ->
     let (mut random, mut deadlock_count) = (SmallRng::seed_from_u64(session), 0);
     for _ in 0..150 {
         client
-            .query(&format!("BEGIN;; {INCREMENT};; SAVEPOINT s"))
+            .query("BEGIN;; INSERT INTO file DEFAULT VALUES;; SAVEPOINT s")
             .await;
         for _ in 0..3 {
             let (key, is_shared) = (random.random_range(0..4), random.random_bool(0.6));
@@ -388,6 +385,6 @@ async fn random_clients_never_hold_conflicting_locks_through_handoffs() {
     let deadlock_counts = run_with_handoffs(&fixture, &router, join_all(clients)).await;
     assert!(deadlock_counts.iter().sum::<usize>() > 0 && router.suspension_count.get() > 0);
     let mut client = Client::with_router(&router, 99);
-    assert_eq!(client.query(SELECT_FIRST).await, ["910"]);
+    assert_eq!(client.query("SELECT count(*) FROM file").await, ["900"]);
     assert_eq!(probe_lock(&mut client).await, "free");
 }

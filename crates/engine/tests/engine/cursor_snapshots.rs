@@ -26,7 +26,7 @@ const STATEMENTS: [&str; 7] = [
     "SELECT pg_advisory_xact_lock(1)",
 ];
 
-fn create_opening(cursor: u32, sql: &str, row_count: u32) -> Step {
+pub fn create_opening(cursor: u32, sql: &str, row_count: u32) -> Step {
     Step::Execute(Execution {
         row_limit: Some(RowLimit {
             cursor: CursorId(cursor),
@@ -36,14 +36,14 @@ fn create_opening(cursor: u32, sql: &str, row_count: u32) -> Step {
     })
 }
 
-async fn run_steps(client: &mut Client, steps: Vec<Step>) -> Result<Vec<String>, SqlError> {
+pub async fn run_steps(client: &mut Client, steps: Vec<Step>) -> Result<Vec<String>, SqlError> {
     let reply = client.send_steps(steps).await.reply;
     reply
         .error
         .map_or_else(|| Ok(decode_rows(&reply.outputs)), Err)
 }
 
-async fn declare_cursor(client: &mut Client, cursor: u32, sql: &str) -> Result<(), SqlError> {
+pub async fn declare_cursor(client: &mut Client, cursor: u32, sql: &str) -> Result<(), SqlError> {
     let steps = vec![
         create_opening(cursor, sql, 0),
         Step::CloseCursor(CursorId(cursor)),
@@ -156,7 +156,7 @@ async fn random_cursors_return_their_declared_rows_and_fail_only_after_a_change(
 }
 
 #[tokio::test(start_paused = true)]
-async fn declaration_without_a_locking_clause_reports_its_lock_timeout() {
+async fn cursor_without_a_locking_clause_reads_locked_rows() {
     let [mut client, mut holder] = create_fixture(ConcurrencyControl::Hybrid).await.connect();
     holder
         .query("BEGIN;; SELECT id FROM account FOR UPDATE")
@@ -165,11 +165,10 @@ async fn declaration_without_a_locking_clause_reports_its_lock_timeout() {
     client
         .query("BEGIN;; INSERT INTO file DEFAULT VALUES")
         .await;
-    let result = declare_cursor(&mut client, 1, "SELECT value FROM account").await;
-    assert_eq!(
-        result.map_err(|error| error.state),
-        Err(SqlState::LOCK_NOT_AVAILABLE)
-    );
+    let sql = "SELECT value FROM account";
+    declare_cursor(&mut client, 1, sql).await.unwrap();
+    let rows = run_steps(&mut client, vec![create_opening(1, sql, 3)]).await;
+    assert_eq!(rows.unwrap(), ["10", "20", "30"]);
 }
 
 #[tokio::test(start_paused = true)]

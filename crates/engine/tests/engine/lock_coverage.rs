@@ -48,7 +48,7 @@ async fn statement_excludes_other_locks_on_its_rows_through_a_handoff() {
         (Hybrid, &update(10_005), Some("10006")),
         (Optimistic, &update(10_005), Some("10006")),
         (Hybrid, "DELETE FROM job", None),
-        (Hybrid, LOCK_VIEW, None),
+        (Hybrid, LOCK_VIEW, Some("1")),
         (
             Hybrid,
             "SELECT id FROM job WHERE id <= 10005 FOR UPDATE",
@@ -62,17 +62,17 @@ async fn statement_excludes_other_locks_on_its_rows_through_a_handoff() {
         (
             Hybrid,
             "SELECT id FROM account JOIN open_job USING (id) FOR UPDATE",
-            None,
+            Some("4"),
         ),
         (
             Hybrid,
             "SELECT id FROM counter, LATERAL (SELECT id FROM job WHERE id = value FOR UPDATE) AS a",
-            None,
+            Some("1"),
         ),
         (
             Hybrid,
             "WITH a AS (SELECT 2 AS n), b AS (SELECT id FROM job, a WHERE id = n FOR UPDATE) SELECT * FROM b",
-            None,
+            Some("1"),
         ),
     ] {
         let fixture = create_jobs(mode, 10_010).await;
@@ -103,25 +103,35 @@ async fn statement_excludes_other_locks_on_its_rows_through_a_handoff() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn lock_on_a_view_waits_for_row_locks_and_precedes_later_ones() {
+async fn lock_on_a_view_waits_only_for_the_rows_that_it_returns() {
     let fixture = create_jobs(ConcurrencyControl::Hybrid, 8).await;
-    let [mut holder, mut waiter, mut later] = fixture.connect();
-    holder.query(&format_row_lock(1)).await;
-    let later_sql = format_row_lock(5);
-    let mut later_wait = pin!(later.query(&later_sql));
-    {
-        let mut wait = pin!(waiter.query(LOCK_VIEW));
-        assert_blocked(wait.as_mut()).await;
-        assert_blocked(later_wait.as_mut()).await;
-        holder.query(&format_row_lock(2)).await;
+    let [mut holder, mut waiter, mut other] = fixture.connect();
+    holder.query(&format_row_lock(2)).await;
+    let mut wait = pin!(waiter.query(LOCK_VIEW));
+    assert_blocked(wait.as_mut()).await;
+    let claim = "SELECT id FROM open_job WHERE id < 4 FOR UPDATE SKIP LOCKED";
+    assert_eq!(other.query(claim).await, ["1", "3"]);
+    holder
+        .query("UPDATE job SET state = 'done' WHERE id = 2;; COMMIT")
+        .await;
+    assert!(wait.await.is_empty());
+}
+
+#[tokio::test(start_paused = true)]
+async fn lock_on_a_view_with_an_outdated_source_excludes_all_writers() {
+    let [mut holder, mut other] = create_jobs(ConcurrencyControl::Hybrid, 2).await.connect();
+    let replace_table =
+        "ALTER TABLE job RENAME TO old_job;; CREATE TABLE job(id INTEGER PRIMARY KEY, state TEXT)";
+    assert_eq!(
         holder
-            .query("UPDATE job SET state = 'done' WHERE id = 2;; COMMIT")
-            .await;
-        assert!(wait.await.is_empty());
-    }
-    assert_blocked(later_wait.as_mut()).await;
-    waiter.query("COMMIT").await;
-    later_wait.await;
+            .query(&format!("{replace_table};; {LOCK_VIEW}"))
+            .await,
+        ["2"]
+    );
+    other.timeouts.lock_ms = 1000;
+    other
+        .expect_error("SELECT id FROM old_job FOR SHARE", UNAVAILABLE)
+        .await;
 }
 
 #[tokio::test(start_paused = true)]
@@ -380,30 +390,27 @@ async fn random_clauses_never_return_a_locked_row_through_handoffs() {
 }
 
 #[tokio::test]
-async fn unlisted_ranges_that_wait_for_one_row_all_get_their_locks() {
+async fn aggregates_that_wait_for_one_row_all_get_their_locks() {
     for waiter_count in [2, 3] {
         let fixture = create_jobs(ConcurrencyControl::Hybrid, 1).await;
         let [mut holder, mut waiters @ ..] = fixture.connect::<4>();
         holder.query(&format_row_lock(1)).await;
         let mut waits = pin!(join_all(waiters[..waiter_count].iter_mut().map(
             async |waiter| {
-                let state = waiter.id.sequence;
                 waiter.timeouts.lock_ms = 20_000;
                 waiter
-                    .query(&format!(
-                        "BEGIN;; SELECT count(*) FROM job WHERE state = '{state}' FOR UPDATE"
-                    ))
+                    .query("BEGIN;; SELECT count(*) FROM job FOR UPDATE;; COMMIT")
                     .await
             }
         )));
         assert_blocked(waits.as_mut()).await;
         holder.query("COMMIT").await;
-        assert_eq!(waits.await, vec![["0"]; waiter_count]);
+        assert_eq!(waits.await, vec![["1"]; waiter_count]);
     }
 }
 
 #[tokio::test(start_paused = true)]
-async fn batched_updates_take_a_bounded_number_of_locks() {
+async fn batched_updates_take_one_lock_for_each_row() {
     let fixture = create_jobs(ConcurrencyControl::Hybrid, 60_001).await;
     let [mut holder, mut other] = fixture.connect();
     holder.query("BEGIN").await;
@@ -415,7 +422,7 @@ async fn batched_updates_take_a_bounded_number_of_locks() {
             ))
             .await;
     }
-    assert!(fixture.database.get_statistics().lock_count < 11_000);
+    assert!(fixture.database.get_statistics().lock_count < 60_100);
     let claim = "BEGIN;; SELECT id FROM job ORDER BY id LIMIT 1 FOR UPDATE SKIP LOCKED";
     assert_eq!(other.query(claim).await, ["60001"]);
 }
@@ -522,26 +529,28 @@ async fn queries_after_a_write_take_a_bounded_number_of_locks() {
 
 #[tokio::test]
 async fn locks_count_against_the_memory_of_the_node() {
-    static MEMORY: NodeMemory = NodeMemory::new(16 << 20, 16 << 20);
+    const MAX_SIZE: usize = 16 << 20;
+    static MEMORY: NodeMemory = NodeMemory::new(MAX_SIZE, MAX_SIZE);
     let config = DatabaseConfig {
         node_memory: &MEMORY,
         ..DatabaseConfig::default()
     };
-    let schema = "CREATE TABLE job(id INTEGER PRIMARY KEY)";
+    let schema = "CREATE TABLE job(id INTEGER PRIMARY KEY);; INSERT INTO job SELECT * FROM generate_series(0, 99999)";
     let fixture = Fixture::create_with_config(config, schema).await;
     let [mut client] = fixture.connect();
     client.query("BEGIN").await;
-    for index in 0..50 {
-        if let Err(error) = client
-            .try_query(&format_key_query(index, "FOR UPDATE"))
-            .await
-        {
-            assert_eq!(error.state, SqlState::OUT_OF_MEMORY);
+    for index in 0..100 {
+        client
+            .query(&format_key_query(index, "FOR UPDATE SKIP LOCKED"))
+            .await;
+        if fixture.database.holds_write_lock(client.id) {
+            assert!(MEMORY.get_working_bytes() > MAX_SIZE / 4);
+            client.query("COMMIT").await;
             drop(fixture.database.release_memory());
             return assert_eq!(MEMORY.get_working_bytes(), 0);
         }
     }
-    panic!("50,000 locks fit in 16 MiB");
+    panic!("100,000 locks fit in 16 MiB");
 }
 
 /// Each of two transactions locks one row, and then its half of `job_count` rows.
@@ -568,8 +577,7 @@ async fn large_locking_clauses_on_different_rows_do_not_deadlock() {
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "clauses without a common row deadlock")]
-async fn known_issue_clauses_past_the_rowid_limit_do_not_deadlock() {
+async fn clauses_with_250_000_rows_each_do_not_deadlock() {
     lock_both_halves(500_010).await;
 }
 
@@ -719,14 +727,13 @@ async fn random_term_with_a_subquery_changes_each_locked_row() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn random_term_with_a_subquery_is_refused_after_other_random_values() {
+async fn random_term_with_a_subquery_locks_its_rows_after_other_random_values() {
     for claim in RANDOM_CLAIMS {
         let sql = format!(
             "UPDATE job SET state = 'taken' WHERE id IN (SELECT -1 WHERE random() < 2 \
              UNION ALL SELECT id FROM ({claim}) c) RETURNING id"
         );
-        let expected = Err(SqlState::FEATURE_NOT_SUPPORTED);
-        assert_eq!(claim_random_jobs(&sql).await, expected, "{sql}");
+        assert_eq!(claim_random_jobs(&sql).await, Ok(()), "{sql}");
     }
 }
 
@@ -756,7 +763,7 @@ async fn exclusive_clause_returns_no_row_that_only_a_shared_one_has_locked() {
     holder
         .query("SELECT id FROM job WHERE id = 1 FOR SHARE")
         .await;
-    other.expect_error(sql, UNAVAILABLE).await;
+    assert_eq!(other.query(sql).await, ["2|1"]);
 }
 
 #[tokio::test(start_paused = true)]
@@ -786,7 +793,7 @@ async fn self_join_keeps_the_condition_and_strength_of_each_alias() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn waiters_for_a_row_of_an_unlisted_range_keep_their_order() {
+async fn waiters_for_a_row_of_a_view_keep_their_order() {
     let [mut holder, waiters @ ..] = create_jobs(ConcurrencyControl::Hybrid, 3)
         .await
         .connect::<6>();

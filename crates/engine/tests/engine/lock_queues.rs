@@ -44,8 +44,13 @@ async fn list_grant_times(transactions: &[&[&str]]) -> Vec<u64> {
 #[tokio::test(start_paused = true)]
 async fn waiters_that_can_share_a_lock_get_it_together() {
     let (exclusive, shared): (&[_], &[_]) = (&["1 FOR UPDATE"], &["1 FOR SHARE"]);
-    let transactions = [shared, exclusive, shared, exclusive, shared, exclusive];
+    let transactions = [exclusive, exclusive, shared, exclusive, shared, exclusive];
     assert_eq!(list_grant_times(&transactions).await, [0, 1, 2, 3, 2, 4]);
+    // As in PostgreSQL, a request that no holder conflicts with passes the waiters.
+    assert_eq!(
+        list_grant_times(&[shared, exclusive, shared]).await,
+        [0, 1, 0]
+    );
 }
 
 #[tokio::test(start_paused = true)]

@@ -170,10 +170,7 @@ async fn parameters_and_array_parameters_limit_a_lock() {
 
 #[tokio::test]
 async fn row_that_changes_while_its_statement_waits_for_a_page_is_read_again() {
-    let schema = format!(
-        "{SCHEMA};; {};; ALTER TABLE job ADD COLUMN owner INTEGER REFERENCES owner",
-        format_filled_table("owner", 1000)
-    );
+    let schema = format!("{SCHEMA};; {}", format_filled_table("owner", 1000));
     let fixture = Fixture::create(&schema).await.reopen(100);
     let [mut client, mut other] = fixture.connect();
     let increment = "UPDATE job SET priority = priority + 1 WHERE id = 1";
@@ -181,9 +178,9 @@ async fn row_that_changes_while_its_statement_waits_for_a_page_is_read_again() {
     fixture.storage.are_fetches_paused.send_replace(true);
     {
         // Only the owner's pages are not cached.
-        let mut write = pin!(
-            client.query("BEGIN;; UPDATE job SET owner = 900 WHERE id = 1 RETURNING priority")
-        );
+        let mut write = pin!(client.query(
+            "BEGIN;; UPDATE job SET state = (SELECT value FROM owner WHERE id = 900) WHERE id = 1 RETURNING priority"
+        ));
         assert_blocked(write.as_mut()).await;
         other.query(increment).await;
         fixture.storage.are_fetches_paused.send_replace(false);
@@ -205,7 +202,7 @@ async fn read_after_a_write_sees_the_newest_value() {
 }
 
 #[tokio::test]
-async fn generated_id_is_reserved_when_it_is_first_shown() {
+async fn generated_id_is_final_before_it_is_shown() {
     for sql in [
         "SELECT last_insert_rowid()",
         "SELECT id FROM log WHERE body = 'first'",
@@ -216,10 +213,10 @@ async fn generated_id_is_reserved_when_it_is_first_shown() {
         other
             .query("INSERT INTO log(body) VALUES ('earlier')")
             .await;
-        assert_eq!(client.query(sql).await, ["2"]);
+        assert_eq!(client.query(sql).await, ["1"]);
         other.query("INSERT INTO log(body) VALUES ('later')").await;
         let rows = client.query("COMMIT;; SELECT * FROM log").await;
-        assert_eq!(rows, ["1|earlier", "2|first", "3|later"]);
+        assert_eq!(rows, ["1|first", "2|earlier", "3|later"]);
     }
 }
 
@@ -243,6 +240,10 @@ async fn locking_clauses_conflict_as_in_postgres() {
         ("UPDATE", "SHARE", true),
         ("SHARE", "UPDATE", true),
         ("SHARE", "SHARE", false),
+        ("KEY SHARE", "UPDATE", true),
+        ("KEY SHARE", "NO KEY UPDATE", false),
+        ("NO KEY UPDATE", "KEY SHARE", false),
+        ("NO KEY UPDATE", "SHARE", true),
     ] {
         for prefix in ["", "BEGIN;;"] {
             let fixture = Fixture::create(SCHEMA).await;
@@ -330,12 +331,6 @@ async fn clause_that_must_not_wait_is_refused_where_rows_cannot_be_locked() {
     let fixture = Fixture::create(SCHEMA).await;
     let [mut client] = fixture.connect();
     for (select, obstacle) in [
-        ("SELECT id FROM open_job FOR UPDATE", "a view"),
-        (
-            "SELECT * FROM (SELECT id FROM open_job) AS a FOR UPDATE",
-            "a view",
-        ),
-        ("SELECT value FROM counter FOR UPDATE", "WITHOUT ROWID"),
         ("SELECT body FROM document FOR UPDATE", "virtual"),
         (
             "SELECT * FROM (SELECT DISTINCT state FROM job) AS a FOR UPDATE",
@@ -344,10 +339,6 @@ async fn clause_that_must_not_wait_is_refused_where_rows_cannot_be_locked() {
         (
             "SELECT * FROM (SELECT id FROM job UNION SELECT 9) AS a FOR UPDATE",
             "set operation",
-        ),
-        (
-            "SELECT (SELECT id FROM job WHERE job.name = counter.name FOR UPDATE) FROM counter",
-            "outer query",
         ),
     ] {
         let expected = client.query(&select.replace(" FOR UPDATE", "")).await;
@@ -363,28 +354,41 @@ async fn clause_that_must_not_wait_is_refused_where_rows_cannot_be_locked() {
             );
         }
     }
-    let sql =
-        "SELECT id FROM job JOIN open_job USING (id) ORDER BY id FOR UPDATE OF job SKIP LOCKED";
-    assert_eq!(client.query(sql).await, ["1", "2", "3"]);
+    for source in [
+        "id FROM job JOIN open_job USING (id) ORDER BY id FOR UPDATE OF job",
+        "* FROM (SELECT id FROM open_job) AS a FOR UPDATE",
+        "id FROM open_job, counter WHERE name = 'a' FOR UPDATE",
+        "(SELECT id FROM job WHERE id = a.id FOR UPDATE NOWAIT) FROM open_job AS a FOR SHARE",
+    ] {
+        assert_eq!(
+            client.query(&format!("SELECT {source} SKIP LOCKED")).await,
+            ["1", "2", "3"]
+        );
+    }
 }
 
 #[tokio::test]
-async fn clause_with_too_many_rows_returns_none_that_is_locked() {
+async fn clause_with_many_rows_returns_none_that_is_locked() {
     let schema = format!(
         "{SCHEMA};; INSERT INTO log(id) SELECT i FROM {}",
         format_series(10_010)
     );
-    let fixture = Fixture::create(&schema).await;
-    let [mut holder, mut other] = fixture.connect();
-    for policy in ["NOWAIT", "SKIP LOCKED"] {
+    let [mut holder, mut other] = Fixture::create(&schema).await.connect();
+    for (policy, expected) in [
+        ("NOWAIT", Err(SqlState::LOCK_NOT_AVAILABLE)),
+        ("SKIP LOCKED", Ok(10_009)),
+    ] {
         holder
             .query("BEGIN;; SELECT id FROM log WHERE id = 7 FOR UPDATE")
             .await;
-        let sql = format!("BEGIN;; SELECT id FROM log FOR UPDATE {policy}");
-        other.expect_error(&sql, SqlState::LOCK_NOT_AVAILABLE).await;
+        let sql = format!("BEGIN;; SELECT id FROM log FOR UPDATE {policy};; COMMIT");
+        let result = other.try_query(&sql).await;
+        assert_eq!(
+            result.map(|rows| rows.len()).map_err(|it| it.state),
+            expected
+        );
         holder.query("COMMIT").await;
         assert_eq!(other.query(&sql).await.len(), 10_010);
-        other.query("COMMIT").await;
     }
 }
 
@@ -443,10 +447,16 @@ async fn deadlock_of_locking_clauses_fails_the_statement_that_closes_it() {
 
 #[tokio::test]
 async fn write_skew_ends_in_a_deadlock_that_fails_one_transaction() {
-    let fixture = Fixture::create(SCHEMA).await;
-    let [mut first, mut second] = fixture.connect();
-    for (client, written_id, read_id) in [(&mut first, 1, 2), (&mut second, 2, 1)] {
-        client.query(&format!("BEGIN;; UPDATE job SET state = 'done' WHERE id = {written_id};; SELECT state FROM job WHERE id = {read_id}")).await;
+    let [mut first, mut second] = Fixture::create(SCHEMA).await.connect();
+    for (client, id) in [(&mut first, 1), (&mut second, 2)] {
+        client
+            .query(&format!(
+                "BEGIN;; UPDATE job SET state = 'done' WHERE id = {id}"
+            ))
+            .await;
+    }
+    for client in [&mut first, &mut second] {
+        assert_eq!(client.query("SELECT count(*) FROM open_job").await, ["2"]);
     }
     let mut commit = pin!(first.expect_error("COMMIT", SqlState::SERIALIZATION_FAILURE));
     assert_blocked(commit.as_mut()).await;
@@ -463,10 +473,8 @@ async fn deadlock_with_a_read_ends_without_an_abort() {
             "{BEGIN_WRITING};; SELECT state FROM job WHERE id = 2"
         ))
         .await;
-    first
-        .query("BEGIN;; DELETE FROM job WHERE id = 1 RETURNING id;; DELETE FROM job WHERE id = 2")
-        .await;
-    let mut commit = pin!(first.query("COMMIT"));
+    first.query("BEGIN;; DELETE FROM job WHERE id = 1").await;
+    let mut commit = pin!(first.query("DELETE FROM job WHERE id = 2;; COMMIT"));
     assert_blocked(commit.as_mut()).await;
     let sql = "SELECT state FROM job WHERE id = 1;; COMMIT";
     assert_eq!(second.query(sql).await, ["new"]);
@@ -525,11 +533,11 @@ async fn schema_change_keeps_its_row_lock_and_precedes_those_who_wait_for_it() {
 
 #[tokio::test(start_paused = true)]
 async fn statement_that_has_conflicted_locks_its_rows_for_a_while() {
-    let fixture = create_fixture(ConcurrencyControl::Hybrid).await;
+    let fixture = create_fixture(ConcurrencyControl::Optimistic).await;
     let [mut client, mut other] = fixture.connect();
-    let update = format!("BEGIN;; {INCREMENT} AND value > 5");
+    let update = format!("BEGIN;; UPDATE account SET value = ({SELECT_FIRST}) WHERE id = 2");
     client.query(&update).await;
-    other.query("UPDATE account SET value = 0").await;
+    other.query(INCREMENT).await;
     client
         .expect_error("COMMIT", SqlState::SERIALIZATION_FAILURE)
         .await;
@@ -556,4 +564,93 @@ async fn optimistic_mode_locks_no_row_that_it_only_reads() {
     client
         .expect_error("COMMIT", SqlState::SERIALIZATION_FAILURE)
         .await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn rollback_to_a_savepoint_releases_every_kind_of_lock() {
+    let update = "UPDATE job SET state = 'done' WHERE id = 1";
+    let insert = "INSERT INTO job(name) VALUES ('e')";
+    let advisory = "SELECT pg_advisory_xact_lock(1)";
+    for (lock, conflict) in [
+        (update, update),
+        (insert, insert),
+        (advisory, advisory),
+        ("SELECT id FROM job FOR SHARE", update),
+        ("SELECT count(*) FROM open_job", update),
+        ("LOCK TABLE job", update),
+    ] {
+        for (end, is_released) in [
+            ("ROLLBACK TO a", true),
+            ("SELECT 1 / 0", true),
+            ("RELEASE a", false),
+        ] {
+            let [mut holder, mut other] = Fixture::create(SCHEMA).await.connect();
+            holder
+                .query(&format!(
+                    "BEGIN;; {UNRELATED_WRITE};; SAVEPOINT a;; SAVEPOINT b;; {lock};; RELEASE b"
+                ))
+                .await;
+            drop(holder.try_query(end).await);
+            other.timeouts.lock_ms = 1000;
+            assert_eq!(
+                other.try_query(conflict).await.is_ok(),
+                is_released,
+                "{lock}, {end}"
+            );
+            other
+                .expect_error(UNRELATED_WRITE, SqlState::LOCK_NOT_AVAILABLE)
+                .await;
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn table_lock_delays_the_statements_that_its_mode_conflicts_with() {
+    let statements = [
+        UNRELATED_WRITE,
+        "SELECT id FROM job FOR UPDATE SKIP LOCKED",
+        "LOCK job IN SHARE MODE NOWAIT",
+        "INSERT INTO job(name) VALUES ('e')",
+    ];
+    for (mode, allowed_count) in [
+        ("ROW SHARE", 4),
+        ("SHARE", 3),
+        ("SHARE ROW EXCLUSIVE", 2),
+        ("EXCLUSIVE", 1),
+    ] {
+        let [mut holder, mut other] = Fixture::create(SCHEMA).await.connect();
+        let lock = format!("LOCK TABLE ONLY job, public.log IN {mode} MODE");
+        holder
+            .expect_error(&lock, SqlState::NO_ACTIVE_SQL_TRANSACTION)
+            .await;
+        holder.query(&format!("BEGIN;; {lock}")).await;
+        other.timeouts.lock_ms = 1000;
+        for (index, sql) in statements.into_iter().enumerate() {
+            let error = other
+                .try_query(&format!("BEGIN;; {sql};; ROLLBACK"))
+                .await
+                .err();
+            let expected = (index >= allowed_count).then_some(SqlState::LOCK_NOT_AVAILABLE);
+            assert_eq!(error.map(|it| it.state), expected, "{mode}: {sql}");
+        }
+    }
+}
+
+#[tokio::test]
+async fn blocking_process_ids_name_the_holder() {
+    let [mut holder, mut waiter] = Fixture::create(SCHEMA).await.connect();
+    let holder_id = holder
+        .query(&format!(
+            "BEGIN;; {UNRELATED_WRITE};; SELECT pg_backend_pid()"
+        ))
+        .await
+        .concat();
+    let sql = format!(
+        "SELECT pg_blocking_pids({})",
+        waiter.query("SELECT pg_backend_pid()").await[0]
+    );
+    let mut write = pin!(waiter.query(UNRELATED_WRITE));
+    assert_blocked(write.as_mut()).await;
+    let rows = holder.query(&format!("{sql};; COMMIT;; {sql}")).await;
+    assert_eq!(rows, [&format!("{{{holder_id}}}"), "{}"]);
 }

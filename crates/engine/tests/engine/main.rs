@@ -26,6 +26,7 @@ mod limits;
 mod literals;
 mod lock_coverage;
 mod lock_queues;
+mod locking_cursors;
 mod locks;
 mod long_loops;
 mod many_statements;

@@ -25,65 +25,77 @@ pub async fn create_fixture(concurrency_control: ConcurrencyControl) -> Fixture 
 }
 
 #[tokio::test]
-async fn writes_without_rows_neither_block_nor_fail() {
+async fn inserts_commit_in_any_order_and_increments_queue() {
     let fixture = create_fixture(ConcurrencyControl::Hybrid).await;
     let [mut first, mut second, mut other] = fixture.connect();
     for (client, body) in [(&mut first, "a"), (&mut second, "b")] {
-        let sql = format!("BEGIN;; {INCREMENT};; INSERT INTO event(body) VALUES ('{body}')");
-        assert_eq!(client.send_sql(&sql).await.reply.error, None);
+        client
+            .query(&format!(
+                "BEGIN;; INSERT INTO event(body) VALUES ('{body}')"
+            ))
+            .await;
         assert!(fixture.database.is_writing(client.id));
     }
-    assert_eq!(
-        other.query(&format!("{INCREMENT};; {SELECT_FIRST}")).await,
-        ["11"]
-    );
-    second.query("COMMIT").await;
+    other.query(INCREMENT).await;
+    second.query(INCREMENT).await;
+    {
+        let mut write = pin!(first.query(INCREMENT));
+        assert_blocked(write.as_mut()).await;
+        second.query("COMMIT").await;
+        write.await;
+    }
     assert_eq!(
         first.query("COMMIT;; SELECT last_insert_rowid()").await,
-        ["2"]
+        ["1"]
     );
     assert!(!fixture.database.is_writing(first.id));
     let sql = format!("{SELECT_FIRST};; SELECT * FROM event");
-    assert_eq!(other.query(&sql).await, ["13", "1|b", "2|a"]);
+    assert_eq!(other.query(&sql).await, ["13", "1|a", "2|b"]);
 }
 
 #[tokio::test]
-async fn unchanged_pages_commit_without_a_replay() {
+async fn commit_after_another_one_runs_no_statement_again() {
     let fixture = create_fixture(ConcurrencyControl::Hybrid).await;
     let [mut client, mut other] = fixture.connect();
-    // The row is larger than SQLite's cache, so the overlay extends the file before the commit.
+    let restart_count = fixture.database.get_statistics().restart_count;
     client
         .query("BEGIN;; INSERT INTO file VALUES (4, zeroblob(400000))")
         .await;
     assert!(!fixture.database.holds_write_lock(client.id));
     other.query("INSERT INTO event VALUES (1, 'a')").await;
     client.query("COMMIT").await;
-    assert_eq!(fixture.database.get_statistics().restart_count, 0);
+    assert_eq!(
+        fixture.database.get_statistics().restart_count,
+        restart_count
+    );
     let [mut reader] = fixture.reopen(1000).connect();
     let sql = "SELECT length(data) FROM file WHERE id = 4;; SELECT body FROM event;; PRAGMA integrity_check";
     assert_eq!(reader.query(sql).await, ["400000", "a", "ok"]);
 }
 
 #[tokio::test]
-async fn any_different_outcome_fails_the_commit() {
-    let insert = "INSERT INTO event(body) VALUES ('a')";
-    let withdraw = "UPDATE account SET value = value - 10 WHERE id = 1";
-    let delete = "DELETE FROM account WHERE id = 1";
+async fn change_of_any_unlocked_read_fails_the_commit() {
     let rolled_back_read = format!("SAVEPOINT s;; {SELECT_FIRST};; ROLLBACK TO s");
+    let rolled_back_write = format!("SAVEPOINT s;; {INCREMENT} RETURNING value;; ROLLBACK TO s");
+    let rolled_back_claim =
+        format!("SAVEPOINT s;; {SELECT_FIRST} FOR UPDATE SKIP LOCKED;; ROLLBACK TO s");
     for (sql, concurrent_sql) in [
-        (INCREMENT, delete),
         (
             "UPDATE account SET value = 0 WHERE id = 4",
             "INSERT INTO account VALUES (4, 1)",
         ),
-        (insert, insert),
-        (withdraw, withdraw),
         (SELECT_FIRST, INCREMENT),
         (&rolled_back_read, INCREMENT),
-        ("SAVEPOINT s;; INSERT INTO account VALUES (1, 0)", delete),
+        (&rolled_back_write, INCREMENT),
+        (&rolled_back_claim, INCREMENT),
+        (
+            "SAVEPOINT s;; INSERT INTO account VALUES (1, 0)",
+            "DELETE FROM account WHERE id = 1",
+        ),
     ] {
-        let fixture = create_fixture(ConcurrencyControl::Hybrid).await;
-        let [mut client, mut other] = fixture.connect();
+        let [mut client, mut other] = create_fixture(ConcurrencyControl::Optimistic)
+            .await
+            .connect();
         if client.try_query(&format!("BEGIN;; {sql}")).await.is_err() {
             client.query("ROLLBACK TO s").await;
         }
@@ -97,6 +109,34 @@ async fn any_different_outcome_fails_the_commit() {
             other.query("SELECT value FROM account WHERE id = 3").await,
             ["30"]
         );
+    }
+}
+
+#[tokio::test]
+async fn second_write_of_a_key_waits_and_then_sees_the_first() {
+    for (sql, expected) in [
+        (
+            "INSERT INTO event(body) VALUES ('a')",
+            Err(SqlState::UNIQUE_VIOLATION),
+        ),
+        (
+            "UPDATE account SET value = value - 10 WHERE id = 1",
+            Err(SqlState::CHECK_VIOLATION),
+        ),
+        (
+            "DELETE FROM account WHERE id = 1 RETURNING id",
+            Ok(Vec::new()),
+        ),
+    ] {
+        let [mut first, mut second] = create_fixture(ConcurrencyControl::Optimistic)
+            .await
+            .connect();
+        let sql = format!("BEGIN;; {sql}");
+        first.query(&sql).await;
+        let mut write = pin!(second.try_query(&sql));
+        assert_blocked(write.as_mut()).await;
+        first.query("COMMIT").await;
+        assert_eq!(write.await.map_err(|error| error.state), expected);
     }
 }
 
@@ -119,9 +159,10 @@ async fn change_to_another_row_of_the_page_is_no_conflict() {
 }
 
 #[tokio::test]
-async fn replay_repeats_the_time_and_the_random_values() {
-    let fixture = create_fixture(ConcurrencyControl::Optimistic).await;
-    let [mut client, mut other] = fixture.connect();
+async fn commit_stores_the_time_and_the_random_values_that_were_shown() {
+    let [mut client, mut other] = create_fixture(ConcurrencyControl::Optimistic)
+        .await
+        .connect();
     let values = "random() || hex(randomblob(9)) || gen_random_uuid() || now() || strftime('%f')";
     let sql = format!("BEGIN;; INSERT INTO event(body) VALUES ({values}) RETURNING body");
     let expected = client.query(&sql).await;
@@ -133,12 +174,10 @@ async fn replay_repeats_the_time_and_the_random_values() {
             .await,
         expected
     );
-    assert_eq!(fixture.database.get_statistics().restart_count, 1);
-    assert_ne!(client.query(&sql).await, expected);
 }
 
 #[tokio::test]
-async fn replay_restores_cursors_and_validates_their_rows() {
+async fn fetched_rows_of_a_cursor_are_validated() {
     let limit = RowLimit {
         cursor: CursorId(1),
         row_count: 1,
@@ -192,13 +231,10 @@ async fn writers_of_a_row_wait_for_the_transaction_that_has_returned_it() {
         (format!("BEGIN;; {returning}"), &["12"][..]),
         (format!("BEGIN;; {INCREMENT};; {SELECT_FIRST}"), &["12"]),
         (returning.clone(), &["12"]),
-        ("COMMIT".to_owned(), &[]),
+        (format!("BEGIN;; {INCREMENT}"), &[]),
     ] {
         let fixture = create_fixture(ConcurrencyControl::Hybrid).await;
         let [mut holder, mut waiter, mut other] = fixture.connect();
-        if sql == "COMMIT" {
-            waiter.query(&format!("BEGIN;; {INCREMENT}")).await;
-        }
         assert_eq!(holder.query(&format!("BEGIN;; {returning}")).await, ["11"]);
         {
             let mut write = pin!(waiter.query(&sql));
@@ -224,11 +260,13 @@ async fn deadlock_on_rows_fails_one_transaction() {
         .map(|id| format!("UPDATE account SET value = value + 1 WHERE id = {id} RETURNING value"));
     first.query(&format!("BEGIN;; {update_1}")).await;
     second.query(&format!("BEGIN;; {update_2}")).await;
-    let mut write = pin!(first.expect_error(&update_2, CONFLICT));
+    let sql = format!("{update_2};; COMMIT");
+    let mut write = pin!(first.query(&sql));
     assert_blocked(write.as_mut()).await;
-    assert_eq!(second.query(&update_1).await, ["11"]);
-    second.query("COMMIT").await;
-    write.await;
+    second
+        .expect_error(&update_1, SqlState::DEADLOCK_DETECTED)
+        .await;
+    assert_eq!(write.await, ["21"]);
     assert_eq!(
         second.query("SELECT value FROM account").await,
         ["11", "21", "30"]

@@ -7,6 +7,7 @@ use futures::future::join_all;
 use tenure_protocol::{ConcurrencyControl, SqlState};
 use tokio::time::Instant;
 
+use crate::moves::hand_off;
 use crate::optimistic::{INCREMENT, SELECT_FIRST, create_fixture};
 use crate::support::*;
 
@@ -173,10 +174,12 @@ async fn read_after_an_update_is_predicted_apart_from_the_same_read_after_an_ins
     }
     for (sql, is_exclusive) in [(&after_insert, true), (&after_update, false)] {
         client.query(sql).await;
-        let result = other
-            .try_query(&format!("{SELECT_FIRST} FOR SHARE NOWAIT"))
-            .await;
+        other.timeouts.lock_ms = 1000;
+        let result = other.try_query(&format!("{SELECT_FIRST} FOR SHARE")).await;
         assert_eq!(result.is_err(), is_exclusive, "{sql}");
+        other
+            .query(&format!("{SELECT_FIRST} FOR UPDATE NOWAIT"))
+            .await;
         client.query("ROLLBACK").await;
     }
 }
@@ -202,4 +205,52 @@ async fn read_keeps_waiting_while_the_holder_advances_in_another_queue() {
         client.query("COMMIT").await;
     };
     join_all((4..20).map(run_session)).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn predicted_lock_causes_no_error() {
+    let read_after_write = format!("BEGIN;; INSERT INTO file DEFAULT VALUES;; {SELECT_FIRST}");
+    for sql in [BEGIN_READING, &read_after_write, INCREMENT] {
+        for is_moved in [false, true] {
+            let fixture = create_fixture(ConcurrencyControl::Hybrid).await;
+            let [mut holder, mut other] = fixture.connect();
+            holder.query(BEGIN_READING).await;
+            if is_moved {
+                hand_off(&fixture, [&mut holder, &mut other]);
+            }
+            other.timeouts.lock_ms = 20;
+            assert_eq!(measure_wait(&mut other, sql).await.as_millis(), 20, "{sql}");
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn range_that_is_read_and_then_inserted_into_queues_once_that_is_learned() {
+    for index in ["SELECT 1", "CREATE INDEX ON comment(post, number)"] {
+        for aggregate in ["count(*)", "coalesce(max(number), 0)"] {
+            let schema = format!("CREATE TABLE comment(post int, number int);; {index}");
+            let mut clients: [_; 8] = Fixture::create(&schema).await.connect();
+            let add_comments = async |client: &mut Client| {
+                for _ in 0..10 {
+                    let sql = format!("BEGIN;; SELECT {aggregate} + 1 FROM comment WHERE post = 1");
+                    let insert = format!(
+                        "INSERT INTO comment VALUES (1, {})",
+                        client.query(&sql).await[0]
+                    );
+                    for sql in [&insert, "COMMIT"] {
+                        tokio::time::sleep(Duration::from_millis(10)).await;
+                        client.query(sql).await;
+                    }
+                }
+            };
+            add_comments(&mut clients[0]).await;
+            join_all(clients.iter_mut().map(add_comments)).await;
+            assert_eq!(
+                clients[0]
+                    .query("SELECT count(DISTINCT number) FROM comment")
+                    .await,
+                ["90"]
+            );
+        }
+    }
 }

@@ -63,8 +63,9 @@ pub(super) struct Owner {
     pub wait: Option<Wait>,
     /// The outcome of the last wait, until the session takes it.
     pub outcome: Option<WaitOutcome>,
-    /// The sessions that a deadlock has allowed to ignore this one's read locks and delayed writes.
-    pub exempt_sessions: Vec<SessionId>,
+    /// The sessions whose writes (true) ignore this one's read locks, or whose reads (false) ignore its
+    /// delayed writes.
+    pub exempt_sessions: Vec<(SessionId, bool)>,
 }
 
 impl Owner {

@@ -38,7 +38,7 @@ impl LockTable {
 
     /// Returns another session whose read lock covers `write`.
     pub fn find_reader(&self, session: SessionId, write: &RowWrite) -> Option<SessionId> {
-        let is_relevant = |(holder, _)| holder != session && !self.is_exempt(session, holder);
+        let is_relevant = |(holder, _)| holder != session && !self.is_exempt(session, holder, true);
         self.read_locks
             .find_affected(write, is_relevant)
             .map(|(holder, _)| holder)
@@ -69,7 +69,7 @@ impl LockTable {
     ) -> Option<LockRequest> {
         let (writer, _) = self.delayed_writes.iter().find(|(writer, writes)| {
             **writer != session
-                && !self.is_exempt(session, **writer)
+                && !self.is_exempt(session, **writer, false)
                 && writes.iter().any(|it| reads.is_affected_by(it))
         })?;
         Some(LockRequest::new(
@@ -79,16 +79,16 @@ impl LockTable {
         ))
     }
 
-    pub(super) fn is_exempt(&self, session: SessionId, holder: SessionId) -> bool {
+    pub(super) fn is_exempt(&self, session: SessionId, holder: SessionId, is_write: bool) -> bool {
         self.owners
             .get(&holder)
-            .is_some_and(|owner| owner.exempt_sessions.contains(&session))
+            .is_some_and(|owner| owner.exempt_sessions.contains(&(session, is_write)))
     }
 
     /// Returns whether a deadlock has let another session ignore the read locks of `session`.
     pub fn was_deadlocked(&self, session: SessionId) -> bool {
         self.owners
             .get(&session)
-            .is_some_and(|owner| !owner.exempt_sessions.is_empty())
+            .is_some_and(|owner| owner.exempt_sessions.iter().any(|(_, is_write)| *is_write))
     }
 }

@@ -123,7 +123,8 @@ impl LockTable {
     pub fn is_available(&self, session: SessionId, request: &LockRequest) -> bool {
         match &request.target {
             LockTarget::Release(holder) => {
-                self.count_locks_of(*holder) == 0 || self.is_exempt(session, *holder)
+                self.count_locks_of(*holder) == 0
+                    || self.is_exempt(session, *holder, request.mode == LockMode::Write)
             }
             target => {
                 request

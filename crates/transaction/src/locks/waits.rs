@@ -141,10 +141,13 @@ impl LockTable {
     /// Lets `session` go on without the optional lock that it waits for. If that is another session's
     /// read lock or delayed write, it ignores those until that session's transaction ends.
     pub fn abandon_wait(&mut self, session: SessionId) {
+        let is_write = self
+            .find_wait(session)
+            .is_some_and(|wait| wait.request.mode == LockMode::Write);
         if let Some((&LockTarget::Release(holder), _)) = self.find_awaited_lock(session)
             && let Some(owner) = self.owners.get_mut(&holder)
         {
-            owner.exempt_sessions.push(session);
+            owner.exempt_sessions.push((session, is_write));
         }
         self.end_wait(session, WaitOutcome::Abandoned);
     }
