@@ -9,18 +9,19 @@ use tenure_sql::Value;
 use super::Plan;
 use crate::sqlite::{Handle, Statement, StepResult, SystemEnvironment};
 
-pub struct RecheckStatement {
+pub struct RecheckStatement<'a> {
     statement: Statement,
-    column_count: usize,
+    plan: &'a Plan,
+    execution: &'a Execution,
 }
 
 impl Plan {
     /// Runs on a coroutine.
-    pub fn prepare_recheck(
-        &self,
+    pub fn prepare_recheck<'a>(
+        &'a self,
         handle: &Rc<Handle>,
-        execution: &Execution,
-    ) -> Result<RecheckStatement, SqlError> {
+        execution: &'a Execution,
+    ) -> Result<RecheckStatement<'a>, SqlError> {
         let sql = self
             .translation
             .locks
@@ -28,26 +29,28 @@ impl Plan {
             .iter()
             .find_map(|it| it.recheck_query.as_deref());
         let (statement, _) = handle.prepare_client_statement(sql.unwrap_or_default())?;
-        let mut statement = statement.ok_or_else(create_recheck_error)?;
-        self.decode_parameters(
-            execution,
-            statement.get_parameter_count(),
-            &SystemEnvironment,
-            |index, value| statement.bind_parameter(index, value),
-        )?;
+        let statement = statement.ok_or_else(create_recheck_error)?;
         Ok(RecheckStatement {
             statement,
-            column_count: self.columns.len(),
+            plan: self,
+            execution,
         })
     }
 }
 
-impl RecheckStatement {
+impl RecheckStatement<'_> {
     /// Fails if the keys do not determine the row, as in a join with a function.
     pub fn select_row(&mut self) -> Result<Option<Vec<Value<'static>>>, SqlError> {
+        let parameter_count = self.statement.get_parameter_count();
+        self.plan.decode_parameters(
+            self.execution,
+            parameter_count,
+            &SystemEnvironment,
+            |index, value| self.statement.bind_parameter(index, value),
+        )?;
         let mut row = None;
         while self.statement.step()? == StepResult::Row {
-            let values = (0..self.column_count)
+            let values = (0..self.plan.columns.len())
                 .map(|index| self.statement.get_value(index).map(Value::into_owned));
             let values = values.collect::<Result<Vec<_>, _>>()?;
             if *row.get_or_insert_with(|| values.clone()) != values {

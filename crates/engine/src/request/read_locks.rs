@@ -6,22 +6,41 @@ use tenure_transaction::ReadSet;
 
 use super::scope::TransactionScope;
 use super::snapshots::are_reads_current;
+use crate::connection::Plan;
 use crate::locks::{ReadContext, ReadLockOutcome, ReadingStatement};
 use crate::transaction::Restart;
 
 /// A prediction depends only on this many of the last writes.
 const MAX_EXAMINED_WRITE_COUNT: usize = 64;
 
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum StatementKind {
+    PlainQuery,
+    /// Its reads are locked under `optimistic` too.
+    LockingClause,
+    Write,
+}
+
+impl StatementKind {
+    pub fn classify(plan: &Plan) -> Self {
+        match plan.is_read_only {
+            _ if !plan.translation.locks.clauses.is_empty() => Self::LockingClause,
+            true => Self::PlainQuery,
+            false => Self::Write,
+        }
+    }
+}
+
 /// Follows an attempt that made `reads`, before any of its output leaves.
 pub fn lock_attempt_reads(
     scope: &mut TransactionScope<'_>,
     execution: &Execution,
-    is_query: bool,
+    kind: StatementKind,
     reads: &ReadSet,
 ) -> Option<Restart> {
     let (context, locks) = (scope.context, scope.context.get_locks());
     let can_wait = !context.waiter.has_abandoned_read_lock();
-    match request_read_locks(scope, execution, is_query, reads, can_wait) {
+    match request_read_locks(scope, execution, kind, reads, can_wait) {
         ReadLockOutcome::Unlocked => return None,
         ReadLockOutcome::Wait(request) => return Some(Restart::Wait(request)),
         ReadLockOutcome::Locked => {}
@@ -43,10 +62,10 @@ pub fn lock_attempt_reads(
     }
 }
 
-/// Follows a later fetch of a portal, which can neither wait nor restart.
+/// Follows a later fetch of a portal, which can neither wait nor restart. Like a write, it predicts nothing.
 pub fn lock_fetched_reads(scope: &TransactionScope<'_>, execution: &Execution, reads: &ReadSet) {
     if scope.context.has_started_locking() {
-        request_read_locks(scope, execution, true, reads, false);
+        request_read_locks(scope, execution, StatementKind::Write, reads, false);
     }
 }
 
@@ -65,7 +84,7 @@ pub fn can_lock_reads(scope: &TransactionScope<'_>) -> bool {
 fn request_read_locks(
     scope: &TransactionScope<'_>,
     execution: &Execution,
-    is_query: bool,
+    kind: StatementKind,
     reads: &ReadSet,
     can_wait: bool,
 ) -> ReadLockOutcome {
@@ -82,7 +101,7 @@ fn request_read_locks(
     let statement = ReadingStatement {
         sql: &execution.sql,
         reads,
-        is_query,
+        is_query: kind == StatementKind::PlainQuery,
         context: match scope.context.has_started_locking() {
             false => ReadContext::NoWrite,
             true if recent_writes.any(|write| write.old_record.is_some()) => {
@@ -90,7 +109,7 @@ fn request_read_locks(
             }
             true => ReadContext::OnlyInserts,
         },
-        mode: match scope.transaction.is_autocommit {
+        mode: match scope.transaction.is_autocommit || kind == StatementKind::LockingClause {
             true => ConcurrencyControl::Hybrid,
             false => scope.transaction.mode,
         },

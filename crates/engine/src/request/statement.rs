@@ -15,7 +15,7 @@ use super::portal::{
     INITIAL_ROWS_CAPACITY, close_outdated_streams, create_row_limit_error, finish_private_queries,
     get_max_row_count, must_lock_all_rows,
 };
-use super::read_locks::{can_lock_reads, lock_attempt_reads};
+use super::read_locks::{StatementKind, can_lock_reads, lock_attempt_reads};
 use super::scope::TransactionScope;
 use super::snapshots::{advance_snapshot, choose_snapshot, create_update_conflict_error};
 use super::table_locks::lock_tables;
@@ -264,8 +264,12 @@ impl Attempt<'_> {
             && task.get_interrupt().is_none()
             && (!is_autocommit || self.attempts.conflict_count > 0);
         if outcome.restart.is_none() && locks_reads {
-            outcome.restart =
-                lock_attempt_reads(scope, self.execution, options.is_query, &outcome.reads);
+            outcome.restart = lock_attempt_reads(
+                scope,
+                self.execution,
+                StatementKind::classify(self.plan),
+                &outcome.reads,
+            );
         }
         match (outcome.restart.take(), miss) {
             (Some(restart), _) => Err(Stop::Restart(restart)),

@@ -161,7 +161,13 @@ impl<'a> StatementAccess<'a> {
         if !locks.try_acquire(self.session, &request) {
             self.wait_for_lock(request)?;
         }
-        locks.check_memory(self.session)?;
+        match locks.check_memory(self.session) {
+            // Page writes need no locks.
+            Err(_) if self.options.can_restart && self.is_buffered() => {
+                return Err(self.stop_for(Restart::PageWrites { is_oversized: true }));
+            }
+            result => result?,
+        }
         // A duplicate is none if a later commit has deleted it.
         let mode = if mode == LockMode::DuplicateCheck {
             LockMode::KeyShare

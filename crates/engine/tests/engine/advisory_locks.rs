@@ -132,7 +132,7 @@ async fn holder_sees_the_previous_holders_commit_or_gets_no_lock() {
 }
 
 #[tokio::test]
-async fn changed_result_fails_a_lock_call_only_after_another_holder() {
+async fn changed_result_fails_a_lock_call_only_after_another_holders_commit() {
     for is_moved in [false, true] {
         // The last case has more keys than a writer remembers.
         for (other_keys, expected) in [(2..3, "10"), (1..2, "40001"), (1..3000, "40001")] {
@@ -146,7 +146,7 @@ async fn changed_result_fails_a_lock_call_only_after_another_holder() {
             reader.query(&format!("{LOCK};; {UNLOCK}")).await;
             for key in other_keys {
                 other
-                    .query(&format!("SELECT pg_advisory_xact_lock({key})"))
+                    .query(&format!("BEGIN;; SELECT pg_advisory_xact_lock({key});; INSERT INTO file DEFAULT VALUES;; COMMIT"))
                     .await;
             }
             if is_moved {

@@ -356,6 +356,10 @@ async fn lock_random_rows(mut client: Client, grants: &Grants) -> usize {
                     [SqlState::DEADLOCK_DETECTED, UNAVAILABLE].contains(&error.state),
                     "{sql}: {error}"
                 );
+                // The error has rolled back to the savepoint.
+                grants
+                    .borrow_mut()
+                    .retain(|(holder, ..)| *holder != session);
                 Vec::new()
             });
             let conflicts = |(holder, id, is_held_shared): &(u64, String, bool)| {
@@ -410,21 +414,23 @@ async fn aggregates_that_wait_for_one_row_all_get_their_locks() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn batched_updates_take_one_lock_for_each_row() {
-    let fixture = create_jobs(ConcurrencyControl::Hybrid, 60_001).await;
+async fn batched_updates_take_a_bounded_number_of_locks() {
+    let fixture = create_jobs(ConcurrencyControl::Hybrid, 400_000).await;
     let [mut holder, mut other] = fixture.connect();
     holder.query("BEGIN").await;
-    for start in (0..60_000).step_by(5000) {
+    for start in (0..400_000).step_by(5000) {
         let end = start + 5000;
         holder
             .query(&format!(
                 "UPDATE job SET state = 'old' WHERE id > {start} AND id <= {end}"
             ))
             .await;
+        assert!(fixture.database.get_statistics().lock_count < end.min(300_000) + 100);
+        if end == 25_000 {
+            let claim = "SELECT id FROM job ORDER BY id LIMIT 1 FOR UPDATE SKIP LOCKED";
+            assert_eq!(other.query(claim).await, ["25001"]);
+        }
     }
-    assert!(fixture.database.get_statistics().lock_count < 60_100);
-    let claim = "BEGIN;; SELECT id FROM job ORDER BY id LIMIT 1 FOR UPDATE SKIP LOCKED";
-    assert_eq!(other.query(claim).await, ["60001"]);
 }
 
 #[tokio::test(start_paused = true)]
@@ -602,7 +608,7 @@ async fn shared_range_after_a_failed_exclusive_one_excludes_its_rows_through_a_h
     let fixture = create_jobs(ConcurrencyControl::Hybrid, 3).await;
     let [mut holder, mut other] = fixture.connect();
     (holder.timeouts.lock_ms, other.timeouts.lock_ms) = (1000, 1000);
-    other.query(&format_row_lock(1)).await;
+    other.query(&format_row_lock(2)).await;
     holder.query("BEGIN;; SAVEPOINT s").await;
     holder.expect_error(LOCK_VIEW, UNAVAILABLE).await;
     other.query("ROLLBACK").await;
