@@ -159,6 +159,7 @@ impl TransactionExporter {
             lock_table: self.locks.export_image(&locks.get_table()),
             advisory_locks,
             late_readers,
+            sequences: shared.get_sequences().export_state(),
             transit_snapshots: shared
                 .transit_snapshots
                 .borrow()

@@ -122,12 +122,17 @@ impl TransactionImage {
         let mut page_writes = None;
         if let Some((changes, stamps)) = self.page_writes {
             let head_lsn = shared.store.get_head().lsn;
+            let was_bypassed = !shared.get_sequences().mark_pages.is_empty();
             (snapshot
                 .as_ref()
-                .filter(|it| it.get_version().lsn == head_lsn))
+                .filter(|it| it.get_version().lsn == head_lsn || was_bypassed))
             .ok_or_else(|| create_error("has private pages of an earlier version"))?
             .replace_private_pages(staged.pages.into_pages(&stamps)?);
-            let guard = shared.get_locks().write_lock.try_acquire(session);
+            let guard = shared
+                .get_locks()
+                .write_lock
+                .try_acquire(session)
+                .inspect(|it| it.allow_bypass());
             page_writes = Some(PageWrites {
                 changes,
                 _write_guard: guard.ok_or_else(|| create_error("cannot get the write lock"))?,

@@ -57,6 +57,7 @@ impl Database {
         for session in part.late_readers {
             shared.get_locks().release_transaction_locks(session);
         }
+        *shared.get_sequences() = part.sequences;
         for image in part.transactions {
             let transaction = staged.transactions.remove(&image.session);
             self.install_image(image, part.head, transaction.unwrap_or_default())?;

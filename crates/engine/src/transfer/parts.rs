@@ -13,6 +13,7 @@ use crate::database::Shared;
 use crate::interface::{EngineError, create_transfer_error};
 use crate::locks::{AdvisoryLocks, LocksImage};
 use crate::pages::{LastWrittenLsns, PageVersion, Version};
+use crate::sequences::Sequences;
 
 /// Starts each value, and is followed by the version of its encoding.
 const VERSION_MARKER: [u8; 2] = [0x80, 0x00];
@@ -51,6 +52,7 @@ pub(super) struct FinalPart {
     pub late_readers: Vec<SessionId>,
     /// See [`Shared::transit_snapshots`].
     pub transit_snapshots: Vec<(SessionId, Lsn)>,
+    pub sequences: Sequences,
 }
 
 /// A transaction whose read outlasted the freeze.

@@ -119,6 +119,8 @@ impl Database {
         check_no_transaction(self.list_open_transactions().len())?;
         let mut part = FinalPart::default();
         part.header.head = self.shared.store.get_head();
+        let sequences = self.shared.get_sequences().export_state();
+        part.id_floors.active = sequences.counters.export_floors().collect();
         for (session, slot) in self.shared.sessions.borrow().iter() {
             if let SessionSlot::Idle(state) = slot
                 && let AdvisoryLocks {
@@ -156,6 +158,10 @@ impl Database {
         check_no_transaction(header.transaction_count)?;
         self.check_final_head(header.head)?;
         let part: FinalPart = postcard::from_bytes_exact(bytes).map_err(create_transfer_error)?;
+        self.shared
+            .get_sequences()
+            .counters
+            .import_floors(part.id_floors.active);
         let releases = ReleaseHistory::start_at(header.head.content_lsn);
         self.shared.get_locks().advisory_releases.replace(releases);
         let convert_locks = |(session, SessionLocks { id, locks })| {
