@@ -138,6 +138,16 @@ impl Locks {
             .contains_key(&session)
     }
 
+    /// Returns whether `session` excludes all writers, some of which have not resumed since a freeze. They
+    /// get the database together, so only the order in which they run again is their order of arrival.
+    pub fn has_suspended_writers(&self, session: SessionId) -> bool {
+        let has_suspended_step = || !self.state.borrow().timeouts.suspended_steps.is_empty();
+        has_suspended_step() && self.holds_database_lock(session, true) && {
+            self.update_state(LockState::expire_suspended_steps);
+            has_suspended_step()
+        }
+    }
+
     pub fn get_position(&self, session: SessionId) -> LockPosition {
         self.get_table().get_position(session)
     }

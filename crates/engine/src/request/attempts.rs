@@ -98,9 +98,10 @@ impl Attempts {
             Stop::Miss(miss) => {
                 self.miss_count += 1;
                 scope.release_connection();
-                task.wait(context.shared.store.load_page(miss))
-                    .await?
-                    .map(drop)
+                let started_at = tokio::time::Instant::now();
+                task.wait(context.shared.store.load_page(miss)).await??;
+                task.progress.record_page_wait(started_at);
+                Ok(())
             }
             Stop::Restart(Restart::Wait(request)) => {
                 context.suspend_if_frozen()?;

@@ -86,6 +86,7 @@ fn find_changes(
         && transaction.deferred_checks.is_empty()
         && (1..=MAX_BATCH_BUFFER_SIZE).contains(&size)
         && !locks.has_suspended_step(*id)
+        && !locks.has_suspended_writers(*id)
         && !locks.get_table().is_overtaken(*id)
         && !(transaction.is_serializable() && has_changed_reads());
     let changes = is_batchable.then(|| Vec::from_iter(transaction.buffer.iter_changes()))?;

@@ -273,8 +273,9 @@ async fn advance_stream(
         None => {
             let task = &scope.context.task;
             let stream = task.run_without_deadline(open_stream(scope, query)).await?;
-            // It counts again with this step.
-            query.definition.run_time = Duration::ZERO;
+            // The end of the step adds this time again.
+            let run_time = &mut query.definition.run_time;
+            *run_time = run_time.saturating_sub(task.progress.get_run_time());
             stream
         }
     };

@@ -5,6 +5,7 @@
 
 use std::collections::hash_map::Entry;
 use std::rc::Rc;
+use std::time::Duration;
 
 use tenure_protocol::statement::{Output, PragmaSet, Reply, Request, SchemaId, SessionState, Step};
 use tenure_protocol::{SessionId, SqlError, SqlState};
@@ -19,6 +20,8 @@ use crate::memory::{MIN_RESERVED_SIZE, Reservation};
 use crate::session::{Session, SessionSlot};
 use crate::task::{Interrupt, Task, is_suspension_error};
 use crate::{Completion, OutputSink};
+
+const RESUMPTION_POLL_INTERVAL: Duration = Duration::from_millis(1);
 
 pub async fn execute_request(
     shared: &Shared,
@@ -176,6 +179,15 @@ impl<'a> RunningRequest<'a> {
         if self.session.transaction.is_some() {
             task.has_priority
                 .set(self.context.get_locks().is_awaited(*session));
+        }
+        while self.context.get_locks().has_suspended_writers(*session)
+            && request
+                .steps
+                .iter()
+                .any(|it| matches!(it, Step::Commit | Step::Rollback))
+            && task.get_interrupt().is_none()
+        {
+            Box::pin(tokio::time::sleep(RESUMPTION_POLL_INTERVAL)).await;
         }
         let size = request.steps.iter().map(measure_step).sum();
         let reservation = (size >= MIN_RESERVED_SIZE)

@@ -35,7 +35,7 @@ async fn commit_after_a_handoff_repeats_no_statement() {
         "SELECT sum(value) FROM item",
         "INSERT INTO file DEFAULT VALUES",
     );
-    let copy = "INSERT INTO file(data) SELECT max(padding) FROM item";
+    let copy = "INSERT INTO file(data) SELECT zeroblob(max(value)) FROM item";
     client
         .query(&format!("BEGIN;; {report};; {copy};; {report}"))
         .await;

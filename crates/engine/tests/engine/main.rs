@@ -31,6 +31,7 @@ mod locks;
 mod long_loops;
 mod many_statements;
 mod memory_limits;
+mod move_schedules;
 mod moves;
 mod neighbours;
 mod optimistic;

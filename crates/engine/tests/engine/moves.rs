@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use futures::stream::{FuturesUnordered, StreamExt};
 use tenure_engine::{BlockReason, Blocker, Database, DatabaseConfig, EngineError};
-use tenure_protocol::{ConcurrencyControl, SqlState};
+use tenure_protocol::{ConcurrencyControl, IsolationLevel, SqlState};
 
 use crate::optimistic::{INCREMENT, SELECT_FIRST, create_fixture};
 use crate::predictions::measure_wait;
@@ -68,13 +68,17 @@ async fn transaction_continues_after_each_of_several_moves() {
 
 #[tokio::test]
 async fn moved_transaction_stays_at_its_snapshot() {
-    for begin in [
-        "BEGIN READ ONLY",
-        "BEGIN",
-        "BEGIN;; DELETE FROM account WHERE id = 3",
+    for (level, begin) in [
+        (IsolationLevel::Serializable, "BEGIN READ ONLY"),
+        (IsolationLevel::Serializable, "BEGIN"),
+        (
+            IsolationLevel::RepeatableRead,
+            "BEGIN;; DELETE FROM account WHERE id = 3",
+        ),
     ] {
         let fixture = create_fixture(ConcurrencyControl::Optimistic).await;
         let [mut client, mut other] = fixture.connect();
+        client.state.isolation.database = level;
         client.query(begin).await;
         assert_eq!(
             open_cursor(&mut client, "SELECT value FROM account").await,
@@ -168,7 +172,7 @@ async fn reader_keeps_the_schema_of_its_snapshot() {
 }
 
 #[tokio::test]
-async fn reader_without_a_log_conflicts_only_with_a_write_to_its_pages() {
+async fn reader_conflicts_only_with_a_write_to_what_it_read() {
     for (write, expected_error) in [
         ("INSERT INTO event DEFAULT VALUES", None),
         (INCREMENT, Some(CONFLICT)),
@@ -176,7 +180,6 @@ async fn reader_without_a_log_conflicts_only_with_a_write_to_its_pages() {
         let fixture = create_fixture(ConcurrencyControl::Hybrid).await;
         let [mut client, mut other] = fixture.connect();
         client.query("BEGIN;; SELECT * FROM account").await;
-        fill_log(&mut client).await;
         other.query(write).await;
         hand_off(&fixture, [&mut client]);
         let result = client.try_query(&format!("{INCREMENT};; COMMIT")).await;
@@ -199,12 +202,15 @@ async fn warm_successor_serves_older_snapshots_without_a_fetch() {
         &fixture.database,
         "BEGIN;; DELETE FROM account WHERE id = 3",
     );
+    for client in [&mut early, &mut late] {
+        client.state.isolation.database = IsolationLevel::RepeatableRead;
+    }
     early.query(begin).await;
     other.query(INCREMENT).await;
     let (candidate, mut exporter) = (open_candidate(&fixture), writer.create_exporter());
     (candidate.install_pages(writer.copy_cached_pages(&writer.list_hot_pages(100)))).unwrap();
     send_ahead(&mut exporter, &candidate, usize::MAX);
-    late.query(begin).await;
+    late.query("BEGIN;; DELETE FROM account WHERE id = 2").await;
     other.query(INCREMENT).await;
     writer.try_freeze().unwrap();
     fixture.storage.apply_new_records(&candidate);
@@ -299,7 +305,7 @@ async fn suspended_request_resumes_at_the_step_that_waited() {
             format!(
                 "BEGIN;; INSERT INTO event DEFAULT VALUES;; {INCREMENT};; COMMIT;; {SELECT_FIRST}"
             ),
-            3,
+            2,
         ),
         (
             format!(
@@ -528,15 +534,15 @@ async fn what_cannot_move_postpones_the_freeze_and_stops_nobody() {
     client.query("BEGIN;; CREATE TEMP TABLE t(x)").await;
     assert_postponed(BlockReason::TempWrites).await;
     client.query(&format!("ROLLBACK;; {LOCK_FIRST}")).await;
-    fill_log(&mut client).await;
+    let insert = "INSERT INTO file(data) VALUES (zeroblob(25000000))";
+    client.query(&[insert; 3].join(";;")).await;
     assert_postponed(BlockReason::LargeTransaction).await;
     client.query("COMMIT").await;
     assert_eq!(fixture.database.try_freeze(), Ok(Vec::new()));
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "the later waiter got the lock first")]
-async fn known_issue_waiter_keeps_its_turn_if_a_freeze_follows_its_grant() {
+async fn waiter_keeps_its_turn_if_a_freeze_follows_its_grant() {
     let fixture = create_fixture(ConcurrencyControl::Hybrid).await;
     let [mut holder, mut first, mut second] = fixture.connect();
     let sql = format!("{SELECT_FIRST} FOR UPDATE;; {INCREMENT};; COMMIT");

@@ -1,6 +1,6 @@
 //! Copies a lock table to another writer, the long lists of acquisitions ahead of the rest.
 //!
-//! The importer repeats each session's required acquisitions. Those of different sessions are from
+//! The importer repeats each session's acquisitions. Those of different sessions are from
 //! different moments and may conflict, so its table is usable only after the final image.
 
 use rustc_hash::FxHashMap;
@@ -9,7 +9,7 @@ use tenure_protocol::SessionId;
 
 use super::lock::Lock;
 use super::owner::{Acquisition, Owner};
-use super::{LockKind, LockTable, LockTarget};
+use super::{LockKind, LockMode, LockTable, LockTarget};
 use crate::{LogSuffix, RowWrite};
 
 #[derive(Default, Serialize, Deserialize)]
@@ -20,6 +20,8 @@ pub struct LockTableImage {
     delta: LockDelta,
     /// Without their `acquisitions`.
     owners: Vec<(SessionId, Owner)>,
+    /// The optional locks among the acquisitions that their sessions no longer hold.
+    revoked_locks: Vec<(SessionId, LockTarget, LockMode)>,
     /// The locks that the acquisitions do not determine.
     locks: Vec<(LockTarget, Lock)>,
     delayed_writes: FxHashMap<SessionId, Vec<RowWrite>>,
@@ -83,6 +85,7 @@ impl LockExporter {
             owners: (table.owners.iter())
                 .map(|(id, owner)| (*id, copy_owner(owner)))
                 .collect(),
+            revoked_locks: table.list_revoked_locks(),
             locks: (table.locks.iter())
                 .filter(|(target, lock)| {
                     matches!(target, LockTarget::Release(_))
@@ -97,7 +100,7 @@ impl LockExporter {
 
 impl Lock {
     fn is_determined_by_acquisitions(&self) -> bool {
-        let other_kinds = [LockKind::Session, LockKind::Optional, LockKind::Predicted];
+        let other_kinds = [LockKind::Session, LockKind::Predicted];
         self.waiters.is_empty()
             && !self.is_stalled
             && (self.holders.iter()).all(|holder| {
@@ -138,9 +141,32 @@ impl LockTable {
                 self.repeat_acquisition(session, acquisition);
             }
         }
+        for (session, target, mode) in image.revoked_locks {
+            self.update_lock(&target, |lock| {
+                lock.remove_mode(session, Some(mode), LockKind::Optional)
+            });
+        }
         self.locks.extend(image.locks);
         self.delayed_writes = image.delayed_writes;
         self.check_consistency()
+    }
+
+    fn list_revoked_locks(&self) -> Vec<(SessionId, LockTarget, LockMode)> {
+        let mut revoked_locks = Vec::new();
+        for (&session, owner) in &self.owners {
+            for acquisition in &owner.acquisitions {
+                if let Acquisition::Lock(target, mode, LockKind::Optional) = acquisition
+                    && !(self
+                        .locks
+                        .get(target)
+                        .and_then(|lock| lock.find_holder(session)))
+                    .is_some_and(|holder| holder.get_modes(LockKind::Optional).contains(*mode))
+                {
+                    revoked_locks.push((session, target.clone(), *mode));
+                }
+            }
+        }
+        revoked_locks
     }
 
     fn repeat_acquisition(&mut self, session: SessionId, acquisition: Acquisition) {
@@ -148,10 +174,14 @@ impl LockTable {
             Acquisition::Read(read, kind) => {
                 self.read_locks.insert((**read).clone(), (session, *kind));
             }
-            Acquisition::Lock(target, mode, kind @ LockKind::Transaction) => {
+            Acquisition::Lock(
+                target,
+                mode,
+                kind @ (LockKind::Transaction | LockKind::Optional),
+            ) => {
                 (self.locks.entry(target.clone()).or_default()).add_mode(session, *mode, *kind);
             }
-            // It may have been revoked, which only the image tells.
+            // The image has the whole lock.
             Acquisition::Lock(..) => {}
         }
         self.record_acquisition(session, acquisition);
