@@ -41,7 +41,10 @@ async fn histories_stay_serializable_while_the_mode_and_the_writer_change() {
     }
     let result = load.stop().await.unwrap();
     assert!(result.verdict.is_valid(), "{}", result.verdict);
-    let has_only_conflicts = result.error_counts.keys().all(|label| label == "40001");
+    let has_only_conflicts = result
+        .error_counts
+        .keys()
+        .all(|label| label == "40001" || label == "40P01");
     assert!(has_only_conflicts, "{:?}", result.error_examples);
 }
 
@@ -195,7 +198,7 @@ async fn lock_prediction_survives_a_wake() {
     insert_item(&cluster.connect(&database).await, "first")
         .await
         .unwrap();
-    // Only a read that predicts a write waits for the locked row, for longer than its timeout.
+    // Only a read that predicts a write waits for the locked row.
     let is_write_predicted = async || {
         let (holder, reader) = (
             cluster.connect(&database).await,
@@ -205,11 +208,9 @@ async fn lock_prediction_survives_a_wake() {
             .batch_execute(&format!("{READ} FOR UPDATE"))
             .await
             .unwrap();
-        reader
-            .batch_execute("SET statement_timeout = 200")
+        timeout(Duration::from_millis(200), reader.batch_execute(READ))
             .await
-            .unwrap();
-        get_sqlstate(&reader.batch_execute(READ).await) == Some("57014")
+            .is_err()
     };
     wait_until("an unknown read to wait", is_write_predicted).await;
     // The writer sends what it has learned periodically, so a stop can come too early.

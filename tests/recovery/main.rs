@@ -23,6 +23,7 @@ mod nodes;
 mod operator;
 mod outdated_stores;
 mod rehearsal;
+mod released_handoffs;
 mod released_stores;
 mod released_upgrade;
 mod replaced_acceptors;

@@ -10,10 +10,7 @@ use crate::disasters::*;
 use crate::ledger::Ledger;
 use crate::operator::{expect_success, wait_for_log, wait_for_node_list};
 use crate::stopped_upgrades::{start_version_3_cluster, upgrade_stopped_cluster};
-use crate::support::{
-    RELEASED_TENURE, TENURE, TestCluster, get_sqlstate, query_integer, stop_error_free_load,
-    wait_until,
-};
+use crate::support::{RELEASED_TENURE, TENURE, TestCluster, stop_error_free_load, wait_until};
 use crate::upgrades::replace_process;
 
 #[tokio::test]
@@ -40,6 +37,8 @@ async fn a_released_cluster_is_upgraded_under_load_without_a_client_error() {
     let mut ids = Vec::from_iter(cluster.manifest.nodes.iter().map(|node| node.id.clone()));
     for executable in [TENURE, RELEASED_TENURE, TENURE] {
         cluster.install_executable(executable);
+        // The gateways go first in an upgrade, and last in a rollback.
+        ids.sort_by_key(|id| id.starts_with("gateway") != (executable == TENURE));
         for id in &ids {
             replace_process(&cluster, id, None).await;
             load.wait_for_commits(25).await.unwrap();
@@ -105,57 +104,6 @@ async fn disk_from_before_an_earlier_releases_restore_does_not_join() {
     cluster.kill_node(&ids[2]).await;
     ledger.assert_complete(&cluster).await;
     created.assert_complete(&cluster).await;
-}
-
-/// After `setup_sql`, runs `begin_sql` and an insert on a writer of the last release, and commits on one
-/// of this build. Then does the same in the other direction.
-async fn assert_open_insert_survives_upgrade(setup_sql: &str, begin_sql: &str) {
-    let mut cluster = TestCluster::new(&["--no-restart", "--compute", "small=2"], &[]);
-    cluster.install_executable(RELEASED_TENURE);
-    cluster.start_again().await;
-    let database = cluster.create_database("shop", json!({})).await;
-    let session = cluster.connect(&database).await;
-    let schema = format!("CREATE TABLE item (id serial PRIMARY KEY, price int); {setup_sql}");
-    session.batch_execute(&schema).await.unwrap();
-    cluster.install_executable(TENURE);
-    // The drain leaves the writer on compute-small-1.
-    replace_process(&cluster, "compute-small-2", None).await;
-
-    for _ in 0..2 {
-        session.batch_execute(begin_sql).await.unwrap();
-        let insert = "INSERT INTO item (price) VALUES (1) RETURNING id";
-        let returned_id = query_integer(&session, insert).await.unwrap();
-        cluster.move_writer("shop").await;
-        let result = session.batch_execute("COMMIT").await;
-        assert!(result.is_ok(), "COMMIT got {:?}", get_sqlstate(&result));
-        let stored_id = query_integer(&session, "SELECT max(id) FROM item").await;
-        assert_eq!(stored_id.unwrap(), returned_id);
-    }
-}
-
-#[tokio::test]
-async fn an_open_insert_survives_an_upgrade() {
-    assert_open_insert_survives_upgrade("", "BEGIN").await;
-}
-
-#[tokio::test]
-async fn open_insert_with_a_before_trigger_survives_an_upgrade() {
-    for column in ["price", "id"] {
-        let trigger = format!(
-            "CREATE TRIGGER check_item BEFORE INSERT ON item
-             BEGIN SELECT RAISE(ABORT, 'zero') WHERE NEW.{column} = 0; END"
-        );
-        assert_open_insert_survives_upgrade(&trigger, "BEGIN").await;
-    }
-}
-
-#[tokio::test]
-async fn open_insert_after_a_skipped_row_survives_an_upgrade() {
-    assert_open_insert_survives_upgrade(
-        "CREATE UNIQUE INDEX ON item (price) WHERE price = 0; INSERT INTO item VALUES (1, 0)",
-        "BEGIN IMMEDIATE; INSERT INTO item VALUES (1000, 0) ON CONFLICT DO NOTHING",
-    )
-    .await;
 }
 
 /// Loses the catalog while only the controllers are upgraded, and expects their restore to fail.

@@ -168,6 +168,8 @@ impl Database {
         };
         (database.shared.get_locks().predictions)
             .replace(Predictions::from_hints(&image.writer_hints));
+        // The transaction of a late read can bring an older snapshot.
+        (database.shared.get_locks().commits.borrow_mut()).remove_before(image.lsn);
         database.install_pages(image.pages)?;
         Ok(database)
     }

@@ -1,5 +1,7 @@
 # Handing off with open transactions
 
+Superseded by [moving transactions as data](transactions-as-data.md).
+
 ## Problem
 
 The freeze waited for every open transaction, so its length was set by the slowest client: up to 5 s,

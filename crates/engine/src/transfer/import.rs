@@ -4,7 +4,7 @@ use std::rc::Rc;
 
 use rustc_hash::FxHashMap;
 use tenure_protocol::SessionId;
-use tenure_transaction::LockTable;
+use tenure_transaction::{CommitIndex, LockTable};
 
 use super::delta::StagedTransaction;
 use super::image::TransactionImage;
@@ -27,6 +27,7 @@ pub(crate) struct StagedTransactions {
     incomplete_batch: Vec<u8>,
     transactions: FxHashMap<SessionId, StagedTransaction>,
     lock_table: LockTable,
+    commits: CommitIndex,
     /// They make the cache keep the page versions that the transactions read.
     snapshots: Vec<Rc<Snapshot>>,
 }
@@ -50,6 +51,7 @@ impl Database {
             self.stage_part(&mut staged, remainder)?;
         }
         self.stage_batch(&mut staged, part.batch)?;
+        shared.get_locks().commits.replace(staged.commits);
         (staged.lock_table.import_image(part.lock_table))
             .and_then(|()| shared.get_locks().import(part.locks, staged.lock_table))
             .map_err(create_transfer_error)?;
@@ -146,7 +148,7 @@ impl Database {
                 .or_default()
                 .apply_delta(delta, account)?;
         }
-        let mut commits = self.shared.get_locks().commits.borrow_mut();
+        let commits = &mut staged.commits;
         (batch.commits.map_or(Ok(()), |delta| commits.import(delta)))
             .and_then(|()| staged.lock_table.import_delta(batch.locks))
             .map_err(create_transfer_error)?;

@@ -268,10 +268,10 @@ impl Session {
         // A cancel or a timeout must not wait for a writer.
         if state != SqlState::QUERY_CANCELED
             && self.state.transaction.is_some()
-            && self.savepoints.names.is_empty()
+            && self.transaction != Transaction::Failed
         {
-            // A step that fails makes the writer release the transaction's locks. Unlike a rollback, it
-            // keeps the savepoints of a session from the last release, which are not listed here.
+            // The error is the gateway's own. A step that fails makes the writer release the locks since
+            // the last savepoint, or else all of them.
             let limit = RowLimit {
                 cursor: CursorId::UNUSED,
                 row_count: 0,
