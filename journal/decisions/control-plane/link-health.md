@@ -1,5 +1,7 @@
 # Judging health by links
 
+Superseded in the choice of links by [sampled links](sampled-links.md).
+
 ## Problem
 
 A node was healthy if it answered the leader. Requests use other links, so a handoff could complete to a

@@ -14,6 +14,8 @@ use super::{LinkEstimate, ROUND_INTERVAL, RoundTrip, choose_relay};
 pub const PING_TIMEOUT: Duration = Duration::from_secs(2);
 /// A healthy link is pinged once in this many rounds, and any other in each.
 const HEALTHY_PING_PERIOD: u64 = 2;
+/// The period of a healthy link that is pinged only as a sample.
+const SAMPLE_PING_PERIOD: u64 = 6;
 /// No path to the leader is advised once it, or the leader's probe, has been silent for this long.
 const MAX_LEADER_SILENCE: Duration = Duration::from_millis(500);
 /// Without a leader for this long, the node itself decides when a fault has ended.
@@ -87,10 +89,20 @@ impl LinkMonitor {
         if std::mem::replace(&mut self.needs_relay, needs_relay) != needs_relay {
             self.update_links();
         }
-        let is_full_round = self.round_count.is_multiple_of(HEALTHY_PING_PERIOD);
+        // The directory may include this node.
+        let is_sampling = self.directory.peers.len() > self.plan.peers.len() + 1;
         let start_ping = |(peer, estimate): &mut (Peer, LinkEstimate)| {
             estimate.begin_round();
-            let is_due = is_full_round || !estimate.is_healthy() || !estimate.is_answering();
+            let is_in_use =
+                self.use_rounds.contains_key(&peer.id) || self.plan.leader.as_ref() == Some(peer);
+            let period = if is_sampling && !is_in_use {
+                SAMPLE_PING_PERIOD
+            } else {
+                HEALTHY_PING_PERIOD
+            };
+            let is_due = self.round_count.is_multiple_of(period)
+                || !estimate.is_healthy()
+                || !estimate.is_answering();
             (is_due && estimate.start_ping()).then(|| peer.address.clone())
         };
         self.links.iter_mut().filter_map(start_ping).collect()
