@@ -139,6 +139,13 @@ impl Session {
     }
 
     fn reset(&mut self) {
+        let sql = "SELECT quote_ident(nspname) FROM pg_namespace WHERE oid >= 16384 AND nspname !~ '^pg_'";
+        for name in self.run_command(sql).rows.concat().into_iter().flatten() {
+            self.run_command(&format!(
+                "DROP SCHEMA {} CASCADE",
+                String::from_utf8_lossy(&name)
+            ));
+        }
         for kind in ["view", "table"] {
             let names = self.list_relations(kind).join(", ");
             if !names.is_empty() {

@@ -60,7 +60,7 @@ pub use prefetch::Prefetch;
 pub use release::ReleasedMemory;
 pub use sqlite::initialize_sqlite;
 pub use sqlite::{
-    confine_definition, convert_result, convert_value, enable_key_queue, keeps_stored_forms,
-    load_schema_with_limits, register_dialect_functions,
+    StaticEnvironment, confine_definition, convert_result, convert_value, enable_key_queue,
+    keeps_stored_forms, load_schema_with_limits, register_dialect_functions, register_row_source,
 };
 pub use transfer::{TempExporter, TempImporter, TempPart, TransactionExporter};

@@ -107,6 +107,10 @@ pub struct Task {
     /// The request's. A replay resets `state` to that of an earlier request.
     pub time_zone: TimeZoneId,
     pub interval_style: IntervalStyle,
+    /// Those of the statement that is running.
+    pub settings: RefCell<tenure_protocol::statement::Settings>,
+    /// The connection from which SQL functions read the catalog.
+    pub handle: RefCell<std::rc::Weak<crate::sqlite::Handle>>,
     pub trace: Trace,
     pub progress: StepProgress,
     /// Set while `SKIP LOCKED` skips the rows that this session cannot lock in this mode.
@@ -168,6 +172,8 @@ impl Task {
             state: Cell::new(state),
             time_zone: state.time_zone,
             interval_style: state.interval_style,
+            settings: RefCell::default(),
+            handle: RefCell::default(),
             trace: Trace::default(),
             progress: StepProgress::default(),
             skipping_locker: Cell::new(None),

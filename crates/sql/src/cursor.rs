@@ -1,13 +1,11 @@
 //! A token cursor for the statements that SQLite's grammar lacks.
 
 use tenure_protocol::SqlError;
-use tenure_protocol::statement::TypeOid;
 
-use crate::errors::{create_syntax_error, create_type_error};
+use crate::errors::create_syntax_error;
 use crate::identifier::Identifier;
 use crate::lexer::{Kind, Lexer, Token};
 use crate::quoting::{decode_string, unquote_text};
-use crate::types::{find_array_type, find_type};
 
 #[derive(Clone, Debug)]
 pub(crate) struct Cursor<'a> {
@@ -228,26 +226,5 @@ impl<'a> Cursor<'a> {
             return Err(self.create_error());
         }
         Ok(&self.sql[start..self.consumed_end])
-    }
-
-    /// Consumes a PostgreSQL type name with its modifiers, such as `timestamp(3) with time zone`.
-    pub fn take_type(&mut self) -> Result<TypeOid, SqlError> {
-        self.accept_any(&["pg_catalog .", "\"pg_catalog\" ."]);
-        let mut name = self.take_name()?;
-        self.accept("PRECISION");
-        if self.accept("VARYING") {
-            name.push_str(" varying");
-        }
-        self.take_optional_list(|cursor| cursor.take_if(|token| token.kind == Kind::Number))?;
-        if self.accept("WITH TIME ZONE") {
-            name.push_str("tz");
-        }
-        self.accept("WITHOUT TIME ZONE");
-        let mut type_oid = find_type(&name);
-        if self.accept("[]") {
-            name.push_str("[]");
-            type_oid = type_oid.and_then(find_array_type);
-        }
-        type_oid.ok_or_else(|| create_type_error(&name))
     }
 }

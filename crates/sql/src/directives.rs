@@ -13,7 +13,7 @@ use crate::translate::{DATA_COMMANDS, translate};
 
 /// The statement is translated to nothing, and fails only for a syntax error.
 pub const SYNTAX_CHECK_DIRECTIVE: &str = "/*tenure:syntax_check*/";
-/// The session's `search_path` is empty.
+/// The session's `search_path` is empty. Only cluster version 4 uses it, whose requests have no settings.
 pub const EMPTY_PATH_DIRECTIVE: &str = "/*tenure:empty_path*/";
 
 /// Returns whether `error` comes from a statement's grammar. Some errors of its meaning have the same SQLSTATE.

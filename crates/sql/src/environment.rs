@@ -1,8 +1,13 @@
 //! What functions and codecs need from the engine that runs them.
 
+use std::sync::Arc;
+
 use jiff::tz::TimeZone;
-use tenure_protocol::statement::IntervalStyle;
+use tenure_protocol::statement::{IntervalStyle, Settings};
 use tenure_protocol::{SessionIsolation, SqlError, SqlState};
+
+use crate::types::Type;
+use crate::value::{Row, Value};
 
 /// Applies where the engine sets no limit.
 const MAX_VALUE_SIZE: usize = 64 << 20;
@@ -33,6 +38,21 @@ pub trait Environment {
         SessionIsolation::default()
     }
 
+    /// Returns those of the current statement.
+    fn get_settings(&self) -> Settings {
+        Settings::default()
+    }
+
+    /// Returns the catalog of the schema that the current statement sees.
+    fn get_catalog(&self) -> Result<Arc<dyn SystemCatalog>, SqlError> {
+        Err(create_no_database_error())
+    }
+
+    /// Runs a read-only query in SQLite's dialect, on the current statement's connection.
+    fn query_rows(&self, _sql: &str, _parameters: &[&str]) -> Result<Vec<Row>, SqlError> {
+        Err(create_no_database_error())
+    }
+
     fn fill_random(&self, bytes: &mut [u8]);
 
     /// Lets other work run, and fails if the statement is interrupted. A `cost` of 1 is about that of
@@ -45,6 +65,66 @@ pub trait Environment {
     fn check_value_size(&self, size: usize) -> Result<(), SqlError> {
         check_size_limit(size, MAX_VALUE_SIZE)
     }
+}
+
+pub const SESSION_AUTHORIZATION: &str = "session_authorization";
+
+impl dyn Environment + '_ {
+    /// A database's one user has the database's name, unless the client has logged in with another.
+    pub(crate) fn get_user_name(&self) -> String {
+        self.get_settings()
+            .get(SESSION_AUTHORIZATION)
+            .map_or_else(|| self.get_database_name(), str::to_owned)
+    }
+}
+
+/// What codecs, functions and row sources read from the result of [`load_catalog`](crate::load_catalog).
+pub trait SystemCatalog: Send + Sync {
+    /// Returns the OID that `name` denotes as a value of the `reg*` type `data_type`.
+    fn resolve_name(
+        &self,
+        data_type: Type,
+        name: &str,
+        environment: &dyn Environment,
+    ) -> Result<u32, SqlError>;
+
+    /// The inverse of [`Self::resolve_name`]. Returns `None` if no object has `oid`.
+    fn format_name(
+        &self,
+        data_type: Type,
+        oid: u32,
+        environment: &dyn Environment,
+    ) -> Result<Option<String>, SqlError>;
+
+    fn call_function(
+        &self,
+        name: &str,
+        arguments: &[Value<'_>],
+        environment: &dyn Environment,
+    ) -> Result<Value<'static>, SqlError>;
+
+    /// Returns the indexes of a table's rows. With `key`, it may omit those with another value in that column.
+    fn find_rows(
+        &self,
+        table_index: usize,
+        key: Option<(usize, &Value<'_>)>,
+        environment: &dyn Environment,
+    ) -> Result<Vec<u32>, SqlError>;
+
+    fn read_value(
+        &self,
+        table_index: usize,
+        row_index: u32,
+        column_index: usize,
+        environment: &dyn Environment,
+    ) -> Value<'_>;
+}
+
+fn create_no_database_error() -> SqlError {
+    SqlError::new(
+        SqlState::FEATURE_NOT_SUPPORTED,
+        "the catalog cannot be read in this context",
+    )
 }
 
 pub(crate) fn check_size_limit(size: usize, limit: usize) -> Result<(), SqlError> {

@@ -10,6 +10,9 @@ use serde::Serialize;
 
 use crate::schema::truncate_name;
 
+/// PostgreSQL truncates a longer identifier.
+pub(crate) const MAX_NAME_LENGTH: usize = 63;
+
 /// What an object is looked up by. A plain string is compared exactly.
 pub trait LookupName: AsRef<str> {
     fn ignores_case(&self) -> bool {

@@ -110,6 +110,24 @@ impl<'a> Lexer<'a> {
         }
     }
 
+    /// Continues after the bracket that starts `token`, which turns out to be a subscript and not a quoted name.
+    pub fn enter_brackets(&mut self, token: &Token<'a>) -> Token<'a> {
+        (self.offset, self.previous) = (token.start + 1, (Kind::Symbol, "["));
+        Token {
+            kind: Kind::Symbol,
+            text: "[",
+            start: token.start,
+        }
+    }
+
+    /// Like [`Self::enter_brackets`], for the colon of a slice that `token` has taken for a parameter's prefix.
+    pub fn split_colon(&mut self, token: &Token<'a>) -> Token<'a> {
+        Token {
+            text: ":",
+            ..self.enter_brackets(token)
+        }
+    }
+
     #[cold]
     fn is_after_operand(&self) -> bool {
         let is_among = |keywords: &str, text: &str| {

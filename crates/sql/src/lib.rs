@@ -34,20 +34,26 @@ mod pragma;
 mod quoting;
 mod resolve;
 pub mod routines;
+mod row_source;
 pub mod schema;
+mod search_path;
 mod session_state;
 mod set_value;
+pub mod settings;
 mod split;
 mod table_scan;
 mod template;
 mod translate;
 mod tree;
+mod tsv;
+mod type_syntax;
 mod types;
 mod value;
 
 pub use advisory::{
     AdvisoryAction, AdvisoryCall, can_request_lock, has_call_with_effect, has_session_lock_call,
 };
+pub use catalog::load_catalog;
 pub use classify::{
     CommandTag, EngineStatement, Fetch, Statement, TransactionOptions, classify_statement,
     is_schema_statement, truncate_savepoint_name,
@@ -57,14 +63,13 @@ pub use copy::{
     CopyDecoder, CopyEncoder, CopyFormat, CopyOptions, CopyRow, build_copy_column_query, pack_row,
 };
 pub use datetime::{has_zone_history, load_time_zone, parse_time_zone};
-pub use ddl::is_schema_edit;
+pub use ddl::{is_catalog_update, is_schema_edit};
 pub use directives::{EMPTY_PATH_DIRECTIVE, SYNTAX_CHECK_DIRECTIVE, is_grammar_error};
-pub use environment::{Environment, NoEnvironment};
+pub use environment::{Environment, NoEnvironment, SystemCatalog};
 pub use errors::{encode_function_error, is_transient, map_error};
 pub use execute::bind_arguments;
 pub use functions::{
     AGGREGATES, Accumulator, Aggregate, COLLATIONS, Collation, FUNCTIONS, Function, FunctionResult,
-    SERVER_VERSION,
 };
 pub use identifier::LookupName;
 pub use insert::{
@@ -73,10 +78,16 @@ pub use insert::{
 pub use jiff::tz::TimeZone;
 pub use lexer::check_token_count;
 pub use parse::estimate_tree_size;
+pub use row_source::{
+    ROW_SOURCE_ARGUMENT_COUNT, ROW_SOURCE_COLUMN_COUNT, ROW_SOURCE_TABLE, RowCursor,
+    declare_row_source, plan_row_source,
+};
+pub use search_path::{SEARCH_PATH_PARAMETER, SearchPath};
 pub use session_state::{
     SESSION_PRAGMAS, apply_pragma_statement, find_session_pragma, may_create_temp_object,
     parse_pragma_value, set_session_pragma,
 };
+pub use settings::SERVER_VERSION;
 pub use split::split_statements;
 pub use table_scan::{
     CAN_LOCK_ROW_FUNCTION, Comparison, IS_ROW_CHOSEN_FUNCTION, KeyCondition, LockingClause,

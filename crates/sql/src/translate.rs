@@ -8,7 +8,6 @@ use tenure_protocol::statement::{Column, TypeOid};
 use tenure_protocol::{SqlError, SqlState};
 
 use crate::advisory::AdvisoryCall;
-use crate::catalog::{adapt_client_query, check_settings_query};
 use crate::copy::{CopyTarget, build_statement};
 use crate::cursor::Cursor;
 use crate::datetime::ClockLiteral;
@@ -19,6 +18,7 @@ use crate::parse::parse_data_statement;
 use crate::pragma::find_pragma_column_type;
 use crate::resolve::{ParameterCast, Resolver};
 use crate::schema::{ConstraintMode, Schema};
+use crate::search_path::SearchPath;
 use crate::set_value::{SET_VALUE_FUNCTION, translate_set_value};
 use crate::split::split_statements;
 use crate::table_scan::RowAccess;
@@ -117,33 +117,38 @@ pub fn translate(
     let is_syntax_check = sql.starts_with(SYNTAX_CHECK_DIRECTIVE);
     let has_empty_path = sql.starts_with(EMPTY_PATH_DIRECTIVE);
     let mut statements = split_statements(sql);
-    let sql = adapt_client_query(statements.next().unwrap_or_default());
+    let sql = statements.next().unwrap_or_default();
     if statements.next().is_some() {
         let message = "cannot insert multiple commands into a prepared statement";
         return Err(SqlError::new(SqlState::SYNTAX_ERROR, message));
     }
-    let mut cursor = Cursor::new(&sql);
-    let is_definition = is_definition(&sql);
+    let mut cursor = Cursor::new(sql);
+    let is_definition = is_definition(sql);
     if is_syntax_check {
-        return directives::check_syntax(&sql, schema).map(|()| Translation::default());
+        return directives::check_syntax(sql, schema).map(|()| Translation::default());
     }
-    let schema = schema.with_public_in_path(schema.is_public_in_path && !has_empty_path);
+    let empty_path = SearchPath::EMPTY;
+    let schema = if has_empty_path {
+        schema.with_search_path(&empty_path)
+    } else {
+        schema
+    };
     let (statements, result_shape) = match cursor.advance() {
         None => Default::default(),
         Some(command)
             if command.matches_text("SELECT") && cursor.accept_call(SET_VALUE_FUNCTION) =>
         {
-            return translate_set_value(&sql, declared_types, schema);
+            return translate_set_value(sql, declared_types, schema);
         }
         Some(command) if command.is_any(DATA_COMMANDS) => {
-            return translate_data_statement(&sql, declared_types, schema);
+            return translate_data_statement(sql, declared_types, schema);
         }
         Some(command) => match command.fold_case(&mut [0; 24]) {
             b"explain" => {
                 return translate_explain(&sql[command.get_end_offset()..], declared_types, schema);
             }
             b"copy" => {
-                let (sql, copy_target) = build_statement(&sql, schema)?;
+                let (sql, copy_target) = build_statement(sql, schema)?;
                 let translation = translate_data_statement(&sql, &[], schema)?;
                 return Ok(Translation {
                     parameter_source: match copy_target {
@@ -156,13 +161,13 @@ pub fn translate(
             }
             b"set" => {
                 return Ok(Translation {
-                    constraint_mode: Some(ConstraintMode::parse(&sql, schema)?),
+                    constraint_mode: Some(ConstraintMode::parse(sql, schema)?),
                     needs_write_lock: true,
                     ..Translation::default()
                 });
             }
             b"pragma" => (vec![sql.to_string()], ResultShape::Pragma),
-            _ => (translate_definition(&sql, schema)?, ResultShape::default()),
+            _ => (translate_definition(sql, schema)?, ResultShape::default()),
         },
     };
     Ok(Translation {
@@ -177,7 +182,7 @@ pub fn translate(
 /// Returns whether `sql` is DDL, which has neither parameters nor rows.
 pub fn is_definition(sql: &str) -> bool {
     !sql.starts_with(SYNTAX_CHECK_DIRECTIVE)
-        && Cursor::new(sql).accept_any(&["CREATE", "ALTER", "DROP", "TRUNCATE"])
+        && Cursor::new(sql).accept_any(&["CREATE", "ALTER", "DROP", "TRUNCATE", "COMMENT"])
 }
 
 /// `sql` is what follows `EXPLAIN`. The result is SQLite's.
@@ -231,9 +236,7 @@ pub(crate) fn translate_data_statement(
             })?);
     }
     let statement = resolver.resolve_statement(&parse_data_statement(sql)?)?;
-    if resolver.reads_settings {
-        check_settings_query(sql)?;
-    }
+    let origins = resolver.list_column_origins(&statement)?;
     let sql = resolver.generate_sql(|generator| generator.render_statement(&statement))?;
     resolver.parameter_casts.sort_by_key(|cast| cast.index);
     let columns = match statement {
@@ -246,16 +249,19 @@ pub(crate) fn translate_data_statement(
             change.columns
         }
     };
-    let columns = columns.into_iter().map(|column| Column {
-        name: column.name,
-        type_oid: match resolver.advisory_call {
-            Some(call) if call.returns_boolean() => oid::BOOL,
-            Some(_) => VOID,
-            None => find_static_oid(column.data_type),
-        },
-        type_modifier: column.data_type.get_modifier(),
-        origin: Default::default(),
-    });
+    let columns = columns
+        .into_iter()
+        .zip(origins)
+        .map(|(column, origin)| Column {
+            name: column.name,
+            type_oid: match resolver.advisory_call {
+                Some(call) if call.returns_boolean() => oid::BOOL,
+                Some(_) => VOID,
+                None => find_static_oid(column.data_type),
+            },
+            type_modifier: column.data_type.get_modifier(),
+            origin,
+        });
     Ok(Translation {
         statements: vec![sql],
         parameter_types: resolver

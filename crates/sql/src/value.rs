@@ -10,6 +10,8 @@ use crate::errors::abbreviate_text;
 use crate::quoting::quote_string;
 use crate::types::{Type, get_type_name, oid};
 
+pub type Row = Vec<Value<'static>>;
+
 #[derive(Clone, Debug, PartialEq)]
 pub enum Value<'a> {
     Null,
@@ -101,6 +103,14 @@ impl<'a> Value<'a> {
         }
     }
 
+    pub(crate) fn as_borrowed(&self) -> Value<'_> {
+        match self {
+            Self::Text(text) => Value::Text(Cow::Borrowed(text)),
+            Self::Blob(blob) => Value::Blob(Cow::Borrowed(blob)),
+            other => other.clone(),
+        }
+    }
+
     pub fn into_owned(self) -> Value<'static> {
         match self {
             Self::Null => Value::Null,
@@ -121,6 +131,30 @@ impl From<String> for Value<'_> {
 impl<'a> From<&'a str> for Value<'a> {
     fn from(text: &'a str) -> Self {
         Self::Text(text.into())
+    }
+}
+
+impl From<i64> for Value<'_> {
+    fn from(integer: i64) -> Self {
+        Self::Integer(integer)
+    }
+}
+
+impl From<u32> for Value<'_> {
+    fn from(oid: u32) -> Self {
+        Self::Integer(oid.into())
+    }
+}
+
+impl From<usize> for Value<'_> {
+    fn from(count: usize) -> Self {
+        Self::Integer(count as i64)
+    }
+}
+
+impl<T: Into<Self>> From<Option<T>> for Value<'_> {
+    fn from(value: Option<T>) -> Self {
+        value.map_or(Self::Null, Into::into)
     }
 }
 

@@ -162,7 +162,7 @@ final class JdbcTest {
     connection.releaseSavepoint(savepoint);
     connection.commit();
     database.moveWriter();
-    assertEquals(Connection.TRANSACTION_SERIALIZABLE, connection.getTransactionIsolation());
+    assertEquals(Connection.TRANSACTION_REPEATABLE_READ, connection.getTransactionIsolation());
     connection.setReadOnly(true);
     assertEquals(List.of("1"), listItems());
     assertFails("25006", () -> execute("DELETE FROM items"));
@@ -236,7 +236,7 @@ final class JdbcTest {
     Callable<ResultSet> listIndexes = () -> metadata.getIndexInfo(null, "public", "parts", false, true);
     assertEquals(List.of("b", "a", "a"), listValues(listIndexes.call(), "COLUMN_NAME"));
     assertEquals(List.of("A", "A", "D"), listValues(listIndexes.call(), "ASC_OR_DESC"));
-    assertEquals(List.of("pg_catalog", "public"), listValues(metadata.getSchemas(), "TABLE_SCHEM"));
+    assertEquals(List.of("information_schema", "pg_catalog", "public"), listValues(metadata.getSchemas(), "TABLE_SCHEM"));
   }
 
   void testPoolLosesNoUpdateThroughHandoffsAndReplacements() throws Exception {

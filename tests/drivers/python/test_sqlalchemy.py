@@ -84,7 +84,7 @@ def test_reflects_columns_keys_and_indexes(database: Database) -> None:
     assert by_parent["column_names"] == ["parent_id", "b"]
     assert by_parent["column_sorting"] == {"b": ("desc",)}
     assert by_text["expressions"] == ["lower(b)"]
-    assert by_text["dialect_options"]["postgresql_where"] == "a > 1"
+    assert by_text["dialect_options"]["postgresql_where"] == "(a > 1)"
 
     metadata = MetaData()
     metadata.reflect(engine)

@@ -19,7 +19,6 @@ SELECT * FROM (SELECT 'pg_class'::regclass AS c UNION SELECT 7::regclass) s ORDE
 SELECT c::text, c::oid = 'b'::regclass FROM (SELECT oid::regclass AS c FROM pg_class WHERE relnamespace = 2200 AND relkind = 'r') s ORDER BY s.c;
 SELECT 'type ' || 23::regtype, 'pg_class'::regclass::int;
 SELECT typname, typcategory, typtype, typdelim FROM pg_type WHERE oid IN (16, 17, 18, 19, 23, 26, 114, 701, 1007, 1043, 1083, 1184, 1700, 2205, 2950);
--- refused
 SELECT concat('b'::regclass);
 -- refused
 CREATE TABLE kinds (kind "char");
@@ -31,7 +30,6 @@ CREATE VIEW types AS SELECT 'int4'::regtype;
 -- With a column number, PostgreSQL returns only that key.
 CREATE TABLE t (a int PRIMARY KEY);
 SELECT pg_get_indexdef('t_pkey'::regclass, 0, true);
--- refused
 SELECT pg_get_indexdef('t_pkey'::regclass, 1, true);
 
 -- Only a table in pg_temp is temporary.
@@ -59,7 +57,6 @@ ALTER TABLE t_id_seq RENAME TO u_id_seq;
 SELECT pg_get_serial_sequence('t', 'id');
 SELECT 'missing'::regclass;
 SELECT setting FROM pg_settings WHERE name = 'max_index_keys';
--- refused
 SELECT setting FROM pg_settings WHERE name = 'TimeZone';
 
 -- psql sends an OID as a literal, also that of a table outside the search path.

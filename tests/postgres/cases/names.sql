@@ -55,10 +55,9 @@ SELECT current_schema(), count(*) FROM t;
 SET search_path = '';
 SELECT * FROM public.t;
 SET SCHEMA 'public';
--- refused
-SET search_path = other;
--- refused
 SET SCHEMA 'other';
+SHOW search_path;
+RESET search_path;
 -- refused
 SET search_path = public, other;
 -- refused

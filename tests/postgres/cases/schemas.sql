@@ -42,8 +42,6 @@ DROP INDEX titles;
 DROP INDEX s.titles;
 DROP TABLE missing.t;
 DROP TABLE IF EXISTS missing.t;
--- refused
-SET search_path = s, public;
 DROP SCHEMA s;
 DROP SCHEMA s CASCADE;
 DROP SCHEMA s;

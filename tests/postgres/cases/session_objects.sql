@@ -86,9 +86,7 @@ ANALYZE t;
 SELECT setval('keyed_id_seq', 5);
 SELECT setval('public.keyed_id_seq', 5);
 ALTER TABLE public.keyed ALTER id SET DEFAULT nextval('keyed_id_seq');
--- refused
 SELECT to_regclass('t') IS NULL;
--- refused
 SELECT current_schema();
 CREATE INDEX by_n ON public.t (n);
 WITH c AS (SELECT * FROM public.v) INSERT INTO scratch SELECT c.n FROM c, pg_namespace WHERE nspname = 'public' RETURNING n;

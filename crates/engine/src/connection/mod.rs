@@ -20,9 +20,9 @@ mod warming;
 use std::cell::Cell;
 use std::rc::Rc;
 
-use tenure_protocol::statement::{PragmaSet, TypeOid};
+use tenure_protocol::statement::{PragmaSet, Settings, TypeOid};
 use tenure_protocol::{Lsn, SqlError, SqlState};
-use tenure_sql::{Template, Translation, is_schema_edit};
+use tenure_sql::{SearchPath, Template, Translation, is_schema_edit};
 
 pub use self::later_writes::SCAN_RESULT_VERSION;
 pub use self::lock_targets::ScanTarget;
@@ -73,6 +73,8 @@ pub struct Connection {
     /// Such changes have been rolled back.
     has_invalid_schema: bool,
     pragmas: PragmaSet,
+    /// That of the statement whose plan was looked up last.
+    search_path: SearchPath,
     /// Cleared for good once the connection has held anything that another session must not see.
     is_shareable: bool,
     max_sql_size_bytes: usize,
@@ -104,6 +106,7 @@ impl Connection {
             has_uncommitted_schema: false,
             has_invalid_schema: false,
             pragmas: PragmaSet::default(),
+            search_path: SearchPath::DEFAULT,
             is_shareable: true,
             max_sql_size_bytes: limits.max_sql_size_bytes,
             pool_slot: None,
@@ -119,6 +122,7 @@ impl Connection {
         self.view.check_base()?;
         coroutine::run(task, || {
             (self.handle).set_last_insert_rowid(task.state.get().last_insert_rowid);
+            task.handle.replace(Rc::downgrade(&self.handle));
             let result = function(self);
             self.is_shareable &= !task.has_changed_table_option.take();
             if task.is_committing() {
@@ -178,16 +182,21 @@ impl Connection {
         pragmas: PragmaSet,
         sql: &[u8],
         parameter_types: &[TypeOid],
+        settings: &Settings,
     ) -> Option<Rc<Plan>> {
+        self.search_path = SearchPath::from_settings(settings);
         if self.schema_lsn != Some(self.view.get_schema_lsn())
             || self.pragmas != pragmas
             || self.private_scan_lsn != self.find_private_scan_lsn()
         {
             return None;
         }
-        match self.plans.get(sql, parameter_types) {
+        match self.plans.get(sql, parameter_types, &self.search_path) {
             Some(plan) if plan.is_reusable() => Some(plan.clone()),
-            _ => (self.templates).get(&self.extract_template(sql, parameter_types)?),
+            _ => (self.templates).get(
+                &self.extract_template(sql, parameter_types)?,
+                &self.search_path,
+            ),
         }
     }
 
@@ -206,9 +215,10 @@ impl Connection {
         task: &Task,
         sql: &[u8],
         parameter_types: &[TypeOid],
+        settings: &Settings,
     ) -> Result<Rc<Plan>, SqlError> {
         let pragmas = task.state.get().pragmas;
-        if let Some(plan) = self.find_cached_plan(pragmas, sql, parameter_types) {
+        if let Some(plan) = self.find_cached_plan(pragmas, sql, parameter_types, settings) {
             return Ok(plan);
         }
         self.evict_excess_plans(task.context.memory_account.has_spare_memory());
@@ -226,8 +236,14 @@ impl Connection {
             })
             .await?;
         if plan.is_reusable() {
-            (self.relations.translations.borrow_mut()).insert(sql, parameter_types, translation);
-            self.plans.insert(sql, parameter_types, plan.clone());
+            (self.relations.translations.borrow_mut()).insert(
+                sql,
+                parameter_types,
+                &self.search_path,
+                translation,
+            );
+            self.plans
+                .insert(sql, parameter_types, &self.search_path, plan.clone());
         }
         Ok(plan)
     }
@@ -265,7 +281,7 @@ impl Connection {
                 && self.handle.get_temp_version().is_none()
                 && !self.has_uncommitted_writes()
             {
-                self.relations = self.shared_relations.get_cache(self.view.get_schema_lsn());
+                self.set_relations(self.shared_relations.get_cache(self.view.get_schema_lsn()));
             }
         }
         if self.pragmas != pragmas {
@@ -308,7 +324,7 @@ impl Connection {
             [] => &*translation.parameter_types,
             _ => &[],
         };
-        match self.plans.get(sql, other_types) {
+        match self.plans.get(sql, other_types, &self.search_path) {
             Some(plan) if plan.is_reusable() && plan.translation == translation => Ok(plan.clone()),
             _ => self.compile_translation(translation).map(Rc::new),
         }
@@ -331,7 +347,7 @@ impl Connection {
             .relations
             .translations
             .borrow_mut()
-            .get(sql, parameter_types)
+            .get(sql, parameter_types, &self.search_path)
             .cloned();
         if let Some(translation) = cached {
             return Ok((translation, None));
@@ -342,8 +358,13 @@ impl Connection {
                 format!("the statement is not UTF-8: {error}"),
             )
         })?;
-        let (translation, reservation) =
-            translate_statement(sql, parameter_types, self, &self.relations.schema)?;
+        let (translation, reservation) = translate_statement(
+            sql,
+            parameter_types,
+            &self.search_path,
+            self,
+            &self.relations.schema,
+        )?;
         Ok((translation.into(), reservation))
     }
 
@@ -400,7 +421,14 @@ impl Connection {
     pub fn clear_plans(&mut self) {
         self.plans = StatementCache::default();
         self.templates = TemplateCache::default();
-        self.relations = Rc::default();
+        self.set_relations(Rc::default());
+    }
+
+    fn set_relations(&mut self, relations: Rc<RelationCache>) {
+        self.handle
+            .catalog_cache
+            .replace(relations.schema.catalog.clone());
+        self.relations = relations;
     }
 
     pub fn iter_hot_statements(&self) -> impl Iterator<Item = &HotStatement> {

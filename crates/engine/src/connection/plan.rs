@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 use tenure_protocol::statement::{Column, TypeOid, checksum_names};
 use tenure_protocol::{SqlError, SqlState};
 use tenure_sql::schema::Schema;
-use tenure_sql::{Insert, ParameterSource, Translation, oid};
+use tenure_sql::{Insert, ParameterSource, SearchPath, Translation, oid};
 
 use super::Connection;
 use super::row_access::RowAccess;
@@ -192,7 +192,7 @@ impl ProgramSize for Rc<Translation> {
 /// Keeps a value for each recently used statement.
 pub(super) struct StatementCache<T> {
     /// From least to most recently used.
-    entries: LinkedHashMap<HotStatement, T>,
+    entries: LinkedHashMap<(HotStatement, SearchPath), T>,
     sql_size: usize,
     /// A program counts once for each entry that shares it.
     program_size: usize,
@@ -209,11 +209,20 @@ impl<T> Default for StatementCache<T> {
 }
 
 impl<T: ProgramSize> StatementCache<T> {
-    pub fn get(&mut self, sql: &[u8], parameter_types: &[TypeOid]) -> Option<&T> {
-        // This tuple hashes like a `HotStatement`, and needs no allocation.
-        let hash = self.entries.hasher().hash_one((sql, parameter_types));
-        let is_match =
-            |key: &HotStatement| key.sql == sql && key.parameter_types == parameter_types;
+    pub fn get(
+        &mut self,
+        sql: &[u8],
+        parameter_types: &[TypeOid],
+        search_path: &SearchPath,
+    ) -> Option<&T> {
+        // This tuple hashes like a key, and needs no allocation.
+        let hash = self
+            .entries
+            .hasher()
+            .hash_one((sql, parameter_types, search_path));
+        let is_match = |(key, path): &(HotStatement, SearchPath)| {
+            key.sql == sql && path == search_path && key.parameter_types == parameter_types
+        };
         let RawEntryMut::Occupied(mut entry) =
             self.entries.raw_entry_mut().from_hash(hash, is_match)
         else {
@@ -223,7 +232,13 @@ impl<T: ProgramSize> StatementCache<T> {
         Some(entry.into_mut())
     }
 
-    pub fn insert(&mut self, sql: &[u8], parameter_types: &[TypeOid], value: T) {
+    pub fn insert(
+        &mut self,
+        sql: &[u8],
+        parameter_types: &[TypeOid],
+        search_path: &SearchPath,
+        value: T,
+    ) {
         if sql.len() > MAX_CACHED_SQL_SIZE / 16 {
             return;
         }
@@ -233,7 +248,7 @@ impl<T: ProgramSize> StatementCache<T> {
             parameter_types: parameter_types.to_vec(),
         };
         self.program_size += value.get_program_size();
-        match self.entries.insert(key, value) {
+        match self.entries.insert((key, search_path.clone()), value) {
             Some(old_value) => self.program_size -= old_value.get_program_size(),
             None => self.sql_size += sql.len(),
         }
@@ -265,7 +280,7 @@ impl<T: ProgramSize> StatementCache<T> {
     /// Removes up to `max_count` statements. Returns false if there were none.
     pub fn remove_oldest(&mut self, max_count: usize) -> bool {
         let had_statements = !self.entries.is_empty();
-        for (key, value) in std::iter::from_fn(|| self.entries.pop_front()).take(max_count) {
+        for ((key, _), value) in std::iter::from_fn(|| self.entries.pop_front()).take(max_count) {
             self.program_size -= value.get_program_size();
             self.sql_size -= key.sql.len();
         }
@@ -276,7 +291,9 @@ impl<T: ProgramSize> StatementCache<T> {
         self.entries.len()
     }
 
+    /// Omits those with another `search_path` than the default.
     pub fn iter_hot_statements(&self) -> impl Iterator<Item = &HotStatement> {
-        self.entries.keys().rev()
+        (self.entries.keys().rev())
+            .filter_map(|(statement, path)| (*path == SearchPath::DEFAULT).then_some(statement))
     }
 }

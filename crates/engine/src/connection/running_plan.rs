@@ -7,7 +7,7 @@
 use std::collections::VecDeque;
 use std::rc::Rc;
 
-use tenure_protocol::statement::{Column, Execution, Format, TypeOid};
+use tenure_protocol::statement::{Column, Execution, Format, Settings, TypeOid};
 use tenure_protocol::{SqlError, SqlState};
 use tenure_sql::{
     CopyRow, Environment, Literals, ParameterSource, RowWriter, Value, decode_parameter, oid,
@@ -38,6 +38,7 @@ pub struct RunningPlan {
     plan: Rc<Plan>,
     columns: Rc<[Column]>,
     result_formats: Vec<Format>,
+    settings: Settings,
     /// Rows that were read ahead to choose the types.
     sample: VecDeque<Vec<Value<'static>>>,
     /// How the statement ended, if it did while it was sampled.
@@ -133,6 +134,10 @@ impl Plan {
 }
 
 /// Drivers prepare a statement again when they see this error's routine.
+fn apply_settings(settings: &Settings) {
+    with_current_task(|task| task.settings.replace(settings.clone()));
+}
+
 fn create_stale_plan_error(message: &str) -> SqlError {
     let mut error = SqlError::new(SqlState::FEATURE_NOT_SUPPORTED, message);
     error.routine = Some("RevalidateCachedQuery".into());
@@ -162,6 +167,7 @@ impl RunningPlan {
 
     pub(super) fn bind_plan(plan: Rc<Plan>, execution: &Execution) -> Result<Self, SqlError> {
         plan.check_clock_literal(execution)?;
+        apply_settings(&execution.settings);
         plan.is_running.set(true);
         let skip_filter = with_current_task(|task| task.skip_filter.borrow().clone()).flatten();
         if let Some(filter) = skip_filter
@@ -172,6 +178,7 @@ impl RunningPlan {
         }
         let running_plan = Self {
             columns: plan.columns.clone(),
+            settings: execution.settings.clone(),
             result_formats: if plan.columns.is_empty() {
                 Vec::new()
             } else {
@@ -339,6 +346,7 @@ impl RunningPlan {
         row_count: &mut u64,
         max_row_count: u64,
     ) -> Result<Progress, SqlError> {
+        apply_settings(&self.settings);
         let replace_filter = |filter| with_current_task(|task| task.skip_filter.replace(filter));
         let step_filter = replace_filter(self.skip_filter.clone());
         let result = self.encode_rows(buffer, max_size, row_count, max_row_count);

@@ -177,6 +177,10 @@ impl SchemaSource for Handle {
         self.run_trusted(|connection| read_rows(connection, sql, parameters))
     }
 
+    fn record_work(&self, cost: usize) -> Result<(), SqlError> {
+        crate::coroutine::record_work(cost)
+    }
+
     fn has_temp_database(&self) -> bool {
         self.get_temp_version().is_some()
     }

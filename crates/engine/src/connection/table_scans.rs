@@ -240,6 +240,10 @@ impl SchemaSource for Connection {
         self.handle.query_rows(sql, parameters)
     }
 
+    fn get_cluster_version(&self) -> tenure_protocol::ClusterVersion {
+        self.view.get_cluster_version()
+    }
+
     fn has_temp_database(&self) -> bool {
         self.handle.has_temp_database()
     }

@@ -10,8 +10,8 @@
 use std::collections::HashSet;
 use std::rc::Rc;
 
-use tenure_sql::Template;
 use tenure_sql::schema::Schema;
+use tenure_sql::{SearchPath, Template};
 
 use super::plan::{ProgramSize, StatementCache};
 use super::{Connection, Plan};
@@ -41,15 +41,23 @@ pub(super) struct TemplateCache {
 
 impl TemplateCache {
     /// Returns `None` also if a literal is not a value of its type, which compiling then reports.
-    pub fn get(&mut self, template: &Template<'_>) -> Option<Rc<Plan>> {
-        let TemplateState::Compiled(plan) = self.get_state(template)? else {
+    pub fn get(&mut self, template: &Template<'_>, search_path: &SearchPath) -> Option<Rc<Plan>> {
+        let TemplateState::Compiled(plan) = self.get_state(template, search_path)? else {
             return None;
         };
         (plan.is_reusable() && template.has_valid_literals(&plan.translation)).then(|| plan.clone())
     }
 
-    fn get_state(&mut self, template: &Template<'_>) -> Option<&TemplateState> {
-        (self.states).get(template.sql.as_bytes(), &template.parameter_types)
+    fn get_state(
+        &mut self,
+        template: &Template<'_>,
+        search_path: &SearchPath,
+    ) -> Option<&TemplateState> {
+        (self.states).get(
+            template.sql.as_bytes(),
+            &template.parameter_types,
+            search_path,
+        )
     }
 }
 
@@ -62,10 +70,10 @@ impl Connection {
         template: &Template<'_>,
         original: &Plan,
     ) -> Option<Rc<Plan>> {
-        let state = match self.templates.get_state(template) {
+        let state = match self.templates.get_state(template, &self.search_path) {
             Some(TemplateState::Refused) => return None,
             Some(TemplateState::Compiled(plan)) if !plan.is_running.get() => {
-                return self.templates.get(template);
+                return self.templates.get(template, &self.search_path);
             }
             None if !template.has_condition => TemplateState::SeenOnce,
             _ => match self.compile_template(template, original) {
@@ -78,15 +86,19 @@ impl Connection {
             return None;
         }
         let (sql, types) = (template.sql.as_bytes(), &template.parameter_types);
-        self.templates.states.insert(sql, types, state);
-        self.templates.get(template)
+        self.templates
+            .states
+            .insert(sql, types, &self.search_path, state);
+        self.templates.get(template, &self.search_path)
     }
 
     fn compile_template(&mut self, template: &Template<'_>, original: &Plan) -> Option<Plan> {
         if template.has_condition && self.may_plan_by_value(template) {
             return None;
         }
-        let translation = template.translate(Schema::new(self, &self.relations.schema))?;
+        let translation = template.translate(
+            Schema::new(self, &self.relations.schema).with_search_path(&self.search_path),
+        )?;
         let plan = self.compile_translation(translation.into()).ok()?;
         (plan.columns == original.columns
             && plan.untyped_column_indexes == original.untyped_column_indexes)
@@ -95,7 +107,7 @@ impl Connection {
 
     /// Another plan would be slower, and could return unordered rows in another order.
     fn may_plan_by_value(&mut self, template: &Template<'_>) -> bool {
-        if self.handle.get_temp_version().is_some() {
+        if self.handle.get_temp_version().is_some() || self.search_path != SearchPath::DEFAULT {
             return true;
         }
         if self.templates.value_sensitive_relations.is_none() {

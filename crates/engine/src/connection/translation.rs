@@ -6,11 +6,11 @@
 use std::sync::Arc;
 
 use tenure_protocol::statement::TypeOid;
-use tenure_protocol::{SqlError, SqlState};
+use tenure_protocol::{ClusterVersion, SqlError, SqlState};
 use tenure_sql::schema::{
     FormQuery, FormRecord, Row, ScanResult, Schema, SchemaCache, SchemaSource, StoredColumn,
 };
-use tenure_sql::{Translation, check_token_count, estimate_tree_size, translate};
+use tenure_sql::{SearchPath, Translation, check_token_count, estimate_tree_size, translate};
 use tokio::sync::{Semaphore, mpsc, oneshot};
 
 use super::HotStatement;
@@ -31,6 +31,7 @@ type Lookup = Box<dyn FnOnce(&dyn SchemaSource) + Send>;
 struct RemoteSource {
     lookups: mpsc::Sender<Lookup>,
     has_temp_database: bool,
+    cluster_version: ClusterVersion,
 }
 
 impl RemoteSource {
@@ -83,6 +84,10 @@ impl SchemaSource for RemoteSource {
         self.run_lookup(|source| source.read_form_record())
     }
 
+    fn get_cluster_version(&self) -> ClusterVersion {
+        self.cluster_version
+    }
+
     fn has_temp_database(&self) -> bool {
         self.has_temp_database
     }
@@ -92,13 +97,20 @@ impl SchemaSource for RemoteSource {
 pub(super) fn translate_statement(
     sql: &str,
     parameter_types: &[TypeOid],
+    search_path: &SearchPath,
     source: &dyn SchemaSource,
     cache: &SchemaCache,
 ) -> Result<(Translation, Option<Reservation>), SqlError> {
     let context = (sql.len() >= MIN_BACKGROUND_SQL_SIZE)
         .then(|| with_current_task(|task| task.context.clone()));
     let Some(context) = context.flatten() else {
-        let translate_inline = || translate(sql, parameter_types, Schema::new(source, cache));
+        let translate_inline = || {
+            translate(
+                sql,
+                parameter_types,
+                Schema::new(source, cache).with_search_path(search_path),
+            )
+        };
         let translation = match sql.len() < MIN_UNDIVIDED_SQL_SIZE {
             true => translate_inline(),
             false => run_undivided(translate_inline),
@@ -107,11 +119,15 @@ pub(super) fn translate_statement(
     };
     let permit = suspend_until(context.translation_queue.clone().acquire_owned())?;
     let (sql, parameter_types) = (sql.to_owned(), parameter_types.to_vec());
-    let account = context.memory_account.clone();
+    let (account, search_path) = (context.memory_account.clone(), search_path.clone());
     run_in_background(source, move |source| {
         let _permit = permit;
         let (reservation, cache) = (reserve_translation(&sql, &account)?, SchemaCache::default());
-        let translation = translate(&sql, &parameter_types, Schema::new(source, &cache))?;
+        let translation = translate(
+            &sql,
+            &parameter_types,
+            Schema::new(source, &cache).with_search_path(&search_path),
+        )?;
         Ok((translation, reservation))
     })?
 }
@@ -149,6 +165,7 @@ fn run_in_background<T: Send + 'static>(
     let remote_source = RemoteSource {
         lookups,
         has_temp_database: source.has_temp_database(),
+        cluster_version: source.get_cluster_version(),
     };
     // The deepest statement needs more stack than the threads of Tokio's blocking pool have.
     let (sender, result) = oneshot::channel();

@@ -26,6 +26,7 @@ impl Connection {
                     cache.insert(
                         &statement.sql,
                         &statement.parameter_types,
+                        &tenure_sql::SearchPath::DEFAULT,
                         translation.into(),
                     );
                 }
@@ -40,7 +41,13 @@ impl Connection {
         task: &Task,
         statement: &HotStatement,
     ) -> Result<(), SqlError> {
-        let plan = (self.prepare_plan(task, &statement.sql, &statement.parameter_types)).await?;
+        let plan = (self.prepare_plan(
+            task,
+            &statement.sql,
+            &statement.parameter_types,
+            &Default::default(),
+        ))
+        .await?;
         if plan.is_row_change()
             && let Some(target) = self
                 .find_insert_target(task, &plan, InsertForm::Select)

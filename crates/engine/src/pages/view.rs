@@ -92,6 +92,10 @@ impl PageView {
         }
     }
 
+    pub fn get_cluster_version(&self) -> tenure_protocol::ClusterVersion {
+        self.store.storage.get_cluster_version()
+    }
+
     pub fn get_schema_lsn(&self) -> Lsn {
         self.version.get().schema_lsn
     }

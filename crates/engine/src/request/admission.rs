@@ -167,7 +167,12 @@ impl RunningRequest<'_> {
                 };
             };
             let initial_cost = self.get_total_cost();
-            let result = (self.prepare_plan(&execution.sql, &execution.parameter_types)).await;
+            let result = (self.prepare_plan(
+                &execution.sql,
+                &execution.parameter_types,
+                &execution.settings,
+            ))
+            .await;
             let cost = self.get_total_cost() - initial_cost;
             admission.wait_time += cost.cpu_time + cost.wait_time;
             let plan = match result {

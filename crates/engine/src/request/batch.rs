@@ -149,8 +149,12 @@ pub(super) fn find_batchable_plan(
     execution: &Execution,
     get_exclusion_count: fn(&Plan) -> &Cell<u8>,
 ) -> Option<Rc<Plan>> {
-    let plan =
-        connection.find_cached_plan(state.pragmas, &execution.sql, &execution.parameter_types)?;
+    let plan = connection.find_cached_plan(
+        state.pragmas,
+        &execution.sql,
+        &execution.parameter_types,
+        &execution.settings,
+    )?;
     let exclusion_count = get_exclusion_count(&plan);
     let exclusion_count = exclusion_count.replace(exclusion_count.get().saturating_sub(1));
     (exclusion_count == 0

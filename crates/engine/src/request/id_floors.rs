@@ -37,7 +37,7 @@ pub async fn commit_all_floors(shared: &Shared) -> Result<(), SqlError> {
     };
     request.wait_for_exclusion().await?;
     request.session.write_guard = Some(request.wait_for_write_lock().await?);
-    request.prepare_plan(b"", &[]).await?;
+    request.prepare_plan(b"", &[], &Default::default()).await?;
     request.buffer_cursors().await?;
     request.begin_transaction(TransactionMode::Deferred).await?;
     request.lower_sequences(None).await?;
@@ -320,7 +320,7 @@ impl<'a> RunningRequest<'a> {
     /// Writes [`IdFloors::list_assigned_floors`] of `session` to `sqlite_sequence`. A replay skips each
     /// sequence that has changed since the first execution.
     async fn lower_sequences(&mut self, session: Option<SessionId>) -> Result<(), SqlError> {
-        self.prepare_plan(b"", &[]).await?;
+        self.prepare_plan(b"", &[], &Default::default()).await?;
         self.buffer_cursors().await?;
         let stored_values = self.read_stored_sequences().await?;
         let floors = self.get_id_floors().list_assigned_floors(session);

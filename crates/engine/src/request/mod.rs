@@ -399,8 +399,11 @@ impl<'a> RunningRequest<'a> {
             Step::Describe {
                 sql,
                 parameter_types,
-                ..
-            } => self.describe_statement(sql, parameter_types).await?,
+                settings,
+            } => {
+                self.describe_statement(sql, parameter_types, settings)
+                    .await?
+            }
             Step::CloseCursor(id) => self.close_cursor(*id),
             Step::Begin(mode) => self.begin_transaction(*mode).await?,
             Step::Commit => self.commit_transaction().await?,

@@ -3,7 +3,7 @@
 use std::rc::Rc;
 
 use tenure_protocol::statement::{
-    Column, Description, Execution, Output, SessionState, TransactionMode, TypeOid,
+    Column, Description, Execution, Output, SessionState, Settings, TransactionMode, TypeOid,
 };
 use tenure_protocol::{SqlError, SqlState};
 use tenure_sql::schema::{ConstraintMode, Namespace};
@@ -39,13 +39,14 @@ impl RunningRequest<'_> {
         &mut self,
         sql: &[u8],
         parameter_types: &[TypeOid],
+        settings: &Settings,
     ) -> Result<(), SqlError> {
         // DDL has the description of an empty statement, and is checked against the schema only when it runs.
         let sql = match str::from_utf8(sql).is_ok_and(tenure_sql::is_definition) {
             true => b"",
             false => sql,
         };
-        let plan = self.prepare_plan(sql, parameter_types).await?;
+        let plan = self.prepare_plan(sql, parameter_types, settings).await?;
         self.outputs.push(describe_plan(&plan, &plan.columns));
         Ok(())
     }
@@ -62,7 +63,14 @@ impl RunningRequest<'_> {
         let (plan, (cursor, columns)) = loop {
             let plan = match self.prepared_plan.take() {
                 Some(plan) => plan,
-                None => (self.prepare_plan(&execution.sql, &execution.parameter_types)).await?,
+                None => {
+                    (self.prepare_plan(
+                        &execution.sql,
+                        &execution.parameter_types,
+                        &execution.settings,
+                    ))
+                    .await?
+                }
             };
             plan.check_execution(execution)?;
             if let Some(call) = plan.translation.advisory_call {
@@ -156,9 +164,12 @@ impl RunningRequest<'_> {
         &mut self,
         sql: &[u8],
         parameter_types: &[TypeOid],
+        settings: &Settings,
     ) -> Result<Rc<Plan>, SqlError> {
         let (connection, task) = self.open_view().await?;
-        connection.prepare_plan(task, sql, parameter_types).await
+        connection
+            .prepare_plan(task, sql, parameter_types, settings)
+            .await
     }
 
     /// Gives the session a connection, at the head unless its transaction has a snapshot already.

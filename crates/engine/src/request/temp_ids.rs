@@ -63,7 +63,7 @@ impl RunningRequest<'_> {
     }
 
     pub(super) async fn write_temp_sequences(&mut self, ids: &TempIds) -> Result<(), SqlError> {
-        self.prepare_plan(b"", &[]).await?;
+        self.prepare_plan(b"", &[], &Default::default()).await?;
         self.buffer_cursors().await?;
         let assigned_values = ids.floors.list_assigned_floors(Some(self.id));
         let write = |connection: &mut Connection, _: &Task| {

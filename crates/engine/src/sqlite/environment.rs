@@ -1,12 +1,18 @@
 //! Gives SQL functions and codecs the clock, time zone, random bytes and limits of the current task.
 
 use std::ffi::c_int;
+use std::rc::Rc;
+use std::sync::Arc;
 
 use rusqlite::ffi;
-use tenure_protocol::statement::IntervalStyle;
+use tenure_protocol::statement::{IntervalStyle, Settings};
 use tenure_protocol::{SessionIsolation, SqlError, SqlState};
-use tenure_sql::{Environment, NoEnvironment, TimeZone, load_time_zone};
+use tenure_sql::schema::{Row, SchemaSource};
+use tenure_sql::{
+    Environment, NoEnvironment, SystemCatalog, TimeZone, load_catalog, load_time_zone,
+};
 
+use super::Handle;
 use crate::config::create_limit_error;
 use crate::coroutine::{
     record_uninterruptible_work, record_work, report_failure, with_current_task,
@@ -16,6 +22,10 @@ use crate::task::{Task, get_unix_time_us};
 
 /// The current task, or the system clock in UTC without limits outside one.
 pub struct SystemEnvironment;
+
+fn find_current_handle() -> Option<Rc<Handle>> {
+    with_current_task(|task| task.handle.borrow().upgrade())?
+}
 
 impl Environment for SystemEnvironment {
     fn get_unix_time_micros(&self) -> i64 {
@@ -35,6 +45,25 @@ impl Environment for SystemEnvironment {
     fn get_interval_style(&self) -> IntervalStyle {
         with_current_task(|task| task.trace.exchange_interval_style(task.interval_style))
             .unwrap_or_default()
+    }
+
+    fn get_settings(&self) -> Settings {
+        with_current_task(|task| task.settings.borrow().clone()).unwrap_or_default()
+    }
+
+    fn get_catalog(&self) -> Result<Arc<dyn SystemCatalog>, SqlError> {
+        let Some(handle) = find_current_handle() else {
+            return NoEnvironment.get_catalog();
+        };
+        let cache = handle.catalog_cache.borrow().clone();
+        load_catalog(&*handle, &cache)
+    }
+
+    fn query_rows(&self, sql: &str, parameters: &[&str]) -> Result<Vec<Row>, SqlError> {
+        match find_current_handle() {
+            Some(handle) => handle.query_rows(sql, parameters),
+            None => NoEnvironment.query_rows(sql, parameters),
+        }
     }
 
     fn get_database_name(&self) -> String {

@@ -44,6 +44,7 @@ pub fn register_dialect_functions(connection: &Connection) -> rusqlite::Result<(
             |left: &str, right: &str| (collation.compare)(left, right, &CollationEnvironment);
         connection.create_collation(collation.name, compare)?;
     }
+    super::register_row_source(connection, &(&SystemEnvironment as _))?;
     register_aggregates(connection)
 }
 

@@ -1,5 +1,6 @@
 //! One SQLite connection, confined to its main file and to the engine's limits.
 
+use std::cell::RefCell;
 use std::ffi::{CStr, c_char, c_int, c_void};
 use std::ptr;
 use std::rc::Rc;
@@ -10,6 +11,7 @@ use rusqlite::limits::Limit;
 use rusqlite::{Connection, OpenFlags, StatementStatus, ffi};
 use tenure_protocol::{SqlError, SqlState};
 use tenure_sql::map_error;
+use tenure_sql::schema::{CatalogCache, update_stored_catalog};
 
 use super::authorizer::{Authorizer, Decision, Effects, Origin, TableUse};
 use super::functions::register_functions;
@@ -42,6 +44,8 @@ pub struct Handle {
     connection: Connection,
     /// SQLite has pointers to these, so they are dropped after `connection`.
     authorizer: Rc<Authorizer>,
+    /// Belongs to the schema that the connection's statements were translated for.
+    pub catalog_cache: RefCell<CatalogCache>,
     tree_hook: Rc<TreeHook>,
 }
 
@@ -56,6 +60,7 @@ impl Handle {
             tree_hook: Rc::new(TreeHook::new(unsafe { connection.handle() })),
             connection,
             authorizer: Rc::default(),
+            catalog_cache: RefCell::default(),
         };
         let (raw, authorizer) = (
             handle.get_raw(),
@@ -137,9 +142,13 @@ impl Handle {
                 connection.set_db_config(DbConfig::SQLITE_DBCONFIG_DEFENSIVE, !is_writable)?;
                 connection.set_db_config(DbConfig::SQLITE_DBCONFIG_WRITABLE_SCHEMA, is_writable)
             };
-            let result = set_writable(true).and_then(|_| connection.execute_batch(sql));
+            let result =
+                set_writable(true).and_then(|_| match tenure_sql::is_catalog_update(sql) {
+                    true => Ok(update_stored_catalog(self)),
+                    false => connection.execute_batch(sql).map(Ok),
+                });
             set_writable(false).and(result)
-        })
+        })?
     }
 
     fn run_as<T>(&self, origin: Origin, function: impl FnOnce() -> T) -> T {

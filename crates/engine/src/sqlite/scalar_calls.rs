@@ -78,7 +78,9 @@ unsafe extern "C" fn handle_call<const COUNT: usize>(
 }
 
 #[inline(always)]
-unsafe fn read_argument<'a>(value: *mut ffi::sqlite3_value) -> Result<Value<'a>, SqlError> {
+pub(super) unsafe fn read_argument<'a>(
+    value: *mut ffi::sqlite3_value,
+) -> Result<Value<'a>, SqlError> {
     let read_bytes = |data: *const u8| match unsafe { ffi::sqlite3_value_bytes(value) } {
         0 => Ok(&[][..]),
         _ if data.is_null() => Err(map_error(ffi::SQLITE_NOMEM, "out of memory")),
@@ -101,7 +103,7 @@ unsafe fn read_argument<'a>(value: *mut ffi::sqlite3_value) -> Result<Value<'a>,
 }
 
 #[inline(always)]
-unsafe fn set_result(context: *mut ffi::sqlite3_context, result: &Value<'_>) {
+pub(super) unsafe fn set_result(context: *mut ffi::sqlite3_context, result: &Value<'_>) {
     let (size, copy) = (result.get_size() as u64, ffi::SQLITE_TRANSIENT());
     unsafe {
         match result {

@@ -108,12 +108,18 @@ impl StepLog {
         let copy_bytes = |bytes: &mut Bytes| *bytes = Bytes::copy_from_slice(bytes);
         match &mut step {
             Step::Execute(Execution {
-                sql, parameters, ..
+                sql,
+                parameters,
+                settings,
+                ..
             }) => {
+                copy_bytes(&mut settings.0);
                 copy_bytes(sql);
                 parameters.iter_mut().flatten().for_each(copy_bytes);
             }
-            Step::Describe { sql, .. } => copy_bytes(sql),
+            Step::Describe { sql, settings, .. } => {
+                [sql, &mut settings.0].into_iter().for_each(copy_bytes)
+            }
             _ => {}
         }
         step

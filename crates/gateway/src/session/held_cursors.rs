@@ -80,13 +80,11 @@ impl HeldRows {
 impl Portal {
     /// Returns whether it has held rows whose text would be different under `time_settings`.
     pub fn has_outdated_rows(&self, time_settings: (TimeZoneId, IntervalStyle)) -> bool {
-        let is_outdated = |column: &Column| match Type::from_oid(column.type_oid) {
-            Some(Type::Timestamptz(_) | Type::Array(Type::Timestamptz(_))) => {
-                self.time_settings.0 != time_settings.0
-            }
-            Some(Type::Interval | Type::Array(Type::Interval)) => {
-                self.time_settings.1 != time_settings.1
-            }
+        let is_outdated = |column: &Column| match Type::from_oid(column.type_oid)
+            .map(|it| it.get_element_type().unwrap_or(it))
+        {
+            Some(Type::Timestamptz(_)) => self.time_settings.0 != time_settings.0,
+            Some(Type::Interval) => self.time_settings.1 != time_settings.1,
             _ => false,
         };
         self.held_rows.is_some() && self.statement.get_columns().iter().any(is_outdated)

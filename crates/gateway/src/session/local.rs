@@ -183,7 +183,11 @@ impl Session {
             (READ_ONLY | ISOLATION, None) => {}
             _ => {
                 let limits = self.handle.get_limits();
-                return Ok(self.parameters.set_value(name, value, is_local, limits)?);
+                self.parameters.set_value(name, value, is_local, limits)?;
+                // After an error, the rollback restores the previous value.
+                return Ok(self
+                    .parameters
+                    .check_search_path(self.handle.get_cluster_version())?);
             }
         }
         self.set_transaction_options(options).await

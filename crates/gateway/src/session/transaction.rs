@@ -9,11 +9,13 @@ use serde::{Deserialize, Serialize};
 use tenure_protocol::statement::{CursorId, Execution, RowLimit, Step, TransactionMode};
 use tenure_protocol::{SqlError, SqlState};
 use tenure_sql::{
-    CommandTag, EMPTY_PATH_DIRECTIVE, SYNTAX_CHECK_DIRECTIVE, Statement, TransactionOptions,
+    CommandTag, EMPTY_PATH_DIRECTIVE, SYNTAX_CHECK_DIRECTIVE, SearchPath, Statement,
+    TransactionOptions,
 };
 
 use super::Session;
 use super::batch::{Response, StepOutput};
+use super::parameters::SETTINGS_VERSION;
 use super::prepared::LiteralContext;
 use crate::wire::backend::TransactionStatus;
 use crate::wire::{Interrupt, Outcome};
@@ -59,11 +61,19 @@ impl Session {
     }
 
     pub(super) fn push_step(&mut self, mut step: Step, output: StepOutput) {
-        if self.parameters.has_empty_search_path()
-            && let Step::Execute(Execution { sql, .. }) | Step::Describe { sql, .. } = &mut step
-            && !sql.starts_with(SYNTAX_CHECK_DIRECTIVE.as_bytes())
+        if let Step::Execute(Execution { sql, settings, .. })
+        | Step::Describe { sql, settings, .. } = &mut step
         {
-            *sql = [EMPTY_PATH_DIRECTIVE.as_bytes(), sql].concat().into();
+            *settings = self.parameters.get_settings().clone();
+            if self.handle.get_cluster_version() < SETTINGS_VERSION
+                && SearchPath::from_settings(settings)
+                    .iter_schemas()
+                    .next()
+                    .is_none()
+                && !sql.starts_with(SYNTAX_CHECK_DIRECTIVE.as_bytes())
+            {
+                *sql = [EMPTY_PATH_DIRECTIVE.as_bytes(), sql].concat().into();
+            }
         }
         // Any later step can fail, even a `Describe`, and must then roll the statement back.
         if matches!(self.transaction, Transaction::Lone { step_index }

@@ -9,7 +9,7 @@ use crate::lexer::Token;
 use crate::set_value::SET_VALUE_FUNCTION;
 
 /// The keyword, the tag and whether the command can write. The most frequent commands come first.
-const COMMANDS: [(&str, CommandTag, bool); 14] = [
+const COMMANDS: [(&str, CommandTag, bool); 15] = [
     ("SELECT", CommandTag::SELECT, false),
     ("INSERT", CommandTag::INSERT, true),
     ("UPDATE", CommandTag::UPDATE, true),
@@ -23,10 +23,11 @@ const COMMANDS: [(&str, CommandTag, bool); 14] = [
     ("VACUUM", CommandTag::VACUUM, true),
     ("ANALYZE", CommandTag("ANALYZE"), true),
     ("REINDEX", CommandTag("REINDEX"), true),
+    ("COMMENT", CommandTag("COMMENT"), true),
     ("TRUNCATE", CommandTag("TRUNCATE TABLE"), true),
 ];
 
-const SCHEMA_COMMANDS: [&str; 16] = [
+const SCHEMA_COMMANDS: [&str; 18] = [
     "CREATE TABLE",
     "CREATE INDEX",
     "CREATE VIEW",
@@ -43,6 +44,8 @@ const SCHEMA_COMMANDS: [&str; 16] = [
     "CREATE SEQUENCE",
     "ALTER SEQUENCE",
     "DROP SEQUENCE",
+    "CREATE EXTENSION",
+    "DROP EXTENSION",
 ];
 
 /// Commands that PostgreSQL or SQLite has, each group with its alternative.
@@ -63,7 +66,7 @@ const UNSUPPORTED_COMMANDS: [(&[&str], &str); 7] = [
         "A session can reach only its own database.",
     ),
     (
-        &["COMMENT", "CLUSTER", "CHECKPOINT", "REFRESH"],
+        &["CLUSTER", "CHECKPOINT", "REFRESH"],
         "Remove the statement.",
     ),
 ];

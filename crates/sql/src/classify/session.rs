@@ -6,6 +6,8 @@ use super::{CommandTag, Statement, TransactionOptions, cursors, engine};
 use crate::cursor::Cursor;
 use crate::errors::{create_syntax_error, create_unsupported_error};
 use crate::lexer::Token;
+use crate::schema::definition::format_name;
+use crate::search_path::SEARCH_PATH_PARAMETER;
 
 type ParseResult<'a> = Result<Statement<'a>, SqlError>;
 
@@ -169,6 +171,12 @@ fn parse_set<'a>(cursor: &mut Cursor<'a>) -> ParseResult<'a> {
         None
     } else if name == "timezone" && cursor.accept("INTERVAL") {
         Some(parse_zone_interval(cursor)?)
+    } else if name == SEARCH_PATH_PARAMETER {
+        Some(
+            cursor
+                .take_list(|cursor| Ok(format_name(&cursor.take_option_value()?)))?
+                .join(", "),
+        )
     } else {
         Some(cursor.take_list(Cursor::take_option_value)?.join(", "))
     };

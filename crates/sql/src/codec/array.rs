@@ -9,7 +9,7 @@ use super::encode::{format_text, write_field};
 use crate::environment::Environment;
 use crate::errors::{create_input_error, create_unsupported_error};
 use crate::json;
-use crate::types::Type;
+use crate::types::{ElementType, Type};
 use crate::value::Value;
 
 /// The cost of one element, in the units of [`Environment::record_work`].
@@ -17,13 +17,21 @@ const ELEMENT_COST: usize = 256;
 
 pub(crate) struct ArrayBuilder<'a> {
     json: String,
+    lower_bound: i64,
     environment: &'a dyn Environment,
 }
 
 impl<'a> ArrayBuilder<'a> {
     pub fn new(environment: &'a dyn Environment) -> Self {
-        let json = "[".to_owned();
-        Self { json, environment }
+        Self::with_lower_bound(1, environment)
+    }
+
+    pub fn with_lower_bound(lower_bound: i64, environment: &'a dyn Environment) -> Self {
+        Self {
+            json: "[".to_owned(),
+            lower_bound,
+            environment,
+        }
     }
 
     pub fn push(&mut self, element: &Value<'_>) -> Result<(), SqlError> {
@@ -42,8 +50,62 @@ impl<'a> ArrayBuilder<'a> {
     }
 
     pub fn finish(self) -> Value<'static> {
-        (self.json + "]").into()
+        match self.lower_bound {
+            bound if bound != 1 && self.json.len() > 1 => {
+                format!("/*{bound}*/{}]", self.json).into()
+            }
+            _ => (self.json + "]").into(),
+        }
     }
+}
+
+pub(crate) fn build_array<'a>(
+    lower_bound: i64,
+    elements: impl IntoIterator<Item: Into<Value<'a>>>,
+    environment: &dyn Environment,
+) -> Result<Value<'static>, SqlError> {
+    let mut array = ArrayBuilder::with_lower_bound(lower_bound, environment);
+    elements
+        .into_iter()
+        .try_for_each(|element| array.push(&element.into()))?;
+    Ok(array.finish())
+}
+
+/// Returns the subscript of the first element of a stored array, and its JSON.
+pub(crate) fn split_lower_bound(array: &str) -> (i64, &str) {
+    let parts = array
+        .strip_prefix("/*")
+        .and_then(|rest| rest.split_once("*/"));
+    parts
+        .and_then(|(bound, json)| Some((bound.parse::<i32>().ok()?.into(), json)))
+        .unwrap_or((1, array))
+}
+
+pub(crate) fn count_elements(
+    array: &Value<'_>,
+    environment: &dyn Environment,
+) -> Result<i64, SqlError> {
+    Ok(json::count_elements(
+        split_lower_bound(&super::format_value(array)).1,
+        environment,
+    )?
+    .unwrap_or(0))
+}
+
+/// NULL has no elements. With [`Type::Any`], an element can be copied to another array whatever its type.
+pub(crate) fn list_elements(
+    array: &Value<'_>,
+    element_type: Type,
+    environment: &dyn Environment,
+) -> Result<Vec<Value<'static>>, SqlError> {
+    let mut elements = Vec::new();
+    if *array != Value::Null {
+        visit_elements(array, element_type, environment, |element| {
+            elements.push(element.clone().into_owned());
+            environment.check_value_size(size_of_val(&elements[..]) / 4)
+        })?;
+    }
+    Ok(elements)
 }
 
 pub(crate) fn visit_elements(
@@ -52,18 +114,22 @@ pub(crate) fn visit_elements(
     environment: &dyn Environment,
     mut visit: impl FnMut(&Value<'_>) -> Result<(), SqlError>,
 ) -> Result<(), SqlError> {
-    json::visit_elements(&super::format_value(array), environment, |token| {
-        let element = match token {
-            "null" => Some(Value::Null),
-            _ if element_type == Type::Bytea => hex::decode(token.trim_matches('"'))
-                .ok()
-                .map(|blob| Value::Blob(blob.into())),
-            _ if token.starts_with('"') => Some(Value::Text(json::decode_string(token)?)),
-            _ if let Ok(integer) = token.parse() => Some(Value::Integer(integer)),
-            _ => token.parse().ok().map(Value::Real),
-        };
-        visit(&element.ok_or_else(|| Value::from(token).create_mismatch_error(element_type))?)
-    })
+    json::visit_elements(
+        split_lower_bound(&super::format_value(array)).1,
+        environment,
+        |token| {
+            let element = match token {
+                "null" => Some(Value::Null),
+                _ if element_type == Type::Bytea => hex::decode(token.trim_matches('"'))
+                    .ok()
+                    .map(|blob| Value::Blob(blob.into())),
+                _ if token.starts_with('"') => Some(Value::Text(json::decode_string(token)?)),
+                _ if let Ok(integer) = token.parse() => Some(Value::Integer(integer)),
+                _ => token.parse().ok().map(Value::Real),
+            };
+            visit(&element.ok_or_else(|| Value::from(token).create_mismatch_error(element_type))?)
+        },
+    )
 }
 
 pub(crate) fn parse_text(
@@ -118,11 +184,12 @@ fn split_element(input: &str) -> Option<(Option<String>, Option<&str>)> {
 
 /// The header is the dimension count, a NULL flag, the element type and each dimension's bounds.
 pub(super) fn parse_binary(
-    element_type: &'static Type,
+    element: ElementType,
     bytes: &[u8],
     environment: &dyn Environment,
 ) -> Result<Value<'static>, SqlError> {
-    let create_error = || create_binary_error(bytes, Type::Array(element_type));
+    let create_error = || create_binary_error(bytes, Type::Array(element));
+    let element_type = element.get_type();
     let mut rest = bytes;
     let mut take_word = || rest.try_get_u32().map_err(|_| create_error());
     let (dimension_count, _, element_oid) = (take_word()?, take_word()?, take_word()?);
@@ -142,7 +209,7 @@ pub(super) fn parse_binary(
     for _ in 0..element_count {
         array.push(
             &match super::take_field(&mut rest).ok_or_else(create_error)? {
-                Some(element) => decode::parse_binary(*element_type, element, environment)?,
+                Some(element) => decode::parse_binary(element_type, element, environment)?,
                 None => Value::Null,
             },
         )?;
@@ -163,6 +230,11 @@ pub(super) fn write_text(
     environment: &dyn Environment,
     output: &mut Vec<u8>,
 ) -> Result<(), SqlError> {
+    let lower_bound = split_lower_bound(&super::format_value(array)).0;
+    if lower_bound != 1 {
+        let upper_bound = lower_bound + count_elements(array, environment)? - 1;
+        output.put_slice(format!("[{lower_bound}:{upper_bound}]=").as_bytes());
+    }
     output.push(b'{');
     visit_elements(array, element_type, environment, |element| {
         let is_special = |byte: u8| b"{},\"\\ \t\n\r\x0b\x0c".contains(&byte);
@@ -206,7 +278,7 @@ pub(super) fn write_binary(
         has_null.into(),
         element_type.get_oid().0,
         element_count,
-        1,
+        split_lower_bound(&super::format_value(array)).0 as u32,
     ];
     let header = &header[..if element_count == 0 { 3 } else { 5 }];
     header.iter().for_each(|word| output.put_u32(*word));

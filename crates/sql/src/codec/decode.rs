@@ -7,13 +7,13 @@ use tenure_protocol::statement::{Format, TypeOid};
 use tenure_protocol::{SqlError, SqlState};
 use uuid::Uuid;
 
-use super::{array, float, is_canonical_text, numeric};
+use super::{array, float, is_canonical_text, numeric, registered};
 use crate::datetime::{self, Interval, MICROS_PER_DAY};
 use crate::decimal::Decimal;
 use crate::environment::Environment;
 use crate::errors::{create_input_error, create_range_error, create_unsupported_error};
 use crate::json;
-use crate::types::{CatalogType, Type, find_type_or_array};
+use crate::types::Type;
 use crate::value::{Value, decode_utf8};
 
 const MAX_NAME_SIZE: usize = 63;
@@ -80,24 +80,11 @@ pub(crate) fn parse_text<'a>(
         }
         Type::Name => Ok(text[..text.floor_char_boundary(MAX_NAME_SIZE)].into()),
         Type::Int2 | Type::Int4 | Type::Int8 | Type::Oid => parse_integer(data_type, text),
-        Type::REGTYPE if let Some(found) = find_type_or_array(text) => {
-            Ok(Value::Integer(found.0.into()))
-        }
-        Type::REGCLASS | Type::REGTYPE => parse_integer(Type::Oid, text),
-        Type::Catalog(CatalogType::Char)
-            if let [b'\\', b'0'..=b'7', b'0'..=b'7', b'0'..=b'7'] = text.as_bytes() =>
-        {
-            match u8::from_str_radix(&text[1..], 8) {
-                Ok(0) => Ok("".into()),
-                Ok(byte @ 1..=127) => Ok(char::from(byte).to_string().into()),
-                _ => Err(create_error()),
-            }
-        }
-        Type::Catalog(CatalogType::Char) => text
-            .get(..text.len().min(1))
-            .map(Value::from)
-            .ok_or_else(create_error),
-        Type::Catalog(_) => Ok(text.into()),
+        Type::Registered(it) => registered::parse_text(it, text, environment),
+        Type::Record(_) => Err(create_unsupported_error(
+            "the input of a composite value",
+            "Use ROW(...).",
+        )),
         Type::Float4 | Type::Float8 => float::parse_text(data_type, text),
         Type::Numeric(_) => Decimal::parse(text)?.to_value(),
         Type::LegacyNumeric => {
@@ -126,7 +113,7 @@ pub(crate) fn parse_text<'a>(
             )
         }
         Type::Array(element_type) => array::parse_text(data_type, text, environment, |element| {
-            parse_text(*element_type, element, environment)
+            parse_text(element_type.get_type(), element, environment)
         }),
         Type::Any | Type::Unknown => Ok(parse_untyped(text)),
     }
@@ -142,9 +129,7 @@ pub(super) fn parse_binary<'a>(
         (Type::Int8, 8) => Ok(Value::Integer(input.get_i64())),
         (Type::Int4, 4) => Ok(Value::Integer(input.get_i32().into())),
         (Type::Int2, 2) => Ok(Value::Integer(input.get_i16().into())),
-        (Type::Oid | Type::REGCLASS | Type::REGTYPE, 4) => {
-            Ok(Value::Integer(input.get_u32().into()))
-        }
+        (_, 4) if data_type.is_object_identifier() => Ok(Value::Integer(input.get_u32().into())),
         (Type::Bool, 1) => Ok((bytes[0] != 0).into()),
         (Type::Float8, 8) => float::create_real(input.get_f64()),
         (Type::Float4, 4) => float::create_real(input.get_f32().into()),

@@ -9,7 +9,7 @@ use uuid::Uuid;
 
 use super::decode::{check_integer_range, parse_bool};
 use super::float::format_real;
-use super::{array, catalog, is_canonical, numeric};
+use super::{array, is_canonical, numeric, registered};
 use crate::datetime::{self, Interval, MICROS_PER_DAY};
 use crate::decimal::Decimal;
 use crate::environment::Environment;
@@ -127,9 +127,9 @@ fn write_text(
             &environment.get_time_zone(),
         ),
         Type::Array(element_type) => {
-            return array::write_text(value, *element_type, environment, output);
+            return array::write_text(value, element_type.get_type(), environment, output);
         }
-        Type::Catalog(data_type) => &catalog::format_text(value, data_type)?,
+        Type::Registered(it) => &registered::format_text(value, it, environment)?,
         Type::Json | Type::Jsonb if matches!(value, Value::Blob(_)) => {
             return Err(value.create_mismatch_error(data_type));
         }
@@ -157,7 +157,7 @@ fn write_binary(
         Type::Numeric(_) | Type::LegacyNumeric => {
             numeric::write_binary(&Decimal::from_value(value)?.to_string(), output);
         }
-        Type::Catalog(data_type) => catalog::write_binary(value, data_type, output)?,
+        Type::Registered(it) => registered::write_binary(value, it, environment, output)?,
         Type::Bool => output.push(get_bool(value)?.into()),
         Type::Bytea => output.put_slice(get_bytes(value)?),
         Type::Uuid => output.put_slice(get_uuid(value)?.as_bytes()),
@@ -176,7 +176,7 @@ fn write_binary(
             output.put_i64(datetime::parse_stored(data_type, value)?);
         }
         Type::Array(element_type) => {
-            array::write_binary(value, *element_type, environment, output)?
+            array::write_binary(value, element_type.get_type(), environment, output)?
         }
         _ => {
             if data_type == Type::Jsonb {

@@ -3,11 +3,11 @@
 
 pub(crate) mod array;
 mod canonical;
-mod catalog;
 mod decode;
 mod encode;
 pub(crate) mod float;
 mod numeric;
+mod registered;
 
 pub(crate) use canonical::{is_canonical, is_canonical_text};
 pub use decode::decode_parameter;

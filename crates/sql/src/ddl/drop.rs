@@ -88,6 +88,7 @@ pub(super) fn drop_object(script: &mut Script<'_>, object: &StoredObject) -> Res
     if object.kind == ObjectKind::Table {
         script.record_dropped_table(object);
     }
+    script.record_change(object.namespace);
     script.add_statement(format!("DROP {kind} IF EXISTS {name}"))
 }
 
@@ -156,6 +157,7 @@ pub(super) fn truncate_tables(
     let original_definitions = remove_references(script, &tables)?;
     for table in &tables {
         let triggers = list_own_triggers(script.schema, table)?;
+        script.keeps_objects &= triggers.is_empty();
         triggers
             .iter()
             .try_for_each(|trigger| drop_object(script, trigger))?;

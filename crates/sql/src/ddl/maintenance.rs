@@ -46,8 +46,7 @@ pub(super) fn vacuum_or_analyze(
     }
     if analyzes {
         // The other connections read the new statistics only after a schema change.
-        script.add_statement("CREATE VIEW main.\"tenure reload\" AS SELECT 1".to_owned())?;
-        script.add_statement("DROP VIEW main.\"tenure reload\"".to_owned())?;
+        script.change_schema_version()?;
     }
     Ok(())
 }

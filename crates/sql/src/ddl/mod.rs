@@ -6,9 +6,11 @@
 //!
 //! A syntax check can run before the objects exist, so it parses a whole statement before any lookup fails.
 
+mod comment;
 mod dependencies;
 mod drop;
 mod expressions;
+mod extension;
 mod index;
 mod maintenance;
 mod names;
@@ -27,16 +29,16 @@ use tenure_protocol::SqlError;
 pub(crate) use self::expressions::render_conversion;
 pub(crate) use self::names::find_object;
 use self::script::Script;
-pub use self::script::is_schema_edit;
 pub(crate) use self::script::render_error;
+pub use self::script::{is_catalog_update, is_schema_edit};
 pub(crate) use self::sequence::create_sequence_error;
 pub(crate) use self::trigger::check_temp_triggers;
 use crate::directives::check_grammar;
 use crate::schema::Schema;
 use crate::schema::definition::Parser;
 
-pub(crate) const COMMANDS: [&str; 7] = [
-    "CREATE", "ALTER", "DROP", "TRUNCATE", "VACUUM", "ANALYZE", "REINDEX",
+pub(crate) const COMMANDS: [&str; 8] = [
+    "CREATE", "ALTER", "DROP", "TRUNCATE", "VACUUM", "ANALYZE", "REINDEX", "COMMENT",
 ];
 
 /// The script is valid until the schema changes.
@@ -57,11 +59,17 @@ fn build_script(parser: &mut Parser<'_>, mut script: Script<'_>) -> Result<Vec<S
         "DROP" if parser.accept("SCHEMA") => schemas::drop_schemas(parser, &mut script),
         "ALTER" if parser.accept("SEQUENCE") => sequence::alter_sequence(parser, &mut script),
         "DROP" if parser.accept("SEQUENCE") => sequence::drop_sequences(parser, &mut script),
+        "CREATE" if parser.accept("EXTENSION") => extension::create_extension(parser, &mut script),
+        "DROP" if parser.accept("EXTENSION") => extension::drop_extensions(parser, &mut script),
+        "COMMENT" => comment::set_comment(parser, &mut script),
         "CREATE" => create_object(parser, &mut script),
         "ALTER" if parser.accept("INDEX") => index::rename_index(parser, &mut script),
         "ALTER" => table::alter_table(parser, &mut script),
         "DROP" => drop::drop_objects(parser, &mut script),
-        "TRUNCATE" => drop::truncate_tables(parser, &mut script),
+        "TRUNCATE" => {
+            script.keeps_objects = true;
+            drop::truncate_tables(parser, &mut script)
+        }
         "REINDEX" => maintenance::rebuild_indexes(parser, &mut script),
         command => maintenance::vacuum_or_analyze(parser, &mut script, command == "ANALYZE"),
     }?;
@@ -76,6 +84,7 @@ fn create_object(parser: &mut Parser<'_>, script: &mut Script<'_>) -> Result<(),
     if is_replacement && !parser.is_at("VIEW") {
         return Err(parser.create_error());
     }
+    script.keeps_objects = !is_replacement && !parser.is_at("SEQUENCE");
     match parser.take_phrase(&[
         "TABLE",
         "VIRTUAL TABLE",

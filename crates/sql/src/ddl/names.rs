@@ -23,10 +23,12 @@ pub(super) struct NewName {
 
 impl NewName {
     pub fn parse(parser: &mut Parser<'_>, is_temp: bool) -> Result<Self, SqlError> {
-        let new_name = Self::parse_for_table_member(parser, is_temp)?;
-        if new_name.namespace.is_none() && !parser.is_public_in_path {
-            let message = "no schema has been selected to create in";
-            return Err(SqlError::new(SqlState::INVALID_SCHEMA_NAME, message));
+        let mut new_name = Self::parse_for_table_member(parser, is_temp)?;
+        if let (None, Some(schema)) = (new_name.namespace, parser.session_schema) {
+            let name = parser
+                .new_relation
+                .insert(schema.qualify_new_name(new_name.name)?);
+            (new_name.namespace, new_name.name) = (name.namespace, name.name.clone());
         }
         Ok(new_name)
     }

@@ -5,21 +5,30 @@
 
 use std::collections::{BTreeMap, HashSet};
 
-use tenure_protocol::{SqlError, SqlState};
+use tenure_protocol::{ClusterVersion, SqlError, SqlState};
 
 use super::names::qualify_name;
 use super::verification::EditedTable;
-use crate::quoting::quote_string;
+use crate::errors::create_unsupported_error;
+use crate::functions::VERSION_5_FUNCTIONS;
+use crate::lexer::Lexer;
+use crate::quoting::{quote_string, unquote_text};
+use crate::row_source::ROW_SOURCE_TABLE;
 use crate::schema::definition::{
     Constraint, ConstraintKind, Expression, Marker, Placeholder, TableDefinition,
 };
+use crate::schema::stored_catalog::{EntryKey, EntryKind};
 use crate::schema::{Namespace, ObjectKind, Schema, StoredObject};
+use crate::types::ARRAY_COLLATION;
 use crate::value::Value;
 
 pub(crate) const SCHEMA_EDIT_PREFIX: &str = "/*schema edit*/ ";
 /// A replaced definition has a constraint of this name. Dropping it makes SQLite change the schema
 /// version and parse the schema again, with the handling of a rollback that any `ALTER TABLE` gets.
 pub(super) const RELOAD_CONSTRAINT_NAME: &str = "tenure_reload";
+const CATALOG_UPDATE: &str = "CALL update_stored_catalog()";
+/// Adds the stored catalog, and the functions that [`is_version_5_name`] lists.
+const CATALOG_VERSION: ClusterVersion = ClusterVersion(5);
 const RELOAD_TABLE_NAME: &str = "tenure reload";
 /// Each action of an `ALTER TABLE` can repeat the table's whole definition.
 const MAX_SCRIPT_SIZE: usize = 64 << 20;
@@ -28,6 +37,11 @@ const MAX_SCRIPT_SIZE: usize = 64 << 20;
 /// privileges. No translated statement starts with a client's text, so a client cannot forge one.
 pub fn is_schema_edit(script_statement: &str) -> bool {
     script_statement.starts_with(SCHEMA_EDIT_PREFIX)
+}
+
+/// Returns whether such an edit stands for a call of [`update_stored_catalog`](crate::schema::update_stored_catalog).
+pub fn is_catalog_update(script_statement: &str) -> bool {
+    script_statement.strip_prefix(SCHEMA_EDIT_PREFIX) == Some(CATALOG_UPDATE)
 }
 
 pub(super) struct Script<'a> {
@@ -41,17 +55,26 @@ pub(super) struct Script<'a> {
     edited_tables: BTreeMap<String, EditedTable>,
     /// The database that SQLite must parse again when the script ends. `Main` includes the other.
     stale_namespace: Option<Namespace>,
+    /// It alters or drops an object of the main database.
+    changes_main_objects: bool,
+    /// Every existing object keeps its name and its position in `sqlite_schema`, and so its provisional OID.
+    pub keeps_objects: bool,
+    /// Statements on the stored catalog, which run after the others.
+    catalog_edits: Vec<String>,
 }
 
 impl<'a> Script<'a> {
     pub fn new(schema: Schema<'a>) -> Self {
         Self {
-            schema: schema.with_public_in_path(true),
+            schema: schema.with_default_path(),
             session_schema: schema,
             statements: Vec::new(),
             size: 0,
             edited_tables: BTreeMap::new(),
             stale_namespace: None,
+            changes_main_objects: false,
+            keeps_objects: false,
+            catalog_edits: Vec::new(),
         }
     }
 
@@ -65,11 +88,95 @@ impl<'a> Script<'a> {
             self.add_statement(format!("DROP TABLE {table}"))?;
         }
         self.verify_edited_tables()?;
+        match self.schema.get_source().get_cluster_version() >= CATALOG_VERSION {
+            true => self.add_catalog_updates()?,
+            false => self.check_older_writers()?,
+        }
         // The engine would send the client the columns of a validation that is the only statement.
         if matches!(&self.statements[..], [statement] if statement.starts_with("SELECT")) {
             self.statements.push("SELECT 1".to_owned());
         }
         Ok(self.statements)
+    }
+
+    fn add_catalog_updates(&mut self) -> Result<(), SqlError> {
+        if self.statements.is_empty() && !self.catalog_edits.is_empty() {
+            self.change_schema_version()?;
+        }
+        if self.changes_main_objects && !self.keeps_objects && !self.statements.is_empty() {
+            let format_edit = |sql: &str| [SCHEMA_EDIT_PREFIX, sql].concat();
+            self.statements.insert(0, format_edit(CATALOG_UPDATE));
+            self.statements
+                .extend(self.catalog_edits.iter().map(|sql| format_edit(sql)));
+            self.statements.push(format_edit(CATALOG_UPDATE));
+        }
+        Ok(())
+    }
+
+    /// Fails if the script stores a definition that a writer of cluster version 4 could not use.
+    fn check_older_writers(&self) -> Result<(), SqlError> {
+        let definitions = self
+            .statements
+            .iter()
+            .filter(|sql| sql.starts_with("CREATE") || sql.starts_with("ALTER"));
+        let edits = self
+            .statements
+            .iter()
+            .filter(|sql| is_schema_edit(sql))
+            .flat_map(|sql| Lexer::for_stored(sql));
+        let edited_texts = edits
+            .filter(|token| token.is_string())
+            .map(|token| unquote_text(token.text).into_owned());
+        let mut texts = definitions
+            .cloned()
+            .chain(edited_texts.filter(|sql| sql.starts_with("CREATE")));
+        match texts.any(|sql| Lexer::for_stored(&sql).any(|token| is_version_5_name(token.text))) {
+            true => self.require_stored_catalog("a function or operator in this definition"),
+            false => Ok(()),
+        }
+    }
+
+    pub fn require_stored_catalog(&self, feature: &str) -> Result<(), SqlError> {
+        match self.schema.get_source().get_cluster_version() >= CATALOG_VERSION {
+            true => Ok(()),
+            false => Err(create_unsupported_error(
+                &format!("{feature} before cluster version {CATALOG_VERSION}"),
+                "Finish the cluster's upgrade.",
+            )),
+        }
+    }
+
+    /// Makes every connection discard what it has cached.
+    pub fn change_schema_version(&mut self) -> Result<(), SqlError> {
+        let view = qualify_name(Namespace::Main, RELOAD_TABLE_NAME);
+        self.add_statement(format!("CREATE VIEW {view} AS SELECT 1"))?;
+        self.add_statement(format!("DROP VIEW {view}"))
+    }
+
+    /// Notes that the script alters or drops an object in `namespace`.
+    pub fn record_change(&mut self, namespace: Namespace) {
+        self.changes_main_objects |= namespace == Namespace::Main;
+    }
+
+    /// Adds a statement on the stored catalog's rows of an object in `namespace`. A temp object has none.
+    pub fn edit_catalog(&mut self, namespace: Namespace, statement: String) {
+        self.record_change(namespace);
+        self.catalog_edits
+            .extend((namespace == Namespace::Main).then_some(statement));
+    }
+
+    /// Keeps the OID and the comment of a member of `table` that the script renames.
+    pub fn rename_member(
+        &mut self,
+        table: &StoredObject,
+        kind: EntryKind,
+        name: &str,
+        new_name: &str,
+    ) {
+        self.edit_catalog(
+            table.namespace,
+            EntryKey::new(kind, &table.name, name).render_rename(new_name),
+        );
     }
 
     /// Makes SQLite notice the edits of views and triggers in `namespace` when the script ends.
@@ -118,6 +225,13 @@ impl<'a> Script<'a> {
         kind: &'static str,
         name: &str,
     ) {
+        if kind == "column" {
+            // The statement may add another column with this name.
+            self.edit_catalog(
+                namespace,
+                EntryKey::new(EntryKind::Column, &table.name, name).render_deletion(),
+            );
+        }
         self.record_edit(namespace, table)
             .dropped_parts
             .insert((kind, name.to_ascii_lowercase()));
@@ -141,6 +255,7 @@ impl<'a> Script<'a> {
 
     /// `assignments` includes the `WHERE` clause. SQLite does not notice the edit by itself.
     pub fn edit_schema(&mut self, namespace: Namespace, assignments: &str) -> Result<(), SqlError> {
+        self.record_change(namespace);
         let namespace = namespace.get_sqlite_name();
         self.add_statement(format!(
             "{SCHEMA_EDIT_PREFIX}UPDATE {namespace}.sqlite_master SET {assignments}"
@@ -257,6 +372,13 @@ impl<'a> Script<'a> {
         let rows = (self.schema).query_rows(&format!("SELECT * FROM pragma_{name}()"), &[])?;
         Ok(rows != [[Value::Integer(0)]])
     }
+}
+
+fn is_version_5_name(name: &str) -> bool {
+    [ROW_SOURCE_TABLE, ARRAY_COLLATION].contains(&name)
+        || VERSION_5_FUNCTIONS
+            .iter()
+            .any(|function| function.name == name)
 }
 
 fn format_table_key(namespace: Namespace, name: &str) -> String {

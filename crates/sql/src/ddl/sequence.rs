@@ -150,7 +150,7 @@ fn take_owner_column(
             parser.take_name()?,
         ),
         false => (
-            parser.apply_search_path(QualifiedName::new(None, first_name)),
+            parser.apply_search_path(QualifiedName::new(None, first_name))?,
             second_name,
         ),
     };

@@ -28,7 +28,10 @@ pub(super) fn call_immutable_cast(
     environment: &dyn Environment,
 ) -> FunctionResult {
     let is_temporal = |code: &Value<'_>| match get_type_argument(code) {
-        Ok(Type::Array(&data_type) | data_type) => data_type.is_temporal(),
+        Ok(data_type) => data_type
+            .get_element_type()
+            .unwrap_or(data_type)
+            .is_temporal(),
         Err(_) => false,
     };
     match arguments[1..=2].iter().any(is_temporal) {
@@ -90,10 +93,17 @@ fn convert_value(
         }
         _ if source == target || target == Any => Ok(value.clone().into_owned()),
         (Any, _) => convert_dynamic(value, target, environment),
-        (Array(source), Array(target)) => {
-            let mut result = ArrayBuilder::new(environment);
-            array::visit_elements(value, *source, environment, |element| {
-                result.push(&cast_value(element, *source, *target, true, environment)?)
+        (_, Array(target)) if let Some(source) = source.get_element_type() => {
+            let mut result =
+                ArrayBuilder::with_lower_bound(super::arrays::get_lower_bound(value), environment);
+            array::visit_elements(value, source, environment, |element| {
+                result.push(&cast_value(
+                    element,
+                    source,
+                    target.get_type(),
+                    true,
+                    environment,
+                )?)
             })?;
             Ok(result.finish())
         }
@@ -103,10 +113,12 @@ fn convert_value(
                 .create_mismatch_error(Bool)
                 .with_hint("Use true, false, 1 or 0.")),
         },
-        (
-            Bool | Int2 | Int4 | Int8 | Oid | Type::REGCLASS | Type::REGTYPE,
-            Int2 | Int4 | Int8 | Oid,
-        ) => check_integer_range(value.get_integer()?, target),
+        (Bool | Int2 | Int4 | Int8 | Oid, Int2 | Int4 | Int8 | Oid) => {
+            check_integer_range(value.get_integer()?, target)
+        }
+        (_, Int4 | Int8 | Oid) if source.is_object_name() => {
+            check_integer_range(value.get_integer()?, target)
+        }
         (Float4 | Float8, Int2 | Int4 | Int8) => {
             let rounded = value.get_real()?.round_ties_even() as i128;
             check_integer_range(i64::try_from(rounded).ok(), target)

@@ -66,7 +66,7 @@ pub(super) fn find_extreme(
     Ok(extreme.clone().into_owned())
 }
 
-fn compare_values(
+pub(super) fn compare_values(
     left: &Value<'_>,
     right: &Value<'_>,
     data_type: Type,

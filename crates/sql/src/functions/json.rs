@@ -3,6 +3,7 @@
 use tenure_protocol::SqlError;
 
 use super::{FunctionResult, get_type_argument};
+use crate::codec::array::visit_elements;
 use crate::codec::{format_value, parse_untyped};
 use crate::environment::Environment;
 use crate::errors::create_argument_error;
@@ -127,4 +128,46 @@ pub(super) fn build_object(
         .map(format_member)
         .collect::<Result<_, _>>()?;
     Ok(format!("{{{}}}", members.join(", ")).into())
+}
+
+/// `pg_array_to_json(array, code of the elements' type)`.
+pub(super) fn convert_array_to_json(
+    arguments: &[Value<'_>],
+    environment: &dyn Environment,
+) -> FunctionResult {
+    if arguments[0] == Value::Null {
+        return Ok("null".into());
+    }
+    let (element_type, mut json) = (get_type_argument(&arguments[1])?, String::new());
+    let text_type = if let Type::Char(_) = element_type {
+        element_type
+    } else {
+        Type::Text
+    };
+    visit_elements(&arguments[0], element_type, environment, |element| {
+        let text = super::cast_value(element, element_type, text_type, true, environment)?;
+        json.extend([
+            ",",
+            &format_value(&convert_to_json(
+                &[text, arguments[1].clone()],
+                environment,
+            )?),
+        ]);
+        environment.check_value_size(json.len())
+    })?;
+    Ok(format!("[{}]", json.trim_start_matches(',')).into())
+}
+
+/// The arguments are a JSON array of the fields' names, and the JSON of each field.
+pub(super) fn convert_record_to_json(
+    arguments: &[Value<'_>],
+    environment: &dyn Environment,
+) -> FunctionResult {
+    environment.check_value_size(arguments.iter().map(Value::get_size).sum())?;
+    let (mut values, mut members) = (arguments.iter().map(format_value), Vec::new());
+    json::visit_elements(&values.next().unwrap_or("[]".into()), environment, |name| {
+        members.extend(values.next().map(|value| format!("{name}:{value}")));
+        Ok(())
+    })?;
+    Ok(format!("{{{}}}", members.join(",")).into())
 }

@@ -5,6 +5,7 @@
 
 mod aggregates;
 mod arithmetic;
+mod arrays;
 mod casts;
 mod clauses;
 mod datetime;
@@ -16,8 +17,10 @@ mod jsonb;
 mod legacy;
 mod like;
 mod regexp;
+mod sets;
 mod settings;
 mod stored_form;
+mod system;
 mod text;
 mod truncation;
 
@@ -30,16 +33,16 @@ use tenure_protocol::SqlError;
 
 pub use self::aggregates::{AGGREGATES, Accumulator, Aggregate};
 pub(crate) use self::casts::cast_value;
-pub use self::legacy::SERVER_VERSION;
 pub(crate) use self::legacy::*;
+pub(crate) use self::sets::{Rows, SET_FUNCTIONS};
 pub(crate) use self::stored_form::{CLASSIFY_FORM_FUNCTION, Forms, classify_form};
-use crate::catalog;
+pub(crate) use self::system::EXTENSIONS;
 use crate::codec::format_value;
 pub use crate::environment::Environment;
 use crate::environment::NoEnvironment;
 use crate::errors::create_argument_error;
 use crate::schema::definition::format_name;
-use crate::types::{INTERVAL_COLLATION, JSONB_COLLATION, NUMERIC_COLLATION, Type};
+use crate::types::{ARRAY_COLLATION, INTERVAL_COLLATION, JSONB_COLLATION, NUMERIC_COLLATION, Type};
 use crate::value::Value;
 
 pub type FunctionResult = Result<Value<'static>, SqlError>;
@@ -79,6 +82,14 @@ pub static COLLATIONS: &[Collation] = &[
         create_sort_key: crate::datetime::create_interval_sort_key,
     },
     Collation {
+        name: ARRAY_COLLATION,
+        compare: |left, right, environment| {
+            arrays::create_sort_key(left, environment)
+                .cmp(&arrays::create_sort_key(right, environment))
+        },
+        create_sort_key: |array| arrays::create_sort_key(array, &NoEnvironment),
+    },
+    Collation {
         name: LEGACY_TIMESTAMP_COLLATION,
         compare: |left, right, _| get_timestamp_key(left).cmp(get_timestamp_key(right)),
         create_sort_key: |text| get_timestamp_key(text).collect(),
@@ -95,8 +106,13 @@ fn get_timestamp_key(text: &str) -> impl Iterator<Item = u8> {
     .map(|byte| if byte == b'T' { b' ' } else { byte })
 }
 
-pub static FUNCTIONS: LazyLock<Vec<&Function>> =
-    LazyLock::new(|| LEGACY_FUNCTIONS.iter().chain(TYPED_FUNCTIONS).collect());
+pub static FUNCTIONS: LazyLock<Vec<&Function>> = LazyLock::new(|| {
+    LEGACY_FUNCTIONS
+        .iter()
+        .chain(TYPED_FUNCTIONS)
+        .chain(VERSION_5_FUNCTIONS)
+        .collect()
+});
 
 const fn define_deterministic(
     name: &'static str,
@@ -227,11 +243,34 @@ static TYPED_FUNCTIONS: &[Function] = &[
     define_deterministic("pg_raise", 2, clauses::raise_error),
 
     define_volatile("current_database", 0, |_, environment| Ok(environment.get_database_name().into())),
-    define_volatile("current_setting", 1, strict!(settings::get_current_setting)),
-    define_deterministic("tenure_describe_relation", 1, |arguments, environment| catalog::describe_once("relation", catalog::describe_relation, arguments, environment)),
-    define_deterministic("tenure_describe_constraints", 1, |arguments, environment| catalog::describe_once("constraints", catalog::describe_constraints, arguments, environment)),
-    define_deterministic("tenure_describe_indexes", 2, |arguments, environment| catalog::describe_once("indexes", catalog::describe_indexes, arguments, environment)),
-    define_deterministic("tenure_fold_name", 1, strict!(catalog::fold_name)),
+    define_deterministic("tenure_describe_relation", 1, system::refuse_outdated_catalog),
+    define_deterministic("tenure_describe_constraints", 1, system::refuse_outdated_catalog),
+    define_deterministic("tenure_describe_indexes", 2, system::refuse_outdated_catalog),
+    define_deterministic("tenure_fold_name", 1, system::refuse_outdated_catalog),
+];
+
+/// A writer of cluster version 4 lacks these, so no definition may call them until the cluster has version 5.
+#[rustfmt::skip]
+pub(crate) static VERSION_5_FUNCTIONS: &[Function] = &[
+    define_deterministic("pg_array_bound", 3, strict!(arrays::get_bound)),
+    define_deterministic("pg_array_subscript", 3, strict!(arrays::get_element)),
+    define_deterministic("pg_array_slice", 3, strict!(arrays::take_slice)),
+    define_deterministic("pg_array_concat", 3, arrays::concatenate_arrays),
+    define_deterministic("pg_array_positions", 3, arrays::find_positions),
+    define_deterministic("pg_array_replace", 3, arrays::replace_elements),
+    define_deterministic("pg_array_replace", 4, arrays::replace_elements),
+    define_deterministic("pg_array_contains", 4, strict!(arrays::contains_elements)),
+    define_volatile("pg_array_to_string", 4, arrays::join_elements),
+    define_volatile("pg_array_to_json", 2, json::convert_array_to_json),
+    define_deterministic("pg_string_to_array", 3, arrays::split_text),
+    define_deterministic("pg_record_to_json", -1, json::convert_record_to_json),
+
+    define_volatile("tenure_catalog", -1, system::call_catalog_function),
+    define_volatile("pg_current_user", 0, |_, environment| Ok(environment.get_user_name().into())),
+    define_volatile("pg_current_setting", 2, strict!(settings::get_current_setting)),
+    define_volatile("pg_set_config", 3, settings::confirm_setting),
+    define_deterministic("pg_size_pretty", 1, strict!(system::format_size)),
+    define_deterministic("pg_type_property", 3, strict!(system::get_type_property)),
 ];
 
 /// Decodes an argument that [`Type::get_code`] produced.

@@ -5,6 +5,8 @@ use tenure_protocol::SqlState;
 use super::{Generator, append_clause, format_derived_name, join_list};
 use crate::quoting::quote_name;
 use crate::routines::{Routine, Volatility};
+use crate::row_source::ROW_SOURCE_TABLE;
+use crate::schema::stored_catalog;
 use crate::tree::{
     ColumnReference, CommonTable, Expression, ExpressionKind, FromItem, IndexHint, JoinKind,
     Origin, Query, QueryBody, Select, SourceId,
@@ -117,7 +119,17 @@ impl Generator<'_> {
                     .iter()
                     .any(|it| it.key.kind == ExpressionKind::Output(index))
             };
-            let sql = output.data_type.collate(match naming {
+            // An export, and a writer of cluster version 4, can read a view only without the collation of arrays.
+            let omits_collation = matches!(output.data_type, Type::Array(_))
+                && self.stored_in.is_some()
+                && !select.is_distinct
+                && !is_sorted();
+            let collated_type = if omits_collation {
+                Type::Text
+            } else {
+                output.data_type
+            };
+            let sql = collated_type.collate(match naming {
                 Naming::Result if !select.is_distinct && !is_sorted() => {
                     self.render_unconverted(output)
                 }
@@ -183,6 +195,18 @@ impl Generator<'_> {
 
     fn render_source(&self, source: SourceId, origin: &Origin) -> String {
         let mut sql = match origin {
+            Origin::Relation { .. }
+                if matches!(
+                    &*self.sources[source].relation.name,
+                    "sqlite_schema" | "sqlite_master"
+                ) =>
+            {
+                format!(
+                    "(SELECT rowid, * FROM {} WHERE name <> '{}')",
+                    self.render_relation_name(source),
+                    stored_catalog::TABLE_NAME
+                )
+            }
             Origin::Relation { arguments, .. } if arguments.is_empty() => {
                 self.render_relation_name(source)
             }
@@ -205,7 +229,9 @@ impl Generator<'_> {
                 format!("({})", self.render_table_query(query, Naming::Positional))
             }
             Origin::Elements(arrays) => self.render_elements(arrays),
-            Origin::Catalog(sql) => format!("({sql})"),
+            Origin::Rows(arguments) => {
+                format!("{ROW_SOURCE_TABLE}({})", self.render_list(arguments))
+            }
             Origin::Series(arguments, addition) => self.render_series(arguments, addition),
         };
         if let Some(qualifier) = &self.sources[source].qualifier {
@@ -241,8 +267,8 @@ impl Generator<'_> {
     fn render_elements(&self, arrays: &[Expression]) -> String {
         let names = Vec::from_iter((0..arrays.len()).map(format_derived_name));
         let render_term = |(array, own_name): (&Expression, &String)| {
-            let element = match array.data_type {
-                Type::Array(Type::Bytea) => "unhex(value)",
+            let element = match array.data_type.get_element_type() {
+                Some(Type::Bytea) => "unhex(value)",
                 _ => "value",
             };
             let fields = join_list(&names, |name| {

@@ -51,7 +51,11 @@ impl DepthEstimator {
         let level = &mut self.current;
         match (token.fold_case(&mut [0; 24]), level.is_case) {
             _ if is_bracketed => level.operator_count += 1,
-            (b"(" | b"[" | b"array[", _) => self.open_group(false)?,
+            (b"[", _) => {
+                level.operator_count += 1;
+                self.open_group(false)?;
+            }
+            (b"(" | b"array[", _) => self.open_group(false)?,
             (b"case", _) => self.open_group(true)?,
             (b")" | b"]", _) | (b"end", true) => self.close_group(),
             (b",", _) | (b"when" | b"then", true) => {

@@ -7,6 +7,7 @@ mod depth;
 mod dialect;
 mod gaps;
 mod tokens;
+mod type_names;
 mod upsert;
 
 use sqlparser::ast;
@@ -20,6 +21,7 @@ use self::depth::{MAX_NESTING_DEPTH, create_nesting_error};
 use self::dialect::UnionDialect;
 pub(crate) use self::gaps::split_window_name;
 use self::tokens::tokenize;
+pub(crate) use self::type_names::{get_cast_name, resolve_type};
 pub(crate) use self::upsert::{ConflictTarget, Upsert};
 use crate::errors::create_syntax_error;
 use crate::identifier::Identifier;
@@ -127,4 +129,11 @@ pub(crate) fn fold_identifier(identifier: &ast::Ident) -> Identifier {
         },
         ignores_case: matches!(identifier.quote_style, Some('`' | '[')),
     }
+}
+
+pub(crate) fn strip_parentheses(mut source: &ast::Expr) -> &ast::Expr {
+    while let ast::Expr::Nested(inner) = source {
+        source = inner;
+    }
+    source
 }

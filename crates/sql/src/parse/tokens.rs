@@ -41,7 +41,19 @@ pub(super) fn tokenize(sql: &str) -> Result<Vec<TokenWithSpan>, SqlError> {
         previous: None,
     };
     let mut depth = DepthEstimator::default();
-    for token in Lexer::new(sql) {
+    let (mut lexer, mut bracket_depth) = (Lexer::new(sql), 0);
+    while let Some(mut token) = lexer.next() {
+        if token.kind == Kind::QuotedName && tokenizer.is_subscript(&token) {
+            token = lexer.enter_brackets(&token);
+        } else if token.kind == Kind::NamedParameter
+            && token.text.starts_with(':')
+            && bracket_depth > 0
+        {
+            token = lexer.split_colon(&token);
+        }
+        if token.kind == Kind::Symbol {
+            bracket_depth += i32::from(token.text.ends_with('[')) - i32::from(token.text == "]");
+        }
         if !tokenizer.is_after_period() {
             depth.add_token(&token)?;
         }
@@ -78,7 +90,7 @@ impl Tokenizer<'_> {
                 Token::make_keyword("NULL")
             }
             Kind::Word => convert_word(text, self.is_after_period()),
-            Kind::QuotedName if text.starts_with('[') => self.convert_brackets(source)?,
+            Kind::QuotedName if text.starts_with('[') => self.convert_brackets(source),
             Kind::QuotedName => Token::make_word(&unquote_text(text), text.chars().next()),
             Kind::String | Kind::EscapeString | Kind::DollarString => {
                 self.convert_string(source)?
@@ -109,36 +121,29 @@ impl Tokenizer<'_> {
     }
 
     /// Brackets quote a name in SQLite, and are a subscript or part of an array type in PostgreSQL.
-    fn convert_brackets(&mut self, source: &lexer::Token<'_>) -> Result<Token, SqlError> {
-        let name = unquote_text(source.text);
-        let follows_brackets = self.previous.is_some_and(|token| token.text == "[]");
-        if name.is_empty() && !follows_brackets {
-            self.push_token(Token::LBracket, source);
-            return Ok(Token::RBracket);
-        }
-        let is_operand = |token: lexer::Token<'_>| {
-            (token.is_name() || token.is_any(&[")", "]"]) || token.kind == Kind::Parameter)
-                && !token.is_any(&["AS", "SELECT", "FROM", "WHERE", "BY", "TABLE"])
+    fn is_subscript(&self, source: &lexer::Token<'_>) -> bool {
+        let Some(content) = source
+            .text
+            .strip_prefix('[')
+            .filter(|content| *content != "]")
+        else {
+            return false;
         };
         let is_value =
-            name.starts_with(|first: char| first.is_ascii_digit() || "'$-+(".contains(first));
-        if self.find_adjacent_token(source).is_some_and(is_operand)
-            || (is_value && self.previous.is_some_and(is_operand))
-        {
-            if name.parse::<i64>().is_err() {
-                let feature = "a subscript other than a literal or a parameter";
-                return Err(create_unsupported_error(feature, "Use -> on a JSON value."));
-            }
+            content.starts_with(|first: char| first.is_ascii_digit() || "'$-+(".contains(first));
+        self.previous.is_some_and(is_operand)
+            && (is_value || self.find_adjacent_token(source).is_some())
+    }
+
+    fn convert_brackets(&mut self, source: &lexer::Token<'_>) -> Token {
+        let name = unquote_text(source.text);
+        if name.is_empty() && self.previous.is_none_or(|token| token.text != "[]") {
             self.push_token(Token::LBracket, source);
-            self.push_token(Token::Number(name.into_owned(), false), source);
-            return Ok(Token::RBracket);
+            return Token::RBracket;
         }
         // The resolver tells an alias from a subscript by the type of the operand.
         let may_be_subscript = self.previous.is_some_and(is_operand);
-        Ok(Token::make_word(
-            &name,
-            Some(if may_be_subscript { '[' } else { '`' }),
-        ))
+        Token::make_word(&name, Some(if may_be_subscript { '[' } else { '`' }))
     }
 
     fn convert_string(&mut self, source: &lexer::Token<'_>) -> Result<Token, SqlError> {
@@ -178,6 +183,7 @@ impl Tokenizer<'_> {
             ";" => Token::SemiColon,
             "[" => Token::LBracket,
             "]" => Token::RBracket,
+            ":" => Token::Colon,
             "::" => Token::DoubleColon,
             "=" => Token::Eq,
             "==" => Token::DoubleEq,
@@ -232,4 +238,9 @@ fn convert_word(text: &str, is_qualified: bool) -> Token {
         word.keyword = Keyword::NoKeyword;
     }
     token
+}
+
+fn is_operand(token: lexer::Token<'_>) -> bool {
+    (token.is_name() || token.is_any(&[")", "]"]) || token.kind == Kind::Parameter)
+        && !token.is_any(&["AS", "SELECT", "FROM", "WHERE", "BY", "TABLE"])
 }

@@ -50,7 +50,7 @@ impl Resolver<'_> {
             _ => self.derive_collation(&value.operands),
         };
         let has_strings = |value: &&Expression| match value.data_type {
-            Type::Array(element) => element.is_string(),
+            Type::Array(element) => element.get_type().is_string(),
             other => other.is_string(),
         };
         values

@@ -7,16 +7,15 @@ use sqlparser::ast::{
 use tenure_protocol::SqlState;
 
 use super::coercion::{check_comparable, list_types};
-use super::expressions::{ARRAY_HINT, refuse_expression};
-use super::names::fold_builtin_name;
+use super::expressions::refuse_expression;
+use super::names::{fold_builtin_name, fold_path};
 use super::{Resolver, Result, fail, refuse};
 use crate::advisory::AdvisoryCall;
-use crate::catalog;
 use crate::errors::create_syntax_error;
 use crate::execute::ARGUMENT_FUNCTION;
 use crate::routines::{self, CastContext, RoutineKind};
 use crate::tree::{Aggregate, Expression, ExpressionKind};
-use crate::types::Type;
+use crate::types::{Type, UNKNOWN};
 use crate::value::Value;
 
 /// As in SQLite, whose limit nested calls would escape.
@@ -45,7 +44,15 @@ impl Resolver<'_> {
 
     pub(super) fn resolve_function(&mut self, call: &ast::Function) -> Result<Expression> {
         let name = fold_builtin_name(&call.name);
-        let sources = list_plain_arguments(call)?;
+        if let ("array", FunctionArguments::Subquery(query)) = (&*name, &call.args) {
+            return self.resolve_query_array(query);
+        }
+        let whole_row = find_whole_row_argument(call);
+        let sources = if whole_row.is_some() {
+            Vec::new()
+        } else {
+            list_plain_arguments(call)?
+        };
         if name == "raise" {
             return self.resolve_raise(&sources);
         }
@@ -56,10 +63,21 @@ impl Resolver<'_> {
             let operand = self.resolve_converted(source, true)?;
             return self.cast_expression(operand, Type::TIME, CastContext::Explicit);
         }
-        let arguments = match &*name {
+        let mut arguments = match &*name {
+            _ if let Some(table) = whole_row => vec![self.resolve_whole_row(&fold_path(table))?],
             "jsonb_set" => self.resolve_operands(sources)?,
             _ => self.resolve_each(sources)?,
         };
+        if name == "row" && whole_row.is_none() {
+            return self.create_anonymous_record(arguments);
+        } else if ["to_json", "to_jsonb", "row_to_json"].contains(&&*name)
+            || name.starts_with("json") && (name.contains("_build_") || name.ends_with("_agg"))
+        {
+            arguments = arguments
+                .into_iter()
+                .map(|it| self.convert_record_to_json(it))
+                .collect::<Result<_>>()?;
+        }
         let (is_distinct, order) = match &call.args {
             FunctionArguments::List(list) => (
                 list.duplicate_treatment == Some(ast::DuplicateTreatment::Distinct),
@@ -79,7 +97,12 @@ impl Resolver<'_> {
         let has_clauses =
             is_distinct || !order.is_empty() || call.filter.is_some() || call.over.is_some();
         let routine = match routines::resolve_function(&name, &list_types(&arguments)) {
-            Ok(routine) if routine.kind != RoutineKind::Scalar => routine,
+            Ok(routine) if matches!(routine.kind, RoutineKind::Aggregate | RoutineKind::Window) => {
+                routine
+            }
+            Ok(routine) if routine.kind == RoutineKind::Set && !has_clauses => {
+                return self.add_set_call(routine, arguments);
+            }
             Err(error) if has_clauses => return Err(error),
             Ok(_) if has_clauses => {
                 let message = format!("{name} is not an aggregate or window function");
@@ -134,63 +157,6 @@ impl Resolver<'_> {
         name: &str,
         mut arguments: Vec<Expression>,
     ) -> Result<Expression> {
-        if !self.schema.is_public_in_path
-            && self.stored_in.is_none()
-            && catalog::depends_on_search_path(
-                name,
-                arguments.first().and_then(|it| it.as_constant()),
-            )
-        {
-            let feature = "a catalog function or regclass under an empty search_path";
-            return refuse(feature, "Run RESET search_path first.");
-        }
-        let is_verbose = name == "pg_get_constraintdef"
-            && arguments
-                .get(1)
-                .is_none_or(|it| it.as_constant() == Some(&Value::Integer(0)));
-        let lookup_name = if is_verbose {
-            "tenure_verbose_constraintdef"
-        } else {
-            name
-        };
-        if let Some(mut function) =
-            catalog::find_function(lookup_name).filter(|_| !arguments.is_empty())
-        {
-            let key = arguments.remove(0);
-            // A literal or parameter may be an OID, and a text is always a name.
-            let may_be_oid = u8::from(key.data_type == Type::Unknown);
-            let key = match name {
-                "pg_get_serial_sequence" if let Some(column) = arguments.pop() => {
-                    let [table, column] =
-                        [key, column].map(|it| self.coerce_expression(it, Type::Text));
-                    let syntax = &["json_array(tenure_fold_name(", "), ", ")"];
-                    Expression::from_syntax(syntax, [table?, column?], Type::Text)
-                }
-                "pg_get_indexdef"
-                    if let Some(column) = arguments.first()
-                        && !matches!(column.as_constant(), Some(Value::Integer(0))) =>
-                {
-                    let feature = "pg_get_indexdef with a column number other than 0";
-                    return refuse(feature, "Pass 0 to get the whole definition.");
-                }
-                "regclass" | "to_regclass" => self.apply_default_type(key)?,
-                _ => self.coerce_expression(key, Type::Oid)?,
-            };
-            if name == "regclass" {
-                // Clients also name catalogs that Tenure lacks.
-                function.sql = format!(
-                    "coalesce(iif({may_be_oid} AND $1 <> '' AND $1 NOT GLOB '*[^0-9]*', CAST($1 AS INTEGER), NULL), {}, \
-                     iif($1 NOT GLOB '*pg_*' AND $1 NOT GLOB 'information_schema.*', pg_raise('42P01', 'relation \"' || $1 || '\" does not exist'), NULL))",
-                    function.sql
-                );
-            }
-            self.charge_work(function.sql.len())?;
-            return Ok(Expression::new(
-                ExpressionKind::Stored(function.sql.into()),
-                vec![key],
-                function.result_type,
-            ));
-        }
         if let Some(call) = AdvisoryCall::from_name(name, arguments.len()) {
             return self.resolve_advisory_call(name, call, arguments);
         } else if name == "coalesce" {
@@ -211,11 +177,19 @@ impl Resolver<'_> {
                 let target = time.data_type.with_modifier(precision.min(6) as i32);
                 return self.cast_expression(time, target, CastContext::Explicit);
             }
-            ("user" | "current_user" | "session_user", []) => {
-                return refuse(
-                    &name.to_ascii_uppercase(),
-                    "Write a column of that name in double quotes.",
-                );
+            ("pg_typeof", [value]) if value.data_type != Type::Any => {
+                let type_oid = if value.data_type == Type::Unknown {
+                    UNKNOWN
+                } else {
+                    value.data_type.get_oid()
+                };
+                let type_oid = Expression::from_constant(type_oid.0.into(), Type::REGTYPE);
+                let operands = [type_oid, self.apply_default_type(arguments.remove(0))?];
+                return Ok(Expression::from_syntax(
+                    &["coalesce(", ", ", ")"],
+                    operands,
+                    Type::REGTYPE,
+                ));
             }
             // A path such as `$.a` selects SQLite's function.
             ("jsonb_set", [_, path, ..]) if matches!(path.as_constant(), Some(Value::Text(text)) if text.starts_with('$')) =>
@@ -356,6 +330,19 @@ impl Resolver<'_> {
     }
 }
 
+/// Returns the table of a call whose only argument is `table.*`.
+fn find_whole_row_argument(call: &ast::Function) -> Option<&ast::ObjectName> {
+    match &call.args {
+        FunctionArguments::List(list)
+            if let [FunctionArg::Unnamed(FunctionArgExpr::QualifiedWildcard(table))] =
+                &list.args[..] =>
+        {
+            Some(table)
+        }
+        _ => None,
+    }
+}
+
 /// Returns the arguments of `call`. A lone `*` is none.
 pub(super) fn list_plain_arguments(call: &ast::Function) -> Result<Vec<&Expr>> {
     if !call.within_group.is_empty()
@@ -366,7 +353,7 @@ pub(super) fn list_plain_arguments(call: &ast::Function) -> Result<Vec<&Expr>> {
     }
     match &call.args {
         FunctionArguments::None => Ok(Vec::new()),
-        FunctionArguments::Subquery(_) => refuse("an array of a query's rows", ARRAY_HINT),
+        FunctionArguments::Subquery(_) => Err(create_syntax_error(Some("SELECT"))),
         FunctionArguments::List(list) => match &list.args[..] {
             [FunctionArg::Unnamed(FunctionArgExpr::Wildcard)] => Ok(Vec::new()),
             arguments => list_argument_values(arguments),

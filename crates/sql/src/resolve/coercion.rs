@@ -32,9 +32,11 @@ impl Resolver<'_> {
         {
             self.literal_types.push(target);
         }
-        if source == Type::REGCLASS && target.is_string() && context > CastContext::Implicit {
-            let name = self.call_function("regclassout", vec![expression])?;
-            return self.cast_expression(name, target, context);
+        if let Type::Record(_) = source {
+            return refuse(
+                "a cast of a composite value",
+                "List its fields, or convert it with to_json.",
+            );
         }
         let Some(cast) = find_cast(source, target, context) else {
             return fail(
@@ -46,7 +48,10 @@ impl Resolver<'_> {
             expression.data_type = target;
             return Ok(expression);
         }
-        if let Some(value) = expression.as_constant() {
+        if let Some(value) = expression
+            .as_constant()
+            .filter(|_| !(source.is_string() && target == Type::REGCLASS))
+        {
             // PostgreSQL evaluates a cast of a typed constant in order with the other constant expressions.
             // With a table, the cast must also fail for no row, so it cannot wait for execution.
             // A stable cast is evaluated only for a row.
@@ -68,7 +73,10 @@ impl Resolver<'_> {
                 target,
             });
         }
-        if source == Type::Unknown && cast.volatility == Volatility::Stable {
+        // The name of an object is looked up when the statement runs.
+        let is_session_literal = source == Type::Unknown
+            && !target.get_element_type().unwrap_or(target).is_object_name();
+        if is_session_literal && cast.volatility == Volatility::Stable {
             self.has_local_time_literal = true;
             if let Some(Value::Text(text)) = expression.as_constant() {
                 self.clock_literal = self.clock_literal.max(ClockLiteral::find_in(text));
@@ -76,13 +84,27 @@ impl Resolver<'_> {
         }
         let call = Expression::new(ExpressionKind::Call(cast.into()), vec![expression], target);
         // A definition keeps the meaning that its literal has in this session's time zone.
-        if source == Type::Unknown && self.stored_in.is_some() {
+        if is_session_literal && self.stored_in.is_some() {
             let sql = self.generate_sql(|generator| generator.render_expression(&call))?;
             let rows = self.schema.query_rows(&format!("SELECT {sql}"), &[])?;
             let value = rows.into_iter().flatten().next().unwrap_or(Value::Null);
             return Ok(Expression::from_constant(value, target));
         }
-        Ok(call)
+        // SQLite then computes it once, and can search an index for it.
+        Ok(
+            match target.is_object_name()
+                && !call.contains(|part| {
+                    matches!(
+                        part.kind,
+                        ExpressionKind::Column(_) | ExpressionKind::Aggregate(_)
+                    )
+                })
+                && self.stored_in.is_none()
+            {
+                true => Expression::from_syntax(&["(SELECT ", ")"], [call], target),
+                false => call,
+            },
+        )
     }
 
     pub(super) fn coerce_expression(
@@ -337,7 +359,10 @@ pub(super) fn check_assignment(source: Type, target: Type, column_name: &str) ->
 pub(super) fn check_comparable(data_type: Type) -> Result<()> {
     match data_type {
         _ if data_type.is_comparable() => Ok(()),
-        Type::Array(_) => refuse("comparing arrays", "Compare their elements."),
+        Type::Array(_) => refuse(
+            &format!("comparing values of type {data_type}"),
+            "Compare their elements.",
+        ),
         _ => {
             let message = format!("could not identify a comparison operator for type {data_type}");
             fail(SqlState::UNDEFINED_FUNCTION, message)

@@ -5,8 +5,9 @@ use tenure_protocol::SqlState;
 
 use super::calls::list_plain_arguments;
 use super::membership::is_json_scalar;
-use super::names::{fold_builtin_name, strip_parentheses};
+use super::names::fold_builtin_name;
 use super::{Resolver, Result, fail};
+use crate::parse::strip_parentheses;
 use crate::routines::{CastContext, find_common_type, resolve_operator};
 use crate::tree::{Expression, ExpressionKind, Query};
 use crate::types::Type;

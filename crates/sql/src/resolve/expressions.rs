@@ -5,10 +5,13 @@ use std::slice;
 use sqlparser::ast::{self, Expr};
 use tenure_protocol::SqlState;
 
-use super::names::{fold_builtin_name, get_expression_name, strip_parentheses};
+use super::calls::list_plain_arguments;
+use super::names::{fold_builtin_name, get_expression_name};
+use super::operators::get_symbol;
 use super::scope::Output;
 use super::{Resolver, Result, fail, refuse};
 use crate::errors::{abbreviate_text, create_syntax_error};
+use crate::parse::strip_parentheses;
 use crate::routines::parse_number_literal;
 use crate::tree::{Expression, ExpressionKind, Query};
 use crate::types::Type;
@@ -52,7 +55,7 @@ impl Resolver<'_> {
     /// Resolves an element of a select list that has no alias.
     pub(super) fn resolve_output(&mut self, source: &Expr) -> Result<Output> {
         match strip_parentheses(source) {
-            Expr::Identifier(name) if !is_keyword(name, "current_schema") => {
+            Expr::Identifier(name) if !is_keyword_function(name) => {
                 self.resolve_column(slice::from_ref(name))
             }
             Expr::CompoundIdentifier(path) => self.resolve_column(path),
@@ -65,9 +68,17 @@ impl Resolver<'_> {
 
     fn dispatch_expression(&mut self, source: &Expr) -> Result<Expression> {
         match source {
-            Expr::Identifier(name) if is_keyword(name, "current_schema") => {
-                self.call_function("current_schema", Vec::new())
+            Expr::Identifier(name) if is_keyword_function(name) => {
+                self.call_function(&name.value.to_ascii_lowercase(), Vec::new())
             }
+            Expr::Array(_) | Expr::Cast { .. }
+                if let Some(array) = self.resolve_array(source)? =>
+            {
+                Ok(array)
+            }
+            Expr::Tuple(fields) => self
+                .resolve_each(fields)
+                .and_then(|fields| self.create_anonymous_record(fields)),
             Expr::Identifier(name) if is_keyword(name, "default") => fail(
                 SqlState::SYNTAX_ERROR,
                 "DEFAULT is not allowed in this context",
@@ -149,6 +160,41 @@ impl Resolver<'_> {
             } => self
                 .resolve_any(left, right)
                 .map(|test| test.negate_if(true)),
+            Expr::AnyOp {
+                left,
+                compare_op,
+                right,
+                ..
+            } => self.resolve_quantifier(left, &get_symbol(compare_op), false, right),
+            Expr::AllOp {
+                left,
+                compare_op,
+                right,
+            } => self.resolve_quantifier(left, &get_symbol(compare_op), true, right),
+            Expr::Like {
+                negated,
+                any,
+                expr,
+                pattern,
+                escape_char: None,
+            }
+            | Expr::ILike {
+                negated,
+                any,
+                expr,
+                pattern,
+                escape_char: None,
+            } if let Some(patterns) = any
+                .then_some(&**pattern)
+                .or_else(|| find_all_operand(pattern)) =>
+            {
+                let symbol = if matches!(source, Expr::Like { .. }) {
+                    "!~~"
+                } else {
+                    "!~~*"
+                };
+                self.resolve_quantifier(expr, &symbol[usize::from(!negated)..], !any, patterns)
+            }
             Expr::Like {
                 negated,
                 any: false,
@@ -174,7 +220,14 @@ impl Resolver<'_> {
                 conditions,
                 else_result,
                 ..
-            } => self.resolve_case(operand.as_deref(), conditions, else_result.as_deref()),
+            } => {
+                // A set-returning function cannot be evaluated conditionally.
+                let set_calls = self.get_scope().set_calls.take();
+                let result =
+                    self.resolve_case(operand.as_deref(), conditions, else_result.as_deref());
+                self.get_scope().set_calls = set_calls;
+                result
+            }
             Expr::Exists { subquery, negated } => self.resolve_exists(subquery, *negated),
             Expr::Subquery(query) => self.resolve_subquery(query, Self::create_scalar_subquery, ""),
             Expr::Function(function) => self.resolve_function(function),
@@ -221,8 +274,16 @@ impl Resolver<'_> {
         operand: &Expr,
         syntax: &'static [&'static str],
     ) -> Result<Expression> {
-        let fields = self.resolve_row(operand)?.into_iter();
-        let tests = fields.map(|field| Expression::from_syntax(syntax, [field], Type::Bool));
+        let mut fields = self.resolve_row(operand)?;
+        if let [_] = fields[..] {
+            fields = self.list_fields(fields.remove(0))?;
+        }
+        if fields.is_empty() {
+            return Ok(Expression::from_constant(true.into(), Type::Bool));
+        }
+        let tests = fields
+            .into_iter()
+            .map(|field| Expression::from_syntax(syntax, [field], Type::Bool));
         Ok(Expression::from_terms(ExpressionKind::And, tests.collect()))
     }
 
@@ -389,6 +450,24 @@ pub(super) fn resolve_number(text: &str) -> Result<Expression> {
     }
 }
 
+/// `sqlparser` reads the `ALL (array)` after `LIKE` as a call.
+fn find_all_operand(pattern: &Expr) -> Option<&Expr> {
+    match pattern {
+        Expr::Function(call) if fold_builtin_name(&call.name) == "all" => {
+            list_plain_arguments(call)
+                .ok()
+                .filter(|it| it.len() == 1)?
+                .pop()
+        }
+        _ => None,
+    }
+}
+
+/// Returns whether `name` calls a function without parentheses, although `sqlparser` takes it for a column.
+fn is_keyword_function(name: &ast::Ident) -> bool {
+    is_keyword(name, "current_schema") || is_keyword(name, "current_role")
+}
+
 pub(super) fn is_keyword(identifier: &ast::Ident, keyword: &str) -> bool {
     identifier.quote_style.is_none() && identifier.value.eq_ignore_ascii_case(keyword)
 }
@@ -396,13 +475,7 @@ pub(super) fn is_keyword(identifier: &ast::Ident, keyword: &str) -> bool {
 /// Returns the error for syntax that no other part of the resolver handles.
 pub(super) fn refuse_expression<T>(source: &Expr) -> Result<T> {
     match source {
-        Expr::Array(_) => refuse("an array outside = ANY and <> ALL", ARRAY_HINT),
-        Expr::AnyOp { .. } | Expr::AllOp { .. } | Expr::Like { .. } | Expr::ILike { .. } => refuse(
-            "ANY or ALL with this operator",
-            "Use = ANY, <> ALL or EXISTS.",
-        ),
         Expr::SimilarTo { .. } => refuse("SIMILAR TO", "Use LIKE or ~."),
-        Expr::Tuple(_) => refuse("a row value outside a comparison", "List its fields."),
         Expr::GroupingSets(_) | Expr::Cube(_) | Expr::Rollup(_) => refuse(
             "a grouping set",
             "Combine one query for each set with UNION ALL.",

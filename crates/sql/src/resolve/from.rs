@@ -8,7 +8,6 @@ use tenure_protocol::{SqlError, SqlState};
 use super::calls::list_argument_values;
 use super::names::{fold_alias, fold_builtin_name, fold_path};
 use super::{Resolver, Result, fail, refuse};
-use crate::catalog;
 use crate::errors::abbreviate_text;
 use crate::identifier::{Identifier, join_path};
 use crate::parse::fold_identifier;
@@ -22,12 +21,19 @@ impl Resolver<'_> {
             TableFactor::Table {
                 name,
                 alias,
-                args: Some(list),
-                with_ordinality,
+                args: Some(ast::TableFunctionArgs { args, .. }),
+                with_ordinality: true,
                 ..
-            } if fold_builtin_name(name) == "unnest" => {
-                let arrays = self.resolve_each(list_argument_values(&list.args)?)?;
-                self.resolve_unnest(arrays, *with_ordinality, alias.as_ref())
+            }
+            | TableFactor::Function {
+                name,
+                alias,
+                args,
+                with_ordinality: true,
+                ..
+            } => {
+                let arguments = self.resolve_each(list_argument_values(args)?)?;
+                self.resolve_set_function(&fold_builtin_name(name), arguments, true, alias.as_ref())
             }
             TableFactor::Table {
                 name,
@@ -105,7 +111,7 @@ impl Resolver<'_> {
         let path = fold_path(name);
         if let Some(arguments) = arguments {
             let arguments = self.resolve_each(list_argument_values(arguments)?)?;
-            return self.resolve_table_function(&path, arguments, alias);
+            return self.resolve_table_function(&fold_builtin_name(name), &path, arguments, alias);
         }
         if let Some(item) = self.find_common_table(&path, alias, true)? {
             return Ok(item);
@@ -122,6 +128,9 @@ impl Resolver<'_> {
                 return refuse("reading a sequence", "Read the largest id of its table.");
             }
             self.read_relations.push(relation.clone());
+            if let Some(item) = self.expand_outdated_view(&relation, alias)? {
+                return Ok(item);
+            }
             let arguments = Vec::new();
             return self.add_relation_item(
                 relation,
@@ -132,19 +141,8 @@ impl Resolver<'_> {
                 alias,
             );
         }
-        let catalog_relation = match &path[..] {
-            [name] => catalog::find_relation(None, name),
-            [schema, name] => catalog::find_relation(Some(schema), name),
-            _ => None,
-        };
-        if let Some(found) = catalog_relation {
-            self.charge_work(found.sql.len())?;
-            self.reads_settings |= found.relation.name == "pg_settings";
-            return self.add_relation_item(
-                found.relation,
-                Origin::Catalog(found.sql.into()),
-                alias,
-            );
+        if let Some(item) = self.find_system_relation(&path, alias)? {
+            return Ok(item);
         }
         self.find_common_table(&path, alias, false)?
             .ok_or_else(|| create_relation_error(&path))

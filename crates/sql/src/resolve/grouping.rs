@@ -4,11 +4,11 @@ use sqlparser::ast::{Expr, GroupByExpr};
 use tenure_protocol::{SqlError, SqlState};
 
 use super::coercion::check_comparable;
-use super::names::strip_parentheses;
 use super::scope::Clause;
 use super::{Resolver, Result, fail, refuse};
 use crate::errors::create_syntax_error;
 use crate::parse::fold_identifier;
+use crate::parse::strip_parentheses;
 use crate::tree::{Aggregate, ColumnReference, Expression, ExpressionKind};
 
 impl Resolver<'_> {

@@ -7,13 +7,13 @@ use sqlparser::ast::{self, Expr, SetExpr};
 use tenure_protocol::SqlState;
 
 use super::assignments::{check_value_count, create_default, is_default};
-use super::names::strip_parentheses;
 use super::queries::check_row_lengths;
 use super::scope::Clause;
 use super::{Resolver, Result, fail, refuse};
 use crate::datetime::mark_zone_calls;
 use crate::errors::{abbreviate_text, create_syntax_error};
 use crate::lexer::{Lexer, Token};
+use crate::parse::strip_parentheses;
 use crate::parse::{self, ConflictTarget, fold_identifier};
 use crate::quoting::unquote_text;
 use crate::schema::{Generation, Relation, matches_name};

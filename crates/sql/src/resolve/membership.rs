@@ -3,15 +3,14 @@
 use sqlparser::ast::{BinaryOperator, Expr, InTarget};
 use tenure_protocol::SqlState;
 
-use super::casts::resolve_type;
 use super::coercion::list_types;
 use super::comparisons::{check_field_counts, find_comparable_types};
 use super::expressions::ARRAY_HINT;
 use super::grouping::{is_call_at, wrap_in_select};
-use super::names::strip_parentheses;
 use super::{NODE_WORK, Resolver, Result, fail, refuse};
 use crate::codec::array::visit_elements;
 use crate::environment::NoEnvironment;
+use crate::parse::{resolve_type, strip_parentheses};
 use crate::routines::{CastContext, find_common_type, render_array_elements};
 use crate::tree::{Expression, ExpressionKind, Query};
 use crate::types::Type;
@@ -231,9 +230,11 @@ impl Resolver<'_> {
             Expr::Cast {
                 expr, data_type, ..
             } if let Ok(Type::Array(element)) = resolve_type(data_type) => {
-                match self.descend(|resolver| resolver.resolve_elements(expr, Some(*element)))? {
-                    Some((elements, _)) => elements,
-                    None => return Ok(None),
+                match self
+                    .descend(|resolver| resolver.resolve_elements(expr, Some(element.get_type())))?
+                {
+                    Some((elements, _)) if target.is_some() => elements,
+                    result => return Ok(result),
                 }
             }
             _ => return Ok(None),
@@ -253,21 +254,36 @@ impl Resolver<'_> {
         }))
     }
 
-    fn search_array(&mut self, subject: Expression, array: Expression) -> Result<Expression> {
-        let element_type = match array.data_type {
-            Type::Array(element) => *element,
-            Type::Unknown => find_comparable_types(subject.data_type, Type::Unknown)?[1],
-            _ => {
+    /// Gives the operand of `ANY` or `ALL` an array type, and returns it with the type of its elements.
+    pub(super) fn convert_to_candidates(
+        &mut self,
+        subject_type: Type,
+        array: Expression,
+    ) -> Result<(Expression, Type)> {
+        let element_type = match array.data_type.get_element_type() {
+            Some(element_type) => element_type,
+            None if array.data_type == Type::Unknown => {
+                find_comparable_types(subject_type, Type::Unknown)?[1]
+            }
+            None => {
                 return fail(
                     SqlState::WRONG_OBJECT_TYPE,
                     "ANY and ALL require an array or a subquery",
                 );
             }
         };
-        let Some(array_type @ Type::Array(&element_type)) = element_type.to_array() else {
+        let Some(array_type @ Type::Array(element)) = element_type.to_array() else {
             return refuse("an array of arrays", ARRAY_HINT);
         };
-        let array = self.coerce_expression(array, array_type)?;
+        Ok((
+            self.coerce_expression(array, array_type)?,
+            element.get_type(),
+        ))
+    }
+
+    fn search_array(&mut self, subject: Expression, array: Expression) -> Result<Expression> {
+        let (array, element_type) = self.convert_to_candidates(subject.data_type, array)?;
+        let array_type = array.data_type;
         // A NULL array makes the result NULL, as one NULL element does.
         if let Some(constant) = array.as_constant() {
             let mut elements = Vec::new();

@@ -5,6 +5,7 @@
 //! not handled here is refused.
 
 mod advisory;
+mod arrays;
 mod ascii_collation;
 mod assignments;
 mod calls;
@@ -27,10 +28,14 @@ mod operands;
 mod operators;
 mod ordered_scans;
 mod ordering;
+mod origins;
 mod queries;
+mod records;
 mod scans;
 mod scope;
 mod select;
+mod set_functions;
+mod system_relations;
 mod table_functions;
 mod windows;
 
@@ -48,7 +53,7 @@ use crate::datetime::ClockLiteral;
 use crate::errors::create_unsupported_error;
 use crate::generate::Generator;
 use crate::parse::{DataStatement, create_depth_error};
-use crate::schema::{Namespace, Relation, Schema};
+use crate::schema::{Column, Namespace, Relation, Schema};
 use crate::table_scan::RowAccess;
 use crate::tree::{Expression, ExpressionKind, Source, Statement};
 use crate::types::Type;
@@ -94,8 +99,8 @@ pub(crate) struct Resolver<'a> {
     pub foldable_branch_types: Option<HashSet<Type>>,
     /// The stored relations that were read so far, once for each use.
     pub read_relations: Vec<Arc<Relation>>,
-    /// The catalog's `pg_settings` was read.
-    pub reads_settings: bool,
+    /// The fields of each [`Type::Record`].
+    record_types: Vec<Vec<Column>>,
     pub sources: Vec<Source>,
     /// The qualifiers of `sources`, in lower case.
     qualifiers: HashSet<String>,
@@ -124,7 +129,7 @@ impl<'a> Resolver<'a> {
             allows_advisory_call: false,
             foldable_branch_types: None,
             read_relations: Vec::new(),
-            reads_settings: false,
+            record_types: Vec::new(),
             sources: Vec::new(),
             qualifiers: HashSet::new(),
             scopes: vec![Scope::default()],
@@ -151,14 +156,14 @@ impl<'a> Resolver<'a> {
                 _ => {
                     self.allow_advisory_call(query);
                     let query = self.resolve_result_query(query)?;
-                    return Ok(Statement::Query(self.add_relation_names(query)?.into()));
+                    return Ok(Statement::Query(query.into()));
                 }
             },
             statement => (None, statement),
         };
-        Ok(Statement::Change(
-            self.resolve_change(with, statement, parsed)?.into(),
-        ))
+        let change = self.resolve_change(with, statement, parsed)?;
+        records::check_no_record(&change.columns)?;
+        Ok(Statement::Change(change.into()))
     }
 
     /// Brings the columns of `table` into scope for a constraint, an index or a generated column.

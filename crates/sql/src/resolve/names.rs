@@ -3,11 +3,9 @@
 use sqlparser::ast::{self, Expr};
 
 use super::calls::get_trim_function;
-use super::casts::get_cast_name;
 use crate::execute::ARGUMENT_FUNCTION;
 use crate::identifier::{Identifier, join_path};
-use crate::parse::fold_identifier;
-
+use crate::parse::{fold_identifier, get_cast_name};
 use crate::tree::{Expression, ExpressionKind};
 
 /// Returns the name that an alias or another definition introduces.
@@ -24,15 +22,11 @@ pub(super) fn fold_path(name: &ast::ObjectName) -> Vec<Identifier> {
 pub(super) fn fold_builtin_name(name: &ast::ObjectName) -> String {
     match &fold_path(name)[..] {
         [schema, name] if matches!(&**schema, "pg_catalog" | "public") => name.text.clone(),
+        [schema, name] if schema.text == "information_schema" && name.starts_with("_pg_") => {
+            name.text.clone()
+        }
         path => join_path(path).text,
     }
-}
-
-pub(super) fn strip_parentheses(mut source: &Expr) -> &Expr {
-    while let Expr::Nested(inner) = source {
-        source = inner;
-    }
-    source
 }
 
 /// `value` is the resolved form of `source`.
@@ -101,6 +95,7 @@ fn find_own_name(source: &Expr) -> Option<String> {
         Expr::CompoundIdentifier(path) => return path.last().map(|name| fold_alias(name).text),
         Expr::Function(function) => return fold_path(&function.name).pop().map(|name| name.text),
         Expr::Exists { negated: false, .. } => "exists",
+        Expr::Array(_) => "array",
         Expr::Extract { .. } => "extract",
         Expr::Position { .. } => "position",
         Expr::Substring {

@@ -1,18 +1,17 @@
-//! Interval literals, `jsonb` subscripts, and the syntax that is accepted only as an operand.
+//! Interval literals, subscripts, fields, and the syntax that is accepted only as an operand.
 
 use sqlparser::ast::{self, AccessExpr, DateTimeField, Expr, Subscript};
 use tenure_protocol::SqlState;
 
 use super::expressions::{ARRAY_HINT, refuse_expression};
-use super::names::strip_parentheses;
 use super::{Resolver, Result, fail, refuse};
+use crate::parse::{fold_identifier, strip_parentheses};
 use crate::routines::CastContext;
 use crate::tree::Expression;
 use crate::types::Type;
-use crate::value::Value;
 
 impl Resolver<'_> {
-    /// Also accepts an `ARRAY[...]` of strings, and `INTERVAL '1' DAY`, whose type modifier does not
+    /// Also accepts `INTERVAL '1' DAY`, whose type modifier does not
     /// reach an operator's result.
     pub(super) fn resolve_operands<'e>(
         &mut self,
@@ -20,12 +19,7 @@ impl Resolver<'_> {
     ) -> Result<Vec<Expression>> {
         let resolve_operand = |source| match strip_parentheses(source) {
             Expr::Interval(literal) => self.resolve_interval(literal, true),
-            _ => match self.resolve_elements(source, None)? {
-                Some((elements, it)) if it.is_string() || it == Type::Unknown => {
-                    self.call_function("array", elements)
-                }
-                _ => self.resolve_expression(source),
-            },
+            _ => self.resolve_expression(source),
         };
         sources.into_iter().map(resolve_operand).collect()
     }
@@ -66,7 +60,7 @@ impl Resolver<'_> {
         root: &Expr,
         mut accesses: &[AccessExpr],
     ) -> Result<Expression> {
-        let document = match root {
+        let mut document = match root {
             Expr::Identifier(first) => {
                 let mut path = vec![first.clone()];
                 while let [AccessExpr::Dot(Expr::Identifier(name)), rest @ ..] = accesses {
@@ -75,32 +69,25 @@ impl Resolver<'_> {
                 }
                 self.resolve_column(&path)?.value
             }
-            _ if matches!(accesses, [AccessExpr::Subscript(_), ..]) => {
-                self.resolve_expression(root)?
-            }
-            _ => return refuse_expression(source),
+            _ => self.resolve_expression(root)?,
         };
-        if let (Type::Array(element), [AccessExpr::Subscript(Subscript::Index { index })]) =
-            (document.data_type, accesses)
-            && document.as_column().is_some()
-            && let Some(&Value::Integer(position @ 0..)) =
-                self.resolve_expression(index)?.as_constant()
-        {
-            let index = (position > 0).then(|| Value::Integer(position - 1));
-            let [index, code] = [
-                index.unwrap_or(Value::Null),
-                Value::Integer(element.get_code()),
-            ]
-            .map(|value| Expression::from_constant(value, Type::Int8));
-            let syntax = &["pg_array_element(", ", ", ", ", ")"];
-            return Ok(Expression::from_syntax(
-                syntax,
-                [document, index, code],
-                *element,
-            ));
+        while let [access, rest @ ..] = accesses {
+            document = match (access, document.data_type.get_element_type()) {
+                (AccessExpr::Dot(Expr::Identifier(name)), _) => {
+                    self.select_field(&document, &fold_identifier(name))?
+                }
+                (AccessExpr::Subscript(subscript), Some(element_type)) if rest.is_empty() => {
+                    self.resolve_array_subscript(document, element_type, subscript)?
+                }
+                _ => break,
+            };
+            accesses = rest;
+        }
+        if accesses.is_empty() {
+            return Ok(document);
         }
         if document.data_type != Type::Jsonb {
-            let feature = format!("a subscript on type {}", document.data_type);
+            let feature = format!("this subscript on type {}", document.data_type);
             return refuse(&feature, ARRAY_HINT);
         }
         let mut steps = Vec::new();

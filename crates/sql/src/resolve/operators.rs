@@ -3,9 +3,9 @@
 use sqlparser::ast::{self, BinaryOperator, Expr, UnaryOperator};
 
 use super::expressions::{is_keyword, resolve_number};
-use super::names::strip_parentheses;
 use super::scope::Clause;
 use super::{Resolver, Result};
+use crate::parse::strip_parentheses;
 use crate::routines::resolve_operator;
 use crate::tree::{Expression, ExpressionKind};
 use crate::types::Type;
@@ -83,10 +83,7 @@ impl Resolver<'_> {
                 return self.resolve_comparison(left, "IS DISTINCT FROM", right);
             }
             BinaryOperator::Match => return self.resolve_match(left, right),
-            BinaryOperator::PGCustomBinaryOperator(path) => {
-                path.last().cloned().unwrap_or_default()
-            }
-            _ => operator.to_string(),
+            _ => get_symbol(operator),
         };
         match COMPARISONS
             .into_iter()
@@ -200,6 +197,13 @@ impl Resolver<'_> {
         }
         terms.push(test);
         Ok(Expression::from_terms(ExpressionKind::And, terms))
+    }
+}
+
+pub(super) fn get_symbol(operator: &BinaryOperator) -> String {
+    match operator {
+        BinaryOperator::PGCustomBinaryOperator(path) => path.last().cloned().unwrap_or_default(),
+        _ => operator.to_string(),
     }
 }
 

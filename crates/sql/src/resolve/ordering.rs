@@ -4,11 +4,11 @@ use sqlparser::ast::{self, Expr, OrderByExpr, OrderBySort};
 use tenure_protocol::SqlState;
 
 use super::coercion::check_comparable;
-use super::names::strip_parentheses;
 use super::scope::{Clause, Output, create_ambiguity_error};
 use super::{Resolver, Result, fail, refuse};
 use crate::errors::abbreviate_text;
 use crate::parse::fold_identifier;
+use crate::parse::strip_parentheses;
 use crate::routines::CastContext;
 use crate::tree::{Expression, ExpressionKind, SortKey};
 use crate::types::Type;

@@ -6,6 +6,7 @@ use sqlparser::ast::{
 use tenure_protocol::SqlState;
 
 use super::coercion::check_comparable;
+use super::records::check_no_record;
 use super::scope::Clause;
 use super::{Resolver, Result, fail, refuse};
 use crate::errors::create_syntax_error;
@@ -77,6 +78,7 @@ impl Resolver<'_> {
         if query.columns.is_empty() {
             return refuse("a result without columns", "Select a constant.");
         }
+        check_no_record(&query.columns)?;
         Ok(query)
     }
 
@@ -249,6 +251,12 @@ impl Resolver<'_> {
             };
             if operator != "UNION ALL" {
                 check_comparable(column.data_type)?;
+                if self.stored_in.is_some() && matches!(column.data_type, Type::Array(_)) {
+                    return refuse(
+                        &format!("{operator} of arrays in a view or trigger"),
+                        "Use UNION ALL with DISTINCT, or EXISTS.",
+                    );
+                }
             }
         }
         let types = Vec::from_iter(columns.iter().map(|column| column.data_type));

@@ -153,7 +153,7 @@ impl Resolver<'_> {
                     if let ([subject], [array]) =
                         (&operands[0].operands[..], &operands[1].operands[..])
                         && let Type::Array(element_type) = array.data_type
-                        && *element_type != Type::Bytea
+                        && element_type.get_type() != Type::Bytea
                     {
                         // `array` replaces a NULL in its operand.
                         terms.extend(create_term(subject, "= ANY", &array.operands));

@@ -7,7 +7,8 @@ use std::sync::Arc;
 use sqlparser::ast;
 use tenure_protocol::{SqlError, SqlState};
 
-use super::{NODE_WORK, Resolver, Result, fail, refuse};
+use super::set_functions::SetCalls;
+use super::{NODE_WORK, Resolver, Result, fail};
 use crate::errors::abbreviate_text;
 use crate::identifier::{Identifier, join_path};
 use crate::parse::fold_identifier;
@@ -37,6 +38,8 @@ pub(super) struct Scope {
     /// The subqueries so far, by their text. Only a query that groups its rows keeps them.
     pub subqueries: Option<HashMap<String, Rc<Expression>>>,
     pub windows: Vec<(String, Window)>,
+    /// Present while the select list is resolved.
+    pub set_calls: Option<SetCalls>,
     /// The select list, once it is resolved.
     pub outputs: Rc<Vec<Output>>,
 }
@@ -350,7 +353,8 @@ impl Resolver<'_> {
             return self.read_column(&column).map(Some);
         }
         if self.resolve_qualifier(std::slice::from_ref(name)).is_ok() {
-            return refuse("a reference to a whole row", "List the columns.");
+            let row = self.resolve_whole_row(std::slice::from_ref(name))?;
+            return Ok(Some(self.create_output(name, row)));
         }
         // SQLite also finds a rowid, and an alias of the select list.
         for level in (0..self.scopes.len()).rev() {

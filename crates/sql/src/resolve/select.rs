@@ -51,7 +51,9 @@ impl Resolver<'_> {
         }
         self.define_windows(&source.named_window)?;
         self.set_clause(Clause::Output);
+        self.get_scope().set_calls = Some(Default::default());
         let outputs = Rc::new(self.resolve_select_list(&source.projection)?);
+        let set_calls = self.get_scope().set_calls.take().unwrap_or_default();
         self.get_scope().outputs = outputs.clone();
         let filter = self.resolve_filter(source.selection.as_ref())?;
         self.set_clause(Clause::Grouped("HAVING"));
@@ -77,6 +79,7 @@ impl Resolver<'_> {
         if is_distinct {
             check_distinct(&select.outputs, &order)?;
         }
+        self.join_set_calls(&mut select, set_calls)?;
         self.finish_grouping(&mut select, &order)?;
         mark_filtered_keys(&select, &mut order);
         Ok(Query {
@@ -158,8 +161,8 @@ impl Resolver<'_> {
                     let value = self.resolve_expression(expr)?;
                     if alias.quote_style == Some('[') && Self::ends_with_container(expr, &value) {
                         return refuse(
-                            "a subscript other than a literal or a parameter",
-                            "Use -> on a JSON value, or write AS before an alias.",
+                            "a space before a subscript",
+                            "Remove the space, or write AS before an alias.",
                         );
                     }
                     let name = fold_alias(alias);
@@ -215,7 +218,7 @@ impl Resolver<'_> {
         })
     }
 
-    fn select_all(&mut self, from: FromItem, order: &[OrderByExpr]) -> Result<Query> {
+    pub(super) fn select_all(&mut self, from: FromItem, order: &[OrderByExpr]) -> Result<Query> {
         let outputs = self.expand_star(&[])?;
         let order = self.resolve_query_order(order, &outputs)?;
         let (columns, outputs) = split_outputs(outputs);

@@ -8,9 +8,8 @@ use tenure_protocol::SqlState;
 use super::coercion::list_types;
 use super::names::fold_alias;
 use super::{Resolver, Result, fail, refuse};
-use crate::errors::abbreviate_text;
-use crate::identifier::{Identifier, join_path};
-use crate::routines::{RoutineKind, find_common_type, resolve_function, resolve_operator};
+use crate::identifier::Identifier;
+use crate::routines::{find_common_type, resolve_operator};
 use crate::schema::{Column, Relation, RelationKind};
 use crate::tree::{Expression, ExpressionKind, FromItem, Origin, Query, Select};
 use crate::types::Type;
@@ -21,6 +20,7 @@ const SERIES_FUNCTION: &str = "generate_series";
 impl Resolver<'_> {
     pub(super) fn resolve_table_function(
         &mut self,
+        name: &str,
         path: &[Identifier],
         mut arguments: Vec<Expression>,
         alias: Option<&TableAlias>,
@@ -29,31 +29,17 @@ impl Resolver<'_> {
             [schema, name @ ..] if schema.text == "pg_catalog" => name,
             _ => path,
         };
-        let name = join_path(path).text;
-        if name == SERIES_FUNCTION {
-            return self.resolve_series(arguments, alias);
-        }
-        if arguments.is_empty()
-            && resolve_function(&name, &[]).is_ok_and(|it| it.kind == RoutineKind::Scalar)
+        if name == SERIES_FUNCTION
+            && !arguments
+                .iter()
+                .any(|argument| self.reads_current_level(argument))
         {
-            let value = self.call_function(&name, arguments)?;
-            let column_name = alias.map_or(name.clone(), |alias| fold_alias(&alias.name).text);
-            let columns = vec![Column::new(column_name, value.data_type)];
-            let select = Select {
-                outputs: vec![value],
-                ..Select::default()
-            };
-            let origin = Origin::Subquery(Query::from_select(select, columns.clone()).into());
-            return self.add_derived_item(origin, columns, Some(name.into()), alias);
+            return self.resolve_series(arguments, alias);
         }
         let relation = self.find_relation(path)?;
         let Some(relation) = relation.filter(|relation| relation.kind == RelationKind::Virtual)
         else {
-            let feature = format!("the function {} in FROM", abbreviate_text(&name));
-            return refuse(
-                &feature,
-                "Use generate_series, unnest, json_each, json_tree or a subquery.",
-            );
+            return self.resolve_set_function(name, arguments, false, alias);
         };
         if relation.name == "jsonb_each"
             && matches!(list_types(&arguments)[..], [Type::Jsonb | Type::Unknown])
@@ -105,13 +91,6 @@ impl Resolver<'_> {
                 "generate_series takes two or three arguments",
             );
         }
-        if arguments
-            .iter()
-            .any(|argument| self.reads_current_level(argument))
-        {
-            let feature = "generate_series on a column of the same FROM clause";
-            return refuse(feature, "Join a series with fixed bounds, and filter it.");
-        }
         let mut types = list_types(&arguments);
         let has_interval = types.len() == 3 && types[..2].iter().any(|it| it.is_temporal());
         types.truncate(if has_interval { 2 } else { 3 });
@@ -157,33 +136,33 @@ impl Resolver<'_> {
         )
     }
 
-    pub(super) fn resolve_unnest(
+    pub(super) fn resolve_set_function(
         &mut self,
+        name: &str,
         arrays: Vec<Expression>,
         has_ordinality: bool,
         alias: Option<&TableAlias>,
     ) -> Result<FromItem> {
-        let name = match (alias, arrays.len()) {
-            (_, 0) => {
-                return fail(
-                    SqlState::UNDEFINED_FUNCTION,
-                    "unnest takes at least one array",
-                );
-            }
-            (Some(alias), 1) => fold_alias(&alias.name).text,
-            _ => "unnest".to_owned(),
+        // Where possible, a view avoids the virtual table, which plain SQLite lacks.
+        let is_portable = |array: &Expression| {
+            name == "unnest" && self.stored_in.is_some() && !self.reads_current_level(array)
         };
-        let mut columns = Vec::new();
-        for array in &arrays {
-            let (Type::Array(element), false) = (array.data_type, self.reads_current_level(array))
-            else {
-                return refuse(
-                    "this argument of unnest",
-                    "Pass a parameter or literal with a cast, as in $1::int[].",
-                );
-            };
-            columns.push(Column::new(&name, *element));
-        }
+        let element_types = arrays
+            .iter()
+            .map(|it| it.data_type.get_element_type().filter(|_| is_portable(it)));
+        let Some(element_types) =
+            Option::<Vec<_>>::from_iter(element_types).filter(|types| !types.is_empty())
+        else {
+            return self.add_function_item(name, arrays, has_ordinality, alias);
+        };
+        let name = alias
+            .filter(|_| arrays.len() == 1)
+            .map_or(name.to_owned(), |alias| fold_alias(&alias.name).text);
+        let mut columns = Vec::from_iter(
+            element_types
+                .into_iter()
+                .map(|data_type| Column::new(&name, data_type)),
+        );
         columns.extend(has_ordinality.then(|| Column::new("ordinality", Type::Int8)));
         self.add_derived_item(
             Origin::Elements(arrays),

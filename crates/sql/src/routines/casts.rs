@@ -1,6 +1,7 @@
 //! Which casts exist, where they apply without being written, and the SQLite text for each.
 
 use std::cell::Cell;
+use std::sync::Arc;
 
 use jiff::tz::TimeZone;
 use tenure_protocol::statement::IntervalStyle;
@@ -8,7 +9,7 @@ use tenure_protocol::{SqlError, SqlState};
 
 use super::{IDENTITY_TEMPLATE, Routine, Volatility};
 use crate::decimal::Decimal;
-use crate::environment::{Environment, check_size_limit};
+use crate::environment::{Environment, NoEnvironment, SystemCatalog, check_size_limit};
 use crate::errors::create_unsupported_error;
 use crate::functions::cast_value;
 use crate::types::Type;
@@ -72,11 +73,21 @@ fn find_required_context(source: Type, target: Type) -> Option<CastContext> {
     use {CastContext::*, Type::*};
     Some(match (source, target) {
         _ if source.without_modifier() == target.without_modifier() => Implicit,
+        (Record(_), _) => return None,
         (Unknown | Any | SqliteJson, _) | (_, Any) | (Time(_), Interval) => Implicit,
         (Int2 | Int4 | Int8 | Oid, _) if target.is_object_identifier() => Implicit,
         (_, Oid) if source.is_object_identifier() => Implicit,
         (_, Int4 | Int8) if source.is_object_identifier() => Assignment,
-        (Array(source), Array(target)) => find_required_context(*source, *target)?,
+        (_, Array(target)) if let Some(source) = source.get_element_type() => {
+            find_required_context(source, target.get_type())?
+        }
+        (Text | Varchar(_), Type::REGCLASS) => Implicit,
+        _ if [source, target]
+            .iter()
+            .all(|it| it.is_object_name() && it.get_catalog_name().starts_with("regproc")) =>
+        {
+            Implicit
+        }
         (Name, Char(_) | Varchar(_)) => Assignment,
         _ if source.is_string() && target.is_string() => Implicit,
         _ if target.is_string() => Assignment,
@@ -100,6 +111,21 @@ pub(super) fn is_implicit_cast(source: Type, target: Type) -> bool {
 /// Returns the conversion to `target`, including its modifier, if `context` allows one.
 pub fn find_cast(source: Type, target: Type, context: CastContext) -> Option<Routine> {
     find_required_context(source, target).filter(|required| *required <= context)?;
+    // Only a literal or a parameter can be an OID in digits.
+    if matches!(
+        (source, target),
+        (Type::Text | Type::Varchar(_), Type::REGCLASS)
+    ) {
+        let routine = Routine::new(
+            vec![source],
+            target,
+            "tenure_catalog('regclass', {0})".to_owned(),
+        );
+        return Some(Routine {
+            volatility: Volatility::Stable,
+            ..routine
+        });
+    }
     let source = match source {
         Type::Unknown => Type::Text,
         _ if source == target => source,
@@ -138,6 +164,11 @@ fn find_simple_template(source: Type, target: Type) -> Option<&'static str> {
     Some(match (source, target) {
         _ if source == target || source.without_modifier() == target => IDENTITY_TEMPLATE,
         (Numeric(_), Any) => return None,
+        (Registered(_), Array(element))
+            if source.get_element_type() == Some(element.get_type()) =>
+        {
+            IDENTITY_TEMPLATE
+        }
         _ if source.is_object_identifier() && target.is_object_identifier() => IDENTITY_TEMPLATE,
         (_, Any)
         | (Int2, Int4)
@@ -154,11 +185,16 @@ fn find_simple_template(source: Type, target: Type) -> Option<&'static str> {
     })
 }
 
-/// Returns whether a cast can read `TimeZone` or `IntervalStyle`, or the clock for text such as `now`.
+/// Returns whether a cast can read the catalog, `TimeZone` or `IntervalStyle`, or the clock for text such as `now`.
 fn depends_on_session(source: Type, target: Type) -> bool {
     match (source, target) {
-        (Type::Array(element), _) => depends_on_session(*element, target),
-        (_, Type::Array(element)) => depends_on_session(source, *element),
+        (Type::Array(element), _) => depends_on_session(element.get_type(), target),
+        (_, Type::Array(element)) => depends_on_session(source, element.get_type()),
+        _ if source.is_object_name() && target.is_string()
+            || source.is_string() && target.is_object_name() =>
+        {
+            true
+        }
         // SQLite's date functions work in UTC.
         (Type::Any, _) | (_, Type::Any) | (Type::Timestamptz(_), Type::Timestamptz(_)) => false,
         (Type::Timestamptz(_), _) | (_, Type::Timestamptz(_)) => true,
@@ -228,6 +264,11 @@ impl Environment for PlanEnvironment {
     fn get_interval_style(&self) -> IntervalStyle {
         self.is_used.set(true);
         IntervalStyle::default()
+    }
+
+    fn get_catalog(&self) -> Result<Arc<dyn SystemCatalog>, SqlError> {
+        self.is_used.set(true);
+        NoEnvironment.get_catalog()
     }
 
     fn fill_random(&self, _: &mut [u8]) {

@@ -30,6 +30,7 @@ fn find_operand_types(left: Type, right: Type) -> Option<[Type; 2]> {
         _ if !are_all(Type::is_comparable) && !types.contains(&Any) => return None,
         [Any, _] | [_, Any] => [Any; 2],
         [Unknown | Varchar(_), Unknown | Varchar(_)] => [Text; 2],
+        [Unknown, known] | [known, Unknown] if known.is_object_name() => [Oid; 2],
         [Unknown, known] | [known, Unknown] => [known; 2],
         [left, right] if left == right => types,
         [Char(_), Varchar(_)] | [Varchar(_), Char(_)] => [Char(None); 2],

@@ -3,7 +3,9 @@
 //! The resolver supplies a name and the arguments' types. It gets a [`Routine`]: the overload that
 //! PostgreSQL would choose, and the SQLite text that computes it on stored forms.
 
+mod array_functions;
 mod casts;
+mod catalog_functions;
 mod comparisons;
 mod operators;
 mod overloads;
@@ -16,10 +18,12 @@ use std::sync::LazyLock;
 
 use tenure_protocol::SqlError;
 
+use self::array_functions::ARRAY_FUNCTIONS;
 pub use self::casts::{
     CastContext, convert_constant, convert_literal, find_cast, find_common_type,
     parse_number_literal,
 };
+use self::catalog_functions::CATALOG_FUNCTIONS;
 use self::comparisons::IndexRange;
 use self::operators::OPERATORS;
 use self::overloads::{OverloadTable, index_signatures, select_overload};
@@ -43,6 +47,8 @@ pub enum RoutineKind {
     /// Also usable as a window function.
     Aggregate,
     Window,
+    /// It returns rows.
+    Set,
 }
 
 #[derive(Clone, Debug, PartialEq)]
@@ -52,14 +58,18 @@ pub struct Routine {
     pub result_type: Type,
     pub kind: RoutineKind,
     pub volatility: Volatility,
+    /// The named result columns of a set-returning function.
+    pub columns: Vec<(&'static str, Type)>,
     /// `{0}` stands for the first argument, and `{0!}` for the same with its type's collation.
     template: String,
     index_range: Option<IndexRange>,
 }
 
-static OPERATOR_TABLE: LazyLock<OverloadTable> = LazyLock::new(|| index_signatures(OPERATORS));
-static POSTGRES_TABLE: LazyLock<OverloadTable> =
-    LazyLock::new(|| index_signatures(POSTGRES_FUNCTIONS));
+static OPERATOR_TABLE: LazyLock<OverloadTable> =
+    LazyLock::new(|| index_signatures(&[OPERATORS, ARRAY_FUNCTIONS].concat()));
+static POSTGRES_TABLE: LazyLock<OverloadTable> = LazyLock::new(|| {
+    index_signatures(&[POSTGRES_FUNCTIONS, ARRAY_FUNCTIONS, CATALOG_FUNCTIONS].concat())
+});
 static SQLITE_TABLE: LazyLock<OverloadTable> = LazyLock::new(|| index_signatures(SQLITE_FUNCTIONS));
 
 const IDENTITY_TEMPLATE: &str = "{0}";
@@ -76,6 +86,7 @@ impl Routine {
             kind: RoutineKind::Scalar,
             volatility: Volatility::Immutable,
             template,
+            columns: Vec::new(),
             index_range: None,
         }
     }

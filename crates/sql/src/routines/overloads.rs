@@ -29,12 +29,13 @@ pub(super) fn select_overload(
     arguments: &[Type],
 ) -> Result<Option<Routine>, SqlError> {
     let operands = Vec::from_iter(arguments.iter().copied().map(Type::to_operand_type));
+    let is_operator = !name.starts_with(|first: char| first.is_alphabetic() || first == '_');
     let is_candidate = |signature: &&Signature| {
-        signature.accepts_count(arguments.len()) && accepts_arguments(signature, &operands)
+        signature.accepts_count(arguments.len())
+            && accepts_arguments(signature, &operands, is_operator)
     };
     let mut candidates = Vec::from_iter(table.get(name).into_iter().flatten().filter(is_candidate));
     if candidates.len() > 1 {
-        let is_operator = !name.starts_with(char::is_alphabetic);
         narrow_candidates(&mut candidates, &operands, is_operator);
     }
     match candidates[..] {
@@ -58,17 +59,36 @@ fn count_matches(
         .count()
 }
 
-fn accepts_arguments(signature: &Signature, arguments: &[Type]) -> bool {
+fn accepts_arguments(signature: &Signature, arguments: &[Type], is_operator: bool) -> bool {
     let count = |is_match: fn(Pattern, Type) -> bool| count_matches(signature, arguments, is_match);
     let mismatch_count = count(|pattern, argument| match pattern {
         Pattern::Exact(parameter) => !is_implicit_cast(argument, parameter),
         // SQLite would compute with the first number of the text.
         Pattern::Dynamic => argument == Type::Interval,
-        Pattern::CastToText => matches!(argument, Type::Array(_)),
-        _ => false,
+        Pattern::CommonArray => argument != Type::Unknown && !is_array_match(pattern, argument),
+        Pattern::NameOrNumber => ![Type::Text, Type::Oid]
+            .into_iter()
+            .any(|it| is_implicit_cast(argument, it)),
+        Pattern::CastToText if matches!(argument, Type::Array(_)) => true,
+        Pattern::Common | Pattern::Mixed => false,
+        _ => matches!(argument, Type::Record(_)),
     });
+    // An argument must give the array's type, and an operator must not take a string for an array.
+    let has_array_type = count(is_array_match) > 0
+        || !is_operator
+            && count(|pattern, argument| pattern == Pattern::Common && argument != Type::Unknown)
+                > 0;
+    let has_nested_array =
+        count(|pattern, argument| pattern == Pattern::Common && matches!(argument, Type::Array(_)))
+            > 0;
     mismatch_count == 0
+        && (count(|pattern, _| pattern == Pattern::CommonArray) == 0
+            || has_array_type && !has_nested_array)
         && (count(|pattern, _| pattern == Pattern::Dynamic) == 0 || count(is_dynamic_match) > 0)
+}
+
+fn is_array_match(pattern: Pattern, argument: Type) -> bool {
+    pattern == Pattern::CommonArray && argument.get_element_type().is_some()
 }
 
 fn is_dynamic_match(pattern: Pattern, argument: Type) -> bool {
@@ -97,6 +117,7 @@ fn narrow_candidates(candidates: &mut Vec<&Signature>, arguments: &[Type], is_op
         is_dynamic_match(pattern, argument)
             || argument == Type::LegacyNumeric && pattern == Pattern::Exact(argument)
     });
+    keep_most(arguments, |pattern, _| pattern == Pattern::CommonArray);
     if let (true, &[Type::Unknown, known] | &[known, Type::Unknown]) = (is_operator, arguments) {
         keep_best(candidates, |signature| {
             count_matches(signature, &[known, known], is_exact_match) == 2

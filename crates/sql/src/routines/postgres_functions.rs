@@ -17,7 +17,6 @@ pub(super) static POSTGRES_FUNCTIONS: &[Signature] = &[
     define("coalesce", &[Common], Common, "coalesce({0}, NULL)"),
     define_native("coalesce", &[Common, Common, Common], Common).variadic(),
     define("greatest least", &[Common, Common], Common, "pg_{name}({type0}, {*})").variadic(),
-    define("array", &[Common], CommonArray, "pg_array({*})").variadic(),
 
     define("abs", &[INT2], INT2, "pg_int2(abs({0}))"),
     define("abs", &[INT4], INT4, "pg_int4(abs({0}))"),
@@ -111,6 +110,8 @@ pub(super) static POSTGRES_FUNCTIONS: &[Signature] = &[
     define("json_build_array", &[], JSON, "'[]'").stable(),
     define("json_build_array", &[ConvertedToJson, ConvertedToJson], JSON, "('[' || concat_ws(', ', {*}) || ']')").variadic().stable(),
     define("json_build_object", &[ConvertedToJson], JSON, "pg_json_object({*})").variadic().stable(),
+    define("to_json row_to_json array_to_json", &[ConvertedToJson], JSON, "iif({0!} IS NULL, NULL, {0})").stable(),
+    define("tenure_record_to_json", &[TEXT, ConvertedToJson], JSON, "pg_record_to_json({*})").variadic().stable(),
     define("gen_random_uuid uuid_generate_v4", &[], UUID, "gen_random_uuid()").volatile(),
 
     define("count", &[], INT8, "count(*)").aggregate(),
@@ -156,22 +157,4 @@ pub(super) static POSTGRES_FUNCTIONS: &[Signature] = &[
     define_native("nth_value", &[Common, INT4], Common).window(),
     define("lag lead", &[Common, INT4], Common, "{name}({0}, pg_window_offset({1}))").window(),
     define("lag lead", &[Common, INT4, Common], Common, "{name}({0}, pg_window_offset({1}), {2})").window(),
-
-    define_native("version", &[], TEXT),
-    define_native("current_schema", &[], NAME),
-    define("current_schemas", &[BOOL], Exact(Type::Array(&Type::Name)), r#"(CASE {0} WHEN 1 THEN '["pg_catalog","public"]' WHEN 0 THEN '["public"]' END)"#),
-    define_native("current_database", &[], NAME).stable(),
-    define_native("current_setting", &[TEXT], TEXT).stable(),
-    define("current_setting", &[TEXT, BOOL], TEXT, "current_setting(iif({1} IS NULL, NULL, {0}))").stable(),
-    define_native("pg_is_in_recovery", &[], BOOL),
-    // See the OIDs in catalog/relations.sql.
-    define("pg_table_is_visible", &[OID], BOOL, "(max({0}, 16384) % 2 = 0)"),
-    define("pg_type_is_visible pg_collation_is_visible", &[OID], BOOL, "({0} > 0)"),
-    define_native("pg_get_userbyid", &[OID], NAME),
-    define_native("obj_description", &[OID, NAME], TEXT).variadic(),
-    define_native("col_description", &[OID, INT8], TEXT),
-    define_native("pg_get_expr", &[NODE_TREE, OID, BOOL], TEXT).variadic(),
-    define_native("pg_partition_ancestors", &[OID], OID),
-    define("format_type", &[OID, INT8], TEXT, "pg_format_type({*})"),
-    define_native("to_regtype", &[TEXT], REGTYPE),
 ];

@@ -20,7 +20,7 @@ const FUNCTION_HINTS: &[(&str, &str)] = &[
     ("json*_typeof", "Use json_type."),
     ("json*_array_elements* unnest", "Use json_each."),
     ("json_extract_path*", "Use #> and #>>."),
-    ("array_* cardinality string_to_array", "Use JSON arrays and SQLite's JSON functions."),
+    ("array_fill trim_array", "Use ARRAY(query)."),
     ("to_char", "Use strftime or printf."),
     ("date_trunc", "Pass a unit and a timestamp or interval, and use AT TIME ZONE for another zone."),
     ("to_timestamp", "Use datetime(seconds, 'unixepoch')."),
@@ -32,7 +32,6 @@ const FUNCTION_HINTS: &[(&str, &str)] = &[
     ("like", "Use the LIKE operator."),
     ("regexp_*", "Use the ~ operator, replace or split_part."),
     ("encode decode", "Use hex or unhex."),
-    ("set_config", "Use SET."),
 ];
 
 /// Returns `function name(type, ...)` or `operator type symbol type`.

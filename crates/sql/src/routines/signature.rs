@@ -19,13 +19,15 @@ pub(super) enum Pattern {
     Mixed,
     /// An array of the common type.
     CommonArray,
+    /// An object's name or its number, passed as it is.
+    NameOrNumber,
     /// Any type, passed as its cast to `text`.
     CastToText,
     /// Any type, passed as the text that a client would receive.
     Printed,
     /// Any type. SQLite's JSON functions embed a `json`, `jsonb` or `numeric` value as it is.
     JsonValue,
-    /// A static type other than an array, passed as the JSON that PostgreSQL converts it to.
+    /// A static type, passed as the JSON that PostgreSQL converts it to.
     ConvertedToJson,
 }
 
@@ -48,12 +50,13 @@ pub(super) mod patterns {
         INT8 = Type::Int8,
         OID = Type::Oid,
         REGTYPE = Type::REGTYPE,
-        NODE_TREE = Type::Catalog(crate::types::CatalogType::NodeTree),
+        NODE_TREE = Type::NODE_TREE,
+        REGCLASS = Type::REGCLASS,
         FLOAT4 = Type::Float4,
         FLOAT8 = Type::Float8,
         NUMERIC = Type::NUMERIC,
         TEXT = Type::Text,
-        TEXT_ARRAY = Type::Array(&Type::Text),
+        TEXT_ARRAY = Type::TEXT_ARRAY,
         NAME = Type::Name,
         BPCHAR = Type::Char(None),
         BYTEA = Type::Bytea,
@@ -73,7 +76,7 @@ pub(super) mod patterns {
 enum Body {
     /// As in [`Routine`], and also `{*}` for all arguments, `{1..}` for all but the first, `{count}`
     /// for their number, `{name}` for the name that was called, and `{type0}` or `{type1}` for the
-    /// code of an argument's type.
+    /// code of an argument's type, and `{element}` for that of the common type.
     Template(&'static str),
     /// PostgreSQL has this overload, so no other may be chosen in its place.
     Refused { hint: &'static str },
@@ -90,6 +93,7 @@ pub(super) struct Signature {
     kind: RoutineKind,
     volatility: Volatility,
     body: Body,
+    columns: &'static [(&'static str, Pattern)],
 }
 
 pub(super) const fn define(
@@ -106,6 +110,7 @@ pub(super) const fn define(
         kind: RoutineKind::Scalar,
         volatility: Volatility::Immutable,
         body: Body::Template(template),
+        columns: &[],
     }
 }
 
@@ -145,6 +150,13 @@ impl Signature {
         self
     }
 
+    /// The template is a call in the arguments of [`crate::row_source`]. Without `columns`, the one column has the
+    /// result type.
+    pub const fn returning_rows(mut self, columns: &'static [(&'static str, Pattern)]) -> Self {
+        (self.kind, self.columns) = (RoutineKind::Set, columns);
+        self
+    }
+
     pub const fn stable(mut self) -> Self {
         self.volatility = Volatility::Stable;
         self
@@ -156,7 +168,7 @@ impl Signature {
     }
 
     pub fn iter_names(&self) -> impl Iterator<Item = &'static str> {
-        self.names.split(' ')
+        self.names.split_ascii_whitespace()
     }
 
     pub fn accepts_count(&self, argument_count: usize) -> bool {
@@ -179,30 +191,43 @@ impl Signature {
         };
         let mut common_type = self.find_polymorphic_type(name, arguments)?;
         // In PostgreSQL, only constructs such as `COALESCE` keep a modifier, and no function does.
-        if self.kind != RoutineKind::Scalar {
+        if self.kind != RoutineKind::Scalar || self.parameters.contains(&Pattern::CommonArray) {
             common_type = common_type.without_modifier();
         }
         let resolve_pattern = |pattern, argument| match (pattern, argument) {
             (Pattern::Exact(data_type), _) => data_type,
             (Pattern::Common | Pattern::Mixed, _) => common_type,
             (Pattern::CommonArray, _) => common_type.to_array().unwrap_or(common_type),
-            (Pattern::CastToText | Pattern::Printed | Pattern::ConvertedToJson, Type::Unknown) => {
-                Type::Text
-            }
-            (Pattern::CastToText | Pattern::Printed | Pattern::ConvertedToJson, _)
+            (
+                Pattern::CastToText
+                | Pattern::Printed
+                | Pattern::ConvertedToJson
+                | Pattern::NameOrNumber,
+                Type::Unknown,
+            ) => Type::Text,
+            (
+                Pattern::CastToText
+                | Pattern::Printed
+                | Pattern::ConvertedToJson
+                | Pattern::NameOrNumber,
+                _,
+            )
             | (Pattern::JsonValue, Type::Json | Type::Jsonb | Type::Numeric(_)) => argument,
             (Pattern::Dynamic | Pattern::JsonValue, _) => Type::Any,
         };
         let result_type = resolve_pattern(self.result, Type::Unknown);
         let mut routine = Routine::new(Vec::new(), result_type, String::new());
         (routine.kind, routine.volatility) = (self.kind, self.volatility);
+        routine.columns.extend(
+            self.columns
+                .iter()
+                .map(|(name, pattern)| (*name, resolve_pattern(*pattern, Type::Unknown))),
+        );
         let mut operands = Vec::new();
         for (index, argument) in arguments.iter().enumerate() {
             let pattern = self.get_parameter(index);
             let argument_type = resolve_pattern(pattern, *argument);
-            if let (Pattern::ConvertedToJson, Type::Any | Type::Array(_) | Type::Catalog(_)) =
-                (pattern, argument_type)
-            {
+            if let (Pattern::ConvertedToJson, Type::Any) = (pattern, argument_type) {
                 let feature = format!("converting a value of type {argument_type} to JSON");
                 return Err(create_unsupported_error(&feature, "Cast it."));
             }
@@ -215,6 +240,7 @@ impl Signature {
             "name" => name.to_owned(),
             "type0" => routine.argument_types[0].get_code().to_string(),
             "type1" => routine.argument_types[1].get_code().to_string(),
+            "element" => common_type.get_code().to_string(),
             "count" => operands.len().to_string(),
             "*" => operands.join(", "),
             "1.." => operands[1..].join(", "),
@@ -226,13 +252,18 @@ impl Signature {
     }
 
     fn find_polymorphic_type(&self, name: &str, arguments: &[Type]) -> Result<Type, SqlError> {
-        let is_polymorphic =
-            |index: &usize| matches!(self.get_parameter(*index), Pattern::Common | Pattern::Mixed);
-        let indexes = (0..arguments.len()).filter(is_polymorphic);
-        let types = Vec::from_iter(indexes.map(|index| arguments[index]));
+        let find_type = |(index, argument): (usize, &Type)| match self.get_parameter(index) {
+            Pattern::Common | Pattern::Mixed => Some(*argument),
+            Pattern::CommonArray => Some(argument.get_element_type().unwrap_or(*argument)),
+            _ => None,
+        };
+        let types = Vec::from_iter(arguments.iter().enumerate().filter_map(find_type));
         match find_common_type(&name.to_uppercase(), &types) {
             Err(_) if self.result == Pattern::Mixed => Ok(Type::Any),
-            Ok(element @ (Type::Array(_) | Type::Any)) if self.result == Pattern::CommonArray => {
+            Ok(element)
+                if self.result == Pattern::CommonArray
+                    && (element == Type::Any || element.to_array().is_none()) =>
+            {
                 let feature = format!("an array with elements of type {element}");
                 Err(create_unsupported_error(&feature, "Use json_array."))
             }
@@ -245,6 +276,12 @@ impl Signature {
 fn find_conversion(pattern: Pattern, argument_type: Type) -> (String, Volatility) {
     let template = match (pattern, argument_type) {
         (Pattern::JsonValue, Type::Json | Type::Jsonb | Type::Numeric(_)) => "json({0})",
+        (Pattern::ConvertedToJson, _) if let Some(element) = argument_type.get_element_type() => {
+            return (
+                format!("pg_array_to_json({{0}}, {})", element.get_code()),
+                Volatility::Stable,
+            );
+        }
         (Pattern::ConvertedToJson, _) => {
             let text_pattern = if argument_type == Type::Bool {
                 Pattern::CastToText

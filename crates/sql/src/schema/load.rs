@@ -7,6 +7,7 @@ use tenure_protocol::SqlError;
 
 use super::definition::{IndexDefinition, TableDefinition, ViewDefinition};
 use super::legacy_view::infer_view_types;
+use super::stored_catalog::INTERNAL_NAME_PREFIX;
 use super::{
     Column, Namespace, ObjectKind, Relation, RelationKind, Row, Schema, StoredObject, get_text,
 };
@@ -49,7 +50,7 @@ impl Schema<'_> {
                 ..relation
             }));
         }
-        if relations.is_empty() {
+        if relations.is_empty() && !name.starts_with(INTERNAL_NAME_PREFIX) {
             // `sqlite_schema` and the table-valued functions have no row.
             let (namespace, kind) = match name.strip_prefix("sqlite_") {
                 Some("temp_schema" | "temp_master") => (Namespace::Temp, RelationKind::Table),
@@ -119,6 +120,18 @@ impl Schema<'_> {
             .filter_map(|index| IndexDefinition::parse_stored(&index.sql).ok())
             .collect();
         Ok(Relation::from_table(object.namespace, &table, &indexes))
+    }
+
+    /// Returns the query of `view` as its client wrote it.
+    pub(crate) fn find_view_source(&self, view: &Relation) -> Result<Option<String>, SqlError> {
+        let objects =
+            self.list_objects_in(view.namespace, "type = 'view' AND name = ?1", &[&view.name])?;
+        let definition = objects
+            .first()
+            .map(|object| ViewDefinition::parse_stored(&object.sql));
+        Ok(definition
+            .transpose()?
+            .and_then(|definition| definition.query.source))
     }
 
     pub(super) fn load_view(&self, object: &StoredObject) -> Result<Relation, SqlError> {

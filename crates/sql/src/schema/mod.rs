@@ -1,6 +1,6 @@
 //! A database's tables and views, as name and type resolution sees them.
 //!
-//! `sqlite_schema` is the only store. What SQLite cannot express, such as a column's PostgreSQL type,
+//! `sqlite_schema` holds their definitions. What SQLite cannot express, such as a column's PostgreSQL type,
 //! is in a marker comment inside the stored definition. An object without a marker is *legacy*: it
 //! comes from Tenure 0.1.0 or from a foreign file, and keeps the types and names that it had there.
 
@@ -12,15 +12,17 @@ mod legacy_view;
 mod load;
 mod outdated;
 mod relation;
+mod search;
 mod sequences;
+pub(crate) mod stored_catalog;
 mod stored_name;
 
 use std::cell::{OnceCell, RefCell};
 use std::collections::HashMap;
 use std::fmt;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
-use tenure_protocol::SqlError;
+use tenure_protocol::{ClusterVersion, SqlError};
 
 pub use self::constraint_mode::ConstraintMode;
 use self::definition::{Marker, Parser};
@@ -30,15 +32,20 @@ pub(crate) use self::outdated::may_have_star;
 pub use self::relation::{Column, Generation, IndexColumn, Relation, RelationKind, UniqueKey};
 pub(crate) use self::sequences::StoredSequence;
 pub use self::sequences::parse_max_id;
+use self::stored_catalog::TABLE_NAME;
+pub use self::stored_catalog::update_stored_catalog;
 pub(crate) use self::stored_name::{
     format_stored_name, join_stored_name, join_table_schema, split_stored_name,
 };
+use crate::environment::SystemCatalog;
+pub(crate) use crate::identifier::MAX_NAME_LENGTH;
 use crate::identifier::{Identifier, LookupName};
 use crate::lexer::{Kind, Lexer};
+use crate::search_path::SearchPath;
+pub use crate::value::Row;
 use crate::value::Value;
 
-/// PostgreSQL truncates a longer identifier.
-pub(crate) const MAX_NAME_LENGTH: usize = 63;
+static DEFAULT_SEARCH_PATH: SearchPath = SearchPath::DEFAULT;
 
 /// The SQLite connection whose schema is read.
 pub trait SchemaSource {
@@ -80,13 +87,23 @@ pub trait SchemaSource {
         Ok(())
     }
 
+    fn get_cluster_version(&self) -> ClusterVersion {
+        ClusterVersion::NEWEST
+    }
+
+    /// Like [`Environment::record_work`](crate::Environment::record_work).
+    fn record_work(&self, _cost: usize) -> Result<(), SqlError> {
+        Ok(())
+    }
+
     /// Returning `false` avoids the query that would open the temp database.
     fn has_temp_database(&self) -> bool {
         true
     }
 }
 
-pub type Row = Vec<Value<'static>>;
+/// Holds the result of [`load_catalog`](crate::load_catalog).
+pub type CatalogCache = Arc<OnceLock<Arc<dyn SystemCatalog>>>;
 
 /// What was read since the schema last changed. The keys are lowercase names of relations.
 #[derive(Default)]
@@ -94,6 +111,8 @@ pub struct SchemaCache {
     relations: RefCell<HashMap<String, Vec<Arc<Relation>>>>,
     /// The objects of the relations that are not loaded yet. `None` while few relations are in use.
     unloaded_objects: RefCell<Option<HashMap<String, Vec<StoredObject>>>>,
+    pub catalog: CatalogCache,
+    directory: stored_catalog::Directory,
     outdated: outdated::OutdatedCache,
     forms: forms::FormCache,
     /// For each [`Namespace`].
@@ -115,8 +134,7 @@ pub struct Schema<'a> {
     source: &'a dyn SchemaSource,
     cache: &'a SchemaCache,
     searches_temp: bool,
-    /// Whether a client's name without a schema can denote a relation in `public`.
-    pub(crate) is_public_in_path: bool,
+    pub(crate) search_path: &'a SearchPath,
     /// How deeply the inference of a legacy view's types is nested.
     inference_depth: usize,
 }
@@ -221,7 +239,7 @@ impl<'a> Schema<'a> {
             source,
             cache,
             searches_temp: true,
-            is_public_in_path: true,
+            search_path: &DEFAULT_SEARCH_PATH,
             inference_depth: 0,
         }
     }
@@ -235,11 +253,20 @@ impl<'a> Schema<'a> {
         }
     }
 
-    pub(crate) fn with_public_in_path(self, is_public_in_path: bool) -> Self {
+    #[must_use]
+    pub fn with_search_path(self, search_path: &'a SearchPath) -> Self {
         Self {
-            is_public_in_path,
+            search_path,
             ..self
         }
+    }
+
+    pub(crate) fn with_default_path(self) -> Self {
+        self.with_search_path(&DEFAULT_SEARCH_PATH)
+    }
+
+    pub(crate) fn get_source(&self) -> &'a dyn SchemaSource {
+        self.source
     }
 
     /// Returns a schema for [`Self::replace_relation`]. `cache` must be empty.
@@ -315,7 +342,7 @@ impl<'a> Schema<'a> {
         if namespace == Namespace::Main || self.source.has_temp_database() {
             let sql = format!(
                 "SELECT type, name, tbl_name, sql FROM {}.sqlite_schema \
-                 WHERE ({condition}) AND sql IS NOT NULL ORDER BY rowid",
+                 WHERE ({condition}) AND sql IS NOT NULL AND name <> '{TABLE_NAME}' ORDER BY rowid",
                 namespace.get_sqlite_name()
             );
             for row in self.query_rows(&sql, parameters)? {

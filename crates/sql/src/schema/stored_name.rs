@@ -3,12 +3,10 @@
 //! SQLite's main database has one set of names, so the schema's name is a prefix of each. A view whose
 //! name is that prefix alone shows that the schema exists.
 
-use std::sync::Arc;
-
 use tenure_protocol::{SqlError, SqlState};
 
 use super::definition::{QualifiedName, format_name};
-use super::{Namespace, Relation, Schema, StoredObject, truncate_name};
+use super::{Namespace, Schema, StoredObject, truncate_name};
 use crate::errors::abbreviate_text;
 use crate::identifier::Identifier;
 
@@ -58,24 +56,6 @@ impl QualifiedName {
 }
 
 impl Schema<'_> {
-    /// `path` is `name` or `schema.name`.
-    pub(crate) fn find_relation_by_path(
-        &self,
-        path: &[Identifier],
-    ) -> Result<Option<Arc<Relation>>, SqlError> {
-        match path {
-            [name] => self.find_relation(
-                (!self.is_public_in_path).then_some(super::Namespace::Temp),
-                name,
-            ),
-            [schema, name] => {
-                let name = QualifiedName::new(Some(schema), name.clone());
-                self.find_relation(name.namespace, &name.name)
-            }
-            _ => Ok(None),
-        }
-    }
-
     /// Returns the view that stands for the schema, and then the schema's objects.
     pub(crate) fn list_schema_objects(&self, name: &str) -> Result<Vec<StoredObject>, SqlError> {
         let prefix = join_stored_name(Some(name), "");

@@ -72,13 +72,15 @@ pub(crate) enum ExpressionKind {
     /// The first operand is searched for among the others.
     InList,
     Row,
+    /// One value that has the operands as its fields.
+    Record,
     /// The operands are the subject if there is one, pairs of `WHEN` and `THEN`, and `ELSE`.
     Case {
         has_subject: bool,
     },
     /// SQLite's syntax: the text before, between and after the operands.
     Syntax(&'static [&'static str]),
-    /// SQLite's text from the schema or the catalog. `$1` stands for the operand, if there is one.
+    /// SQLite's text from the schema. `$1` stands for the operand, if there is one.
     Stored(Rc<str>),
     /// A query in parentheses.
     Subquery(Box<Query>),
@@ -174,8 +176,8 @@ pub(crate) enum Origin {
     },
     CommonTable(String),
     Subquery(Box<Query>),
-    /// A query in SQLite's dialect.
-    Catalog(Rc<str>),
+    /// [`crate::row_source`]: a catalog table's name, or calls of set-returning functions.
+    Rows(Vec<Expression>),
     /// `unnest`: the elements of these arrays side by side, and their position.
     Elements(Vec<Expression>),
     /// `generate_series`: its start, stop and step, and the addition of that type.

@@ -146,11 +146,12 @@ impl FromItem {
             Self::Source(_, origin) => match &**origin {
                 Origin::Relation { arguments, .. }
                 | Origin::Series(arguments, _)
-                | Origin::Elements(arguments) => {
+                | Origin::Elements(arguments)
+                | Origin::Rows(arguments) => {
                     visit_all(arguments, visitor);
                 }
                 Origin::Subquery(query) => query.visit(visitor),
-                Origin::CommonTable(_) | Origin::Catalog(_) => {}
+                Origin::CommonTable(_) => {}
             },
             Self::Join(join) => {
                 join.left.visit(visitor);

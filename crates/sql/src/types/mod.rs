@@ -3,23 +3,29 @@
 //! Each type has one stored form. Under the type's collation, SQLite compares and sorts stored forms
 //! as PostgreSQL does the values, so indexes and unique constraints need nothing else.
 
-mod catalog;
 mod names;
 mod oids;
+mod registry;
 
 use std::fmt;
 
 use tenure_protocol::statement::TypeOid;
 
-use self::catalog::CATALOG_TYPES;
-pub use self::catalog::CatalogType;
 pub(crate) use self::oids::*;
-pub use self::oids::{VOID, get_type_size, oid};
+pub use self::oids::{VOID, oid};
+use self::registry::find_registered_type;
+pub(crate) use self::registry::{
+    BUILTIN_TYPES, TypeDefinition, find_array_type, find_element_type, find_type_definition,
+    get_type_name,
+};
+pub use self::registry::{RegisteredType, Representation, get_type_size};
 
 /// The collation of `numeric`. The `sqlite3` shell has one with this name and order.
 pub const NUMERIC_COLLATION: &str = "decimal";
 pub const JSONB_COLLATION: &str = "jsonb";
 pub const INTERVAL_COLLATION: &str = "interval";
+/// The collation of an array whose elements have none.
+pub(crate) const ARRAY_COLLATION: &str = "pg_elements";
 
 const ANY_CODE: i64 = 1;
 const LEGACY_NUMERIC_CODE: i64 = 2;
@@ -66,9 +72,12 @@ pub enum Type {
     Json,
     /// Text as PostgreSQL prints it.
     Jsonb,
-    /// A JSON array of stored forms, with blobs in hexadecimal. No column has this type.
-    Array(&'static Type),
-    Catalog(CatalogType),
+    /// A JSON array of stored forms, with blobs in hexadecimal. A lower bound other than 1 precedes it in a
+    /// comment, which SQLite's JSON functions skip. No column has this type.
+    Array(ElementType),
+    Registered(RegisteredType),
+    /// A JSON array of the fields' stored forms. The number names their list in the statement's resolver.
+    Record(u32),
     /// A `numeric` column of an unmarked table: an integer or a real.
     LegacyNumeric,
     /// SQLite's dynamic type: a value of any storage class.
@@ -77,6 +86,16 @@ pub enum Type {
     SqliteJson,
     /// A string literal, NULL or parameter that has not been given a type yet.
     Unknown,
+}
+
+/// The type of an array's elements, which is no array itself.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub struct ElementType(TypeOid);
+
+impl ElementType {
+    pub fn get_type(self) -> Type {
+        Type::from_oid(self.0).expect("an array has elements of a supported type")
+    }
 }
 
 /// The types that have an OID of their own, without modifiers.
@@ -114,17 +133,23 @@ static BASE_TYPE_INDEXES: [u8; oid::JSONB.0 as usize + 1] = {
     indexes
 };
 
-fn iter_base_types() -> impl Iterator<Item = &'static Type> {
-    BASE_TYPES
-        .iter()
-        .chain(CATALOG_TYPES.iter().map(|(data_type, _)| data_type))
-}
-
 impl Type {
     pub const NUMERIC: Self = Self::Numeric(None);
     pub const TIME: Self = Self::Time(None);
     pub const TIMESTAMP: Self = Self::Timestamp(None);
     pub const TIMESTAMPTZ: Self = Self::Timestamptz(None);
+    pub(crate) const INT4_ARRAY: Self = Self::Array(ElementType(oid::INT4));
+    pub(crate) const NAME_ARRAY: Self = Self::Array(ElementType(oid::NAME));
+    pub(crate) const TEXT_ARRAY: Self = Self::Array(ElementType(oid::TEXT));
+    pub(crate) const NODE_TREE: Self =
+        Self::Registered(RegisteredType::new(194, Representation::Opaque));
+    pub(crate) const REGCLASS: Self = Self::create_object_id(2205);
+    pub(crate) const REGPROCEDURE: Self = Self::create_object_id(2202);
+    pub(crate) const REGTYPE: Self = Self::create_object_id(2206);
+
+    pub(crate) const fn create_object_id(type_oid: u32) -> Self {
+        Self::Registered(RegisteredType::new(type_oid, Representation::ObjectId))
+    }
 
     /// Returns `None` for a type that Tenure lacks, and `Unknown` for an unspecified one.
     #[inline]
@@ -136,11 +161,12 @@ impl Type {
 
     #[cold]
     fn search_by_oid(type_oid: TypeOid) -> Option<Self> {
-        let base_type = iter_base_types().find(|base| base.get_oid() == type_oid);
-        match (base_type, type_oid) {
-            (Some(base_type), _) => Some(*base_type),
-            (None, TypeOid::UNSPECIFIED | UNKNOWN) => Some(Self::Unknown),
-            (None, _) => Self::from_oid(find_element_type(type_oid)?)?.to_array(),
+        match type_oid {
+            TypeOid::UNSPECIFIED | UNKNOWN => Some(Self::Unknown),
+            _ if let Some(registered) = find_registered_type(type_oid) => {
+                Some(Self::Registered(registered))
+            }
+            _ => Self::from_oid(find_element_type(type_oid)?)?.to_array(),
         }
     }
 
@@ -176,8 +202,9 @@ impl Type {
             Self::Uuid => oid::UUID,
             Self::Json | Self::SqliteJson => oid::JSON,
             Self::Jsonb => oid::JSONB,
-            Self::Catalog(data_type) => CATALOG_TYPES[data_type as usize].1.oid,
-            Self::Array(element) => element.get_element_oid(),
+            Self::Registered(registered) => registered.oid,
+            Self::Record(_) => RECORD,
+            Self::Array(element) => element.0,
         }
     }
 
@@ -185,7 +212,7 @@ impl Type {
     /// function. Stored schemas contain these numbers, so they cannot change.
     pub(crate) fn get_code(self) -> i64 {
         match self {
-            Self::Any => ANY_CODE,
+            Self::Any | Self::Record(_) => ANY_CODE,
             Self::LegacyNumeric => LEGACY_NUMERIC_CODE,
             _ => self.get_oid().0.into(),
         }
@@ -210,8 +237,35 @@ impl Type {
 
     /// Returns the array type with these elements, or `None` if this is an array.
     pub fn to_array(self) -> Option<Self> {
-        let is_element = |base: &&Self| base.get_oid() == self.get_oid();
-        iter_base_types().find(is_element).map(Self::Array)
+        find_array_type(self.get_oid()).filter(|_| !matches!(self, Self::Record(_)))?;
+        Some(Self::Array(ElementType(self.get_oid())))
+    }
+
+    /// Returns `None` unless this is an array or a vector.
+    pub fn get_element_type(self) -> Option<Self> {
+        match (self, self.get_representation()) {
+            (Self::Array(element), _) => Some(element.get_type()),
+            (_, Some(Representation::Vector)) => {
+                Self::from_oid(TypeOid(find_type_definition(self.get_oid())?.element_oid))
+            }
+            _ => None,
+        }
+    }
+
+    pub(crate) fn get_representation(self) -> Option<Representation> {
+        match self {
+            Self::Registered(registered) => Some(registered.representation),
+            _ => None,
+        }
+    }
+
+    /// Returns whether this is one of the `reg*` types.
+    pub(crate) fn is_object_name(self) -> bool {
+        self.get_representation() == Some(Representation::ObjectId)
+    }
+
+    pub(crate) fn is_object_identifier(self) -> bool {
+        self == Self::Oid || self.is_object_name()
     }
 
     /// Returns PostgreSQL's `atttypmod`.
@@ -255,10 +309,7 @@ impl Type {
 
     /// Returns the name in `pg_type`, or that of the elements. A cast gives its column this name.
     pub fn get_catalog_name(self) -> &'static str {
-        match self {
-            Self::Array(element) => element.get_catalog_name(),
-            _ => find_type_info(self.get_oid()).map_or("text", TypeInfo::get_catalog_name),
-        }
+        find_type_definition(self.get_element_oid()).map_or("text", |definition| definition.name)
     }
 
     pub fn is_integer(self) -> bool {
@@ -278,8 +329,11 @@ impl Type {
     pub fn is_string(self) -> bool {
         matches!(
             self,
-            Self::Text | Self::Name | Self::Varchar(_) | Self::Char(_) | Self::Catalog(_)
-        ) && !self.is_object_identifier()
+            Self::Text | Self::Name | Self::Varchar(_) | Self::Char(_)
+        ) || matches!(
+            self.get_representation(),
+            Some(Representation::Byte | Representation::Opaque)
+        )
     }
 
     pub fn is_temporal(self) -> bool {
@@ -291,7 +345,11 @@ impl Type {
 
     /// Returns whether values can be compared, sorted and grouped.
     pub fn is_comparable(self) -> bool {
-        !matches!(self, Self::Json | Self::Array(_))
+        match self {
+            Self::Json | Self::Record(_) => false,
+            Self::Array(_) => self.get_collation().is_some(),
+            _ => true,
+        }
     }
 
     /// Returns the SQLite affinity that leaves the stored form unchanged, or `""` for none.
@@ -313,6 +371,11 @@ impl Type {
             Self::Char(_) => Some("RTRIM"),
             Self::Jsonb => Some(JSONB_COLLATION),
             Self::Interval => Some(INTERVAL_COLLATION),
+            Self::Array(element) => {
+                let element = element.get_type();
+                (element.is_comparable() && element.get_collation().is_none())
+                    .then_some(ARRAY_COLLATION)
+            }
             _ => None,
         }
     }
@@ -326,6 +389,7 @@ impl Type {
                 "RTRIM",
                 JSONB_COLLATION,
                 INTERVAL_COLLATION,
+                ARRAY_COLLATION,
             ];
             names.iter().any(|name| rest.starts_with(name))
         };

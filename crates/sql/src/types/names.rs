@@ -4,6 +4,7 @@ use std::ops::RangeInclusive;
 
 use tenure_protocol::{SqlError, SqlState};
 
+use super::registry::{BUILTIN_TYPES, find_registered_type};
 use super::{NumericModifier, Type, find_column_type, find_type};
 use crate::errors::{create_type_error, create_unsupported_error};
 
@@ -58,6 +59,17 @@ const UNSUPPORTED_TYPES: &[(&[&str], &str)] = &[
 ];
 
 impl Type {
+    /// Returns the registered type with `name`, which has the quotes that tell `"char"` from `char`.
+    pub(crate) fn from_catalog_name(name: &str) -> Option<Self> {
+        if let Some(element_name) = name.strip_suffix("[]") {
+            return Self::from_catalog_name(element_name)?.to_array();
+        }
+        let definition = BUILTIN_TYPES
+            .iter()
+            .find(|definition| definition.display_name == name)?;
+        find_registered_type(definition.oid).map(Self::Registered)
+    }
+
     /// `name` is in lower case with single spaces, and ends in `[]` for an array.
     pub fn from_name(name: &str, modifiers: &[i64]) -> Result<Self, SqlError> {
         if let Some(element_name) = name.strip_suffix("[]") {

@@ -1,20 +1,25 @@
 //! A minimal engine: the front end on an in-memory SQLite database.
 
-use std::cell::Cell;
+use std::cell::{Cell, RefCell};
+use std::rc::{Rc, Weak};
+use std::sync::Arc;
 
 use rusqlite::functions::FunctionFlags;
 use rusqlite::types::{Value as StoredValue, ValueRef};
 use rusqlite::{Connection, config::DbConfig};
 use tenure_protocol::SqlError;
 use tenure_protocol::statement::{Column, Format, TypeOid};
-use tenure_sql::schema::{Row, Schema, SchemaCache, SchemaSource};
+use tenure_sql::schema::{
+    CatalogCache, Row, Schema, SchemaCache, SchemaSource, update_stored_catalog,
+};
 use tenure_sql::{
-    Environment, FUNCTIONS, NoEnvironment, RowWriter, Translation, Value, classify_statement,
-    decode_parameter, encode_function_error, map_error, split_statements, translate,
+    Environment, FUNCTIONS, NoEnvironment, RowWriter, SystemCatalog, Translation, Value,
+    classify_statement, decode_parameter, encode_function_error, load_catalog, map_error,
+    split_statements, translate,
 };
 
 pub struct Database {
-    pub connection: Connection,
+    pub connection: Rc<Connection>,
     /// The queries that translations have run.
     pub query_count: Cell<usize>,
 }
@@ -27,12 +32,28 @@ pub struct QueryResult {
     pub rows: String,
 }
 
+thread_local! {
+    /// The connection that is running a statement, and its catalog.
+    static CURRENT_DATABASE: RefCell<(Weak<Connection>, CatalogCache)> = RefCell::default();
+}
+
 /// The time is 2024-05-06 07:08:09.5 UTC.
 struct FixedEnvironment;
 
 impl Environment for FixedEnvironment {
     fn get_unix_time_micros(&self) -> i64 {
         1_714_979_289_500_000
+    }
+
+    fn get_catalog(&self) -> Result<Arc<dyn SystemCatalog>, SqlError> {
+        let (connection, cache) = CURRENT_DATABASE.with_borrow(Clone::clone);
+        load_catalog(
+            &Database {
+                connection: connection.upgrade().unwrap(),
+                query_count: Cell::new(0),
+            },
+            &cache,
+        )
     }
 
     fn fill_random(&self, bytes: &mut [u8]) {
@@ -73,8 +94,9 @@ impl Database {
                 .create_scalar_function(function.name, function.argument_count, flags, call)
                 .unwrap();
         }
+        tenure_engine::register_row_source(&connection, &(&FixedEnvironment as _)).unwrap();
         let database = Self {
-            connection,
+            connection: connection.into(),
             query_count: Cell::new(0),
         };
         database.run_script(script).unwrap();
@@ -135,7 +157,16 @@ impl Database {
     ) -> Result<QueryResult, SqlError> {
         let mut result = QueryResult::default();
         for sql in &translation.statements {
-            if tenure_sql::is_schema_edit(sql) {
+            CURRENT_DATABASE.set((Rc::downgrade(&self.connection), CatalogCache::default()));
+            if tenure_sql::is_catalog_update(sql) {
+                self.connection
+                    .execute_batch("PRAGMA writable_schema = ON")
+                    .unwrap();
+                update_stored_catalog(self)?;
+                self.connection
+                    .execute_batch("PRAGMA writable_schema = OFF")
+                    .unwrap();
+            } else if tenure_sql::is_schema_edit(sql) {
                 let script =
                     format!("PRAGMA writable_schema = ON; {sql}; PRAGMA writable_schema = OFF");
                 self.connection
@@ -219,7 +250,7 @@ impl SchemaSource for Database {
 pub fn get_type_name(type_oid: TypeOid) -> String {
     match tenure_sql::Type::from_oid(type_oid).unwrap() {
         tenure_sql::Type::Unknown => "?".to_owned(),
-        tenure_sql::Type::Array(element) => format!("_{}", element.get_catalog_name()),
+        tenure_sql::Type::Array(element) => format!("_{}", element.get_type().get_catalog_name()),
         data_type => data_type.get_catalog_name().to_owned(),
     }
 }
@@ -232,7 +263,7 @@ pub fn encode_value(
 ) -> Result<Option<Vec<u8>>, SqlError> {
     let mut message = Vec::new();
     let mut writer = RowWriter::begin(&mut message, 1);
-    writer.write_value(value, column, format, &NoEnvironment)?;
+    writer.write_value(value, column, format, &FixedEnvironment)?;
     writer.finish();
     let read_length =
         |offset: usize| i32::from_be_bytes(message[offset..offset + 4].try_into().unwrap());

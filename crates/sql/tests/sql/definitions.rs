@@ -302,7 +302,10 @@ fn a_legacy_table_outside_the_grammar_stays_usable() {
         "CREATE TABLE t (a array[1], b int)",
         &[
             ("INSERT INTO t VALUES (1, '2'); SELECT * FROM t", "1|2"),
-            ("SELECT column_name FROM information_schema.columns", "a; b"),
+            (
+                "SELECT column_name FROM information_schema.columns WHERE table_schema = 'public'",
+                "a; b",
+            ),
         ],
     );
 }
@@ -533,7 +536,10 @@ fn a_subquery_can_be_named_pg_settings() {
                 "7",
             ),
             ("SELECT a FROM (SELECT 7 AS a) pg_settings", "7"),
-            ("SELECT name FROM pg_settings s", "0A000"),
+            (
+                "SELECT setting FROM pg_settings s WHERE name LIKE 'max_index%'",
+                "32",
+            ),
         ],
     );
 }

@@ -67,7 +67,7 @@ fn export_database(database: &Database) -> Connection {
     let plain = Connection::open_in_memory().unwrap();
     let mut statement = database
         .connection
-        .prepare("SELECT sql FROM sqlite_schema")
+        .prepare("SELECT sql FROM sqlite_schema WHERE name NOT GLOB 'sqlite_*'")
         .unwrap();
     for sql in statement
         .query_map([], |row| row.get::<_, String>(0))

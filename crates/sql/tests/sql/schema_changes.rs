@@ -172,7 +172,8 @@ fn the_final_check_detects_each_planted_difference() {
         let database =
             Database::new("CREATE TABLE t (id integer PRIMARY KEY, s text UNIQUE) WITHOUT ROWID");
         let mut translation = database.translate("ALTER TABLE t ADD n int", &[]).unwrap();
-        translation.statements[0] = translation.statements[0].replace(original, planted);
+        // The first statement updates the stored catalog.
+        translation.statements[1] = translation.statements[1].replace(original, planted);
         let error = database
             .run_translation(&translation, &[])
             .expect_err(planted);

@@ -92,7 +92,7 @@ pub fn dump_database(connection: &Connection) -> Vec<Outcome> {
         .iter()
         .map(|table| format!("SELECT * FROM {table} ORDER BY 1"));
     let other_queries = [
-        "SELECT name FROM sqlite_schema ORDER BY name",
+        "SELECT name FROM sqlite_schema WHERE name <> 'sqlite_tenure_catalog' ORDER BY name",
         "PRAGMA integrity_check",
     ]
     .map(String::from);

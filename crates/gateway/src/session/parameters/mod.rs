@@ -4,30 +4,31 @@
 //! `SET LOCAL` ends with its transaction. Values are shared and copied on write, so a snapshot is a
 //! pointer and a transaction without `SET` costs nothing.
 
-mod definitions;
-
 use std::collections::BTreeMap;
 use std::rc::Rc;
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 use smol_str::SmolStr;
-use tenure_protocol::statement::{IntervalStyle, Step, TimeZoneId, Timeouts};
-use tenure_protocol::{IsolationName, SqlError, SqlState};
+use tenure_protocol::statement::{IntervalStyle, Settings, Step, TimeZoneId, Timeouts};
+use tenure_protocol::{ClusterVersion, IsolationName, SqlError, SqlState};
 
-use self::definitions::{
-    APPLICATION_NAME, DEFINITIONS, IDLE_IN_TRANSACTION_TIMEOUT, LOCK_TIMEOUT,
-    SESSION_AUTHORIZATION, STATEMENT_TIMEOUT, TIME_ZONE, find_definition, normalize_value,
-    parse_milliseconds,
-};
-pub(super) use self::definitions::{
-    DEFAULT_ISOLATION, DEFAULT_READ_ONLY, ISOLATION, READ_ONLY, format_boolean, get_canonical_name,
-    iter_names, parse_boolean, parse_isolation,
-};
 use super::image::SharedValues;
 use crate::limits::{ALLOWANCE_SIZE, DatabaseLimits, MemoryCharge};
 use crate::wire::backend;
+use tenure_sql::SearchPath;
+use tenure_sql::settings::{
+    self, APPLICATION_NAME, DEFINITIONS, IDLE_IN_TRANSACTION_TIMEOUT, LOCK_TIMEOUT,
+    SESSION_AUTHORIZATION, STATEMENT_TIMEOUT, TIME_ZONE, find_definition, normalize_value,
+    parse_milliseconds,
+};
+pub(super) use tenure_sql::settings::{
+    DEFAULT_ISOLATION, DEFAULT_READ_ONLY, ISOLATION, READ_ONLY, format_boolean, get_canonical_name,
+    iter_names, parse_boolean, parse_isolation,
+};
 
+/// From this version on, each statement carries its [`Settings`].
+pub(super) const SETTINGS_VERSION: ClusterVersion = ClusterVersion(5);
 const MAX_PARAMETER_COUNT: usize = 256;
 /// Each change under a new savepoint keeps a copy of all values.
 const MAX_SNAPSHOT_COUNT: usize = 1000;
@@ -88,7 +89,7 @@ pub(crate) struct Parameters {
     is_read_only_by_default: bool,
     current_isolation: Option<IsolationName>,
     committed_isolation: Option<IsolationName>,
-    has_empty_search_path: bool,
+    settings: Settings,
 }
 
 /// [`Parameters`] with indexes into `values`.
@@ -127,7 +128,7 @@ impl ParametersImage {
             is_read_only_by_default: false,
             current_isolation: None,
             committed_isolation: None,
-            has_empty_search_path: false,
+            settings: Settings::default(),
         };
         parameters.update_derived_values();
         Some(parameters)
@@ -155,7 +156,7 @@ impl Parameters {
             is_read_only_by_default: false,
             current_isolation: None,
             committed_isolation: None,
-            has_empty_search_path: false,
+            settings: Settings::default(),
         };
         for (name, value) in settings {
             parameters.set_value(&name.to_ascii_lowercase(), Some(value), false, limits)?;
@@ -209,8 +210,28 @@ impl Parameters {
         self.committed_isolation
     }
 
-    pub(super) fn has_empty_search_path(&self) -> bool {
-        self.has_empty_search_path
+    pub(super) fn get_settings(&self) -> &Settings {
+        &self.settings
+    }
+
+    /// Fails if a writer of `cluster_version` would resolve names in other schemas than the `search_path` has.
+    pub(crate) fn check_search_path(
+        &self,
+        cluster_version: ClusterVersion,
+    ) -> Result<(), SqlError> {
+        if cluster_version >= SETTINGS_VERSION {
+            return Ok(());
+        }
+        let path = SearchPath::from_settings(&self.settings);
+        if matches!(
+            Vec::from_iter(path.iter_schemas())[..],
+            [] | ["public"] | ["public", "pg_catalog"]
+        ) {
+            return Ok(());
+        }
+        let message = format!("this search_path needs cluster version {SETTINGS_VERSION}");
+        Err(SqlError::new(SqlState::FEATURE_NOT_SUPPORTED, message)
+            .with_hint("List only public, and qualify the names in other schemas."))
     }
 
     pub(super) fn get_application_name(&self) -> &str {
@@ -219,7 +240,7 @@ impl Parameters {
 
     pub(super) fn get_value(&self, name: &str) -> Result<&str, SqlError> {
         let value = self.current.get(get_canonical_name(name));
-        value.ok_or_else(|| definitions::create_unknown_error(name))
+        value.ok_or_else(|| settings::create_unknown_error(name))
     }
 
     /// Sets a parameter, or resets it if `value` is `None`.
@@ -340,12 +361,14 @@ impl Parameters {
         let parsed_zone =
             tenure_sql::parse_time_zone(self.current.get(TIME_ZONE).unwrap_or_default());
         self.time_zone = parsed_zone.unwrap_or_default().0;
-        self.interval_style = match self.current.get(definitions::INTERVAL_STYLE) {
+        self.interval_style = match self.current.get(settings::INTERVAL_STYLE) {
             Some("iso_8601") => IntervalStyle::Iso8601,
             _ => IntervalStyle::Postgres,
         };
-        self.has_empty_search_path = (self.current.get("search_path"))
-            .is_some_and(|path| path.trim().trim_matches('"').is_empty());
+        let entries = self.current.local.iter().chain(&self.current.session);
+        self.settings = entries
+            .map(|(name, value)| (name.as_str(), value.as_str()))
+            .collect();
         // A transaction has the mode that was the default when it began.
         let committed = self
             .snapshots

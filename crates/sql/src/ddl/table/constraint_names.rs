@@ -12,6 +12,7 @@ use crate::ddl::script::RELOAD_CONSTRAINT_NAME;
 use crate::identifier::Identifier;
 use crate::schema::definition::{Expression, IndexKey, KeyOperand, Parser};
 use crate::schema::join_table_schema;
+use crate::schema::stored_catalog::EntryKind;
 
 impl TableEditor<'_, '_> {
     pub fn rename_constraint_or_index(
@@ -19,19 +20,27 @@ impl TableEditor<'_, '_> {
         name: &Identifier,
         new_name: Identifier,
     ) -> Result<(), SqlError> {
-        if let Some(index) = self.find_constraint(name) {
+        let old_name = if let Some(index) = self.find_constraint(name) {
             self.check_new_name(
                 &new_name,
                 self.current.table.constraints[index].get_key().is_some(),
             )?;
-            self.current.table.constraints[index].name = new_name.text;
+            std::mem::replace(
+                &mut self.current.table.constraints[index].name,
+                new_name.text.clone(),
+            )
         } else {
             let index = self
                 .find_index(name)
                 .ok_or_else(|| create_missing_constraint_error(name))?;
             self.check_new_name(&new_name, true)?;
             let index = &mut self.current.indexes[index];
-            (index.name, index.ignores_case) = (new_name.text, new_name.ignores_case);
+            index.ignores_case = new_name.ignores_case;
+            std::mem::replace(&mut index.name, new_name.text.clone())
+        };
+        for kind in [EntryKind::Constraint, EntryKind::Index] {
+            self.script
+                .rename_member(&self.object, kind, &old_name, &new_name);
         }
         Ok(())
     }

@@ -1,12 +1,15 @@
 //! Adds and drops constraints and indexes.
 
+use tenure_protocol::statement::TypeOid;
 use tenure_protocol::{SqlError, SqlState};
 
 use super::TableEditor;
 use super::constraint_names::get_key_label;
+use crate::catalog::find_operator_class;
 use crate::ddl::dependencies::describe_constraint;
 use crate::ddl::expressions::{translate_immutable_source, translate_source};
 use crate::ddl::names::create_missing_error;
+use crate::errors::create_unsupported_error;
 use crate::identifier::{Identifier, LookupName};
 use crate::schema::definition::{
     Constraint, ConstraintKind, IndexDefinition, IndexKey, Key, KeyKind, KeyOperand, generate_names,
@@ -123,7 +126,7 @@ impl TableEditor<'_, '_> {
             if key.kind == KeyKind::Primary {
                 self.set_not_null(self.get_column_index(name)?);
             }
-            self.resolve_index_key(column)?;
+            check_operator_class("btree", None, self.resolve_index_key(column)?)?;
         }
         self.resolve_included_columns(&mut key.included_columns)
     }
@@ -190,13 +193,21 @@ impl TableEditor<'_, '_> {
             let relation = self.build_relation();
             translate_immutable_source(predicate, &relation, Some(Type::Bool), self.script.schema)?;
         }
-        index
-            .keys
-            .iter_mut()
-            .try_for_each(|key| self.resolve_index_key(key))
+        let method = index.options.get_method();
+        if index.is_unique && method != "btree" {
+            return Err(create_unsupported_error(
+                &format!("a unique index with the method {method}"),
+                "Use btree.",
+            ));
+        }
+        for (position, key) in index.keys.iter_mut().enumerate() {
+            let class_name = index.options.get_key(position).operator_class;
+            check_operator_class(method, class_name.as_deref(), self.resolve_index_key(key)?)?;
+        }
+        Ok(())
     }
 
-    fn resolve_index_key(&self, key: &mut IndexKey) -> Result<(), SqlError> {
+    fn resolve_index_key(&self, key: &mut IndexKey) -> Result<Type, SqlError> {
         let data_type = match &mut key.operand {
             KeyOperand::Column(name) => {
                 let column = &self.current.table.columns[self.get_column_index(name)?];
@@ -218,13 +229,7 @@ impl TableEditor<'_, '_> {
                 data_type
             }
         };
-        if !data_type.is_comparable() {
-            let message = format!(
-                "data type {data_type} has no default operator class for access method \"btree\""
-            );
-            return Err(SqlError::new(SqlState::UNDEFINED_OBJECT, message));
-        }
-        Ok(())
+        Ok(data_type)
     }
 
     /// Returns the index of the constraint in the table's own definition.
@@ -306,4 +311,52 @@ fn merge_redundant_keys(constraints: Vec<Constraint>) -> Vec<Constraint> {
 
 pub(super) fn create_missing_constraint_error(name: &str) -> SqlError {
     create_missing_error(SqlState::UNDEFINED_OBJECT, "constraint", name)
+}
+
+/// Text compares by byte, so every class of a type finds the same values equal.
+fn check_operator_class(method: &str, name: Option<&str>, data_type: Type) -> Result<(), SqlError> {
+    let (state, message) = match (name, find_operator_class(method, name, data_type)) {
+        _ if data_type.get_element_type().is_some() => {
+            return Err(create_unsupported_error(
+                "an index on an array",
+                "Index its elements.",
+            ));
+        }
+        (None, _) if matches!(method, "btree" | "hash") && data_type.is_comparable() => {
+            return Ok(());
+        }
+        // The extensions btree_gin, btree_gist and pg_trgm have these.
+        (None, class)
+            if class.is_some() || matches!(method, "gin" | "gist") && data_type.is_comparable() =>
+        {
+            return Ok(());
+        }
+        (Some(name), _) if name == format!("{method}_trgm_ops") && data_type.is_string() => {
+            return Ok(());
+        }
+        (None, _) => (
+            SqlState::UNDEFINED_OBJECT,
+            format!(
+                "data type {data_type} has no default operator class for access method \"{method}\""
+            ),
+        ),
+        (Some(name), None) => (
+            SqlState::UNDEFINED_OBJECT,
+            format!("operator class \"{name}\" does not exist for access method \"{method}\""),
+        ),
+        (Some(name), Some(class)) => match Type::from_oid(TypeOid(class.type_oid)) {
+            Some(expected)
+                if expected.get_oid() == data_type.get_oid()
+                    || expected.is_string() && data_type.is_string()
+                    || data_type == Type::Any =>
+            {
+                return Ok(());
+            }
+            _ => (
+                SqlState::DATATYPE_MISMATCH,
+                format!("operator class \"{name}\" does not accept data type {data_type}"),
+            ),
+        },
+    };
+    Err(SqlError::new(state, message))
 }

@@ -102,6 +102,7 @@ impl<'a, 'schema> TableEditor<'a, 'schema> {
     pub fn open(script: &'a mut Script<'schema>, object: &StoredObject) -> Result<Self, SqlError> {
         let table = TableDefinition::parse_stored(&object.sql)?;
         let table = table.ok_or_else(|| create_kind_error(&object.name, ObjectKind::Table))?;
+        script.record_change(object.namespace);
         let schema = script.schema;
         let mut editor = Self::create(script, object.namespace, table);
         for index in schema.list_objects(

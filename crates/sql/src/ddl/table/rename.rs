@@ -11,6 +11,7 @@ use crate::identifier::Identifier;
 use crate::lexer::Lexer;
 use crate::quoting::{quote_name, unquote_text};
 use crate::schema::definition::{TableDefinition, ViewDefinition, format_name};
+use crate::schema::stored_catalog::EntryKind;
 use crate::schema::{ObjectKind, Relation, StoredObject, join_table_schema};
 
 /// In an expression, these denote a column only in quotes.
@@ -75,6 +76,7 @@ pub(super) fn rename_table(
         replace_conflicting_aliases(script, table, &new_name.name)?;
     }
     script.add_statement(statement)?;
+    script.rename_member(table, EntryKind::Relation, "", &new_name.name);
     let Some(relation) = script
         .schema
         .find_relation(Some(table.namespace), &table.name)?
@@ -177,6 +179,8 @@ impl TableEditor<'_, '_> {
             quote_name(&name),
             quote_name(new_name)
         ))?;
+        self.script
+            .rename_member(&self.object, EntryKind::Column, &name, new_name);
         let mut relation = Relation::from_table(namespace, &definition, &self.current.indexes);
         relation.columns[column_index]
             .name

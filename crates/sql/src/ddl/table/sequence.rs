@@ -7,6 +7,7 @@ use crate::ddl::create_sequence_error;
 use crate::schema::definition::{
     Expression, Identity, Parser, Sequence, SequenceOptions, generate_names,
 };
+use crate::schema::stored_catalog::EntryKind;
 
 impl TableEditor<'_, '_> {
     /// Applies `OWNED BY`.
@@ -63,10 +64,12 @@ impl TableEditor<'_, '_> {
         } else {
             self.check_new_name(&name, true)?;
         }
-        self.current.table.columns[index]
+        let sequence = self.current.table.columns[index]
             .sequence
-            .get_or_insert_default()
-            .name = name;
+            .get_or_insert_default();
+        self.script
+            .rename_member(&self.object, EntryKind::Sequence, &sequence.name, &name);
+        sequence.name = name;
         Ok(())
     }
 

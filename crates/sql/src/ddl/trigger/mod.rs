@@ -55,6 +55,19 @@ pub(super) fn create_trigger(
         .capture_expression(|parser| take_action(parser).map(drop))?
         .sql;
     parser.expect_end()?;
+    // A trigger is translated again when its tables change, and then has no session.
+    if script
+        .session_schema
+        .list_path_schemas()?
+        .iter()
+        .any(|name| Namespace::from_name(name).is_none())
+    {
+        let feature = "CREATE TRIGGER under a search_path with a schema other than public";
+        return Err(create_unsupported_error(
+            feature,
+            "Run RESET search_path, and qualify the names.",
+        ));
+    }
     let table = get_relation(script.schema, &table_name)?;
     if table.namespace == Namespace::Temp {
         new_name.move_to_temp()?;

@@ -98,7 +98,7 @@ pub(crate) fn parse_text(type_oid: TypeOid, text: &str) -> Result<Value<'_>, Sql
         Type::Jsonb => parse_text(oid::JSON, text),
         Type::Array(element_type) => {
             array::parse_text(data_type, text, &NoEnvironment, |element| {
-                parse_text(element_type.get_oid(), element)
+                parse_text(element_type.get_type().get_oid(), element)
             })
         }
         _ if data_type.is_temporal()

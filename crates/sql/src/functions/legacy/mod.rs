@@ -14,17 +14,14 @@ pub(crate) use self::casts::{BOOLEAN_TEXT_CAST, DATE_TIMESTAMP_CAST};
 pub(crate) use self::datetime::parse_text as parse_legacy_datetime;
 use self::math::{apply_function, apply_logarithm, apply_rounding};
 use super::{Function, FunctionResult, define_deterministic, define_volatile};
-use crate::catalog;
 use crate::codec::{format_value, parse_text};
 use crate::datetime::{EPOCH_UNIX_MICROS, create_value};
 use crate::environment::Environment;
 use crate::errors::{abbreviate_text, create_unsupported_error};
 use crate::quoting::quote_string;
+use crate::settings::SERVER_VERSION;
 use crate::types::{Type, find_column_type, find_type_or_array, get_type_name, oid};
 use crate::value::Value;
-
-/// The PostgreSQL version whose protocol and catalog queries Tenure answers.
-pub const SERVER_VERSION: &str = "15.0";
 
 /// `tenure_cast(value, 'type')`. Stored schemas contain this name, so it cannot change.
 pub(crate) const CAST_FUNCTION: &str = "tenure_cast";
@@ -112,7 +109,7 @@ pub(super) static LEGACY_FUNCTIONS: &[Function] = &[
     define_deterministic("pg_is_in_recovery", 0, |_, _| Ok(false.into())),
     define_deterministic("pg_table_is_visible", 1, |_, _| Ok(true.into())),
     define_deterministic("pg_type_is_visible", 1, |_, _| Ok(true.into())),
-    define_deterministic("pg_get_userbyid", 1, |_, _| Ok(catalog::OWNER_NAME.into())),
+    define_deterministic("pg_get_userbyid", 1, |_, _| Ok("tenure".into())),
     define_deterministic("obj_description", -1, |_, _| Ok(Value::Null)),
     define_deterministic("col_description", 2, |_, _| Ok(Value::Null)),
     // The catalog holds expressions as text, and a table is its own only partition ancestor.

@@ -290,7 +290,7 @@ impl Parser<'_> {
             (columns, is_autoincrement) = (vec![key], false);
         } else {
             self.expect("(")?;
-            columns = self.take_list(Self::take_index_key)?;
+            columns = self.take_list(|parser| Ok(parser.take_index_key()?.0))?;
             is_autoincrement = self.accept("AUTOINCREMENT");
             self.expect(")")?;
         }

@@ -2,21 +2,20 @@
 
 use std::fmt;
 
-use tenure_protocol::SqlError;
+use tenure_protocol::{SqlError, SqlState};
 
-use super::{Expression, KeyKind, Marker, Parser, TableDefinition, join_items};
-use crate::errors::create_unsupported_error;
+use super::{
+    Expression, IndexOptions, KeyKind, KeyOptions, Marker, Parser, TableDefinition, join_items,
+};
+use crate::errors::abbreviate_text;
 use crate::identifier::Identifier;
-use crate::lexer::Kind;
+use crate::lexer::{Kind, Lexer, Token};
 use crate::quoting::quote_name;
 use crate::schema::{join_table_schema, split_stored_name};
 
-/// Text compares by byte, so these order it as the default classes do.
-const OPERATOR_CLASSES: [&str; 3] = [
-    "text_pattern_ops",
-    "varchar_pattern_ops",
-    "bpchar_pattern_ops",
-];
+const METHODS: [&str; 6] = ["btree", "hash", "brin", "gin", "gist", "spgist"];
+/// Ends the stored condition of an index without entries.
+const FALSE_CONDITION: &str = "0 /*no entries*/ = 1";
 
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub(crate) struct IndexDefinition {
@@ -32,6 +31,7 @@ pub(crate) struct IndexDefinition {
     pub keys: Vec<IndexKey>,
     pub included_columns: Vec<Identifier>,
     pub predicate: Option<Expression>,
+    pub options: IndexOptions,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -79,7 +79,10 @@ impl fmt::Display for IndexKey {
 
 impl IndexDefinition {
     pub fn parse_stored(sql: &str) -> Result<Self, SqlError> {
-        let mut parser = Parser::for_stored(sql);
+        let without_filter = sql
+            .strip_suffix(FALSE_CONDITION)
+            .and_then(|it| it.strip_suffix(" AND ").or(it.strip_suffix(" WHERE ")));
+        let mut parser = Parser::for_stored(without_filter.unwrap_or(sql));
         parser.expect("CREATE")?;
         let is_unique = parser.accept("UNIQUE");
         parser.expect("INDEX")?;
@@ -96,6 +99,10 @@ impl IndexDefinition {
                 .iter()
                 .flat_map(Marker::list_included_columns)
                 .collect(),
+            options: marker
+                .as_ref()
+                .map(|marker| marker.index_options.clone())
+                .unwrap_or_default(),
             constraint: marker.map_or(legacy_constraint, |marker| marker.constraint),
             name,
             table_name,
@@ -128,10 +135,16 @@ impl IndexDefinition {
         let marker = (!self.is_legacy).then(|| Marker {
             constraint: self.constraint,
             ignores_case: self.ignores_case,
+            index_options: self.options.clone(),
             ..Marker::for_included_columns(&self.included_columns)
         });
+        let filter = match (self.options.has_entries(), &self.predicate) {
+            (true, _) => String::new(),
+            (false, Some(_)) => format!(" AND {FALSE_CONDITION}"),
+            (false, None) => format!(" WHERE {FALSE_CONDITION}"),
+        };
         format!(
-            "CREATE {}INDEX {qualifier}{} {}ON {} {}",
+            "CREATE {}INDEX {qualifier}{} {}ON {} {}{filter}",
             if self.is_unique { "UNIQUE " } else { "" },
             quote_name(&self.get_stored_name()),
             marker.map_or_else(String::new, |marker| format!("{marker} ")),
@@ -155,11 +168,18 @@ impl IndexDefinition {
 impl Parser<'_> {
     /// Consumes what follows the table's name, and returns a definition without names.
     pub fn take_index_body(&mut self) -> Result<IndexDefinition, SqlError> {
-        if self.is_at("USING") && !self.accept_any(&["USING btree", "USING hash"]) {
-            let hint = "Every index is a B-tree; for text search use FTS5.";
-            return Err(create_unsupported_error("this index method", hint));
+        let method = self.accept("USING").then(|| self.take_name()).transpose()?;
+        if let Some(name) = method
+            .as_ref()
+            .filter(|name| !METHODS.contains(&name.text.as_str()))
+        {
+            let message = format!("access method \"{}\" does not exist", abbreviate_text(name));
+            return Err(SqlError::new(SqlState::UNDEFINED_OBJECT, message));
         }
-        let keys = self.take_parenthesized_list(Self::take_index_key)?;
+        let (keys, key_options) = self
+            .take_parenthesized_list(Self::take_index_key)?
+            .into_iter()
+            .unzip();
         let included_columns = self.take_included_columns()?;
         self.skip_nulls_distinct()?;
         self.skip_storage_clause("WITH")?;
@@ -168,6 +188,7 @@ impl Parser<'_> {
             keys,
             included_columns,
             predicate: predicate.transpose()?,
+            options: IndexOptions::new(method.as_deref(), key_options),
             ..IndexDefinition::default()
         })
     }
@@ -182,32 +203,65 @@ impl Parser<'_> {
         }
     }
 
-    pub(super) fn take_index_key(&mut self) -> Result<IndexKey, SqlError> {
+    pub(super) fn take_index_key(&mut self) -> Result<(IndexKey, KeyOptions), SqlError> {
         let is_name =
             (self.peek()).is_some_and(|token| token.is_name() || token.kind == Kind::String);
         let is_column = is_name
             && self.peek_second().is_some_and(|next| {
                 next.is_any(&[",", ")", "COLLATE", "ASC", "DESC", "NULLS", "AUTOINCREMENT"])
-                    || next.is_any(&OPERATOR_CLASSES)
+                    || starts_operator_class(&next)
             });
         let operand = if is_column {
             KeyOperand::Column(self.take_name()?)
         } else if self.is_stored {
             KeyOperand::Expression(self.take_expression(&[",", ")", "ASC", "DESC"])?)
         } else {
-            let terminators = [&[",", ")", "ASC", "DESC", "NULLS"][..], &OPERATOR_CLASSES].concat();
+            let mut terminators = vec![",", ")", "ASC", "DESC", "NULLS"];
+            let rest = Lexer::new(self.clone().take_until(&terminators)?).skip(1);
+            terminators.extend(
+                rest.filter(starts_operator_class)
+                    .take(4)
+                    .map(|token| token.text),
+            );
             KeyOperand::Expression(self.take_expression(&terminators)?)
         };
-        let collation = self.accept("COLLATE").then(|| self.take_collation());
-        let collation = collation.transpose()?.flatten();
-        self.accept_any(&OPERATOR_CLASSES);
+        let has_collation = self.accept("COLLATE");
+        let has_ascii_collation = has_collation && self.is_at_ascii_collation();
+        let collation = has_collation
+            .then(|| self.take_collation())
+            .transpose()?
+            .flatten();
+        self.accept_any(&["public .", "pg_catalog ."]);
+        let operator_class = self
+            .peek()
+            .filter(starts_operator_class)
+            .map(|_| self.take_name())
+            .transpose()?;
         let is_descending = !self.accept("ASC") && self.accept("DESC");
-        // SQLite reads an index with its NULLs at either end.
-        self.accept_any(&["NULLS FIRST", "NULLS LAST"]);
-        Ok(IndexKey {
-            operand,
-            collation,
-            is_descending,
-        })
+        let null_order = self.take_phrase(&["NULLS FIRST", "NULLS LAST"]);
+        let options = KeyOptions {
+            has_reversed_nulls: null_order
+                .is_ok_and(|order| (order == "NULLS FIRST") != is_descending),
+            has_ascii_collation,
+            operator_class: operator_class.map(|name| name.text),
+        };
+        Ok((
+            IndexKey {
+                operand,
+                collation,
+                is_descending,
+            },
+            options,
+        ))
     }
+}
+
+fn starts_operator_class(token: &Token<'_>) -> bool {
+    token.is_any(&["public", "pg_catalog"])
+        || token.is_name()
+            && token
+                .text
+                .trim_end_matches('"')
+                .to_ascii_lowercase()
+                .ends_with("_ops")
 }

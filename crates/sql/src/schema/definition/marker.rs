@@ -7,7 +7,7 @@ use std::fmt;
 
 use serde::{Deserialize, Serialize};
 
-use super::{Identity, KeyKind, Rename, Sequence};
+use super::{Identity, IndexOptions, KeyKind, Rename, Sequence};
 use crate::identifier::Identifier;
 
 pub(crate) const MARKER_PREFIX: &str = "/*tenure ";
@@ -49,6 +49,9 @@ pub(crate) struct Marker {
     /// After an index's name or a key's columns: the columns of its `INCLUDE` clause, which SQLite does not store.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub included_columns: Vec<String>,
+    /// After an index's name.
+    #[serde(default, skip_serializing_if = "IndexOptions::is_default")]
+    pub index_options: IndexOptions,
     /// After a view's name: the PostgreSQL types of its columns.
     #[serde(rename = "types", skip_serializing_if = "Option::is_none")]
     pub type_names: Option<Vec<String>>,

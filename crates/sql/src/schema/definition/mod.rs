@@ -7,6 +7,7 @@
 mod column;
 mod constraint;
 mod index;
+mod index_options;
 mod marker;
 mod operands;
 mod parser;
@@ -23,6 +24,7 @@ pub(crate) use self::constraint::{
     Constraint, ConstraintKind, ForeignKey, Key, KeyKind, PROVISIONAL_KEY_NAME, generate_names,
 };
 pub(crate) use self::index::{IndexDefinition, IndexKey, KeyOperand};
+pub(crate) use self::index_options::{IndexOptions, KeyOptions};
 pub(crate) use self::marker::{MARKER_PREFIX, Marker, Placeholder};
 pub(crate) use self::operands::{has_operand, list_operand_indexes};
 pub(crate) use self::parser::{Parser, QualifiedName};

@@ -25,8 +25,10 @@ pub(crate) struct Parser<'a> {
     cursor: Cursor<'a>,
     /// The text is from `sqlite_schema`, so its names are not folded and its markers count.
     pub(super) is_stored: bool,
-    /// Whether a name without a schema can denote an object in `public`.
-    pub is_public_in_path: bool,
+    /// Has the `search_path` for a client's names.
+    pub session_schema: Option<Schema<'a>>,
+    /// The relation that the statement creates, which its foreign keys can reference.
+    pub new_relation: Option<QualifiedName>,
     /// Only syntax errors matter, also in the expressions and queries that are otherwise parsed later.
     pub is_syntax_check: bool,
 }
@@ -57,15 +59,16 @@ impl<'a> Parser<'a> {
             sql,
             cursor: Cursor::for_single_statement(sql),
             is_stored: false,
-            is_public_in_path: true,
+            new_relation: None,
+            session_schema: None,
             is_syntax_check: false,
         }
     }
 
     /// Like [`Self::for_client`], with the `search_path` of `schema`.
-    pub fn for_session(sql: &'a str, schema: Schema<'_>) -> Self {
+    pub fn for_session(sql: &'a str, schema: Schema<'a>) -> Self {
         Self {
-            is_public_in_path: schema.is_public_in_path,
+            session_schema: Some(schema),
             ..Self::for_client(sql)
         }
     }
@@ -75,7 +78,8 @@ impl<'a> Parser<'a> {
             sql,
             cursor: Cursor::for_stored(sql),
             is_stored: true,
-            is_public_in_path: true,
+            new_relation: None,
+            session_schema: None,
             is_syntax_check: false,
         }
     }
@@ -117,17 +121,22 @@ impl<'a> Parser<'a> {
         })
     }
 
-    /// Under an empty `search_path`, a name without a schema can only denote a temp object.
-    pub fn apply_search_path(&self, mut name: QualifiedName) -> QualifiedName {
-        if !self.is_public_in_path {
-            name.namespace.get_or_insert(Namespace::Temp);
+    pub fn apply_search_path(&self, name: QualifiedName) -> Result<QualifiedName, SqlError> {
+        match (self.session_schema, name.namespace) {
+            (_, None)
+                if let Some(new) = &self.new_relation
+                    && matches!(split_stored_name(&new.name), (Some(_), own) if own == name.name.text) =>
+            {
+                Ok(new.clone())
+            }
+            (Some(schema), None) => schema.qualify_existing_name(name.name),
+            _ => Ok(name),
         }
-        name
     }
 
     pub fn take_qualified_name(&mut self) -> Result<QualifiedName, SqlError> {
         let name = self.take_name_without_search_path()?;
-        Ok(self.apply_search_path(name))
+        self.apply_search_path(name)
     }
 
     pub fn take_name_without_search_path(&mut self) -> Result<QualifiedName, SqlError> {
@@ -146,7 +155,7 @@ impl<'a> Parser<'a> {
         self.accept(":: regclass");
         let text = decode_string(&string)?;
         let mut parser = Parser::for_client(&text);
-        parser.is_public_in_path = self.is_public_in_path;
+        parser.session_schema = self.session_schema;
         let name = parser.take_qualified_name()?;
         parser.expect_end().map(|()| name)
     }

@@ -213,7 +213,7 @@ const LEGACY_NUMERIC_NAME: &str = "legacy numeric";
 /// Returns the name that a marker stores.
 pub(crate) fn encode_type(data_type: Type) -> String {
     match data_type {
-        Type::Array(element) => encode_type(*element) + "[]",
+        Type::Array(element) => encode_type(element.get_type()) + "[]",
         Type::Char(None) => "bpchar".to_owned(),
         Type::LegacyNumeric => LEGACY_NUMERIC_NAME.to_owned(),
         Type::Unknown => Type::Text.to_string(),

@@ -6,18 +6,23 @@
 use smol_str::{SmolStr, format_smolstr};
 use tenure_protocol::{IsolationName, SessionIsolation, SqlError, SqlState};
 
-pub(super) const APPLICATION_NAME: &str = "application_name";
-pub(super) const IDLE_IN_TRANSACTION_TIMEOUT: &str = "idle_in_transaction_session_timeout";
-pub(super) const INTERVAL_STYLE: &str = "IntervalStyle";
-pub(super) const LOCK_TIMEOUT: &str = "lock_timeout";
-pub(super) const SESSION_AUTHORIZATION: &str = "session_authorization";
-pub(super) const STATEMENT_TIMEOUT: &str = "statement_timeout";
-pub(super) const TIME_ZONE: &str = "TimeZone";
-pub(crate) const DEFAULT_READ_ONLY: &str = "default_transaction_read_only";
-pub(crate) const DEFAULT_ISOLATION: &str = SessionIsolation::DEFAULT_PARAMETER;
+pub use crate::environment::SESSION_AUTHORIZATION;
+use crate::search_path::{SEARCH_PATH_PARAMETER, SearchPath};
+
+pub const APPLICATION_NAME: &str = "application_name";
+pub const IDLE_IN_TRANSACTION_TIMEOUT: &str = "idle_in_transaction_session_timeout";
+pub const INTERVAL_STYLE: &str = "IntervalStyle";
+pub const LOCK_TIMEOUT: &str = "lock_timeout";
+pub const STATEMENT_TIMEOUT: &str = "statement_timeout";
+pub const TIME_ZONE: &str = "TimeZone";
+pub const DEFAULT_READ_ONLY: &str = "default_transaction_read_only";
+pub const DEFAULT_ISOLATION: &str = SessionIsolation::DEFAULT_PARAMETER;
 // These are properties of the transaction, which the session answers itself.
-pub(crate) const ISOLATION: &str = SessionIsolation::TRANSACTION_PARAMETER;
-pub(crate) const READ_ONLY: &str = "transaction_read_only";
+pub const ISOLATION: &str = SessionIsolation::TRANSACTION_PARAMETER;
+pub const READ_ONLY: &str = "transaction_read_only";
+
+/// The PostgreSQL version whose protocol and catalog queries Tenure answers.
+pub const SERVER_VERSION: &str = "15.0";
 
 const MAX_NAME_SIZE: usize = 255;
 const MAX_VALUE_SIZE: usize = 4096;
@@ -34,7 +39,7 @@ const DATABASE_ISOLATION: &str = "default";
 const TRUE_SPELLINGS: &[&str] = &["on", "true", "yes", "1"];
 const FALSE_SPELLINGS: &[&str] = &["off", "false", "no", "0"];
 
-pub(super) struct Definition {
+pub struct Definition {
     pub name: &'static str,
     pub default: &'static str,
     /// Whether a change is announced with `ParameterStatus`.
@@ -59,6 +64,37 @@ enum Kind {
     Choice(&'static [&'static str]),
 }
 
+impl Definition {
+    pub(crate) fn is_constant(&self) -> bool {
+        matches!(self.kind, Kind::Constant)
+    }
+
+    /// Returns whether every session has the default.
+    pub(crate) fn is_fixed(&self) -> bool {
+        matches!(self.kind, Kind::Constant | Kind::Fixed(_) | Kind::DateStyle)
+            && self.name != SESSION_AUTHORIZATION
+    }
+
+    /// Returns `pg_settings.vartype`.
+    pub(crate) fn get_type_name(&self) -> &'static str {
+        match self.kind {
+            Kind::Duration => "integer",
+            _ if self.default.parse::<i64>().is_ok() => "integer",
+            _ if matches!(self.default, "on" | "off") => "bool",
+            Kind::Choice(_) | Kind::Isolation => "enum",
+            _ => "string",
+        }
+    }
+
+    /// Returns `value` as `pg_settings` has it, and its unit.
+    pub(crate) fn split_unit(&self, value: String) -> (String, Option<&'static str>) {
+        match (self.kind, parse_milliseconds(&value)) {
+            (Kind::Duration, Some(milliseconds)) => (milliseconds.to_string(), Some("ms")),
+            _ => (value, None),
+        }
+    }
+}
+
 const fn define_parameter(name: &'static str, default: &'static str, kind: Kind) -> Definition {
     Definition {
         name,
@@ -76,7 +112,7 @@ const fn define_reported(name: &'static str, default: &'static str, kind: Kind) 
 }
 
 #[rustfmt::skip]
-pub(super) const DEFINITIONS: &[Definition] = &[
+pub const DEFINITIONS: &[Definition] = &[
     define_reported(APPLICATION_NAME, "", Kind::Text),
     define_parameter("bytea_output", "hex", Kind::Fixed(&["hex"])),
     define_parameter("check_function_bodies", "on", Kind::Boolean),
@@ -94,13 +130,16 @@ pub(super) const DEFINITIONS: &[Definition] = &[
     define_reported("integer_datetimes", "on", Kind::Constant),
     define_reported(INTERVAL_STYLE, "postgres", Kind::Choice(&["postgres", "iso_8601"])),
     define_reported("is_superuser", "off", Kind::Constant),
-    define_parameter("jit", "off", Kind::Boolean),
+    define_parameter("jit", "off", Kind::Fixed(&["on", "off", "true", "false", "yes", "no", "1", "0"])),
+    define_parameter("lc_collate", "C.UTF-8", Kind::Constant),
+    define_parameter("lc_ctype", "C.UTF-8", Kind::Constant),
     define_parameter(LOCK_TIMEOUT, "0", Kind::Duration),
     define_parameter("max_identifier_length", "63", Kind::Constant),
+    define_parameter("max_index_keys", "32", Kind::Constant),
     define_parameter("row_security", "on", Kind::Boolean),
-    define_parameter("search_path", "public", Kind::SearchPath),
+    define_parameter(SEARCH_PATH_PARAMETER, "public", Kind::SearchPath),
     define_reported("server_encoding", "UTF8", Kind::Constant),
-    define_reported("server_version", tenure_sql::SERVER_VERSION, Kind::Constant),
+    define_reported("server_version", SERVER_VERSION, Kind::Constant),
     define_parameter("server_version_num", "150000", Kind::Constant),
     define_reported(SESSION_AUTHORIZATION, "", Kind::Constant),
     define_reported("standard_conforming_strings", "on", Kind::Fixed(TRUE_SPELLINGS)),
@@ -112,22 +151,22 @@ pub(super) const DEFINITIONS: &[Definition] = &[
     define_parameter("xmloption", "content", Kind::Text),
 ];
 
-pub(super) fn find_definition(name: &str) -> Option<&'static Definition> {
+pub fn find_definition(name: &str) -> Option<&'static Definition> {
     DEFINITIONS
         .iter()
         .find(|it| it.name.eq_ignore_ascii_case(name))
 }
 
-pub(crate) fn get_canonical_name(name: &str) -> &str {
+pub fn get_canonical_name(name: &str) -> &str {
     find_definition(name).map_or(name, |definition| definition.name)
 }
 
-pub(crate) fn iter_names<'a>() -> impl Iterator<Item = &'a str> {
+pub fn iter_names<'a>() -> impl Iterator<Item = &'a str> {
     DEFINITIONS.iter().map(|definition| definition.name)
 }
 
 /// Checks `value` and returns it as `SHOW` prints it. A name with a dot is the application's own.
-pub(super) fn normalize_value(name: &str, value: &str) -> Result<SmolStr, SqlError> {
+pub fn normalize_value(name: &str, value: &str) -> Result<SmolStr, SqlError> {
     if name.len() > MAX_NAME_SIZE || value.len() > MAX_VALUE_SIZE {
         let message = format!(
             "a parameter's name is limited to {MAX_NAME_SIZE} bytes, and its value to {MAX_VALUE_SIZE}"
@@ -168,8 +207,10 @@ pub(super) fn normalize_value(name: &str, value: &str) -> Result<SmolStr, SqlErr
                 _ => Err(refuse_value("UTF8")),
             }
         }
-        Kind::TimeZone => Ok(tenure_sql::parse_time_zone(value)?.1.into()),
-        Kind::SearchPath => check_search_path(value).map(|()| value.into()),
+        Kind::TimeZone => Ok(crate::datetime::parse_time_zone(value)?.1.into()),
+        Kind::SearchPath => SearchPath::parse(value)
+            .map(|_| value.into())
+            .ok_or_else(|| refuse_value("a list of schemas")),
         Kind::DateStyle => {
             let is_supported = |part: &str| is_any_of(part.trim(), &["iso", "mdy", "dmy", "ymd"]);
             let is_iso = value.split(',').all(is_supported);
@@ -178,38 +219,23 @@ pub(super) fn normalize_value(name: &str, value: &str) -> Result<SmolStr, SqlErr
     }
 }
 
-/// Names always resolve as with the default path, so `path` must not ask for another schema or order. A
-/// script that sets an empty path qualifies its names.
-fn check_search_path(path: &str) -> Result<(), SqlError> {
-    let schemas = Vec::from_iter(path.split(',').map(|name| name.trim().trim_matches('"')));
-    let first_schema = schemas.iter().find(|name| **name != "$user");
-    let is_default_order = first_schema.is_some_and(|name| is_any_of(name, &["public"]))
-        && (schemas.iter()).all(|name| is_any_of(name, &["$user", "public", "pg_catalog"]));
-    if is_default_order || schemas == [""] {
-        return Ok(());
-    }
-    let message = format!("the search_path \"{path}\" is not supported");
-    Err(SqlError::new(SqlState::FEATURE_NOT_SUPPORTED, message)
-        .with_hint("List only public, and qualify the names in other schemas."))
-}
-
-pub(crate) fn parse_boolean(name: &str, value: &str) -> Result<bool, SqlError> {
+pub fn parse_boolean(name: &str, value: &str) -> Result<bool, SqlError> {
     let is_true = is_any_of(value, TRUE_SPELLINGS);
     let is_valid = is_true || is_any_of(value, FALSE_SPELLINGS);
     (is_valid.then_some(is_true)).ok_or_else(|| create_value_error(name, value, "on or off"))
 }
 
-pub(crate) fn parse_isolation(name: &str, value: &str) -> Result<IsolationName, SqlError> {
+pub fn parse_isolation(name: &str, value: &str) -> Result<IsolationName, SqlError> {
     let list_names = || IsolationName::ALL.map(IsolationName::as_str).join(" or ");
     IsolationName::parse(value).ok_or_else(|| create_value_error(name, value, &list_names()))
 }
 
-pub(crate) fn format_boolean(value: bool) -> &'static str {
+pub fn format_boolean(value: bool) -> &'static str {
     if value { "on" } else { "off" }
 }
 
 /// Parses a number with an optional unit, rounding up so that a short timeout is not disabled.
-pub(super) fn parse_milliseconds(text: &str) -> Option<u32> {
+pub fn parse_milliseconds(text: &str) -> Option<u32> {
     let text = text.trim();
     let number = text.trim_end_matches(|character: char| character.is_ascii_alphabetic());
     let factor = match &text[number.len()..] {
@@ -231,7 +257,7 @@ fn is_any_of(value: &str, spellings: &[&str]) -> bool {
     spellings.iter().any(|it| it.eq_ignore_ascii_case(value))
 }
 
-pub(super) fn create_unknown_error(name: &str) -> SqlError {
+pub fn create_unknown_error(name: &str) -> SqlError {
     let message = format!("unrecognized configuration parameter \"{name}\"");
     SqlError::new(SqlState::UNDEFINED_OBJECT, message)
 }

@@ -1,0 +1,219 @@
+//! The text that `pg_get_indexdef`, `pg_get_constraintdef` and `pg_get_expr` return.
+
+use tenure_protocol::statement::TypeOid;
+
+use super::builtins::find_operator_class;
+use super::deparse::deparse_expression;
+use super::names::Names;
+use super::objects::{ColumnEntry, ConstraintBody, ConstraintEntry, IndexEntry, RelationEntry};
+use crate::schema::definition::{Expression, KeyOperand, format_name, join_items};
+use crate::schema::format_stored_name;
+use crate::types::Type;
+use crate::value::Value;
+
+/// A `pg_node_tree` is the JSON of this: each expression's text and whether that is a client's source, and the
+/// type that they are assigned to.
+type NodeTree = (Vec<(String, bool)>, Option<u32>);
+
+/// Returns NULL if there are no `expressions`.
+pub(super) fn encode_node_tree<'e>(
+    expressions: impl IntoIterator<Item = &'e Expression>,
+    target: Option<Type>,
+) -> Value<'static> {
+    let texts = expressions
+        .into_iter()
+        .map(|it| (it.get_display_text().to_owned(), it.source.is_some()));
+    let tree: NodeTree = (texts.collect(), target.map(|it| it.get_oid().0));
+    serde_json::to_string(&tree)
+        .ok()
+        .filter(|_| !tree.0.is_empty())
+        .into()
+}
+
+impl Names<'_> {
+    pub fn format_node_tree(
+        &self,
+        text: &str,
+        relation_oid: u32,
+        is_pretty: bool,
+    ) -> Option<String> {
+        let (texts, target): NodeTree = serde_json::from_str(text).ok()?;
+        let columns = if relation_oid == 0 {
+            &[][..]
+        } else {
+            &self.catalog.relations.find(relation_oid)?.columns
+        };
+        let target = target.and_then(|oid| Type::from_oid(TypeOid(oid)));
+        Some(join_items(texts.into_iter().map(|(sql, is_source)| {
+            let expression = Expression {
+                source: is_source.then(|| sql.clone()),
+                sql,
+            };
+            deparse_expression(&expression, columns, target, is_pretty, self.environment).text
+        })))
+    }
+
+    fn format_condition(
+        &self,
+        condition: &Expression,
+        columns: &[ColumnEntry],
+        is_pretty: bool,
+    ) -> String {
+        deparse_expression(
+            condition,
+            columns,
+            Some(Type::Bool),
+            is_pretty,
+            self.environment,
+        )
+        .text
+    }
+
+    /// Returns a key or an included column of `index`, without its options.
+    pub fn format_index_column(
+        &self,
+        index: &IndexEntry,
+        position: usize,
+        is_pretty: bool,
+    ) -> Option<String> {
+        let Some(KeyOperand::Expression(expression)) =
+            index.definition.keys.get(position).map(|key| &key.operand)
+        else {
+            return Some(format_name(
+                &self.catalog.relations[index.relation_index]
+                    .columns
+                    .get(position)?
+                    .name,
+            ));
+        };
+        let columns = &self.catalog.relations[index.table_index].columns;
+        let key = deparse_expression(expression, columns, None, is_pretty, self.environment);
+        Some(if key.is_call {
+            key.text
+        } else {
+            format!("({})", key.text)
+        })
+    }
+
+    fn format_index_key(&self, index: &IndexEntry, position: usize, is_pretty: bool) -> String {
+        let (key, options) = (
+            &index.definition.keys[position],
+            index.definition.options.get_key(position),
+        );
+        let mut text = self
+            .format_index_column(index, position, is_pretty)
+            .unwrap_or_default();
+        let collation = key
+            .collation
+            .as_deref()
+            .or(options.has_ascii_collation.then_some("C"));
+        text.extend(collation.map(|name| format!(" COLLATE {}", format_name(name))));
+        let data_type = self.catalog.relations[index.relation_index].columns[position].data_type;
+        let default_class =
+            find_operator_class(index.definition.options.get_method(), None, data_type)
+                .map(|it| it.name);
+        text.extend(
+            options
+                .operator_class
+                .as_deref()
+                .filter(|name| Some(*name) != default_class)
+                .map(|name| format!(" {name}")),
+        );
+        text + match (key.is_descending, options.has_reversed_nulls) {
+            (false, false) => "",
+            (false, true) => " NULLS FIRST",
+            (true, false) => " DESC",
+            (true, true) => " DESC NULLS LAST",
+        }
+    }
+
+    pub fn format_index(&self, index: &IndexEntry, is_pretty: bool) -> String {
+        let (definition, table) = (
+            &index.definition,
+            &self.catalog.relations[index.table_index],
+        );
+        let mut text = format!(
+            "CREATE {}INDEX {} ON {} USING {} ({}){}",
+            if definition.is_unique { "UNIQUE " } else { "" },
+            format_name(&definition.name),
+            if is_pretty {
+                self.format_relation(table)
+            } else {
+                self.qualify_relation(table)
+            },
+            definition.options.get_method(),
+            join_items(
+                (0..definition.keys.len())
+                    .map(|position| self.format_index_key(index, position, is_pretty))
+            ),
+            format_included_columns(index, table),
+        );
+        let predicate = definition
+            .predicate
+            .iter()
+            .map(|it| self.format_condition(it, &table.columns, is_pretty));
+        text.extend(predicate.map(|predicate| format!(" WHERE {predicate}")));
+        text
+    }
+
+    pub fn format_constraint(&self, constraint: &ConstraintEntry, is_pretty: bool) -> String {
+        let table = &self.catalog.relations[constraint.table_index];
+        let columns = format_columns(table, &constraint.column_numbers);
+        let format_included = || {
+            String::from_iter(
+                self.catalog
+                    .indexes
+                    .find(constraint.index_oid)
+                    .map(|it| format_included_columns(it, table)),
+            )
+        };
+        let text = match &constraint.body {
+            ConstraintBody::PrimaryKey => format!("PRIMARY KEY ({columns}){}", format_included()),
+            ConstraintBody::Unique => format!("UNIQUE ({columns}){}", format_included()),
+            ConstraintBody::Check(condition) => format!(
+                "CHECK ({})",
+                self.format_condition(condition, &table.columns, is_pretty)
+            ),
+            ConstraintBody::Foreign {
+                key,
+                parent_oid,
+                parent_numbers,
+            } => {
+                let (parent, parent_columns) = match self.catalog.relations.find(*parent_oid) {
+                    Some(parent) => (
+                        self.format_relation(parent),
+                        format_columns(parent, parent_numbers),
+                    ),
+                    None => (
+                        format_stored_name(&key.parent),
+                        join_items(key.parent_columns.iter().map(|it| format_name(it))),
+                    ),
+                };
+                format!(
+                    "FOREIGN KEY ({columns}) REFERENCES {parent}({parent_columns}){}",
+                    key.render_clauses()
+                )
+            }
+        };
+        text + if constraint.is_validated {
+            ""
+        } else {
+            " NOT VALID"
+        }
+    }
+}
+
+fn format_columns(table: &RelationEntry, numbers: &[usize]) -> String {
+    join_items(
+        numbers
+            .iter()
+            .filter_map(|number| Some(format_name(&table.columns[number.checked_sub(1)?].name))),
+    )
+}
+
+fn format_included_columns(index: &IndexEntry, table: &RelationEntry) -> String {
+    match &index.column_numbers[index.definition.keys.len()..] {
+        [] => String::new(),
+        numbers => format!(" INCLUDE ({})", format_columns(table, numbers)),
+    }
+}

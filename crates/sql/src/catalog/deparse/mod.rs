@@ -1,0 +1,218 @@
+//! Prints a table's expression as PostgreSQL does: with its implicit casts, its constants' types and its own
+//! spelling of `IN`, `BETWEEN` and `LIKE`. Schema tools compare this text with what they expect.
+//!
+//! An expression with other syntax is printed as the client wrote it.
+
+mod calls;
+mod operators;
+mod term;
+
+use sqlparser::ast::{self, Expr, UnaryOperator};
+
+use self::term::{Context, Shape, Term};
+use super::objects::{ColumnEntry, RelationEntry};
+use crate::environment::{Environment, NoEnvironment};
+use crate::parse::{fold_identifier, parse_expression, resolve_type, strip_parentheses};
+use crate::routines::parse_number_literal;
+use crate::schema::definition::{Expression, format_name};
+use crate::types::Type;
+
+struct Deparser<'a> {
+    columns: &'a [ColumnEntry],
+    /// Omits the parentheses that precedence makes unnecessary.
+    is_pretty: bool,
+    environment: &'a dyn Environment,
+}
+
+pub(super) struct DeparsedExpression {
+    pub text: String,
+    /// It needs no parentheses as the key of an index.
+    pub is_call: bool,
+}
+
+/// `target` is the type of the column that the value is assigned to.
+pub(super) fn deparse_expression(
+    expression: &Expression,
+    columns: &[ColumnEntry],
+    target: Option<Type>,
+    is_pretty: bool,
+    environment: &dyn Environment,
+) -> DeparsedExpression {
+    match (Deparser {
+        columns,
+        is_pretty,
+        environment,
+    })
+    .deparse_source(expression, target)
+    {
+        Some(term) => DeparsedExpression {
+            is_call: term.shape == Shape::Call,
+            text: term.text,
+        },
+        None => DeparsedExpression {
+            text: expression.get_display_text().to_owned(),
+            is_call: false,
+        },
+    }
+}
+
+/// Returns the column that an index on `table` has for `expression`.
+pub(super) fn describe_index_expression(
+    expression: &Expression,
+    table: &RelationEntry,
+) -> ColumnEntry {
+    let deparser = Deparser {
+        columns: &table.columns,
+        is_pretty: true,
+        environment: &NoEnvironment,
+    };
+    match deparser.deparse_source(expression, None) {
+        Some(Term {
+            shape: Shape::Call,
+            text,
+            data_type,
+        }) => ColumnEntry::new(
+            &text
+                .split('(')
+                .next()
+                .unwrap_or_default()
+                .trim_matches('"')
+                .to_ascii_lowercase(),
+            data_type,
+        ),
+        term => ColumnEntry::new("expr", term.map_or(Type::Any, |term| term.data_type)),
+    }
+}
+
+impl Deparser<'_> {
+    fn deparse_source(&self, expression: &Expression, target: Option<Type>) -> Option<Term> {
+        let term = self.deparse_term(&parse_expression(expression.source.as_ref()?).ok()?)?;
+        match term.data_type {
+            Type::Unknown => {
+                self.coerce_term(term, target.map_or(Type::Text, Type::without_modifier))
+            }
+            _ => Some(term),
+        }
+    }
+
+    fn deparse_each<'e>(&self, sources: impl IntoIterator<Item = &'e Expr>) -> Option<Vec<Term>> {
+        sources
+            .into_iter()
+            .map(|source| self.deparse_term(source))
+            .collect()
+    }
+
+    fn deparse_term(&self, source: &Expr) -> Option<Term> {
+        match source {
+            Expr::Nested(inner) => self.deparse_term(inner),
+            Expr::Identifier(name) => self.deparse_column(name),
+            Expr::CompoundIdentifier(path) => self.deparse_column(path.last()?),
+            Expr::Value(literal) => self.deparse_literal(&literal.value, ""),
+            Expr::UnaryOp {
+                op: UnaryOperator::Minus,
+                expr,
+            } if let Expr::Value(literal) = &**expr
+                && matches!(literal.value, ast::Value::Number(..)) =>
+            {
+                self.deparse_literal(&literal.value, "-")
+            }
+            Expr::TypedString(typed) => self.cast_term(
+                self.deparse_literal(&typed.value.value, "")?,
+                resolve_type(&typed.data_type).ok()?,
+            ),
+            Expr::Interval(literal) if literal.leading_field.is_none() => {
+                self.cast_term(self.deparse_term(&literal.value)?, Type::Interval)
+            }
+            Expr::Cast {
+                expr, data_type, ..
+            } => match (strip_parentheses(expr), resolve_type(data_type).ok()?) {
+                (Expr::Array(array), Type::Array(element)) => {
+                    self.create_array(self.deparse_each(&array.elem)?, Some(element.get_type()))
+                }
+                (_, target) => self.cast_term(self.deparse_term(expr)?, target),
+            },
+            Expr::Array(array) => self.create_array(self.deparse_each(&array.elem)?, None),
+            Expr::Case {
+                operand: None,
+                conditions,
+                else_result,
+                ..
+            } => self.deparse_case(conditions, else_result.as_deref()),
+            _ => self
+                .deparse_operator(source)
+                .or_else(|| self.deparse_call(source)),
+        }
+    }
+
+    fn deparse_column(&self, name: &ast::Ident) -> Option<Term> {
+        let name = fold_identifier(name);
+        let column = self
+            .columns
+            .iter()
+            .find(|column| column.name.eq_ignore_ascii_case(&name))?;
+        Some(Term::new(
+            format_name(&column.name),
+            column.data_type,
+            Shape::Atom,
+        ))
+    }
+
+    fn deparse_literal(&self, literal: &ast::Value, sign: &str) -> Option<Term> {
+        match literal {
+            ast::Value::Number(digits, _) => {
+                let (data_type, value) = parse_number_literal(&format!("{sign}{digits}")).ok()?;
+                self.create_constant(&value, data_type)
+            }
+            ast::Value::Boolean(flag) => Some(Term::new(flag.to_string(), Type::Bool, Shape::Atom)),
+            ast::Value::SingleQuotedString(text) => {
+                Some(Term::new(text.clone(), Type::Unknown, Shape::Literal))
+            }
+            ast::Value::Null => Some(Term::new("NULL".to_owned(), Type::Unknown, Shape::Atom)),
+            _ => None,
+        }
+    }
+
+    fn create_array(&self, elements: Vec<Term>, element_type: Option<Type>) -> Option<Term> {
+        let (elements, element_type) = self.unify_terms(elements, element_type)?;
+        let array_type = element_type.to_array()?;
+        let suffix = if elements.is_empty() {
+            format!("::{array_type}")
+        } else {
+            String::new()
+        };
+        Some(Term::new(
+            format!("ARRAY[{}]{suffix}", elements.join(", ")),
+            array_type,
+            Shape::Atom,
+        ))
+    }
+
+    fn deparse_case(&self, branches: &[ast::CaseWhen], default: Option<&Expr>) -> Option<Term> {
+        let null = Expr::value(ast::Value::Null);
+        let results = self.deparse_each(
+            default
+                .or(Some(&null))
+                .into_iter()
+                .chain(branches.iter().map(|it| &it.result)),
+        )?;
+        let (results, data_type) = self.unify_terms(results, None)?;
+        let mut body = String::new();
+        for (branch, result) in branches.iter().zip(&results[1..]) {
+            let condition = self.coerce_term(self.deparse_term(&branch.condition)?, Type::Bool)?;
+            body += &format!(
+                "\nWHEN {} THEN {result}",
+                self.embed_term(condition, Context::Argument)
+            );
+        }
+        body += &format!("\nELSE {}", results[0]);
+        // Indenting would change a string with a line break.
+        let has_only_own_lines = body.matches('\n').count() == branches.len() + 1;
+        has_only_own_lines.then(|| {
+            Term::new(
+                format!("\nCASE{}\nEND", body.replace('\n', "\n    ")),
+                data_type,
+                Shape::Compound,
+            )
+        })
+    }
+}

@@ -1,0 +1,229 @@
+//! The functions that read the catalog. `routines/catalog_functions.rs` has their signatures.
+
+mod privileges;
+mod sizes;
+
+use tenure_protocol::{SqlError, SqlState};
+
+use super::builtins::{COLLATIONS, OPERATOR_CLASSES, OWNER_OID, TEMP_SCHEMA_OID, find_function};
+use super::names::{Names, create_missing_error};
+use super::tables::get_class_oid;
+use crate::codec::array::build_array;
+use crate::errors::{abbreviate_text, create_argument_error};
+use crate::functions::FunctionResult;
+use crate::schema::get_text;
+use crate::schema::stored_catalog::FIRST_USER_OID;
+use crate::types::Type;
+use crate::value::Value;
+
+/// An argument that a call omits is 0, false or empty.
+#[derive(Clone, Copy)]
+struct Arguments<'a>(&'a [Value<'a>]);
+
+impl<'a> Arguments<'a> {
+    fn get_integer(self, index: usize) -> i64 {
+        self.0
+            .get(index)
+            .and_then(Value::to_exact_integer)
+            .unwrap_or(0)
+    }
+
+    fn get_text(self, index: usize) -> &'a str {
+        self.0.get(index).map_or("", get_text)
+    }
+}
+
+pub(super) fn call_function(names: &Names<'_>, name: &str, values: &[Value<'_>]) -> FunctionResult {
+    let (catalog, arguments) = (names.catalog, Arguments(values));
+    let strict_count = if name == "format_type" {
+        1
+    } else {
+        values.len()
+    };
+    if values
+        .iter()
+        .take(strict_count)
+        .any(|value| *value == Value::Null)
+    {
+        return Ok(Value::Null);
+    }
+    let (oid, get_flag) = (arguments.get_integer(0) as u32, |index| {
+        arguments.get_integer(index) != 0
+    });
+    Ok(match name {
+        "format_type" if oid == 0 => "-".into(),
+        "format_type" => {
+            let modifier = values
+                .get(1)
+                .and_then(Value::to_exact_integer)
+                .map(|it| it as i32);
+            names
+                .format_type(oid, modifier)
+                .map_or("???".into(), Value::from)
+        }
+        "regclass" => names
+            .resolve_name(Type::REGCLASS, arguments.get_text(0))?
+            .into(),
+        _ if let Some(data_type) = name.strip_prefix("to_").and_then(Type::from_catalog_name) => {
+            find_object(names, data_type, arguments.get_text(0))?.into()
+        }
+        "current_schema" => list_schema_names(names, false).next().into(),
+        "current_schemas" => {
+            build_array(1, list_schema_names(names, get_flag(0)), names.environment)?
+        }
+        "pg_my_temp_schema" => catalog
+            .find_schema_name(TEMP_SCHEMA_OID)
+            .map_or(0, |_| TEMP_SCHEMA_OID)
+            .into(),
+        "pg_table_is_visible" => catalog
+            .relations
+            .find(oid)
+            .map(|it| names.is_relation_visible(it))
+            .into(),
+        "pg_type_is_visible" => names.is_type_visible(oid).into(),
+        "pg_function_is_visible" => find_function(oid).map(|_| true).into(),
+        "pg_collation_is_visible" => COLLATIONS
+            .iter()
+            .any(|it| it.0 == oid)
+            .then_some(true)
+            .into(),
+        "pg_opclass_is_visible" => OPERATOR_CLASSES
+            .iter()
+            .any(|it| it.oid == oid)
+            .then_some(true)
+            .into(),
+        "pg_relation_is_publishable" => catalog
+            .relations
+            .find(oid)
+            .map(|it| it.kind == "r" && oid >= FIRST_USER_OID && it.schema_oid != TEMP_SCHEMA_OID)
+            .into(),
+        "pg_get_userbyid" if oid == OWNER_OID => names.environment.get_user_name().into(),
+        "pg_get_userbyid" => format!("unknown (OID={oid})").into(),
+        "obj_description" | "shobj_description" => {
+            let class_oid = values.get(1).map(|name| get_class_oid(get_text(name)));
+            catalog
+                .find_comment(oid, class_oid, 0)
+                .map(str::to_owned)
+                .into()
+        }
+        "col_description" => {
+            let comment = catalog.find_comment(
+                oid,
+                Some(get_class_oid("pg_class")),
+                arguments.get_integer(1) as usize,
+            );
+            comment.map(str::to_owned).into()
+        }
+        "pg_get_serial_sequence" => find_serial_sequence(names, arguments)?.into(),
+        _ if name.starts_with("pg_get_") => format_definition(names, name, arguments)?.into(),
+        _ if name.ends_with("_size") => sizes::measure_object(names, name, arguments)?.into(),
+        _ => privileges::has_privilege(names, name, values)?.into(),
+    })
+}
+
+fn list_schema_names<'a>(
+    names: &'a Names<'_>,
+    includes_implicit: bool,
+) -> impl Iterator<Item = String> + 'a {
+    let oids = names.list_path_schemas(includes_implicit).into_iter();
+    oids.filter_map(|oid| names.catalog.find_schema_name(oid).map(str::to_owned))
+}
+
+/// Like a cast of `name` to `data_type`, but a missing object is no error.
+fn find_object(names: &Names<'_>, data_type: Type, name: &str) -> Result<Option<u32>, SqlError> {
+    const MISSING_STATES: [SqlState; 5] = [
+        SqlState::AMBIGUOUS_FUNCTION,
+        SqlState::INVALID_SCHEMA_NAME,
+        SqlState::UNDEFINED_FUNCTION,
+        SqlState::UNDEFINED_OBJECT,
+        SqlState::UNDEFINED_TABLE,
+    ];
+    match names.resolve_name(data_type, name) {
+        Err(error) if MISSING_STATES.contains(&error.state) => Ok(None),
+        result => result.map(Some),
+    }
+}
+
+fn find_serial_sequence(
+    names: &Names<'_>,
+    arguments: Arguments<'_>,
+) -> Result<Option<String>, SqlError> {
+    let (relations, name) = (&names.catalog.relations, arguments.get_text(1));
+    let table = relations.find(names.resolve_name(Type::REGCLASS, arguments.get_text(0))?);
+    let column = table.and_then(|table| {
+        table
+            .columns
+            .iter()
+            .find(|it| it.name == name || table.ignores_case && it.name.eq_ignore_ascii_case(name))
+    });
+    let column =
+        column.ok_or_else(|| create_missing_error(SqlState::UNDEFINED_COLUMN, "column", name))?;
+    Ok(column
+        .sequence_oid
+        .and_then(|oid| relations.find(oid))
+        .map(|sequence| names.qualify_relation(sequence)))
+}
+
+fn format_definition(
+    names: &Names<'_>,
+    name: &str,
+    arguments: Arguments<'_>,
+) -> Result<Option<String>, SqlError> {
+    let (catalog, get_flag) = (names.catalog, |index| arguments.get_integer(index) != 0);
+    let oid = match arguments.0.first() {
+        Some(Value::Text(view)) if name == "pg_get_viewdef" => {
+            names.resolve_name(Type::REGCLASS, view)?
+        }
+        _ => arguments.get_integer(0) as u32,
+    };
+    Ok(match name {
+        "pg_get_expr" => names.format_node_tree(
+            arguments.get_text(0),
+            arguments.get_integer(1) as u32,
+            get_flag(2),
+        ),
+        "pg_get_constraintdef" => catalog
+            .constraints
+            .find(oid)
+            .map(|it| names.format_constraint(it, get_flag(1))),
+        "pg_get_indexdef" => {
+            catalog
+                .indexes
+                .find(oid)
+                .and_then(|index| match arguments.get_integer(1) {
+                    0 => Some(names.format_index(index, get_flag(2))),
+                    number => names.format_index_column(
+                        index,
+                        usize::try_from(number).ok()? - 1,
+                        get_flag(2),
+                    ),
+                })
+        }
+        "pg_get_triggerdef" => catalog
+            .triggers
+            .find(oid)
+            .map(|trigger| trigger.sql.clone()),
+        "pg_get_viewdef" => catalog
+            .relations
+            .find(oid)
+            .and_then(|it| Some(format!(" {};", it.view_query.as_ref()?))),
+        "pg_get_function_arguments" | "pg_get_function_identity_arguments" => {
+            find_function(oid).map(|function| names.format_types(&function.argument_types, ", "))
+        }
+        "pg_get_function_result" => find_function(oid).map(|it| {
+            format!(
+                "{}{}",
+                if it.returns_set { "SETOF " } else { "" },
+                names.format_types(&[it.result_type], "")
+            )
+        }),
+        _ => return Err(create_unknown_function_error(name)),
+    })
+}
+
+fn create_unknown_function_error(name: &str) -> SqlError {
+    create_argument_error(format!(
+        "unknown catalog function \"{}\"",
+        abbreviate_text(name)
+    ))
+}

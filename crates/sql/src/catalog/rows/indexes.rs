@@ -1,0 +1,81 @@
+//! `pg_index` and `pg_opclass`.
+
+use super::create_array;
+use super::types::get_collation_oid;
+use crate::catalog::builtins::{CATALOG_SCHEMA_OID, OWNER_OID, OperatorClass, find_operator_class};
+use crate::catalog::definitions::encode_node_tree;
+use crate::catalog::objects::{Catalog, IndexEntry};
+use crate::schema::definition::{KeyKind, KeyOperand};
+use crate::types::Type;
+use crate::value::Value;
+
+pub(super) fn read_index(
+    catalog: &Catalog,
+    index: &IndexEntry,
+    name: &str,
+) -> Option<Value<'static>> {
+    let (definition, relation, table) = (
+        &index.definition,
+        &catalog.relations[index.relation_index],
+        &catalog.relations[index.table_index],
+    );
+    let map_keys =
+        |read: &dyn Fn(usize) -> u32| create_array(0, (0..definition.keys.len()).map(read));
+    Some(match name {
+        "indexrelid" => relation.oid.into(),
+        "indrelid" => table.oid.into(),
+        "indnatts" => index.column_numbers.len().into(),
+        "indnkeyatts" => definition.keys.len().into(),
+        "indisunique" => definition.is_unique.into(),
+        "indisprimary" => (definition.constraint == Some(KeyKind::Primary)).into(),
+        "indimmediate" | "indisvalid" | "indisready" | "indislive" => true.into(),
+        "indkey" => create_array(0, index.column_numbers.iter().copied()),
+        "indcollation" => map_keys(&|position| {
+            let column = index.column_numbers[position]
+                .checked_sub(1)
+                .map(|index| &table.columns[index]);
+            let is_ascii = definition.options.get_key(position).has_ascii_collation
+                || column.is_some_and(|it| it.has_ascii_collation);
+            get_collation_oid(relation.columns[position].data_type, is_ascii)
+        }),
+        "indclass" => map_keys(&|position| {
+            let (name, data_type) = (
+                definition.options.get_key(position).operator_class,
+                relation.columns[position].data_type,
+            );
+            find_operator_class(definition.options.get_method(), name.as_deref(), data_type)
+                .map_or(0, |class| class.oid)
+        }),
+        // The bits are `DESC` and `NULLS FIRST`.
+        "indoption" => map_keys(&|position| {
+            let is_descending = definition.keys[position].is_descending;
+            u32::from(is_descending)
+                | u32::from(
+                    is_descending != definition.options.get_key(position).has_reversed_nulls,
+                ) << 1
+        }),
+        "indexprs" => {
+            let expressions = definition.keys.iter().filter_map(|key| match &key.operand {
+                KeyOperand::Expression(expression) => Some(expression),
+                KeyOperand::Column(_) => None,
+            });
+            encode_node_tree(expressions, None)
+        }
+        "indpred" => encode_node_tree(&definition.predicate, Some(Type::Bool)),
+        _ => return None,
+    })
+}
+
+pub(super) fn read_operator_class(class: &OperatorClass, name: &str) -> Option<Value<'static>> {
+    Some(match name {
+        "oid" => class.oid.into(),
+        "opcmethod" => class.method_oid.into(),
+        "opcname" => class.name.into(),
+        "opcnamespace" => CATALOG_SCHEMA_OID.into(),
+        "opcowner" => OWNER_OID.into(),
+        "opcfamily" => class.family_oid.into(),
+        "opcintype" => class.type_oid.into(),
+        "opcdefault" => class.is_default.into(),
+        _ => return None,
+    })
+}

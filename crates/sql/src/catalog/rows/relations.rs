@@ -1,0 +1,104 @@
+//! `pg_class`, `pg_attribute`, `pg_attrdef` and `pg_sequence`.
+
+use super::types::{get_collation_oid, read_storage_property};
+use crate::catalog::builtins::{HEAP_OID, OWNER_OID, TEMP_SCHEMA_OID, find_access_method};
+use crate::catalog::definitions::encode_node_tree;
+use crate::catalog::objects::{Catalog, RelationEntry, SequenceEntry};
+use crate::schema::definition::Identity;
+use crate::schema::stored_catalog::{FIRST_USER_OID, ROW_TYPE_OFFSET};
+use crate::types::Type;
+use crate::value::Value;
+
+pub(super) fn read_class<'a>(
+    catalog: &Catalog,
+    relation: &'a RelationEntry,
+    name: &str,
+) -> Option<Value<'a>> {
+    let is_user_relation = relation.oid >= FIRST_USER_OID;
+    Some(match name {
+        "oid" => relation.oid.into(),
+        "relname" => relation.name.as_str().into(),
+        "relnamespace" => relation.schema_oid.into(),
+        "relkind" => relation.kind.into(),
+        "reltype" if is_user_relation && matches!(relation.kind, "r" | "v") => {
+            (relation.oid + ROW_TYPE_OFFSET).into()
+        }
+        "relowner" => OWNER_OID.into(),
+        "relam" if relation.kind == "r" => HEAP_OID.into(),
+        "relam" => find_access_method(
+            catalog
+                .indexes
+                .find(relation.oid)?
+                .definition
+                .options
+                .get_method(),
+        )?
+        .into(),
+        "relfilenode" if relation.kind != "v" => relation.oid.into(),
+        "reltuples" => Value::Real(-1.0),
+        "relhasindex" => (!relation.index_oids.is_empty()).into(),
+        "relpersistence" => if relation.schema_oid == TEMP_SCHEMA_OID {
+            "t"
+        } else {
+            "p"
+        }
+        .into(),
+        "relnatts" => relation.columns.len().into(),
+        "relchecks" if relation.kind == "r" => relation.check_count.into(),
+        "relhasrules" => (relation.kind == "v").into(),
+        "relhastriggers" => relation.has_triggers.into(),
+        "relispopulated" => true.into(),
+        "relreplident" => if is_user_relation && relation.kind == "r" {
+            "d"
+        } else {
+            "n"
+        }
+        .into(),
+        "relfrozenxid" | "relminmxid" => "0".into(),
+        _ => return None,
+    })
+}
+
+pub(super) fn read_column<'a>(
+    relation: &'a RelationEntry,
+    index: usize,
+    name: &str,
+) -> Option<Value<'a>> {
+    let column = &relation.columns[index];
+    Some(match name {
+        "attrelid" | "adrelid" => relation.oid.into(),
+        "attname" => column.name.as_str().into(),
+        "attnum" | "adnum" => (index + 1).into(),
+        "atttypid" => column.data_type.get_oid().0.into(),
+        "atttypmod" => Value::Integer(column.data_type.get_modifier().into()),
+        "attnotnull" => column.is_not_null.into(),
+        "atthasdef" => column.default.is_some().into(),
+        "attidentity" => match column.identity? {
+            Identity::Always => "a".into(),
+            Identity::ByDefault | Identity::Rowid => "d".into(),
+            Identity::Serial => return None,
+        },
+        "attgenerated" if column.is_generated => "s".into(),
+        "attcollation" => get_collation_oid(column.data_type, column.has_ascii_collation).into(),
+        "attndims" => matches!(column.data_type, Type::Array(_)).into(),
+        "attstattarget" | "attcacheoff" => Value::Integer(-1),
+        "attislocal" => true.into(),
+        "oid" => column.oid.into(),
+        "adbin" => encode_node_tree(&column.default, Some(column.data_type)),
+        _ => return read_storage_property(column.data_type.get_oid(), name.strip_prefix("att")?),
+    })
+}
+
+pub(super) fn read_sequence(sequence: &SequenceEntry, name: &str) -> Option<Value<'static>> {
+    Some(match name {
+        "seqrelid" => sequence.oid.into(),
+        "seqtypid" => sequence.data_type.get_oid().0.into(),
+        "seqstart" => sequence.start.into(),
+        "seqincrement" => sequence.increment.into(),
+        "seqmax" => (*sequence.range.end()).into(),
+        "seqmin" => (*sequence.range.start()).into(),
+        "seqcache" => sequence.cache_size.into(),
+        "seqcycle" => sequence.cycles.into(),
+        _ => return None,
+    })
+}

@@ -1,0 +1,59 @@
+-- The views of pg_catalog, in Tenure's own dialect. A name in them denotes a catalog relation, whatever the search_path.
+
+CREATE VIEW pg_available_extensions AS
+SELECT a.name::name, a.version AS default_version, e.extversion AS installed_version, NULL::text AS comment
+FROM pg_available_extensions() a LEFT JOIN pg_extension e ON e.extname = a.name;
+
+CREATE VIEW pg_indexes AS
+SELECT nspname AS schemaname, t.relname AS tablename, i.relname AS indexname, NULL::name AS tablespace,
+  pg_get_indexdef(i.oid) AS indexdef
+FROM pg_index JOIN pg_class i ON i.oid = indexrelid JOIN pg_class t ON t.oid = indrelid
+  JOIN pg_namespace n ON n.oid = t.relnamespace;
+
+CREATE VIEW pg_matviews AS
+SELECT nspname AS schemaname, relname AS matviewname, pg_get_userbyid(relowner) AS matviewowner, NULL::name AS tablespace,
+  relhasindex AS hasindexes, relispopulated AS ispopulated, pg_get_viewdef(c.oid) AS definition
+FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace WHERE relkind = 'm';
+
+CREATE VIEW pg_policies AS
+SELECT NULL::name AS schemaname, NULL::name AS tablename, polname AS policyname, NULL::text AS permissive,
+  NULL::name[] AS roles, NULL::text AS cmd, NULL::text AS qual, NULL::text AS with_check
+FROM pg_policy;
+
+CREATE VIEW pg_publication_tables AS
+SELECT pubname, NULL::name AS schemaname, NULL::name AS tablename, NULL::name[] AS attnames, NULL::text AS rowfilter
+FROM pg_publication;
+
+CREATE VIEW pg_roles AS
+SELECT rolname, rolsuper, rolinherit, rolcreaterole, rolcreatedb, rolcanlogin, rolreplication, rolconnlimit,
+  '********'::text AS rolpassword, rolvaliduntil, rolbypassrls, NULL::text[] AS rolconfig, oid
+FROM pg_authid;
+
+CREATE VIEW pg_rules AS
+SELECT NULL::name AS schemaname, NULL::name AS tablename, rulename, NULL::text AS definition FROM pg_rewrite;
+
+CREATE VIEW pg_seclabels AS
+SELECT objoid, classoid, objsubid, NULL::text AS objtype, NULL::oid AS objnamespace, NULL::text AS objname, provider, label
+FROM pg_seclabel;
+
+CREATE VIEW pg_sequences AS
+SELECT nspname AS schemaname, relname AS sequencename, pg_get_userbyid(relowner) AS sequenceowner,
+  seqtypid::regtype AS data_type, seqstart AS start_value, seqmin AS min_value, seqmax AS max_value,
+  seqincrement AS increment_by, seqcycle AS cycle, seqcache AS cache_size
+FROM pg_sequence JOIN pg_class c ON c.oid = seqrelid JOIN pg_namespace n ON n.oid = relnamespace;
+
+CREATE VIEW pg_settings AS SELECT * FROM pg_show_all_settings();
+
+CREATE VIEW pg_tables AS
+SELECT nspname AS schemaname, relname AS tablename, pg_get_userbyid(relowner) AS tableowner, NULL::name AS tablespace,
+  relhasindex AS hasindexes, relhasrules AS hasrules, relhastriggers AS hastriggers, relrowsecurity AS rowsecurity
+FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace WHERE relkind = 'r';
+
+CREATE VIEW pg_user AS
+SELECT rolname AS usename, oid AS usesysid, rolcreatedb AS usecreatedb, rolsuper AS usesuper, rolreplication AS userepl,
+  rolbypassrls AS usebypassrls, rolpassword AS passwd, rolvaliduntil AS valuntil, rolconfig AS useconfig
+FROM pg_roles;
+
+CREATE VIEW pg_views AS
+SELECT nspname AS schemaname, relname AS viewname, pg_get_userbyid(relowner) AS viewowner, pg_get_viewdef(c.oid) AS definition
+FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace WHERE relkind = 'v';

@@ -1,0 +1,112 @@
+//! Set-returning functions. A statement reads their rows through [`crate::row_source`].
+
+use tenure_protocol::SqlError;
+
+use super::arrays::get_lower_bound;
+use super::{get_type_argument, settings};
+use crate::codec::array::{count_elements, list_elements};
+use crate::environment::Environment;
+use crate::errors::create_argument_error;
+use crate::value::{Row, Value};
+
+pub(crate) type Rows = Box<dyn Iterator<Item = Row>>;
+pub(super) type RowsResult = Result<Rows, SqlError>;
+
+/// It returns no rows if an argument is NULL.
+pub(crate) struct SetFunction {
+    /// Stored views contain it, so it cannot change.
+    pub name: &'static str,
+    pub argument_count: usize,
+    pub call: fn(&[Value<'_>], &dyn Environment) -> RowsResult,
+}
+
+const fn define_set(
+    name: &'static str,
+    argument_count: usize,
+    call: fn(&[Value<'_>], &dyn Environment) -> RowsResult,
+) -> SetFunction {
+    SetFunction {
+        name,
+        argument_count,
+        call,
+    }
+}
+
+#[rustfmt::skip]
+pub(crate) static SET_FUNCTIONS: &[SetFunction] = &[
+    define_set("value", 1, |arguments, _| Ok(create_rows([arguments[0].clone().into_owned()]))),
+    define_set("unnest", 2, |arguments, environment| Ok(create_rows(read_elements(arguments, environment)?))),
+    define_set("expand_array", 2, expand_array),
+    define_set("generate_series", 3, generate_integers),
+    define_set("generate_subscripts", 3, generate_subscripts),
+    define_set("options", 2, split_options),
+    define_set("extensions", 0, |_, _| Ok(Box::new(super::EXTENSIONS.into_iter().map(|(name, version)| vec![name.into(), version.into()])))),
+    define_set("settings", 0, |_, environment| Ok(Box::new(settings::list_settings(environment)?.into_iter()))),
+];
+
+/// Returns a row of one column for each of `values`.
+pub(super) fn create_rows(
+    values: impl IntoIterator<Item: Into<Value<'static>>, IntoIter: 'static>,
+) -> Rows {
+    Box::new(values.into_iter().map(|value| vec![value.into()]))
+}
+
+/// The arguments are an array and the code of its elements' type.
+fn read_elements(arguments: &[Value<'_>], environment: &dyn Environment) -> Result<Row, SqlError> {
+    list_elements(
+        &arguments[0],
+        get_type_argument(&arguments[1])?,
+        environment,
+    )
+}
+
+fn expand_array(arguments: &[Value<'_>], environment: &dyn Environment) -> RowsResult {
+    let elements = read_elements(arguments, environment)?.into_iter().zip(1..);
+    Ok(Box::new(elements.map(|(element, number)| {
+        vec![element, Value::Integer(number)]
+    })))
+}
+
+fn split_options(arguments: &[Value<'_>], environment: &dyn Environment) -> RowsResult {
+    let split_option = |option: Value<'static>| match &option {
+        Value::Text(text) => text
+            .splitn(2, '=')
+            .map(|part| part.to_owned().into())
+            .collect(),
+        _ => Vec::new(),
+    };
+    Ok(Box::new(
+        read_elements(arguments, environment)?
+            .into_iter()
+            .map(split_option),
+    ))
+}
+
+fn generate_integers(arguments: &[Value<'_>], _: &dyn Environment) -> RowsResult {
+    let [start, stop, step] = [0, 1, 2].map(|index| arguments[index].get_integer());
+    let (start, stop, step) = (start?, stop?, step?);
+    if step == 0 {
+        return Err(create_argument_error("step size cannot equal zero"));
+    }
+    let values = std::iter::successors(Some(start), move |value| value.checked_add(step));
+    Ok(create_rows(values.take_while(move |value| {
+        if step > 0 {
+            *value <= stop
+        } else {
+            *value >= stop
+        }
+    })))
+}
+
+/// The arguments are an array, a dimension and whether to count downward.
+fn generate_subscripts(arguments: &[Value<'_>], environment: &dyn Environment) -> RowsResult {
+    let start = get_lower_bound(&arguments[0]);
+    let subscripts = match arguments[1].get_integer()? {
+        1 => start..start + count_elements(&arguments[0], environment)?,
+        _ => start..start,
+    };
+    Ok(match arguments[2].get_integer()? {
+        0 => create_rows(subscripts),
+        _ => create_rows(subscripts.rev()),
+    })
+}

@@ -1,0 +1,58 @@
+//! Which type a syntax tree's type name denotes.
+
+use sqlparser::ast;
+use tenure_protocol::{SqlError, SqlState};
+
+use crate::errors::create_syntax_error;
+use crate::types::Type;
+
+/// Returns the name with its modifiers, in lower case and without its schema. Only `"char"` keeps quotes.
+fn format_type_name(data_type: &ast::DataType) -> String {
+    let text = data_type.to_string().to_ascii_lowercase();
+    let unquoted = text.replace('"', "");
+    let name = unquoted.strip_prefix("pg_catalog.").unwrap_or(&unquoted);
+    match name {
+        "char" | "char[]" if name != text => name.replace("char", "\"char\""),
+        _ => {
+            let name = (name
+                .strip_prefix('n')
+                .filter(|rest| rest.starts_with("char")))
+            .unwrap_or(name);
+            let element = name.split_once(" array").map(|(element, _)| element);
+            element.map_or_else(|| name.to_owned(), |element| format!("{element}[]"))
+        }
+    }
+}
+
+pub(crate) fn resolve_type(data_type: &ast::DataType) -> Result<Type, SqlError> {
+    parse_type_name(&format_type_name(data_type))
+}
+
+fn parse_type_name(text: &str) -> Result<Type, SqlError> {
+    if let Some(data_type) = Type::from_catalog_name(text) {
+        return Ok(data_type);
+    }
+    let (head, rest) = text.split_once('(').unwrap_or((text, ")"));
+    let (list, tail) = rest.split_once(')').unwrap_or((rest, ""));
+    let modifiers = (list.split_terminator(','))
+        .map(|item| {
+            item.trim()
+                .parse()
+                .map_err(|_| create_syntax_error(Some(item)))
+        })
+        .collect::<Result<Vec<i64>, _>>()?;
+    Type::from_name(&format!("{head}{tail}"), &modifiers).or_else(|error| {
+        // SQLite derives a type from a part of any name, such as `tinyint` or `clob`.
+        match Type::from_legacy_declaration(text) {
+            _ if error.state != SqlState::UNDEFINED_OBJECT || text.contains("range") => Err(error),
+            Type::Any => Err(error),
+            data_type => Ok(data_type),
+        }
+    })
+}
+
+/// Returns the name of a result column that is a cast to `data_type`.
+pub(crate) fn get_cast_name(data_type: &ast::DataType) -> String {
+    let name = format_type_name(data_type);
+    parse_type_name(&name).map_or(name, |data_type| data_type.get_catalog_name().to_owned())
+}

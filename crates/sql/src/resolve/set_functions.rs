@@ -1,0 +1,193 @@
+//! Set-returning functions that [`crate::row_source`] runs, in `FROM` and in a select list.
+
+use std::sync::Arc;
+
+use sqlparser::ast::TableAlias;
+
+use super::joins::create_cross_join;
+use super::names::fold_alias;
+use super::{Resolver, Result, refuse};
+use crate::routines::{Routine, RoutineKind, resolve_function};
+use crate::row_source::{ROW_SOURCE_ARGUMENT_COUNT, ROW_SOURCE_COLUMN_COUNT};
+use crate::schema::Column;
+use crate::tree::{Expression, ExpressionKind, FromItem, Origin, Query, Select, SourceId};
+use crate::types::Type;
+
+/// A call passes at most this many arguments besides its own.
+const MAX_ADDED_ARGUMENT_COUNT: usize = 3;
+
+/// The calls in one select list. They form one source, since PostgreSQL reads their rows side by side.
+#[derive(Default)]
+pub(super) struct SetCalls {
+    source: Option<SourceId>,
+    calls: Vec<Expression>,
+}
+
+/// `name` is that of a function's only column, unless it has named ones.
+fn list_columns(call: &Expression, name: &str) -> Vec<Column> {
+    match &call.kind {
+        ExpressionKind::Call(routine) if !routine.columns.is_empty() => routine
+            .columns
+            .iter()
+            .map(|(name, data_type)| Column::new(*name, *data_type))
+            .collect(),
+        _ => vec![Column::new(name, call.data_type)],
+    }
+}
+
+fn create_origin(calls: Vec<Expression>) -> Result<Origin> {
+    let argument_count: usize = calls
+        .iter()
+        .map(|call| call.operands.len() + MAX_ADDED_ARGUMENT_COUNT)
+        .sum();
+    let column_count: usize = calls.iter().map(|call| list_columns(call, "").len()).sum();
+    match argument_count <= ROW_SOURCE_ARGUMENT_COUNT && column_count + 1 < ROW_SOURCE_COLUMN_COUNT
+    {
+        true => Ok(Origin::Rows(calls)),
+        false => refuse(
+            "this many set-returning functions side by side",
+            "Join them on their ordinality.",
+        ),
+    }
+}
+
+impl Resolver<'_> {
+    /// Adds a `FROM` item that calls `name`. Only `unnest` becomes one call for each argument.
+    pub(super) fn add_function_item(
+        &mut self,
+        name: &str,
+        arguments: Vec<Expression>,
+        has_ordinality: bool,
+        alias: Option<&TableAlias>,
+    ) -> Result<FromItem> {
+        let argument_lists = match name {
+            "unnest" if arguments.len() > 1 => {
+                arguments.into_iter().map(|array| vec![array]).collect()
+            }
+            _ => vec![arguments],
+        };
+        let column_name = alias
+            .filter(|_| argument_lists.len() == 1)
+            .map_or(name.to_owned(), |it| fold_alias(&it.name).text);
+        let mut calls = Vec::new();
+        for mut arguments in argument_lists {
+            let call = match self
+                .select_routine(&mut arguments, |types| resolve_function(name, types))?
+            {
+                routine if routine.kind == RoutineKind::Set => {
+                    self.create_call(routine, arguments)?
+                }
+                routine if routine.kind == RoutineKind::Scalar => {
+                    let value = self.call_function(name, arguments)?;
+                    let (data_type, syntax) =
+                        (value.data_type, &["'unnest', 1, pg_array(", "), ", ""]);
+                    let code = Expression::from_constant(data_type.get_code().into(), Type::Int8);
+                    Expression::from_syntax(syntax, [value, code], data_type)
+                }
+                _ => return refuse("an aggregate or window function in FROM", "Use a subquery."),
+            };
+            calls.push(call);
+        }
+        let mut columns = Vec::from_iter(
+            calls
+                .iter()
+                .flat_map(|call| list_columns(call, &column_name)),
+        );
+        columns.extend(has_ordinality.then(|| Column::new("ordinality", Type::Int8)));
+        self.add_derived_item(
+            create_origin(calls)?,
+            columns,
+            Some(name.to_owned().into()),
+            alias,
+        )
+    }
+
+    /// Returns `SELECT * FROM name(argument)`.
+    pub(super) fn select_from_function(
+        &mut self,
+        name: &str,
+        argument: Expression,
+    ) -> Result<Query> {
+        self.run_in_scope(|resolver| {
+            let from = resolver.add_function_item(name, vec![argument], false, None)?;
+            resolver.select_all(from, &[])
+        })
+    }
+
+    /// Returns the value that a call in a select list has in each row.
+    pub(super) fn add_set_call(
+        &mut self,
+        routine: Routine,
+        arguments: Vec<Expression>,
+    ) -> Result<Expression> {
+        let reads_source = |source| {
+            arguments.iter().any(|it| {
+                it.contains(|part| part.as_column().is_some_and(|it| it.source == source))
+            })
+        };
+        let Some(mut set_calls) = self
+            .get_scope()
+            .set_calls
+            .take()
+            .filter(|it| !it.source.is_some_and(reads_source))
+        else {
+            return refuse(
+                "a set-returning function in this position",
+                "Call it in FROM.",
+            );
+        };
+        let source = match set_calls.source {
+            Some(source) => source,
+            None => *set_calls
+                .source
+                .insert(self.add_derived_source("rows", Vec::new())?),
+        };
+        let call = self.create_call(routine, arguments)?;
+        let (columns, relation) = (
+            list_columns(&call, ""),
+            Arc::make_mut(&mut self.sources[source].relation),
+        );
+        let indexes = relation.columns.len()..relation.columns.len() + columns.len();
+        relation.columns.extend(columns.iter().cloned());
+        set_calls.calls.push(call);
+        self.get_scope().set_calls = Some(set_calls);
+        let mut fields = Vec::from_iter(indexes.map(|index| self.create_reference(source, index)));
+        match fields.len() {
+            1 => Ok(fields.remove(0)),
+            _ => self.create_record(columns, fields),
+        }
+    }
+
+    pub(super) fn join_set_calls(
+        &mut self,
+        select: &mut Select,
+        set_calls: SetCalls,
+    ) -> Result<()> {
+        let Some(source) = set_calls.source else {
+            return Ok(());
+        };
+        let is_window =
+            |part: &Expression| super::grouping::is_call_at(part, self.get_level(), true);
+        if select.group_keys.is_some()
+            || select
+                .outputs
+                .iter()
+                .chain(&set_calls.calls)
+                .any(|it| it.contains(is_window))
+        {
+            return refuse(
+                "a set-returning function in a select list with grouping or a window",
+                "Call it in FROM.",
+            );
+        }
+        let item = FromItem::Source(source, create_origin(set_calls.calls)?.into());
+        select.from = Some(
+            select
+                .from
+                .take()
+                .into_iter()
+                .fold(item, |right, left| create_cross_join(left, right)),
+        );
+        Ok(())
+    }
+}

@@ -1,0 +1,173 @@
+//! The virtual table through which SQLite reads catalog tables and set-returning functions.
+//!
+//! Its arguments are either a catalog table's name, or one or more calls: each a function's name, its number of
+//! columns and its arguments. Several calls are read side by side, as in `ROWS FROM`. The first column is the
+//! row's number, and the values follow it.
+
+use std::sync::Arc;
+
+use tenure_protocol::SqlError;
+
+use crate::catalog::find_system_table;
+use crate::codec::format_value;
+use crate::environment::{Environment, SystemCatalog};
+use crate::errors::{abbreviate_text, create_argument_error};
+use crate::functions::{Rows, SET_FUNCTIONS};
+use crate::value::{Row, Value};
+
+/// Stored views contain this name. Its prefix keeps a client from creating a table with it.
+pub const ROW_SOURCE_TABLE: &str = "sqlite_tenure_rows";
+/// Includes the row's number.
+pub const ROW_SOURCE_COLUMN_COUNT: usize = 40;
+pub const ROW_SOURCE_ARGUMENT_COUNT: usize = 48;
+const ESTIMATED_FUNCTION_ROW_COUNT: usize = 10;
+
+/// Returns the text for `sqlite3_declare_vtab`.
+pub fn declare_row_source() -> String {
+    let columns = (0..ROW_SOURCE_COLUMN_COUNT).map(|index| format!("column{index}"));
+    let arguments = (0..ROW_SOURCE_ARGUMENT_COUNT).map(|index| format!("argument{index} HIDDEN"));
+    format!(
+        "CREATE TABLE rows ({})",
+        Vec::from_iter(columns.chain(arguments)).join(", ")
+    )
+}
+
+/// How to read a row source.
+pub struct RowSourcePlan {
+    /// The column whose value [`RowCursor::open`] should look up.
+    pub key_column: Option<usize>,
+    pub row_count: usize,
+}
+
+/// `name` is the first argument. The statement compares each of `key_columns` with a value that it knows.
+pub fn plan_row_source(name: &str, key_columns: impl Iterator<Item = usize>) -> RowSourcePlan {
+    let Some(table) = find_system_table(name) else {
+        return RowSourcePlan {
+            key_column: None,
+            row_count: ESTIMATED_FUNCTION_ROW_COUNT,
+        };
+    };
+    let lookups = key_columns
+        .filter_map(|column| Some((table.estimate_lookup(column.checked_sub(1)?)?, Some(column))));
+    let (row_count, key_column) = lookups.min().unwrap_or((table.estimated_row_count, None));
+    RowSourcePlan {
+        key_column,
+        row_count,
+    }
+}
+
+pub struct RowCursor {
+    /// Identifies the current row among those of the same arguments, whatever the key.
+    row_number: i64,
+    source: Source,
+}
+
+enum Source {
+    Table {
+        catalog: Arc<dyn SystemCatalog>,
+        table_index: usize,
+        row_indexes: std::vec::IntoIter<u32>,
+    },
+    /// The rows of each call with their number of columns, and the current values.
+    Calls(Vec<(Rows, usize)>, Row),
+}
+
+impl RowCursor {
+    /// `key` is a column and a value. The cursor may also return rows with another value.
+    pub fn open(
+        arguments: &[Value<'_>],
+        key: Option<(usize, &Value<'_>)>,
+        environment: &dyn Environment,
+    ) -> Result<Self, SqlError> {
+        let source = match arguments {
+            [Value::Text(name)] if let Some(table) = find_system_table(name) => {
+                let catalog = environment.get_catalog()?;
+                let key = key.map(|(column, value)| (column - 1, value));
+                let row_indexes = catalog
+                    .find_rows(table.index, key, environment)?
+                    .into_iter();
+                Source::Table {
+                    catalog,
+                    table_index: table.index,
+                    row_indexes,
+                }
+            }
+            _ => Source::Calls(start_calls(arguments, environment)?, Vec::new()),
+        };
+        Ok(Self {
+            row_number: 0,
+            source,
+        })
+    }
+
+    /// Moves to the next row, or returns false.
+    pub fn advance(&mut self) -> bool {
+        match &mut self.source {
+            Source::Table { row_indexes, .. } => row_indexes
+                .next()
+                .map(|index| self.row_number = index.into())
+                .is_some(),
+            Source::Calls(calls, values) => {
+                let mut has_row = false;
+                values.clear();
+                for (rows, column_count) in calls {
+                    let (row, end) = (rows.next(), values.len() + *column_count);
+                    has_row |= row.is_some();
+                    values.extend(row.into_iter().flatten());
+                    values.resize(end, Value::Null);
+                }
+                self.row_number += 1;
+                values.push(self.row_number.into());
+                has_row
+            }
+        }
+    }
+
+    pub fn get_row_number(&self) -> i64 {
+        self.row_number
+    }
+
+    /// The column after the values of the last call is the row's number again, for `WITH ORDINALITY`.
+    pub fn read_value(&self, column: usize, environment: &dyn Environment) -> Value<'_> {
+        match (&self.source, column.checked_sub(1)) {
+            (_, None) => self.row_number.into(),
+            (
+                Source::Table {
+                    catalog,
+                    table_index,
+                    ..
+                },
+                Some(index),
+            ) => catalog.read_value(*table_index, self.row_number as u32, index, environment),
+            (Source::Calls(_, values), Some(index)) => {
+                values.get(index).map_or(Value::Null, Value::as_borrowed)
+            }
+        }
+    }
+}
+
+fn start_calls(
+    mut arguments: &[Value<'_>],
+    environment: &dyn Environment,
+) -> Result<Vec<(Rows, usize)>, SqlError> {
+    let mut calls = Vec::new();
+    while let [name, column_count, rest @ ..] = arguments {
+        let name = format_value(name);
+        let function = (SET_FUNCTIONS.iter())
+            .find(|it| it.name == name && it.argument_count <= rest.len())
+            .ok_or_else(|| {
+                create_argument_error(format!("unknown row source \"{}\"", abbreviate_text(&name)))
+            })?;
+        let own_arguments;
+        (own_arguments, arguments) = rest.split_at(function.argument_count);
+        let rows: Rows = match own_arguments.contains(&Value::Null) {
+            true => Box::new(std::iter::empty()),
+            false => Box::new((function.call)(own_arguments, environment)?.fuse()),
+        };
+        calls.push((
+            rows,
+            (column_count.get_integer()? as usize).min(ROW_SOURCE_COLUMN_COUNT),
+        ));
+    }
+    Ok(calls)
+}

@@ -1,0 +1,62 @@
+//! The OIDs of tables and views, which every result needs. Finding them parses no definition.
+
+use std::cell::OnceCell;
+use std::collections::HashMap;
+
+use tenure_protocol::SqlError;
+
+use super::TABLE_NAME;
+use super::members::{EntryKey, EntryKind};
+use super::oids::{OidAllocator, Series};
+use crate::schema::{Namespace, Schema, get_text};
+use crate::value::Value;
+
+/// The OID of each relation and placeholder by its stored name, for each [`Namespace`].
+#[derive(Default)]
+pub(in crate::schema) struct Directory([OnceCell<HashMap<String, u32>>; 2]);
+
+impl Schema<'_> {
+    pub(crate) fn find_relation_oid(
+        &self,
+        namespace: Namespace,
+        stored_name: &str,
+    ) -> Result<Option<u32>, SqlError> {
+        let oids = &self.cache.directory.0[namespace as usize];
+        if oids.get().is_none() {
+            // Another request may load them while this one is suspended.
+            let _ = oids.set(self.load_relation_oids(namespace)?);
+        }
+        Ok(oids.get().and_then(|oids| oids.get(stored_name).copied()))
+    }
+
+    fn load_relation_oids(&self, namespace: Namespace) -> Result<HashMap<String, u32>, SqlError> {
+        let sql = format!(
+            "SELECT name, rootpage > 0 FROM {}.sqlite_schema WHERE type IN ('table', 'view') ORDER BY rowid",
+            namespace.get_sqlite_name()
+        );
+        let rows = self.query_rows(&sql, &[])?;
+        let entries = match rows.iter().any(|row| get_text(&row[0]) == TABLE_NAME) {
+            true => self.list_entries(
+                "kind IN (?1, ?2)",
+                &[EntryKind::Counter, EntryKind::Relation].map(EntryKind::get_name),
+            )?,
+            false => Vec::new(),
+        };
+        let mut allocator = OidAllocator::new(namespace, entries);
+        let relations = rows
+            .iter()
+            .filter(|row| !get_text(&row[0]).starts_with("sqlite_"));
+        Ok(HashMap::from_iter(relations.map(|row| {
+            let name = get_text(&row[0]);
+            let series = if row[1] == Value::Integer(1) {
+                Series::Table
+            } else {
+                Series::View
+            };
+            (
+                name.to_owned(),
+                allocator.add_key(EntryKey::for_relation(name), series).oid,
+            )
+        })))
+    }
+}
