@@ -83,6 +83,10 @@ pub struct Task {
     pub inputs: RefCell<StepInputs>,
     /// The result of `pg_backend_pid()`.
     pub process_id: Cell<i32>,
+    /// Those of the statement that is running.
+    pub settings: RefCell<tenure_protocol::statement::Settings>,
+    /// The connection from which SQL functions read the catalog.
+    pub handle: RefCell<std::rc::Weak<crate::sqlite::Handle>>,
     pub progress: StepProgress,
     /// The transaction's `PRAGMA defer_foreign_keys`, for a statement that reads it.
     pub defers_foreign_keys: Cell<bool>,
@@ -124,6 +128,8 @@ impl Task {
             state: Cell::new(state),
             inputs: RefCell::default(),
             process_id: Cell::new(0),
+            settings: RefCell::default(),
+            handle: RefCell::default(),
             progress: StepProgress::default(),
             defers_foreign_keys: Cell::new(false),
             has_changed_table_option: Cell::new(false),

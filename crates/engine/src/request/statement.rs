@@ -2,7 +2,9 @@
 
 use std::rc::Rc;
 
-use tenure_protocol::statement::{Column, Execution, Output, SessionState, Step, TypeOid};
+use tenure_protocol::statement::{
+    Column, Execution, Output, SessionState, Settings, Step, TypeOid,
+};
 use tenure_protocol::{ConcurrencyControl, IsolationLevel, SqlError, SqlState};
 use tenure_sql::{CommandTag, ParameterSource};
 use tenure_transaction::{KeyRange, LockRequest, TableMode};
@@ -46,6 +48,7 @@ pub async fn describe_statement(
     scope: &mut TransactionScope<'_>,
     sql: &[u8],
     parameter_types: &[TypeOid],
+    settings: &Settings,
 ) -> Result<Output, SqlError> {
     // DDL has the description of an empty statement, and is checked against the schema only when it runs.
     let sql = match str::from_utf8(sql).is_ok_and(tenure_sql::is_definition) {
@@ -53,7 +56,7 @@ pub async fn describe_statement(
         false => sql,
     };
     let had_snapshot = scope.transaction.snapshot.is_some();
-    let plan = prepare_plan(scope, sql, parameter_types).await?;
+    let plan = prepare_plan(scope, sql, parameter_types, settings).await?;
     scope.transaction.snapshot.take_if(|_| !had_snapshot);
     Ok(describe_plan(&plan, &plan.columns))
 }
@@ -63,6 +66,7 @@ pub async fn prepare_plan(
     scope: &mut TransactionScope<'_>,
     sql: &[u8],
     parameter_types: &[TypeOid],
+    settings: &Settings,
 ) -> Result<Rc<Plan>, SqlError> {
     choose_snapshot(scope)?;
     close_outdated_streams(scope).await?;
@@ -71,7 +75,7 @@ pub async fn prepare_plan(
     let result = scope
         .open_connection(&snapshot)
         .await?
-        .prepare_plan(task, sql, parameter_types)
+        .prepare_plan(task, sql, parameter_types, settings)
         .await;
     if scope.transaction.isolation != IsolationLevel::ReadCommitted
         && !scope.transaction.is_autocommit
@@ -134,7 +138,13 @@ async fn run_attempt(
     execution: &Execution,
     first_part_size: usize,
 ) -> Result<StartedStatement, Stop> {
-    let plan = prepare_plan(scope, &execution.sql, &execution.parameter_types).await?;
+    let plan = prepare_plan(
+        scope,
+        &execution.sql,
+        &execution.parameter_types,
+        &execution.settings,
+    )
+    .await?;
     plan.check_execution(execution)?;
     let (attempt, translation) = (
         Attempt {
@@ -488,7 +498,7 @@ async fn attempt_command(
     scope: &mut TransactionScope<'_>,
     command: impl FnOnce(&mut Connection, &mut DeferredChecks) -> Result<(), SqlError>,
 ) -> Result<(), Stop> {
-    prepare_plan(scope, b"", &[]).await?;
+    prepare_plan(scope, b"", &[], &Default::default()).await?;
     prepare_write(scope).await?;
     let (task, options) = (&scope.context.task, scope.create_access_options(false));
     let run = |connection: &mut Connection, checks: &mut DeferredChecks| {

@@ -67,11 +67,13 @@ pub async fn run_step(
         Step::Describe {
             sql,
             parameter_types,
-            ..
-        } => (Box::pin(describe_statement(scope, sql, parameter_types)).await).map(|description| {
-            outputs.push(description);
-            outputs.push(Output::Done { row_count: 0 });
-        }),
+            settings,
+        } => (Box::pin(describe_statement(scope, sql, parameter_types, settings)).await).map(
+            |description| {
+                outputs.push(description);
+                outputs.push(Output::Done { row_count: 0 });
+            },
+        ),
         _ => (Box::pin(run_control_step(scope, step, is_first_step)).await)
             .map(|()| outputs.push(Output::Done { row_count: 0 })),
     };
