@@ -124,7 +124,8 @@ static void codeScanFilter(WhereInfo *pWInfo, WhereLevel *pLevel, int iCursor, I
   Parse *pParse = pWInfo->pParse;
   SrcItem *pItem = &pWInfo->pTabList->a[pLevel->iFrom];
   Table *pTab = pItem->pSTab;
-  int isUnvalidated = pItem->zAlias && !strncmp(pItem->zAlias, zUnvalidatedPrefix, sizeof(zUnvalidatedPrefix)-1);
+  int isUnvalidated = isChildSearch(pParse)
+      || (pItem->zAlias && !strncmp(pItem->zAlias, zUnvalidatedPrefix, sizeof(zUnvalidatedPrefix)-1));
   u64 fields = ALLBITS;
   int i, iField;
   if( pIndex==0 && !HasRowid(pTab) ) pIndex = sqlite3PrimaryKeyIndex(pTab);

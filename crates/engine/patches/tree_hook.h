@@ -25,7 +25,8 @@ typedef struct MergedCursor MergedCursor;
 
 enum CursorOperation {
   MERGE_FIRST, MERGE_LAST, MERGE_NEXT, MERGE_PREVIOUS, MERGE_RESTORE, MERGE_CLEAR, MERGE_FINISH_SEEK,
-  MERGE_TEST_EMPTY, MERGE_LARGEST_ROWID, MERGE_DELETE, MERGE_CHECK_DUPLICATE, MERGE_REPORT_READS
+  MERGE_TEST_EMPTY, MERGE_LARGEST_ROWID, MERGE_DELETE, MERGE_CHECK_DUPLICATE, MERGE_LOCK_KEY_CHANGE,
+  MERGE_REPORT_READS
 };
 enum FilterHint { FILTER_START, FILTER_EQUAL, FILTER_LESS, FILTER_AT_MOST, FILTER_GREATER, FILTER_AT_LEAST };
 #define MAX_FILTER_VALUE_COUNT 1024
@@ -214,6 +215,11 @@ static int applyFilterHint(BtCursor *pCur, enum FilterHint eHint, int iOperand, 
 /* Follows a lookup for a uniqueness constraint that has found an entry. */
 static int checkDuplicate(BtCursor *pCur){
   return pCur->pMerged ? operateCursor(pCur, MERGE_CHECK_DUPLICATE) : SQLITE_OK;
+}
+
+/* Precedes an update that changes a unique key of the cursor's row. */
+static int lockKeyChange(BtCursor *pCur){
+  return pCur->pMerged ? operateCursor(pCur, MERGE_LOCK_KEY_CHANGE) : SQLITE_OK;
 }
 
 /* Makes the cursors that stay open, such as a portal's, report what they have read so far. */

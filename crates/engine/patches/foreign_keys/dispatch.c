@@ -40,9 +40,11 @@ static void codeParentCheck(Dispatcher *p, KeyHandler *pHandler){
   sqlite3VdbeAddOp3(v, OP_Eq, p->regCheck, lblOrphan, p->regCheck+1);
   codeParentLookup(pParse, pKey, p->regImage, 0, lblOrphan);
   sqlite3VdbeGoto(v, lblEnd);
-  /* The lock waits for a transaction that is deleting the child. */
+  /* The lock waits for a transaction that is deleting the child. The second seek counts as a read, which
+  ** outlasts the lock if the statement fails. */
   sqlite3VdbeResolveLabel(v, lblOrphan);
   codeRowSeek(pParse, pKey->pFKey->pFrom, p->regChild, BTREE_KEY_SHARE, lblReport);
+  codeRowSeek(pParse, pKey->pFKey->pFrom, p->regChild, 0, lblReport);
   sqlite3VdbeResolveLabel(v, lblReport);
   codeViolation(p, pHandler);
   sqlite3VdbeResolveLabel(v, lblEnd);

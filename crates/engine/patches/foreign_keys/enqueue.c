@@ -5,6 +5,12 @@ static int isKeyAction(Parse *pParse){
   return pParse->pTrigCoded && !pParse->pTrigCoded->zName;
 }
 
+/* Returns whether the loops of this program, an action or the dispatcher, search for the children of a
+** removed parent. Their reads need no validation: the lock on that parent excludes new children. */
+static int isChildSearch(Parse *pParse){
+  return isKeyAction(pParse) || (pParse->pToplevel && !pParse->pTrigCoded);
+}
+
 /* An event can fail the statement after it has written rows. */
 static void requireDispatch(Parse *pParse){
   pParse->hasKeyEvents = 1;

@@ -1,6 +1,6 @@
 /* What 013-foreign-key-queue.patch calls. */
 
-/* A cursor hint: each key that a seek finds must get a key-share lock. */
+/* A cursor hint: the row of each key that a seek finds gets a key-share lock. */
 #define BTREE_KEY_SHARE 0x04
 
 struct KeyProgram;

@@ -62,6 +62,18 @@ static void codeParentLookup(
       sqlite3AuthReadCol(pParse, pParent->zName, pParent->aCol[iCol].zCnName, iDb);
     }
   }
+  int iCursor = codeUniqueSeek(pParse, pParent, pKey->pIndex, regKey, BTREE_KEY_SHARE, lblMissing);
+  if( HasRowid(pParent) || IsPrimaryKeyIndex(pKey->pIndex) ) return;
+
+  /* That seek cannot derive a primary key from its entry, so it has locked nothing. Lock the row, and
+  ** repeat the seek, since the key may have changed during a wait. */
+  Index *pPrimary = sqlite3PrimaryKeyIndex(pParent);
+  int regPrimary = allocateRegisters(pParse, pPrimary->nKeyCol);
+  for(int i=0; i<pPrimary->nKeyCol; i++){
+    int iField = sqlite3TableColumnToIndex(pKey->pIndex, pPrimary->aiColumn[i]);
+    sqlite3VdbeAddOp3(pParse->pVdbe, OP_Column, iCursor, iField, regPrimary+i);
+  }
+  codeUniqueSeek(pParse, pParent, pPrimary, regPrimary, BTREE_KEY_SHARE, lblMissing);
   codeUniqueSeek(pParse, pParent, pKey->pIndex, regKey, BTREE_KEY_SHARE, lblMissing);
 }
 

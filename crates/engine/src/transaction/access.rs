@@ -285,6 +285,14 @@ impl TreeAccess for StatementAccess<'_> {
         self.lock_key(tree, key, lookup.get_lock_mode())
     }
 
+    fn check_parent_key(&self, tree: TreeId, key: &Key) -> Result<(), SqlError> {
+        let commits = self.task.context.locks.commits.borrow();
+        match commits.is_stale(tree, key, LockMode::KeyShare, self.options.snapshot_lsn) {
+            true => self.mark_stale(),
+            false => Ok(()),
+        }
+    }
+
     fn lock_clause_row(&self, row: ClauseRow<'_>) -> Result<ClauseOutcome, SqlError> {
         let (locks, tree, session) = (&self.task.context.locks, row.tree.id, self.session);
         let mode = match row.lock.strength {

@@ -12,6 +12,7 @@ mod cursor_snapshots;
 mod definitions;
 mod differential;
 mod exclusion;
+mod foreign_key_locks;
 mod foreign_keys;
 mod functions;
 mod handoff;

@@ -107,6 +107,7 @@ extern "C" fn tenure_operate_cursor(
         CursorOperation::LargestRowid => cursor.peek_end(access, Direction::Backward),
         CursorOperation::Delete => cursor.delete_entry(access),
         CursorOperation::CheckDuplicate => cursor.lock_entry(access, KeyLookup::Uniqueness),
+        CursorOperation::LockKeyChange => cursor.lock_entry(access, KeyLookup::KeyChange),
         CursorOperation::Clear => {
             cursor.clear(access);
             Ok(())
@@ -147,8 +148,15 @@ unsafe extern "C" fn tenure_seek_fields(
     } else {
         Direction::Backward
     };
+    let hook = state.hook;
     update_entry(state, entry, |cursor, access| match bias {
-        0 => cursor.find_fields(access, &fields, hints & KEY_SHARE_HINT != 0),
+        0 if hints & KEY_SHARE_HINT != 0 => {
+            let table = hook
+                .get_tree_schema(cursor.get_table())
+                .map_err(report_access_error)?;
+            cursor.find_fields(access, &fields, Some(&table))
+        }
+        0 => cursor.find_fields(access, &fields, None),
         _ if hints & SEEK_EQUAL_HINT != 0 => cursor.start_equality_scan(access, &fields, direction),
         _ => cursor.seek_bound(access, &fields, direction).map(drop),
     })

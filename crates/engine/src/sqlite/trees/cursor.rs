@@ -5,10 +5,11 @@ use std::cmp::Ordering;
 use std::ffi::c_int;
 
 use bytes::Bytes;
-use rusqlite::ffi::SQLITE_LOCKED;
+use rusqlite::ffi::{SQLITE_CORRUPT, SQLITE_LOCKED};
 use tenure_protocol::SqlError;
 use tenure_transaction::{
-    Direction, FieldSet, Key, KeyRange, MergingCursor, Position, RowWrite, Scan, TreeWrites,
+    Direction, FieldSet, Key, KeyRange, KeyValue, MergingCursor, Position, RecordFields, RowWrite,
+    Scan, TreeId, TreeSchema, TreeWrites,
 };
 
 use super::filter::CursorFilter;
@@ -45,6 +46,10 @@ impl TreeCursor {
 
     pub fn get_position(&self) -> &Position {
         self.merged.get_position()
+    }
+
+    pub fn get_table(&self) -> TreeId {
+        self.stored.schema.table
     }
 
     pub fn count_key_fields(&self) -> usize {
@@ -150,7 +155,8 @@ impl TreeCursor {
         let key = Key::from_rowid(rowid);
         let stored_order = self.stored.seek_entry(&key, &[])?;
         self.move_to_key(access, &key, stored_order);
-        self.finish_lookup(access, &key, is_parent_lookup)
+        let table = is_parent_lookup.then(|| self.stored.schema.clone());
+        self.finish_lookup(access, &key, table.as_deref())
     }
 
     /// Moves to an entry that starts with `fields`, if there is one.
@@ -158,20 +164,20 @@ impl TreeCursor {
         &mut self,
         access: &dyn TreeAccess,
         fields: &SearchFields,
-        is_parent_lookup: bool,
+        parent_table: Option<&TreeSchema>,
     ) -> CodeResult<()> {
         if fields.count == self.count_key_fields() {
             self.clear(access);
             let key = self.stored.encode_search_key(fields);
             let stored_order = self.stored.seek_fields(fields, Ordering::Equal)?;
             self.move_to_key(access, &key, stored_order);
-            return self.finish_lookup(access, &key, is_parent_lookup);
+            return self.finish_lookup(access, &key, parent_table);
         }
         self.start_equality_scan(access, fields, Direction::Forward)?;
         self.scan = None;
         // The statement can continue a longer scan from here.
         let key = std::mem::take(&mut self.prefix);
-        self.finish_lookup(access, &key, is_parent_lookup)
+        self.finish_lookup(access, &key, parent_table)
     }
 
     /// A parent's lock protects its key, and the child depends on no other column.
@@ -179,10 +185,10 @@ impl TreeCursor {
         &mut self,
         access: &dyn TreeAccess,
         key: &Key,
-        is_parent_lookup: bool,
+        parent_table: Option<&TreeSchema>,
     ) -> CodeResult<()> {
-        if is_parent_lookup && self.merged.has_entry() {
-            return self.lock_entry(access, KeyLookup::ForeignKeyParent);
+        if let Some(table) = parent_table.filter(|_| self.merged.has_entry()) {
+            return self.lock_parent(access, table);
         }
         self.filter
             .record_read(access, self.stored.schema.id, KeyRange::with_prefix(key));
@@ -236,11 +242,38 @@ impl TreeCursor {
     }
 
     pub fn lock_entry(&mut self, access: &dyn TreeAccess, lookup: KeyLookup) -> CodeResult<()> {
-        let (entry, schema) = (self.copy_entry()?, &self.stored.schema);
-        match entry.and_then(|(key, record)| schema.find_lock_key(&key, &record)) {
+        // A row's record can be large, and its key is its lock key.
+        let key = match self.stored.schema.id == self.stored.schema.table {
+            true if !self.merged.has_entry() => None,
+            true => self.merged.read_key(&mut self.stored)?,
+            false => (self.copy_entry()?)
+                .and_then(|(key, record)| self.stored.schema.find_lock_key(&key, &record)),
+        };
+        let schema = &self.stored.schema;
+        match key {
             Some(key) => (access.lock_found_key(schema, key, lookup)).map_err(report_access_error),
             None => Ok(()),
         }
+    }
+
+    /// Locks the row of the entry, as locking clauses and updates do. For a secondary index of a table
+    /// without rowids, the statement itself seeks that row.
+    fn lock_parent(&mut self, access: &dyn TreeAccess, table: &TreeSchema) -> CodeResult<()> {
+        let lookup = KeyLookup::ForeignKeyParent;
+        if table.id == self.stored.schema.id {
+            return self.lock_entry(access, lookup);
+        }
+        let (key, record) = self.copy_entry()?.ok_or(SQLITE_CORRUPT)?;
+        if table.has_rowid_keys() {
+            let Some(KeyValue::Integer(rowid)) = RecordFields::new(&record).last() else {
+                return Err(SQLITE_CORRUPT);
+            };
+            (access.lock_found_key(table, Key::from_rowid(rowid), lookup))
+                .map_err(report_access_error)?;
+        }
+        let index = &self.stored.schema;
+        let key = index.find_lock_key(&key, &record).ok_or(SQLITE_CORRUPT)?;
+        (access.check_parent_key(index.id, &key)).map_err(report_access_error)
     }
 
     /// `rowid` counts only in a rowid table. The seek also brings the entry's page into the cache, so the

@@ -60,6 +60,7 @@ pub enum CursorOperation {
     LargestRowid,
     Delete,
     CheckDuplicate,
+    LockKeyChange,
     ReportReads,
 }
 

@@ -32,6 +32,8 @@ pub const SCHEMA_TREE: TreeId = TreeId(1);
 pub enum KeyLookup {
     Uniqueness,
     ForeignKeyParent,
+    /// An update is about to change a unique key of the row.
+    KeyChange,
 }
 
 impl KeyLookup {
@@ -39,6 +41,7 @@ impl KeyLookup {
         match self {
             Self::Uniqueness => LockMode::DuplicateCheck,
             Self::ForeignKeyParent => LockMode::KeyShare,
+            Self::KeyChange => LockMode::Delete,
         }
     }
 }
@@ -76,6 +79,12 @@ pub trait TreeAccess {
             SqlState::INTERNAL_ERROR,
             "this statement cannot lock rows",
         ))
+    }
+
+    /// Follows the key-share lock on a parent that was found by `key` in the unique index `tree`. A commit
+    /// after the snapshot may have changed that key without deleting the row.
+    fn check_parent_key(&self, _tree: TreeId, _key: &Key) -> Result<(), SqlError> {
+        Ok(())
     }
 
     /// Adds `write` to the buffer.

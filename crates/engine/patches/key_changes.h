@@ -1,0 +1,56 @@
+/* Tests at run time whether an UPDATE changes a key of its row. See 320-key-changes.patch. */
+
+/* The row that sqlite3Update() is about to write. */
+typedef struct UpdatedRow {
+  Table *pTab;
+  int iCursor;     /* Points to the old row */
+  int *aChange;    /* Negative for each column that the statement does not assign */
+  int regOldRowid;
+  int regNewRowid; /* The new columns follow it */
+} UpdatedRow;
+
+/* Jumps to lblChanged if the update changes a key column of pIndex. */
+static void codeIndexChangeTest(Parse *pParse, UpdatedRow *pRow, Index *pIndex, int lblChanged){
+  Vdbe *v = pParse->pVdbe;
+  for(int i=0; i<pIndex->nKeyCol; i++){
+    int iCol = pIndex->aiColumn[i];
+    if( iCol<0 || iCol==pRow->pTab->iPKey || pRow->aChange[iCol]<0 ) continue;
+    int regOld = ++pParse->nMem;
+    int regNew = pRow->regNewRowid + 1 + sqlite3TableColumnToStorage(pRow->pTab, iCol);
+    sqlite3ExprCodeGetColumnOfTable(v, pRow->pTab, pRow->iCursor, iCol, regOld);
+    sqlite3VdbeAddOp3(v, OP_Ne, regOld, lblChanged, regNew);
+    sqlite3VdbeChangeP5(v, SQLITE_NULLEQ);
+  }
+}
+
+/* Locks the row as its deletion would, if the update changes a key that a foreign key could reference. */
+static void codeKeyChangeLock(Parse *pParse, UpdatedRow *pRow){
+  Vdbe *v = pParse->pVdbe;
+  int addrStart = sqlite3VdbeCurrentAddr(v), lblChanged = sqlite3VdbeMakeLabel(pParse);
+  for(Index *pIndex=pRow->pTab->pIndex; pIndex; pIndex=pIndex->pNext){
+    if( IsUniqueIndex(pIndex) && !pIndex->pPartIdxWhere && !pIndex->aColExpr ){
+      codeIndexChangeTest(pParse, pRow, pIndex, lblChanged);
+    }
+  }
+  if( sqlite3VdbeCurrentAddr(v)==addrStart ) return;
+  int addrUnchanged = sqlite3VdbeAddOp0(v, OP_Goto);
+  sqlite3VdbeResolveLabel(v, lblChanged);
+  sqlite3VdbeAddOp3(v, OP_CursorLock, pRow->iCursor, 0, 1);
+  sqlite3VdbeJumpHere(v, addrUnchanged);
+}
+
+/* Precedes the OP_Delete of an update that assigns the rowid or the primary key, and skips it unless
+** that changes. */
+static void codeUnmovedRowTest(Parse *pParse, UpdatedRow *pRow){
+  Vdbe *v = pParse->pVdbe;
+  int lblMoved = sqlite3VdbeMakeLabel(pParse);
+  if( HasRowid(pRow->pTab) ){
+    sqlite3VdbeAddOp3(v, OP_Ne, pRow->regOldRowid, lblMoved, pRow->regNewRowid);
+  }else{
+    codeIndexChangeTest(pParse, pRow, sqlite3PrimaryKeyIndex(pRow->pTab), lblMoved);
+  }
+  sqlite3VdbeAddOp3(v, OP_Delete, pRow->iCursor, OPFLAG_ISUPDATE|OPFLAG_ISNOOP, pRow->regNewRowid);
+  sqlite3VdbeAppendP4(v, pRow->pTab, P4_TABLE);
+  sqlite3VdbeGoto(v, sqlite3VdbeCurrentAddr(v)+2);
+  sqlite3VdbeResolveLabel(v, lblMoved);
+}
