@@ -1,6 +1,5 @@
 //! Generated text lets SQLite use the same indexes as text that was written for it.
 
-use tenure_sql::{Comparison, Operand, Value, oid};
 
 use crate::database::{Database, check_cases};
 
