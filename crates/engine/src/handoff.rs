@@ -226,7 +226,12 @@ impl Database {
                     return;
                 }
                 let _ = connection
-                    .prepare_plan(&task, &statement.sql, &statement.parameter_types)
+                    .prepare_plan(
+                        &task,
+                        &statement.sql,
+                        &statement.parameter_types,
+                        &Default::default(),
+                    )
                     .await;
             }
             if connection.release_snapshot().is_ok() {

@@ -7,7 +7,7 @@
 use std::collections::VecDeque;
 use std::rc::Rc;
 
-use tenure_protocol::statement::{Column, Execution, Format, TypeOid};
+use tenure_protocol::statement::{Column, Execution, Format, Settings, TypeOid};
 use tenure_protocol::{SqlError, SqlState};
 use tenure_sql::{
     CopyRow, Environment, Literals, ParameterSource, RowWriter, Value, decode_parameter, oid,
@@ -37,6 +37,7 @@ pub struct RunningPlan {
     plan: Rc<Plan>,
     columns: Rc<[Column]>,
     result_formats: Vec<Format>,
+    settings: Settings,
     /// Rows that were read ahead to choose the types.
     sample: VecDeque<Vec<Value<'static>>>,
     /// How the statement ended, if it did while it was sampled.
@@ -130,6 +131,10 @@ impl Plan {
 }
 
 /// Drivers prepare a statement again when they see this error's routine.
+fn apply_settings(settings: &Settings) {
+    with_current_task(|task| task.settings.replace(settings.clone()));
+}
+
 fn create_stale_plan_error(message: &str) -> SqlError {
     let mut error = SqlError::new(SqlState::FEATURE_NOT_SUPPORTED, message);
     error.routine = Some("RevalidateCachedQuery".into());
@@ -156,6 +161,7 @@ impl RunningPlan {
 
     pub(super) fn bind_plan(plan: Rc<Plan>, execution: &Execution) -> Result<Self, SqlError> {
         plan.check_clock_literal(execution)?;
+        apply_settings(&execution.settings);
         let clauses = &plan.translation.locks.clauses;
         if !clauses.is_empty() {
             with_current_task(|task| {
@@ -169,6 +175,7 @@ impl RunningPlan {
         plan.is_running.set(true);
         let running_plan = Self {
             columns: plan.columns.clone(),
+            settings: execution.settings.clone(),
             result_formats: if plan.columns.is_empty() {
                 Vec::new()
             } else {
@@ -318,6 +325,7 @@ impl RunningPlan {
         row_count: &mut u64,
         max_row_count: u64,
     ) -> Result<Progress, SqlError> {
+        apply_settings(&self.settings);
         let Some(statement) = &self.plan.statement else {
             return Ok(Progress::Done);
         };

@@ -26,6 +26,7 @@ impl Connection {
                     cache.insert(
                         &statement.sql,
                         &statement.parameter_types,
+                        &tenure_sql::SearchPath::DEFAULT,
                         translation.into(),
                     );
                 }

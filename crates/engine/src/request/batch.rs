@@ -132,8 +132,12 @@ fn find_batchable_plan(
     state: &SessionState,
     execution: &Execution,
 ) -> Option<Rc<Plan>> {
-    let plan =
-        connection.find_cached_plan(state.pragmas, &execution.sql, &execution.parameter_types)?;
+    let plan = connection.find_cached_plan(
+        state.pragmas,
+        &execution.sql,
+        &execution.parameter_types,
+        &execution.settings,
+    )?;
     let exclusion_count = &plan.batch_exclusion_count;
     let is_excluded = exclusion_count.replace(exclusion_count.get().saturating_sub(1)) > 0;
     (!is_excluded && plan.is_plain_statement() && plan.check_execution(execution).is_ok())

@@ -334,8 +334,13 @@ async fn restart_query(
     let connection = scope
         .open_portal_connection(&query.snapshot, query.definition.is_private, own_connection)
         .await?;
-    let plan = (connection.prepare_plan(&context.task, &execution.sql, &execution.parameter_types))
-        .await?;
+    let plan = (connection.prepare_plan(
+        &context.task,
+        &execution.sql,
+        &execution.parameter_types,
+        &execution.settings,
+    ))
+    .await?;
     plan.check_execution(&execution)?;
     query.definition.inputs.rewind();
     let skipped_count = query.definition.produced_row_count;

@@ -43,7 +43,12 @@ async fn run_recheck_query(
         .open_portal_connection(&snapshot, definition.is_private, own_connection)
         .await?;
     let plan = connection
-        .prepare_plan(task, &execution.sql, &execution.parameter_types)
+        .prepare_plan(
+            task,
+            &execution.sql,
+            &execution.parameter_types,
+            &execution.settings,
+        )
         .await?;
     let options = AccessOptions {
         snapshot_lsn: snapshot.get_version().lsn,

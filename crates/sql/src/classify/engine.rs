@@ -9,7 +9,7 @@ use crate::lexer::Token;
 use crate::set_value::SET_VALUE_FUNCTION;
 
 /// The keyword, the tag and whether the command can write. The most frequent commands come first.
-const COMMANDS: [(&str, CommandTag, bool); 15] = [
+const COMMANDS: [(&str, CommandTag, bool); 16] = [
     ("SELECT", CommandTag::SELECT, false),
     ("INSERT", CommandTag::INSERT, true),
     ("UPDATE", CommandTag::UPDATE, true),
@@ -24,10 +24,11 @@ const COMMANDS: [(&str, CommandTag, bool); 15] = [
     ("ANALYZE", CommandTag("ANALYZE"), true),
     ("REINDEX", CommandTag("REINDEX"), true),
     ("LOCK", CommandTag("LOCK TABLE"), false),
+    ("COMMENT", CommandTag("COMMENT"), true),
     ("TRUNCATE", CommandTag("TRUNCATE TABLE"), true),
 ];
 
-const SCHEMA_COMMANDS: [&str; 16] = [
+const SCHEMA_COMMANDS: [&str; 18] = [
     "CREATE TABLE",
     "CREATE INDEX",
     "CREATE VIEW",
@@ -44,6 +45,8 @@ const SCHEMA_COMMANDS: [&str; 16] = [
     "CREATE SEQUENCE",
     "ALTER SEQUENCE",
     "DROP SEQUENCE",
+    "CREATE EXTENSION",
+    "DROP EXTENSION",
 ];
 
 /// Commands that PostgreSQL or SQLite has, each group with its alternative.
@@ -60,7 +63,7 @@ const UNSUPPORTED_COMMANDS: [(&[&str], &str); 6] = [
         "A session can reach only its own database.",
     ),
     (
-        &["COMMENT", "CLUSTER", "CHECKPOINT", "REFRESH"],
+        &["CLUSTER", "CHECKPOINT", "REFRESH"],
         "Remove the statement.",
     ),
 ];
