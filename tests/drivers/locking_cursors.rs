@@ -44,8 +44,7 @@ async fn nowait_fails_the_first_fetch() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "statement 0: FETCH ALL FROM c")]
-async fn known_issue_cursor_on_locked_rows_sees_no_later_insert() {
+async fn cursor_on_locked_rows_sees_no_later_insert() {
     let (_cluster, client, holder) = declare_on_locked_row("FOR UPDATE").await;
     assert_outcomes(&holder, &[("INSERT INTO items (n) VALUES (2); COMMIT", "")]).await;
     assert_outcomes(&client, &[("FETCH ALL FROM c", "1")]).await;
@@ -106,8 +105,7 @@ async fn declaration_waits_for_an_exclusive_transaction() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "statement 3: FETCH ALL FROM c")]
-async fn known_issue_locking_cursor_skips_a_row_that_its_transaction_deletes() {
+async fn locking_cursor_skips_a_row_that_its_transaction_deletes() {
     let (cluster, database) = start_shop().await;
     let script = [
         ("INSERT INTO items (n) VALUES (1), (2)", ""),

@@ -15,6 +15,10 @@ use crate::memory::{MemoryAccount, Reservation};
 
 /// A session with fewer locks is never refused for their memory.
 const MIN_CHECKED_LOCK_COUNT: usize = 128;
+/// For one transaction.
+const MAX_LOCK_COUNT: usize = 300_000;
+/// The same while the database or its node is short of memory.
+const MAX_SMALL_LOCK_COUNT: usize = 1000;
 /// The bound on the commit index while the database or its node is short of memory.
 const MAX_SMALL_COMMIT_INDEX_SIZE: usize = 1 << 20;
 
@@ -101,6 +105,13 @@ impl Locks {
 
     pub fn count_locks_of(&self, session: SessionId) -> usize {
         self.get_table().count_locks_of(session)
+    }
+
+    /// Returns whether `session` should lock the database instead of further rows.
+    pub fn has_too_many_locks(&self, session: SessionId) -> bool {
+        let lock_count = self.count_locks_of(session);
+        lock_count >= MAX_LOCK_COUNT
+            || lock_count >= MAX_SMALL_LOCK_COUNT && !self.account.has_spare_memory()
     }
 
     /// Fails if `session` has many locks, and the node has no memory for more.

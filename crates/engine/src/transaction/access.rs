@@ -19,9 +19,6 @@ use crate::task::{Task, create_stop_error};
 
 /// The cost of a lock and a buffer entry, in the unit of [`record_work`].
 const WRITE_COST: usize = 2048;
-/// A transaction whose locking clauses need more locks becomes exclusive.
-const MAX_LOCK_COUNT: usize = 300_000;
-const MAX_LOOKUP_COUNT: usize = 16;
 
 /// Why an attempt of a statement must be undone, and what precedes the next one.
 pub enum Restart {
@@ -126,6 +123,14 @@ impl<'a> StatementAccess<'a> {
         create_stop_error()
     }
 
+    /// Page writes need no locks, and less memory for each row.
+    fn handle_memory_error(&self, error: SqlError) -> SqlError {
+        match self.options.can_restart && self.is_buffered() {
+            true => self.stop_for(Restart::PageWrites { is_oversized: true }),
+            false => error,
+        }
+    }
+
     /// A short attempt ends, and waits without its connection. A long one would otherwise repeat its work
     /// for each lock that it meets.
     fn wait_for_lock(&self, request: LockRequest) -> Result<(), SqlError> {
@@ -149,6 +154,23 @@ impl<'a> StatementAccess<'a> {
         }
     }
 
+    /// Returns whether `REPEATABLE READ` has met a changed row, so that no wait could help.
+    fn must_fail_at(&self, tree: TreeId, key: &Key, mode: LockMode) -> bool {
+        let mode = match mode {
+            LockMode::Insert | LockMode::DuplicateCheck => return false,
+            LockMode::Delete => LockMode::Write,
+            _ => mode,
+        };
+        self.options.isolation == IsolationLevel::RepeatableRead
+            && !self.options.can_refresh
+            && self.task.context.locks.commits.borrow().is_stale(
+                tree,
+                key,
+                mode,
+                self.options.snapshot_lsn,
+            )
+    }
+
     /// Returns whether a commit after the snapshot conflicts with the lock.
     fn acquire_key_lock(
         &self,
@@ -158,16 +180,12 @@ impl<'a> StatementAccess<'a> {
     ) -> Result<bool, SqlError> {
         let locks = &self.task.context.locks;
         let request = LockRequest::for_key(tree.table, tree.id, key.clone(), mode);
-        if !locks.try_acquire(self.session, &request) {
+        if !locks.try_acquire(self.session, &request) && !self.must_fail_at(tree.id, &key, mode) {
             self.wait_for_lock(request)?;
         }
-        match locks.check_memory(self.session) {
-            // Page writes need no locks.
-            Err(_) if self.options.can_restart && self.is_buffered() => {
-                return Err(self.stop_for(Restart::PageWrites { is_oversized: true }));
-            }
-            result => result?,
-        }
+        locks
+            .check_memory(self.session)
+            .map_err(|error| self.handle_memory_error(error))?;
         // A duplicate is none if a later commit has deleted it.
         let mode = if mode == LockMode::DuplicateCheck {
             LockMode::KeyShare
@@ -305,11 +323,10 @@ impl TreeAccess for StatementAccess<'_> {
         let request = LockRequest::for_key(tree, tree, row.key.clone(), mode);
         match row.lock.wait_policy {
             _ if self.has_later_write(tree, &row.key) => return Ok(ClauseOutcome::Skipped),
-            _ if locks.is_only_writer(session) => {}
+            _ if locks.is_only_writer(session) || self.must_fail_at(tree, &row.key, mode) => {}
             _ if self.options.can_restart
                 && !locks.holds_database_lock(session, true)
-                && (locks.count_locks_of(session) >= MAX_LOCK_COUNT
-                    || locks.check_memory(session).is_err()) =>
+                && locks.has_too_many_locks(session) =>
             {
                 return Err(self.stop_for(Restart::Exclusive));
             }
@@ -374,7 +391,8 @@ impl TreeAccess for StatementAccess<'_> {
             }));
         }
         record_work(WRITE_COST + record.len())?;
-        self.reserve_buffer(size)?;
+        self.reserve_buffer(size)
+            .map_err(|error| self.handle_memory_error(error))?;
         if let Some(key) = tree.find_lock_key(&write.key, record) {
             let is_own_key =
                 |read: &Read| read.tree == tree.id && read.range.get_prefix() == Some(&key);

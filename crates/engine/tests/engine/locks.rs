@@ -182,7 +182,7 @@ async fn row_that_changes_while_its_statement_waits_for_a_page_is_read_again() {
             "BEGIN;; UPDATE job SET state = (SELECT value FROM owner WHERE id = 900) WHERE id = 1 RETURNING priority"
         ));
         assert_blocked(write.as_mut()).await;
-        other.timeouts.statement_ms = 10_000;
+        other.timeouts.lock_ms = 1;
         other.query(increment).await;
         fixture.storage.are_fetches_paused.send_replace(false);
         assert_eq!(write.await, ["12"]);
