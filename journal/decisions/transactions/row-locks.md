@@ -1,5 +1,7 @@
 # Locks on rows instead of the database
 
+Superseded by [lock-table.md](lock-table.md).
+
 ## Problem
 
 `FOR UPDATE`, and any read of another row after a write, took the database's write lock across the client's round
