@@ -7,6 +7,8 @@ use std::ops::RangeInclusive;
 use super::workload::MAX_KEY;
 
 const ALL_KEYS: RangeInclusive<u32> = 0..=u32::MAX;
+/// Any two writes to one of these can meet at a row: in a shadow table, or by an id that a query chose.
+const SHARED_ROW_TABLES: [&str; 3] = ["area", "document", "label"];
 /// Each is the start of a statement, and a table that its trigger or foreign key writes.
 const SIDE_EFFECTS: [(&str, &str); 3] = [
     ("UPDATE setting", "audit"),
@@ -18,16 +20,17 @@ const SIDE_EFFECTS: [(&str, &str); 3] = [
 enum Target {
     Schema,
     Rows(String, RangeInclusive<u32>),
-    Inserts(String),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 enum Mode {
     Shared,
     Exclusive,
-    /// Exclusive, except to `NOWAIT` and `SKIP LOCKED`. Its waiter gives up in a deadlock.
+    /// A read after a write. It never makes `NOWAIT` fail or `SKIP LOCKED` skip, and causes no `40P01`.
+    Read,
+    /// The same before the first write. Its waiter gives up in a deadlock.
     Predicted,
-    /// A commit's wait for the locks that cover one of its writes.
+    /// A write's wait for the reads that cover it.
     Write,
 }
 
@@ -39,8 +42,8 @@ struct Lock(Target, Mode);
 pub struct Findings {
     /// Another session has held or awaited a conflicting lock on one of its rows.
     pub has_met_locked_row: bool,
-    /// Its wait has been the last of a cycle in which all are locking clauses.
-    pub has_closed_clause_cycle: bool,
+    /// It has been in a cycle in which no lock is that of a read.
+    pub was_in_required_cycle: bool,
     pub was_in_cycle: bool,
 }
 
@@ -52,7 +55,6 @@ struct Session {
     schema_modes: Vec<Mode>,
     /// Those of its running statement, which holds all but the one that it awaits.
     requested_locks: Vec<Lock>,
-    is_in_locking_clause: bool,
     writes: Vec<Lock>,
     findings: Findings,
 }
@@ -68,14 +70,25 @@ pub struct Footprint {
 pub struct LockModel(BTreeMap<u64, Session>);
 
 impl Lock {
+    fn is_required(&self) -> bool {
+        matches!(self.1, Mode::Shared | Mode::Exclusive)
+    }
+
     fn waits_for(&self, held: &Self) -> bool {
-        match (self, held) {
-            (_, Self(_, Mode::Write)) | (Self(_, Mode::Predicted), _) => false,
-            (Self(Target::Rows(table, keys), Mode::Write), Self(Target::Rows(other, range), _)) => {
+        let overlaps = match (&self.0, &held.0) {
+            (Target::Rows(table, keys), Target::Rows(other, range)) => {
                 table == other && keys.start() <= range.end() && range.start() <= keys.end()
             }
-            _ => self.0 == held.0 && (self.1, held.1) != (Mode::Shared, Mode::Shared),
-        }
+            (target, other) => target == other,
+        };
+        overlaps
+            && match (self.1, held.1) {
+                (Mode::Predicted, _) | (Mode::Shared, Mode::Shared) => false,
+                (Mode::Write, mode) | (mode, Mode::Write) => {
+                    matches!(mode, Mode::Read | Mode::Predicted)
+                }
+                _ => true,
+            }
     }
 }
 
@@ -89,7 +102,6 @@ impl LockModel {
     /// If `writes_exclusively`, the session's first write or locking clause makes it exclusive.
     pub fn start_statement(&mut self, id: u64, sql: &str, writes_exclusively: bool) {
         let session = self.0.entry(id).or_default();
-        session.is_in_locking_clause = sql.contains(" FOR ");
         session.requested_locks = session.derive_locks(sql, writes_exclusively);
         for id in Vec::from_iter(self.0.keys().copied()) {
             self.0.get_mut(&id).unwrap().findings.has_met_locked_row |= self.meets_locked_row(id);
@@ -99,16 +111,20 @@ impl LockModel {
     /// Records each cycle that the statement of `id` can close by running now. Every other session in
     /// it must actually be blocked.
     pub fn record_cycles(&mut self, id: u64, is_blocked: impl Fn(u64) -> bool) {
-        let mut cycles = Vec::new();
-        for request in self.0[&id].iter_missing_locks() {
-            self.collect_cycles(&mut vec![(id, request)], &is_blocked, &mut cycles);
-        }
-        for cycle in cycles {
-            let is_of_clauses = cycle.iter().all(|id| self.0[id].is_in_locking_clause);
-            for member in cycle {
+        for is_required in [false, true] {
+            let mut cycles = Vec::new();
+            for request in self.0[&id].iter_missing_locks() {
+                self.collect_cycles(
+                    &mut vec![(id, request)],
+                    is_required,
+                    &is_blocked,
+                    &mut cycles,
+                );
+            }
+            for member in cycles.into_iter().flatten() {
                 let findings = &mut self.0.get_mut(&member).unwrap().findings;
                 findings.was_in_cycle = true;
-                findings.has_closed_clause_cycle |= is_of_clauses && member == id;
+                findings.was_in_required_cycle |= is_required;
             }
         }
     }
@@ -134,9 +150,10 @@ impl LockModel {
         let others = self.0.iter().filter(|(other, _)| **other != id);
         let mut locks = others.flat_map(|(_, it)| it.held_locks.iter().chain(&it.requested_locks));
         locks.any(|lock| {
-            matches!(lock, Lock(Target::Rows(..), mode) if *mode != Mode::Predicted)
+            lock.is_required()
+                && lock.0 != Target::Schema
                 && (self.0[&id].requested_locks.iter())
-                    .any(|request| request.waits_for(lock) || lock.waits_for(request))
+                    .any(|request| request.is_required() && request.waits_for(lock))
         })
     }
 
@@ -144,15 +161,20 @@ impl LockModel {
     fn collect_cycles<'a>(
         &'a self,
         path: &mut Vec<(u64, &'a Lock)>,
+        is_required: bool,
         is_blocked: &dyn Fn(u64) -> bool,
         cycles: &mut Vec<Vec<u64>>,
     ) {
         let (waiter, request) = path[path.len() - 1];
         let is_awaited = |(id, awaited): (u64, &Lock)| {
-            let granted = (self.0[&id].requested_locks.iter()).filter(|it| it.0 != awaited.0);
+            let granted = (self.0[&id].requested_locks.iter()).filter(|it| *it != awaited);
             // The schema's lock precedes all others.
             let granted = granted.filter(|_| awaited.0 != Target::Schema);
-            id != waiter && (granted.chain(&self.0[&id].held_locks)).any(|it| request.waits_for(it))
+            id != waiter
+                && (granted.chain(&self.0[&id].held_locks)).any(|it| {
+                    request.waits_for(it)
+                        && (!is_required || request.is_required() && it.is_required())
+                })
         };
         if is_awaited(path[0]) {
             cycles.push(path.iter().map(|(id, _)| *id).collect());
@@ -161,7 +183,7 @@ impl LockModel {
             for lock in session.iter_missing_locks() {
                 if path.iter().all(|(other, _)| *other != id) && is_awaited((id, lock)) {
                     path.push((id, lock));
-                    self.collect_cycles(path, is_blocked, cycles);
+                    self.collect_cycles(path, is_required, is_blocked, cycles);
                     path.pop();
                 }
             }
@@ -170,11 +192,10 @@ impl LockModel {
 }
 
 impl Session {
-    /// An exclusive transaction needs no further lock.
+    /// An exclusive transaction can overtake others, which then wait for the schema's lock again.
     fn iter_missing_locks(&self) -> impl Iterator<Item = &Lock> {
         let is_exclusive = self.schema_modes.contains(&Mode::Exclusive);
-        let is_held = |lock: &Lock| lock.0 == Target::Schema && self.schema_modes.contains(&lock.1);
-        (self.requested_locks.iter()).filter(move |lock| !is_exclusive && !is_held(lock))
+        (self.requested_locks.iter()).filter(move |lock| !is_exclusive || lock.0 != Target::Schema)
     }
 
     /// Returns the locks that `sql` may take, and records its writes.
@@ -191,16 +212,20 @@ impl Session {
         match keyword {
             "COMMIT" => {
                 let row_writes = self.writes.iter().filter(|it| it.0 != Target::Schema);
-                return row_writes.cloned().collect();
+                let schema_lock = has_written.then_some(Lock(Target::Schema, Mode::Shared));
+                return row_writes.cloned().chain(schema_lock).collect();
             }
             "BEGIN" if sql != keyword => add_locks(vec![Target::Schema], Mode::Exclusive),
             "ALTER" | "CREATE" | "DROP" => {
-                add_locks(vec![Target::Schema], Mode::Exclusive);
+                add_locks(
+                    vec![Target::Schema, Target::Rows("account".into(), ALL_KEYS)],
+                    Mode::Exclusive,
+                );
                 let change = Lock(Target::Schema, Mode::Write);
                 self.writes
                     .extend(sql.contains("account").then_some(change));
             }
-            "SELECT" if self.is_in_locking_clause => {
+            "SELECT" if sql.contains(" FOR ") => {
                 let mode = match sql.contains("FOR SHARE") {
                     true => Mode::Shared,
                     false => Mode::Exclusive,
@@ -208,45 +233,36 @@ impl Session {
                 let keys = parse_keys(sql).take_while(|key| *key <= MAX_KEY);
                 let rows = keys.map(|key| Target::Rows("account".into(), key..=key));
                 add_locks(vec![Target::Schema], schema_mode);
-                add_locks(rows.chain(list_read_targets(sql)).collect(), mode);
+                add_locks(rows.collect(), mode);
+                add_locks(list_read_targets(sql), Mode::Read);
             }
-            // The lock is exclusive if a write is predicted to follow.
-            "SELECT" | "WITH" if has_written => add_locks(list_read_targets(sql), Mode::Exclusive),
+            "SELECT" | "WITH" if has_written => add_locks(list_read_targets(sql), Mode::Read),
             "SELECT" => add_locks(list_read_targets(sql), Mode::Predicted),
             "INSERT" | "REPLACE" | "UPDATE" | "DELETE" => {
                 let targets = list_written_targets(sql);
                 (self.writes).extend(targets.iter().map(|it| Lock(it.clone(), Mode::Write)));
                 add_locks(vec![Target::Schema], schema_mode);
-                // Any write locks its rows if it has lately caused a conflict.
-                let is_locked =
-                    |it: &Target| !matches!(it, Target::Rows(_, keys) if *keys == ALL_KEYS);
-                add_locks(
-                    targets.into_iter().filter(is_locked).collect(),
-                    Mode::Exclusive,
-                );
+                add_locks(targets.clone(), Mode::Write);
+                let is_locked = |target: &Target| matches!(target, Target::Rows(table, keys) if *keys != ALL_KEYS || SHARED_ROW_TABLES.contains(&&**table));
+                let locked_targets = Vec::from_iter(targets.into_iter().filter(is_locked));
+                // A write that finds no row has read its key.
+                add_locks(locked_targets.clone(), Mode::Read);
+                add_locks(locked_targets, Mode::Exclusive);
+                if let Some(key) = find_word_after(sql, "', ").filter(|_| sql.contains("INTO note"))
+                {
+                    let key = key.parse().unwrap();
+                    add_locks(
+                        vec![Target::Rows("account".into(), key..=key)],
+                        Mode::Shared,
+                    );
+                }
                 if let Some((_, subquery)) = sql.split_once("SELECT ") {
                     let subquery = subquery.split(" WHERE ").next().unwrap();
-                    add_locks(list_read_targets(subquery), Mode::Exclusive);
+                    add_locks(list_read_targets(subquery), Mode::Read);
                 }
             }
             _ => {}
         }
-        // A result may show the ids of earlier inserts.
-        if keyword == "SELECT" || sql.contains(" RETURNING ") {
-            let targets = self.writes.iter().map(|write| write.0.clone());
-            let inserts = targets.filter(|target| matches!(target, Target::Inserts(_)));
-            add_locks(inserts.collect(), Mode::Exclusive);
-        }
-        // A read also locks the rows in its range that its transaction has written.
-        let is_read = |write: &&Lock| locks.iter().any(|lock| write.waits_for(lock));
-        let own_rows = self
-            .writes
-            .iter()
-            .filter(|write| matches!(write.0, Target::Rows(..)));
-        let own_rows = own_rows.filter(|_| sql.contains("SELECT ")).filter(is_read);
-        locks.extend(Vec::from_iter(
-            own_rows.map(|it| Lock(it.0.clone(), Mode::Exclusive)),
-        ));
         locks.dedup();
         locks
     }
@@ -287,16 +303,16 @@ fn list_read_targets(sql: &str) -> Vec<Target> {
 fn list_written_targets(sql: &str) -> Vec<Target> {
     let mut prefixes = ["INTO ", "UPDATE ", "FROM "].into_iter();
     let table = prefixes.find_map(|it| find_word_after(sql, it)).unwrap();
-    let mut targets = vec![Target::Rows(table.into(), parse_keys(sql))];
-    targets.extend(sql.contains("INTO ").then(|| Target::Inserts(table.into())));
-    for (_, table) in SIDE_EFFECTS.iter().filter(|it| sql.starts_with(it.0)) {
-        let table = table.to_string();
-        targets.extend([
-            Target::Inserts(table.clone()),
-            Target::Rows(table, ALL_KEYS),
-        ]);
-    }
-    targets
+    let keys = if SHARED_ROW_TABLES.contains(&table) {
+        ALL_KEYS
+    } else {
+        parse_keys(sql)
+    };
+    let side_effects = SIDE_EFFECTS.iter().filter(|it| sql.starts_with(it.0));
+    let other_targets = side_effects.map(|(_, table)| Target::Rows(table.to_string(), ALL_KEYS));
+    other_targets
+        .chain([Target::Rows(table.into(), keys)])
+        .collect()
 }
 
 #[test]
@@ -316,7 +332,7 @@ fn model_finds_a_cause_only_in_conflicting_locks() {
         [
             findings.has_met_locked_row,
             findings.was_in_cycle,
-            findings.has_closed_clause_cycle,
+            findings.was_in_required_cycle,
         ]
     };
     let [first, second, third] = ["#1 FOR UPDATE", "#2 FOR UPDATE", "#3 FOR UPDATE"];
@@ -324,7 +340,8 @@ fn model_finds_a_cause_only_in_conflicting_locks() {
     for (statements, expected) in [
         ([first, second, second, first], [true, true, true]),
         ([shared, shared, first, first], [true, true, true]),
-        ([first, second, index, first], [true, true, false]),
+        ([first, second, index, first], [true, true, true]),
+        ([first, second, "#2", first], [true, true, false]),
         ([first, second, third, first], [true, false, false]),
         ([first, second, third, third], [true, false, false]),
         ([shared, second, second, shared], [false, false, false]),
