@@ -19,7 +19,7 @@ pub use database_locks::Locks;
 pub use predictions::{Predictions, ReadContext};
 pub use reads::{ReadLockOutcome, ReadingStatement};
 pub use release_history::ReleaseHistory;
-pub use tenure_transaction::{AdvisoryKey, LockMode, LockPosition, LockRequest};
+pub use tenure_transaction::{AdvisoryKey, LockMode};
 pub use transfer::LocksImage;
 pub use waiter::LockWaiter;
 pub use write_lock::{WriteGuard, WriteLock};

@@ -19,6 +19,7 @@ use crate::task::{Task, create_stop_error};
 
 /// The cost of a lock and a buffer entry, in the unit of [`record_work`].
 const WRITE_COST: usize = 2048;
+const MAX_LOOKUP_COUNT: usize = 16;
 
 /// Why an attempt of a statement must be undone, and what precedes the next one.
 pub enum Restart {

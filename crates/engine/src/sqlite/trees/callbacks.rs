@@ -94,6 +94,7 @@ extern "C" fn tenure_operate_cursor(
     operation: CursorOperation,
     entry: &mut MergedEntry,
 ) -> c_int {
+    let hook = state.hook;
     update_entry(state, entry, |cursor, access| match operation {
         CursorOperation::First => cursor.rewind(access, Direction::Forward),
         CursorOperation::Last => cursor.rewind(access, Direction::Backward),
@@ -106,7 +107,12 @@ extern "C" fn tenure_operate_cursor(
         CursorOperation::TestEmpty => cursor.test_emptiness(access),
         CursorOperation::LargestRowid => cursor.peek_end(access, Direction::Backward),
         CursorOperation::Delete => cursor.delete_entry(access),
-        CursorOperation::CheckDuplicate => cursor.lock_entry(access, KeyLookup::Uniqueness),
+        CursorOperation::CheckDuplicate => {
+            let table = hook
+                .get_tree_schema(cursor.get_table())
+                .map_err(report_access_error)?;
+            cursor.lock_row(access, &table, KeyLookup::Uniqueness)
+        }
         CursorOperation::LockKeyChange => cursor.lock_entry(access, KeyLookup::KeyChange),
         CursorOperation::Clear => {
             cursor.clear(access);

@@ -188,7 +188,7 @@ impl TreeCursor {
         parent_table: Option<&TreeSchema>,
     ) -> CodeResult<()> {
         if let Some(table) = parent_table.filter(|_| self.merged.has_entry()) {
-            return self.lock_parent(access, table);
+            return self.lock_row(access, table, KeyLookup::ForeignKeyParent);
         }
         self.filter
             .record_read(access, self.stored.schema.id, KeyRange::with_prefix(key));
@@ -257,9 +257,13 @@ impl TreeCursor {
     }
 
     /// Locks the row of the entry, as locking clauses and updates do. For a secondary index of a table
-    /// without rowids, the statement itself seeks that row.
-    fn lock_parent(&mut self, access: &dyn TreeAccess, table: &TreeSchema) -> CodeResult<()> {
-        let lookup = KeyLookup::ForeignKeyParent;
+    /// without rowids, a parent lookup itself seeks that row.
+    pub fn lock_row(
+        &mut self,
+        access: &dyn TreeAccess,
+        table: &TreeSchema,
+        lookup: KeyLookup,
+    ) -> CodeResult<()> {
         if table.id == self.stored.schema.id {
             return self.lock_entry(access, lookup);
         }
@@ -273,7 +277,11 @@ impl TreeCursor {
         }
         let index = &self.stored.schema;
         let key = index.find_lock_key(&key, &record).ok_or(SQLITE_CORRUPT)?;
-        (access.check_parent_key(index.id, &key)).map_err(report_access_error)
+        match lookup {
+            KeyLookup::ForeignKeyParent => access.check_parent_key(index.id, &key),
+            _ => access.lock_found_key(index, key, lookup),
+        }
+        .map_err(report_access_error)
     }
 
     /// `rowid` counts only in a rowid table. The seek also brings the entry's page into the cache, so the
