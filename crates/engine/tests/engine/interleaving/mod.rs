@@ -205,7 +205,7 @@ impl Run {
                 }
                 // These depend on other sessions' locks, which plain SQLite does not have.
                 (_, Some(error)) if error.state == SqlState::DEADLOCK_DETECTED => {
-                    record_lock_failure("40P01", findings.has_closed_clause_cycle)
+                    record_lock_failure("40P01", findings.was_in_required_cycle)
                 }
                 (_, Some(error)) if error.state == SqlState::LOCK_NOT_AVAILABLE => {
                     let is_nowait = action.get_sql().ends_with("NOWAIT");
