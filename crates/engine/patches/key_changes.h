@@ -24,9 +24,10 @@ static void codeIndexChangeTest(Parse *pParse, UpdatedRow *pRow, Index *pIndex, 
 }
 
 /* Locks the row as its deletion would, if the update changes a key that a foreign key could reference. */
-static void codeKeyChangeLock(Parse *pParse, UpdatedRow *pRow){
+static void codeKeyChangeLock(Parse *pParse, UpdatedRow *pRow, int assignsRowid){
   Vdbe *v = pParse->pVdbe;
   int addrStart = sqlite3VdbeCurrentAddr(v), lblChanged = sqlite3VdbeMakeLabel(pParse);
+  if( assignsRowid ) sqlite3VdbeAddOp3(v, OP_Ne, pRow->regOldRowid, lblChanged, pRow->regNewRowid);
   for(Index *pIndex=pRow->pTab->pIndex; pIndex; pIndex=pIndex->pNext){
     if( IsUniqueIndex(pIndex) && !pIndex->pPartIdxWhere && !pIndex->aColExpr ){
       codeIndexChangeTest(pParse, pRow, pIndex, lblChanged);
@@ -35,6 +36,7 @@ static void codeKeyChangeLock(Parse *pParse, UpdatedRow *pRow){
   if( sqlite3VdbeCurrentAddr(v)==addrStart ) return;
   int addrUnchanged = sqlite3VdbeAddOp0(v, OP_Goto);
   sqlite3VdbeResolveLabel(v, lblChanged);
+  sqlite3VdbeAddOp1(v, OP_FinishSeek, pRow->iCursor);
   sqlite3VdbeAddOp3(v, OP_CursorLock, pRow->iCursor, 0, 1);
   sqlite3VdbeJumpHere(v, addrUnchanged);
 }

@@ -184,7 +184,8 @@ static SQLITE_INLINE int hookedTableMoveto(BtCursor *pCur, i64 iRowid, int bias,
   int rc;
   if( pCur->pMerged==0 ) return checkParent(pCur, sqlite3BtreeTableMoveto(pCur, iRowid, bias, pRes), pRes);
   rc = acceptEntry(pCur, tenure_seek_rowid(pCur->pMerged->pState, iRowid, pCur->hints, &pCur->pMerged->entry));
-  *pRes = pCur->eState==CURSOR_VALID ? 0 : -1;
+  /* OP_NotExists ignores an error unless the row exists. */
+  *pRes = rc || pCur->eState==CURSOR_VALID ? 0 : -1;
   return rc;
 }
 

@@ -1,4 +1,4 @@
-//! A commit stores what its client did, whichever of its statements have run again.
+//! A commit stores what its client did, whatever happens between its statements.
 
 use std::pin::pin;
 
@@ -17,7 +17,7 @@ const JOB_TABLE: &str = "CREATE TABLE job(name text PRIMARY KEY, state text, pri
      INSERT INTO job VALUES ('old', 'done', 0)";
 
 #[tokio::test]
-async fn rebuilt_update_changes_the_row_that_its_client_read() {
+async fn moved_update_changes_the_row_that_its_client_read() {
     let format_update = |owner| {
         format!(
             "UPDATE coupon SET owner = '{owner}' WHERE id =
@@ -41,7 +41,7 @@ async fn rebuilt_update_changes_the_row_that_its_client_read() {
 }
 
 #[tokio::test]
-async fn rebuilt_insert_keeps_the_id_that_its_client_read() {
+async fn insert_keeps_the_id_that_its_client_read() {
     for uses_handoff in [true, false] {
         let fixture = Fixture::create(
             "CREATE TABLE orders(id serial PRIMARY KEY, customer text);;
@@ -62,33 +62,31 @@ async fn rebuilt_insert_keeps_the_id_that_its_client_read() {
         if uses_handoff {
             hand_off(&fixture, [&mut first, &mut second]);
         }
-        // A result of this size makes the engine undo the statement, and with it the cursor.
         let sql = "INSERT INTO attachment VALUES (zeroblob(300000)), (zeroblob(1)) RETURNING *";
         first.query(sql).await;
         second.query("ROLLBACK").await;
-        match first.try_query(&format!("COMMIT;; {select_id}")).await {
-            Ok(ids) => assert_eq!(ids, ["1"]),
-            Err(error) => assert_eq!(error.state, SqlState::SERIALIZATION_FAILURE),
-        }
+        assert_eq!(first.query(&format!("COMMIT;; {select_id}")).await, ["1"]);
     }
 }
 
 #[tokio::test]
-async fn rebuild_that_writes_other_values_fails_the_transaction() {
+async fn handoff_does_not_compute_a_written_value_again() {
     let fixture = create_fixture(ConcurrencyControl::Hybrid).await;
     let [mut client] = fixture.connect();
     let sql =
         "BEGIN;; INSERT INTO event(body) VALUES (current_database());; SELECT body FROM event";
-    client.query(sql).await;
+    let expected = client.query(sql).await;
     open_cursor(&mut client, "SELECT id FROM account").await;
     fetch_row(&mut client).await;
-    // No log records the name, so it stands in for any input that a replay cannot repeat.
     hand_off(&fixture, [&mut client]).set_name("other");
-    (client.expect_error("SELECT 1", SqlState::SERIALIZATION_FAILURE)).await;
+    assert_eq!(
+        client.query("COMMIT;; SELECT body FROM event").await,
+        expected
+    );
 }
 
 #[tokio::test]
-async fn skip_locked_keeps_its_row_when_a_replay_renumbers_the_inserts() {
+async fn skip_locked_keeps_its_row_beside_other_writes_to_its_table() {
     for end in ["COMMIT", "CREATE TABLE other(x);; COMMIT"] {
         for (direction, concurrent_write, expected) in [
             ("ASC", "DELETE FROM job WHERE name = 'old'", "b"),
@@ -166,7 +164,7 @@ async fn update_to_the_value_of_the_snapshot_overwrites_a_later_commit() {
 }
 
 #[tokio::test]
-async fn replay_keeps_the_time_zones_of_each_statement_and_of_its_request() {
+async fn restarted_write_keeps_the_time_zone_of_its_statement() {
     let fixture = Fixture::create(
         "CREATE TABLE shift(id integer PRIMARY KEY, ended_at timestamptz, day date);;
          INSERT INTO shift(id) VALUES (1)",
@@ -174,12 +172,16 @@ async fn replay_keeps_the_time_zones_of_each_statement_and_of_its_request() {
     .await;
     let [mut client, mut other] = fixture.connect();
     client.state.time_zone = find_zone("Asia/Tokyo");
-    client
-        .query("BEGIN;; UPDATE shift SET day = ended_at::date WHERE id = 1")
-        .await;
     other
-        .query("UPDATE shift SET ended_at = '2030-01-01 20:00Z'")
+        .query("BEGIN;; UPDATE shift SET ended_at = '2030-01-01 20:00Z'")
         .await;
+    {
+        let mut request =
+            pin!(client.query("BEGIN;; UPDATE shift SET day = ended_at::date WHERE id = 1"));
+        assert_blocked(request.as_mut()).await;
+        other.query("COMMIT").await;
+        request.await;
+    }
     client.state.time_zone = find_zone("Europe/Berlin");
     assert_eq!(
         client.query("COMMIT;; SELECT day FROM shift").await,
@@ -227,7 +229,7 @@ async fn rows_of_a_canceled_statement_are_validated() {
 }
 
 #[tokio::test]
-async fn reader_goes_on_if_a_replayed_definition_would_now_write() {
+async fn reader_goes_on_if_a_skipped_definition_would_now_write() {
     let fixture = create_fixture(ConcurrencyControl::Hybrid).await;
     let [mut client, mut other] = fixture.connect();
     client
@@ -241,7 +243,7 @@ async fn reader_goes_on_if_a_replayed_definition_would_now_write() {
 }
 
 #[tokio::test]
-async fn cursor_of_a_reader_outlasts_its_log() {
+async fn cursor_of_a_reader_outlasts_many_statements() {
     let fixture = create_fixture(ConcurrencyControl::Hybrid).await;
     let [mut client] = fixture.connect();
     client.query("BEGIN READ ONLY").await;
@@ -251,7 +253,7 @@ async fn cursor_of_a_reader_outlasts_its_log() {
 }
 
 #[tokio::test]
-async fn query_that_fails_behind_another_result_can_be_replayed() {
+async fn transaction_moves_after_a_query_has_failed_behind_another_result() {
     let fixture = create_fixture(ConcurrencyControl::Hybrid).await;
     let [mut client] = fixture.connect();
     client
