@@ -220,7 +220,8 @@ static int checkDuplicate(BtCursor *pCur){
 
 /* Precedes an update that changes a unique key of the cursor's row. */
 static int lockKeyChange(BtCursor *pCur){
-  return pCur->pMerged ? operateCursor(pCur, MERGE_LOCK_KEY_CHANGE) : SQLITE_OK;
+  if( pCur->pMerged ) return operateCursor(pCur, MERGE_LOCK_KEY_CHANGE);
+  return checksLocks(pCur) ? checkStoredEntry(pCur, 1) : SQLITE_OK;
 }
 
 /* Makes the cursors that stay open, such as a portal's, report what they have read so far. */

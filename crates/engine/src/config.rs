@@ -79,7 +79,7 @@ impl Default for Limits {
 
 impl Limits {
     pub(crate) fn get_max_buffer_size(&self) -> usize {
-        MAX_BUFFER_SIZE.min(self.max_transaction_size_bytes / 4)
+        MAX_BUFFER_SIZE.min(self.max_transaction_size_bytes.min(self.max_memory_bytes) / 4)
     }
 }
 

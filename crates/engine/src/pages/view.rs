@@ -345,6 +345,7 @@ impl PageView {
         let Limits {
             max_database_size_bytes,
             max_transaction_size_bytes,
+            max_memory_bytes,
             ..
         } = self.limits;
         let snapshot = self.snapshot.borrow();
@@ -374,6 +375,15 @@ impl PageView {
                 max_transaction_size_bytes as u64,
             )
             .with_hint("Split the work into several transactions."))
+        } else if is_new
+            && (snapshot.as_ref())
+                .is_some_and(|it| it.get_private_pages().get_size() > max_memory_bytes)
+        {
+            let subject = "the memory of the transaction's pages and savepoints";
+            Err(
+                create_limit_error(SqlState::OUT_OF_MEMORY, subject, max_memory_bytes as u64)
+                    .with_hint("Release savepoints, or split the work into several transactions."),
+            )
         } else if is_new && private_count + overlay_count >= MIN_RESERVED_PAGE_COUNT {
             with_current_task(|task| self.reserve_overlay(task, overlay_count + 1))
                 .unwrap_or(Ok(()))

@@ -114,6 +114,25 @@ async fn an_old_snapshot_hides_neither_a_child_nor_a_removal() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_transaction_that_writes_pages_waits_for_the_same_locks() {
+    for setup in list_setups("") {
+        for removal in REMOVALS {
+            for (first, second) in [(INSERT_CHILD, removal), (removal, INSERT_CHILD)] {
+                let script = format!(
+                    "a: BEGIN;; {first}
+                     b: BEGIN;; CREATE TABLE other (n int)
+                     b: {second} -> waits
+                     a: ROLLBACK
+                     b:
+                     b: COMMIT"
+                );
+                run_schedule(&setup, &script).await;
+            }
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn an_update_that_keeps_the_key_does_not_conflict_with_a_child() {
     for setup in list_setups("") {
         for update in [

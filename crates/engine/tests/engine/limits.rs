@@ -206,9 +206,9 @@ async fn full_temp_space_keeps_earlier_temp_rows() {
 }
 
 #[tokio::test]
-async fn old_versions_under_savepoints_count_against_the_transaction_limit() {
+async fn savepoint_journals_count_against_the_memory_limit() {
     let limits = Limits {
-        max_transaction_size_bytes: 4 << 20,
+        max_memory_bytes: 4 << 20,
         ..Limits::default()
     };
     let fixture = Fixture::create_with_limits(limits, &format_filled_table("t", 500)).await;
@@ -217,7 +217,7 @@ async fn old_versions_under_savepoints_count_against_the_transaction_limit() {
     client
         .expect_error(
             &format!("BEGIN;; {updates} COMMIT"),
-            SqlState::PROGRAM_LIMIT_EXCEEDED,
+            SqlState::OUT_OF_MEMORY,
         )
         .await;
     assert_eq!(

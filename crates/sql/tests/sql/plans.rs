@@ -1,6 +1,5 @@
 //! Generated text lets SQLite use the same indexes as text that was written for it.
 
-
 use crate::database::{Database, check_cases};
 
 const SCHEMA: &str = "
