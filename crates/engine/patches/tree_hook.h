@@ -184,7 +184,8 @@ static SQLITE_INLINE int hookedTableMoveto(BtCursor *pCur, i64 iRowid, int bias,
   int rc;
   if( pCur->pMerged==0 ) return checkParent(pCur, sqlite3BtreeTableMoveto(pCur, iRowid, bias, pRes), pRes);
   rc = acceptEntry(pCur, tenure_seek_rowid(pCur->pMerged->pState, iRowid, pCur->hints, &pCur->pMerged->entry));
-  *pRes = pCur->eState==CURSOR_VALID ? 0 : -1;
+  /* OP_NotExists ignores an error unless the row exists. */
+  *pRes = rc || pCur->eState==CURSOR_VALID ? 0 : -1;
   return rc;
 }
 
@@ -219,7 +220,8 @@ static int checkDuplicate(BtCursor *pCur){
 
 /* Precedes an update that changes a unique key of the cursor's row. */
 static int lockKeyChange(BtCursor *pCur){
-  return pCur->pMerged ? operateCursor(pCur, MERGE_LOCK_KEY_CHANGE) : SQLITE_OK;
+  if( pCur->pMerged ) return operateCursor(pCur, MERGE_LOCK_KEY_CHANGE);
+  return checksLocks(pCur) ? checkStoredEntry(pCur, 1) : SQLITE_OK;
 }
 
 /* Makes the cursors that stay open, such as a portal's, report what they have read so far. */
