@@ -25,7 +25,8 @@ typedef struct MergedCursor MergedCursor;
 
 enum CursorOperation {
   MERGE_FIRST, MERGE_LAST, MERGE_NEXT, MERGE_PREVIOUS, MERGE_RESTORE, MERGE_CLEAR, MERGE_FINISH_SEEK,
-  MERGE_TEST_EMPTY, MERGE_LARGEST_ROWID, MERGE_DELETE, MERGE_CHECK_DUPLICATE, MERGE_REPORT_READS
+  MERGE_TEST_EMPTY, MERGE_LARGEST_ROWID, MERGE_DELETE, MERGE_CHECK_DUPLICATE, MERGE_LOCK_KEY_CHANGE,
+  MERGE_REPORT_READS
 };
 enum FilterHint { FILTER_START, FILTER_EQUAL, FILTER_LESS, FILTER_AT_MOST, FILTER_GREATER, FILTER_AT_LEAST };
 #define MAX_FILTER_VALUE_COUNT 1024
@@ -189,7 +190,8 @@ static SQLITE_INLINE int hookedTableMoveto(BtCursor *pCur, i64 iRowid, int bias,
   int rc;
   if( pCur->pMerged==0 ) return checkParent(pCur, sqlite3BtreeTableMoveto(pCur, iRowid, bias, pRes), pRes);
   rc = acceptEntry(pCur, tenure_seek_rowid(pCur->pMerged->pState, iRowid, pCur->hints, &pCur->pMerged->entry));
-  *pRes = pCur->eState==CURSOR_VALID ? 0 : -1;
+  /* OP_NotExists ignores an error unless the row exists. */
+  *pRes = rc || pCur->eState==CURSOR_VALID ? 0 : -1;
   return rc;
 }
 
@@ -220,6 +222,12 @@ static int applyFilterHint(BtCursor *pCur, enum FilterHint eHint, int iOperand, 
 /* Follows a lookup for a uniqueness constraint that has found an entry. */
 static int checkDuplicate(BtCursor *pCur){
   return pCur->pMerged ? operateCursor(pCur, MERGE_CHECK_DUPLICATE) : SQLITE_OK;
+}
+
+/* Precedes an update that changes a unique key of the cursor's row. */
+static int lockKeyChange(BtCursor *pCur){
+  if( pCur->pMerged ) return operateCursor(pCur, MERGE_LOCK_KEY_CHANGE);
+  return checksLocks(pCur) ? checkStoredEntry(pCur, 1) : SQLITE_OK;
 }
 
 /* Makes the cursors that stay open, such as a portal's, report what they have read so far. */

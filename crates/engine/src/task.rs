@@ -88,6 +88,10 @@ pub struct Task {
     pub process_id: Cell<i32>,
     /// Present from the first attempt of a write until its statement ends.
     pub sequences: RefCell<Option<StatementSequences>>,
+    /// Those of the statement that is running.
+    pub settings: RefCell<tenure_protocol::statement::Settings>,
+    /// The connection from which SQL functions read the catalog.
+    pub handle: RefCell<std::rc::Weak<crate::sqlite::Handle>>,
     pub progress: StepProgress,
     /// The transaction's `PRAGMA defer_foreign_keys`, for a statement that reads it.
     pub defers_foreign_keys: Cell<bool>,
@@ -130,6 +134,8 @@ impl Task {
             inputs: RefCell::default(),
             process_id: Cell::new(0),
             sequences: RefCell::default(),
+            settings: RefCell::default(),
+            handle: RefCell::default(),
             progress: StepProgress::default(),
             defers_foreign_keys: Cell::new(false),
             has_changed_table_option: Cell::new(false),

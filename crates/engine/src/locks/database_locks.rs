@@ -15,6 +15,10 @@ use crate::memory::{MemoryAccount, Reservation};
 
 /// A session with fewer locks is never refused for their memory.
 const MIN_CHECKED_LOCK_COUNT: usize = 128;
+/// For one transaction.
+const MAX_LOCK_COUNT: usize = 300_000;
+/// The same while the database or its node is short of memory.
+const MAX_SMALL_LOCK_COUNT: usize = 1000;
 /// The bound on the commit index while the database or its node is short of memory.
 const MAX_SMALL_COMMIT_INDEX_SIZE: usize = 1 << 20;
 
@@ -106,6 +110,13 @@ impl Locks {
         self.get_table().count_locks_of(session)
     }
 
+    /// Returns whether `session` should lock the database instead of further rows.
+    pub fn has_too_many_locks(&self, session: SessionId) -> bool {
+        let lock_count = self.count_locks_of(session);
+        lock_count >= MAX_LOCK_COUNT
+            || lock_count >= MAX_SMALL_LOCK_COUNT && !self.account.has_spare_memory()
+    }
+
     /// Fails if `session` has many locks, and the node has no memory for more.
     pub fn check_memory(&self, session: SessionId) -> Result<(), SqlError> {
         match self.count_locks_of(session) < MIN_CHECKED_LOCK_COUNT {
@@ -139,6 +150,16 @@ impl Locks {
             .timeouts
             .suspended_steps
             .contains_key(&session)
+    }
+
+    /// Returns whether `session` excludes all writers, some of which have not resumed since a freeze. They
+    /// get the database together, so only the order in which they run again is their order of arrival.
+    pub fn has_suspended_writers(&self, session: SessionId) -> bool {
+        let has_suspended_step = || !self.state.borrow().timeouts.suspended_steps.is_empty();
+        has_suspended_step() && self.holds_database_lock(session, true) && {
+            self.update_state(LockState::expire_suspended_steps);
+            has_suspended_step()
+        }
     }
 
     pub fn get_position(&self, session: SessionId) -> LockPosition {

@@ -9,11 +9,13 @@ use serde::{Deserialize, Serialize};
 use tenure_protocol::statement::{CursorId, Execution, RowLimit, Step, TransactionMode};
 use tenure_protocol::{SqlError, SqlState};
 use tenure_sql::{
-    CommandTag, EMPTY_PATH_DIRECTIVE, SYNTAX_CHECK_DIRECTIVE, Statement, TransactionOptions,
+    CommandTag, EMPTY_PATH_DIRECTIVE, SYNTAX_CHECK_DIRECTIVE, SearchPath, Statement,
+    TransactionOptions,
 };
 
 use super::Session;
 use super::batch::{Response, StepOutput};
+use super::parameters::SETTINGS_VERSION;
 use super::prepared::LiteralContext;
 use crate::wire::backend::TransactionStatus;
 use crate::wire::{Interrupt, Outcome};
@@ -59,11 +61,19 @@ impl Session {
     }
 
     pub(super) fn push_step(&mut self, mut step: Step, output: StepOutput) {
-        if self.parameters.has_empty_search_path()
-            && let Step::Execute(Execution { sql, .. }) | Step::Describe { sql, .. } = &mut step
-            && !sql.starts_with(SYNTAX_CHECK_DIRECTIVE.as_bytes())
+        if let Step::Execute(Execution { sql, settings, .. })
+        | Step::Describe { sql, settings, .. } = &mut step
         {
-            *sql = [EMPTY_PATH_DIRECTIVE.as_bytes(), sql].concat().into();
+            *settings = self.parameters.get_settings().clone();
+            if self.handle.get_cluster_version() < SETTINGS_VERSION
+                && SearchPath::from_settings(settings)
+                    .iter_schemas()
+                    .next()
+                    .is_none()
+                && !sql.starts_with(SYNTAX_CHECK_DIRECTIVE.as_bytes())
+            {
+                *sql = [EMPTY_PATH_DIRECTIVE.as_bytes(), sql].concat().into();
+            }
         }
         // Any later step can fail, even a `Describe`, and must then roll the statement back.
         if matches!(self.transaction, Transaction::Lone { step_index }
@@ -268,10 +278,10 @@ impl Session {
         // A cancel or a timeout must not wait for a writer.
         if state != SqlState::QUERY_CANCELED
             && self.state.transaction.is_some()
-            && self.savepoints.names.is_empty()
+            && self.transaction != Transaction::Failed
         {
-            // A step that fails makes the writer release the transaction's locks. Unlike a rollback, it
-            // keeps the savepoints of a session from the last release, which are not listed here.
+            // The error is the gateway's own. A step that fails makes the writer release the locks since
+            // the last savepoint, or else all of them.
             let limit = RowLimit {
                 cursor: CursorId::UNUSED,
                 row_count: 0,
