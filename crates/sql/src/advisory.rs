@@ -2,12 +2,11 @@
 
 use crate::cursor::Cursor;
 use crate::quoting::unquote_text;
-use crate::set_value::SET_VALUE_FUNCTION;
 
-/// Returns whether the query `sql` calls one of these functions or `setval`.
+/// Returns whether the query `sql` calls one of these functions, `nextval` or `setval`.
 pub fn has_call_with_effect(sql: &str) -> bool {
     has_call(sql, |name| {
-        name == SET_VALUE_FUNCTION || AdvisoryCall::from_name(name, 1).is_some()
+        matches!(name, "nextval" | "setval") || AdvisoryCall::from_name(name, 1).is_some()
     })
 }
 

@@ -40,7 +40,6 @@ pub mod schema;
 mod search_path;
 pub mod sequence_calls;
 mod session_state;
-mod set_value;
 pub mod settings;
 mod split;
 mod template;

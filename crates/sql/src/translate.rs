@@ -20,7 +20,6 @@ use crate::pragma::find_pragma_column_type;
 use crate::resolve::{ParameterCast, Resolver};
 use crate::schema::{ConstraintMode, Schema};
 use crate::search_path::SearchPath;
-use crate::set_value::{SET_VALUE_FUNCTION, translate_set_value};
 use crate::split::split_statements;
 use crate::template::Literals;
 use crate::tree::{Action, Statement};
@@ -135,11 +134,6 @@ pub fn translate(
     };
     let (statements, result_shape) = match cursor.advance() {
         None => Default::default(),
-        Some(command)
-            if command.matches_text("SELECT") && cursor.accept_call(SET_VALUE_FUNCTION) =>
-        {
-            return translate_set_value(sql, declared_types, schema);
-        }
         Some(command) if command.is_any(DATA_COMMANDS) => {
             return translate_data_statement(sql, declared_types, schema);
         }

@@ -223,6 +223,9 @@ async fn compare_with_single_statements(seed: u64) -> [usize; 2] {
                 None => actual.execute_alone(index, execution).await.reply,
             };
             let expected_reply = expected.execute_alone(index, execution).await.reply;
+            // Each statement outside a batch takes a state id for its transaction.
+            let [reply, expected_reply] = [reply, expected_reply]
+                .map(|mut reply| (reply.state.temp_objects.take().is_some(), reply));
             assert_eq!(reply, expected_reply, "seed {seed}: {execution:?}");
         }
     }

@@ -7,8 +7,8 @@ use rand::rngs::SmallRng;
 use rand::seq::IndexedRandom;
 use rand::{RngExt, SeedableRng};
 use tenure_engine::DatabaseConfig;
-use tenure_protocol::SqlState;
 use tenure_protocol::statement::{Reply, Request, SessionState, Step};
+use tenure_protocol::{ConcurrencyControl, SqlState};
 
 use crate::differential::list_seeds;
 use crate::support::*;
@@ -95,9 +95,11 @@ fn commit_in_batch(clients: &mut [Client]) -> BTreeMap<usize, Reply> {
 }
 
 /// Returns the numbers of commits that shared a record, and of conflicts.
-async fn compare_with_single_commits(seed: u64) -> [usize; 2] {
+async fn compare_with_single_commits(seed: u64, mode: ConcurrencyControl) -> [usize; 2] {
     let config = DatabaseConfig {
         time_slice: Duration::MAX,
+        // Under `Hybrid`, locks prevent most conflicts.
+        concurrency_control: mode,
         ..DatabaseConfig::default()
     };
     let fixtures = [(); 2].map(|()| Fixture::open(Default::default(), config));
@@ -170,8 +172,9 @@ async fn compare_with_single_commits(seed: u64) -> [usize; 2] {
 #[tokio::test(start_paused = true)]
 async fn random_batches_equal_single_commits() {
     let (mut shared_count, mut conflict_count) = (0, 0);
-    for seed in list_seeds(8) {
-        let counts = compare_with_single_commits(seed).await;
+    let modes = [ConcurrencyControl::Hybrid, ConcurrencyControl::Optimistic];
+    for (seed, mode) in list_seeds(8).flat_map(|seed| modes.map(|mode| (seed, mode))) {
+        let counts = compare_with_single_commits(seed, mode).await;
         shared_count += counts[0];
         conflict_count += counts[1];
     }
@@ -182,25 +185,31 @@ async fn random_batches_equal_single_commits() {
 }
 
 #[tokio::test]
-async fn replay_that_writes_into_a_locked_range_leaves_its_batch() {
+async fn commit_whose_reads_an_earlier_member_changes_leaves_its_batch() {
     let fixture = Fixture::create(SCHEMA).await;
-    let [mut writer, mut holder] = fixture.connect();
-    writer
-        .query("BEGIN;;UPDATE item SET value = value + 100 WHERE id = 1")
-        .await;
-    holder
-        .query("UPDATE item SET value = 400 WHERE id = 1")
-        .await;
-    holder
-        .query("BEGIN;;INSERT INTO event VALUES (1, 1);;SELECT id FROM item WHERE value = 500")
-        .await;
-    assert!(commit_in_batch(std::slice::from_mut(&mut writer)).is_empty());
-    holder.query("COMMIT").await;
+    fixture
+        .database
+        .set_concurrency_control(ConcurrencyControl::Optimistic);
+    let mut clients: [Client; 2] = fixture.connect();
+    for (id, client) in clients.iter_mut().enumerate() {
+        client.timeouts.lock_ms = 1;
+        let sql = format!(
+            "BEGIN;;SELECT id FROM item WHERE value = 500;;UPDATE item SET value = 500 WHERE id = {id}"
+        );
+        client.query(&sql).await;
+    }
     assert_eq!(
-        writer
-            .query("COMMIT;;SELECT id FROM item WHERE value = 500")
+        Vec::from_iter(commit_in_batch(&mut clients).into_keys()),
+        [0]
+    );
+    clients[1]
+        .expect_error("COMMIT", SqlState::SERIALIZATION_FAILURE)
+        .await;
+    assert_eq!(
+        clients[1]
+            .query("SELECT id FROM item WHERE value = 500")
             .await,
-        ["1"]
+        ["0"]
     );
 }
 

@@ -1,4 +1,4 @@
-//! Rowids that transactions reserve, so that `INSERT ... RETURNING id` needs no write lock.
+//! Concurrent inserts get different rowids, and do not wait for each other.
 
 use std::pin::pin;
 
@@ -67,18 +67,22 @@ async fn no_form_of_insert_takes_a_reserved_rowid() {
 }
 
 #[tokio::test]
-async fn insert_that_precedes_the_sequence_gives_way_to_it() {
+async fn rowids_follow_the_order_of_the_inserts() {
     let fixture = create_fixture(ConcurrencyControl::Hybrid).await;
     let [mut client, mut other] = fixture.connect();
     other
         .query("BEGIN;; INSERT INTO event(body) VALUES ('a')")
         .await;
-    assert_eq!(client.query(INSERT_ORDER).await, ["1"]);
     assert_eq!(
-        other.query("COMMIT;; SELECT last_insert_rowid()").await,
+        client.query(&format!("{INSERT_ORDER};; COMMIT")).await,
         ["2"]
     );
-    client.query("COMMIT").await;
+    assert_eq!(
+        other
+            .query("COMMIT;; SELECT * FROM event ORDER BY id")
+            .await,
+        ["1|a", "2|order"]
+    );
 }
 
 #[tokio::test]
@@ -90,10 +94,8 @@ async fn insert_by_a_trigger_takes_no_reserved_rowid() {
         let [mut client, mut other] = fixture.connect();
         other.query(&format!("CREATE {kind} {TRIGGER}")).await;
         assert_eq!(client.query(INSERT_ORDER).await, ["1"]);
-        let mut delete = pin!(other.query("DELETE FROM account WHERE id = 3"));
-        assert_blocked(delete.as_mut()).await;
+        other.query("DELETE FROM account WHERE id = 3").await;
         client.query("COMMIT").await;
-        delete.await;
         assert_eq!(
             client.query("SELECT * FROM event ORDER BY id").await,
             ["1|order", "2|3"]
@@ -186,33 +188,29 @@ async fn conflict_clause_does_not_absorb_a_collision_with_a_reserved_rowid() {
             .await;
         client.query(&format!("BEGIN;; {insert}")).await;
         starter.query("COMMIT").await;
-        other.query("INSERT INTO t VALUES (2, 'b')").await;
-        client
-            .expect_error("COMMIT", SqlState::SERIALIZATION_FAILURE)
-            .await;
-        let rows = other.query("SELECT * FROM t ORDER BY id").await;
-        assert_eq!(rows, ["1|x", "2|b"]);
+        let mut collision = pin!(other.expect_error(
+            "INSERT OR ABORT INTO t VALUES (2, 'b')",
+            SqlState::UNIQUE_VIOLATION
+        ));
+        assert_blocked(collision.as_mut()).await;
+        client.query("COMMIT").await;
+        collision.await;
+        let rows = client.query("SELECT * FROM t ORDER BY id").await;
+        assert_eq!(rows, ["1|x", "2|a"]);
     }
 }
 
 #[tokio::test]
-async fn replay_does_not_give_two_upserts_one_rowid() {
-    let schema = "CREATE TABLE t(id INTEGER PRIMARY KEY, k TEXT UNIQUE, n INTEGER);; INSERT INTO t VALUES (1, 'a', 0)";
-    let fixture = Fixture::create(schema).await;
-    let [mut client, mut other] = fixture.connect();
-    other
-        .query("BEGIN;; INSERT INTO t(k) VALUES ('x') RETURNING id")
-        .await;
-    client.query("BEGIN").await;
-    // The first one updates, so it leaves its rowid to the second.
-    for key in ["a", "b"] {
-        let upsert = format!("INSERT INTO t(k) VALUES ('{key}') ON CONFLICT DO UPDATE SET n = 1");
-        client.query(&upsert).await;
-    }
-    other.query("COMMIT;; DELETE FROM t WHERE k = 'a'").await;
-    client
-        .expect_error("COMMIT", SqlState::SERIALIZATION_FAILURE)
-        .await;
+async fn restarted_upsert_replaces_no_row_that_has_got_its_id_meanwhile() {
+    let schema =
+        "CREATE TABLE t(id serial PRIMARY KEY, k TEXT UNIQUE);; INSERT INTO t(k) VALUES ('a')";
+    let [mut client, mut other] = Fixture::create(schema).await.connect();
+    other.query("BEGIN;; DELETE FROM t").await;
+    let mut upsert =
+        pin!(client.query("REPLACE INTO t(k) VALUES ('a');; SELECT * FROM t ORDER BY id"));
+    assert_blocked(upsert.as_mut()).await;
+    other.query("INSERT INTO t VALUES (2, 'b');; COMMIT").await;
+    assert_eq!(upsert.await, ["2|b", "3|a"]);
 }
 
 #[tokio::test]
@@ -268,7 +266,7 @@ async fn sequence_skips_the_uncommitted_explicit_ids_of_others_after_a_handoff()
         .await;
     hand_off(&fixture, [&mut first, &mut second]);
     let ids = second.query("INSERT INTO event(body) VALUES ('a'), ('b') RETURNING id");
-    assert_eq!(ids.await, ["4", "6"]);
+    assert_eq!(ids.await, ["6", "7"]);
     first.query("COMMIT").await;
 }
 

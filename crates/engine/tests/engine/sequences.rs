@@ -1,19 +1,22 @@
-//! A rollback frees no id that a client has seen, and does not undo `setval`.
+//! A sequence gives no value twice, whatever is rolled back, moved or lost.
 
+use std::cell::RefCell;
 use std::collections::{BTreeMap, HashSet};
+use std::pin::pin;
 use std::time::Duration;
 
+use futures::future::join_all;
 use rand::rngs::SmallRng;
 use rand::{RngExt, SeedableRng};
 use tenure_engine::DatabaseConfig;
-use tenure_protocol::{ClusterVersion, ConcurrencyControl, SqlState};
+use tenure_protocol::{ConcurrencyControl, IsolationLevel, SqlState};
 
 use crate::moves::hand_off;
 use crate::support::*;
 
 const SCHEMA: &str = "CREATE TABLE t(id serial PRIMARY KEY, tag text)";
 const INSERT: &str = "INSERT INTO t DEFAULT VALUES RETURNING id";
-/// A table into which a trigger inserts reserves no ids.
+const NEXT_VALUE: &str = "SELECT nextval('t_id_seq')";
 const CREATE_TRIGGER: &str = "CREATE TABLE u(x int);; \
     CREATE TRIGGER g AFTER INSERT ON u BEGIN INSERT INTO t(tag) VALUES ('u'); END";
 const CREATE_COPY: &str = "CREATE TABLE audit(item int);; \
@@ -62,13 +65,22 @@ const CASES: &[(&str, &str)] = &[
     ),
     (
         "BEGIN; NEXT; INSERT INTO t VALUES (2147483646); INSERT INTO t DEFAULT VALUES; ROLLBACK; NEXT",
-        "1 2",
+        "1 3",
     ),
     (
         "BEGIN; INSERT INTO t DEFAULT VALUES;;SELECT seq FROM sqlite_sequence;;ROLLBACK; NEXT",
         "1 2",
     ),
     ("BEGIN; NEXT; ROLLBACK; NEXT", "1 2"),
+    (
+        "BEGIN; TRUNCATE t RESTART IDENTITY; NEXT; ROLLBACK; NEXT",
+        "1 1",
+    ),
+    ("BEGIN; INSERT INTO t VALUES (50); ROLLBACK; NEXT", "1"),
+    (
+        "BEGIN; SELECT nextval('t_id_seq'); ROLLBACK; SELECT currval('t_id_seq'); NEXT; SELECT lastval()",
+        "1 1 2 2",
+    ),
     (
         "NEXT; BEGIN; UPDATE t SET id = 0; SAVEPOINT s; NEXT; ROLLBACK TO s; NEXT; NEXT",
         "1 2 3 4",
@@ -202,31 +214,193 @@ async fn sequences_give_the_values_of_postgresql_through_handoffs() {
     }
 }
 
-#[tokio::test]
-async fn only_a_rollback_leaves_floors_to_commit_before_a_stop() {
-    let fixture = Fixture::create(SCHEMA).await;
-    let [mut client] = fixture.connect();
-    for (end, has_floors) in [("COMMIT", false), ("ROLLBACK", true)] {
-        client.query(&format!("BEGIN;; {INSERT}")).await;
-        client.query(end).await;
-        assert_eq!(fixture.database.has_inexact_marks(), has_floors);
-    }
-    drop(fixture.database.release_memory());
-    fixture.database.log_exact_marks().await.unwrap();
-    assert!(!fixture.database.has_inexact_marks());
+/// Returns a database that has given the ids through 200, and logged a mark above them.
+async fn create_used_fixture() -> Fixture {
+    let fixture = Fixture::create(&format!(
+        "{SCHEMA};; SELECT nextval('t_id_seq') FROM generate_series(1, 200)"
+    ))
+    .await;
+    assert_eq!(find_id_after_crash(&fixture).await, 233);
+    fixture
+}
+
+async fn find_id_after_crash(fixture: &Fixture) -> i64 {
     let [mut client] = fixture.reopen(100).connect();
-    assert_eq!(client.query(INSERT).await, ["3"]);
+    let rows = client
+        .query(&format!("{INSERT};; PRAGMA integrity_check"))
+        .await;
+    assert_eq!(rows[1], "ok");
+    rows[0].parse().unwrap()
 }
 
 #[tokio::test]
-async fn floors_postpone_a_stop_until_their_commit_has_ended() {
+async fn stop_keeps_the_exact_counter() {
+    let fixture = create_used_fixture().await;
+    assert!(fixture.database.has_inexact_marks());
+    drop(fixture.database.release_memory());
+    fixture.database.log_exact_marks().await.unwrap();
+    assert!(!fixture.database.has_inexact_marks());
+    assert_eq!(find_id_after_crash(&fixture).await, 201);
+}
+
+#[tokio::test]
+async fn resumed_writer_repeats_no_value_of_its_dead_candidate() {
+    let fixture = create_used_fixture().await;
+    let [mut client] = fixture.connect();
+    assert_eq!(client.query(NEXT_VALUE).await, ["201"]);
+    hand_off(&fixture, [&mut client]);
+    assert_eq!(client.query(NEXT_VALUE).await, ["202"]);
+    assert_eq!(
+        fixture.storage.get_head_lsn(),
+        fixture.database.get_head_lsn()
+    );
+    fixture.database.thaw();
+    client.database = fixture.database.clone();
+    client
+        .expect_error(
+            "SELECT lastval()",
+            SqlState::OBJECT_NOT_IN_PREREQUISITE_STATE,
+        )
+        .await;
+    assert_eq!(client.query(NEXT_VALUE).await, ["233"]);
+}
+
+/// The long names make the marks split pages of `sqlite_sequence`, which the open transaction also allocates.
+#[tokio::test]
+async fn marks_are_logged_beside_an_open_schema_change() {
+    let names = Vec::from_iter((0..150).map(|index| format!("t{index:050}")));
+    let format_steps = |template: &str| {
+        Vec::from_iter(names.iter().map(|it| template.replace('#', it))).join(";;")
+    };
+    let take_values = format_steps("SELECT nextval('#_id_seq')");
+    for (end, row_count) in [
+        ("COMMIT", 0),
+        ("COMMIT", 100),
+        ("ROLLBACK TO s;; COMMIT", 100),
+        ("ROLLBACK", 100),
+    ] {
+        let fixture = Fixture::create(&format_steps("CREATE TABLE #(id serial PRIMARY KEY)")).await;
+        let [mut client, mut other] = fixture.connect();
+        client
+            .query("BEGIN;; CREATE TABLE w(x bytea);; SAVEPOINT s")
+            .await;
+        assert_eq!(other.query(&take_values).await, ["1"; 150]);
+        hand_off(&fixture, [&mut client, &mut other]);
+        client
+            .query(&format!(
+                "INSERT INTO w SELECT zeroblob(900) FROM generate_series(1, {row_count})"
+            ))
+            .await;
+        assert_eq!(client.query(&take_values).await, ["2"; 150]);
+        for sql in ["", end] {
+            client.query(sql).await;
+            let [mut survivor] = fixture.reopen(1000).connect();
+            assert_eq!(survivor.query(&take_values).await, ["3"; 150], "{sql}");
+            assert_eq!(survivor.query("PRAGMA integrity_check").await, ["ok"]);
+        }
+        assert_eq!(other.query("PRAGMA integrity_check").await, ["ok"]);
+    }
+}
+
+/// The sessions interleave at each page miss and lock wait. The log as of each reply must cover its values.
+#[tokio::test(start_paused = true)]
+async fn concurrent_sessions_get_distinct_values_that_outlast_a_crash() {
+    const BEGINS: [&str; 5] = [
+        "",
+        "",
+        "BEGIN",
+        "BEGIN IMMEDIATE",
+        "BEGIN;; CREATE TABLE IF NOT EXISTS w(x int);; DROP TABLE w",
+    ];
+    for seed in 0..12 {
+        let fixture = Fixture::create(SCHEMA).await.reopen([1, 100][seed % 2]);
+        let shown_ids = RefCell::new(HashSet::new());
+        let run_session = async |mut client: Client| {
+            let mut random = SmallRng::seed_from_u64(10 * seed as u64 + client.id.sequence);
+            client.state.isolation.session = Some(IsolationLevel::ReadCommitted.into());
+            for _ in 0..20 {
+                client
+                    .query(BEGINS[random.random_range(0..BEGINS.len())])
+                    .await;
+                for _ in 0..2 {
+                    let rows = client
+                        .query([INSERT, NEXT_VALUE][random.random_range(0..2)])
+                        .await;
+                    let id: i64 = rows[0].parse().unwrap();
+                    assert!(
+                        shown_ids.borrow_mut().insert(id),
+                        "seed {seed}: {id} was reissued"
+                    );
+                    assert!(
+                        find_id_after_crash(&fixture).await > id,
+                        "seed {seed}: {id} is not logged"
+                    );
+                }
+                client
+                    .query(["COMMIT", "ROLLBACK"][random.random_range(0..2)])
+                    .await;
+            }
+        };
+        join_all(fixture.connect::<5>().map(run_session)).await;
+        assert_eq!(shown_ids.take(), HashSet::from_iter(1..=200), "seed {seed}");
+    }
+}
+
+#[tokio::test]
+async fn statement_that_waits_keeps_its_id() {
+    let [mut client, mut holder] = Fixture::create(&SCHEMA.replace("text", "text UNIQUE"))
+        .await
+        .connect();
+    let insert = "BEGIN;; INSERT INTO t(tag) VALUES ('a') RETURNING id";
+    assert_eq!(holder.query(insert).await, ["1"]);
+    let mut ids = pin!(client.query(insert));
+    assert_blocked(ids.as_mut()).await;
+    assert_eq!(holder.query(&format!("{INSERT};; ROLLBACK")).await, ["3"]);
+    assert_eq!(ids.await, ["2"]);
+    assert_eq!(holder.query(INSERT).await, ["4"]);
+}
+
+#[tokio::test]
+async fn old_snapshot_neither_undoes_a_restart_nor_copies_a_renamed_sequence() {
+    let fixture = Fixture::create(&format!(
+        "{SCHEMA};; INSERT INTO t VALUES (50);; CREATE TABLE w(x int)"
+    ))
+    .await;
+    let [mut client, mut other] = fixture.connect();
+    client.state.isolation.session = Some(IsolationLevel::RepeatableRead.into());
+    client.query("BEGIN;; SELECT * FROM w").await;
+    other.query("TRUNCATE t RESTART IDENTITY").await;
+    let sql = format!("{INSERT};; COMMIT;; BEGIN;; SELECT * FROM w");
+    assert_eq!(client.query(&sql).await, ["1"]);
+    let sql = format!("ALTER TABLE t RENAME TO u;; {NEXT_VALUE}");
+    assert_eq!(other.query(&sql).await, ["2"]);
+    client
+        .expect_error(NEXT_VALUE, SqlState::SERIALIZATION_FAILURE)
+        .await;
+    assert_eq!(client.query(NEXT_VALUE).await, ["3"]);
+}
+
+#[tokio::test]
+async fn committed_explicit_id_is_not_generated_after_its_delete() {
+    for begin in ["", "BEGIN"] {
+        let fixture = Fixture::create(SCHEMA).await;
+        let [mut client] = fixture.connect();
+        client
+            .query(&format!(
+                "{begin};; INSERT INTO t VALUES (1), (50);; DELETE FROM t WHERE id = 50;; COMMIT"
+            ))
+            .await;
+        assert_eq!(find_id_after_crash(&fixture).await, 51);
+    }
+}
+
+#[tokio::test]
+async fn inexact_marks_postpone_a_stop_until_their_commit_has_ended() {
     let config = DatabaseConfig {
         time_slice: Duration::from_nanos(1),
         ..DatabaseConfig::default()
     };
-    let fixture = Fixture::create(SCHEMA).await;
-    let [mut client] = fixture.connect();
-    client.query(&format!("BEGIN;; {INSERT};; ROLLBACK")).await;
+    let fixture = create_used_fixture().await;
     // The successor's cache is empty, so its commit waits for pages.
     let successor = Fixture::open(fixture.storage.clone(), config).database;
     fixture.database.try_freeze().unwrap();
@@ -236,31 +410,17 @@ async fn floors_postpone_a_stop_until_their_commit_has_ended() {
         .storage
         .fetch_delay
         .set(Some(Duration::from_millis(1)));
-    let (lsn, mut commit) = (
-        successor.get_head_lsn(),
-        std::pin::pin!(successor.log_exact_marks()),
-    );
+    let (lsn, mut commit) = (successor.get_head_lsn(), pin!(successor.log_exact_marks()));
     while futures::poll!(&mut commit).is_pending() {
         assert!(successor.has_inexact_marks() || successor.get_head_lsn() > lsn);
         tokio::task::yield_now().await;
     }
     assert!(!successor.has_inexact_marks());
-    let [mut client] = fixture.reopen(100).connect();
-    assert_eq!(client.query(INSERT).await, ["2"]);
+    assert_eq!(find_id_after_crash(&fixture).await, 201);
 }
 
-#[tokio::test]
-async fn transaction_after_a_rollback_moves_in_the_last_released_version() {
-    let fixture = Fixture::create(SCHEMA).await;
-    fixture.storage.cluster_version.set(Some(ClusterVersion(3)));
-    let [mut client] = fixture.connect();
-    client.query(&format!("BEGIN;; {INSERT};; ROLLBACK")).await;
-    let ids = client.query(&format!("BEGIN IMMEDIATE;; {INSERT}")).await;
-    hand_off(&fixture, [&mut client]);
-    assert_eq!(client.query("COMMIT;; SELECT id FROM t").await, ids);
-}
-
-/// One session runs at a time, so each lock wait times out, and only a query can cause `40001`.
+/// One session runs at a time, so each lock wait times out, and only a read can cause `40001`. A schema change
+/// reads the schema.
 #[tokio::test(start_paused = true)]
 async fn random_transactions_never_see_one_id_on_two_rows() {
     for seed in 0..48 {
@@ -290,7 +450,7 @@ async fn random_transactions_never_see_one_id_on_two_rows() {
                 (_, 8 | 9) => "ROLLBACK".into(),
                 _ => "COMMIT".into(),
             };
-            if sql.starts_with("SELECT") {
+            if sql.contains("SELECT") {
                 readers.insert(client.state.transaction);
             }
             let has_read =
@@ -327,7 +487,7 @@ async fn random_transactions_never_see_one_id_on_two_rows() {
     }
 }
 
-/// The model is a counter. Another session's commits cause replays, but generate no id.
+/// The model is a counter. Another session's commits generate no id.
 #[tokio::test(start_paused = true)]
 async fn random_statements_of_one_session_store_the_ids_of_a_counter() {
     for seed in 0..150 {
@@ -455,7 +615,7 @@ async fn running_insert_commits_no_id_that_another_session_shows_meanwhile() {
 }
 
 #[tokio::test]
-async fn rolled_back_migration_leaves_no_floor_on_the_old_table() {
+async fn rolled_back_migration_does_not_exhaust_the_old_sequence() {
     const SETVAL: &str = "SELECT setval(pg_get_serial_sequence('t', 'id'), 3000000000)";
     const CREATE: &str = "CREATE TABLE t(id bigserial PRIMARY KEY)";
     const JUMP: &str = "INSERT INTO t VALUES (2147483646)";
@@ -483,7 +643,9 @@ async fn rolled_back_migration_leaves_no_floor_on_the_old_table() {
                 .query(&format!("BEGIN;; SAVEPOINT s;; {migration};; {end}"))
                 .await;
             let ids = client.try_query(INSERT).await.ok();
-            if ids != Some(vec![(row_count + 1).to_string()]) {
+            // As in PostgreSQL, the id after an explicit one comes from the sequence.
+            let used_count = row_count + i32::from(migration.contains("2147483646"));
+            if ids != Some(vec![(used_count + 1).to_string()]) {
                 failures.push(format!(
                     "{mode:?}, {row_count} rows: {migration};; {end}: {ids:?}"
                 ));
@@ -494,7 +656,7 @@ async fn rolled_back_migration_leaves_no_floor_on_the_old_table() {
 }
 
 #[tokio::test]
-async fn floors_replay_no_transaction_before_its_commit() {
+async fn ids_of_other_transactions_restart_no_statement() {
     const AUDIT: &str = "CREATE TABLE audit(id serial PRIMARY KEY, tag text);; \
         CREATE TRIGGER record AFTER INSERT ON t BEGIN INSERT INTO audit(tag) VALUES (new.tag); END";
     let fixture = Fixture::create(&format!("{SCHEMA};; {AUDIT};; {INSERT}")).await;
@@ -509,13 +671,13 @@ async fn floors_replay_no_transaction_before_its_commit() {
         "INSERT INTO audit DEFAULT VALUES RETURNING id",
     ] {
         other.query(&format!("BEGIN;; {sql};; ROLLBACK")).await;
-        let replay_count = fixture.database.get_statistics().restart_count;
+        let restart_count = fixture.database.get_statistics().restart_count;
         client
             .query(&format!("{INSERT};; INSERT INTO t DEFAULT VALUES"))
             .await;
         assert_eq!(
             fixture.database.get_statistics().restart_count,
-            replay_count,
+            restart_count,
             "{sql}"
         );
     }
@@ -523,20 +685,17 @@ async fn floors_replay_no_transaction_before_its_commit() {
         client
             .query("COMMIT;; SELECT min(id) FROM audit WHERE id > 1")
             .await,
-        ["3"]
+        ["2"]
     );
 }
 
 #[tokio::test]
 async fn rollback_keeps_a_setval_that_lowers_a_sequence() {
-    for has_stop in [false, true] {
+    for has_crash in [false, true] {
         let fixture = Fixture::create(SCHEMA).await;
         let [mut client] = fixture.connect();
         client.query(&format!("{BEGIN_LOWERING};; ROLLBACK")).await;
-        if has_stop {
-            assert!(fixture.database.has_inexact_marks());
-            fixture.database.log_exact_marks().await.unwrap();
-            assert!(!fixture.database.has_inexact_marks());
+        if has_crash {
             [client] = fixture.reopen(100).connect();
         }
         assert_eq!(client.query(INSERT).await, ["6"]);
@@ -572,8 +731,7 @@ async fn rolled_back_setval_frees_no_id_that_another_session_gets_meanwhile() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "the insert ignored setval")]
-async fn known_issue_concurrent_insert_follows_a_setval_that_lowers_a_sequence() {
+async fn concurrent_insert_follows_a_setval_that_lowers_a_sequence() {
     let [mut client, mut other] = Fixture::create(SCHEMA).await.connect();
     client.query(BEGIN_LOWERING).await;
     assert_eq!(
@@ -597,13 +755,7 @@ async fn id_of_a_temp_table_is_not_reissued_after_a_rollback() {
                 hand_off(&fixture, [&mut client]);
             }
         }
-        // As in PostgreSQL, the id after an explicit jump also advances a temp table's sequence.
-        let expected = if script.contains("2147483646") {
-            "1 3"
-        } else {
-            expected
-        };
-        assert_eq!(rows.join(" "), expected, "{mode:?}: {script}");
+        assert_eq!(rows.join(" "), *expected, "{mode:?}: {script}");
     }
 }
 
@@ -680,8 +832,7 @@ async fn random_rollbacks_undo_only_the_restart_of_a_sequence() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "the id was issued again")]
-async fn known_issue_id_in_a_nested_triggers_copy_is_not_reissued() {
+async fn id_in_a_nested_triggers_copy_is_not_reissued() {
     let fixture = Fixture::create(&format!("{SCHEMA};; {CREATE_TRIGGER};; {CREATE_COPY}")).await;
     let [mut client] = fixture.connect();
     let ids = client.query("BEGIN;; SAVEPOINT s;; INSERT INTO u VALUES (1);; SELECT item FROM audit;; ROLLBACK TO s").await;
@@ -689,8 +840,7 @@ async fn known_issue_id_in_a_nested_triggers_copy_is_not_reissued() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "the id was issued again")]
-async fn known_issue_last_insert_rowid_after_a_rollback_is_not_reissued() {
+async fn last_insert_rowid_after_a_rollback_is_not_reissued() {
     let fixture = Fixture::create(&format!("{SCHEMA};; CREATE TABLE w(x int)")).await;
     let [mut client, mut other] = fixture.connect();
     other.query("BEGIN;; INSERT INTO w VALUES (1)").await;

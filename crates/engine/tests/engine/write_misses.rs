@@ -125,7 +125,8 @@ async fn discarded_executions_leave_virtual_tables_and_sequences_consistent() {
             client.query(&sql).await;
         }
     });
-    assert!(count_round_trips(join_all(writes)).await > 40);
+    let round_trip_count = count_round_trips(join_all(writes)).await;
+    assert!(round_trip_count > 40, "{round_trip_count} round trips");
     let sql = "SELECT count(*), max(id) FROM t;; SELECT count(*) FROM text('word');;\
         SELECT count(*) FROM area WHERE low < 5;; PRAGMA integrity_check";
     assert_eq!(clients[0].query(sql).await, ["200|200", "200", "200", "ok"]);

@@ -126,6 +126,11 @@ impl Session {
                 self.discard_all().await?;
                 "DISCARD ALL"
             }
+            Statement::DiscardSequences => {
+                self.run_batch().await?;
+                self.state.sequence_use_count = 0;
+                "DISCARD SEQUENCES"
+            }
             Statement::DiscardTemp => {
                 self.discard_temp_objects();
                 "DISCARD TEMP"

@@ -22,6 +22,7 @@ use crate::schema::stored_catalog::{
 };
 use crate::schema::{Namespace, ObjectKind, Schema, StoredObject, split_stored_name};
 use crate::search_path::PUBLIC_SCHEMA;
+use crate::sequence_calls::SequenceTarget;
 use crate::types::{BUILTIN_TYPES, Type};
 
 /// Parsing a byte costs about as much as scanning this many.
@@ -412,6 +413,14 @@ impl Loader<'_> {
             range: 1..=owner.map_or(i64::MAX, ColumnDefinition::get_max_id),
             cache_size: 1,
             cycles: false,
+            target: owner
+                .filter(|it| it.uses_sequence())
+                .map(|column| SequenceTarget {
+                    name: sequence.name.clone(),
+                    is_temp: object.namespace == Namespace::Temp,
+                    table: object.name.clone(),
+                    max_value: column.get_max_id(),
+                }),
         };
         self.catalog.sequences.insert(oid, entry);
         oid

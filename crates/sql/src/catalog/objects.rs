@@ -4,6 +4,7 @@ use std::collections::HashMap;
 
 use crate::schema::Namespace;
 use crate::schema::definition::{Expression, ForeignKey, Identity, IndexDefinition};
+use crate::sequence_calls::SequenceTarget;
 use crate::types::{Type, TypeDefinition};
 
 #[derive(Default)]
@@ -143,6 +144,8 @@ pub(super) struct SequenceEntry {
     pub range: std::ops::RangeInclusive<i64>,
     pub cache_size: i64,
     pub cycles: bool,
+    /// Present if it generates the ids of a table.
+    pub target: Option<SequenceTarget>,
 }
 
 pub(super) struct ConstraintEntry {

@@ -6,7 +6,6 @@ use super::{CommandTag, EngineStatement};
 use crate::cursor::Cursor;
 use crate::errors::{create_syntax_error, create_unsupported_error};
 use crate::lexer::Token;
-use crate::set_value::SET_VALUE_FUNCTION;
 
 /// The keyword, the tag and whether the command can write. The most frequent commands come first.
 const COMMANDS: [(&str, CommandTag, bool); 16] = [
@@ -74,7 +73,7 @@ pub(super) fn classify_command(
     cursor: &mut Cursor<'_>,
 ) -> Result<Option<EngineStatement>, SqlError> {
     if let Some(mut statement) = find_command(command) {
-        statement.can_write = statement.can_write || cursor.accept_call(SET_VALUE_FUNCTION);
+        statement.can_write = statement.can_write || cursor.accept_call("setval");
         return Ok(Some(statement));
     }
     if command.matches_text("SET") && cursor.is_at("CONSTRAINTS") {

@@ -67,6 +67,7 @@ pub enum Statement<'a> {
     DeallocateAll,
     DiscardAll,
     DiscardTemp,
+    DiscardSequences,
     Declare {
         name: String,
         /// `WITH HOLD`.

@@ -267,7 +267,7 @@ fn parse_discard<'a>(cursor: &mut Cursor<'a>) -> ParseResult<'a> {
         Ok(Statement::NoOp(CommandTag("DISCARD PLANS")))
     } else {
         cursor.expect("SEQUENCES")?;
-        Ok(Statement::NoOp(CommandTag("DISCARD SEQUENCES")))
+        Ok(Statement::DiscardSequences)
     }
 }
 

@@ -360,12 +360,12 @@ impl<'a> Script<'a> {
     pub fn restart_sequence(&mut self, table: &StoredObject, next_id: i64) -> Result<(), SqlError> {
         let sequences = qualify_name(table.namespace, "sqlite_sequence");
         let name = quote_string(&table.name);
-        self.add_statement(format!("DELETE FROM {sequences} WHERE name = {name}"))?;
-        // Also for 0, since only a script of several statements excludes concurrent inserts.
         let last_id = next_id - 1;
+        // The new rowid shows the engine a restart, also if the value stays the same.
         self.add_statement(format!(
             "INSERT INTO {sequences} VALUES ({name}, {last_id})"
-        ))
+        ))?;
+        self.add_statement(format!("DELETE FROM {sequences} WHERE name = {name} AND rowid < (SELECT max(rowid) FROM {sequences})"))
     }
 
     pub fn is_pragma_enabled(&self, name: &str) -> Result<bool, SqlError> {

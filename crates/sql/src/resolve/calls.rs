@@ -163,6 +163,10 @@ impl Resolver<'_> {
             self.record_foldable_branches(&arguments, &arguments);
         }
         match (name, &arguments[..]) {
+            ("nextval" | "setval" | "currval" | "lastval", _) if self.stored_in.is_some() => {
+                let hint = "Declare the column as serial PRIMARY KEY, or call the function in a statement.";
+                return refuse(&format!("{name} in a definition"), hint);
+            }
             (ARGUMENT_FUNCTION, [_]) => {
                 return Ok(Expression::new(
                     ExpressionKind::Argument,

@@ -8,9 +8,6 @@ use crate::types::Type;
 /// PostgreSQL's functions that Tenure lacks. A name may contain the wildcard `*`.
 #[rustfmt::skip]
 const FUNCTION_HINTS: &[(&str, &str)] = &[
-    ("nextval", "Declare the column as serial PRIMARY KEY and omit it from INSERT."),
-    ("currval lastval", "Use RETURNING or last_insert_rowid()."),
-    ("setval", "Make the call the only column of a SELECT."),
     ("generate_series", "Call generate_series in FROM."),
     ("json*_object_agg", "Use json_group_object."),
     ("jsonb_agg", "Cast the result of json_agg."),

@@ -34,7 +34,7 @@ const TRANSACTIONS_PER_SESSION: usize = 25;
 
 struct Run {
     mode: ConcurrencyControl,
-    replay_count: Cell<u64>,
+    restart_count: Cell<u64>,
     random: RefCell<SmallRng>,
     storage: Rc<MemoryStorage>,
     history: RefCell<Vec<RecordedTransaction>>,
@@ -81,7 +81,7 @@ impl Run {
         let (mut outcomes, mut commit_lsn) = (Vec::new(), None);
         let mut is_failed = false;
         for mut sql in statements {
-            // Like a gateway, accept only a rollback after a failure that may have had partial effects.
+            // Like a gateway, accept only a rollback after a failure.
             match is_failed {
                 true if sql == "COMMIT" => sql = "ROLLBACK".into(),
                 true if !sql.starts_with("ROLLBACK") => continue,
@@ -97,14 +97,16 @@ impl Run {
                 "{sql} committed and failed: {:?}",
                 reply.error
             );
-            is_failed &= reply.error.is_some();
+            is_failed = reply.error.is_some();
             match &reply.error {
-                Some(error) if error.message.starts_with("could not serialize") => {
+                Some(error)
+                    if error.message.starts_with("could not serialize")
+                        || error.state == SqlState::DEADLOCK_DETECTED =>
+                {
                     self.conflict_count.update(|count| count + 1)
                 }
                 Some(error) if INTERRUPT_STATES.contains(&error.state) => {
                     self.interrupt_count.update(|count| count + 1);
-                    is_failed = true;
                 }
                 Some(error) if error.state.as_str().starts_with("XX") => panic!("{sql}: {error}"),
                 Some(error) if sql.starts_with("SELECT") => panic!("{sql}: {error}"),
@@ -193,14 +195,14 @@ impl Run {
             }
             self.follow_log(&candidate, &writer).await;
             router.switch_to(candidate, &mut exporter);
-            (self.replay_count).update(|count| count + writer.get_statistics().restart_count);
+            (self.restart_count).update(|count| count + writer.get_statistics().restart_count);
         }
     }
 
     async fn run_workload(seed: u64, mode: ConcurrencyControl) -> Self {
         let run = Self {
             mode,
-            replay_count: Cell::new(0),
+            restart_count: Cell::new(0),
             random: RefCell::new(SmallRng::seed_from_u64(seed)),
             storage: Rc::default(),
             history: RefCell::default(),
@@ -221,7 +223,7 @@ impl Run {
                 () = run.hand_off_repeatedly(&router) => {}
             }
             let writer = router.get_writer();
-            (run.replay_count).update(|count| count + writer.get_statistics().restart_count);
+            (run.restart_count).update(|count| count + writer.get_statistics().restart_count);
             (run.suspension_count).update(|count| count + router.suspension_count.get());
             writer.close();
         }
@@ -269,7 +271,7 @@ async fn optimistic_histories_match_plain_sqlite() {
 }
 
 async fn check_histories(mode: ConcurrencyControl) {
-    let (mut replay_count, mut suspension_count) = (0, 0);
+    let (mut restart_count, mut suspension_count) = (0, 0);
     let (mut commit_count, mut conflict_count, mut interrupt_count, mut fetch_count) = (0, 0, 0, 0);
     // A seed gives only about 6 conflicts under `Lock`, and that count varies between runs.
     let seed_count = if mode == ConcurrencyControl::Lock {
@@ -292,19 +294,19 @@ async fn check_histories(mode: ConcurrencyControl) {
             "seed {seed}: the log has other contents"
         );
         commit_count += run.storage.records.borrow().len();
-        replay_count += run.replay_count.get();
+        restart_count += run.restart_count.get();
         suspension_count += run.suspension_count.get();
         conflict_count += run.conflict_count.get();
         interrupt_count += run.interrupt_count.get();
         fetch_count += run.storage.fetches.borrow().len();
     }
     println!(
-        "{mode:?}: {commit_count} commits, {replay_count} replays, {conflict_count} conflicts, {interrupt_count} interrupts, {fetch_count} fetches, {suspension_count} suspensions"
+        "{mode:?}: {commit_count} commits, {restart_count} restarts, {conflict_count} conflicts, {interrupt_count} interrupts, {fetch_count} fetches, {suspension_count} suspensions"
     );
     assert!(
         commit_count > 1000 && conflict_count > 50 && interrupt_count > 50 && fetch_count > 1000
     );
-    assert!(replay_count > 500 && suspension_count > 100);
+    assert!(restart_count > 500 && suspension_count > 100);
 }
 
 #[test]

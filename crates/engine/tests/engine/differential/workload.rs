@@ -1,4 +1,5 @@
-//! Random transactions. Every statement is deterministic, so a serial replay must reproduce it.
+//! Random transactions. Every statement is deterministic, so a serial replay must reproduce it. None shows a
+//! generated rowid, since those follow the order of the inserts and not of their commits.
 //!
 //! `tests/differential.rs` runs them on a whole cluster too.
 
@@ -12,12 +13,12 @@ const VIRTUAL_SCHEMA: [&str; 4] = [
     "CREATE VIRTUAL TABLE area USING rtree_i32(id, low, high)",
     "CREATE VIRTUAL TABLE document USING fts5(body)",
     "CREATE TRIGGER add_area AFTER UPDATE OF value ON t2 BEGIN INSERT INTO area VALUES (new.value % 300, 0, new.id); END",
-    "CREATE TRIGGER add_document AFTER DELETE ON t3 BEGIN INSERT INTO document VALUES ('word' || (old.id % 5)); END",
+    "CREATE TRIGGER add_document AFTER DELETE ON t3 BEGIN REPLACE INTO document(rowid, body) VALUES (old.id, 'word' || (old.id % 5)); END",
 ];
 
 pub fn create_schema() -> Vec<String> {
     let mut statements = vec![
-        "CREATE TABLE audit(id INTEGER PRIMARY KEY, value INTEGER)".to_owned(),
+        "CREATE TABLE audit(value INTEGER)".to_owned(),
         "CREATE TABLE bulk(id INTEGER PRIMARY KEY, body TEXT)".to_owned(),
     ];
     for table in 0..TABLE_COUNT {
@@ -99,10 +100,13 @@ fn create_contended_transaction(random: &mut SmallRng) -> Vec<String> {
                 format!("{update} AND value < 500"),
                 "SELECT changes()".into(),
             ],
-            2 => vec![insert, "SELECT last_insert_rowid()".into()],
+            2 => vec![
+                insert,
+                "SELECT value FROM audit WHERE rowid = last_insert_rowid()".into(),
+            ],
             3 => vec![
                 insert,
-                "UPDATE audit SET value = id WHERE id = last_insert_rowid()".into(),
+                "UPDATE audit SET value = value + 1 WHERE rowid = last_insert_rowid()".into(),
             ],
             4 => vec![format!("DELETE FROM t1 WHERE id = {id}")],
             5 => vec![format!("INSERT INTO t1(id, value) VALUES ({id}, {value})")],
@@ -185,7 +189,7 @@ fn create_statement(random: &mut SmallRng, write_probability: f64) -> String {
             "INSERT INTO {table}(id, value, body) VALUES ({id}, {value}, {body}) ON CONFLICT DO UPDATE SET body = excluded.body"
         ),
         24..27 => format!(
-            "INSERT INTO audit(value) SELECT value FROM {table} WHERE id = {id} RETURNING id, value"
+            "INSERT INTO audit(value) SELECT value FROM {table} WHERE id = {id} RETURNING value"
         ),
         _ => format!(
             "UPDATE {table} SET value = (value * 3 + {value}) % 1000 WHERE id = {id} RETURNING value"

@@ -9,6 +9,7 @@ use super::builtins::{COLLATIONS, OPERATOR_CLASSES, OWNER_OID, TEMP_SCHEMA_OID, 
 use super::names::{Names, create_missing_error};
 use super::tables::get_class_oid;
 use crate::codec::array::build_array;
+use crate::ddl::create_sequence_error;
 use crate::errors::{abbreviate_text, create_argument_error};
 use crate::functions::FunctionResult;
 use crate::schema::get_text;
@@ -114,6 +115,7 @@ pub(super) fn call_function(names: &Names<'_>, name: &str, values: &[Value<'_>])
             );
             comment.map(str::to_owned).into()
         }
+        "sequence_target" => find_sequence_target(names, oid)?.into(),
         "pg_get_serial_sequence" => find_serial_sequence(names, arguments)?.into(),
         _ if name.starts_with("pg_get_") => format_definition(names, name, arguments)?.into(),
         _ if name.ends_with("_size") => sizes::measure_object(names, name, arguments)?.into(),
@@ -142,6 +144,30 @@ fn find_object(names: &Names<'_>, data_type: Type, name: &str) -> Result<Option<
         Err(error) if MISSING_STATES.contains(&error.state) => Ok(None),
         result => result.map(Some),
     }
+}
+
+/// Returns the argument for the functions of [`crate::sequence_calls`].
+fn find_sequence_target(names: &Names<'_>, oid: u32) -> Result<String, SqlError> {
+    let (state, message) = match (
+        names.catalog.sequences.find(oid),
+        names.catalog.relations.find(oid),
+    ) {
+        (Some(sequence), _) => {
+            let argument = sequence.target.as_ref().map(|it| it.encode_argument());
+            return argument.ok_or_else(|| {
+                create_sequence_error("a value of a sequence that is no column's default")
+            });
+        }
+        (None, Some(relation)) => (
+            SqlState::WRONG_OBJECT_TYPE,
+            format!("\"{}\" is not a sequence", relation.name),
+        ),
+        (None, None) => (
+            SqlState::UNDEFINED_TABLE,
+            format!("relation with OID {oid} does not exist"),
+        ),
+    };
+    Err(SqlError::new(state, message))
 }
 
 fn find_serial_sequence(

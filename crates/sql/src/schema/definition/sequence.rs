@@ -1,4 +1,4 @@
-//! The sequence of a serial or identity column. Its value is the table's row in `sqlite_sequence`.
+//! The sequence of a serial or identity column. The engine keeps its value, under the table's name.
 
 use serde::{Deserialize, Serialize};
 use tenure_protocol::{SqlError, SqlState};
