@@ -191,13 +191,12 @@ async fn commit_whose_reads_an_earlier_member_changes_leaves_its_batch() {
         .database
         .set_concurrency_control(ConcurrencyControl::Optimistic);
     let mut clients: [Client; 2] = fixture.connect();
-    for (id, client) in clients.iter_mut().enumerate() {
-        client.timeouts.lock_ms = 1;
-        let sql = format!(
-            "BEGIN;;SELECT id FROM item WHERE value = 500;;UPDATE item SET value = 500 WHERE id = {id}"
-        );
-        client.query(&sql).await;
-    }
+    clients[0]
+        .query("BEGIN;;UPDATE item SET value = 500 WHERE id = 0")
+        .await;
+    clients[1]
+        .query("BEGIN;;INSERT INTO event VALUES (1, 1);;SELECT id FROM item WHERE value = 500")
+        .await;
     assert_eq!(
         Vec::from_iter(commit_in_batch(&mut clients).into_keys()),
         [0]

@@ -317,7 +317,7 @@ async fn concurrent_sessions_get_distinct_values_that_outlast_a_crash() {
         let shown_ids = RefCell::new(HashSet::new());
         let run_session = async |mut client: Client| {
             let mut random = SmallRng::seed_from_u64(10 * seed as u64 + client.id.sequence);
-            client.state.isolation.session = Some(IsolationLevel::ReadCommitted.into());
+            client.state.isolation.transaction = Some(IsolationLevel::ReadCommitted.into());
             for _ in 0..20 {
                 client
                     .query(BEGINS[random.random_range(0..BEGINS.len())])
@@ -367,10 +367,13 @@ async fn old_snapshot_neither_undoes_a_restart_nor_copies_a_renamed_sequence() {
     ))
     .await;
     let [mut client, mut other] = fixture.connect();
-    client.state.isolation.session = Some(IsolationLevel::RepeatableRead.into());
+    client.state.isolation.transaction = Some(IsolationLevel::RepeatableRead.into());
     client.query("BEGIN;; SELECT * FROM w").await;
     other.query("TRUNCATE t RESTART IDENTITY").await;
-    let sql = format!("{INSERT};; COMMIT;; BEGIN;; SELECT * FROM w");
+    client
+        .expect_error(INSERT, SqlState::SERIALIZATION_FAILURE)
+        .await;
+    let sql = format!("{INSERT};; BEGIN;; SELECT * FROM w");
     assert_eq!(client.query(&sql).await, ["1"]);
     let sql = format!("ALTER TABLE t RENAME TO u;; {NEXT_VALUE}");
     assert_eq!(other.query(&sql).await, ["2"]);
