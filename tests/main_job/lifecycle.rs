@@ -1,8 +1,12 @@
 //! P6 and P7: a database stops when idle, never under a session, and wakes on connect.
 
+use std::cell::{Cell, RefCell};
+use std::collections::HashSet;
 use std::time::Duration;
 
+use futures::future::join_all;
 use serde_json::json;
+use tokio_postgres::SimpleQueryMessage;
 
 use crate::support::{query_integer, wait_until};
 use crate::{count_items, insert_item, start_shop};
@@ -99,4 +103,81 @@ async fn sequences_do_not_move_back_in_a_handoff_or_a_stop() {
             expected
         );
     }
+}
+
+#[tokio::test]
+async fn stop_after_many_inserts_leaves_no_gap() {
+    let (cluster, database) = start_shop(&["--no-restart"], json!({})).await;
+    let client = cluster.connect(&database).await;
+    let sql = "CREATE TABLE a (id bigserial PRIMARY KEY, n int); INSERT INTO a (n) SELECT * FROM generate_series(1, 200); \
+        COMMIT; INSERT INTO a (n) SELECT n FROM a";
+    client.batch_execute(sql).await.unwrap();
+    drop(client);
+    cluster.stop_writer("shop").await;
+    let client = cluster.connect(&database).await;
+    assert_eq!(
+        query_integer(&client, "SELECT nextval('a_id_seq')")
+            .await
+            .unwrap(),
+        401
+    );
+}
+
+#[tokio::test]
+async fn no_value_of_a_sequence_is_repeated_through_handoffs_and_kills() {
+    const STATEMENTS: [&str; 4] = [
+        "SELECT nextval('a_id_seq')",
+        "INSERT INTO a DEFAULT VALUES RETURNING id",
+        "BEGIN; INSERT INTO a DEFAULT VALUES RETURNING id; ROLLBACK",
+        "BEGIN; CREATE TABLE b (n int); INSERT INTO a DEFAULT VALUES RETURNING id; ROLLBACK",
+    ];
+    let (cluster, database) = start_shop(&["--no-restart"], json!({})).await;
+    let sql = "CREATE TABLE a (id bigserial PRIMARY KEY)";
+    cluster
+        .connect(&database)
+        .await
+        .batch_execute(sql)
+        .await
+        .unwrap();
+    let (values, is_done) = (RefCell::new(HashSet::new()), Cell::new(false));
+    let take_values = async |sql| {
+        let client = cluster.connect(&database).await;
+        while !is_done.get() {
+            let Ok(messages) = client.simple_query(sql).await else {
+                client.batch_execute("ROLLBACK").await.unwrap();
+                continue;
+            };
+            for message in messages {
+                if let SimpleQueryMessage::Row(row) = message {
+                    let value = row.get(0).unwrap();
+                    assert!(
+                        values.borrow_mut().insert(value.to_owned()),
+                        "{sql} repeated {value}"
+                    );
+                }
+            }
+        }
+    };
+    let wait_for_values = async || {
+        let count = values.borrow().len();
+        wait_until("the sessions get more values", async || {
+            values.borrow().len() > count + 200
+        })
+        .await;
+    };
+    let replace_writers = async {
+        for _ in 0..3 {
+            wait_for_values().await;
+            cluster.move_writer("shop").await;
+            wait_for_values().await;
+            let node = cluster.get_writer_node("shop").await;
+            cluster.kill_node(&node).await;
+            cluster.wait_for_node_state(&node, "down").await;
+            wait_for_values().await;
+            cluster.start_node(&node);
+            cluster.wait_for_node_state(&node, "up").await;
+        }
+        is_done.set(true);
+    };
+    tokio::join!(join_all(STATEMENTS.map(take_values)), replace_writers);
 }

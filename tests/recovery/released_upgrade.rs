@@ -10,7 +10,9 @@ use crate::disasters::*;
 use crate::ledger::Ledger;
 use crate::operator::{expect_success, wait_for_log, wait_for_node_list};
 use crate::stopped_upgrades::{start_version_3_cluster, upgrade_stopped_cluster};
-use crate::support::{RELEASED_TENURE, TENURE, TestCluster, stop_error_free_load, wait_until};
+use crate::support::{
+    RELEASED_TENURE, TENURE, TestCluster, query_integer, stop_error_free_load, wait_until,
+};
 use crate::upgrades::replace_process;
 
 #[tokio::test]
@@ -62,6 +64,49 @@ async fn a_released_cluster_is_upgraded_under_load_without_a_client_error() {
     stop_error_free_load(load).await;
     stopped.assert_complete(&cluster).await;
     running.assert_complete(&cluster).await;
+}
+
+#[tokio::test]
+async fn handoffs_to_and_from_the_last_release_repeat_no_id() {
+    let mut cluster = TestCluster::new(&["--no-restart", "--compute", "small=2"], &[]);
+    cluster.install_executable(RELEASED_TENURE);
+    cluster.start_again().await;
+    let database = cluster.create_database("shop", json!({})).await;
+    let mut client = cluster.connect(&database).await;
+    let mut last_ids = [0; 3];
+    for index in 0..last_ids.len() {
+        let sql = format!("CREATE TABLE \"T{index}\" (id bigserial PRIMARY KEY)");
+        client.batch_execute(&sql).await.unwrap();
+    }
+    // This build leaves some of the sequences unused, so their floors must pass through it or its stop.
+    for (executable, table_count, has_stop) in [
+        (RELEASED_TENURE, 3, false),
+        (TENURE, 1, false),
+        (RELEASED_TENURE, 2, false),
+        (TENURE, 1, true),
+        (TENURE, 3, false),
+    ] {
+        cluster.install_executable(executable);
+        for id in cluster.list_node_ids("compute") {
+            replace_process(&cluster, &id, None).await;
+        }
+        for index in (0..table_count).cycle().take(60) {
+            client.batch_execute("BEGIN").await.unwrap();
+            let sql = format!("INSERT INTO \"T{index}\" DEFAULT VALUES RETURNING id");
+            let id = query_integer(&client, &sql).await.unwrap();
+            assert!(
+                id > last_ids[index],
+                "{executable} gave {id} after {last_ids:?} for table {index}"
+            );
+            last_ids[index] = id;
+            client.batch_execute("ROLLBACK").await.unwrap();
+        }
+        if has_stop {
+            drop(client);
+            cluster.stop_writer("shop").await;
+            client = cluster.connect(&database).await;
+        }
+    }
 }
 
 #[tokio::test]

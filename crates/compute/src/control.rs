@@ -1,15 +1,32 @@
 //! Answers the controller's calls to one shard.
 
+use std::future::ready;
+use std::time::Duration;
+
+use futures::FutureExt;
+use futures::future::Either;
+use tenure_engine::Database;
 use tenure_protocol::messages::compute_control::{
     ComputeControlService, ComputeRequest, ComputeResponse, ShardLoad, WriterCommand,
 };
 use tenure_rpc::Incoming;
+use tokio::task::spawn_local;
+use tokio::time::{sleep, timeout};
 
 use crate::shard::Shard;
 use crate::writer_handle::WriterHandle;
 
+/// After this time a stop is refused, while its preparation goes on.
+const STOP_PREPARATION_TIMEOUT: Duration = Duration::from_millis(500);
+const COMMIT_POLL_INTERVAL: Duration = Duration::from_millis(2);
+
 pub async fn serve_controller(shard: &Shard, incoming: Incoming) {
-    let answer = |request| std::future::ready(handle_request(shard, request));
+    let answer = |request| match prepare_stop(shard, &request) {
+        None => Either::Left(ready(handle_request(shard, request))),
+        Some(preparation) => {
+            Either::Right(preparation.map(move |_| handle_request(shard, request)))
+        }
+    };
     incoming
         .serve_calls::<ComputeControlService, _>(answer)
         .await;
@@ -60,7 +77,8 @@ fn handle_request(shard: &Shard, request: ComputeRequest) -> ComputeResponse {
         ),
         ComputeRequest::Writer(id, command) => match shard.context.directory.get_writer(id) {
             Some(writer)
-                if matches!(command, WriterCommand::Stop { .. }) && !prepare_stop(&writer) =>
+                if matches!(command, WriterCommand::Stop { .. })
+                    && find_unprepared_engine(&writer).is_some() =>
             {
                 ComputeResponse::Busy
             }
@@ -78,22 +96,31 @@ fn handle_request(shard: &Shard, request: ComputeRequest) -> ComputeResponse {
     }
 }
 
-/// Returns false while the engine logs the exact values of its sequences. The controller then
-/// repeats its command.
-fn prepare_stop(writer: &WriterHandle) -> bool {
-    let engine = writer
-        .get_engine()
-        .filter(|_| writer.get_machine().is_unused());
-    let Some(engine) = engine.filter(|engine| engine.has_inexact_marks()) else {
-        return true;
+/// Returns the engine of a writer that could stop once it has logged the exact values of its sequences.
+fn find_unprepared_engine(writer: &WriterHandle) -> Option<Database> {
+    (writer.get_engine())
+        .filter(|engine| writer.get_machine().is_unused() && engine.has_inexact_marks())
+}
+
+/// Starts to log those values, if `request` is a stop that needs it. The result waits for their commit.
+fn prepare_stop(shard: &Shard, request: &ComputeRequest) -> Option<impl Future + use<>> {
+    let ComputeRequest::Writer(id, WriterCommand::Stop { .. }) = request else {
+        return None;
     };
-    let database = writer.database;
-    tokio::task::spawn_local(async move {
+    let writer = shard.context.directory.get_writer(*id)?;
+    let (engine, database) = (find_unprepared_engine(&writer)?, writer.database);
+    let task = spawn_local(async move {
         if let Err(error) = engine.log_exact_marks().await {
             tracing::warn!(%database, %error, "cannot log the exact values of sequences");
         }
+        engine.get_head_lsn()
     });
-    false
+    Some(timeout(STOP_PREPARATION_TIMEOUT, async move {
+        let lsn = task.await.unwrap_or_default();
+        while writer.get_machine().get_commit_lsn() < lsn {
+            sleep(COMMIT_POLL_INTERVAL).await;
+        }
+    }))
 }
 
 /// Returns the load since the previous call.

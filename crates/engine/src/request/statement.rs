@@ -5,7 +5,7 @@ use std::rc::Rc;
 use tenure_protocol::statement::{
     Column, Execution, Output, SessionState, Settings, Step, TypeOid,
 };
-use tenure_protocol::{ConcurrencyControl, IsolationLevel, SqlError, SqlState};
+use tenure_protocol::{ConcurrencyControl, IsolationLevel, Lsn, SqlError, SqlState};
 use tenure_sql::{CommandTag, ParameterSource};
 use tenure_transaction::{KeyRange, LockRequest, TableMode};
 
@@ -379,7 +379,13 @@ impl Attempt<'_> {
         }
         let is_autocommit = scope.transaction.is_autocommit;
         let (context, writes_pages) = (scope.context, options.write_target == WriteTarget::Pages);
-        enable_sequences(task, context.session, options.snapshot_lsn);
+        // Only marks can have been logged since the snapshot of a transaction that writes pages.
+        let current_lsn = if writes_pages {
+            Lsn(u64::MAX)
+        } else {
+            options.snapshot_lsn
+        };
+        enable_sequences(task, context.session, current_lsn);
         if let (Some(page_writes), true) = (&mut scope.transaction.page_writes, plan.is_vacuum()) {
             page_writes.changes.has_rewritten_database = true;
         }

@@ -374,13 +374,13 @@ async fn old_snapshot_neither_undoes_a_restart_nor_copies_a_renamed_sequence() {
         .expect_error(INSERT, SqlState::SERIALIZATION_FAILURE)
         .await;
     let sql = format!("{INSERT};; BEGIN;; SELECT * FROM w");
-    assert_eq!(client.query(&sql).await, ["1"]);
+    assert_eq!(client.query(&sql).await, ["2"]);
     let sql = format!("ALTER TABLE t RENAME TO u;; {NEXT_VALUE}");
-    assert_eq!(other.query(&sql).await, ["2"]);
+    assert_eq!(other.query(&sql).await, ["3"]);
     client
         .expect_error(NEXT_VALUE, SqlState::SERIALIZATION_FAILURE)
         .await;
-    assert_eq!(client.query(NEXT_VALUE).await, ["3"]);
+    assert_eq!(client.query(NEXT_VALUE).await, ["4"]);
 }
 
 #[tokio::test]
