@@ -68,11 +68,11 @@ impl Frame<'_> {
         let now = Instant::now();
         let duration = now - self.resumed_at.replace(now);
         let cpu_share = &self.task.context.cpu_share;
-        self.task.cpu_time.update(|time| time + duration);
+        self.task.usage.cpu_time.update(|time| time + duration);
         self.task.progress.add_work_time(duration);
-        cpu_share.add_time(duration, self.task.cpu_time.get());
-        cpu_share.record_value(self.task.largest_allocation_size.get());
-        if self.task.has_large_value()
+        cpu_share.add_time(duration, self.task.usage.cpu_time.get());
+        cpu_share.record_value(self.task.usage.largest_allocation_size.get());
+        if self.task.usage.has_large_value()
             && let Some(stall) = self.stall_meter.measure_stall(now, duration)
         {
             (self.task.context.stall_budget).charge_stall(stall, now, cpu_share.get_others_time());
@@ -124,7 +124,11 @@ pub async fn run<T>(
 ) -> Result<T, SqlError> {
     let cpu_share = &task.context.cpu_share;
     if task.must_wait_for_slice() {
-        Box::pin(task.wait(cpu_share.wait_for_slice(task.cpu_time.get()))).await?;
+        Box::pin(
+            task.control
+                .wait(cpu_share.wait_for_slice(task.usage.cpu_time.get())),
+        )
+        .await?;
     }
     let stack = take_stack()?;
     let frame = Frame {
@@ -151,26 +155,26 @@ pub async fn run<T>(
         match wait {
             Wait::Future(future) => {
                 task.progress.wait_count.update(|count| count + 1);
-                if let Err(error) = task.wait(future).await {
-                    task.report_failure(error);
+                if let Err(error) = task.control.wait(future).await {
+                    task.failure.report_error(error);
                 }
             }
-            Wait::TimeSlice => Box::pin(cpu_share.wait_for_slice(task.cpu_time.get())).await,
+            Wait::TimeSlice => Box::pin(cpu_share.wait_for_slice(task.usage.cpu_time.get())).await,
             Wait::StallBudget => {
                 let pause = (task.context.stall_budget).wait_for_credit(cpu_share);
                 // The next progress check reports an interrupt.
-                let _ = Box::pin(task.wait(pause)).await;
+                let _ = Box::pin(task.control.wait(pause)).await;
             }
         }
         frame.resumed_at.set(Instant::now());
-        if task.has_large_value() {
+        if task.usage.has_large_value() {
             frame.stall_meter.update_reading(frame.resumed_at.get());
         }
     }
     drop(runner);
     match (
         result.expect("the coroutine has returned"),
-        task.take_failure(),
+        task.failure.take_error(),
     ) {
         (Ok(output), _) if task.is_committing() => Ok(output),
         (_, Some(failure)) => Err(failure),
@@ -214,7 +218,7 @@ impl Drop for Runner<'_> {
             .as_ref()
             .is_some_and(|coroutine| !coroutine.done())
         {
-            self.frame.task.interrupt(Interrupt::Abort);
+            self.frame.task.control.interrupt(Interrupt::Abort);
             self.frame.resumed_at.set(Instant::now());
             while self.resume().is_some() {}
         }
@@ -315,12 +319,12 @@ pub fn check_progress() -> Result<(), SqlError> {
 pub fn run_undivided<T>(function: impl FnOnce() -> T) -> T {
     with_current_frame(|frame| {
         let task = frame.task;
-        if task.can_yield
+        if task.usage.can_yield
             && !task.is_committing()
             && !task
                 .context
                 .cpu_share
-                .can_continue(task.cpu_time.get(), task.has_priority.get())
+                .can_continue(task.usage.cpu_time.get(), task.usage.has_priority.get())
         {
             frame.suspend(Wait::TimeSlice);
         }
@@ -353,7 +357,7 @@ pub fn record_work(cost: usize) -> Result<(), SqlError> {
 /// Any instruction may scan the task's largest value.
 pub fn record_instructions(count: usize) -> Result<(), SqlError> {
     let value_size = with_current_task(|task| {
-        (task.check_refused_allocation()).map(|()| task.largest_allocation_size.get())
+        (task.check_refused_allocation()).map(|()| task.usage.largest_allocation_size.get())
     });
     record_work(count * (value_size.transpose()?.unwrap_or(0) / 64).max(MIN_INSTRUCTION_COST))
 }
@@ -369,7 +373,7 @@ pub fn record_uninterruptible_work(cost: usize) {
 
 pub fn record_allocation(size: usize) {
     with_current_frame(|frame| {
-        let largest_size = &frame.task.largest_allocation_size;
+        let largest_size = &frame.task.usage.largest_allocation_size;
         largest_size.update(|largest| largest.max(size));
         (frame.max_stack_depth).update(|depth| depth.max(frame.get_stack_depth()));
         // A function may scan the largest value between any two allocations.
@@ -379,7 +383,7 @@ pub fn record_allocation(size: usize) {
 
 /// Records why a callback is about to return a failure to SQLite.
 pub fn report_failure(failure: SqlError) {
-    with_current_task(|task| task.report_failure(failure));
+    with_current_task(|task| task.failure.report_error(failure));
 }
 
 #[cfg(test)]
@@ -392,7 +396,7 @@ mod tests {
     async fn interrupt_is_delivered_although_every_check_falls_on_an_allocation() {
         let context = Rc::new(TaskContext::new(&DatabaseConfig::default()));
         let task = Task::new(context, Default::default());
-        task.interrupt(Interrupt::Cancel);
+        task.control.interrupt(Interrupt::Cancel);
         let process_row = |_| {
             record_allocation(WORK_PER_PROGRESS_CHECK);
             record_instructions(1)

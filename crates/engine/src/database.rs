@@ -241,7 +241,7 @@ impl Database {
     fn interrupt_session(&self, id: SessionId, interrupt: Interrupt) {
         let mut sessions = self.shared.sessions.borrow_mut();
         match sessions.get_mut(&id) {
-            Some(SessionSlot::Running(task)) => task.interrupt(interrupt),
+            Some(SessionSlot::Running(task)) => task.control.interrupt(interrupt),
             Some(SessionSlot::Idle(session)) if interrupt >= Interrupt::Abort => {
                 match interrupt {
                     Interrupt::Close => session.release_locks(&self.shared, id),
@@ -258,7 +258,7 @@ impl Database {
     /// Returns whether the session's request is rebuilding a transaction that a handoff has moved.
     pub fn is_rebuilding(&self, session: SessionId) -> bool {
         matches!(self.shared.sessions.borrow().get(&session),
-            Some(SessionSlot::Running(task)) if task.is_deadline_paused.get())
+            Some(SessionSlot::Running(task)) if task.control.is_deadline_paused.get())
     }
 
     pub fn count_running_requests(&self) -> usize {

@@ -3,17 +3,14 @@
 //! A freeze waits for no client. It undoes each step that waits for a lock or has barely started, and
 //! lets a long read finish. It is refused while any other long step runs.
 
-use std::cell::Cell;
 use std::time::Duration;
 
 use tenure_protocol::page::PAGE_SIZE;
-use tenure_protocol::statement::StateId;
 use tenure_protocol::{IsolationLevel, Lsn, SessionId};
-use tokio::time::Instant;
 
 use crate::Database;
 use crate::session::{Session, SessionSlot};
-use crate::task::{Interrupt, Task};
+use crate::task::{BlockReason, Interrupt, Mobility, Task};
 use crate::transaction::Transaction;
 
 /// The successor starts the query of each unfinished cursor again, at its next fetch.
@@ -28,9 +25,6 @@ const MAX_UNSTAGED_SIZE: usize = 4 << 20;
 /// A step that has waited more often is too long to run again.
 const MAX_REPEATED_WAIT_COUNT: u32 = 256;
 
-/// A step that took longer than this between two checks has mostly waited for a stalled thread.
-const MAX_TIME_PER_CHECK: Duration = Duration::from_micros(200);
-
 /// A session that postpones a handoff.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Blocker {
@@ -38,80 +32,10 @@ pub struct Blocker {
     pub reason: BlockReason,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum BlockReason {
-    /// A statement that is too long to repeat, in a session that writes or holds a lock.
-    LongStatement,
-    /// A transaction that is too large to move, or whose cursors are too slow to open again.
-    LargeTransaction,
-    /// A transaction with uncommitted writes to temp objects.
-    TempWrites,
-}
-
-/// What a freeze must know of a session whose request has taken it out of the session table.
-#[derive(Clone, Copy, Default)]
-pub(crate) struct Mobility {
-    block_reason: Option<BlockReason>,
-    pub transaction: Option<StateId>,
-    /// See [`Transaction::get_transfer_size`].
-    pub size: usize,
-    reopen_time: Duration,
-    /// Its later writes are checked against the commits after its snapshot.
-    needs_recent_commits: bool,
-    /// Temp objects, advisory locks and cursors move only at the freeze, and not after a late read.
-    is_tied_to_connection: bool,
-}
-
-/// How far the current step of a request has come.
-#[derive(Default)]
-pub(crate) struct StepProgress {
-    pub mobility: Cell<Mobility>,
-    /// A freeze has let it finish. Its transaction may then move without locks, also after a thaw.
-    pub is_late: Cell<bool>,
-    /// It has started to change anything but its outputs.
-    pub is_writing: Cell<bool>,
-    pub is_waiting_for_lock: Cell<bool>,
-    pub has_sent_partial: Cell<bool>,
-    /// Mostly for pages.
-    pub wait_count: Cell<u32>,
-    page_wait_time: Cell<Duration>,
-    /// One for about 10 µs of work. Unlike its CPU time, this excludes any stall of the thread.
-    pub check_count: Cell<u32>,
-    /// Its CPU time, without the stalls of the thread.
-    work_time: Cell<Duration>,
-}
-
 enum FreezeAction {
     Move,
     FinishHere,
     Postpone(BlockReason),
-}
-
-impl StepProgress {
-    pub fn restart(&self) {
-        self.is_writing.set(false);
-        self.has_sent_partial.set(false);
-        self.wait_count.set(0);
-        self.check_count.set(0);
-        self.work_time.take();
-        self.page_wait_time.take();
-    }
-
-    pub fn record_page_wait(&self, started_at: Instant) {
-        self.page_wait_time
-            .update(|time| time + started_at.elapsed());
-    }
-
-    /// Returns how long the step would take again, without its waits for locks and for the thread.
-    pub fn get_run_time(&self) -> Duration {
-        self.work_time.get() + self.page_wait_time.get()
-    }
-
-    /// `duration` is the time for which the step has run since its last check.
-    pub fn add_work_time(&self, duration: Duration) {
-        self.work_time
-            .update(|time| time + duration.min(MAX_TIME_PER_CHECK));
-    }
 }
 
 impl Transaction {
@@ -173,15 +97,6 @@ impl SessionSlot {
     }
 }
 
-impl Mobility {
-    pub fn with_cursor(self, opens_cursor: bool) -> Self {
-        Self {
-            is_tied_to_connection: self.is_tied_to_connection || opens_cursor,
-            ..self
-        }
-    }
-}
-
 impl Database {
     pub fn list_blockers(&self) -> Vec<Blocker> {
         let (mut blockers, mut reopen_times) = (Vec::new(), Vec::new());
@@ -225,7 +140,7 @@ impl Database {
                         self.record_transit(session);
                     }
                 }
-                (_, SessionSlot::Running(task)) => task.interrupt(Interrupt::Suspend),
+                (_, SessionSlot::Running(task)) => task.control.interrupt(Interrupt::Suspend),
                 (_, SessionSlot::Idle(_)) => {}
             }
         }

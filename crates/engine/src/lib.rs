@@ -51,7 +51,7 @@ pub use config::{DatabaseConfig, Limits};
 pub use connection::HotStatement;
 pub use cpu_share::get_thread_time;
 pub use database::{Database, Statistics};
-pub use freeze::{BlockReason, Blocker};
+pub use freeze::Blocker;
 pub use interface::{Completion, EngineError, OutputSink, Storage};
 pub use memory::NodeMemory;
 pub use pages::{STORED_FORMS_FIELD, write_form_record};
@@ -62,4 +62,5 @@ pub use sqlite::{
     StaticEnvironment, confine_definition, convert_result, convert_value, enable_key_queue,
     keeps_stored_forms, load_schema_with_limits, register_dialect_functions, register_row_source,
 };
+pub use task::BlockReason;
 pub use transfer::{TempExporter, TempImporter, TempPart, TransactionExporter, TransferFormat};

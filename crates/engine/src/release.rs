@@ -46,7 +46,7 @@ impl Database {
         let mut sessions = Vec::new();
         (self.shared.sessions.borrow_mut()).retain(|_, slot| {
             match slot {
-                SessionSlot::Running(task) => task.interrupt(Interrupt::Close),
+                SessionSlot::Running(task) => task.control.interrupt(Interrupt::Close),
                 SessionSlot::Idle(session) => sessions.push(std::mem::take(session)),
             }
             matches!(slot, SessionSlot::Running(_))

@@ -97,7 +97,8 @@ fn query_changed_rows(view: PageView, query: &FormQuery, lsn: Lsn) -> Result<Vec
     };
     // It cannot continue after an interrupt, so a short statement timeout would fail every attempt.
     with_current_task(|task| {
-        task.run_without_deadline(async { run_queries() })
+        task.control
+            .run_without_deadline(async { run_queries() })
             .now_or_never()
     })
     .flatten()

@@ -115,10 +115,10 @@ impl Connection {
     ) -> Result<T, SqlError> {
         self.view.check_base()?;
         coroutine::run(task, || {
-            (self.handle).set_last_insert_rowid(task.state.get().last_insert_rowid);
-            task.handle.replace(Rc::downgrade(&self.handle));
+            (self.handle).set_last_insert_rowid(task.environment.state.get().last_insert_rowid);
+            task.environment.handle.replace(Rc::downgrade(&self.handle));
             let result = function(self);
-            self.is_shareable &= !task.has_changed_table_option.take();
+            self.is_shareable &= !task.environment.has_changed_table_option.take();
             result
         })
         .await
@@ -170,7 +170,7 @@ impl Connection {
         parameter_types: &[TypeOid],
         settings: &Settings,
     ) -> Result<Rc<Plan>, SqlError> {
-        let pragmas = task.state.get().pragmas;
+        let pragmas = task.environment.state.get().pragmas;
         if let Some(plan) = self.find_cached_plan(pragmas, sql, parameter_types, settings) {
             return Ok(plan);
         }

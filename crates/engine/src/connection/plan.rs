@@ -77,7 +77,7 @@ impl Plan {
         if effects.has_pragma
             && (statement.as_ref())
                 .is_some_and(|it| it.list_column_names() == ["defer_foreign_keys"])
-            && with_current_task(|task| task.defers_foreign_keys.get()) == Some(true)
+            && with_current_task(|task| task.environment.defers_foreign_keys.get()) == Some(true)
         {
             (statement, _) = handle.prepare_client_statement("SELECT 1 AS defer_foreign_keys")?;
         }

@@ -18,7 +18,6 @@ use crate::config::create_limit_error;
 use crate::coroutine::{report_failure, with_current_task};
 use crate::memory::MIN_RESERVED_SIZE;
 use crate::sqlite::{StepResult, SystemEnvironment};
-use crate::task::Task;
 
 const MAX_SAMPLE_SIZE: usize = 256 << 10;
 /// The values of one row. Encoded, it must fit in a message between nodes.
@@ -132,7 +131,7 @@ impl Plan {
 
 /// Drivers prepare a statement again when they see this error's routine.
 fn apply_settings(settings: &Settings) {
-    with_current_task(|task| task.settings.replace(settings.clone()));
+    with_current_task(|task| task.environment.settings.replace(settings.clone()));
 }
 
 fn create_stale_plan_error(message: &str) -> SqlError {
@@ -165,7 +164,8 @@ impl RunningPlan {
         let clauses = &plan.translation.locks.clauses;
         if !clauses.is_empty() {
             with_current_task(|task| {
-                task.inputs
+                task.environment
+                    .inputs
                     .borrow_mut()
                     .clause_state
                     .get_or_insert_default()
@@ -216,7 +216,7 @@ impl RunningPlan {
             };
             let locate_error = |error| {
                 // A function's own error takes the place of SQLite's.
-                let cause = with_current_task(Task::take_failure)
+                let cause = with_current_task(|task| task.failure.take_error())
                     .flatten()
                     .unwrap_or(error);
                 let error =

@@ -82,7 +82,7 @@ impl Connection {
             },
         };
         // After a failed page read, a plan may be missing or lack the types of its columns.
-        if task.has_failure() {
+        if task.failure.has_error() {
             return None;
         }
         let (sql, types) = (template.sql.as_bytes(), &template.parameter_types);

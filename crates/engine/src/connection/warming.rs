@@ -9,7 +9,6 @@ use super::plan::PLANS_PER_DROP;
 use super::translation::translate_batch;
 use super::{Connection, HotStatement};
 use crate::coroutine::with_current_task;
-use crate::task::Task;
 
 impl Connection {
     /// Caches the translations of `statements`, the hottest of which is first. Runs on a coroutine.
@@ -19,7 +18,7 @@ impl Connection {
     ) -> Result<(), SqlError> {
         let translations = translate_batch(statements.clone(), self, &self.relations.schema)?;
         // After a failed page read, a translation may lack the types of its columns.
-        if with_current_task(Task::has_failure) == Some(false) {
+        if with_current_task(|task| task.failure.has_error()) == Some(false) {
             let mut cache = self.relations.translations.borrow_mut();
             for (statement, translation) in statements.iter().zip(translations).rev() {
                 if let Some(translation) = translation {

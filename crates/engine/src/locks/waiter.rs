@@ -67,6 +67,7 @@ impl LockWaiter {
         let is_read = !request.kind.is_required() && request.mode != LockMode::Write;
         // A read must not run into the statement timeout for a lock that it can do without.
         let read_timeout = task
+            .control
             .get_remaining_time()
             .filter(|_| is_read)
             .map(|time| time / 2);
@@ -89,7 +90,7 @@ impl LockWaiter {
                 end_timed_out_wait(locks, session, is_read).ok_or_else(create_lock_timeout_error)?
             }
         };
-        task.has_priority.set(locks.is_awaited(session));
+        task.usage.has_priority.set(locks.is_awaited(session));
         self.has_abandoned_read_lock
             .update(|it| it || is_read && outcome == WaitOutcome::Abandoned);
         match outcome {
@@ -109,7 +110,7 @@ impl LockWaiter {
             Some(guard) => Ok(guard),
             None => {
                 task.progress.is_waiting_for_lock.set(true);
-                let result = task.wait(write_lock.acquire(self.session)).await;
+                let result = task.control.wait(write_lock.acquire(self.session)).await;
                 task.progress.is_waiting_for_lock.set(false);
                 result
             }
@@ -139,11 +140,11 @@ impl LockWaiter {
             // Boxed to keep the timer out of every request's future.
             Some(limit) => Box::pin(timeout(
                 limit.saturating_sub(earlier_time),
-                task.wait(future),
+                task.control.wait(future),
             ))
             .await
             .ok(),
-            None => Some(task.wait(future).await),
+            None => Some(task.control.wait(future).await),
         };
         task.progress.is_waiting_for_lock.set(false);
         result.transpose().inspect_err(|_| {

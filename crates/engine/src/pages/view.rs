@@ -411,7 +411,7 @@ impl PageView {
     fn reserve_overlay(&self, task: &Task, page_count: usize) -> Result<(), SqlError> {
         let account = &task.context.memory_account;
         // A rollback to a savepoint must be able to finish.
-        if !task.has_failure() {
+        if !task.failure.has_error() {
             account.check_growth(COMMIT_BYTES_PER_PAGE)?;
         }
         let reservation = Reservation::new(account, page_count * COMMIT_BYTES_PER_PAGE);

@@ -49,7 +49,7 @@ pub struct Attempts {
 impl Attempts {
     pub fn start(scope: &TransactionScope<'_>) -> Self {
         Self {
-            state: scope.context.task.state.get(),
+            state: scope.context.task.environment.state.get(),
             buffer_length: scope.transaction.buffer.len(),
             deferred_position: scope.transaction.deferred_checks.get_position(),
             sequence_position: scope.save_sequence_position(),
@@ -92,12 +92,13 @@ impl Attempts {
             scope.transaction.read_set = ReadSet::default();
         }
         if !matches!(stop, Stop::Error(_)) {
-            task.state.set(self.state);
-            task.sequences
+            task.environment.state.set(self.state);
+            task.environment
+                .sequences
                 .borrow_mut()
                 .iter_mut()
                 .for_each(|it| it.undo_attempt());
-            task.inputs.borrow_mut().rewind();
+            task.environment.inputs.borrow_mut().rewind();
             task.check_interrupt()?;
             context.shared.restart_count.update(|count| count + 1);
         }
@@ -107,7 +108,9 @@ impl Attempts {
                 self.miss_count += 1;
                 scope.release_connection();
                 let started_at = tokio::time::Instant::now();
-                task.wait(context.shared.store.load_page(miss)).await??;
+                task.control
+                    .wait(context.shared.store.load_page(miss))
+                    .await??;
                 task.progress.record_page_wait(started_at);
                 Ok(())
             }

@@ -249,7 +249,7 @@ impl Batch<'_> {
 
     fn create_speculative_task(&self, state: SessionState) -> Task {
         let mut task = Task::new(self.shared.task_context.clone(), state);
-        (task.can_yield, task.speculation_limit) = (false, Some(EXEMPT_TIME));
+        (task.usage.can_yield, task.usage.speculation_limit) = (false, Some(EXEMPT_TIME));
         task.set_miss_deferral(true);
         task
     }
@@ -260,8 +260,10 @@ impl Batch<'_> {
             return None;
         }
         let task = self.create_speculative_task(*statement.state);
-        task.process_id.set(statement.session.get_process_id());
-        task.set_transaction_time(false);
+        task.environment
+            .process_id
+            .set(statement.session.get_process_id());
+        task.environment.set_transaction_time(false);
         let execute = |connection: &mut Connection| {
             execute_plan(connection, &task, &statement.plan, statement.execution)
         };
@@ -269,7 +271,7 @@ impl Batch<'_> {
             enable_sequences(&task, statement.session, self.connection.view.get_lsn());
         }
         let result = self.connection.run(&task, execute).now_or_never();
-        self.sequence_uses.extend(task.sequences.take());
+        self.sequence_uses.extend(task.environment.sequences.take());
         let Some(Ok(outputs)) = result else {
             exclusion_count.set(EXCLUSION_COUNT);
             return None;
@@ -279,7 +281,7 @@ impl Batch<'_> {
             error: None,
             state: SessionState {
                 step_count: 0,
-                ..task.state.get()
+                ..task.environment.state.get()
             },
         })
     }
@@ -292,7 +294,7 @@ fn execute_plan(
     plan: &Rc<Plan>,
     execution: &Execution,
 ) -> Result<Vec<Output>, SqlError> {
-    let initial_change_count = task.state.get().total_change_count;
+    let initial_change_count = task.environment.state.get().total_change_count;
     let (mut outputs, mut rows, mut row_count) = (Vec::with_capacity(2), Vec::new(), 0);
     let progress = count_changes(connection, task, plan.is_row_change(), || {
         let mut running_plan = RunningPlan::start(plan.clone(), execution)?;
@@ -304,7 +306,7 @@ fn execute_plan(
         }
         running_plan.write_rows(&mut rows, MAX_DATA_SIZE, &mut row_count, u64::MAX)
     })?;
-    let state = task.state.get();
+    let state = task.environment.state.get();
     // A virtual table postpones some of its indirect changes, which would count for another session.
     let has_indirect_changes =
         state.total_change_count != initial_change_count.wrapping_add(state.change_count);

@@ -66,13 +66,15 @@ pub async fn commit_transaction(
 /// Follows a commit that has stored `marks`, which cover the values of its own statement.
 fn confirm_marks(context: &RequestContext<'_>, marks: Marks) {
     context.shared.confirm_sequences(&[context.session], marks);
-    (context.task.sequences.borrow_mut().iter_mut()).for_each(|it| it.has_unlogged_value = false);
+    (context.task.environment.sequences.borrow_mut().iter_mut())
+        .for_each(|it| it.has_unlogged_value = false);
 }
 
 async fn wait_for_log_capacity(context: &RequestContext<'_>) -> Result<(), SqlError> {
     let storage = &context.shared.store.storage;
     (context
         .task
+        .control
         .wait(poll_fn(|context| storage.poll_write_capacity(context))))
     .await
 }
@@ -128,7 +130,7 @@ async fn commit_buffer(
             .run(task, |it| it.commit_changes(changes, &marks))
             .await;
         task.set_miss_deferral(false);
-        let (Err(error), miss) = (result, task.deferred_miss.take()) else {
+        let (Err(error), miss) = (result, task.take_deferred_miss()) else {
             shared.record_commit(*session, head, changes);
             confirm_marks(context, marks);
             return Ok(CommitOutcome::Committed);
@@ -138,7 +140,11 @@ async fn commit_buffer(
         drop(write_guard);
         scope.release_connection();
         miss_count += 1;
-        Box::pin(task.wait(shared.store.load_page(miss.ok_or(error)?))).await??;
+        Box::pin(
+            task.control
+                .wait(shared.store.load_page(miss.ok_or(error)?)),
+        )
+        .await??;
     }
 }
 

@@ -42,7 +42,7 @@ pub fn try_commit_changes(
         return false;
     }
     let mut task = Task::new(shared.task_context.clone(), SessionState::default());
-    task.can_yield = false;
+    task.usage.can_yield = false;
     task.set_miss_deferral(true);
     connection.view.allow_writes();
     let marks = shared.get_sequences().list_commit_marks(sessions);

@@ -63,14 +63,15 @@ impl<'a, S: OutputSink> OutputBuffer<'a, S> {
     pub async fn flush(&mut self, task: &Task, store: &PageStore) -> Result<(), SqlError> {
         if self.size <= PARTIAL_SIZE {
             return Ok(());
-        } else if task.get_interrupt() == Some(Interrupt::Suspend) && !task.is_committing() {
+        } else if task.control.get_interrupt() == Some(Interrupt::Suspend) && !task.is_committing()
+        {
             return Err(create_suspension_error());
         }
         task.progress.has_sent_partial.set(true);
         let outputs = self.take_outputs();
         // A cancel must not lose these outputs, which may report a commit.
         let future = self.sink.send_partial(outputs, store.get_head().lsn);
-        match Box::pin(task.wait_until_interrupt(Interrupt::Abort, future)).await {
+        match Box::pin(task.control.wait_until_interrupt(Interrupt::Abort, future)).await {
             Some(()) => Ok(()),
             None if self.has_commit => {
                 let message = "the request was interrupted while it sent the result of a commit";

@@ -98,7 +98,7 @@ pub fn keep_new_portal(
         return Err(SqlError::new(SqlState::PROGRAM_LIMIT_EXCEEDED, message));
     }
     // Some drivers open a portal for every query of a single row, and never fetch from it.
-    let is_cheap = task.cpu_time.get() <= MAX_CLOSED_STREAM_TIME
+    let is_cheap = task.usage.cpu_time.get() <= MAX_CLOSED_STREAM_TIME
         || task.progress.check_count.get() <= MAX_CLOSED_STREAM_CHECK_COUNT;
     if let Some(query) = &mut portal.query {
         let is_closed = |stream: &mut Stream| {
@@ -272,7 +272,10 @@ async fn advance_stream(
         Some(stream) => stream,
         None => {
             let task = &scope.context.task;
-            let stream = task.run_without_deadline(open_stream(scope, query)).await?;
+            let stream = task
+                .control
+                .run_without_deadline(open_stream(scope, query))
+                .await?;
             // The end of the step adds this time again.
             let run_time = &mut query.definition.run_time;
             *run_time = run_time.saturating_sub(task.progress.get_run_time());
@@ -309,10 +312,14 @@ pub async fn open_stream(
     query: &mut PortalQuery,
 ) -> Result<Stream, SqlError> {
     let context = scope.context;
-    let state = context.task.state.replace(query.definition.state);
+    let state = context
+        .task
+        .environment
+        .state
+        .replace(query.definition.state);
     let mut connection = None;
     let result = restart_query(scope, query, &mut connection).await;
-    context.task.state.set(state);
+    context.task.environment.state.set(state);
     match result {
         Ok(plan) => Ok(Stream { plan, connection }),
         Err(error) => {
@@ -386,14 +393,14 @@ async fn continue_query<T>(
     };
     std::mem::swap(
         &mut definition.inputs,
-        &mut context.task.inputs.borrow_mut(),
+        &mut context.task.environment.inputs.borrow_mut(),
     );
     let (result, outcome) = scope
         .run_with_access(connection, options, |_, _| function())
         .await;
     std::mem::swap(
         &mut definition.inputs,
-        &mut context.task.inputs.borrow_mut(),
+        &mut context.task.environment.inputs.borrow_mut(),
     );
     if outcome.restart.is_some() {
         return Err(create_update_conflict_error());

@@ -19,12 +19,12 @@ pub async fn recheck_changed_rows(
     let (context, mut connection) = (scope.context, None);
     std::mem::swap(
         &mut query.definition.inputs,
-        &mut context.task.inputs.borrow_mut(),
+        &mut context.task.environment.inputs.borrow_mut(),
     );
     let result = run_recheck_query(scope, query, &mut connection).await;
     std::mem::swap(
         &mut query.definition.inputs,
-        &mut context.task.inputs.borrow_mut(),
+        &mut context.task.environment.inputs.borrow_mut(),
     );
     connection
         .into_iter()
@@ -76,7 +76,8 @@ async fn run_recheck_query(
 
 fn update_state<T>(task: &Task, change: impl FnOnce(&mut ClauseState) -> T) -> T {
     change(
-        task.inputs
+        task.environment
+            .inputs
             .borrow_mut()
             .clause_state
             .get_or_insert_default(),

@@ -33,7 +33,12 @@ pub async fn execute_request(
         Ok(Some(mut running_request)) => {
             let mut outputs = OutputBuffer::new(sink);
             let result = running_request.run_steps(&request, &mut outputs).await;
-            if running_request.context.task.get_interrupt().is_none()
+            if running_request
+                .context
+                .task
+                .control
+                .get_interrupt()
+                .is_none()
                 && !shared.is_frozen.get()
                 && shared.get_locks().write_lock.get_holder().is_none()
             {
@@ -104,7 +109,7 @@ impl<'a> RunningRequest<'a> {
             return Ok(None);
         }
         let task = Rc::new(Task::new(shared.task_context.clone(), request.state));
-        task.process_id.set(id.get_process_id());
+        task.environment.process_id.set(id.get_process_id());
         let session = match shared.sessions.borrow_mut().entry(id) {
             Entry::Vacant(entry) => {
                 entry.insert(SessionSlot::Running(task.clone()));
@@ -177,7 +182,8 @@ impl<'a> RunningRequest<'a> {
         self.check_state(&request.state)?;
         let RequestContext { session, task, .. } = &self.context;
         if self.session.transaction.is_some() {
-            task.has_priority
+            task.usage
+                .has_priority
                 .set(self.context.get_locks().is_awaited(*session));
         }
         while self.context.get_locks().has_suspended_writers(*session)
@@ -185,7 +191,7 @@ impl<'a> RunningRequest<'a> {
                 .steps
                 .iter()
                 .any(|it| matches!(it, Step::Commit | Step::Rollback))
-            && task.get_interrupt().is_none()
+            && task.control.get_interrupt().is_none()
         {
             Box::pin(tokio::time::sleep(RESUMPTION_POLL_INTERVAL)).await;
         }
@@ -220,12 +226,13 @@ impl<'a> RunningRequest<'a> {
         (task.progress.mobility)
             .set((self.session.get_mobility()).with_cursor(opens_cursor && was_in_transaction));
         let mut result = outputs.flush(task, &shared.store).await;
-        let (output_position, state) = (outputs.get_position(), task.state.get());
+        let (output_position, state) = (outputs.get_position(), task.environment.state.get());
         result = result
             .and_then(|()| task.start_step(request.timeouts.statement_ms))
             .and_then(|()| context.suspend_if_frozen());
         if !was_in_transaction {
-            task.set_transaction_time(matches!(step, Step::Begin(_)));
+            task.environment
+                .set_transaction_time(matches!(step, Step::Begin(_)));
         }
         if result.is_ok() {
             result = run_step(
@@ -236,13 +243,13 @@ impl<'a> RunningRequest<'a> {
             )
             .await;
         }
-        let is_undone =
-            result.as_ref().is_err_and(is_suspension_error) && task.get_interrupt().is_some();
+        let is_undone = result.as_ref().is_err_and(is_suspension_error)
+            && task.control.get_interrupt().is_some();
         // A cancel or an abort that followed the freeze takes precedence.
-        let is_suspended = is_undone && task.get_interrupt() == Some(Interrupt::Suspend);
+        let is_suspended = is_undone && task.control.get_interrupt() == Some(Interrupt::Suspend);
         if is_undone {
             outputs.truncate(output_position);
-            task.state.set(state);
+            task.environment.state.set(state);
             result = if is_suspended {
                 Ok(())
             } else {
@@ -273,7 +280,7 @@ impl<'a> RunningRequest<'a> {
     /// Returns whether the client can recover from an error by rolling back to a savepoint.
     fn can_recover(&self) -> bool {
         (self.session.transaction.as_ref()).is_some_and(|it| !it.savepoints.is_empty())
-            && self.context.task.get_interrupt() < Some(Interrupt::Abort)
+            && self.context.task.control.get_interrupt() < Some(Interrupt::Abort)
     }
 
     fn get_shared_schema(&self) -> Option<SchemaId> {
@@ -281,7 +288,7 @@ impl<'a> RunningRequest<'a> {
         let version = transaction.snapshot.as_ref()?.get_version();
         let is_shared = transaction.page_writes.is_none()
             && self.session.connection.is_none()
-            && context.task.state.get().pragmas == PragmaSet::default();
+            && context.task.environment.state.get().pragmas == PragmaSet::default();
         is_shared.then(|| SchemaId {
             writer: context.shared.config.writer,
             lsn: version.schema_lsn,
@@ -308,7 +315,7 @@ impl<'a> RunningRequest<'a> {
             .for_each(|it| it.release_pool_slot());
         let (context, transaction) = (&self.context, self.session.transaction.as_ref());
         if transaction.is_none() {
-            context.task.set_transaction_time(false);
+            context.task.environment.set_transaction_time(false);
         }
         let state = SessionState {
             transaction: transaction.map(|transaction| transaction.id),
@@ -316,7 +323,7 @@ impl<'a> RunningRequest<'a> {
             schema: self.get_shared_schema(),
             temp_objects: self.session.temp_objects,
             advisory_locks: self.session.advisory_locks.id,
-            ..context.task.state.get()
+            ..context.task.environment.state.get()
         };
         let can_skip_gate = !self.can_observe_data
             && result.is_ok()
@@ -342,7 +349,7 @@ impl Drop for RunningRequest<'_> {
             session: id,
             ..
         } = self.context;
-        let interrupt = self.context.task.get_interrupt();
+        let interrupt = self.context.task.control.get_interrupt();
         if interrupt == Some(Interrupt::Close) {
             self.session.release_locks(shared, id);
             shared.get_sequences().remove_session(id);

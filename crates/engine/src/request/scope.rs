@@ -40,6 +40,7 @@ impl<'a> RequestContext<'a> {
 
     pub async fn acquire_mark_lock(&self) -> Result<WriteGuard, SqlError> {
         self.task
+            .control
             .wait(self.get_locks().mark_lock.acquire(self.session))
             .await
     }
@@ -49,7 +50,7 @@ impl<'a> RequestContext<'a> {
         if !self.shared.is_frozen.get() && !self.task.progress.is_late.get() {
             return Ok(());
         }
-        self.task.interrupt(Interrupt::Suspend);
+        self.task.control.interrupt(Interrupt::Suspend);
         self.task.check_interrupt()
     }
 
@@ -69,15 +70,21 @@ impl<'a> RequestContext<'a> {
         // A preempted request keeps its connection. Taking a colder one would compile the statement again,
         // which spends the slice and so preempts the next request.
         if cpu_share.has_unfinished_short_request()
-            && !task.has_priority.get()
+            && !task.usage.has_priority.get()
             && pool.has_many_statements()
         {
-            Box::pin(task.wait(cpu_share.wait_for_short_requests())).await?;
+            Box::pin(task.control.wait(cpu_share.wait_for_short_requests())).await?;
         }
-        let pragmas = task.state.get().pragmas;
+        let pragmas = task.environment.state.get().pragmas;
         match pool.try_take_connection(pragmas, schema_lsn)? {
             Some(connection) => Ok(connection),
-            None => Box::pin(task.wait(pool.wait_for_connection(pragmas, schema_lsn))).await?,
+            None => {
+                Box::pin(
+                    task.control
+                        .wait(pool.wait_for_connection(pragmas, schema_lsn)),
+                )
+                .await?
+            }
         }
     }
 }

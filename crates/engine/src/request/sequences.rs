@@ -12,7 +12,7 @@ use crate::task::{Task, is_suspension_error};
 
 /// Lets the attempt of a write take values.
 pub fn enable_sequences(task: &Task, session: SessionId, snapshot_lsn: Lsn) {
-    let mut statement = task.sequences.borrow_mut();
+    let mut statement = task.environment.sequences.borrow_mut();
     statement
         .get_or_insert_with(|| StatementSequences::new(session))
         .snapshot_lsn = snapshot_lsn;
@@ -70,7 +70,7 @@ impl Drop for Redefinition<'_> {
 }
 
 fn set_redefined_namespaces(task: &Task, namespaces: &'static [Namespace]) {
-    if let Some(statement) = &mut *task.sequences.borrow_mut() {
+    if let Some(statement) = &mut *task.environment.sequences.borrow_mut() {
         statement.redefined_namespaces = namespaces;
     }
 }
@@ -105,7 +105,7 @@ pub async fn finish_sequence_use<T>(
     result: Result<T, SqlError>,
 ) -> Result<T, SqlError> {
     let (context, task) = (scope.context, &scope.context.task);
-    let Some(statement) = task.sequences.take() else {
+    let Some(statement) = task.environment.sequences.take() else {
         return result;
     };
     if result.as_ref().is_err_and(is_suspension_error) {
@@ -127,10 +127,10 @@ pub async fn finish_sequence_use<T>(
             return result.and(Err(error));
         }
     }
-    let state = task.state.get();
+    let state = task.environment.state.get();
     let sequence_use_count =
         statement.keep_current_values(&mut context.get_sequences(), state.sequence_use_count);
-    task.state.set(SessionState {
+    task.environment.state.set(SessionState {
         sequence_use_count,
         ..state
     });

@@ -72,7 +72,7 @@ pub async fn prepare_plan(
     choose_snapshot(scope)?;
     close_outdated_streams(scope).await?;
     let (task, snapshot) = (&scope.context.task, scope.get_snapshot());
-    (task.defers_foreign_keys).set(scope.transaction.deferred_checks.defers_all());
+    (task.environment.defers_foreign_keys).set(scope.transaction.deferred_checks.defers_all());
     let result = scope
         .open_connection(&snapshot)
         .await?
@@ -80,7 +80,7 @@ pub async fn prepare_plan(
         .await;
     if scope.transaction.isolation != IsolationLevel::ReadCommitted
         && !scope.transaction.is_autocommit
-        && task.get_interrupt().is_none()
+        && task.control.get_interrupt().is_none()
         && result.as_deref().map_or(true, Plan::shows_schema)
     {
         scope
@@ -269,10 +269,10 @@ impl Attempt<'_> {
         task.set_miss_deferral(defers_misses);
         let (result, mut outcome) = scope.run_with_access(None, options, function).await;
         task.set_miss_deferral(false);
-        let miss = task.deferred_miss.take().filter(|_| result.is_err());
+        let miss = task.take_deferred_miss().filter(|_| result.is_err());
         // An autocommit statement usually commits before any other request runs.
         let locks_reads = miss.is_none()
-            && task.get_interrupt().is_none()
+            && task.control.get_interrupt().is_none()
             && (!is_autocommit || self.attempts.conflict_count > 0);
         if outcome.restart.is_none() && locks_reads {
             outcome.restart = lock_attempt_reads(
@@ -337,7 +337,7 @@ impl Attempt<'_> {
             }
             let is_private = scope.transaction.page_writes.is_some()
                 || scope.get_connection().has_private_state();
-            let mut inputs = context.task.inputs.take();
+            let mut inputs = context.task.environment.inputs.take();
             inputs
                 .clause_state
                 .iter_mut()
@@ -345,7 +345,7 @@ impl Attempt<'_> {
             portal.query = Some(Box::new(PortalQuery {
                 definition: QueryDefinition {
                     execution: execution.clone(),
-                    state: context.task.state.get(),
+                    state: context.task.environment.state.get(),
                     inputs,
                     buffer_length: scope.transaction.buffer.len(),
                     produced_row_count: row_count,
@@ -408,7 +408,8 @@ impl Attempt<'_> {
                     if conflict_action == ConflictAction::Fail
                         && plan.translation.parameter_source != ParameterSource::CopyRows =>
                 {
-                    task.take_failure()
+                    task.failure
+                        .take_error()
                         .filter(|failure| failure != error)
                         .map_or(Ok(()), Err)?;
                 }
@@ -452,7 +453,7 @@ impl Attempt<'_> {
             portal: result.map(|returned| {
                 let change_count = returned
                     .is_row_change
-                    .then(|| task.state.get().change_count);
+                    .then(|| task.environment.state.get().change_count);
                 Portal::with_rows(scope.context.reserve_rows(returned.rows), change_count)
             }),
         })
@@ -536,11 +537,12 @@ async fn assign_pragma(
         })
         .await?;
     }
-    let state = scope.context.task.state.get();
+    let state = scope.context.task.environment.state.get();
     let pragmas = assignment.apply(state.pragmas, !scope.transaction.is_autocommit)?;
     scope
         .context
         .task
+        .environment
         .state
         .set(SessionState { pragmas, ..state });
     Ok(())

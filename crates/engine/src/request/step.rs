@@ -32,7 +32,7 @@ pub async fn run_step(
 ) -> Result<(), SqlError> {
     let (shared, mut own_transaction) = (context.shared, None);
     let create_transaction = || {
-        let isolation = context.task.state.get().isolation.get_level();
+        let isolation = context.task.environment.state.get().isolation.get_level();
         Transaction::new(
             shared.create_state_id(),
             isolation,

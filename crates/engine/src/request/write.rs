@@ -97,7 +97,7 @@ pub fn count_changes<T>(
     is_row_change: bool,
     write: impl FnOnce() -> T,
 ) -> T {
-    let (handle, mut state) = (&connection.handle, task.state.get());
+    let (handle, mut state) = (&connection.handle, task.environment.state.get());
     handle.set_last_insert_rowid(state.last_insert_rowid);
     let previous_total = handle.get_total_change_count();
     let result = write();
@@ -108,6 +108,6 @@ pub fn count_changes<T>(
         // A statement that fails before it starts leaves another session's count in SQLite.
         state.change_count = handle.get_change_count().min(added_count);
     }
-    task.state.set(state);
+    task.environment.state.set(state);
     result
 }

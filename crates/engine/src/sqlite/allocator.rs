@@ -91,7 +91,7 @@ pub(super) fn install_allocator() -> Result<(), EngineError> {
 #[inline]
 fn can_grow(task: &Task, size: usize) -> bool {
     !is_stack_exhausted()
-        && !task.must_refuse_allocation(size)
+        && !task.usage.must_refuse_allocation(size)
         && task.context.sqlite_account.has_room_for(size)
         || handle_shortage(task, size)
 }
@@ -104,31 +104,31 @@ fn handle_shortage(task: &Task, size: usize) -> bool {
         let message =
             "the statement's expressions, subqueries, views and triggers are nested too deeply";
         Err(SqlError::new(SqlState::STATEMENT_TOO_COMPLEX, message))
-    } else if task.is_committing() || task.has_failure() && size <= MAX_ROLLBACK_BLOCK_SIZE {
+    } else if task.is_committing() || task.failure.has_error() && size <= MAX_ROLLBACK_BLOCK_SIZE {
         // A commit, or the rollback after a failure, must be able to finish.
         Ok(())
-    } else if task.must_refuse_allocation(size) {
+    } else if task.usage.must_refuse_allocation(size) {
         Err(create_stop_error())
     } else {
         task.context.sqlite_account.check_growth(size)
     };
     result
-        .map_err(|error| task.report_refused_allocation(error))
+        .map_err(|error| task.failure.report_refused_allocation(error))
         .is_ok()
-        || task.is_loading_arguments.get()
+        || task.usage.is_loading_arguments.get()
 }
 
 /// Must precede any use of a function's arguments. Reading one may copy it, and rusqlite panics if
 /// that allocation fails. So here an allocation beyond a limit succeeds, and fails the call instead.
 pub(super) fn load_arguments(context: &Context<'_>) -> rusqlite::Result<()> {
     let has_failure = with_current_task(|task| {
-        task.is_loading_arguments.set(true);
+        task.usage.is_loading_arguments.set(true);
         let mut indexes = 0..context.len();
         let has_failure = indexes.any(|index| {
             let _ = context.get_raw(index);
-            task.has_failure()
+            task.failure.has_error()
         });
-        task.is_loading_arguments.set(false);
+        task.usage.is_loading_arguments.set(false);
         has_failure
     });
     match has_failure {

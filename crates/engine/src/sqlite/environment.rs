@@ -24,30 +24,32 @@ use crate::task::{Task, get_unix_time_us};
 pub struct SystemEnvironment;
 
 fn find_current_handle() -> Option<Rc<Handle>> {
-    with_current_task(|task| task.handle.borrow().upgrade())?
+    with_current_task(|task| task.environment.handle.borrow().upgrade())?
 }
 
 impl Environment for SystemEnvironment {
     fn get_unix_time_micros(&self) -> i64 {
-        with_current_task(Task::get_step_time_us).unwrap_or_else(get_unix_time_us) as i64
+        with_current_task(|task| task.environment.get_step_time_us())
+            .unwrap_or_else(get_unix_time_us) as i64
     }
 
     fn get_transaction_time_micros(&self) -> i64 {
-        let time_us = with_current_task(|task| task.state.get().transaction_time_us).flatten();
+        let time_us =
+            with_current_task(|task| task.environment.state.get().transaction_time_us).flatten();
         time_us.map_or_else(|| self.get_unix_time_micros(), |time_us| time_us as i64)
     }
 
     fn get_time_zone(&self) -> TimeZone {
-        let zone = with_current_task(|task| task.state.get().time_zone);
+        let zone = with_current_task(|task| task.environment.state.get().time_zone);
         load_time_zone(zone.unwrap_or_default())
     }
 
     fn get_interval_style(&self) -> IntervalStyle {
-        with_current_task(|task| task.state.get().interval_style).unwrap_or_default()
+        with_current_task(|task| task.environment.state.get().interval_style).unwrap_or_default()
     }
 
     fn get_settings(&self) -> Settings {
-        with_current_task(|task| task.settings.borrow().clone()).unwrap_or_default()
+        with_current_task(|task| task.environment.settings.borrow().clone()).unwrap_or_default()
     }
 
     fn get_catalog(&self) -> Result<Arc<dyn SystemCatalog>, SqlError> {
@@ -70,7 +72,7 @@ impl Environment for SystemEnvironment {
     }
 
     fn get_process_id(&self) -> i32 {
-        with_current_task(|task| task.process_id.get()).unwrap_or_default()
+        with_current_task(|task| task.environment.process_id.get()).unwrap_or_default()
     }
 
     fn list_blocking_processes(&self, process_id: i64) -> Vec<i32> {
@@ -79,7 +81,7 @@ impl Environment for SystemEnvironment {
     }
 
     fn get_isolation(&self) -> SessionIsolation {
-        with_current_task(|task| task.state.get().isolation).unwrap_or_default()
+        with_current_task(|task| task.environment.state.get().isolation).unwrap_or_default()
     }
 
     fn record_work(&self, cost: usize) -> Result<(), SqlError> {
@@ -94,9 +96,9 @@ impl Environment for SystemEnvironment {
                 limit as u64,
             )),
             _ if size >= MIN_RESERVED_SIZE => {
-                task.value_reservation.take();
+                task.usage.value_reservation.take();
                 let reservation = Reservation::try_new(&task.context.memory_account, size)?;
-                task.value_reservation.set(Some(reservation));
+                task.usage.value_reservation.set(Some(reservation));
                 Ok(())
             }
             _ => Ok(()),
@@ -105,7 +107,9 @@ impl Environment for SystemEnvironment {
     }
 
     fn fill_random(&self, target: &mut [u8]) {
-        if with_current_task(|task| task.inputs.borrow_mut().fill_random(target)).is_none() {
+        if with_current_task(|task| task.environment.inputs.borrow_mut().fill_random(target))
+            .is_none()
+        {
             rand::fill(target);
         }
     }

@@ -72,16 +72,18 @@ pub(super) fn register_functions(
     // another meaning, which these cannot reproduce, so SQLite refuses them there.
     let flags = FunctionFlags::SQLITE_UTF8 | FunctionFlags::SQLITE_DIRECTONLY;
     connection.create_scalar_function(tenure_sql::INITIAL_ROWID_FUNCTION, 0, flags, |_| {
-        Ok(with_current_task(|task| task.state.get().last_insert_rowid))
+        Ok(with_current_task(|task| {
+            task.environment.state.get().last_insert_rowid
+        }))
     })?;
     connection.create_scalar_function("changes", 0, flags, |_| {
         Ok(with_current_task(|task| {
-            task.state.get().change_count as i64
+            task.environment.state.get().change_count as i64
         }))
     })?;
     connection.create_scalar_function("total_changes", 0, flags, |_| {
         Ok(with_current_task(|task| {
-            task.state.get().total_change_count as i64
+            task.environment.state.get().total_change_count as i64
         }))
     })
 }

@@ -30,6 +30,6 @@ unsafe extern "C" fn handle_row_write(
             .to_bytes()
             .ends_with(b"_config")
     {
-        with_current_task(|task| task.has_changed_table_option.set(true));
+        with_current_task(|task| task.environment.has_changed_table_option.set(true));
     }
 }

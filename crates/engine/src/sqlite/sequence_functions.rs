@@ -53,7 +53,7 @@ fn with_sequences<T>(
 ) -> rusqlite::Result<T> {
     let output = with_current_task(|task| {
         Some(function(
-            task.sequences.borrow_mut().as_mut()?,
+            task.environment.sequences.borrow_mut().as_mut()?,
             &mut task.context.sequences.borrow_mut(),
         ))
     });
@@ -145,7 +145,8 @@ fn set_value(
 }
 
 fn find_current_value(row: Option<SequenceRow<'_>>, description: &str) -> rusqlite::Result<i64> {
-    let use_count = with_current_task(|task| task.state.get().sequence_use_count).unwrap_or(0);
+    let use_count =
+        with_current_task(|task| task.environment.state.get().sequence_use_count).unwrap_or(0);
     with_sequences(|statement, sequences| statement.find_current_value(sequences, row, use_count))?
         .ok_or_else(|| {
             create_error(

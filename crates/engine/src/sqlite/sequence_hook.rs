@@ -20,7 +20,7 @@ fn with_statement<T>(
     let namespace =
         *[Namespace::Main, Namespace::Temp].get(usize::try_from(database_index).ok()?)?;
     with_current_task(|task| {
-        let mut statement = task.sequences.borrow_mut();
+        let mut statement = task.environment.sequences.borrow_mut();
         let statement =
             (statement.as_mut()).filter(|it| !it.redefined_namespaces.contains(&namespace))?;
         Some(function(task, statement, namespace))

@@ -126,7 +126,7 @@ impl File for TempFile {
         if growth > 0 {
             // A rollback, which follows a failure or runs outside a task, must be able to finish.
             if let Some(space) = &self.space
-                && with_current_task(|task| !task.has_failure()) == Some(true)
+                && with_current_task(|task| !task.failure.has_error()) == Some(true)
             {
                 space.check_growth(growth)?;
             }

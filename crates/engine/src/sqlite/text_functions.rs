@@ -129,7 +129,7 @@ unsafe extern "C" fn call_function(
 }
 
 fn match_session_like<'a>(call: &Call<'a>) -> Result<Output<'a>, SqlError> {
-    let pragmas = with_current_task(|task| task.state.get().pragmas);
+    let pragmas = with_current_task(|task| task.environment.state.get().pragmas);
     match_like(call, pragmas.is_some_and(is_like_case_sensitive))
 }
 

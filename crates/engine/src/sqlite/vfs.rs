@@ -16,7 +16,7 @@ use super::pager_cache::PagerCache;
 use super::temp_file::TempFile;
 use crate::coroutine::{report_failure, with_current_task};
 use crate::pages::PageStamp;
-use crate::task::{Task, get_unix_time_us};
+use crate::task::get_unix_time_us;
 
 pub const VFS_NAME: &CStr = c"tenure";
 const UNIX_EPOCH_JULIAN_MS: i64 = 210_866_760_000_000;
@@ -222,7 +222,8 @@ unsafe extern "C" fn get_full_path(
 
 /// SQLite's date functions see the step's time, which a restart repeats.
 unsafe extern "C" fn get_current_time(_: *mut ffi::sqlite3_vfs, julian_ms: *mut i64) -> c_int {
-    let time_us = with_current_task(Task::get_step_time_us).unwrap_or_else(get_unix_time_us);
+    let time_us = with_current_task(|task| task.environment.get_step_time_us())
+        .unwrap_or_else(get_unix_time_us);
     unsafe { julian_ms.write(UNIX_EPOCH_JULIAN_MS + (time_us / 1000) as i64) };
     ffi::SQLITE_OK
 }

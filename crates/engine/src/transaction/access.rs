@@ -105,7 +105,7 @@ impl<'a> StatementAccess<'a> {
             waiter,
             session,
             options,
-            initial_cpu_time: task.cpu_time.get(),
+            initial_cpu_time: task.usage.cpu_time.get(),
             reserved_growth: RefCell::new((buffer.get_size(), Vec::new())),
             buffer: RefCell::new(buffer),
             lookups: RefCell::default(),
@@ -136,7 +136,7 @@ impl<'a> StatementAccess<'a> {
     /// for each lock that it meets.
     fn wait_for_lock(&self, request: LockRequest) -> Result<(), SqlError> {
         let time_slice = self.task.context.cpu_share.time_slice;
-        let is_short = self.task.cpu_time.get() - self.initial_cpu_time < time_slice;
+        let is_short = self.task.usage.cpu_time.get() - self.initial_cpu_time < time_slice;
         // A stale attempt may not need the lock at a newer snapshot, and page writes delay the holder's commit.
         if self.options.can_restart
             && (is_short || !self.is_buffered() || self.outcome.borrow().restart.is_some())

@@ -268,7 +268,7 @@ impl TempImporter {
             .for_each(|page| pages.insert_page(page));
         // The task charges the copy to this database's temp space.
         let (mut task, mut is_complete) = (database.create_task(), false);
-        task.can_yield = !contents.is_final;
+        task.usage.can_yield = !contents.is_final;
         if contents.import_count > 0 {
             if import.is_none() {
                 let mut connection = database.shared.pool.open_connection()?;

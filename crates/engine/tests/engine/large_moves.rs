@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use futures::future::maybe_done;
 use tenure_engine::{BlockReason, DatabaseConfig, EngineError, NodeMemory};
-use tenure_protocol::{ClusterVersion, ConcurrencyControl};
+use tenure_protocol::ConcurrencyControl;
 
 use crate::moves::{hand_off, open_candidate};
 use crate::optimistic::{INCREMENT, SELECT_FIRST, create_fixture};

@@ -77,7 +77,8 @@ pub unsafe fn register_lock_functions(
 
 fn with_clause_state<T>(function: impl FnOnce(&mut ClauseState) -> T) -> Option<T> {
     with_current_task(|task| {
-        task.inputs
+        task.environment
+            .inputs
             .borrow_mut()
             .clause_state
             .as_deref_mut()

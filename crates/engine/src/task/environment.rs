@@ -1,0 +1,55 @@
+//! The variables that SQL functions and SQLite's callbacks read and write.
+
+use std::cell::{Cell, RefCell};
+use std::rc::Weak;
+use std::time::SystemTime;
+
+use tenure_protocol::statement::{SessionState, Settings};
+
+use crate::sequences::StatementSequences;
+use crate::sqlite::Handle;
+use crate::step_inputs::StepInputs;
+
+#[derive(Default)]
+pub struct StatementEnvironment {
+    /// The session's state, which SQL functions read and statements update.
+    pub state: Cell<SessionState>,
+    pub inputs: RefCell<StepInputs>,
+    /// The result of `pg_backend_pid()`.
+    pub process_id: Cell<i32>,
+    /// Those of the statement that is running.
+    pub settings: RefCell<Settings>,
+    /// The connection from which SQL functions read the catalog.
+    pub handle: RefCell<Weak<Handle>>,
+    /// Present from the first attempt of a write until its statement ends.
+    pub sequences: RefCell<Option<StatementSequences>>,
+    /// The transaction's `PRAGMA defer_foreign_keys`, for a statement that reads it.
+    pub defers_foreign_keys: Cell<bool>,
+    /// FTS5 has stored an option. It keeps that in the connection even after a rollback.
+    pub has_changed_table_option: Cell<bool>,
+}
+
+impl StatementEnvironment {
+    /// Returns a Unix time that is the same throughout one step.
+    pub fn get_step_time_us(&self) -> u64 {
+        *self
+            .inputs
+            .borrow_mut()
+            .time_us
+            .get_or_insert_with(get_unix_time_us)
+    }
+
+    /// Records the step's time as the start of a transaction, or else clears that.
+    pub fn set_transaction_time(&self, is_beginning: bool) {
+        self.state.update(|state| SessionState {
+            transaction_time_us: is_beginning.then(|| self.get_step_time_us()),
+            ..state
+        });
+    }
+}
+
+pub fn get_unix_time_us() -> u64 {
+    SystemTime::UNIX_EPOCH
+        .elapsed()
+        .map_or(0, |elapsed| elapsed.as_micros() as u64)
+}

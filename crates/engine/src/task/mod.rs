@@ -1,0 +1,126 @@
+//! The state of one running request that SQLite's callbacks can reach.
+//!
+//! Every wait of a request goes through its [`TaskControl`], and SQLite consults that every few thousand
+//! instructions, so an interrupt takes effect wherever the request is. [`Task`] itself only makes the
+//! decisions that depend on several of its parts.
+
+mod context;
+mod control;
+mod environment;
+mod errors;
+mod failure;
+mod misses;
+mod progress;
+mod usage;
+
+use std::cell::Cell;
+use std::rc::Rc;
+
+use tenure_protocol::SqlError;
+use tenure_protocol::statement::SessionState;
+
+pub use self::context::TaskContext;
+pub use self::control::Interrupt;
+use self::control::TaskControl;
+use self::environment::StatementEnvironment;
+pub use self::environment::get_unix_time_us;
+pub use self::errors::{create_stop_error, create_suspension_error, is_suspension_error};
+use self::failure::CallbackFailure;
+use self::misses::MissDeferral;
+use self::progress::StepProgress;
+pub use self::progress::{BlockReason, Mobility};
+use self::usage::ResourceUsage;
+use crate::cpu_share::EXEMPT_TIME;
+
+pub struct Task {
+    pub context: Rc<TaskContext>,
+    pub control: TaskControl,
+    pub environment: StatementEnvironment,
+    pub failure: CallbackFailure,
+    pub progress: StepProgress,
+    pub usage: ResourceUsage,
+    misses: MissDeferral,
+    /// SQLite polls for an interrupt once more after a commit, and would report it as a failure.
+    is_committing: Cell<bool>,
+}
+
+impl Task {
+    pub fn new(context: Rc<TaskContext>, state: SessionState) -> Self {
+        Self {
+            context,
+            control: TaskControl::default(),
+            environment: StatementEnvironment {
+                state: Cell::new(state),
+                ..Default::default()
+            },
+            failure: CallbackFailure::default(),
+            progress: StepProgress::default(),
+            usage: ResourceUsage {
+                can_yield: true,
+                ..Default::default()
+            },
+            misses: MissDeferral::default(),
+            is_committing: Cell::new(false),
+        }
+    }
+
+    /// Starts the limits of one step. A `timeout_ms` of zero disables the timeout.
+    pub fn start_step(&self, timeout_ms: u32) -> Result<(), SqlError> {
+        self.control.set_timeout(timeout_ms);
+        self.is_committing.set(false);
+        self.environment.inputs.take();
+        self.failure.take_error();
+        self.progress.restart();
+        self.check_interrupt()
+    }
+
+    pub fn check_interrupt(&self) -> Result<(), SqlError> {
+        self.control.check_interrupt()?;
+        match self.usage.exceeds_speculation_limit() {
+            true => Err(create_stop_error()),
+            false => Ok(()),
+        }
+    }
+
+    /// Passes the point after which the current step can no longer be interrupted.
+    pub fn begin_commit(&self) -> Result<(), SqlError> {
+        self.failure.check_error()?;
+        if !self.is_committing.get() {
+            self.check_interrupt()?;
+            self.is_committing.set(true);
+        }
+        Ok(())
+    }
+
+    /// Lets the step yield and be interrupted again, until the next [`Self::begin_commit`]. Nothing
+    /// may have been published yet.
+    pub fn postpone_commit(&self) {
+        self.is_committing.set(false);
+    }
+
+    pub fn is_committing(&self) -> bool {
+        self.is_committing.get()
+    }
+
+    pub fn must_wait_for_slice(&self) -> bool {
+        self.usage.can_yield
+            && self.usage.cpu_time.get() > EXEMPT_TIME
+            && !(self.context.cpu_share)
+                .can_continue(self.usage.cpu_time.get(), self.usage.has_priority.get())
+    }
+
+    pub fn must_pause_for_stalls(&self) -> bool {
+        self.usage.can_yield
+            && self.usage.has_large_value()
+            && self.context.stall_budget.is_exceeded()
+            && self.check_interrupt().is_ok()
+    }
+
+    /// SQLite continues after some failed allocations, such as those of its page caches.
+    pub fn check_refused_allocation(&self) -> Result<(), SqlError> {
+        match self.failure.is_refused_allocation.get() && !self.is_committing() {
+            true => Err(create_stop_error()),
+            false => Ok(()),
+        }
+    }
+}

@@ -1,0 +1,89 @@
+//! What a freeze must know of a running request.
+
+use std::cell::Cell;
+use std::time::Duration;
+
+use tenure_protocol::statement::StateId;
+use tokio::time::Instant;
+
+/// A step that took longer than this between two checks has mostly waited for a stalled thread.
+const MAX_TIME_PER_CHECK: Duration = Duration::from_micros(200);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum BlockReason {
+    /// A statement that is too long to repeat, in a session that writes or holds a lock.
+    LongStatement,
+    /// A transaction that is too large to move, or whose cursors are too slow to open again.
+    LargeTransaction,
+    /// A transaction with uncommitted writes to temp objects.
+    TempWrites,
+}
+
+/// What a freeze must know of a session whose request has taken it out of the session table.
+#[derive(Clone, Copy, Default)]
+pub struct Mobility {
+    pub block_reason: Option<BlockReason>,
+    pub transaction: Option<StateId>,
+    /// The memory of all that can be sent ahead of a freeze.
+    pub size: usize,
+    pub reopen_time: Duration,
+    /// Its later writes are checked against the commits after its snapshot.
+    pub needs_recent_commits: bool,
+    /// Temp objects, advisory locks and cursors move only at the freeze, and not after a late read.
+    pub is_tied_to_connection: bool,
+}
+
+impl Mobility {
+    pub fn with_cursor(self, opens_cursor: bool) -> Self {
+        Self {
+            is_tied_to_connection: self.is_tied_to_connection || opens_cursor,
+            ..self
+        }
+    }
+}
+
+/// How far the current step of a request has come.
+#[derive(Default)]
+pub struct StepProgress {
+    pub mobility: Cell<Mobility>,
+    /// A freeze has let it finish. Its transaction may then move without locks, also after a thaw.
+    pub is_late: Cell<bool>,
+    /// It has started to change anything but its outputs.
+    pub is_writing: Cell<bool>,
+    pub is_waiting_for_lock: Cell<bool>,
+    pub has_sent_partial: Cell<bool>,
+    /// Mostly for pages.
+    pub wait_count: Cell<u32>,
+    page_wait_time: Cell<Duration>,
+    /// One for about 10 µs of work. Unlike its CPU time, this excludes any stall of the thread.
+    pub check_count: Cell<u32>,
+    /// Its CPU time, without the stalls of the thread.
+    pub work_time: Cell<Duration>,
+}
+
+impl StepProgress {
+    pub fn restart(&self) {
+        self.is_writing.set(false);
+        self.has_sent_partial.set(false);
+        self.wait_count.set(0);
+        self.check_count.set(0);
+        self.work_time.take();
+        self.page_wait_time.take();
+    }
+
+    pub fn record_page_wait(&self, started_at: Instant) {
+        self.page_wait_time
+            .update(|time| time + started_at.elapsed());
+    }
+
+    /// Returns how long the step would take again, without its waits for locks and for the thread.
+    pub fn get_run_time(&self) -> Duration {
+        self.work_time.get() + self.page_wait_time.get()
+    }
+
+    /// `duration` is the time for which the step has run since its last check.
+    pub fn add_work_time(&self, duration: Duration) {
+        self.work_time
+            .update(|time| time + duration.min(MAX_TIME_PER_CHECK));
+    }
+}

@@ -1,0 +1,42 @@
+//! How much of the thread and of memory a task uses, and how it is scheduled.
+
+use std::cell::Cell;
+use std::time::Duration;
+
+use crate::cpu_share::MIN_LARGE_VALUE_SIZE;
+use crate::memory::Reservation;
+
+#[derive(Default)]
+pub struct ResourceUsage {
+    pub cpu_time: Cell<Duration>,
+    /// Bounds the size of the values that one instruction can process.
+    pub largest_allocation_size: Cell<usize>,
+    /// The last large value that a function built outside SQLite's memory, where it may yield.
+    pub value_reservation: Cell<Option<Reservation>>,
+    /// Set while SQLite copies the arguments of a function, which must not fail.
+    pub is_loading_arguments: Cell<bool>,
+    /// Cleared for work that its caller cannot await.
+    pub can_yield: bool,
+    /// Set for a statement of a batch, which stops after this CPU time instead of yielding.
+    pub speculation_limit: Option<Duration>,
+    /// Other sessions wait for its session's row locks, so any delay of it delays them too.
+    pub has_priority: Cell<bool>,
+}
+
+impl ResourceUsage {
+    pub fn has_large_value(&self) -> bool {
+        self.largest_allocation_size.get() >= MIN_LARGE_VALUE_SIZE
+    }
+
+    /// A chain of function calls never checks for an interrupt, so only a failed allocation stops it.
+    pub fn must_refuse_allocation(&self, size: usize) -> bool {
+        const MAX_SPECULATIVE_TIME: Duration = Duration::from_millis(1);
+        self.speculation_limit.is_some()
+            && (self.cpu_time.get() > MAX_SPECULATIVE_TIME || size >= MIN_LARGE_VALUE_SIZE)
+    }
+
+    pub(super) fn exceeds_speculation_limit(&self) -> bool {
+        self.speculation_limit
+            .is_some_and(|limit| self.cpu_time.get() > limit)
+    }
+}
