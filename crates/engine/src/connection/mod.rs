@@ -334,7 +334,6 @@ impl Connection {
     fn get_schema(&self) -> ConnectionSchema<'_> {
         ConnectionSchema {
             handle: &self.handle,
-            relations: &self.relations,
         }
     }
 

@@ -51,7 +51,6 @@ impl SharedRelationCache {
 
 pub(super) struct ConnectionSchema<'a> {
     pub handle: &'a Handle,
-    pub relations: &'a RelationCache,
 }
 
 impl ConnectionSchema<'_> {
