@@ -29,7 +29,10 @@ fn create_valid_record() -> Record {
     };
     Record {
         verdict: check_history(&History::default()),
-        errors: vec![create_error("40001", CONFLICT_MESSAGE)],
+        errors: vec![
+            create_error("40001", CONFLICT_MESSAGE),
+            create_error("40P01", DEADLOCK_MESSAGE),
+        ],
         epoch,
         transactions: vec![Request {
             client_index: 0,

@@ -132,16 +132,15 @@ async fn freeze_at_any_point_of_a_request_repeats_and_loses_no_write() {
             let [mut holder, mut client] = fixture.connect();
             client.state.isolation.database = level;
             holder.query(&format!("BEGIN;; {CLEAR_THIRD}")).await;
+            // After the holder's commit, `REPEATABLE READ` would fail without a handoff too.
+            let (ending, last_value) = match level {
+                RepeatableRead => ("ROLLBACK", "130"),
+                _ => ("COMMIT", "100"),
+            };
             let completion = {
                 let mut request = pin!(maybe_done(client.send_sql(sql)));
                 assert_blocked(request.as_mut()).await;
-                holder
-                    .query(if level == RepeatableRead {
-                        "ROLLBACK"
-                    } else {
-                        "COMMIT"
-                    })
-                    .await;
+                holder.query(ending).await;
                 for _ in 0..poll_count {
                     let _ = futures::poll!(&mut request);
                     tokio::task::yield_now().await;
@@ -162,7 +161,7 @@ async fn freeze_at_any_point_of_a_request_repeats_and_loses_no_write() {
             let check = "SELECT value FROM account ORDER BY id;; PRAGMA integrity_check";
             assert_eq!(
                 client.query(check).await,
-                ["110", "120", "100", "ok"],
+                ["110", "120", last_value, "ok"],
                 "{level:?}, {poll_count}: {sql}"
             );
             if completion.resume_step.is_none() {
