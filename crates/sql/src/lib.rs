@@ -38,6 +38,7 @@ pub mod routines;
 mod row_source;
 pub mod schema;
 mod search_path;
+pub mod sequence_calls;
 mod session_state;
 mod set_value;
 pub mod settings;
@@ -72,9 +73,7 @@ pub use functions::{
     AGGREGATES, Accumulator, Aggregate, COLLATIONS, Collation, FUNCTIONS, Function, FunctionResult,
 };
 pub use identifier::LookupName;
-pub use insert::{
-    CHOOSE_ROWID_FUNCTION, INITIAL_ROWID_FUNCTION, Insert, RowidTable, has_insert_into,
-};
+pub use insert::{INITIAL_ROWID_FUNCTION, format_with_initial_rowid};
 pub use jiff::tz::TimeZone;
 pub use lexer::check_token_count;
 pub use locking::{

@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 use tenure_protocol::statement::{Column, TypeOid, checksum_names};
 use tenure_protocol::{SqlError, SqlState};
 use tenure_sql::schema::Schema;
-use tenure_sql::{Insert, ParameterSource, SearchPath, Translation, oid};
+use tenure_sql::{ParameterSource, SearchPath, Translation, format_with_initial_rowid, oid};
 
 use super::Connection;
 use crate::coroutine::with_current_task;
@@ -66,7 +66,7 @@ impl Plan {
             None => Default::default(),
         };
         if effects.reads_rowid
-            && let Some(sql) = sql.and_then(|sql| Insert::parse(sql)?.format_with_initial_rowid())
+            && let Some(sql) = sql.and_then(format_with_initial_rowid)
         {
             (statement, _) = handle.prepare_client_statement(&sql)?;
         }
@@ -146,6 +146,11 @@ impl Plan {
     pub fn writes_pages(&self) -> bool {
         self.is_vacuum()
             || !self.is_read_only && self.needs_write_lock && self.effects.changes_schema
+            || self.effects.writes_sequence_table && self.needs_write_lock
+    }
+
+    pub fn can_redefine_sequences(&self) -> bool {
+        self.translation.is_definition || self.effects.writes_sequence_table
     }
 
     pub fn is_script(&self) -> bool {
@@ -165,7 +170,8 @@ impl Plan {
             && !self.translation.needs_write_lock
             && self.translation.advisory_call.is_none()
             && self.translation.locks.tables.is_none()
-            && !self.translation.is_definition
+            && !self.can_redefine_sequences()
+            && !self.effects.uses_sequence
             && !self.effects.has_pragma
             && (self.is_read_only || self.is_row_change() && self.effects.writes_main_database)
     }

@@ -19,6 +19,7 @@ use super::portal::{
 };
 use super::read_locks::{StatementKind, can_lock_reads, lock_attempt_reads};
 use super::scope::TransactionScope;
+use super::sequences::{Redefinition, enable_sequences};
 use super::snapshots::{advance_snapshot, choose_snapshot, create_update_conflict_error};
 use super::table_locks::lock_tables;
 use super::write::run_write;
@@ -182,7 +183,7 @@ async fn run_attempt(
         admit_statement(scope, &plan)?;
         if translation.is_definition && translation.statements.is_empty() {
             Portal::with_rows(Default::default(), Some(CommandTag::SKIPPED_ROW_COUNT))
-        } else if plan.is_read_only && !plan.is_script() {
+        } else if plan.is_read_only && !plan.is_script() && !plan.effects.uses_sequence {
             return attempt.start_query(scope, first_part_size).await;
         } else {
             return attempt.run_write(scope).await;
@@ -200,7 +201,7 @@ fn admit_statement(scope: &mut TransactionScope<'_>, plan: &Plan) -> Result<(), 
     // An integrity check counts the cells of pages.
     let needs_pages =
         plan.writes_pages() || plan.effects.checks_integrity && !transaction.buffer.is_empty();
-    if plan.needs_write_lock || plan.translation.is_definition {
+    if plan.needs_write_lock || plan.translation.is_definition || plan.effects.changes_sequence {
         check_writable(scope)?;
     }
     if transaction.page_writes.is_some() || !needs_pages && !plan.needs_write_lock {
@@ -377,6 +378,8 @@ impl Attempt<'_> {
             options.write_target = WriteTarget::Buffer { max_size: 0 };
         }
         let is_autocommit = scope.transaction.is_autocommit;
+        let (context, writes_pages) = (scope.context, options.write_target == WriteTarget::Pages);
+        enable_sequences(task, context.session, options.snapshot_lsn);
         if let (Some(page_writes), true) = (&mut scope.transaction.page_writes, plan.is_vacuum()) {
             page_writes.changes.has_rewritten_database = true;
         }
@@ -390,6 +393,12 @@ impl Attempt<'_> {
             if !(is_autocommit && plan.is_vacuum()) {
                 connection.begin_statement()?;
             }
+            let start_redefinition =
+                || Redefinition::start(context, &connection.handle, writes_pages);
+            let redefinition = plan
+                .can_redefine_sequences()
+                .then(start_redefinition)
+                .transpose()?;
             let result = run_write(connection, task, checks, (plan, self.execution), max_size);
             conflict_action = connection.handle.take_conflict_action();
             match &result {
@@ -405,6 +414,7 @@ impl Attempt<'_> {
                 }
                 Err(error) => return Err(error.clone()),
             }
+            redefinition.map_or(Ok(()), |it| it.finish(&connection.handle))?;
             if let Some(changes) = &page_changes {
                 let trees = changes.list_changed_trees(&connection.handle)?.into_iter();
                 let mut requests =
