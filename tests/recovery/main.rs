@@ -18,6 +18,7 @@ mod idle_connections;
 mod interrupted_transfers;
 mod late_calls;
 mod ledger;
+mod missing_files;
 mod node_identity;
 mod nodes;
 mod operator;

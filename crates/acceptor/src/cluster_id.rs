@@ -8,11 +8,11 @@ use std::fs;
 use std::path::Path;
 use std::time::Duration;
 
-use tenure_node::{ControllerClient, Node};
+use tenure_node::{ControllerClient, Node, remove_file_durably};
 use tenure_protocol::messages::controller::{ControllerRequest, ControllerResponse};
 use tenure_protocol::{CatalogId, Epoch};
 
-use crate::disk_identity::{mark_incomplete, replace_file};
+use crate::disk_identity::{mark_incomplete, write_text_file};
 
 const FILE_NAME: &str = "cluster.id";
 const FORMAT_VERSION: u32 = 1;
@@ -41,8 +41,7 @@ pub async fn join_cluster(node: &Node, directory: &Path, log_epoch: Option<Epoch
         tracing::warn!(%error, "cannot write {FILE_NAME}");
         // With the previous catalog's id, the next start would refuse this one.
         if stored_id.is_some()
-            && let Err(error) = fs::remove_file(directory.join(FILE_NAME))
-                .and_then(|()| fs::File::open(directory)?.sync_all())
+            && let Err(error) = remove_file_durably(&directory.join(FILE_NAME))
         {
             tracing::warn!(%error, "cannot remove {FILE_NAME}");
         }
@@ -95,5 +94,5 @@ pub fn parse_id(text: &str) -> Option<u64> {
 
 fn write_cluster_id(directory: &Path, id: u64) -> std::io::Result<()> {
     mark_incomplete(directory)?;
-    replace_file(directory, FILE_NAME, &format_id(id))
+    write_text_file(directory, FILE_NAME, &format_id(id))
 }

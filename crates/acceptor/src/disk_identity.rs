@@ -1,10 +1,10 @@
 //! Records in a data directory which node it belongs to, and whether it has ever caught up.
 
-use std::fs::{self, File};
+use std::fs;
 use std::io::{self, Write};
 use std::path::Path;
 
-use tenure_node::Node;
+use tenure_node::{Node, remove_file_durably};
 use tenure_protocol::NodeId;
 
 use crate::Error;
@@ -45,7 +45,7 @@ fn read_node_id(directory: &Path) -> Option<NodeId> {
 /// Without the file the next start only skips its check, so a full disk may go on.
 fn record_node_id(directory: &Path, id: &NodeId) {
     if read_node_id(directory).as_ref() != Some(id)
-        && let Err(error) = replace_file(directory, NODE_FILE_NAME, &format_node_id(id))
+        && let Err(error) = write_text_file(directory, NODE_FILE_NAME, &format_node_id(id))
     {
         tracing::warn!(%error, "cannot write {NODE_FILE_NAME}");
     }
@@ -60,14 +60,14 @@ pub fn record_moved_id(directory: &Path, id: &NodeId) {
     let (ids, line) = (read_moved_ids(directory), format_node_id(id));
     if read_node_id(directory).is_none()
         && !ids.contains(&line)
-        && let Err(error) = replace_file(directory, MOVED_FILE_NAME, &(ids + &line))
+        && let Err(error) = write_text_file(directory, MOVED_FILE_NAME, &(ids + &line))
     {
         tracing::warn!(%error, "cannot write {MOVED_FILE_NAME}");
     }
 }
 
 pub fn mark_incomplete(directory: &Path) -> io::Result<()> {
-    replace_file(directory, INCOMPLETE_FILE_NAME, "")
+    write_text_file(directory, INCOMPLETE_FILE_NAME, "")
 }
 
 /// Names a directory that an earlier release wrote, unless it has taken the id from another address.
@@ -80,14 +80,13 @@ pub async fn record_confirmed_id(node: &Node, directory: &Path) {
 }
 
 pub fn mark_torn_tail(directory: &Path) -> io::Result<()> {
-    replace_file(directory, TORN_FILE_NAME, "")
+    write_text_file(directory, TORN_FILE_NAME, "")
 }
 
 pub fn mark_complete(directory: &Path) {
     for name in [TORN_FILE_NAME, INCOMPLETE_FILE_NAME] {
         // If the removal fails, the next start only refuses `trust-disk`.
-        let result = fs::remove_file(directory.join(name));
-        if let Err(error) = result.and_then(|()| File::open(directory)?.sync_all())
+        if let Err(error) = remove_file_durably(&directory.join(name))
             && error.kind() != io::ErrorKind::NotFound
         {
             tracing::warn!(%error, "cannot remove {name}");
@@ -104,11 +103,10 @@ pub fn is_complete(directory: &Path) -> bool {
     matches!(directory.join(INCOMPLETE_FILE_NAME).try_exists(), Ok(false))
 }
 
-pub fn replace_file(directory: &Path, name: &str, text: &str) -> io::Result<()> {
-    let temporary_path = directory.join(format!("{name}.tmp"));
-    let mut file = File::create(&temporary_path)?;
-    file.write_all(text.as_bytes())?;
-    file.sync_all()?;
-    fs::rename(temporary_path, directory.join(name))?;
-    File::open(directory)?.sync_all()
+pub fn write_text_file(directory: &Path, name: &str, text: &str) -> io::Result<()> {
+    let staged_path = directory.join(format!("{name}.tmp"));
+    tenure_node::replace_file(&directory.join(name), &staged_path, |file| {
+        file.write_all(text.as_bytes())
+    })
+    .map(drop)
 }

@@ -15,7 +15,7 @@ use tokio::time::{sleep, timeout};
 
 use crate::acceptor::Acceptor;
 use crate::cluster_id::{format_id, parse_id};
-use crate::disk_identity::replace_file;
+use crate::disk_identity::write_text_file;
 
 const FILE_NAME: &str = "disk.id";
 const RETRY_DELAY: Duration = Duration::from_secs(1);
@@ -38,7 +38,7 @@ pub fn ensure_disk_id(directory: &Path) -> u64 {
     let text = fs::read_to_string(directory.join(FILE_NAME)).unwrap_or_default();
     parse_id(&text).unwrap_or_else(|| {
         let id = rand::random();
-        let result = replace_file(directory, FILE_NAME, &format_id(id));
+        let result = write_text_file(directory, FILE_NAME, &format_id(id));
         (result.inspect_err(|error| tracing::warn!(%error, "cannot write {FILE_NAME}")))
             .map_or(0, |()| id)
     })

@@ -13,6 +13,8 @@ use serde::{Deserialize, Serialize};
 
 /// Version 1 has the same frames. Its builds cannot decode a payload that has a version of its own.
 const FORMAT_VERSION: u16 = 2;
+/// Says that the directory had the file `origin` first. Earlier releases neither write nor read it.
+const ORIGIN_FILE_FLAG: u8 = 1;
 const PREFIX_LENGTH: usize = 12;
 
 /// Ties a file to one member of one cluster, so that a changed member list is noticed.
@@ -60,37 +62,25 @@ pub fn write_frame(file: &mut impl Write, payload: &[u8]) -> io::Result<()> {
 
 /// Replaces the file at `path` atomically and durably, and returns it positioned at its end.
 pub fn replace_file(path: &Path, identity: MemberIdentity, payloads: &[&[u8]]) -> io::Result<File> {
-    let temporary_path = path.with_extension("tmp");
-    let mut file = File::create(&temporary_path)?;
-    write_frame(
-        &mut file,
-        &encode_value(&FileHeader {
+    let header = encode_value(&(
+        FileHeader {
             version: FORMAT_VERSION,
             identity,
-        })?,
-    )?;
-    for payload in payloads {
-        write_frame(&mut file, payload)?;
-    }
-    file.sync_all()?;
-    rename_durably(&temporary_path, path, sync_parent_directory)?;
-    Ok(file)
+        },
+        ORIGIN_FILE_FLAG,
+    ))?;
+    tenure_node::replace_file(path, &path.with_extension("tmp"), |file| {
+        write_frame(file, &header)?;
+        payloads
+            .iter()
+            .try_for_each(|payload| write_frame(file, payload))
+    })
 }
 
-pub(super) fn rename_durably(
-    source_path: &Path,
-    path: &Path,
-    sync_parent: impl FnOnce(&Path) -> io::Result<()>,
-) -> io::Result<()> {
-    // ext4 with `data=writeback` frees a replaced file's blocks before the rename is durable, unless
-    // the file is open.
-    let _replaced_file = path.exists().then(|| File::open(path)).transpose()?;
-    fs::rename(source_path, path)?;
-    sync_parent(path)
-}
-
-pub fn sync_parent_directory(path: &Path) -> io::Result<()> {
-    File::open(path.parent().unwrap_or(path))?.sync_all()
+/// Returns whether the header of the file with `contents` ends with [`ORIGIN_FILE_FLAG`].
+pub fn requires_origin_file(contents: &[u8]) -> bool {
+    let header = parse_frame(contents).map(decode_value::<(FileHeader, u8)>);
+    matches!(header, Some(Ok((_, ORIGIN_FILE_FLAG))))
 }
 
 /// Returns the contents of `path`, or `None` if it does not exist.

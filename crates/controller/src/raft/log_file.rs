@@ -38,6 +38,7 @@ pub struct Log {
     pub entries: BTreeMap<u64, Entry>,
     /// Whether the file ended with an invalid frame, which may be a synced one that is damaged.
     pub has_torn_tail: bool,
+    pub requires_origin_file: bool,
 }
 
 impl Log {
@@ -46,6 +47,7 @@ impl Log {
         if let Some(contents) = file_format::read_optional_file(path)? {
             let (payloads, tail) = file_format::split_file(&contents, identity)?;
             log.has_torn_tail = tail.iter().any(|byte| *byte != 0);
+            log.requires_origin_file = file_format::requires_origin_file(&contents);
             for payload in payloads {
                 for change in file_format::decode_value::<Vec<Change>>(payload)? {
                     log.apply_change(&change);

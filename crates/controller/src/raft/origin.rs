@@ -47,8 +47,7 @@ impl OriginFile {
         let save = move || {
             let mut current = file.origin.lock();
             if *current != origin {
-                let payload = file_format::encode_value(&origin)?;
-                file_format::replace_file(&file.path, file.identity, &[&payload])?;
+                file.write_origin(origin)?;
                 *current = origin;
             }
             Ok(())
@@ -56,8 +55,18 @@ impl OriginFile {
         tokio::task::spawn_blocking(save).await?
     }
 
-    /// The file's directory has been moved away.
-    pub fn clear(&self) {
-        *self.origin.lock() = LogOrigin::default();
+    /// It must precede the first write of the log file, whose header requires this one. Blocks.
+    pub fn ensure_file(&self) -> io::Result<()> {
+        let mut origin = self.origin.lock();
+        if !self.path.try_exists()? {
+            *origin = LogOrigin::default();
+            self.write_origin(*origin)?;
+        }
+        Ok(())
+    }
+
+    fn write_origin(&self, origin: LogOrigin) -> io::Result<()> {
+        let payload = file_format::encode_value(&origin)?;
+        file_format::replace_file(&self.path, self.identity, &[&payload]).map(drop)
     }
 }

@@ -4,13 +4,13 @@ use std::fs::{self, File, TryLockError};
 use std::path::{Path, PathBuf};
 use std::{io, thread};
 
-use tenure_node::SyncTimer;
+use tenure_node::{SyncTimer, remove_file_durably, sync_parent_directory};
 use tokio::sync::mpsc;
 
-use super::file_format::{self, MemberIdentity, ReadError};
+use super::file_format::{MemberIdentity, ReadError};
 use super::log_file::{Log, LogWriter};
 use super::log_store::LogStore;
-use super::origin::OriginFile;
+use super::origin::{LogOrigin, OriginFile};
 use super::snapshot::SnapshotFile;
 
 /// Log writes that may wait for the disk. When the queue is full, Raft waits.
@@ -76,6 +76,7 @@ pub fn open_storage(data_dir: &Path, identity: MemberIdentity) -> Result<Storage
         ReadError::Corrupt(reason) => OpenError::CorruptOnlyCopy { path, reason },
     })?;
 
+    origin_file.ensure_file().map_err(wrap_io_error)?;
     if log.has_torn_tail {
         mark_torn_tail(&directory).map_err(wrap_io_error)?;
     }
@@ -105,7 +106,7 @@ fn mark_torn_tail(directory: &Path) -> io::Result<()> {
     tracing::warn!("the last write to the catalog's log is torn or damaged, and is dropped");
     let path = directory.join(TORN_FILE_NAME);
     File::create(&path)?.sync_all()?;
-    file_format::sync_parent_directory(&path)
+    sync_parent_directory(&path)
 }
 
 pub fn has_torn_tail(directory: &Path) -> bool {
@@ -114,9 +115,7 @@ pub fn has_torn_tail(directory: &Path) -> bool {
 
 /// If this fails, the next start only refuses `trust-disk`. Blocks.
 pub fn clear_torn_tail(directory: &Path) -> io::Result<()> {
-    let path = directory.join(TORN_FILE_NAME);
-    fs::remove_file(&path)?;
-    file_format::sync_parent_directory(&path)
+    remove_file_durably(&directory.join(TORN_FILE_NAME))
 }
 
 fn read_directory(
@@ -126,7 +125,19 @@ fn read_directory(
     create_directory(directory)?;
     let mut log = Log::read_file(&directory.join("log"), identity)?;
     let snapshot_file = SnapshotFile::open(directory.join("snapshot"), identity)?;
+    let origin_file = OriginFile::open(directory.join("origin"), identity)?;
+    let has_origin = origin_file.get_origin() != LogOrigin::default();
     let snapshot_log_id = snapshot_file.get_last_log_id();
+    // Only a comparison with other members needs the origin.
+    let requires_origin = log.requires_origin_file && identity.count > 1;
+    for (name, is_required) in [
+        ("log", snapshot_log_id.is_some() || has_origin),
+        ("origin", requires_origin),
+    ] {
+        if is_required && !directory.join(name).try_exists()? {
+            return Err(ReadError::Corrupt(format!("the file {name} is missing")));
+        }
+    }
     if snapshot_log_id < log.last_purged_log_id {
         return Err(ReadError::Corrupt(
             "the snapshot is older than the start of the log".into(),
@@ -138,13 +149,12 @@ fn read_directory(
         log.entries.clear();
         log.last_purged_log_id = snapshot_log_id;
     }
-    let origin_file = OriginFile::open(directory.join("origin"), identity)?;
     Ok((log, snapshot_file, origin_file))
 }
 
 fn create_directory(directory: &Path) -> io::Result<()> {
     fs::create_dir_all(directory)?;
-    (directory.ancestors().take(2)).try_for_each(file_format::sync_parent_directory)
+    (directory.ancestors().take(2)).try_for_each(sync_parent_directory)
 }
 
 /// Replaces `directory` with an empty one, and returns where its contents are now. Blocks.

@@ -183,7 +183,8 @@ async fn discard_log<S: StateMachine>(
     let path = tokio::task::spawn_blocking(move || replace_directory(&directory)).await??;
     tracing::error!(path = %path.display(), "moved a catalog from before a restore; starting empty");
     snapshot_file.clear();
-    shared.network.origin_file.clear();
+    let origin_file = Arc::clone(&shared.network.origin_file);
+    tokio::task::spawn_blocking(move || origin_file.ensure_file()).await??;
     log_store.clear().await?;
     shared.restore_epoch.clear();
     (shared.restart).send_modify(|it| it.iter_mut().for_each(|it| it.set_local_origin(None)));

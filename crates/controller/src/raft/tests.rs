@@ -102,26 +102,6 @@ async fn late_probe_of_a_dead_process_does_not_replace_its_successor() {
     replica.shut_down().await;
 }
 
-/// A file system frees the blocks of a file that has neither a name nor a descriptor.
-#[test]
-#[cfg(target_os = "linux")]
-fn replaced_file_stays_open_until_its_rename_is_durable() {
-    let directory = TempDir::new().unwrap();
-    let [source_path, path] = ["snapshot.tmp", "snapshot"].map(|name| {
-        let path = directory.path().canonicalize().unwrap().join(name);
-        std::fs::write(&path, name).unwrap();
-        path
-    });
-    let mut open_paths = Vec::new();
-    let list_open_paths = |_: &_| {
-        let descriptors = std::fs::read_dir("/proc/self/fd")?.flatten();
-        open_paths.extend(descriptors.flat_map(|entry| entry.path().read_link()));
-        Ok(())
-    };
-    super::file_format::rename_durably(&source_path, &path, list_open_paths).unwrap();
-    assert!(open_paths.contains(&path.with_file_name("snapshot (deleted)")));
-}
-
 #[tokio::test]
 async fn restart_ends_only_after_the_recovered_log_is_synced() {
     let directory = TempDir::new().unwrap();

@@ -150,3 +150,28 @@ async fn first_leader_initializes_again_after_it_lost_its_disk() {
         assert!(leader.watch_leadership().borrow().local_term > Some(7));
     }
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn directory_with_a_missing_file_is_quarantined_and_refilled() {
+    for name in ["origin", "log"] {
+        let mut cluster = Cluster::start(3).await;
+        cluster.assert_convergence().await;
+        let directory = cluster.get_raft_directory(1);
+        cluster.stop_replica(1).await;
+        fs::remove_file(directory.join(name)).unwrap();
+        cluster.start_replica(1).await;
+        assert!(directory.with_extension("corrupt-1").exists(), "{name}");
+        cluster.assert_convergence().await;
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn only_copy_opens_without_its_origin_but_not_without_its_log() {
+    for (name, expected) in [("origin", true), ("log", false)] {
+        let mut cluster = Cluster::start(1).await;
+        cluster.stop_all().await;
+        fs::remove_file(cluster.get_raft_directory(0).join(name)).unwrap();
+        let result = cluster.open_replica(cluster.create_config(0)).await;
+        assert_eq!(result.is_ok(), expected, "{name}: {result:?}");
+    }
+}

@@ -82,17 +82,14 @@ pub(super) async fn write_large_file(
                 .skip(1)
                 .take_while(|it| it.starts_with(&root)),
         );
-        let publish_file = || {
-            std::fs::create_dir_all(directories[0])?;
-            let mut file = File::create_new(&staged_path)?;
-            for chunk in contents.chunks(SYNC_CHUNK_SIZE) {
+        std::fs::create_dir_all(directories[0])?;
+        tenure_node::replace_file(&path, &staged_path, |file| {
+            contents.chunks(SYNC_CHUNK_SIZE).try_for_each(|chunk| {
                 file.write_all(chunk)?;
-                file.sync_data()?;
-            }
-            std::fs::rename(&staged_path, &path)
-        };
-        publish_file().inspect_err(|_| _ = std::fs::remove_file(&staged_path))?;
-        directories
+                file.sync_data()
+            })
+        })?;
+        directories[1..]
             .iter()
             .try_for_each(|directory| File::open(directory)?.sync_all())
     };
