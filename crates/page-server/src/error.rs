@@ -132,6 +132,8 @@ pub enum StorageError {
         "no index reaches LSN {0}, which the acceptors have trimmed; restore the missing objects"
     )]
     MissingIndex(Lsn),
+    #[error("ingest is paused at --memory-limit-mib, and no acceptor sends LSN {0}")]
+    MissingRecord(Lsn),
     #[error(
         "a writer's clock was wrong between LSN {0} and LSN {1}, so the timestamp names no single \
          state; give an LSN instead"

@@ -37,7 +37,7 @@ impl LayerStore {
             memory.append(record, Instant::now()).ok()?;
         }
         let index = Arc::default();
-        let is_readable = self.read_versions(Snapshot { index, memory }).await;
+        let is_readable = self.read_versions(Snapshot::new(index, memory)).await;
         let storage = Arc::clone(&self.0);
         let write_layers = move || {
             let create_writer = || storage.create_writer(DatabaseId(1), IndexVersion::default());
@@ -66,7 +66,7 @@ impl LayerStore {
             return false;
         };
         let (index, memory) = (Arc::new(index), MemoryLayer::default());
-        self.read_versions(Snapshot { index, memory }).await
+        self.read_versions(Snapshot::new(index, memory)).await
     }
 
     async fn read_versions(&self, snapshot: Snapshot) -> bool {

@@ -26,6 +26,7 @@ pub mod fuzz;
 mod handler;
 mod index;
 mod layer;
+mod log_tail;
 mod memory;
 mod objections;
 mod options;

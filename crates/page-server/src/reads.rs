@@ -134,10 +134,22 @@ impl Handler {
         let database = open_database_at(&self.context, &target.source, Some(target.min_lsn));
         let mut retry_count = 0;
         loop {
-            let snapshot = database
-                .wait_for_snapshot(target.min_lsn, wait_timeout)
-                .await?;
-            let lsn = target.max_lsn.min(snapshot.memory.get_end_lsn());
+            let snapshot = match target.class {
+                ReadClass::Prefetch => {
+                    database
+                        .wait_for_snapshot(target.min_lsn, wait_timeout)
+                        .await?
+                }
+                _ => {
+                    database
+                        .wait_for_snapshot_with_tail(&self.context, &target.source, target.min_lsn)
+                        .await?
+                }
+            };
+            let lsn = snapshot
+                .memory
+                .get_end_lsn()
+                .clamp(target.min_lsn, target.max_lsn);
             let (oldest_lsn, version) = (snapshot.index.oldest_lsn, snapshot.index.version);
             if lsn < oldest_lsn {
                 return Err(PageServerError::NotRetained { lsn, oldest_lsn });

@@ -5,25 +5,45 @@ use std::sync::Arc;
 use bytes::Bytes;
 use futures::future::try_join_all;
 use tenure_protocol::Lsn;
-use tenure_protocol::page::{PageNumber, ZERO_PAGE};
+use tenure_protocol::page::{PAGE_SIZE, PageNumber, ZERO_PAGE};
 use tenure_protocol::record::{Base, PageDelta};
 
 use crate::StorageError;
 use crate::index::Index;
 use crate::layer::{Commit, iter_deltas};
+use crate::log_tail::LogTail;
 use crate::memory::MemoryLayer;
 use crate::storage::Storage;
 
 /// An unchanging view of a database, readable at every LSN from `index.oldest_lsn` through the end
-/// of `memory`. The index ends where `memory` starts.
+/// of `tail`, or else of `memory`. The index ends where `memory` starts.
 #[derive(Debug)]
 pub struct Snapshot {
     pub index: Arc<Index>,
     pub memory: MemoryLayer,
+    pub tail: Option<Arc<LogTail>>,
 }
 
 impl Snapshot {
+    pub fn new(index: Arc<Index>, memory: MemoryLayer) -> Self {
+        Self {
+            index,
+            memory,
+            tail: None,
+        }
+    }
+
+    /// Returns `tail` if a read at `lsn` needs it.
+    fn get_tail(&self, lsn: Lsn) -> Option<&LogTail> {
+        self.tail
+            .as_deref()
+            .filter(|_| lsn > self.memory.get_end_lsn())
+    }
+
     pub async fn read_commit(&self, storage: &Storage, lsn: Lsn) -> Result<Commit, StorageError> {
+        if let Some(tail) = self.get_tail(lsn) {
+            return tail.read_commit(lsn).await;
+        }
         if let Some(commit) = self.memory.find_commit(lsn) {
             return Ok(commit);
         }
@@ -54,6 +74,7 @@ impl Snapshot {
         let layer_chains = try_join_all(reads).await?;
         let memory_chains = self.memory.find_chains(&distinct_numbers, lsn)?;
 
+        let (tail, tail_lsns) = (self.get_tail(lsn), self.memory.get_end_lsn().next()..=lsn);
         let mut pages = Vec::with_capacity(distinct_numbers.len());
         let mut chain = Vec::new();
         for (index, &page_number) in distinct_numbers.iter().enumerate() {
@@ -65,15 +86,29 @@ impl Snapshot {
                 chain.push(delta?);
             }
             chain.extend(&memory_chains[index]);
-            pages.push(rebuild_page(page_number, &chain)?);
+            let first_change = tail.and_then(|tail| tail.find_first_change(page_number));
+            let is_new =
+                chain.is_empty() && first_change.is_some_and(|lsn| tail_lsns.contains(&lsn));
+            pages.push(match is_new {
+                true => Box::new(ZERO_PAGE),
+                false => rebuild_page(page_number, &chain)?,
+            });
         }
+        if let Some(tail) = tail {
+            tail.apply_records(tail_lsns, &distinct_numbers, &mut pages)
+                .await?;
+        }
+        let pages = Vec::from_iter(pages.into_iter().map(|page| Bytes::from(page as Box<[u8]>)));
         let get_page =
             |number: &_| pages[distinct_numbers.partition_point(|other| other < number)].clone();
         Ok(page_numbers.iter().map(get_page).collect())
     }
 }
 
-fn rebuild_page(page_number: PageNumber, chain: &[PageDelta<'_>]) -> Result<Bytes, StorageError> {
+fn rebuild_page(
+    page_number: PageNumber,
+    chain: &[PageDelta<'_>],
+) -> Result<Box<[u8; PAGE_SIZE]>, StorageError> {
     let Some(image_index) = chain.iter().rposition(|delta| delta.base == Base::Zero) else {
         return Err(StorageError::Corrupt(format!(
             "the delta chain of page {page_number}"
@@ -84,5 +119,5 @@ fn rebuild_page(page_number: PageNumber, chain: &[PageDelta<'_>]) -> Result<Byte
         .iter()
         .try_for_each(|delta| delta.apply(&mut page))?;
     chain[chain.len() - 1].verify(&page)?;
-    Ok(Bytes::from(page as Box<[u8]>))
+    Ok(page)
 }

@@ -62,10 +62,7 @@ pub async fn build_startup_image(
 pub async fn read_startup_pages(index: &Index, storage: &Storage) -> Result<Pages, StorageError> {
     let (lsn, mut memory) = (index.get_end_lsn(), MemoryLayer::default());
     memory.set_start_lsn(lsn);
-    let snapshot = Snapshot {
-        index: Arc::new(index.clone()),
-        memory,
-    };
+    let snapshot = Snapshot::new(Arc::new(index.clone()), memory);
     let mut builder = ImageBuilder::start(&snapshot, storage, lsn).await?;
     let root_pages = builder.add_schema_and_hot_pages().await?;
     builder.add_interior_pages(&root_pages).await?;

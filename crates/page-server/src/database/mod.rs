@@ -26,6 +26,7 @@ use tokio::sync::{Notify, oneshot};
 use crate::context::Context;
 use crate::feed::Link;
 use crate::index::IndexVersion;
+use crate::log_tail::LogTail;
 use crate::memory::MemoryLayer;
 use crate::policy::Cutoff;
 use crate::snapshot::Snapshot;
@@ -42,6 +43,8 @@ pub struct Database {
     /// Wakes the uploader.
     work_ready: Notify,
     refresh_requested: Notify,
+    /// Exists only while ingest is paused.
+    tail: tokio::sync::Mutex<Option<Arc<LogTail>>>,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -63,6 +66,7 @@ impl Database {
             state_changed: Notify::new(),
             work_ready: Notify::new(),
             refresh_requested: Notify::new(),
+            tail: tokio::sync::Mutex::default(),
         });
         tokio::spawn(maintenance::run_maintenance(
             Arc::clone(context),
@@ -182,6 +186,11 @@ impl Database {
             // Requests that still wait renew their demand.
             self.state_changed.notify_waiters();
         }
+        if !state.is_ingest_paused
+            && let Ok(mut tail) = self.tail.try_lock()
+        {
+            *tail = None;
+        }
         state.update_subscription(context);
         state.subscription.repeat_lost_trim(context, now);
         TickStatus {
@@ -200,6 +209,36 @@ impl Database {
             .wait_until(timeout, |state| state.take_snapshot(required_lsn))
             .await;
         snapshot.ok_or_else(|| self.state.lock().describe_timeout(required_lsn))
+    }
+
+    /// Like [`Self::wait_for_snapshot`], but while ingest is paused, the acceptors supply the rest.
+    pub async fn wait_for_snapshot_with_tail(
+        &self,
+        context: &Context,
+        source: &LogSource,
+        required_lsn: Lsn,
+    ) -> Result<Snapshot, PageServerError> {
+        let take_snapshot = |state: &mut State| match state.is_ingest_paused {
+            true => state.take_snapshot(Lsn::ZERO),
+            false => state.take_snapshot(required_lsn),
+        };
+        let snapshot = self
+            .wait_until(context.config.wait_timeout, take_snapshot)
+            .await;
+        let mut snapshot =
+            snapshot.ok_or_else(|| self.state.lock().describe_timeout(required_lsn))?;
+        let ingested_lsn = snapshot.memory.get_end_lsn();
+        if ingested_lsn < required_lsn {
+            let mut tail = self.tail.lock().await;
+            tail.take_if(|tail| !tail.can_continue(source, ingested_lsn));
+            let tail =
+                tail.get_or_insert_with(|| Arc::new(LogTail::new(context, source, ingested_lsn)));
+            if tail.get_end_lsn() < required_lsn {
+                Arc::make_mut(tail).extend_index(required_lsn).await?;
+            }
+            snapshot.tail = Some(Arc::clone(tail));
+        }
+        Ok(snapshot)
     }
 
     /// Reloads the index, and returns whether it moved past `version`.

@@ -108,7 +108,7 @@ pub struct State {
     upload_phase: UploadPhase,
     /// The start of `memory` at the last boundary of `upload_phase` that called for an upload.
     boundary_start_lsn: Option<Lsn>,
-    is_ingest_paused: bool,
+    pub is_ingest_paused: bool,
     /// Why ingest or maintenance last failed, until either succeeds.
     pub failure: Option<String>,
     /// Whether maintenance last failed for a corrupt or missing index.
@@ -392,10 +392,8 @@ impl State {
     /// Returns a snapshot if it would reach `required_lsn`, and records the demand otherwise.
     pub fn take_snapshot(&mut self, required_lsn: Lsn) -> Option<Snapshot> {
         let index = Arc::clone(self.index.as_ref()?);
-        self.require_lsn(required_lsn).then(|| Snapshot {
-            index,
-            memory: self.memory.clone(),
-        })
+        self.require_lsn(required_lsn)
+            .then(|| Snapshot::new(index, self.memory.clone()))
     }
 
     /// Asks for an upload through `lsn`, and returns its result once there is one.

@@ -136,10 +136,7 @@ async fn a_reference_that_ends_early_hides_later_entries_from_reads_and_merges()
             layers: layers.into_iter().collect(),
             ..Index::default()
         });
-        let snapshot = Snapshot {
-            index,
-            memory: MemoryLayer::default(),
-        };
+        let snapshot = Snapshot::new(index, MemoryLayer::default());
         assert_eq!(
             snapshot.read_pages(&storage, &[1], Lsn(8)).await.unwrap(),
             [&expected[..]]

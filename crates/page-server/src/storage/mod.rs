@@ -136,7 +136,7 @@ pub struct Storage {
     /// Set from a lost write until the next verification, across owners.
     pub is_rollback_suspected: Arc<AtomicBool>,
     can_use_reserve: bool,
-    /// The bytes of blocks that have arrived from the store.
+    /// The bytes that have arrived for reads.
     received_size: Arc<AtomicU64>,
 }
 
@@ -271,7 +271,7 @@ impl Storage {
         self.received_size.load(Ordering::Relaxed)
     }
 
-    fn count_received_bytes(&self, bytes: &[u8]) {
+    pub fn count_received_bytes(&self, bytes: &[u8]) {
         (self.received_size).fetch_add(bytes.len() as u64, Ordering::Relaxed);
     }
 

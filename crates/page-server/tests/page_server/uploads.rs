@@ -383,3 +383,28 @@ async fn only_the_first_upload_of_a_generation_lists_objects() {
     // The location records, the load, the uploader's start, its first index, and its search for orphans.
     assert_eq!(server.store.get_counters().list_count, 5);
 }
+
+#[tokio::test]
+async fn reads_pass_the_memory_limit_while_the_store_refuses_writes() {
+    let cluster = Cluster::start().await;
+    let config = Config {
+        memory_limit: 64 << 10,
+        ..create_config()
+    };
+    let server = cluster.start_server(config).await;
+    server.store.set_write_fault(WriteFault::Fail("layers"));
+    let generation = cluster.controller.issue_generation();
+    server.attach_database(generation).await.unwrap();
+    let mut reference = Reference::new(1);
+    cluster.commit_records(DATABASE, &reference.generate_records(500));
+    wait_until("ingest pauses", async || {
+        server.get_progress().await.ingested_lsn > Lsn::ZERO && cluster.count_subscriptions() == 0
+    })
+    .await;
+    for _ in 0..2 {
+        cluster.commit_records(DATABASE, &reference.generate_records(300));
+        server.check_history(&reference, 37).await;
+    }
+    server.check_state(&reference, Lsn(1100)).await.unwrap();
+    assert!(server.get_progress().await.ingested_lsn <= Lsn(500));
+}
