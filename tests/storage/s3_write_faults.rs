@@ -13,6 +13,10 @@ use super::*;
 const FORBIDDEN: &[u8] =
     b"HTTP/1.1 403 Forbidden\r\nConnection: close\r\nContent-Length: 0\r\n\r\n";
 
+/// The proxy sends it only until the object `reserve` is deleted.
+const QUOTA_EXCEEDED: &[u8] =
+    b"HTTP/1.1 403 QuotaExceeded\r\nConnection: close\r\nContent-Length: 0\r\n\r\n";
+
 /// Maps the first bytes of a `PUT` request to the proxy's response, or to `None` to forward it.
 type Refusal = fn(&str) -> Option<&'static [u8]>;
 
@@ -34,7 +38,13 @@ async fn forward_requests(
                         None => server.write_all(bytes).await?,
                     }
                 }
-                bytes => server.write_all(bytes).await?,
+                bytes => {
+                    let frees_space = String::from_utf8_lossy(bytes).contains("/reserve</Key>");
+                    if frees_space && refusal("") == Some(QUOTA_EXCEEDED) {
+                        refuses_writes.store(false, Ordering::SeqCst);
+                    }
+                    server.write_all(bytes).await?
+                }
             },
             length = server.read(&mut response) => match &response[..length?] {
                 [] => return Ok(()),
@@ -93,10 +103,10 @@ async fn start_s3_server() -> SeaweedServer {
 }
 
 #[tokio::test]
-#[should_panic(expected = "cannot use the object store")]
-async fn known_issue_catalog_is_restored_while_the_bucket_is_full() {
+async fn catalog_is_restored_while_the_bucket_is_full() {
     let server = start_s3_server().await;
-    let (cluster, _, refuses_writes) = start_proxied_cluster(&server, |_| Some(FORBIDDEN)).await;
+    let (cluster, _, refuses_writes) =
+        start_proxied_cluster(&server, |_| Some(QUOTA_EXCEEDED)).await;
     let backup = cluster.get_data_path().join("backup").display().to_string();
     let output = cluster.run_cli(&["catalog", "backup", &backup]).await;
     assert!(output.status.success(), "{}", get_stderr(&output));
@@ -159,8 +169,7 @@ async fn page_server_that_cannot_write_indexes_stops_being_the_uploader() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "is still the uploader")]
-async fn known_issue_page_server_whose_nonempty_writes_hang_stops_being_the_uploader() {
+async fn page_server_whose_nonempty_writes_hang_stops_being_the_uploader() {
     // A stall of the S3 server can also move the uploads.
     for _ in 0..3 {
         check_uploader_change(|request| {

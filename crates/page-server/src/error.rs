@@ -1,5 +1,6 @@
 //! Failures of the process and of its storage.
 
+use std::error::Error as _;
 use std::io;
 use std::path::PathBuf;
 
@@ -155,6 +156,18 @@ impl StorageError {
             Self::ObjectStore(object_store::Error::NotFound { .. })
         )
     }
+}
+
+/// Returns the status of the response that caused `error`, if there was one.
+pub(crate) fn find_http_status(error: &object_store::Error) -> Option<u16> {
+    std::iter::successors(error.source(), |&error| error.source()).find_map(|error| {
+        Some(
+            error
+                .downcast_ref::<object_store::RetryError>()?
+                .status()?
+                .as_u16(),
+        )
+    })
 }
 
 impl From<bytes::TryGetError> for StorageError {

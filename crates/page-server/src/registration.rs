@@ -37,6 +37,7 @@ impl PageServer {
             tokio::select! {
                 () = self.node.wait_until_superseded(incarnation) => {}
                 _ = wait_for_new_handler => {}
+                never = ensure_reserve(&context) => match never {},
                 never = backfill_records(&context) => match never {},
                 never = context.storage.probe_writes() => match never {},
                 never = context.write_exchange.run_exchanges() => match never {},
@@ -126,6 +127,15 @@ impl PageServer {
             false => Err(OwnershipError::UnconditionalWrites),
         }
     }
+}
+
+async fn ensure_reserve(context: &Context) -> Infallible {
+    let mut backoff = BACKFILL_BACKOFF;
+    while let Err(error) = context.storage.ensure_bucket_reserve().await {
+        tracing::debug!(%error, "cannot write the object store's reserve");
+        backoff.wait().await;
+    }
+    std::future::pending().await
 }
 
 async fn backfill_records(context: &Context) -> Infallible {

@@ -136,6 +136,8 @@ pub struct Storage {
     /// Set from a lost write until the next verification, across owners.
     pub is_rollback_suspected: Arc<AtomicBool>,
     can_use_reserve: bool,
+    /// Whether this process has deleted the reserve of a bucket.
+    is_reserve_released: Arc<AtomicBool>,
     /// The bytes that have arrived for reads.
     received_size: Arc<AtomicU64>,
 }
@@ -174,6 +176,7 @@ impl Storage {
             recent_writes: Arc::default(),
             is_rollback_suspected: Arc::default(),
             can_use_reserve: false,
+            is_reserve_released: Arc::default(),
             received_size: Arc::default(),
         }))
     }

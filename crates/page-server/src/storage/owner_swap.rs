@@ -1,16 +1,16 @@
 //! Replaces the object `owner` so that a write that arrives after a later restore's has no effect.
 
-use std::error::Error;
 use std::path::Path as FilePath;
 
 use object_store::path::Path;
-use object_store::{PutMode, RetryError, UpdateVersion};
+use object_store::{PutMode, UpdateVersion};
 use tenure_node::wait_at_failpoint;
 use tenure_protocol::{Epoch, StoreOwner};
 
 use super::Storage;
 use super::ownership::{CLAIM_PREFIX, compare_owners};
 use crate::StorageError;
+use crate::error::find_http_status;
 
 const STAGED_SUFFIX: &str = ".owner";
 const NOT_IMPLEMENTED_STATUS: u16 = 501;
@@ -82,22 +82,23 @@ impl Storage {
             // The write has taken effect, and its response was lost.
             Some(current) if current.owner == owner => Ok(()),
             current if current == object && is_condition_refused(&error) => {
-                Ok(self.write_owner(owner, PutMode::Overwrite).await?)
+                self.write_owner(owner, PutMode::Overwrite).await
             }
-            current => compare_owners(current, previous).and(Err(error.into())),
+            current => compare_owners(current, previous).and(Err(error)),
         }
     }
 }
 
 /// Returns whether `error`, for an `If-Match` with the current ETag, shows that the server lacks that header.
-fn is_condition_refused(error: &object_store::Error) -> bool {
+fn is_condition_refused(error: &StorageError) -> bool {
     use object_store::Error::{NotImplemented, NotSupported, Precondition};
-    let status = std::iter::successors(error.source(), |&error| error.source())
-        .find_map(|error| error.downcast_ref::<RetryError>()?.status());
+    let StorageError::ObjectStore(error) = error else {
+        return false;
+    };
     matches!(
         error,
         NotImplemented { .. } | NotSupported { .. } | Precondition { .. }
-    ) || status.is_some_and(|status| status.as_u16() == NOT_IMPLEMENTED_STATUS)
+    ) || find_http_status(error) == Some(NOT_IMPLEMENTED_STATUS)
 }
 
 fn get_staged_path(epoch: Epoch) -> Path {

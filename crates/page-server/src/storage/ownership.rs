@@ -76,8 +76,8 @@ impl Storage {
     /// Does nothing if the store has an owner.
     pub async fn create_owner(&self, owner: StoreOwner) -> Result<(), StorageError> {
         match self.write_owner(owner, PutMode::Create).await {
-            Err(object_store::Error::AlreadyExists { .. }) => Ok(()),
-            result => Ok(result?),
+            Err(StorageError::ObjectStore(object_store::Error::AlreadyExists { .. })) => Ok(()),
+            result => result,
         }
     }
 
@@ -175,10 +175,9 @@ impl Storage {
         &self,
         owner: StoreOwner,
         mode: PutMode,
-    ) -> object_store::Result<()> {
-        let (path, contents) = (StoreOwner::OBJECT_NAME.into(), format!("{owner}\n"));
-        let write = (self.object_store).put_opts(&path, contents.into(), mode.into());
-        write.await.map(drop)
+    ) -> Result<(), StorageError> {
+        self.put_with_reserve(&StoreOwner::OBJECT_NAME.into(), format!("{owner}\n"), mode)
+            .await
     }
 
     /// Announces a restore, and fails if a running cluster objects. The nonce tells this

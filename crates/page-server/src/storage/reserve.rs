@@ -1,25 +1,32 @@
-//! Keeps space for the writes that free a full directory store.
+//! Keeps space for the writes that free a full store.
 //!
-//! A collection deletes only after it has written an index. The file `reserve` holds nothing but
+//! A collection deletes only after it has written an index. The object `reserve` holds nothing but
 //! that space, and all page servers share it. Every other write refills it first, so none can take
 //! what a collection has released.
+//!
+//! A directory releases as much as a write needs. A bucket releases all of it, and only the page server
+//! that did so refills it.
 
 use std::fs::File;
 use std::io::{self, ErrorKind};
 use std::os::unix::fs::FileExt;
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 
-use object_store::PutMode;
+use object_store::{ObjectStoreExt, PutMode};
 use object_store::path::Path;
 use rand::Rng;
 
 use super::Storage;
 use crate::StorageError;
+use crate::error::find_http_status;
 
 const FILE_NAME: &str = "reserve";
 const RESERVE_SIZE: u64 = 4 << 20;
 /// What a write needs beyond its contents: directories, and the rest of its last block.
 const WRITE_OVERHEAD: u64 = 128 << 10;
+/// S3 has no status for an exceeded quota, and servers differ.
+const QUOTA_STATUSES: [u16; 4] = [400, 403, 413, 507];
 
 impl Storage {
     /// Returns a storage whose writes may take space from the reserve.
@@ -52,7 +59,7 @@ impl Storage {
         put: impl Fn() -> F,
     ) -> Result<(), StorageError> {
         if self.object_directory.is_none() {
-            return put().await;
+            return self.run_with_bucket_reserve(put).await;
         }
         if !self.can_use_reserve {
             self.refill_reserve().await?;
@@ -66,9 +73,39 @@ impl Storage {
         put().await
     }
 
+    async fn run_with_bucket_reserve<F: Future<Output = Result<(), StorageError>>>(
+        &self,
+        put: impl Fn() -> F,
+    ) -> Result<(), StorageError> {
+        if self.can_use_reserve {
+            match put().await {
+                Err(StorageError::ObjectStore(error)) if may_exceed_quota(&error) => {
+                    self.delete_paths(vec![FILE_NAME.into()]).await?;
+                    self.is_reserve_released.store(true, Ordering::Relaxed);
+                }
+                result => return result,
+            }
+        } else if self.is_reserve_in_use().await {
+            self.ensure_bucket_reserve().await?;
+        }
+        put().await
+    }
+
+    /// Does nothing for a directory, where each write checks the reserve.
+    pub async fn ensure_bucket_reserve(&self) -> Result<(), StorageError> {
+        let path = FILE_NAME.into();
+        if self.object_directory.is_none() && !self.has_object(&path).await? {
+            self.object_store
+                .put(&path, generate_contents(RESERVE_SIZE).into())
+                .await?;
+        }
+        self.is_reserve_released.store(false, Ordering::Relaxed);
+        Ok(())
+    }
+
     pub(super) async fn is_reserve_in_use(&self) -> bool {
         let Some(root) = &self.object_directory else {
-            return false;
+            return self.is_reserve_released.load(Ordering::Relaxed);
         };
         (tokio::fs::metadata(root.join(FILE_NAME)).await).is_ok_and(|it| it.len() < RESERVE_SIZE)
     }
@@ -76,10 +113,7 @@ impl Storage {
     /// Grows the reserve to its full size, and fails if the store lacks the space.
     async fn refill_reserve(&self) -> Result<(), StorageError> {
         self.update_reserve(|file, size| {
-            // A compressing file system would store zeros in no space.
-            let mut contents = vec![0; RESERVE_SIZE.saturating_sub(size) as usize];
-            rand::rng().fill_bytes(&mut contents);
-            file.write_all_at(&contents, size)
+            file.write_all_at(&generate_contents(RESERVE_SIZE.saturating_sub(size)), size)
         })
         .await
     }
@@ -113,4 +147,15 @@ impl Storage {
         }
         Ok(())
     }
+}
+
+fn may_exceed_quota(error: &object_store::Error) -> bool {
+    find_http_status(error).is_some_and(|status| QUOTA_STATUSES.contains(&status))
+}
+
+/// A compressing store would keep zeros in no space.
+fn generate_contents(size: u64) -> Vec<u8> {
+    let mut contents = vec![0; size as usize];
+    rand::rng().fill_bytes(&mut contents);
+    contents
 }

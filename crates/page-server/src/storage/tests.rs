@@ -434,3 +434,21 @@ async fn only_a_refusal_of_if_match_leads_to_an_unconditional_write_of_the_owner
     assert!(!is_owner_overwritten_after::<504>().await);
     assert!(!is_owner_overwritten_after::<400>().await);
 }
+
+#[tokio::test]
+async fn bucket_gets_its_released_reserve_back_before_an_ordinary_write() {
+    let root = TempDir::new().unwrap();
+    let store = Arc::new(object_store::memory::InMemory::new());
+    let storage = Storage::open(store, root.path(), &Config::default()).unwrap();
+    storage.is_reserve_released.store(true, Ordering::Relaxed);
+    storage
+        .ensure_tombstone(DatabaseId(2), "name")
+        .await
+        .unwrap();
+    assert!(!storage.has_object(&"reserve".into()).await.unwrap());
+    storage
+        .write_index(DATABASE, &Index::default())
+        .await
+        .unwrap();
+    assert!(storage.has_object(&"reserve".into()).await.unwrap());
+}

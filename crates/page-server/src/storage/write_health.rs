@@ -21,6 +21,10 @@ use crate::StorageError;
 const SLOW_WRITE_DURATION: Duration = Duration::from_secs(3);
 /// A probe that is not refused by then passes. On a slow link, its repetitions would time the uploads out.
 const SIZED_PROBE_TIMEOUT: Duration = Duration::from_secs(10);
+/// It exceeds a jumbo frame, so it hangs on a path that drops full-sized packets.
+const SMALL_PROBE_SIZE: usize = 12 << 10;
+/// With the slow write before it, this exceeds the stalls of a busy server.
+const SMALL_PROBE_TIMEOUT: Duration = Duration::from_secs(7);
 const PROBE_INTERVAL: Duration = Duration::from_secs(1);
 /// Each further multiple of this size delays the next probe by one `PROBE_INTERVAL`.
 const PROBE_SIZE_PER_INTERVAL: usize = 2 << 20;
@@ -109,7 +113,7 @@ impl Storage {
         }
     }
 
-    /// Writes an empty probe, which is a fault if it is slow, and then one of `size` bytes.
+    /// Writes an empty probe, which is a fault if it is slow, then a small one, and then one of `size` bytes.
     async fn write_probes(&self, path: Path, size: usize) -> Result<(), StorageError> {
         let write = async {
             self.check_owner().await?;
@@ -117,6 +121,15 @@ impl Storage {
             Ok::<_, StorageError>(())
         };
         run_write(write, || self.write_health.is_faulty.store(true, Relaxed)).await?;
+        // In a full directory, it would take the space that a collection needs.
+        if self.object_directory.is_none() {
+            let put = self
+                .object_store
+                .put(&path, vec![0; SMALL_PROBE_SIZE].into());
+            timeout(SMALL_PROBE_TIMEOUT, put)
+                .await
+                .map_err(|_| StorageError::Timeout)??;
+        }
         let result = match size {
             0 => Ok(()),
             _ => tokio::spawn(self.clone().write_sized_probe(path.clone(), size)).await?,
