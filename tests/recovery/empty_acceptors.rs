@@ -1,8 +1,14 @@
 //! Every acceptor starts on an empty directory while the writer runs.
 
+use serde_json::json;
+use tenure_protocol::Term;
+use tenure_protocol::messages::acceptor_control::{AcceptorRequest, AcceptorResponse};
+
+use crate::disasters::*;
 use crate::ledger::Ledger;
+use crate::operator::call_acceptor;
 use crate::start_cluster;
-use crate::support::{TestCluster, get_sqlstate};
+use crate::support::{TestCluster, get_sqlstate, wait_until};
 
 #[tokio::test]
 async fn database_waits_for_a_disk_although_its_writer_reaches_the_empty_acceptors() {
@@ -48,4 +54,37 @@ pub async fn assert_database_waits_for_disks(
     }
     acceptors.iter().for_each(|id| cluster.start_node(id));
     ledger.assert_complete(cluster).await;
+}
+
+/// The writer's terms span two epochs, and each empty log is positioned in the first.
+#[tokio::test]
+async fn logs_without_records_are_no_second_history_in_a_restore() {
+    let cluster = start_cluster(&[]).await;
+    let mut ledger = Ledger::create(&cluster, "ledger").await;
+    create_backup(&cluster).await;
+    wipe_nodes(&cluster, "controller").await;
+    restore_backup(&cluster, ACCEPTORS).await;
+    let session = ledger.connect(&cluster).await;
+    ledger.insert_rows(&session, 1).await;
+    // A branch uploads its ancestor.
+    cluster
+        .create_database("branch", json!({"ancestor": {"name": "ledger"}}))
+        .await;
+    let id = serde_json::from_value(cluster.get_database("ledger").await["id"].clone()).unwrap();
+    // Without a page server no new disk is recorded, so none gets a log record.
+    let page_servers = cluster.list_node_ids("page-server");
+    for id in &page_servers {
+        cluster.kill_node(id).await;
+    }
+    wipe_nodes(&cluster, "acceptor").await;
+    wait_until("the writer has announced its terms", async || {
+        let response =
+            call_acceptor(&cluster, "acceptor-1", AcceptorRequest::GetLogExtent(id)).await;
+        matches!(response, AcceptorResponse::LogExtent(it) if it.get_position().term > Term::ZERO)
+    })
+    .await;
+    wipe_nodes(&cluster, "controller").await;
+    page_servers.iter().for_each(|id| cluster.start_node(id));
+    restore_backup(&cluster, ACCEPTORS).await;
+    ledger.assert_complete(&cluster).await;
 }

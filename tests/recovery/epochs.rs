@@ -190,9 +190,8 @@ async fn restore_ignores_discarded_records_before_the_next_upload() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "left: {1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 10")]
-async fn known_issue_restore_ignores_the_discarded_records_of_an_unrecorded_election() {
-    assert_discarded_records_are_ignored(NextTerm::Unrecorded).await;
+async fn restore_ignores_the_discarded_records_that_only_a_page_server_disproves() {
+    assert_discarded_records_are_ignored(NextTerm::UnrecordedTransaction).await;
 }
 
 /// What the object store has of the term that discards the records.
@@ -201,7 +200,8 @@ enum NextTerm {
     UploadedTransaction,
     Uploaded,
     Recorded,
-    Unrecorded,
+    /// Only the page servers' memory has its transaction, which the restore therefore loses.
+    UnrecordedTransaction,
 }
 
 /// Only acceptor-1 has four records, which the next term discards. Then only acceptor-1 survives.
@@ -254,9 +254,12 @@ async fn assert_discarded_records_are_ignored(next_term: NextTerm) {
         ledger.stop(&cluster).await;
     }
 
+    if next_term == NextTerm::UnrecordedTransaction {
+        insert_unrecorded_rows(&cluster, &ledger).await;
+    }
     cluster.kill_node("compute-small-1").await;
     wipe_nodes(&cluster, "controller").await;
-    if next_term == NextTerm::Unrecorded {
+    if next_term == NextTerm::UnrecordedTransaction {
         fs::remove_file(path).unwrap();
     }
     for id in lost_ids {

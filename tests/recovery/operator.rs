@@ -79,13 +79,20 @@ pub async fn find_log_status(
     id: &str,
     database: DatabaseId,
 ) -> Option<LogStatus> {
-    let endpoint = Endpoint::new(get_flag(cluster, id, "--listen"), 0);
-    let client = Client::<AcceptorControlService>::new(endpoint, read_secret(cluster));
-    let request = AcceptorRequest::GetLogStatus(database);
-    match client.call(&request, TIMEOUT).await.unwrap() {
+    match call_acceptor(cluster, id, AcceptorRequest::GetLogStatus(database)).await {
         AcceptorResponse::LogStatus(status) => status,
         response => panic!("unexpected {response:?}"),
     }
+}
+
+pub async fn call_acceptor(
+    cluster: &TestCluster,
+    id: &str,
+    request: AcceptorRequest,
+) -> AcceptorResponse {
+    let endpoint = Endpoint::new(get_flag(cluster, id, "--listen"), 0);
+    let client = Client::<AcceptorControlService>::new(endpoint, read_secret(cluster));
+    client.call(&request, TIMEOUT).await.unwrap()
 }
 
 /// Returns the indexes of the controllers, the leader's last.

@@ -189,8 +189,7 @@ async fn previous_store_is_refused_after_an_upgrade_from_cluster_version_3() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "the outdated copy was accepted")]
-async fn known_issue_rollback_is_refused_without_the_acceptors_of_its_missing_commit() {
+async fn rollback_is_refused_without_the_acceptors_of_its_missing_commit() {
     let cluster = start_cluster(&["--page-servers", "1", "--acceptors", "6"]).await;
     let copy_path = copy_store(&cluster, "copy");
     let ledger = Ledger::create(&cluster, "ledger").await;
@@ -210,6 +209,10 @@ async fn known_issue_rollback_is_refused_without_the_acceptors_of_its_missing_co
     for id in &acceptors {
         cluster.kill_node(id).await;
         cluster.wait_for_node_state(id, "down").await;
+    }
+    // No process remembers the upload afterwards.
+    for id in cluster.list_node_ids("controller") {
+        cluster.restart_node(&id).await;
     }
     assert_rollback_is_refused(&cluster, &copy_path).await;
 }

@@ -293,8 +293,7 @@ async fn restore_refuses_a_replaced_disk_beside_a_lost_acceptor_that_the_backup_
 }
 
 #[tokio::test]
-#[should_panic(expected = "Databases from the backup")]
-async fn known_issue_restore_refuses_a_replaced_disk_without_any_sign_of_a_lost_acceptor() {
+async fn restore_refuses_a_replaced_disk_beside_an_empty_acceptor_that_the_backup_lacks() {
     let mut cluster = start_released_cluster_with_added_acceptor().await;
     let database = cluster.create_database("ledger", json!({})).await;
     swap_disks(&cluster).await;
@@ -429,5 +428,17 @@ async fn replaced_disk_is_restorable_once_its_replacement_is_lost() {
     expect_restore_failure(&cluster, "remove `acceptors/acceptor-1/`").await;
     fs::remove_dir_all(get_store_path(&cluster).join("acceptors/acceptor-1")).unwrap();
     restore_with_flags(&cluster, &["--acceptors", ACCEPTORS, "--trust-disks"]).await;
+    ledger.assert_complete(&cluster).await;
+}
+
+#[tokio::test]
+async fn backup_writes_the_disk_records_that_the_store_lacks() {
+    let cluster = start_cluster(&["--acceptors", "4"]).await;
+    let mut ledger = Ledger::create(&cluster, "ledger").await;
+    fs::remove_dir_all(get_store_path(&cluster).join("acceptors")).unwrap();
+    create_backup(&cluster).await;
+    cluster.kill_node("acceptor-4").await;
+    wipe_nodes(&cluster, "controller").await;
+    restore_backup(&cluster, ACCEPTORS).await;
     ledger.assert_complete(&cluster).await;
 }

@@ -73,6 +73,15 @@ pub(crate) enum OwnershipError {
         record_path: String,
     },
     #[error(
+        "the object store is an outdated copy: it lacks a page server's last write, and the uploads of \
+         database {database} cannot be checked. Mount the current store, or bring that database's \
+         acceptors or index back. Only if this store is current, create its empty object `{record_path}`"
+    )]
+    UnconfirmedRollback {
+        database: DatabaseId,
+        record_path: String,
+    },
+    #[error(
         "the object store ignores If-None-Match, so page servers could overwrite each other's \
          objects. Use an S3 server that supports it"
     )]

@@ -238,6 +238,7 @@ impl Handler {
             }
             PageServerRequest::DescribeStore
             | PageServerRequest::TakeOverStore { .. }
+            | PageServerRequest::FindIngestedCommit(_)
             | PageServerRequest::FindProbe { .. } => {
                 unreachable!("the server answers these for any caller")
             }

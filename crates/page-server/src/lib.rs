@@ -25,6 +25,7 @@ mod feed;
 pub mod fuzz;
 mod handler;
 mod index;
+mod ingested_commits;
 mod layer;
 mod log_tail;
 mod memory;

@@ -19,6 +19,7 @@ use tenure_protocol::{CatalogId, StoreOwner};
 use tokio::sync::{Mutex, MutexGuard, watch};
 
 use crate::handler::Handler;
+use crate::ingested_commits::IngestedCommits;
 use crate::scheduler::Scheduler;
 use crate::storage::Storage;
 use crate::store_copies::{PeerFilter, check_store_is_shared};
@@ -39,6 +40,7 @@ pub struct PageServer {
     pub(crate) handler: watch::Sender<Option<Handler>>,
     /// When a restore last asked for a description of the store.
     pub(crate) described_at: parking_lot::Mutex<Option<Instant>>,
+    ingested_commits: IngestedCommits,
     /// Held during each read of the owner, so that an older result never replaces a newer one.
     refreshed_at: Mutex<Option<Instant>>,
 }
@@ -63,6 +65,7 @@ impl PageServer {
             scheduler,
             handler: watch::Sender::default(),
             described_at: parking_lot::Mutex::default(),
+            ingested_commits: IngestedCommits::default(),
             refreshed_at: Mutex::default(),
         }))
     }
@@ -125,11 +128,24 @@ impl PageServer {
                 self.refresh_owner().await?;
                 Ok(PageServerResponse::Owner(owner))
             }
+            PageServerRequest::FindIngestedCommit((id, epoch, max_lsn)) => {
+                // This page server may not have noticed the restore yet, or may have another store.
+                let _ = self.find_handler(caller).await;
+                let find_commit = |caller| {
+                    self.ingested_commits
+                        .find_commit(CatalogId { epoch, ..caller }, id, max_lsn)
+                };
+                Ok(PageServerResponse::IngestedCommit(
+                    caller.and_then(find_commit),
+                ))
+            }
             request => {
-                self.find_handler(caller)
-                    .await?
-                    .handle_request(request)
-                    .await
+                let handler = self.find_handler(caller).await?;
+                // A catalog attaches no database before its restore has ended.
+                if matches!(request, PageServerRequest::Attach { .. }) {
+                    self.ingested_commits.clear();
+                }
+                handler.handle_request(request).await
             }
         }
     }
@@ -190,6 +206,11 @@ impl PageServer {
             .is_some_and(|storage| storage.has_owner_object(&object) && !storage.has_lost_write());
         if !is_current {
             tracing::info!("the object store belongs to {}", owner.catalog);
+            let previous = self.handler.borrow().clone();
+            if let Some(previous) = previous.filter(|it| it.context.owner.catalog != owner.catalog)
+            {
+                self.ingested_commits.save_commits(&previous.context);
+            }
             self.handler
                 .send_replace(Some(Handler::start(self, object)));
         }

@@ -28,6 +28,7 @@ type Failures = BTreeMap<DatabaseId, StorageError>;
 pub struct UploadCheck<'a> {
     storage: &'a Storage,
     checked_ids: BTreeSet<DatabaseId>,
+    unreadable_id: Option<DatabaseId>,
     failures: Failures,
     index_versions: BTreeMap<DatabaseId, (Revision, u64)>,
     newest_generation: Revision,
@@ -38,6 +39,7 @@ impl<'a> UploadCheck<'a> {
         Self {
             storage,
             checked_ids: BTreeSet::new(),
+            unreadable_id: None,
             failures: Failures::new(),
             index_versions: BTreeMap::new(),
             newest_generation: Revision::ZERO,
@@ -48,6 +50,11 @@ impl<'a> UploadCheck<'a> {
     /// that has the index also has every upload that was complete at that revision.
     pub fn get_newest_generation(&self) -> Revision {
         self.newest_generation
+    }
+
+    /// Returns a database that has an index, which may be outdated but cannot be read.
+    pub fn find_unreadable_database(&self) -> Option<DatabaseId> {
+        self.unreadable_id.or(self.failures.keys().next().copied())
     }
 
     pub fn list_indexes(&self) -> Vec<StoreWrite> {
@@ -114,12 +121,16 @@ impl<'a> UploadCheck<'a> {
                 Ok(None) | Err(_) => return Ok(failures),
             };
             match result {
-                Ok(version) => {
+                Ok(stored) => {
                     failures.remove(&id);
                     self.checked_ids.insert(id);
-                    if let Some(version) = version {
-                        self.index_versions.insert(id, version);
-                        self.newest_generation = self.newest_generation.max(version.0);
+                    match stored {
+                        StoredDatabase::Indexed(index) => {
+                            self.index_versions.insert(id, index.version);
+                            self.newest_generation = self.newest_generation.max(index.version.0);
+                        }
+                        StoredDatabase::Unreadable(_) => self.unreadable_id = Some(id),
+                        StoredDatabase::NoIndex => {}
                     }
                 }
                 Err(OwnershipError::Storage(
@@ -131,12 +142,12 @@ impl<'a> UploadCheck<'a> {
     }
 }
 
-/// Returns the version of the index that reaches `lsn`, or `None` if the database is damaged.
+/// Fails unless an index reaches `lsn`, or the database is damaged.
 async fn check_upload(
     storage: &Storage,
     database: DatabaseId,
     lsn: Lsn,
-) -> Result<Option<(Revision, u64)>, OwnershipError> {
+) -> Result<StoredDatabase, OwnershipError> {
     match storage.describe_database(database).await? {
         StoredDatabase::Indexed(index) if index.end_lsn < lsn => {
             Err(OwnershipError::OutdatedCopy { database, lsn })
@@ -144,7 +155,6 @@ async fn check_upload(
         StoredDatabase::NoIndex if !storage.has_ever_stored(database).await? => {
             Err(OwnershipError::MissingDatabase(database))
         }
-        StoredDatabase::Indexed(index) => Ok(Some(index.version)),
-        _ => Ok(None),
+        stored => Ok(stored),
     }
 }

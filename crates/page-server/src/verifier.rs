@@ -8,8 +8,8 @@ use std::time::Duration;
 
 use tenure_node::{ControllerClient, Node};
 use tenure_protocol::messages::controller::{ControllerRequest, ControllerResponse, StoreEvidence};
-use tenure_protocol::messages::page_server::StoreStatus;
-use tenure_protocol::{CatalogId, Epoch, Peer, Revision, StoreOwner};
+use tenure_protocol::messages::page_server::{StoreStatus, StoreWrite};
+use tenure_protocol::{CatalogId, DatabaseId, Epoch, Peer, Revision, StoreOwner};
 use tokio::sync::Mutex;
 use tokio::time::{Instant, sleep, timeout};
 
@@ -142,6 +142,48 @@ impl Verifier {
         }
     }
 
+    /// Returns the last write of any page server that the store lacks.
+    async fn find_lost_write(&self) -> Result<Option<StoreWrite>, OwnershipError> {
+        let controller = self.controller.clone().with_catalog(self.owner.catalog);
+        let response = timeout(
+            CONTROLLER_TIMEOUT,
+            controller.call(&ControllerRequest::ExchangeStoreWrites(None)),
+        )
+        .await;
+        let Some(ControllerResponse::StoreWrites(writes)) = response.ok().transpose()? else {
+            return Err(OwnershipError::Undecided);
+        };
+        for (_, write) in writes {
+            if self.storage.find_write(write, &[]).await?.is_none() {
+                return Ok(Some(write));
+            }
+        }
+        Ok(None)
+    }
+
+    /// The store lacks `write`, and nothing shows whether it also lacks an upload of `database`.
+    async fn require_confirmed_rollback(
+        &self,
+        write: StoreWrite,
+        database: DatabaseId,
+    ) -> Result<(), OwnershipError> {
+        let record_path = format!(
+            "rollbacks/{:08x}",
+            crc32fast::hash(format!("{write:?}").as_bytes())
+        );
+        match self
+            .storage
+            .has_object(&record_path.as_str().into())
+            .await?
+        {
+            true => Ok(()),
+            false => Err(OwnershipError::UnconfirmedRollback {
+                database,
+                record_path,
+            }),
+        }
+    }
+
     /// A copy is accepted only if every node that could show it to be the wrong one has answered.
     async fn check_location(
         &self,
@@ -188,11 +230,20 @@ impl Verifier {
             .read_location_status(&evidence.locations)
             .await?;
         if !self.is_verified() {
+            let lost_write = self.find_lost_write().await?;
             // Unlike a snapshot, a copy need not have the objects of a single moment.
             let includes_all = location.confirmation_path.is_some()
+                || lost_write.is_some()
                 || self.storage.is_rollback_suspected.load(Ordering::SeqCst);
             self.check_databases(&mut check, &mut evidence, includes_all)
                 .await?;
+            if let Some((write, database)) = lost_write.zip(
+                evidence
+                    .unreachable_log
+                    .or(check.find_unreadable_database()),
+            ) {
+                self.require_confirmed_rollback(write, database).await?;
+            }
         }
         check.finish_check()?;
         self.storage.sync_store().await?;

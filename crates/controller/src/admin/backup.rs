@@ -65,6 +65,7 @@ pub(super) async fn create_backup(
     State(controller): State<Arc<Controller>>,
 ) -> ApiResult<Json<Backup>> {
     require_leadership(&controller).await?;
+    controller.flush_acceptor_records().await;
     let (format_version, bytes, database_count) = controller.read_catalog(|catalog| {
         if catalog.is_restoring() {
             return Err(ApiError::from(CatalogError::Restoring));

@@ -3,6 +3,7 @@
 use tenure_protocol::messages::acceptor_control::DiskStatus;
 use tenure_protocol::messages::controller::{Registration, ScramVerifier, WriterRequest};
 use tenure_protocol::messages::page_server::BorrowedObject;
+use tenure_protocol::messages::page_server::StoreWrite;
 use tenure_protocol::{
     Build, ClusterVersion, ConcurrencyControl, DatabaseId, DatabaseSettings, DefaultIsolation,
     Epoch, HandoffId, IsolationLevel, Lsn, NodeId, Revision, Role, Seal, SessionStatePolicy, Size,
@@ -52,6 +53,8 @@ pub enum Command {
     },
     /// The object store has the acceptor's record of this revision.
     FinishAcceptorRecord(NodeId, Revision),
+    /// A page server reports its last write before each trim, so a store without it was rolled back.
+    RecordStoreWrite(NodeId, StoreWrite),
     /// Replaces the pins of a branch that a restore has skipped, and that therefore has no entry.
     SetSkippedPins {
         database: DatabaseId,

@@ -32,6 +32,7 @@ use std::collections::BTreeMap;
 use std::ops::Bound;
 
 use tenure_protocol::messages::acceptor_control::CatalogLog;
+use tenure_protocol::messages::page_server::StoreWrite;
 use tenure_protocol::messages::probe::LiveGateways;
 use tenure_protocol::{
     ClusterVersion, DatabaseId, IsolationLevel, NodeId, Revision, Role, SessionStatePolicy,
@@ -88,6 +89,7 @@ pub struct Catalog {
     acceptor_records: AcceptorRecords,
     /// The change of a password or suspension that the object store recorded last.
     last_recorded_access: Option<AccessChange>,
+    last_store_writes: BTreeMap<NodeId, StoreWrite>,
     /// Set during a restore.
     restored_databases: Option<Vec<RestoredDatabase>>,
 }
@@ -154,6 +156,10 @@ impl Catalog {
                 for database in self.databases.values_mut() {
                     database.inherit_isolation(level, revision);
                 }
+                Ok(Effect::Done)
+            }
+            Command::RecordStoreWrite(node, write) => {
+                self.last_store_writes.insert(node, write);
                 Ok(Effect::Done)
             }
             Command::BindObjectStore(owner) => self.bind_object_store(owner),
@@ -225,6 +231,10 @@ impl Catalog {
 
     pub fn get_store_id(&self) -> Option<u64> {
         self.store_id
+    }
+
+    pub fn get_last_store_writes(&self) -> &BTreeMap<NodeId, StoreWrite> {
+        &self.last_store_writes
     }
 
     pub fn get_nodes(&self) -> &Nodes {
@@ -323,6 +333,7 @@ impl Catalog {
             self.nodes.remove(node)?;
         }
         self.acceptor_records.required_ids.remove(node);
+        self.last_store_writes.remove(node);
         let page_servers = self.nodes.iter_role(Role::PageServer);
         let substitute = page_servers.min_by_key(|page_server| page_server.health);
         self.databases.retain(|_, database| {

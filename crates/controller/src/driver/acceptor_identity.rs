@@ -8,6 +8,7 @@ use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures::future::try_join_all;
 use tenure_protocol::messages::controller::{ControllerRequest, Refusal};
 use tenure_protocol::messages::page_server::{
     AcceptorRecord, PageServerRequest, PageServerResponse,
@@ -23,6 +24,7 @@ use crate::requests::RequestError;
 const RECORD_INTERVAL: Duration = Duration::from_millis(250);
 /// The next attempt may choose another page server.
 const WRITE_TIMEOUT: Duration = Duration::from_secs(10);
+const FLUSH_TIMEOUT: Duration = Duration::from_secs(3);
 
 pub(super) async fn record_acceptors(controller: Arc<Controller>) -> Infallible {
     let mut recorded_revisions = BTreeMap::new();
@@ -45,6 +47,20 @@ pub(super) async fn record_acceptors(controller: Arc<Controller>) -> Infallible 
 }
 
 impl Controller {
+    /// Writes every record now, since [`record_acceptors`] may not have, and a restore asks for them.
+    /// A backup must not depend on the object store, so a failure is only logged.
+    pub async fn flush_acceptor_records(self: &Arc<Self>) {
+        let records = self.read_catalog(|it| it.get_acceptor_records().by_node.clone());
+        let write_record = |(id, record): (NodeId, AcceptorRecord)| async move {
+            self.record_acceptor(&id, record).await
+        };
+        let writes = try_join_all(Vec::from_iter(records.into_iter().map(write_record)));
+        let result = tokio::time::timeout(FLUSH_TIMEOUT, writes).await;
+        if !matches!(result, Ok(Ok(_))) {
+            tracing::warn!(?result, "cannot record the acceptors' disks");
+        }
+    }
+
     async fn record_acceptor(
         self: &Arc<Self>,
         id: &NodeId,

@@ -242,6 +242,7 @@ impl Controller {
         self.read_object_store(store, &mut inventory).await?;
         self.read_restore_records(store, &mut inventory).await?;
         self.describe_uploaded_records(&mut inventory).await?;
+        self.find_announced_epochs(&mut inventory).await?;
         Ok((inventory, fenced_acceptors))
     }
 

@@ -10,6 +10,7 @@ mod clients;
 mod collector;
 mod gauges;
 mod inventory;
+mod log_histories;
 mod monitor;
 mod orphans;
 mod reconciler;
@@ -70,6 +71,7 @@ pub(crate) struct Controller {
     pub build_lock: tokio::sync::RwLock<()>,
     /// The most recent first.
     validated_ids: Mutex<Vec<DatabaseId>>,
+    /// Before cluster version 5, the catalog does not have these.
     last_store_writes: Mutex<FxHashMap<NodeId, StoreWrite>>,
     /// The databases whose latest election may need a [record](term_records).
     reelected_ids: Mutex<FxHashSet<DatabaseId>>,
@@ -340,6 +342,7 @@ impl Controller {
             | Command::RequireAcceptors(_)
             | Command::SetAcceptorDisk { .. }
             | Command::FinishAcceptorRecord(..)
+            | Command::RecordStoreWrite(..)
             | Command::SetBuild { .. } => {}
         }
     }

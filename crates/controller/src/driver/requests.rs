@@ -6,7 +6,8 @@ use std::time::Duration;
 use tenure_protocol::messages::controller::{
     ControllerError, ControllerRequest, ControllerResponse,
 };
-use tenure_protocol::{CatalogId, DatabaseId, NodeId, Peer, Revision};
+use tenure_protocol::messages::page_server::StoreWrite;
+use tenure_protocol::{CatalogId, ClusterVersion, DatabaseId, NodeId, Peer, Revision};
 
 use super::Controller;
 use super::clients::CALL_TIMEOUT;
@@ -24,6 +25,24 @@ impl Controller {
             ids.insert(0, *id);
             ids.truncate(MAX_VALIDATED_ID_COUNT);
         }
+    }
+
+    async fn exchange_store_writes(
+        self: &Arc<Self>,
+        report: Option<(NodeId, StoreWrite)>,
+    ) -> Result<ControllerResponse, RequestError> {
+        let mut writes = self.read_catalog(|catalog| catalog.get_last_store_writes().clone());
+        if self.read_catalog(Catalog::get_version) < ClusterVersion(5) {
+            let mut volatile_writes = self.last_store_writes.lock();
+            volatile_writes.extend(report);
+            writes.extend(volatile_writes.clone());
+        } else if let Some((node, write)) = report
+            && writes.insert(node.clone(), write) != Some(write)
+        {
+            self.propose_command(Command::RecordStoreWrite(node, write))
+                .await?;
+        }
+        Ok(ControllerResponse::StoreWrites(Vec::from_iter(writes)))
     }
 
     pub async fn answer_request(
@@ -56,11 +75,7 @@ impl Controller {
                 if let ControllerRequest::ValidateGenerations(generations) = &request {
                     self.record_validations(generations);
                 } else if let ControllerRequest::ExchangeStoreWrites(report) = request {
-                    let mut writes = self.last_store_writes.lock();
-                    writes.extend(report);
-                    return Ok(ControllerResponse::StoreWrites(Vec::from_iter(
-                        writes.clone(),
-                    )));
+                    return Ok(self.exchange_store_writes(report).await?);
                 } else if let ControllerRequest::CheckIncarnation(check) = &request {
                     if self.read_catalog(Catalog::is_restoring) {
                         let name = format!("{}-checks-in-restore", check.peer.id);

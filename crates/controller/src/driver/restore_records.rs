@@ -35,6 +35,7 @@ impl Controller {
             (self.query_databases(store, ids, build_request, extract_objects)).await?;
 
         self.find_discarded_records(store, inventory).await?;
+        self.find_replaced_records(store, inventory).await?;
 
         let extract_names = |response| match response {
             PageServerResponse::UndeletedNames(names) => Some(names),

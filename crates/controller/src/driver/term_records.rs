@@ -12,12 +12,11 @@ use futures::{StreamExt, stream};
 use tenure_protocol::messages::acceptor_control::{AcceptorRequest, AcceptorResponse};
 use tenure_protocol::messages::append::{LogExtent, TermHistory};
 use tenure_protocol::messages::controller::WriterRequest;
-use tenure_protocol::messages::page_server::{PageServerRequest, PageServerResponse};
-use tenure_protocol::{DatabaseId, Epoch, NodeId};
+use tenure_protocol::messages::page_server::PageServerRequest;
+use tenure_protocol::{DatabaseId, NodeId};
 
-use super::{Controller, InventoryError, StoreEndpoint};
-use crate::catalog::{Database, DatabaseCommand, RestoredDatabase};
-use crate::planner::Inventory;
+use super::Controller;
+use crate::catalog::{Database, DatabaseCommand};
 use crate::requests::fetch_head_lsn;
 
 const RECORD_INTERVAL: Duration = Duration::from_millis(250);
@@ -111,7 +110,11 @@ impl Controller {
         Some(result.ok()?.ok()?.0)
     }
 
-    async fn fetch_log_extent(&self, acceptor: &NodeId, id: DatabaseId) -> Option<LogExtent> {
+    pub(super) async fn fetch_log_extent(
+        &self,
+        acceptor: &NodeId,
+        id: DatabaseId,
+    ) -> Option<LogExtent> {
         match self
             .call_acceptor(acceptor, AcceptorRequest::GetLogExtent(id))
             .await?
@@ -119,52 +122,5 @@ impl Controller {
             AcceptorResponse::LogExtent(extent) => Some(extent),
             _ => None,
         }
-    }
-
-    /// `inventory` must have its logs and indexes. It changes no acceptor.
-    pub(super) async fn find_discarded_records(
-        &self,
-        store: &StoreEndpoint,
-        inventory: &mut Inventory,
-    ) -> Result<(), InventoryError> {
-        let mut ids = Vec::from_iter(inventory.logs.keys().copied());
-        ids.retain(|id| {
-            let mut logs = inventory.logs[id].iter();
-            logs.any(|(_, log)| log.position.lsn > inventory.get_uploaded_lsn(*id))
-        });
-        let extract_history = |response| match response {
-            PageServerResponse::TermRecord(history) => Some(history),
-            _ => None,
-        };
-        let build_request = PageServerRequest::ReadTermRecord;
-        for (id, history) in
-            (self.query_databases(store, ids, build_request, extract_history)).await?
-        {
-            for acceptor in inventory.list_outdated_holders(id, &history) {
-                let Some(extent) = self.fetch_log_extent(&acceptor, id).await else {
-                    return Err(InventoryError::SilentAcceptor(acceptor));
-                };
-                inventory.omit_discarded_records(acceptor, id, extent, &history);
-            }
-        }
-        Ok(())
-    }
-
-    /// Removes the discarded records of `databases` from the acceptors that `epoch` has fenced.
-    pub async fn truncate_logs(
-        &self,
-        epoch: Epoch,
-        inventory: &Inventory,
-        databases: &[RestoredDatabase],
-    ) -> Result<(), InventoryError> {
-        for (acceptor, id, lsn) in &inventory.truncations {
-            let request = AcceptorRequest::TruncateFencedLog((*id, epoch.get_first_term(), *lsn));
-            if databases.iter().any(|database| database.id == *id)
-                && self.call_acceptor(acceptor, request).await.is_none()
-            {
-                return Err(InventoryError::SilentAcceptor(acceptor.clone()));
-            }
-        }
-        Ok(())
     }
 }

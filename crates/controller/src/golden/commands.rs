@@ -10,7 +10,9 @@ use std::time::Duration;
 use tenure_protocol::messages::acceptor_control::DiskStatus;
 use tenure_protocol::messages::controller::{Registration, ScramVerifier, WriterRequest};
 use tenure_protocol::messages::handoff::PhaseDurations;
-use tenure_protocol::messages::page_server::{AcceptorRecord, BorrowedObject, CollectionReport};
+use tenure_protocol::messages::page_server::{
+    AcceptorRecord, BorrowedObject, CollectionReport, StoreWrite,
+};
 use tenure_protocol::messages::usage::*;
 use tenure_protocol::*;
 
@@ -333,6 +335,9 @@ impl CommandGenerator {
                 is_draining: self.draw_below(5) == 0,
                 policy: self.choose_policy(),
             },
+            10 if self.version >= ClusterVersion(5) && self.draw_bool() => {
+                Command::RecordStoreWrite(node, StoreWrite::JoinMarker(self.draw_below(9)))
+            }
             10 => Command::RemoveNode(node),
             11 => Command::BindObjectStore(StoreOwner {
                 catalog: catalog.get_id()?,

@@ -40,6 +40,9 @@ pub struct Inventory {
     pub truncations: Vec<(NodeId, DatabaseId, Lsn)>,
     /// What each most advanced log has at the end LSN of the index, if it still has that record.
     pub records_at_index_end: BTreeMap<DatabaseId, RecordStatus>,
+    /// The epoch of the last writer that each most advanced log has followed, if that log ends before
+    /// the index and in an earlier epoch.
+    pub announced_epochs: BTreeMap<DatabaseId, Epoch>,
     /// The disk of each fenced acceptor.
     pub disks: BTreeMap<NodeId, DiskStatus>,
     /// Whether any of them has logs or a recorded disk, unlike those of a rehearsal.
@@ -95,14 +98,10 @@ impl Inventory {
         self.disks.get(acceptor).is_some_and(|disk| !disk.is_new)
     }
 
-    /// Returns whether an acceptor of `backup`, or a copy of the log of one of `databases`, is
-    /// missing. Otherwise the restore survives one outdated disk.
+    /// Returns whether an acceptor of `backup`, or a copy of the log of one of `databases`, is missing,
+    /// or any acceptor is empty. Otherwise the restore survives one outdated disk.
     pub fn has_lost_acceptor(&self, backup: &Catalog, databases: &[RestoredDatabase]) -> bool {
-        // An acceptor without logs joins the empty catalog, and then looks like one on a new disk.
-        let is_lost = |node: &NodeEntry| match self.disks.get(node.get_id()) {
-            Some(disk) => disk.is_new && node.database_count > 0,
-            None => true,
-        };
+        let is_lost = |node: &NodeEntry| !self.disks.contains_key(node.get_id());
         let lacks_copy = |database: &RestoredDatabase| {
             let mut logs = self.list_logs(database.id);
             logs.retain(|(acceptor, _)| self.has_complete_disk(acceptor));
@@ -112,6 +111,7 @@ impl Inventory {
                 && logs.iter().any(|(_, log)| log.position.term > Term::ZERO)
         };
         backup.get_nodes().iter_role(Role::Acceptor).any(is_lost)
+            || self.disks.values().any(|disk| disk.is_new)
             || databases.iter().any(lacks_copy)
     }
 
@@ -158,15 +158,14 @@ impl Inventory {
         logs.map(|(acceptor, _)| acceptor.clone()).collect()
     }
 
-    /// Ends the log `extent` of `acceptor` where it leaves `history`.
+    /// Ends the log `extent` of `acceptor` at `lsn`.
     pub fn omit_discarded_records(
         &mut self,
         acceptor: NodeId,
         id: DatabaseId,
         mut extent: LogExtent,
-        history: &TermHistory,
+        lsn: Lsn,
     ) {
-        let lsn = extent.find_resume_lsn(history);
         let mut logs = self.logs.get_mut(&id).into_iter().flatten();
         if lsn < extent.flush_lsn
             && let Some((_, log)) = logs.find(|(holder, _)| *holder == acceptor)
@@ -192,6 +191,15 @@ impl Inventory {
                     .all(|(_, log)| log.position.lsn == Lsn::ZERO)
         };
         Vec::from_iter(self.stored_databases.keys().copied().filter(is_unexplained))
+    }
+
+    /// Returns whether the log of `id` is a prefix of the uploaded one, which a writer was copying to it.
+    fn is_catching_up(&self, id: DatabaseId) -> bool {
+        let epochs = self.announced_epochs.get(&id).zip(self.get_index(id));
+        !self.tombstones.contains(&id)
+            && epochs.is_some_and(|(epoch, index)| {
+                (index.end_epoch..=index.version.0.get_epoch()).contains(epoch)
+            })
     }
 
     /// Returns whether the operator has removed the tombstone of `id`.
@@ -317,7 +325,7 @@ pub fn plan_restoration(
         let (newest_log, index) = (logs.first().map(|(_, log)| log), inventory.get_index(id));
         let is_deleted = entry.is_some_and(|entry| entry.lifecycle == Lifecycle::Deleted);
         let result = match newest_log {
-            _ if is_deleted => Ok(()),
+            _ if is_deleted || inventory.is_catching_up(id) => Ok(()),
             Some(log) => epochs.check_same_history(log, index, inventory.tombstones.contains(&id)),
             None => inventory.check_not_rehearsed(id, entry),
         };

@@ -135,6 +135,10 @@ impl Database {
         self.state.lock().is_unused(now, config)
     }
 
+    pub fn get_records(&self) -> MemoryLayer {
+        self.state.lock().memory.clone()
+    }
+
     pub fn get_records_to_bundle(&self) -> Option<MemoryLayer> {
         let state = self.state.lock();
         state.is_bundled().then(|| state.memory.clone())

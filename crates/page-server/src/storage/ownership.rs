@@ -230,7 +230,7 @@ impl Storage {
         self.delete_paths(vec![get_probe_path(nonce)]).await
     }
 
-    pub(super) async fn has_object(&self, path: &Path) -> Result<bool, StorageError> {
+    pub async fn has_object(&self, path: &Path) -> Result<bool, StorageError> {
         match self.object_store.head(path).await {
             Ok(_) => Ok(true),
             Err(object_store::Error::NotFound { .. }) => Ok(false),

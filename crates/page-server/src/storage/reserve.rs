@@ -13,8 +13,8 @@ use std::os::unix::fs::FileExt;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
-use object_store::{ObjectStoreExt, PutMode};
 use object_store::path::Path;
+use object_store::{ObjectStoreExt, PutMode};
 use rand::Rng;
 
 use super::Storage;

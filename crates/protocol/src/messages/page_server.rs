@@ -8,6 +8,7 @@ use super::append::TermHistory;
 use super::controller::ScramVerifier;
 use crate::page::{PageNumber, StartupImage};
 use crate::service::define_service;
+use crate::version::VariantSince;
 use crate::{CatalogId, DatabaseId, Epoch, Lsn, NodeId, Peer, Revision, StoreOwner};
 
 define_service! {
@@ -180,6 +181,9 @@ pub enum PageServerRequest {
     ReadRehearsalEpochs(()),
     /// Returns those of the databases that have objects of an import.
     FindImports(Vec<DatabaseId>),
+    /// Asks for the last commit through the LSN that the page server had in memory when the epoch ended.
+    #[serde(with = "VariantSince::<5>")]
+    FindIngestedCommit((DatabaseId, Epoch, Lsn)),
 }
 
 /// The addresses and disks that an acceptor has had as of `revision`, the current ones last. The
@@ -334,6 +338,9 @@ pub enum PageServerResponse {
     DamagedIndex(()),
     /// The epoch and checksum of the location at which the page server has found a probe.
     FoundProbe((Epoch, u32)),
+    /// The commit's LSN and Unix time in microseconds.
+    #[serde(with = "VariantSince::<5>")]
+    IngestedCommit(Option<(Lsn, u64)>),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]

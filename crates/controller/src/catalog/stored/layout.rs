@@ -4,7 +4,9 @@
 use tenure_protocol::messages::acceptor_control::DiskStatus;
 use tenure_protocol::messages::controller::{Registration, ScramVerifier, WriterRequest};
 use tenure_protocol::messages::handoff::PhaseDurations;
-use tenure_protocol::messages::page_server::{AcceptorRecord, BorrowedObject, CollectionReport};
+use tenure_protocol::messages::page_server::{
+    AcceptorRecord, BorrowedObject, CollectionReport, StoreWrite,
+};
 use tenure_protocol::messages::usage::{DataSize, UsageChange, UsageReport, UsageReportId};
 use tenure_protocol::{
     Build, CatalogId, ConcurrencyControl, ConsumedSeal, DatabaseSettings, DefaultIsolation,
@@ -40,6 +42,7 @@ store_enums! {
         40 since 4 => RequireAcceptors(ids),
         41 since 4 => SetAcceptorDisk { node, incarnation, disk },
         42 since 4 => FinishAcceptorRecord(node, revision),
+        43 since 5 => RecordStoreWrite(node, write),
     }
     DatabaseCommand {
         0 => UpdateSettings(patch),
@@ -91,6 +94,13 @@ store_enums! {
     }
     RestoredLog { 0 => Uploaded(lsn), 1 => Open, 2 => Deleted, 3 => MarkedDeleted }
 
+    StoreWrite {
+        0 => Layer { database, version, nonce },
+        1 => Index { database, version },
+        2 => Tombstone(database),
+        3 => JoinMarker(nonce),
+    }
+
     Lifecycle { 0 => Stopped { lsn }, 1 => Awake(assignment), 2 => Deleted }
     Cleanup {
         0 => RemoveWriter { writer, is_retiring },
@@ -123,6 +133,7 @@ store_structs! {
         acceptor_records since 4,
         leader_uptime since 4,
         last_recorded_access since 4,
+        last_store_writes since 5,
         default_isolation since 5,
     }
     AcceptorRecords { required_ids, by_node, unrecorded_ids }

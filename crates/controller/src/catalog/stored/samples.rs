@@ -9,7 +9,9 @@ use std::time::Duration;
 use tenure_protocol::messages::acceptor_control::DiskStatus;
 use tenure_protocol::messages::controller::{Registration, ScramVerifier, WriterRequest};
 use tenure_protocol::messages::handoff::PhaseDurations;
-use tenure_protocol::messages::page_server::{AcceptorRecord, BorrowedObject, CollectionReport};
+use tenure_protocol::messages::page_server::{
+    AcceptorRecord, BorrowedObject, CollectionReport, StoreWrite,
+};
 use tenure_protocol::messages::usage::{DataSize, UsageChange, UsageReport, UsageReportId};
 use tenure_protocol::*;
 
@@ -33,6 +35,10 @@ pub fn list_commands() -> Vec<(&'static str, Command)> {
         ("restore_acceptor_record", Command::Restore(Epoch(1), RestoreStep::SetAcceptorRecord("a1".into(), build_acceptor_record()))),
         ("set_acceptor_disk", Command::SetAcceptorDisk { node: "a1".into(), incarnation: Revision(116), disk: DiskStatus { id: 117, is_new: true } }),
         ("finish_acceptor_record", Command::FinishAcceptorRecord("a1".into(), Revision(118))),
+        ("record_layer_write", Command::RecordStoreWrite("p1".into(), StoreWrite::Layer { database: DatabaseId(1), version: (Revision(2), 3), nonce: 4 })),
+        ("record_index_write", Command::RecordStoreWrite("p1".into(), StoreWrite::Index { database: DatabaseId(1), version: (Revision(2), 3) })),
+        ("record_tombstone_write", Command::RecordStoreWrite("p1".into(), StoreWrite::Tombstone(DatabaseId(1)))),
+        ("record_join_marker_write", Command::RecordStoreWrite("p1".into(), StoreWrite::JoinMarker(4))),
         ("set_disk_full", Command::SetDiskFull { node: "a1".into(), is_full: true }),
         ("set_draining", Command::SetDraining { node: "n1".into(), is_draining: true, policy: None }),
         ("set_default_session_state", Command::SetDefaultSessionState(SessionStatePolicy::Migrate)),
@@ -304,6 +310,7 @@ fn build_catalog() -> Catalog {
         skipped_pins: BTreeMap::new(),
         acceptor_records: AcceptorRecords::default(),
         last_recorded_access: None,
+        last_store_writes: BTreeMap::new(),
         store_id: None,
         nodes: Nodes(nodes.into()),
         databases: databases.map(|database| (database.id, database)).into(),
