@@ -8,15 +8,15 @@ use serde_json::{Value, json};
 use crate::disasters::*;
 use crate::ledger::Ledger;
 use crate::operator::*;
-use crate::rehearsal::start_rehearsal;
+use crate::restore_tests::start_restore_test;
 use crate::start_cluster;
 use crate::support::{TestCluster, get_sqlstate, wait_until};
 
-async fn rehearse_without_tombstones(live: &TestCluster) -> TestCluster {
+async fn test_restore_without_tombstones(live: &TestCluster) -> TestCluster {
     let copy_path = live.get_data_path().join("copy");
     copy_directory(&get_store_path(live), &copy_path);
     fs::remove_dir_all(copy_path.join("deleted")).unwrap();
-    start_rehearsal(live, &copy_path).await
+    start_restore_test(live, &copy_path).await
 }
 
 #[tokio::test]
@@ -70,11 +70,11 @@ async fn recovery_of_a_reused_name_returns_the_last_database_that_had_it() {
     second.assert_complete(&live).await;
     expect_success(&live, &["db", "delete", "shop", "--yes"]).await;
 
-    let rehearsal = rehearse_without_tombstones(&live).await;
-    second.assert_complete(&rehearsal).await;
+    let test_cluster = test_restore_without_tombstones(&live).await;
+    second.assert_complete(&test_cluster).await;
     first.database.name = format!("recovered-{first_id}");
     first.database.user.clone_from(&first.database.name);
-    first.assert_complete(&rehearsal).await;
+    first.assert_complete(&test_cluster).await;
 }
 
 #[tokio::test]
@@ -85,7 +85,7 @@ async fn deleted_database_is_recovered_with_a_backup_from_after_the_deletion() {
     live.create_database("shop", json!({})).await;
     create_backup(&live).await;
     ledger
-        .assert_complete(&rehearse_without_tombstones(&live).await)
+        .assert_complete(&test_restore_without_tombstones(&live).await)
         .await;
 }
 
@@ -101,8 +101,8 @@ pub async fn delete_name_twice(live: &TestCluster) -> Value {
 }
 
 pub async fn assert_last_database_has_name(live: &TestCluster, expected_id: &Value) {
-    let rehearsal = rehearse_without_tombstones(live).await;
-    let actual = rehearsal.get_database("shop").await;
+    let test_cluster = test_restore_without_tombstones(live).await;
+    let actual = test_cluster.get_database("shop").await;
     assert_eq!(
         actual["id"], *expected_id,
         "the earlier database has the reused name"

@@ -1,6 +1,6 @@
 //! The procedures of `docs/operations.md`, on clusters of real processes.
 
-mod abandoned_rehearsals;
+mod abandoned_restore_tests;
 mod access_records;
 mod added_nodes;
 mod backups;
@@ -23,10 +23,10 @@ mod node_identity;
 mod nodes;
 mod operator;
 mod outdated_stores;
-mod rehearsal;
 mod released_stores;
 mod released_upgrade;
 mod replaced_acceptors;
+mod restore_tests;
 mod skipped_branches;
 mod stopped_upgrades;
 mod store_copies;

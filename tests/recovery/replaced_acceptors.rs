@@ -7,7 +7,7 @@ use serde_json::json;
 use crate::disasters::*;
 use crate::ledger::Ledger;
 use crate::operator::*;
-use crate::rehearsal::start_rehearsal;
+use crate::restore_tests::start_restore_test;
 use crate::start_cluster;
 use crate::stopped_upgrades::{
     install_current_build, start_version_3_cluster, upgrade_stopped_cluster,
@@ -315,7 +315,7 @@ async fn restore_refuses_a_replaced_disk_beside_an_empty_acceptor_that_the_backu
 }
 
 #[tokio::test]
-async fn rehearsal_on_the_live_store_replaces_no_acceptor() {
+async fn restore_test_on_the_live_store_replaces_no_acceptor() {
     let live = start_cluster(&["--page-servers", "1"]).await;
     let mut ledger = Ledger::create(&live, "ledger").await;
     live.kill_node("acceptor-1").await;
@@ -332,17 +332,17 @@ async fn rehearsal_on_the_live_store_replaces_no_acceptor() {
     ledger.stop(&live).await;
     create_backup(&live).await;
     live.kill_node("page-server-1").await;
-    let rehearsal = start_rehearsal(&live, &get_store_path(&live)).await;
+    let test_cluster = start_restore_test(&live, &get_store_path(&live)).await;
     // Records are written in id order, so any for acceptor-1 precedes this one.
-    rehearsal.start_duplicate("acceptor-1", "added", |argv| {
+    test_cluster.start_duplicate("acceptor-1", "added", |argv| {
         set_flag(argv, "--node-id", "acceptor-9")
     });
-    rehearsal.wait_for_node_state("acceptor-9", "up").await;
-    rehearsal.start_duplicate("acceptor-1", "moved", |argv| {
+    test_cluster.wait_for_node_state("acceptor-9", "up").await;
+    test_cluster.start_duplicate("acceptor-1", "moved", |argv| {
         set_flag(argv, "--node-id", "acceptor-9")
     });
     wait_for_record("acceptor-9").await;
-    drop(rehearsal);
+    drop(test_cluster);
     wipe_nodes(&live, "controller").await;
     live.start_node("page-server-1");
     restore_backup(&live, ACCEPTORS).await;

@@ -17,6 +17,7 @@ use crate::bundles::{self, BundleWriter, HeaderCache};
 use crate::context::{Context, Permits, Shutdown};
 use crate::creation::{self, Imports};
 use crate::feed::Feed;
+use crate::ownership::OwnerObject;
 use crate::policy::Cutoff;
 use crate::read_ahead::ReadAhead;
 use crate::reads::ReadTarget;
@@ -24,7 +25,7 @@ use crate::registry::{DatabaseGuard, Registry, open_database, run_ticks};
 use crate::scheduler::Scheduler;
 use crate::snapshot::Snapshot;
 use crate::startup_image::build_startup_image;
-use crate::storage::{BundleId, OwnerObject};
+use crate::storage::BundleId;
 use crate::validator::Validator;
 use crate::verifier::Verifier;
 use crate::write_exchange::WriteExchange;
@@ -233,7 +234,7 @@ impl Handler {
                 if !creation::finish_import(context, database, context.config.wait_timeout).await? {
                     return Ok(PageServerResponse::InProgress);
                 }
-                storage.check_owner().await?;
+                storage.ownership.check_owner().await?;
                 context.write_exchange.report_last_write().await;
             }
             PageServerRequest::DescribeStore
@@ -272,7 +273,7 @@ impl Handler {
                 storage.fence_database(database, version, epoch).await?;
             }
             PageServerRequest::GetStoreUsage => {
-                return Ok(PageServerResponse::StoreUsage(*storage.usage.lock()));
+                return Ok(PageServerResponse::StoreUsage(*storage.client.usage.lock()));
             }
             PageServerRequest::WriteAccessRecord(record) => {
                 storage.write_access_record(&record).await?
@@ -295,12 +296,12 @@ impl Handler {
                 let record = storage.read_acceptor_record(&id, before).await?;
                 return Ok(PageServerResponse::AcceptorRecord(record));
             }
-            PageServerRequest::WriteRehearsalEpochs(epochs) => {
-                storage.write_rehearsal_epochs(&epochs).await?
+            PageServerRequest::WriteRestoreTestEpochs(epochs) => {
+                storage.write_restore_test_epochs(&epochs).await?
             }
-            PageServerRequest::ReadRehearsalEpochs(()) => {
-                let epochs = storage.read_rehearsal_epochs().await?;
-                return Ok(PageServerResponse::RehearsalEpochs(epochs));
+            PageServerRequest::ReadRestoreTestEpochs(()) => {
+                let epochs = storage.read_restore_test_epochs().await?;
+                return Ok(PageServerResponse::RestoreTestEpochs(epochs));
             }
             PageServerRequest::WriteTermRecord((id, history)) => {
                 storage.write_term_record(id, history).await?

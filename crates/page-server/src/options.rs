@@ -98,7 +98,7 @@ pub fn run(options: Options) -> Result<(), Error> {
         let serving = tokio::spawn(Arc::clone(&server).serve(listener));
         tokio::select! {
             Err(error) = server.maintain_registration() => Err(error.into()),
-            never = server.object_to_restores() => match never {},
+            never = server.veto_restores() => match never {},
             result = serving => result.map_err(|error| NodeError::Runtime(error.into()).into()),
         }
     })

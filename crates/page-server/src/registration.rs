@@ -26,7 +26,7 @@ impl PageServer {
         loop {
             let context = self.wait_for_verified_store().await;
             let mut registration = self.node.create_registration();
-            registration.store_location = context.storage.compute_location();
+            registration.store_location = context.storage.ownership.compute_location();
             registration.previous_store_locations = context.verifier.list_previous_locations();
             let incarnation = self.node.register(registration).await?;
             if self.node.get_catalog_id() != Some(context.owner.catalog) {
@@ -50,13 +50,20 @@ impl PageServer {
         let controller = self.node.create_controller_client();
         let read_inputs = async || {
             let catalog = controller.call(&ControllerRequest::GetCatalogId).await;
-            (catalog, self.storage.read_owner_object().await.ok())
+            (
+                catalog,
+                self.storage.ownership.read_owner_object().await.ok(),
+            )
         };
         let mut backoff = RETRY_BACKOFF;
         loop {
             let inputs = read_inputs().await;
             if let (Ok(ControllerResponse::CatalogId(catalog)), Some(Some(object))) = &inputs
-                && let Err(error) = self.storage.repair_owner(object.owner, *catalog).await
+                && let Err(error) = self
+                    .storage
+                    .ownership
+                    .repair_owner(object.owner, *catalog)
+                    .await
             {
                 tracing::warn!(%error, "cannot repair the object store's owner");
             }
@@ -117,12 +124,16 @@ impl PageServer {
             (check_recent_changes(&self.storage, &evidence).await?).finish_check()?;
             self.check_conditional_writes().await?;
             let store_id = rand::random();
-            (self.storage.create_owner(StoreOwner { catalog, store_id })).await?;
+            (self
+                .storage
+                .ownership
+                .create_owner(StoreOwner { catalog, store_id }))
+            .await?;
         }
     }
 
     async fn check_conditional_writes(&self) -> Result<(), OwnershipError> {
-        match self.storage.supports_conditional_writes().await? {
+        match self.storage.ownership.supports_conditional_writes().await? {
             true => Ok(()),
             false => Err(OwnershipError::UnconditionalWrites),
         }
@@ -131,7 +142,7 @@ impl PageServer {
 
 async fn ensure_reserve(context: &Context) -> Infallible {
     let mut backoff = BACKFILL_BACKOFF;
-    while let Err(error) = context.storage.ensure_bucket_reserve().await {
+    while let Err(error) = context.storage.client.ensure_bucket_reserve().await {
         tracing::debug!(%error, "cannot write the object store's reserve");
         backoff.wait().await;
     }

@@ -97,10 +97,12 @@ impl PageServer {
             PageServerRequest::FindProbe { owner, nonce } => {
                 let is_accepted = (self.handler.borrow().as_ref())
                     .is_some_and(|handler| handler.context.verifier.is_accepted());
-                Ok(match self.storage.locate_probe(owner, nonce).await? {
-                    Some(location) => PageServerResponse::FoundProbe(location),
-                    None => PageServerResponse::MissingProbe { is_accepted },
-                })
+                Ok(
+                    match self.storage.ownership.locate_probe(owner, nonce).await? {
+                        Some(location) => PageServerResponse::FoundProbe(location),
+                        None => PageServerResponse::MissingProbe { is_accepted },
+                    },
+                )
             }
             PageServerRequest::TakeOverStore {
                 owner,
@@ -120,11 +122,12 @@ impl PageServer {
                 }
                 // A catalog that repeats a failed restore owns the store already.
                 if owner.is_some_and(|owner| Some(owner.catalog) != caller) {
-                    self.storage.wait_for_objections().await?;
+                    self.storage.ownership.wait_for_veto().await?;
                 }
-                let owner = (self.storage.replace_owner(owner, above).await).inspect_err(
-                    |error| tracing::warn!(%error, "cannot take the object store over"),
-                )?;
+                let owner = (self.storage.ownership.replace_owner(owner, above).await)
+                    .inspect_err(
+                        |error| tracing::warn!(%error, "cannot take the object store over"),
+                    )?;
                 self.refresh_owner().await?;
                 Ok(PageServerResponse::Owner(owner))
             }
@@ -173,7 +176,7 @@ impl PageServer {
     /// Refreshes the owner whenever a check has found another than the handler's.
     pub(crate) async fn follow_owner(&self) -> Infallible {
         loop {
-            self.storage.wait_for_owner_mismatch().await;
+            self.storage.ownership.wait_for_owner_mismatch().await;
             // The next check repeats the notification.
             let _ = self.refresh_owner().await;
             tokio::time::sleep(MIN_REFRESH_INTERVAL).await;
@@ -194,7 +197,7 @@ impl PageServer {
         &self,
         mut refreshed_at: MutexGuard<'_, Option<Instant>>,
     ) -> Result<Option<StoreOwner>, StorageError> {
-        let result = self.storage.read_owner_object().await;
+        let result = self.storage.ownership.read_owner_object().await;
         *refreshed_at = Some(Instant::now());
         // A store without an owner may only be unmounted, which the handler treats as an outage.
         let Some(object) = result? else {
@@ -203,7 +206,9 @@ impl PageServer {
         let owner = object.owner;
         let is_current = (self.handler.borrow().as_ref())
             .map(|handler| &handler.context.storage)
-            .is_some_and(|storage| storage.has_owner_object(&object) && !storage.has_lost_write());
+            .is_some_and(|storage| {
+                storage.ownership.has_owner_object(&object) && !storage.has_lost_write()
+            });
         if !is_current {
             tracing::info!("the object store belongs to {}", owner.catalog);
             let previous = self.handler.borrow().clone();

@@ -80,10 +80,10 @@ pub async fn check_store_is_shared(
     }
     let nonce = rand::random();
     // A full store takes no probe, and needs one page server to free its space.
-    let write_result = storage.write_probe(nonce).await;
+    let write_result = storage.ownership.write_probe(nonce).await;
     let results = find_probe(node, owner, &peers, nonce).await;
     if write_result.is_ok() {
-        storage.delete_probe(nonce).await?;
+        storage.ownership.delete_probe(nonce).await?;
     }
     let mut report = ProbeReport::default();
     for (peer, result) in peers.into_iter().zip(results) {

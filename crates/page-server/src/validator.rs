@@ -98,7 +98,7 @@ impl ValidationTask {
         match tokio::try_join!(validate, self.write_exchange.exchange_writes())?.0 {
             ControllerResponse::Validity(validity) if validity.len() == generations.len() => {
                 tokio::try_join!(
-                    self.storage.check_owner(),
+                    self.storage.ownership.check_owner(),
                     self.storage.check_recent_writes()
                 )?;
                 Ok(validity)

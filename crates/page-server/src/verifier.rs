@@ -14,7 +14,8 @@ use tokio::sync::Mutex;
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::error::OwnershipError;
-use crate::storage::{LocationStatus, Storage};
+use crate::ownership::LocationStatus;
+use crate::storage::Storage;
 use crate::store_copies::{
     PeerFilter, ProbeReport, check_recent_changes, check_store_is_shared, wait_for_any_peer,
 };
@@ -173,6 +174,7 @@ impl Verifier {
         );
         match self
             .storage
+            .client
             .has_object(&record_path.as_str().into())
             .await?
         {
@@ -202,7 +204,7 @@ impl Verifier {
         }
         // A full store takes no record, and needs a page server to free its space.
         if !status.is_recorded
-            && let Err(error) = self.storage.write_location_record().await
+            && let Err(error) = self.storage.ownership.write_location_record().await
         {
             tracing::warn!(%error, "cannot record the object store's location");
         }
@@ -215,7 +217,8 @@ impl Verifier {
         mut locations: Vec<(Epoch, u32)>,
         shared_locations: &[(Epoch, u32)],
     ) {
-        let is_new = (self.storage.compute_location()).is_some_and(|it| !locations.contains(&it));
+        let is_new =
+            (self.storage.ownership.compute_location()).is_some_and(|it| !locations.contains(&it));
         locations.retain(|location| is_new && !shared_locations.contains(location));
         *self.previous_locations.lock() = locations;
     }
@@ -227,6 +230,7 @@ impl Verifier {
         let mut verified_writes = check.list_indexes();
         let location = self
             .storage
+            .ownership
             .read_location_status(&evidence.locations)
             .await?;
         if !self.is_verified() {
@@ -246,7 +250,7 @@ impl Verifier {
             }
         }
         check.finish_check()?;
-        self.storage.sync_store().await?;
+        self.storage.client.sync_store().await?;
         let _guard = self.probe_lock.lock().await;
         let (peers, filter) = (&evidence.page_servers, PeerFilter::Accepted);
         let ProbeReport {
@@ -259,7 +263,7 @@ impl Verifier {
         }
         self.check_location(&evidence, &silent_peers, location)
             .await?;
-        self.storage.check_owner().await?;
+        self.storage.ownership.check_owner().await?;
         if !self.is_verified() {
             match self.storage.write_join_marker().await {
                 Ok(write) => verified_writes.push(write),

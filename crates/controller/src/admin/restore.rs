@@ -183,7 +183,7 @@ async fn run_restore(controller: &Arc<Controller>, body: RestoreBody) -> ApiResu
         controller.propose_command(command).await?;
     }
     let ignores_nodes = body.ignore_backup_nodes;
-    (controller.update_rehearsal_records(&store, &inventory, &databases, epoch, ignores_nodes))
+    (controller.update_restore_test_records(&store, &inventory, &databases, epoch, ignores_nodes))
         .await?;
     controller.check_no_late_acceptor(&fenced_acceptors)?;
     apply_step(RestoreStep::Finish {

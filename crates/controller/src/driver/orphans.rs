@@ -64,7 +64,7 @@ impl Controller {
             if (self.read_access_record(store, database).await?)
                 .map_or(true, |record| record.is_some_and(|it| it.is_deleted))
             {
-                // A restore may have skipped an older database because a rehearsal had begun to delete it.
+                // A restore may have skipped an older database because a restore test had begun to delete it.
                 if self.read_catalog(|catalog| catalog.get_revision().get_epoch())
                     != database.get_epoch()
                 {

@@ -45,11 +45,11 @@ pub struct Inventory {
     pub announced_epochs: BTreeMap<DatabaseId, Epoch>,
     /// The disk of each fenced acceptor.
     pub disks: BTreeMap<NodeId, DiskStatus>,
-    /// Whether any of them has logs or a recorded disk, unlike those of a rehearsal.
+    /// Whether any of them has logs or a recorded disk, unlike those of a restore test.
     pub has_original_acceptor: bool,
     /// In ascending order.
-    pub rehearsal_epochs: Vec<Epoch>,
-    /// The epoch in which a rehearsal took the store from these acceptors.
+    pub restore_test_epochs: Vec<Epoch>,
+    /// The epoch in which a restore test took the store from these acceptors.
     pub abandoned_epoch: Option<Epoch>,
 }
 
@@ -115,8 +115,12 @@ impl Inventory {
             || databases.iter().any(lacks_copy)
     }
 
-    /// Fails if a rehearsal has extended or deleted a database that has no log to show that.
-    fn check_not_rehearsed(&self, id: DatabaseId, entry: Option<&Database>) -> Result<(), Damage> {
+    /// Fails if a restore test has extended or deleted a database that has no log to show that.
+    fn check_restore_test_changes(
+        &self,
+        id: DatabaseId,
+        entry: Option<&Database>,
+    ) -> Result<(), Damage> {
         let (Some(epoch), Some(index)) = (self.abandoned_epoch, self.get_index(id)) else {
             return Ok(());
         };
@@ -128,7 +132,7 @@ impl Inventory {
             }
         };
         match is_changed && id.get_epoch() < epoch {
-            true => Err(Damage::ChangedByRehearsal),
+            true => Err(Damage::ChangedByRestoreTest),
             false => Ok(()),
         }
     }
@@ -291,7 +295,7 @@ pub enum Damage {
         "it has two histories: a rehearsal on this object store has changed or deleted it. To keep \
          that change, restore with empty acceptors"
     )]
-    ChangedByRehearsal,
+    ChangedByRestoreTest,
 }
 
 /// A database that `backup` does not know gets the settings of `template`, and its name followed by
@@ -327,7 +331,7 @@ pub fn plan_restoration(
         let result = match newest_log {
             _ if is_deleted || inventory.is_catching_up(id) => Ok(()),
             Some(log) => epochs.check_same_history(log, index, inventory.tombstones.contains(&id)),
-            None => inventory.check_not_rehearsed(id, entry),
+            None => inventory.check_restore_test_changes(id, entry),
         };
         let result = result.and_then(|()| match evaluate_deletion(id, entry, inventory) {
             Some(RestoredLog::MarkedDeleted)

@@ -45,7 +45,7 @@ pub async fn create_branch(
     if !objects.is_empty() {
         (context.storage.write_branch_record(database, &objects)).await?;
     }
-    context.storage.check_owner().await?;
+    context.storage.ownership.check_owner().await?;
     Ok(objects)
 }
 

@@ -352,7 +352,7 @@ impl Uploader {
         let write_layer =
             move || write_history_layer(writer, records.get_start_lsn(), records.iter_records());
         let (layer, hot_pages) = tokio::task::spawn_blocking(write_layer).await??;
-        self.context.storage.usage.lock().log_size += log_size as u64;
+        self.context.storage.client.usage.lock().log_size += log_size as u64;
         index.add_history_layer(layer, hot_pages);
         if let Some(hints) = &self.database.state.lock().writer_hints {
             index.writer_hints = hints.clone();

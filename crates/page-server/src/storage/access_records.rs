@@ -31,7 +31,7 @@ impl Storage {
             .with_reserve()
             .start_write(id, path, contents.into(), PutMode::Overwrite)?)
         .await??;
-        self.check_owner().await?;
+        self.ownership.check_owner().await?;
         // A restore that undoes this epoch needs the record of the one before.
         let epoch_start = record.revision.get_epoch().build_revision(0);
         self.delete_access_records(id, epoch_start..record.revision)
@@ -53,7 +53,7 @@ impl Storage {
             return Ok(Ok(None));
         };
         let path = get_path(id, revision);
-        let bytes = self.read_object(&path).await?;
+        let bytes = self.client.read_object(&path).await?;
         let envelope = Envelope::parse(&path, &bytes, MAGIC, FORMAT_VERSION);
         match envelope.and_then(|envelope| envelope.decode_body()) {
             Err(StorageError::Corrupt(_)) => Ok(Err(revision)),
@@ -77,7 +77,7 @@ impl Storage {
         );
         match paths.is_empty() {
             true => Ok(()),
-            false => self.delete_paths(paths).await,
+            false => self.client.delete_paths(paths).await,
         }
     }
 
@@ -86,7 +86,7 @@ impl Storage {
         prefix: String,
     ) -> Result<Vec<Revision>, StorageError> {
         let parse_revision = |name: &str| name.parse().ok().map(Revision);
-        self.list_names(prefix, parse_revision).await
+        self.ownership.list_names(prefix, parse_revision).await
     }
 }
 

@@ -27,9 +27,9 @@ impl Storage {
             if recorded_ids.contains(&id) || self.list_indexes(id).await?.is_empty() {
                 continue;
             }
-            self.check_owner().await?;
+            self.ownership.check_owner().await?;
             if is_deleted {
-                let contents = self.read_object(&get_tombstone_path(id)).await?;
+                let contents = self.client.read_object(&get_tombstone_path(id)).await?;
                 let name = String::from_utf8_lossy(&contents);
                 self.write_name_record(id, name.trim_end()).await?;
             } else {

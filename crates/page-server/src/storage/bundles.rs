@@ -12,6 +12,7 @@ use tenure_protocol::{DatabaseId, Epoch, Lsn};
 use super::envelope::{Envelope, encode_envelope};
 use super::{BlockPointer, Storage};
 use crate::StorageError;
+use crate::store_client::delete_staged_files;
 
 const PREFIX: &str = "bundles";
 const MAGIC: &[u8; 4] = b"TNBN";
@@ -65,7 +66,9 @@ type Header = Vec<(LogRange, BlockPointer)>;
 
 impl Storage {
     pub async fn list_bundles(&self) -> Result<Vec<BundleId>, StorageError> {
-        self.list_names(PREFIX.into(), BundleId::parse).await
+        self.ownership
+            .list_names(PREFIX.into(), BundleId::parse)
+            .await
     }
 
     /// Returns once the bundle is durable.
@@ -93,9 +96,10 @@ impl Storage {
 
     /// Returns no range if the bundle has been deleted.
     pub async fn read_bundle_ranges(&self, id: BundleId) -> Result<Vec<LogRange>, StorageError> {
-        self.usage.lock().read_count += 1;
+        self.client.usage.lock().read_count += 1;
         let path = id.get_path();
         let bytes = match self
+            .client
             .object_store
             .get_range(&path, 0..id.header_size.into())
             .await
@@ -112,7 +116,7 @@ impl Storage {
     /// Returns no entry if the bundle has been deleted.
     pub async fn read_bundle(&self, id: BundleId) -> Result<Vec<BundleEntry>, StorageError> {
         let path = id.get_path();
-        match self.read_object(&path).await {
+        match self.client.read_object(&path).await {
             Err(error) if error.is_not_found() => Ok(Vec::new()),
             result => decode_bundle(&path, &result?, id.header_size),
         }
@@ -123,15 +127,16 @@ impl Storage {
         if ids.is_empty() {
             return Ok(());
         }
-        self.check_owner().await?;
-        self.delete_atomically(ids.iter().map(BundleId::get_path).collect())
+        self.ownership.check_owner().await?;
+        self.client
+            .delete_atomically(ids.iter().map(BundleId::get_path).collect())
             .await
     }
 
     /// Deletes what killed processes left. A write in progress then fails, and is repeated.
     pub async fn delete_staged_bundles(&self) -> Result<(), StorageError> {
-        match &self.object_directory {
-            Some(root) => super::directory::delete_staged_files(root.join(PREFIX), |_| true).await,
+        match &self.client.object_directory {
+            Some(root) => delete_staged_files(root.join(PREFIX), |_| true).await,
             None => Ok(()),
         }
     }

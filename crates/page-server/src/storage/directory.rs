@@ -1,14 +1,7 @@
-//! Lists a directory store, detects its absence, writes its large objects, and removes the files in
-//! it that are not objects.
-//!
-//! The store writes an object as `<name>#<number>` and then renames it, so a killed process leaves
-//! such a staged file. The store also keeps a directory after its last object is deleted.
+//! Removes the files and directories of a database that are not objects.
 
-use std::fs::File;
-use std::io::{self, ErrorKind, Write};
 use std::path::PathBuf;
 
-use bytes::Bytes;
 use tenure_protocol::DatabaseId;
 use tokio::fs;
 
@@ -16,20 +9,9 @@ use super::access_records::get_access_prefix;
 use super::{PartId, Storage};
 use crate::StorageError;
 use crate::index::IndexVersion;
-
-/// Bounds what the sync of an acceptor on the same disk queues behind.
-pub(super) const SYNC_CHUNK_SIZE: usize = 512 << 10;
+use crate::store_client::delete_staged_files;
 
 impl Storage {
-    /// Fails while a directory store is missing, where a listing would be empty and a write would
-    /// create the directories anew.
-    pub(super) async fn check_root(&self) -> Result<(), StorageError> {
-        match self.object_directory {
-            Some(_) => self.check_owner().await,
-            None => Ok(()),
-        }
-    }
-
     /// Deletes the staged layers for indexes through `max_version`, or else every staged file.
     pub async fn delete_staged_files(
         &self,
@@ -56,7 +38,7 @@ impl Storage {
 
     /// Returns children before their parent, and nothing unless the store is a directory.
     fn list_directories(&self, database: DatabaseId) -> Vec<PathBuf> {
-        let Some(root) = &self.object_directory else {
+        let Some(root) = &self.client.object_directory else {
             return Vec::new();
         };
         let parent = root.join(database.to_string());
@@ -66,68 +48,5 @@ impl Storage {
             parent,
             root.join(get_access_prefix(database)),
         ]
-    }
-}
-
-/// Returns once the object `name` is durable. The store's own write would sync all of it at once.
-pub(super) async fn write_large_file(
-    root: PathBuf,
-    name: String,
-    contents: Bytes,
-) -> Result<(), StorageError> {
-    let write_file = move || {
-        let (path, staged_path) = (root.join(&name), root.join(format!("{name}#1")));
-        let directories = Vec::from_iter(
-            path.ancestors()
-                .skip(1)
-                .take_while(|it| it.starts_with(&root)),
-        );
-        std::fs::create_dir_all(directories[0])?;
-        tenure_node::replace_file(&path, &staged_path, |file| {
-            contents.chunks(SYNC_CHUNK_SIZE).try_for_each(|chunk| {
-                file.write_all(chunk)?;
-                file.sync_data()
-            })
-        })?;
-        directories[1..]
-            .iter()
-            .try_for_each(|directory| File::open(directory)?.sync_all())
-    };
-    Ok(tokio::task::spawn_blocking(write_file).await??)
-}
-
-/// `is_abandoned` receives the name of the object that a file would have become.
-pub(super) async fn delete_staged_files(
-    directory: PathBuf,
-    is_abandoned: impl Fn(&str) -> bool,
-) -> Result<(), StorageError> {
-    for file_name in list_file_names(directory.clone()).await? {
-        if let Some((name, _)) = file_name.split_once('#')
-            && is_abandoned(name)
-        {
-            ignore_not_found(fs::remove_file(directory.join(file_name)).await)?;
-        }
-    }
-    Ok(())
-}
-
-/// Returns the names in `directory`, staged files included, or none if it does not exist.
-///
-/// The store's own listing omits each file whose `stat` fails. An I/O error, or the replacement of
-/// an index during the listing, would then make a database appear to have no index.
-pub(super) async fn list_file_names(directory: PathBuf) -> Result<Vec<String>, StorageError> {
-    let read_names = move || -> io::Result<Vec<String>> {
-        let entries = ignore_not_found(std::fs::read_dir(directory))?;
-        (entries.into_iter().flatten())
-            .map(|entry| Ok(entry?.file_name().to_string_lossy().into_owned()))
-            .collect()
-    };
-    Ok(tokio::task::spawn_blocking(read_names).await??)
-}
-
-pub(super) fn ignore_not_found<T>(result: io::Result<T>) -> io::Result<Option<T>> {
-    match result {
-        Err(error) if error.kind() == ErrorKind::NotFound => Ok(None),
-        result => result.map(Some),
     }
 }

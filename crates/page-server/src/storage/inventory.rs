@@ -22,21 +22,11 @@ use tenure_protocol::{DatabaseId, Epoch, Revision, StoreOwner};
 use super::Storage;
 use crate::StorageError;
 use crate::index::{Index, IndexVersion};
+use crate::store_client::parse_id;
 
 const SAMPLE_SIZE: usize = 32;
 const TOMBSTONE_PREFIX: &str = "deleted";
 pub(super) const CREATION_MARKER_PREFIX: &str = "created";
-/// The `f_type` values of `statfs` for the file systems that several machines can mount.
-const NETWORK_FILE_SYSTEM_TYPES: [u32; 8] = [
-    0x0000_6969, // NFS
-    0xff53_4d42, // CIFS
-    0xfe53_4d42, // SMB2
-    0x00c3_6400, // CephFS
-    0x6573_5546, // FUSE, which includes sshfs, GlusterFS and virtiofs
-    0x0102_1997, // 9P
-    0x0116_1970, // GFS2
-    0x7461_636f, // OCFS2
-];
 
 impl Storage {
     pub async fn describe_store(
@@ -58,19 +48,8 @@ impl Storage {
             ids,
             databases,
             has_tombstones: !self.list_tombstones().await?.is_empty(),
-            is_remote: self.is_remote().await,
+            is_remote: self.client.is_remote().await,
         }))
-    }
-
-    /// Returns whether the store is on S3 or on a network file system. If `statfs` fails, it may be.
-    async fn is_remote(&self) -> bool {
-        let Some(directory) = self.object_directory.clone() else {
-            return true;
-        };
-        match tokio::task::spawn_blocking(move || rustix::fs::statfs(directory)).await {
-            Ok(Ok(status)) => NETWORK_FILE_SYSTEM_TYPES.contains(&(status.f_type as u32)),
-            _ => true,
-        }
     }
 
     /// Returns, in ascending order, the databases that have any object.
@@ -83,10 +62,11 @@ impl Storage {
         &self,
         prefix: &str,
     ) -> Result<Vec<DatabaseId>, StorageError> {
-        let mut ids = if self.object_directory.is_some() {
-            self.list_names(prefix.into(), parse_id).await?
+        let mut ids = if self.client.object_directory.is_some() {
+            self.ownership.list_names(prefix.into(), parse_id).await?
         } else {
             let listing = self
+                .client
                 .object_store
                 .list_with_delimiter(Some(&prefix.into()))
                 .await?;
@@ -169,8 +149,11 @@ impl Storage {
         index.version.generation = epoch.build_revision(0);
         self.with_reserve().ensure_index(id, &index).await?;
         // A full store needs that space for the next database's copy.
-        if version.is_some() && previous_version < index.version && self.is_reserve_in_use().await {
-            self.check_owner().await?;
+        if version.is_some()
+            && previous_version < index.version
+            && self.client.is_reserve_in_use().await
+        {
+            self.ownership.check_owner().await?;
             self.delete_index(id, previous_version).await?;
         }
         Ok(())
@@ -183,7 +166,7 @@ impl Storage {
         index: &Index,
     ) -> Result<(), StorageError> {
         match self.write_index(id, index).await {
-            Err(_) if self.confirm_index(id, index).await? => self.check_root().await,
+            Err(_) if self.confirm_index(id, index).await? => self.ownership.check_root().await,
             result => result,
         }
     }
@@ -193,8 +176,8 @@ impl Storage {
         id: DatabaseId,
     ) -> Result<(), StorageError> {
         let path = get_creation_marker_path(id);
-        if self.has_object(&path).await? {
-            return self.sync_name(&path).await;
+        if self.client.has_object(&path).await? {
+            return self.client.sync_name(&path).await;
         }
         self.start_write(id, path, Bytes::new(), PutMode::Overwrite)?
             .await?
@@ -202,7 +185,10 @@ impl Storage {
 
     /// A database that an earlier build uploaded has no marker.
     pub async fn has_ever_stored(&self, id: DatabaseId) -> Result<bool, StorageError> {
-        Ok(self.has_object(&get_creation_marker_path(id)).await?
+        Ok(self
+            .client
+            .has_object(&get_creation_marker_path(id))
+            .await?
             || !self.list_objects(id).await?.is_empty()
             || self.has_tombstone(id).await?)
     }
@@ -212,15 +198,17 @@ impl Storage {
         &self,
         prefix: &str,
     ) -> Result<BTreeSet<DatabaseId>, StorageError> {
-        (self.list_names(prefix.into(), parse_id).await).map(BTreeSet::from_iter)
+        (self.ownership.list_names(prefix.into(), parse_id).await).map(BTreeSet::from_iter)
     }
 
     pub async fn list_tombstones(&self) -> Result<Vec<DatabaseId>, StorageError> {
-        self.list_names(TOMBSTONE_PREFIX.into(), parse_id).await
+        self.ownership
+            .list_names(TOMBSTONE_PREFIX.into(), parse_id)
+            .await
     }
 
     pub async fn has_tombstone(&self, id: DatabaseId) -> Result<bool, StorageError> {
-        self.has_object(&get_tombstone_path(id)).await
+        self.client.has_object(&get_tombstone_path(id)).await
     }
 
     /// Returns once every later restore will find the tombstone. `name` is for the operator.
@@ -228,10 +216,10 @@ impl Storage {
         let path = get_tombstone_path(id);
         if self.has_tombstone(id).await? {
             // The write that left it may have failed in its sync.
-            self.sync_name(&path).await?;
+            self.client.sync_name(&path).await?;
         } else {
             // A catalog that has lost the store must not condemn a database of the new owner.
-            tokio::try_join!(self.check_owner(), self.check_recent_writes())?;
+            tokio::try_join!(self.ownership.check_owner(), self.check_recent_writes())?;
             let started_at = Some(Instant::now());
             let (storage, contents) = (self.with_reserve(), format!("{name}\n").into());
             storage
@@ -239,7 +227,7 @@ impl Storage {
                 .await?;
             (self.confirm_write(StoreWrite::Tombstone(id), started_at)).await?;
         }
-        self.check_owner().await
+        self.ownership.check_owner().await
     }
 }
 
@@ -249,8 +237,4 @@ pub(super) fn get_creation_marker_path(id: DatabaseId) -> Path {
 
 pub(super) fn get_tombstone_path(id: DatabaseId) -> Path {
     format!("{TOMBSTONE_PREFIX}/{id}").into()
-}
-
-pub(super) fn parse_id(name: &str) -> Option<DatabaseId> {
-    name.parse().ok().map(DatabaseId)
 }

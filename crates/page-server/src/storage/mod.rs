@@ -1,4 +1,4 @@
-//! The object store, and the two caches in front of it.
+//! The objects of databases, and the two caches in front of them.
 //!
 //! An object is immutable and its name is never reused. It is read in blocks, through pointers that
 //! carry a checksum. So the caches need no invalidation, and a bad copy counts as a miss.
@@ -8,16 +8,10 @@ mod backfill;
 mod bundles;
 mod directory;
 mod disk_cache;
-mod durability;
 mod envelope;
 mod inventory;
-mod location;
-mod location_records;
 mod objects;
-mod owner_swap;
-mod ownership;
 mod recent_writes;
-mod reserve;
 mod restore_records;
 #[cfg(test)]
 mod tests;
@@ -27,27 +21,23 @@ mod write_health;
 mod writer;
 
 use std::ops::Range;
-use std::path::{Path, PathBuf};
+use std::path::Path;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 
 use bytes::Bytes;
 use futures::TryStreamExt;
 use object_store::{GetOptions, ObjectStore, coalesce_ranges, collect_bytes};
-use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tenure_protocol::DatabaseId;
-use tenure_protocol::messages::page_server::StoreUsage;
-use tokio::sync::Notify;
 
+use crate::ownership::{OwnerObject, Ownership};
+use crate::store_client::StoreClient;
 use crate::{Config, Error, StorageError};
 pub use bundles::{BundleEntry, BundleId, LogRange};
 use disk_cache::DiskCache;
-pub use location::{is_object_store_used, open_object_store};
-pub use location_records::LocationStatus;
 pub use objects::ObjectId;
 use objects::PartId;
-pub use ownership::{OwnerObject, RESTORE_POLL_INTERVAL};
 use recent_writes::RecentWrites;
 use upload_window::UploadWindow;
 use write_barrier::WriteBarrier;
@@ -120,13 +110,8 @@ impl quick_cache::Weighter<BlockKey, Bytes> for BlockWeighter {
 
 #[derive(Clone, Debug)]
 pub struct Storage {
-    object_store: Arc<dyn ObjectStore>,
-    object_directory: Option<PathBuf>,
-    location: Arc<str>,
-    /// The owner that the store must have, or `None` for any.
-    owner: Option<OwnerObject>,
-    owner_mismatch: Arc<Notify>,
-    pub usage: Arc<Mutex<StoreUsage>>,
+    pub client: StoreClient,
+    pub ownership: Ownership,
     pub write_barrier: Arc<WriteBarrier>,
     memory_cache: Arc<quick_cache::sync::Cache<BlockKey, Bytes, BlockWeighter>>,
     disk_cache: Arc<DiskCache>,
@@ -135,9 +120,7 @@ pub struct Storage {
     recent_writes: Arc<RecentWrites>,
     /// Set from a lost write until the next verification, across owners.
     pub is_rollback_suspected: Arc<AtomicBool>,
-    can_use_reserve: bool,
-    /// Whether this process has deleted the reserve of a bucket.
-    is_reserve_released: Arc<AtomicBool>,
+
     /// The bytes that have arrived for reads.
     received_size: Arc<AtomicU64>,
 }
@@ -161,22 +144,18 @@ impl Storage {
             config.block_cache_size,
             BlockWeighter,
         );
+        let client = StoreClient::new(object_store, config.object_directory.clone());
         Ok(Arc::new(Self {
-            object_store,
-            owner: None,
-            owner_mismatch: Arc::default(),
-            usage: Arc::default(),
+            ownership: Ownership::new(client.clone(), &config.object_location),
+            client,
             write_barrier: Arc::default(),
-            object_directory: config.object_directory.clone(),
-            location: config.object_location.as_str().into(),
             memory_cache: Arc::new(memory_cache),
             disk_cache: Arc::new(disk_cache),
             upload_window: Arc::default(),
             write_health: Arc::default(),
             recent_writes: Arc::default(),
             is_rollback_suspected: Arc::default(),
-            can_use_reserve: false,
-            is_reserve_released: Arc::default(),
+
             received_size: Arc::default(),
         }))
     }
@@ -184,10 +163,18 @@ impl Storage {
     /// The caches are shared, since their keys have the random nonce of each object.
     pub fn with_owner(&self, owner: OwnerObject) -> Arc<Self> {
         Arc::new(Self {
-            owner: Some(owner),
+            ownership: self.ownership.with_owner(owner),
             write_barrier: Arc::default(),
             write_health: Arc::default(),
             recent_writes: Arc::default(),
+            ..self.clone()
+        })
+    }
+
+    /// Returns a storage whose writes may take space from the reserve.
+    pub fn with_reserve(&self) -> Arc<Self> {
+        Arc::new(Self {
+            client: self.client.with_reserve(),
             ..self.clone()
         })
     }
@@ -249,7 +236,7 @@ impl Storage {
         pointers: &[BlockPointer],
     ) -> Result<Vec<Bytes>, StorageError> {
         let fetch_run = |run: &[BlockPointer]| {
-            self.usage.lock().read_count += 1;
+            self.client.usage.lock().read_count += 1;
             let index = run[0].get_part_index();
             let ranges = run.iter().map(BlockPointer::get_range).collect();
             self.fetch_ranges(PartId { object, index }, ranges)
@@ -283,8 +270,8 @@ impl Storage {
         part: PartId,
         ranges: Vec<Range<u64>>,
     ) -> Result<Vec<Bytes>, StorageError> {
-        let (store, path) = (&self.object_store, &part.get_path());
-        if self.object_directory.is_some() {
+        let (store, path) = (&self.client.object_store, &part.get_path());
+        if self.client.object_directory.is_some() {
             let blocks = store.get_ranges(path, &ranges).await?;
             blocks.iter().for_each(|it| self.count_received_bytes(it));
             return Ok(blocks);

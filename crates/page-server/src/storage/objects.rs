@@ -10,7 +10,6 @@ use std::sync::Arc;
 use std::time::Instant;
 
 use bytes::Bytes;
-use futures::{StreamExt, TryStreamExt};
 use object_store::path::Path;
 use object_store::{ObjectStoreExt, PutMode};
 use rustc_hash::FxHashSet;
@@ -20,7 +19,6 @@ use tenure_protocol::{CatalogId, DatabaseId, Revision, StoreOwner};
 use tokio::task::JoinHandle;
 
 use super::Storage;
-use super::directory::{SYNC_CHUNK_SIZE, list_file_names, write_large_file};
 use super::envelope::{Envelope, encode_envelope};
 use super::inventory::get_creation_marker_path;
 use super::recent_writes::describe_index_write;
@@ -31,8 +29,7 @@ use crate::index::{Index, IndexVersion};
 const INDEX_MAGIC: &[u8; 4] = b"TNIX";
 /// It also covers the layers that the index refers to, since readers skip a layer's header.
 const FORMAT_VERSION: u16 = 2;
-/// The most names that one request to S3 lists.
-const NAMES_PER_LISTING: usize = 1000;
+
 /// One request to S3, or one read of a directory, returns at least this many names of indexes.
 const MAX_ATOMIC_LISTING_SIZE: usize = 500;
 
@@ -109,7 +106,10 @@ impl Storage {
         &self,
         database: DatabaseId,
     ) -> Result<Vec<IndexVersion>, StorageError> {
-        let list_versions = || self.list_names(format!("{database}/indexes"), IndexVersion::parse);
+        let list_versions = || {
+            self.ownership
+                .list_names(format!("{database}/indexes"), IndexVersion::parse)
+        };
         let mut versions = list_versions().await?;
         // A listing of several pages can miss both the current index and its replacement.
         while versions.len() > MAX_ATOMIC_LISTING_SIZE {
@@ -122,7 +122,7 @@ impl Storage {
         let epochs = versions
             .iter()
             .map(|version| version.generation.get_epoch());
-        match (self.owner.as_ref().map(|object| object.owner)).zip(epochs.max()) {
+        match self.ownership.get_expected_owner().zip(epochs.max()) {
             Some((StoreOwner { catalog, .. }, epoch)) if epoch > catalog.epoch => {
                 Err(StorageError::OtherOwner(CatalogId { epoch, ..catalog }))
             }
@@ -141,14 +141,16 @@ impl Storage {
 
     async fn list_parts(&self, database: DatabaseId) -> Result<Vec<PartId>, StorageError> {
         let parse = |name: &str| PartId::parse(database, name);
-        self.list_names(format!("{database}/layers"), parse).await
+        self.ownership
+            .list_names(format!("{database}/layers"), parse)
+            .await
     }
 
     /// Returns the Unix time at which `object` was written, by the store's clock.
     pub async fn fetch_write_time_us(&self, object: ObjectId) -> Result<u64, StorageError> {
-        self.usage.lock().read_count += 1;
+        self.client.usage.lock().read_count += 1;
         let path = PartId { object, index: 0 }.get_path();
-        let time = self.object_store.head(&path).await?.last_modified;
+        let time = self.client.object_store.head(&path).await?.last_modified;
         Ok(time.timestamp_micros().max(0) as u64)
     }
 
@@ -166,7 +168,7 @@ impl Storage {
         version: IndexVersion,
     ) -> Result<Index, StorageError> {
         let path = version.get_path(database);
-        let bytes = self.read_object(&path).await?;
+        let bytes = self.client.read_object(&path).await?;
         let envelope = Envelope::parse(&path, &bytes, INDEX_MAGIC, FORMAT_VERSION)?;
         if envelope.version == 1 {
             return envelope.decode_body();
@@ -177,11 +179,6 @@ impl Storage {
             writer_hints,
             ..index
         })
-    }
-
-    pub(super) async fn read_object(&self, path: &Path) -> Result<Bytes, StorageError> {
-        self.usage.lock().read_count += 1;
-        Ok(self.object_store.get(path).await?.bytes().await?)
     }
 
     /// Returns once the index is durable. It never replaces an existing one.
@@ -216,9 +213,9 @@ impl Storage {
         index: &Index,
     ) -> Result<bool, StorageError> {
         let path = index.version.get_path(database);
-        match self.read_object(&path).await {
+        match self.client.read_object(&path).await {
             Ok(bytes) if bytes == encode_index(index) => {
-                self.sync_name(&path).await?;
+                self.client.sync_name(&path).await?;
                 let write = describe_index_write(database, index.version);
                 self.confirm_write(write, None).await.map(|()| true)
             }
@@ -251,43 +248,24 @@ impl Storage {
         mode: PutMode,
     ) -> Result<(), StorageError> {
         // On S3 the check takes a round trip, so only indexes, bundles and tombstones wait for it.
-        if self.object_directory.is_some() {
+        if self.client.object_directory.is_some() {
             self.check_recent_writes().await?;
         }
         let size = contents.len();
         {
-            let mut usage = self.usage.lock();
+            let mut usage = self.client.usage.lock();
             usage.write_count += 1;
             usage.written_size += size as u64;
         }
         let write = async {
-            self.check_root().await?;
-            let put = || self.put_object(path, contents.clone(), mode.clone());
-            self.run_with_reserve(size, put).await?;
-            self.sync_name(path).await
+            self.ownership.check_root().await?;
+            let put = || self.client.put_object(path, contents.clone(), mode.clone());
+            self.client.run_with_reserve(size, put).await?;
+            self.client.sync_name(path).await
         };
         let write = self.observe_write(path, size, write);
         self.upload_window.run_write(size, write).await?;
-        self.check_root().await
-    }
-
-    async fn put_object(
-        &self,
-        path: &Path,
-        contents: Bytes,
-        mode: PutMode,
-    ) -> Result<(), StorageError> {
-        match (&self.object_directory, mode) {
-            (Some(root), PutMode::Overwrite) if contents.len() > SYNC_CHUNK_SIZE => {
-                write_large_file(root.clone(), path.to_string(), contents).await
-            }
-            (_, mode) => {
-                let put = self
-                    .object_store
-                    .put_opts(path, contents.into(), mode.into());
-                Ok(put.await.map(drop)?)
-            }
-        }
+        self.ownership.check_root().await
     }
 
     /// Ignores the `objects` that `database` does not own.
@@ -301,7 +279,9 @@ impl Storage {
             parts = self.list_parts(database).await?;
             parts.retain(|part| objects.contains(&part.object));
         }
-        self.delete_paths(list_paths(database, &[], &parts)).await
+        self.client
+            .delete_paths(list_paths(database, &[], &parts))
+            .await
     }
 
     pub async fn delete_index(
@@ -309,21 +289,9 @@ impl Storage {
         database: DatabaseId,
         version: IndexVersion,
     ) -> Result<(), StorageError> {
-        self.delete_paths(vec![version.get_path(database)]).await
-    }
-
-    pub(super) async fn delete_paths(&self, paths: Vec<Path>) -> Result<(), StorageError> {
-        self.usage.lock().deleted_object_count += paths.len() as u64;
-        let mut results = self
-            .object_store
-            .delete_stream(futures::stream::iter(paths.clone()).map(Ok).boxed());
-        while let Some(result) = results.next().await {
-            match result {
-                Ok(_) | Err(object_store::Error::NotFound { .. }) => {}
-                Err(error) => return Err(error.into()),
-            }
-        }
-        self.sync_deletions(&paths).await
+        self.client
+            .delete_paths(vec![version.get_path(database)])
+            .await
     }
 
     /// `pinned_nonces` are in ascending order.
@@ -332,9 +300,9 @@ impl Storage {
         pinned_nonces.binary_search(&object.nonce).is_ok()
             || (pinned_nonces.first() == Some(&BorrowedObject::WILDCARD_NONCE)
                 && self
-                    .owner
-                    .as_ref()
-                    .is_none_or(|it| epoch < it.owner.catalog.epoch))
+                    .ownership
+                    .get_expected_owner()
+                    .is_none_or(|it| epoch < it.catalog.epoch))
     }
 
     /// Deletes all of `database` but the objects with the ascending `pinned_nonces`.
@@ -349,39 +317,11 @@ impl Storage {
         let mut paths = list_paths(database, &indexes, &parts);
         paths.push(get_creation_marker_path(database));
         paths.extend(list_record_paths(database));
-        self.delete_paths(paths).await?;
+        self.client.delete_paths(paths).await?;
         self.delete_access_records(database, ..).await?;
         self.delete_staged_files(database, None).await?;
         self.delete_empty_directories(database).await;
         Ok(())
-    }
-
-    pub(super) async fn list_names<T>(
-        &self,
-        prefix: String,
-        parse: impl Fn(&str) -> Option<T>,
-    ) -> Result<Vec<T>, StorageError> {
-        self.usage.lock().list_count += 1;
-        let count_further_requests = |name_count: usize| {
-            self.usage.lock().list_count += (name_count / NAMES_PER_LISTING) as u64
-        };
-        if let Some(root) = &self.object_directory {
-            self.check_root().await?;
-            let names = list_file_names(root.join(prefix)).await?;
-            count_further_requests(names.len());
-            self.check_root().await?;
-            return Ok(names.iter().filter_map(|name| parse(name)).collect());
-        }
-        let objects: Vec<_> = self
-            .object_store
-            .list(Some(&prefix.into()))
-            .try_collect()
-            .await?;
-        count_further_requests(objects.len());
-        Ok(objects
-            .iter()
-            .filter_map(|object| parse(object.location.filename()?))
-            .collect())
     }
 }
 

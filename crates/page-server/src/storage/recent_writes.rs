@@ -98,7 +98,7 @@ impl Storage {
     pub async fn write_join_marker(&self) -> Result<StoreWrite, StorageError> {
         let nonce = rand::random();
         let path = get_join_marker_path(nonce);
-        let put = self.object_store.put(&path, Default::default());
+        let put = self.client.object_store.put(&path, Default::default());
         (timeout(JOIN_MARKER_TIMEOUT, put).await).map_err(|_| StorageError::Timeout)??;
         Ok(StoreWrite::JoinMarker(nonce))
     }
@@ -138,7 +138,7 @@ impl Storage {
         let (writes, called_at) = (&self.recent_writes, Instant::now());
         let mut checked = writes.checked.lock().await;
         if self.has_lost_write() {
-            self.owner_mismatch.notify_one();
+            self.ownership.report_mismatch();
             return Err(StorageError::Replaced);
         } else if checked.checked_at > Some(called_at) {
             return Ok(());
@@ -160,7 +160,7 @@ impl Storage {
                 tracing::error!(write = ?entry.write, "the object store has lost a write");
                 self.is_rollback_suspected.store(true, Ordering::SeqCst);
                 writes.has_lost_write.store(true, Ordering::SeqCst);
-                self.owner_mismatch.notify_one();
+                self.ownership.report_mismatch();
                 return Err(StorageError::Replaced);
             };
             entry.write = write;
@@ -187,7 +187,7 @@ impl Storage {
             Err(_) => {}
         }
         let started_at = Instant::now();
-        self.check_owner().await?;
+        self.ownership.check_owner().await?;
         match search(SEARCH_TIMEOUT + started_at.elapsed() * LATENCY_FACTOR).await {
             Ok(found) => Ok(found),
             // An error or a hang for one database's objects must not stop the uploads of the others.
@@ -198,7 +198,10 @@ impl Storage {
     /// Fails unless a listing and a read that concern no database succeed.
     pub async fn measure_listing_latency(&self) -> Result<Duration, StorageError> {
         let started_at = Instant::now();
-        let requests = try_join(self.find_newest_claim(), self.check_owner());
+        let requests = try_join(
+            self.ownership.find_newest_claim(),
+            self.ownership.check_owner(),
+        );
         (timeout(SUCCESSOR_TIMEOUT, requests).await).map_err(|_| StorageError::Timeout)??;
         Ok(started_at.elapsed())
     }
@@ -216,8 +219,11 @@ impl Storage {
                     .map_err(|_| StorageError::Cancelled)?;
             }
             StoreWrite::JoinMarker(nonce) => {
-                let result =
-                    timeout(head_timeout, self.has_object(&get_join_marker_path(nonce))).await;
+                let result = timeout(
+                    head_timeout,
+                    self.client.has_object(&get_join_marker_path(nonce)),
+                )
+                .await;
                 let is_found = result.map_err(|_| StorageError::Cancelled)??;
                 return Ok(is_found.then_some(write));
             }
@@ -243,8 +249,8 @@ impl Storage {
                 (database, path, attempted_version.max(previous_version))
             }
         };
-        self.usage.lock().read_count += 1;
-        let result = timeout(head_timeout, self.has_object(&path)).await;
+        self.client.usage.lock().read_count += 1;
+        let result = timeout(head_timeout, self.client.has_object(&path)).await;
         if result.map_err(|_| StorageError::Cancelled)?? {
             return Ok(Some(write));
         }

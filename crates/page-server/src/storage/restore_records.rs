@@ -4,7 +4,7 @@
 //! acceptors/<node id>/<revision>    the acceptor's addresses and disks
 //! branches/<database id>            the ancestors' objects that the branch's first index refers to
 //! names/<database id>               the name of a deleted database, which outlasts the removal of its tombstone
-//! rehearsals                        the epochs that a rehearsal has started
+//! rehearsals                        the epochs that a restore test has started
 //! terms/<database id>               the log's terms as of an election that an acceptor may have missed
 //! ```
 
@@ -26,7 +26,7 @@ use crate::StorageError;
 
 const BRANCH_PREFIX: &str = "branches";
 const NAME_PREFIX: &str = "names";
-const REHEARSALS_NAME: &str = "rehearsals";
+const RESTORE_TESTS_NAME: &str = "rehearsals";
 const MAGIC: &[u8; 4] = b"TNRR";
 const FORMAT_VERSION: u16 = 1;
 const MAX_CONCURRENT_READ_COUNT: usize = 32;
@@ -53,12 +53,12 @@ impl Storage {
         }
     }
 
-    pub async fn write_rehearsal_epochs(&self, epochs: &[Epoch]) -> Result<(), StorageError> {
-        (self.write_cluster_record(&REHEARSALS_NAME.into(), &epochs)).await
+    pub async fn write_restore_test_epochs(&self, epochs: &[Epoch]) -> Result<(), StorageError> {
+        (self.write_cluster_record(&RESTORE_TESTS_NAME.into(), &epochs)).await
     }
 
-    pub async fn read_rehearsal_epochs(&self) -> Result<Vec<Epoch>, StorageError> {
-        self.read_record(&REHEARSALS_NAME.into()).await
+    pub async fn read_restore_test_epochs(&self) -> Result<Vec<Epoch>, StorageError> {
+        self.read_record(&RESTORE_TESTS_NAME.into()).await
     }
 
     /// Returns once every later restore will find `record`.
@@ -67,11 +67,11 @@ impl Storage {
         path: &Path,
         record: &impl Serialize,
     ) -> Result<(), StorageError> {
-        self.check_owner().await?;
+        self.ownership.check_owner().await?;
         let contents = encode_envelope(MAGIC, FORMAT_VERSION, record).into();
         let storage = self.with_reserve();
         (storage.write_object(path, contents, PutMode::Overwrite)).await?;
-        self.check_owner().await
+        self.ownership.check_owner().await
     }
 
     pub async fn write_branch_record(
@@ -145,7 +145,7 @@ impl Storage {
         &self,
         path: &Path,
     ) -> Result<T, StorageError> {
-        let result = (self.read_object(path).await)
+        let result = (self.client.read_object(path).await)
             .and_then(|bytes| Envelope::parse(path, &bytes, MAGIC, FORMAT_VERSION)?.decode_body());
         match result {
             Err(error) if error.is_not_found() => Ok(T::default()),

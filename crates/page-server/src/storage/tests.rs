@@ -4,6 +4,7 @@
 use std::fs;
 use std::io::{BufRead, BufReader, Write};
 use std::net::TcpListener;
+use std::path::PathBuf;
 
 use object_store::aws::AmazonS3Builder;
 use tempfile::TempDir;
@@ -11,6 +12,7 @@ use tenure_protocol::{CatalogId, Epoch, StoreOwner};
 
 use super::*;
 use crate::index::{Index, IndexVersion};
+use crate::store_client::{SYNCED_PATHS, open_object_store};
 
 const DATABASE: DatabaseId = DatabaseId(1);
 
@@ -85,8 +87,19 @@ async fn missing_or_replaced_root_fails_listings_writes_and_deletions() {
         },
         store_id: 0,
     };
-    storage.create_owner(build_owner(1)).await.unwrap();
-    let storage = storage.with_owner(storage.read_owner_object().await.unwrap().unwrap());
+    storage
+        .ownership
+        .create_owner(build_owner(1))
+        .await
+        .unwrap();
+    let storage = storage.with_owner(
+        storage
+            .ownership
+            .read_owner_object()
+            .await
+            .unwrap()
+            .unwrap(),
+    );
     fs::rename(&store_path, &moved_path).unwrap();
     let assert_refusals = async |expected: &str| {
         for result in [
@@ -102,7 +115,11 @@ async fn missing_or_replaced_root_fails_listings_writes_and_deletions() {
     assert_refusals("unmounted").await;
     fs::create_dir(&store_path).unwrap();
     assert_refusals("unmounted").await;
-    storage.create_owner(build_owner(2)).await.unwrap();
+    storage
+        .ownership
+        .create_owner(build_owner(2))
+        .await
+        .unwrap();
     assert_refusals("now belongs to cluster 0000000000000002").await;
     assert_eq!(fs::read_dir(&store_path).unwrap().count(), 1);
     fs::remove_dir_all(&store_path).unwrap();
@@ -220,7 +237,13 @@ fn serve_without_conditions(listener: TcpListener) {
 async fn a_server_that_ignores_conditions_is_detected() {
     let root = TempDir::new().unwrap();
     let storage = open_s3_storage(&root, serve_without_conditions);
-    assert!(!storage.supports_conditional_writes().await.unwrap());
+    assert!(
+        !storage
+            .ownership
+            .supports_conditional_writes()
+            .await
+            .unwrap()
+    );
 }
 
 #[tokio::test]
@@ -241,21 +264,17 @@ async fn truncated_s3_object_is_reported_as_corrupt() {
 }
 
 #[tokio::test]
-async fn an_objection_holds_although_another_restore_announces_itself() {
+async fn a_veto_holds_although_another_restore_announces_itself() {
     let root = TempDir::new().unwrap();
     let (storage, _) = open_directory_storage(&root);
-    let object_and_repeat = async {
-        while !storage.is_restore_requested().await.unwrap() {}
-        storage.delete_restore_request().await.unwrap();
-        storage.wait_for_objections().await
+    let veto_and_repeat = async {
+        while !storage.ownership.is_restore_requested().await.unwrap() {}
+        storage.ownership.delete_restore_request().await.unwrap();
+        storage.ownership.wait_for_veto().await
     };
-    let (first, second) = tokio::join!(storage.wait_for_objections(), object_and_repeat);
+    let (first, second) = tokio::join!(storage.ownership.wait_for_veto(), veto_and_repeat);
     assert_eq!((first.is_ok(), second.is_ok()), (false, true));
 }
-
-/// Every path that this crate has synced, in any test.
-pub(super) static SYNCED_PATHS: parking_lot::Mutex<Vec<PathBuf>> =
-    parking_lot::Mutex::new(Vec::new());
 
 /// Returns the sorted paths in the store of `root` that were synced since the last call.
 fn take_synced_paths(root: &TempDir) -> Vec<String> {
@@ -275,7 +294,7 @@ async fn names_and_deletions_are_synced_whoever_created_their_directories() {
     let (storage, _) = open_directory_storage(&root);
     take_synced_paths(&root);
     let (database, indexes) = (&*DATABASE.to_string(), &*format!("{DATABASE}/indexes"));
-    storage.sync_store().await.unwrap();
+    storage.client.sync_store().await.unwrap();
     assert_eq!(
         take_synced_paths(&root),
         ["", database, indexes, &format!("{indexes}/1-1")]
@@ -359,7 +378,11 @@ async fn the_previous_owner_keeps_a_link_until_its_replacement_is_durable() {
         assert_eq!(fs::read(get_path("owner#0"))?, b"previous");
         Ok(())
     };
-    (storage.run_with_links(&["owner".into()], rename).await).unwrap();
+    (storage
+        .client
+        .run_with_links(&["owner".into()], rename)
+        .await)
+        .unwrap();
     assert!(!get_path("owner#0").exists());
 }
 
@@ -382,13 +405,23 @@ async fn a_late_conditional_write_does_not_replace_the_owner() {
         cluster_id: 1,
         epoch: Epoch::ZERO,
     };
-    let previous = Some(fast.replace_owner(None, catalog).await.unwrap());
-    let (late_result, expected) = tokio::join!(slow.replace_owner(previous, catalog), async {
-        tokio::time::sleep(Duration::from_secs(15)).await;
-        fast.replace_owner(previous, catalog).await.unwrap()
-    });
+    let previous = Some(fast.ownership.replace_owner(None, catalog).await.unwrap());
+    let (late_result, expected) =
+        tokio::join!(slow.ownership.replace_owner(previous, catalog), async {
+            tokio::time::sleep(Duration::from_secs(15)).await;
+            fast.ownership
+                .replace_owner(previous, catalog)
+                .await
+                .unwrap()
+        });
     assert!(matches!(late_result, Err(StorageError::LaterClaim(_))));
-    let actual = fast.read_owner_object().await.unwrap().unwrap().owner;
+    let actual = fast
+        .ownership
+        .read_owner_object()
+        .await
+        .unwrap()
+        .unwrap()
+        .owner;
     assert_eq!(actual, expected);
 }
 
@@ -424,7 +457,11 @@ async fn is_owner_overwritten_after<const STATUS: u16>() -> bool {
     let storage = open_s3_storage(&root, serve_owner::<STATUS>);
     let mut owner = FIRST_OWNER;
     owner.catalog.epoch = Epoch(1);
-    storage.swap_owner(Some(FIRST_OWNER), owner).await.is_ok()
+    storage
+        .ownership
+        .swap_owner(Some(FIRST_OWNER), owner)
+        .await
+        .is_ok()
 }
 
 #[tokio::test]
@@ -440,15 +477,15 @@ async fn bucket_gets_its_released_reserve_back_before_an_ordinary_write() {
     let root = TempDir::new().unwrap();
     let store = Arc::new(object_store::memory::InMemory::new());
     let storage = Storage::open(store, root.path(), &Config::default()).unwrap();
-    storage.is_reserve_released.store(true, Ordering::Relaxed);
+    storage.client.release_bucket_reserve().await.unwrap();
     storage
         .ensure_tombstone(DatabaseId(2), "name")
         .await
         .unwrap();
-    assert!(!storage.has_object(&"reserve".into()).await.unwrap());
+    assert!(!storage.client.has_object(&"reserve".into()).await.unwrap());
     storage
         .write_index(DATABASE, &Index::default())
         .await
         .unwrap();
-    assert!(storage.has_object(&"reserve".into()).await.unwrap());
+    assert!(storage.client.has_object(&"reserve".into()).await.unwrap());
 }

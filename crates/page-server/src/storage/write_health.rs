@@ -13,9 +13,9 @@ use tokio::sync::Notify;
 use tokio::time::{sleep, timeout};
 
 use super::Storage;
-use super::inventory::parse_id;
-use super::ownership::get_probe_path;
 use crate::StorageError;
+use crate::ownership::get_probe_path;
+use crate::store_client::parse_id;
 
 /// A write that takes longer may hang.
 const SLOW_WRITE_DURATION: Duration = Duration::from_secs(3);
@@ -64,7 +64,7 @@ impl Storage {
         let health = &self.write_health;
         let record_failure = |error: &StorageError| {
             // In a full directory, such a probe would take the space that a collection needs.
-            if self.object_directory.is_none() || is_permission_denied(error) {
+            if self.client.object_directory.is_none() || is_permission_denied(error) {
                 health.failed_size.fetch_max(size, Relaxed);
                 *health.refused_path.lock() = Some(path.clone());
             }
@@ -116,14 +116,18 @@ impl Storage {
     /// Writes an empty probe, which is a fault if it is slow, then a small one, and then one of `size` bytes.
     async fn write_probes(&self, path: Path, size: usize) -> Result<(), StorageError> {
         let write = async {
-            self.check_owner().await?;
-            self.object_store.put(&path, Default::default()).await?;
+            self.ownership.check_owner().await?;
+            self.client
+                .object_store
+                .put(&path, Default::default())
+                .await?;
             Ok::<_, StorageError>(())
         };
         run_write(write, || self.write_health.is_faulty.store(true, Relaxed)).await?;
         // In a full directory, it would take the space that a collection needs.
-        if self.object_directory.is_none() {
+        if self.client.object_directory.is_none() {
             let put = self
+                .client
                 .object_store
                 .put(&path, vec![0; SMALL_PROBE_SIZE].into());
             timeout(SMALL_PROBE_TIMEOUT, put)
@@ -134,7 +138,7 @@ impl Storage {
             0 => Ok(()),
             _ => tokio::spawn(self.clone().write_sized_probe(path.clone(), size)).await?,
         };
-        if let Err(error) = self.delete_paths(vec![path]).await {
+        if let Err(error) = self.client.delete_paths(vec![path]).await {
             tracing::debug!(%error, "cannot delete a probe");
         }
         Ok(result?)
@@ -143,7 +147,7 @@ impl Storage {
     /// The caller must not cancel it.
     async fn write_sized_probe(self, path: Path, size: usize) -> object_store::Result<()> {
         let write = async {
-            let put = self.object_store.put(&path, vec![0; size].into());
+            let put = self.client.object_store.put(&path, vec![0; size].into());
             let result = timeout(SIZED_PROBE_TIMEOUT, put).await;
             result.map_or(Ok(()), |result| result.map(drop))
         };

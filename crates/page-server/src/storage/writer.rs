@@ -72,7 +72,7 @@ impl Storage {
 impl ObjectWriter {
     /// Also writes the blocks to the disk cache if `is_cached`, unless the store is a directory.
     pub fn with_caching(mut self, is_cached: bool) -> Self {
-        let is_remote = self.storage.object_directory.is_none();
+        let is_remote = self.storage.client.object_directory.is_none();
         self.cached_pointers = (is_cached && is_remote).then(Vec::new);
         self
     }
@@ -162,7 +162,7 @@ impl Drop for ObjectWriter {
             let pending_writes = std::mem::take(&mut self.pending_writes);
             runtime.spawn(async move {
                 futures::future::join_all(pending_writes).await;
-                storage.delete_paths(paths).await
+                storage.client.delete_paths(paths).await
             });
         }
     }

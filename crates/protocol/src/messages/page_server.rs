@@ -176,9 +176,9 @@ pub enum PageServerRequest {
     /// Records the terms of a log, the newest of which has committed its start.
     WriteTermRecord((DatabaseId, TermHistory)),
     ReadTermRecord(DatabaseId),
-    /// Replaces the list of the epochs that a rehearsal has started.
-    WriteRehearsalEpochs(Vec<Epoch>),
-    ReadRehearsalEpochs(()),
+    /// Replaces the list of the epochs that a restore test has started.
+    WriteRestoreTestEpochs(Vec<Epoch>),
+    ReadRestoreTestEpochs(()),
     /// Returns those of the databases that have objects of an import.
     FindImports(Vec<DatabaseId>),
     /// Asks for the last commit through the LSN that the page server had in memory when the epoch ended.
@@ -333,7 +333,7 @@ pub enum PageServerResponse {
     AcceptorRecord(AcceptorRecord),
     UndeletedNames(Vec<(DatabaseId, String)>),
     TermRecord(TermHistory),
-    RehearsalEpochs(Vec<Epoch>),
+    RestoreTestEpochs(Vec<Epoch>),
     /// A `Flush` with `is_log_end` has uploaded nothing, because the index is corrupt or missing.
     DamagedIndex(()),
     /// The epoch and checksum of the location at which the page server has found a probe.

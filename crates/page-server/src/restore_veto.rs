@@ -8,27 +8,24 @@ use tenure_protocol::messages::controller::{ControllerRequest, ControllerRespons
 use tokio::time::{sleep, timeout};
 
 use crate::PageServer;
-use crate::storage::RESTORE_POLL_INTERVAL;
+use crate::ownership::RESTORE_POLL_INTERVAL;
 
-/// With the poll interval, it is well below the time that a restore waits for objections.
+/// With the poll interval, it is well below the time that a restore waits for a veto.
 const LEADER_TIMEOUT: Duration = Duration::from_secs(2);
-/// The longest time from a restore's search for the store to the end of its wait for objections.
+/// The longest time from a restore's search for the store to the end of its wait for a veto.
 const RESTORE_SEARCH_VALIDITY: Duration = Duration::from_secs(30);
 
 impl PageServer {
-    pub(crate) async fn object_to_restores(&self) -> Infallible {
+    pub(crate) async fn veto_restores(&self) -> Infallible {
         let controller = self.node.create_controller_client();
         loop {
             sleep(RESTORE_POLL_INTERVAL).await;
-            let result = self.storage.is_restore_requested().await;
+            let result = self.storage.ownership.is_restore_requested().await;
             if let Ok(true) = result.inspect(|_| self.record_store_answer())
                 && !self.is_restore_expected(&controller).await
             {
-                let result = self.storage.delete_restore_request().await;
-                tracing::warn!(
-                    ?result,
-                    "objecting to another cluster's restore onto this store"
-                );
+                let result = self.storage.ownership.delete_restore_request().await;
+                tracing::warn!(?result, "vetoing another cluster's restore onto this store");
             }
         }
     }

@@ -2,36 +2,99 @@
 //!
 //! A restore replaces the owner with one of a new epoch, which it first claims by creating the
 //! object `epochs/<number>`. So restoring one backup twice never yields the same epoch. Of
-//! two concurrent restores, the later claim wins. A late write of the loser [fails](super::owner_swap),
+//! two concurrent restores, the later claim wins. A late write of the loser [fails](swap),
 //! except on an S3 server without `If-Match`. There the winner's page servers undo it.
-//!
-//! Two clusters may share nothing but the store. So a restore announces itself there, and the page
-//! servers of a cluster that is still running *object* by deleting the announcement.
 
-use std::time::Duration;
+mod locations;
+mod probes;
+mod restore_requests;
+mod swap;
+
+use std::sync::Arc;
 
 use object_store::path::Path;
-use object_store::{ObjectMeta, ObjectStoreExt, PutMode, PutPayload};
+use object_store::{ObjectMeta, ObjectStoreExt, PutMode};
 use tenure_protocol::{CatalogId, Epoch, StoreOwner};
+use tokio::sync::Notify;
 
-use super::Storage;
 use crate::StorageError;
+use crate::store_client::StoreClient;
+pub use locations::LocationStatus;
+pub use probes::get_probe_path;
+pub use restore_requests::RESTORE_POLL_INTERVAL;
 
-pub const RESTORE_POLL_INTERVAL: Duration = Duration::from_secs(1);
-const OBJECTION_POLL_COUNT: usize = 5;
-pub(super) const CLAIM_PREFIX: &str = "epochs";
-const RESTORE_REQUEST_NAME: &str = "restore-request";
+const CLAIM_PREFIX: &str = "epochs";
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct OwnerObject {
     pub owner: StoreOwner,
     /// A copy of the store has the same `owner`, but another inode or modification time.
-    pub(super) metadata: ObjectMeta,
+    metadata: ObjectMeta,
 }
 
-impl Storage {
+#[derive(Clone, Debug)]
+pub struct Ownership {
+    client: StoreClient,
+    /// The value of `--object-store`.
+    location: Arc<str>,
+    /// The owner that the store must have, or `None` for any.
+    owner: Option<OwnerObject>,
+    owner_mismatch: Arc<Notify>,
+}
+
+impl Ownership {
+    pub fn new(client: StoreClient, location: &str) -> Self {
+        Self {
+            client,
+            location: location.into(),
+            owner: None,
+            owner_mismatch: Arc::default(),
+        }
+    }
+
+    pub fn with_owner(&self, owner: OwnerObject) -> Self {
+        Self {
+            owner: Some(owner),
+            ..self.clone()
+        }
+    }
+
+    pub fn get_expected_owner(&self) -> Option<StoreOwner> {
+        self.owner.as_ref().map(|object| object.owner)
+    }
+
+    /// Makes the page server verify the store again.
+    pub fn report_mismatch(&self) {
+        self.owner_mismatch.notify_one();
+    }
+
+    /// Fails while a directory store is missing, where a listing would be empty and a write would
+    /// create the directories anew.
+    pub async fn check_root(&self) -> Result<(), StorageError> {
+        match self.client.object_directory {
+            Some(_) => self.check_owner().await,
+            None => Ok(()),
+        }
+    }
+
+    /// Like [`StoreClient::list_names`], but a missing directory store is an error.
+    pub async fn list_names<T>(
+        &self,
+        prefix: String,
+        parse: impl Fn(&str) -> Option<T>,
+    ) -> Result<Vec<T>, StorageError> {
+        self.check_root().await?;
+        let names = self.client.list_names(prefix, parse).await?;
+        self.check_root().await.map(|()| names)
+    }
+
     pub async fn read_owner_object(&self) -> Result<Option<OwnerObject>, StorageError> {
-        let response = match self.object_store.get(&StoreOwner::OBJECT_NAME.into()).await {
+        let response = match self
+            .client
+            .object_store
+            .get(&StoreOwner::OBJECT_NAME.into())
+            .await
+        {
             Err(object_store::Error::NotFound { .. }) => return Ok(None),
             result => result?,
         };
@@ -50,7 +113,7 @@ impl Storage {
         self.owner_mismatch.notified().await;
     }
 
-    /// Fails unless the store still has the owner that this storage was made for, if any.
+    /// Fails unless the store still has the expected owner, if any.
     ///
     /// A restore reads the store after it has replaced the owner. So it sees all that was written
     /// before a successful check, and relies on nothing that those writes made unnecessary.
@@ -66,10 +129,7 @@ impl Storage {
         compare_owners(actual, Some(expected.owner)).and(Err(StorageError::Replaced))
     }
 
-    pub(super) async fn require_owner(
-        &self,
-        expected: Option<StoreOwner>,
-    ) -> Result<(), StorageError> {
+    async fn require_owner(&self, expected: Option<StoreOwner>) -> Result<(), StorageError> {
         compare_owners(self.read_owner_object().await?, expected)
     }
 
@@ -102,7 +162,7 @@ impl Storage {
         result.map(|()| owner)
     }
 
-    pub(super) async fn require_newest_claim(&self, epoch: Epoch) -> Result<(), StorageError> {
+    async fn require_newest_claim(&self, epoch: Epoch) -> Result<(), StorageError> {
         match self.find_newest_claim().await? {
             newest if newest > epoch => {
                 self.owner_mismatch.notify_one();
@@ -120,7 +180,10 @@ impl Storage {
     ) -> Result<(), StorageError> {
         if owner.catalog.cluster_id == catalog.cluster_id
             && (Epoch(1)..catalog.epoch).contains(&owner.catalog.epoch)
-            && self.has_object(&get_claim_path(catalog.epoch)).await?
+            && self
+                .client
+                .has_object(&get_claim_path(catalog.epoch))
+                .await?
         {
             tracing::warn!("undoing the late write of the owner {}", owner.catalog);
             self.swap_owner(Some(owner), StoreOwner { catalog, ..owner })
@@ -129,7 +192,7 @@ impl Storage {
         Ok(())
     }
 
-    pub(super) async fn find_newest_claim(&self) -> Result<Epoch, StorageError> {
+    pub async fn find_newest_claim(&self) -> Result<Epoch, StorageError> {
         let epochs = self.list_names(CLAIM_PREFIX.into(), |name| name.parse().ok().map(Epoch));
         Ok(epochs.await?.into_iter().max().unwrap_or_default())
     }
@@ -138,108 +201,26 @@ impl Storage {
     async fn claim_epoch(&self, epoch: Epoch) -> Result<(), StorageError> {
         let (path, nonce) = (get_claim_path(epoch), rand::random::<u64>().to_string());
         match self
+            .client
             .put_with_reserve(&path, nonce.clone(), PutMode::Create)
             .await
         {
             Err(StorageError::ObjectStore(object_store::Error::AlreadyExists { .. })) => {
-                let is_own = self.read_object(&path).await? == nonce;
+                let is_own = self.client.read_object(&path).await? == nonce;
                 is_own.then_some(()).ok_or(StorageError::LaterClaim(epoch))
             }
             result => result,
         }
     }
 
-    async fn create_object(&self, path: &Path, contents: PutPayload) -> object_store::Result<()> {
-        let write = (self.object_store).put_opts(path, contents, PutMode::Create.into());
-        write.await.map(drop)
-    }
-
-    /// Returns whether the store refuses to create an object that exists.
-    pub async fn supports_conditional_writes(&self) -> Result<bool, StorageError> {
-        if self.object_directory.is_some() {
-            return Ok(true);
-        }
-        let nonce = rand::random();
-        self.write_probe(nonce).await?;
-        let result = self
-            .create_object(&get_probe_path(nonce), PutPayload::new())
-            .await;
-        self.delete_probe(nonce).await?;
-        match result {
-            Err(object_store::Error::AlreadyExists { .. }) => Ok(true),
-            result => Ok(result.map(|()| false)?),
-        }
-    }
-
-    pub(super) async fn write_owner(
-        &self,
-        owner: StoreOwner,
-        mode: PutMode,
-    ) -> Result<(), StorageError> {
-        self.put_with_reserve(&StoreOwner::OBJECT_NAME.into(), format!("{owner}\n"), mode)
+    async fn write_owner(&self, owner: StoreOwner, mode: PutMode) -> Result<(), StorageError> {
+        self.client
+            .put_with_reserve(&StoreOwner::OBJECT_NAME.into(), format!("{owner}\n"), mode)
             .await
-    }
-
-    /// Announces a restore, and fails if a running cluster objects. The nonce tells this
-    /// announcement from one that another attempt has made after the objection.
-    pub async fn wait_for_objections(&self) -> Result<(), StorageError> {
-        let (path, nonce) = (
-            RESTORE_REQUEST_NAME.into(),
-            rand::random::<u64>().to_string(),
-        );
-        (self.put_with_reserve(&path, nonce.clone(), PutMode::Overwrite)).await?;
-        for _ in 0..OBJECTION_POLL_COUNT {
-            tokio::time::sleep(RESTORE_POLL_INTERVAL).await;
-            match self.read_object(&path).await {
-                Ok(contents) if contents == nonce => {}
-                Ok(_) => return Err(StorageError::OtherRestore),
-                Err(error) if error.is_not_found() => return Err(StorageError::InUse),
-                Err(error) => return Err(error),
-            }
-        }
-        self.delete_restore_request().await
-    }
-
-    pub async fn is_restore_requested(&self) -> Result<bool, StorageError> {
-        self.has_object(&RESTORE_REQUEST_NAME.into()).await
-    }
-
-    pub async fn delete_restore_request(&self) -> Result<(), StorageError> {
-        self.delete_paths(vec![RESTORE_REQUEST_NAME.into()]).await
-    }
-
-    pub async fn write_probe(&self, nonce: u64) -> Result<(), StorageError> {
-        let path = get_probe_path(nonce);
-        self.object_store.put(&path, PutPayload::new()).await?;
-        Ok(())
-    }
-
-    /// Returns this store's [location](Self::compute_location) if it has the probe.
-    pub async fn locate_probe(
-        &self,
-        owner: StoreOwner,
-        nonce: u64,
-    ) -> Result<Option<(Epoch, u32)>, StorageError> {
-        let is_found = self.has_object(&get_probe_path(nonce)).await?;
-        let object = self.read_owner_object().await?;
-        let location = object.as_ref().map(|it| self.compute_owner_location(it));
-        compare_owners(object, Some(owner)).map(|()| location.filter(|_| is_found))
-    }
-
-    pub async fn delete_probe(&self, nonce: u64) -> Result<(), StorageError> {
-        self.delete_paths(vec![get_probe_path(nonce)]).await
-    }
-
-    pub async fn has_object(&self, path: &Path) -> Result<bool, StorageError> {
-        match self.object_store.head(path).await {
-            Ok(_) => Ok(true),
-            Err(object_store::Error::NotFound { .. }) => Ok(false),
-            Err(error) => Err(error.into()),
-        }
     }
 }
 
-pub(super) fn compare_owners(
+fn compare_owners(
     actual: Option<OwnerObject>,
     expected: Option<StoreOwner>,
 ) -> Result<(), StorageError> {
@@ -252,8 +233,4 @@ pub(super) fn compare_owners(
 
 fn get_claim_path(epoch: Epoch) -> Path {
     format!("{CLAIM_PREFIX}/{epoch}").into()
-}
-
-pub(super) fn get_probe_path(nonce: u64) -> Path {
-    format!("probe-{nonce:016x}").into()
 }

@@ -7,22 +7,21 @@ use object_store::{PutMode, UpdateVersion};
 use tenure_node::wait_at_failpoint;
 use tenure_protocol::{Epoch, StoreOwner};
 
-use super::Storage;
-use super::ownership::{CLAIM_PREFIX, compare_owners};
+use super::{CLAIM_PREFIX, Ownership, compare_owners};
 use crate::StorageError;
 use crate::error::find_http_status;
 
 const STAGED_SUFFIX: &str = ".owner";
 const NOT_IMPLEMENTED_STATUS: u16 = 501;
 
-impl Storage {
+impl Ownership {
     /// The caller has claimed the epoch of `owner`.
-    pub(super) async fn swap_owner(
+    pub async fn swap_owner(
         &self,
         previous: Option<StoreOwner>,
         owner: StoreOwner,
     ) -> Result<(), StorageError> {
-        match &self.object_directory {
+        match &self.client.object_directory {
             Some(root) => self.rename_staged_owner(root, previous, owner).await,
             None => self.put_owner_conditionally(previous, owner).await,
         }
@@ -37,22 +36,26 @@ impl Storage {
     ) -> Result<(), StorageError> {
         let epoch = owner.catalog.epoch;
         let (staged_path, path) = (get_staged_path(epoch), Path::from(StoreOwner::OBJECT_NAME));
-        (self.put_with_reserve(&staged_path, format!("{owner}\n"), PutMode::Overwrite)).await?;
+        (self
+            .client
+            .put_with_reserve(&staged_path, format!("{owner}\n"), PutMode::Overwrite))
+        .await?;
         let parse_epoch = |name: &str| name.strip_suffix(STAGED_SUFFIX)?.parse().ok().map(Epoch);
         let epochs = self.list_names(CLAIM_PREFIX.into(), parse_epoch).await?;
         let earlier_epochs = epochs.into_iter().filter(|it| *it < epoch);
         let earlier_paths = earlier_epochs.map(get_staged_path).collect();
-        self.delete_paths(earlier_paths).await?;
+        self.client.delete_paths(earlier_paths).await?;
         // A restore that claims its epoch after this check finds the staged file.
         self.require_newest_claim(epoch).await?;
         self.require_owner(previous).await?;
         wait_at_failpoint("restore-claimed").await;
         let rename = async {
             tokio::fs::rename(root.join(staged_path.as_ref()), root.join(path.as_ref())).await?;
-            self.sync_name(&path).await?;
-            self.sync_name(&staged_path).await
+            self.client.sync_name(&path).await?;
+            self.client.sync_name(&staged_path).await
         };
-        self.run_with_links(std::slice::from_ref(&path), rename)
+        self.client
+            .run_with_links(std::slice::from_ref(&path), rename)
             .await
     }
 

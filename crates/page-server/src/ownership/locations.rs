@@ -7,7 +7,7 @@
 use object_store::ObjectStoreExt;
 use tenure_protocol::Epoch;
 
-use super::{OwnerObject, Storage};
+use super::{OwnerObject, Ownership};
 use crate::StorageError;
 
 const RECORD_PREFIX: &str = "locations";
@@ -19,7 +19,7 @@ pub struct LocationStatus {
     pub confirmation_path: Option<String>,
 }
 
-impl Storage {
+impl Ownership {
     /// Returns the epoch and the checksum of this store's record.
     pub fn compute_location(&self) -> Option<(Epoch, u32)> {
         Some(self.compute_owner_location(self.owner.as_ref()?))
@@ -67,8 +67,11 @@ impl Storage {
     pub async fn write_location_record(&self) -> Result<(), StorageError> {
         let location = self.compute_location().ok_or(StorageError::MissingOwner)?;
         let path = format_record_path(location).into();
-        self.object_store.put(&path, Default::default()).await?;
-        self.sync_name(&path).await
+        self.client
+            .object_store
+            .put(&path, Default::default())
+            .await?;
+        self.client.sync_name(&path).await
     }
 }
 

@@ -1,6 +1,6 @@
-//! Lets a cluster take back its object store from a rehearsal that did not run on a copy.
+//! Lets a cluster take back its object store from a restore test that did not run on a copy.
 //!
-//! A rehearsal lists its epoch in the store. A later restore with the acceptors that it left out
+//! A restore test lists its epoch in the store. A later restore with the acceptors that it left out
 //! *abandons* that epoch and those after it, and goes by the records from before.
 
 use tenure_protocol::Epoch;
@@ -19,13 +19,13 @@ impl Controller {
         inventory: &mut Inventory,
     ) -> Result<(), InventoryError> {
         let extract_epochs = |response| match response {
-            PageServerResponse::RehearsalEpochs(epochs) => Some(epochs),
+            PageServerResponse::RestoreTestEpochs(epochs) => Some(epochs),
             _ => None,
         };
-        let request = PageServerRequest::ReadRehearsalEpochs(());
-        inventory.rehearsal_epochs = self.query_store(store, request, extract_epochs).await?;
+        let request = PageServerRequest::ReadRestoreTestEpochs(());
+        inventory.restore_test_epochs = self.query_store(store, request, extract_epochs).await?;
         let newest_epoch = inventory.find_newest_epoch(backup);
-        let mut epochs = inventory.rehearsal_epochs.iter().copied();
+        let mut epochs = inventory.restore_test_epochs.iter().copied();
         inventory.abandoned_epoch = epochs.find(|epoch| *epoch > newest_epoch);
         inventory.has_original_acceptor = !inventory.logs.is_empty();
         for (id, disk) in inventory.disks.clone() {
@@ -37,8 +37,8 @@ impl Controller {
         Ok(())
     }
 
-    /// Lists `epoch` if it is a rehearsal's, and otherwise supersedes the records of abandoned epochs.
-    pub async fn update_rehearsal_records(
+    /// Lists `epoch` if it is a restore test's, and otherwise supersedes the records of abandoned epochs.
+    pub async fn update_restore_test_records(
         &self,
         store: &StoreEndpoint,
         inventory: &Inventory,
@@ -46,7 +46,7 @@ impl Controller {
         epoch: Epoch,
         ignores_backup_nodes: bool,
     ) -> Result<(), InventoryError> {
-        let mut epochs = inventory.rehearsal_epochs.clone();
+        let mut epochs = inventory.restore_test_epochs.clone();
         if let Some(abandoned_epoch) = inventory.abandoned_epoch {
             self.supersede_records(store, databases, epoch).await?;
             epochs.retain(|epoch| *epoch < abandoned_epoch);
@@ -55,7 +55,7 @@ impl Controller {
         } else {
             return Ok(());
         }
-        let request = PageServerRequest::WriteRehearsalEpochs(epochs);
+        let request = PageServerRequest::WriteRestoreTestEpochs(epochs);
         self.query_store(store, request, |_| Some(())).await
     }
 

@@ -11,13 +11,13 @@ use crate::operator::*;
 use crate::start_cluster;
 use crate::support::{PortRange, TestCluster, wait_until};
 
-pub async fn start_rehearsal(live: &TestCluster, store_path: &Path) -> TestCluster {
+pub async fn start_restore_test(live: &TestCluster, store_path: &Path) -> TestCluster {
     let (store, backup) = (store_path.to_str().unwrap(), get_backup_path(live));
     start_cluster(&["--object-store", store, "--restore", &backup]).await
 }
 
 #[tokio::test]
-async fn rehearsal_runs_on_a_copy_of_the_store_and_is_refused_on_the_original() {
+async fn restore_test_runs_on_a_copy_of_the_store_and_is_refused_on_the_original() {
     let live = start_cluster(&[]).await;
     let mut ledger = Ledger::create(&live, "ledger").await;
     ledger.stop(&live).await;
@@ -36,10 +36,10 @@ async fn rehearsal_runs_on_a_copy_of_the_store_and_is_refused_on_the_original() 
     command.extend(["--restore", &backup]);
     expect_failure(&live, &command, "a running cluster uses this object store").await;
 
-    let rehearsal = start_rehearsal(&live, &copy_path).await;
-    copied_ledger.assert_complete(&rehearsal).await;
-    copied_ledger.stop(&rehearsal).await;
-    let response = rehearsal.delete("/v1/databases/ledger").await;
+    let test_cluster = start_restore_test(&live, &copy_path).await;
+    copied_ledger.assert_complete(&test_cluster).await;
+    copied_ledger.stop(&test_cluster).await;
+    let response = test_cluster.delete("/v1/databases/ledger").await;
     response.expect_status(204);
 
     ledger.insert_rows(&session, 1).await;
@@ -85,20 +85,20 @@ async fn deleted_branch_is_readable_from_a_copy_during_the_grace_period() {
     let mut paths = tombstones.map(|entry| entry.unwrap().path());
     let tombstone = paths.find(|path| fs::read_to_string(path).unwrap() == "branch\n");
     fs::remove_file(tombstone.unwrap()).unwrap();
-    let rehearsal = start_rehearsal(&live, &copy_path).await;
-    ledger.assert_complete(&rehearsal).await;
+    let test_cluster = start_restore_test(&live, &copy_path).await;
+    ledger.assert_complete(&test_cluster).await;
 }
 
 /// A cluster that is down cannot object. Its log and the store then have two histories.
 #[tokio::test]
-async fn restore_does_not_append_a_log_to_what_a_rehearsal_wrote_to_the_original_store() {
+async fn restore_does_not_append_a_log_to_what_a_restore_test_wrote_to_the_original_store() {
     let live = start_cluster(&[]).await;
     let mut ledger = Ledger::create(&live, "ledger").await;
     let mut only_read = Ledger::create(&live, "only_read").await;
     ledger.stop(&live).await;
     only_read.stop(&live).await;
     create_backup(&live).await;
-    let mut rehearsed_ledger = ledger.clone();
+    let mut diverged_ledger = ledger.clone();
     for ledger in [&mut ledger, &mut only_read] {
         ledger.insert_rows(&ledger.connect(&live).await, 5).await;
     }
@@ -106,12 +106,12 @@ async fn restore_does_not_append_a_log_to_what_a_rehearsal_wrote_to_the_original
         live.kill_node(&node.id).await;
     }
 
-    let mut rehearsal = start_rehearsal(&live, &get_store_path(&live)).await;
-    rehearsed_ledger.assert_complete(&rehearsal).await;
-    rehearsed_ledger.stop(&rehearsal).await;
-    drop(only_read.connect(&rehearsal).await);
-    only_read.stop(&rehearsal).await;
-    rehearsal.stop(rustix::process::Signal::TERM).await;
+    let mut test_cluster = start_restore_test(&live, &get_store_path(&live)).await;
+    diverged_ledger.assert_complete(&test_cluster).await;
+    diverged_ledger.stop(&test_cluster).await;
+    drop(only_read.connect(&test_cluster).await);
+    only_read.stop(&test_cluster).await;
+    test_cluster.stop(rustix::process::Signal::TERM).await;
 
     (live.manifest.nodes.iter()).for_each(|node| live.start_node(&node.id));
     wipe_nodes(&live, "controller").await;
@@ -122,7 +122,7 @@ async fn restore_does_not_append_a_log_to_what_a_rehearsal_wrote_to_the_original
 }
 
 #[tokio::test]
-async fn rehearsal_is_refused_on_the_store_of_a_cluster_without_a_leader() {
+async fn restore_test_is_refused_on_the_store_of_a_cluster_without_a_leader() {
     let live = start_cluster(&[]).await;
     create_backup(&live).await;
     for id in ["controller-1", "controller-2"] {
@@ -153,16 +153,16 @@ async fn rehearsal_is_refused_on_the_store_of_a_cluster_without_a_leader() {
 }
 
 #[tokio::test]
-async fn restore_names_the_stopped_databases_that_a_rehearsal_changed_or_deleted() {
-    assert_rehearsed_databases_are_kept(false).await;
+async fn restore_names_the_stopped_databases_that_a_restore_test_changed_or_deleted() {
+    assert_diverged_databases_are_kept(false).await;
 }
 
 #[tokio::test]
 async fn skipped_database_with_a_corrupt_deletion_record_keeps_its_objects() {
-    assert_rehearsed_databases_are_kept(true).await;
+    assert_diverged_databases_are_kept(true).await;
 }
 
-async fn assert_rehearsed_databases_are_kept(is_record_corrupt: bool) {
+async fn assert_diverged_databases_are_kept(is_record_corrupt: bool) {
     let live = start_cluster(&["--deletion-grace-seconds", "0"]).await;
     let mut changed = Ledger::create(&live, "changed").await;
     changed.stop(&live).await;
@@ -171,11 +171,11 @@ async fn assert_rehearsed_databases_are_kept(is_record_corrupt: bool) {
     create_backup(&live).await;
     kill_all_nodes(&live).await;
 
-    let mut rehearsal = start_rehearsal(&live, &get_store_path(&live)).await;
-    changed.assert_complete(&rehearsal).await;
-    changed.stop(&rehearsal).await;
-    expect_success(&rehearsal, &["db", "delete", "deleted", "--yes"]).await;
-    rehearsal.stop(rustix::process::Signal::TERM).await;
+    let mut test_cluster = start_restore_test(&live, &get_store_path(&live)).await;
+    changed.assert_complete(&test_cluster).await;
+    changed.stop(&test_cluster).await;
+    expect_success(&test_cluster, &["db", "delete", "deleted", "--yes"]).await;
+    test_cluster.stop(rustix::process::Signal::TERM).await;
     if is_record_corrupt {
         let path = get_store_path(&live)
             .join("access")

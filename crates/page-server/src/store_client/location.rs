@@ -13,7 +13,7 @@ use object_store::prefix::PrefixStore;
 use tenure_protocol::StoreOwner;
 
 use super::durability::sync_path;
-use super::inventory::parse_id;
+use super::parse_id;
 use crate::Error;
 
 /// Opens a directory, which is created if missing, or an `s3://bucket/prefix` URL, whose endpoint

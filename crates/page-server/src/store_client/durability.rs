@@ -11,28 +11,29 @@ use std::path::{Path, PathBuf};
 use object_store::path::Path as ObjectPath;
 use tokio::task::spawn_blocking;
 
-use super::Storage;
-use super::directory::ignore_not_found;
+use super::StoreClient;
+use super::files::ignore_not_found;
 use crate::StorageError;
 
-impl Storage {
+/// Every path that this module has synced, in any test.
+#[cfg(test)]
+pub static SYNCED_PATHS: parking_lot::Mutex<Vec<PathBuf>> = parking_lot::Mutex::new(Vec::new());
+
+impl StoreClient {
     /// Makes the name of the existing object `path` durable. Its contents are synced before it gets one.
-    pub(super) async fn sync_name(&self, path: &ObjectPath) -> Result<(), StorageError> {
+    pub async fn sync_name(&self, path: &ObjectPath) -> Result<(), StorageError> {
         let ancestors = Path::new(path.as_ref()).ancestors().skip(1);
         self.sync_directories(ancestors.collect()).await
     }
 
-    pub(super) async fn sync_deletions(&self, paths: &[ObjectPath]) -> Result<(), StorageError> {
+    pub async fn sync_deletions(&self, paths: &[ObjectPath]) -> Result<(), StorageError> {
         let parents = (paths.iter()).filter_map(|path| Path::new(path.as_ref()).parent());
         let parents = parents.collect();
         self.sync_directories(parents).await
     }
 
     /// Deletes `paths` so that a power loss cannot return one with other contents.
-    pub(super) async fn delete_atomically(
-        &self,
-        paths: Vec<ObjectPath>,
-    ) -> Result<(), StorageError> {
+    pub async fn delete_atomically(&self, paths: Vec<ObjectPath>) -> Result<(), StorageError> {
         (self.run_with_links(&paths, self.delete_paths(paths.clone()))).await
     }
 
@@ -40,7 +41,7 @@ impl Storage {
     ///
     /// A file system may free a file's blocks before its unlink is durable. A second link, named like
     /// a staged file, keeps them until then.
-    pub(super) async fn run_with_links(
+    pub async fn run_with_links(
         &self,
         paths: &[ObjectPath],
         unlink: impl Future<Output = Result<(), StorageError>>,
@@ -87,7 +88,7 @@ impl Storage {
 /// A `path` that another process has removed needs no sync.
 pub(super) fn sync_path(path: &Path) -> io::Result<()> {
     #[cfg(test)]
-    super::tests::SYNCED_PATHS.lock().push(path.to_owned());
+    SYNCED_PATHS.lock().push(path.to_owned());
     ignore_not_found(File::open(path))?.map_or(Ok(()), |file| file.sync_all())
 }
 

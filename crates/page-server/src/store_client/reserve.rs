@@ -10,14 +10,13 @@
 use std::fs::File;
 use std::io::{self, ErrorKind};
 use std::os::unix::fs::FileExt;
-use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
 use object_store::path::Path;
 use object_store::{ObjectStoreExt, PutMode};
 use rand::Rng;
 
-use super::Storage;
+use super::StoreClient;
 use crate::StorageError;
 use crate::error::find_http_status;
 
@@ -28,17 +27,17 @@ const WRITE_OVERHEAD: u64 = 128 << 10;
 /// S3 has no status for an exceeded quota, and servers differ.
 const QUOTA_STATUSES: [u16; 4] = [400, 403, 413, 507];
 
-impl Storage {
-    /// Returns a storage whose writes may take space from the reserve.
-    pub fn with_reserve(&self) -> Arc<Self> {
-        Arc::new(Self {
+impl StoreClient {
+    /// Returns a client whose writes may take space from the reserve.
+    pub fn with_reserve(&self) -> Self {
+        Self {
             can_use_reserve: true,
             ..self.clone()
-        })
+        }
     }
 
     /// Writes an object of a restore, without which nothing can free a full store.
-    pub(super) async fn put_with_reserve(
+    pub async fn put_with_reserve(
         &self,
         path: &Path,
         contents: String,
@@ -53,7 +52,7 @@ impl Storage {
     }
 
     /// Runs `put`, which writes `size` bytes.
-    pub(super) async fn run_with_reserve<F: Future<Output = Result<(), StorageError>>>(
+    pub async fn run_with_reserve<F: Future<Output = Result<(), StorageError>>>(
         &self,
         size: usize,
         put: impl Fn() -> F,
@@ -80,8 +79,7 @@ impl Storage {
         if self.can_use_reserve {
             match put().await {
                 Err(StorageError::ObjectStore(error)) if may_exceed_quota(&error) => {
-                    self.delete_paths(vec![FILE_NAME.into()]).await?;
-                    self.is_reserve_released.store(true, Ordering::Relaxed);
+                    self.release_bucket_reserve().await?
                 }
                 result => return result,
             }
@@ -89,6 +87,12 @@ impl Storage {
             self.ensure_bucket_reserve().await?;
         }
         put().await
+    }
+
+    pub async fn release_bucket_reserve(&self) -> Result<(), StorageError> {
+        self.delete_paths(vec![FILE_NAME.into()]).await?;
+        self.is_reserve_released.store(true, Ordering::Relaxed);
+        Ok(())
     }
 
     /// Does nothing for a directory, where each write checks the reserve.
@@ -103,7 +107,7 @@ impl Storage {
         Ok(())
     }
 
-    pub(super) async fn is_reserve_in_use(&self) -> bool {
+    pub async fn is_reserve_in_use(&self) -> bool {
         let Some(root) = &self.object_directory else {
             return self.is_reserve_released.load(Ordering::Relaxed);
         };

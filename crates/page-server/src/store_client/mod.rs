@@ -1,0 +1,151 @@
+//! Reads, writes, lists and deletes objects by path, durably and alike on S3 and in a directory.
+//!
+//! It knows neither databases nor the store's [owner](crate::ownership).
+
+mod durability;
+mod files;
+mod location;
+mod reserve;
+
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
+
+use bytes::Bytes;
+use futures::{StreamExt, TryStreamExt};
+use object_store::path::Path;
+use object_store::{ObjectStore, ObjectStoreExt, PutMode};
+use parking_lot::Mutex;
+use tenure_protocol::DatabaseId;
+use tenure_protocol::messages::page_server::StoreUsage;
+
+use crate::StorageError;
+#[cfg(test)]
+pub use durability::SYNCED_PATHS;
+pub use files::delete_staged_files;
+use files::{SYNC_CHUNK_SIZE, list_file_names, write_large_file};
+pub use location::{is_object_store_used, open_object_store};
+
+/// The most names that one request to S3 lists.
+const NAMES_PER_LISTING: usize = 1000;
+/// The `f_type` values of `statfs` for the file systems that several machines can mount.
+const NETWORK_FILE_SYSTEM_TYPES: [u32; 8] = [
+    0x0000_6969, // NFS
+    0xff53_4d42, // CIFS
+    0xfe53_4d42, // SMB2
+    0x00c3_6400, // CephFS
+    0x6573_5546, // FUSE, which includes sshfs, GlusterFS and virtiofs
+    0x0102_1997, // 9P
+    0x0116_1970, // GFS2
+    0x7461_636f, // OCFS2
+];
+
+/// Clones share their state.
+#[derive(Clone, Debug)]
+pub struct StoreClient {
+    pub object_store: Arc<dyn ObjectStore>,
+    pub object_directory: Option<PathBuf>,
+    pub usage: Arc<Mutex<StoreUsage>>,
+    can_use_reserve: bool,
+    /// Whether this process has deleted the reserve of a bucket.
+    is_reserve_released: Arc<AtomicBool>,
+}
+
+impl StoreClient {
+    pub fn new(object_store: Arc<dyn ObjectStore>, object_directory: Option<PathBuf>) -> Self {
+        Self {
+            object_store,
+            object_directory,
+            usage: Arc::default(),
+            can_use_reserve: false,
+            is_reserve_released: Arc::default(),
+        }
+    }
+
+    pub async fn read_object(&self, path: &Path) -> Result<Bytes, StorageError> {
+        self.usage.lock().read_count += 1;
+        Ok(self.object_store.get(path).await?.bytes().await?)
+    }
+
+    pub async fn put_object(
+        &self,
+        path: &Path,
+        contents: Bytes,
+        mode: PutMode,
+    ) -> Result<(), StorageError> {
+        match (&self.object_directory, mode) {
+            (Some(root), PutMode::Overwrite) if contents.len() > SYNC_CHUNK_SIZE => {
+                write_large_file(root.clone(), path.to_string(), contents).await
+            }
+            (_, mode) => {
+                let put = self
+                    .object_store
+                    .put_opts(path, contents.into(), mode.into());
+                Ok(put.await.map(drop)?)
+            }
+        }
+    }
+
+    pub async fn delete_paths(&self, paths: Vec<Path>) -> Result<(), StorageError> {
+        self.usage.lock().deleted_object_count += paths.len() as u64;
+        let mut results = self
+            .object_store
+            .delete_stream(futures::stream::iter(paths.clone()).map(Ok).boxed());
+        while let Some(result) = results.next().await {
+            match result {
+                Ok(_) | Err(object_store::Error::NotFound { .. }) => {}
+                Err(error) => return Err(error.into()),
+            }
+        }
+        self.sync_deletions(&paths).await
+    }
+
+    pub async fn list_names<T>(
+        &self,
+        prefix: String,
+        parse: impl Fn(&str) -> Option<T>,
+    ) -> Result<Vec<T>, StorageError> {
+        self.usage.lock().list_count += 1;
+        let count_further_requests = |name_count: usize| {
+            self.usage.lock().list_count += (name_count / NAMES_PER_LISTING) as u64
+        };
+        if let Some(root) = &self.object_directory {
+            let names = list_file_names(root.join(prefix)).await?;
+            count_further_requests(names.len());
+            return Ok(names.iter().filter_map(|name| parse(name)).collect());
+        }
+        let objects: Vec<_> = self
+            .object_store
+            .list(Some(&prefix.into()))
+            .try_collect()
+            .await?;
+        count_further_requests(objects.len());
+        Ok(objects
+            .iter()
+            .filter_map(|object| parse(object.location.filename()?))
+            .collect())
+    }
+
+    pub async fn has_object(&self, path: &Path) -> Result<bool, StorageError> {
+        match self.object_store.head(path).await {
+            Ok(_) => Ok(true),
+            Err(object_store::Error::NotFound { .. }) => Ok(false),
+            Err(error) => Err(error.into()),
+        }
+    }
+
+    /// Returns whether the store is on S3 or on a network file system. If `statfs` fails, it may be.
+    pub async fn is_remote(&self) -> bool {
+        let Some(directory) = self.object_directory.clone() else {
+            return true;
+        };
+        match tokio::task::spawn_blocking(move || rustix::fs::statfs(directory)).await {
+            Ok(Ok(status)) => NETWORK_FILE_SYSTEM_TYPES.contains(&(status.f_type as u32)),
+            _ => true,
+        }
+    }
+}
+
+pub fn parse_id(name: &str) -> Option<DatabaseId> {
+    name.parse().ok().map(DatabaseId)
+}
