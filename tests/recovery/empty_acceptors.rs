@@ -6,7 +6,7 @@ use tenure_protocol::messages::acceptor_control::{AcceptorRequest, AcceptorRespo
 
 use crate::disasters::*;
 use crate::ledger::Ledger;
-use crate::operator::call_acceptor;
+use crate::operator::{call_acceptor, wait_for_node_list};
 use crate::start_cluster;
 use crate::support::{TestCluster, get_sqlstate, wait_until};
 
@@ -77,6 +77,7 @@ async fn logs_without_records_are_no_second_history_in_a_restore() {
         cluster.kill_node(id).await;
     }
     wipe_nodes(&cluster, "acceptor").await;
+    wait_for_node_list(&cluster, "acceptor-1: waiting").await;
     wait_until("the writer has announced its terms", async || {
         let response =
             call_acceptor(&cluster, "acceptor-1", AcceptorRequest::GetLogExtent(id)).await;
