@@ -3,7 +3,6 @@
 use bytes::Bytes;
 use tenure_protocol::SqlState;
 use tenure_protocol::statement::{Execution, Format, RowLimit, Step, TypeOid};
-use tenure_protocol::version::ClusterVersion;
 use tenure_sql::{
     CommandTag, EngineStatement, SYNTAX_CHECK_DIRECTIVE, Statement, bind_arguments,
     classify_statement, is_grammar_error, split_statements,
@@ -89,12 +88,9 @@ impl Session {
                 Ok(Statement::Prepare { sql, .. } | Statement::Declare { sql, .. }) => sql,
                 _ => continue,
             };
-            // An older writer would also resolve the statement's names.
-            if self.handle.get_cluster_version() >= ClusterVersion(4) {
-                let step =
-                    Step::describe(format!("{SYNTAX_CHECK_DIRECTIVE}{sql}").into(), Vec::new());
-                self.push_step(step, StepOutput::Discard);
-            }
+
+            let step = Step::describe(format!("{SYNTAX_CHECK_DIRECTIVE}{sql}").into(), Vec::new());
+            self.push_step(step, StepOutput::Discard);
             if self.batch.is_full() {
                 self.run_batch().await?;
             }

@@ -197,7 +197,9 @@ impl Catalog {
                 self.lookup_count += 1;
                 (self.route.clone().map(ControllerResponse::Route)).ok_or(unavailable)
             }
-            ControllerRequest::GetCatalogId => Err(unavailable),
+            ControllerRequest::GetCatalogId | ControllerRequest::CheckIncarnation(_) => {
+                Err(unavailable)
+            }
             request => panic!("a gateway sent {request:?}"),
         }
     }

@@ -43,7 +43,7 @@ async fn multi_statement_query_is_atomic() {
         ("UPDATE a; SELEKT", "C(UPDATE 1) E(42601) Z(I)", "Begin Execute | Rollback"),
         ("UPDATE fail; SELEKT", "E(23505) Z(I)", "Begin Execute"),
         ("UPDATE a; BEGIN; UPDATE b", "C(UPDATE 1) C(BEGIN) C(UPDATE 1) Z(T)", "Begin Execute Execute"),
-        ("COMMIT; UPDATE c", "C(COMMIT) C(UPDATE 1) Z(I)", "Commit Execute"),
+        ("COMMIT; UPDATE c", "C(COMMIT) C(UPDATE 1) Z(I)", "Describe Commit Execute"),
         ("PRAGMA foreign_keys = off; UPDATE a", "C(PRAGMA) C(UPDATE 1) Z(I)", "Execute Execute"),
         ("PRAGMA user_version = 2; UPDATE a", "C(PRAGMA) C(UPDATE 1) Z(I)", "Begin Execute Execute Commit"),
     ])
@@ -134,7 +134,9 @@ async fn requests_carry_timeouts_and_read_only_mode() {
         .run_query("SET default_transaction_read_only = on")
         .await;
     client.run_query("UPDATE c").await;
-    let requests = cluster.writer.lock_state().requests.clone();
+    let mut requests = cluster.writer.lock_state().requests.clone();
+    let syntax_check = requests.remove(0);
+    assert!(matches!(syntax_check.steps[..], [Step::Describe { .. }]));
     let create_timeouts = |statement_ms| Timeouts {
         statement_ms,
         lock_ms: 0,
@@ -156,7 +158,12 @@ async fn read_only_mode_is_never_ignored() {
     ] {
         cluster.writer.take_steps();
         client.run_query(sql).await;
-        let first_step = cluster.writer.lock_state().requests[0].steps[0].clone();
+        let requests = cluster.writer.lock_state().requests.clone();
+        let mut steps = requests.into_iter().flat_map(|request| request.steps);
+        // A statement after a commit gets a syntax check first.
+        let first_step = steps
+            .find(|step| !matches!(step, Step::Describe { .. }))
+            .unwrap();
         assert_eq!(first_step, Step::Begin(TransactionMode::ReadOnly), "{sql}");
     }
     let transcript = client
