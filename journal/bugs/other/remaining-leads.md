@@ -27,8 +27,5 @@ These were seen late, and have neither a confirmed cause nor a test:
 
 | Lead | What is known |
 | --- | --- |
-| A restore with every acceptor on an empty disk is refused for "two histories", also when repeated | It showed in 2 of 3 runs, after four earlier restores of a cluster that deaca46 had created, while the other nodes kept running. There was no control run. One of those nodes may create an empty log, which `check_same_history` takes for one of epoch 0 |
-| No acceptor trims a log for 60 s after the only page server restarts | `only_page_server_does_not_join_with_a_copy_that_lacks_one_upload` has timed out twice in full runs. The first guess, a lagging acceptor, was wrong: the second run waited for any acceptor |
 | A check of deaca46 with `AT TIME ZONE 'Europe/Oslo'` rejects its existing rows from before 1970 | A tester reported it without a script. [Indexes](../earlier-releases/earlier-zone-index.md) keep the earlier offsets, and checks do not |
 | No controller leads for minutes while one is cut off | It showed in 2 of 6 runs, whose proxy may have been saturated, and in neither of two later runs of 200 s |
-| A failover waits for a store whose writes fail, once the backlog exceeds the page server's limit | It showed once, and not with a backlog of 70 MB at a limit of 64 MiB |

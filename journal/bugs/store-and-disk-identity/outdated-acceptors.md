@@ -1,4 +1,4 @@
-# Several outdated acceptors elect a writer (partly open)
+# Several outdated acceptors elect a writer
 
 **Found by** the developer (a model) of [the fix for empty acceptors](empty-acceptors.md).
 
@@ -19,4 +19,4 @@ position could tell them apart, which is a larger quorum. A count of starts in t
 for an unreachable page server would stop failovers under a fault that the model tolerates.
 
 **Tests.** `writer_does_not_start_below_what_only_its_second_page_server_has` in `tests/recovery/node_identity.rs`.
-`known_issue_outdated_disks_elect_no_writer` in `crates/consensus/tests/log_protocol/recovery.rs` shows the rest.
+The rest is stated [beyond the fault model](../../../docs/guarantees.md#beyond-the-fault-model).

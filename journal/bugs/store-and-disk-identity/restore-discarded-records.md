@@ -21,12 +21,12 @@ before that point. It truncates only after its checks, since a restore onto the 
 
 **Cost and limits:** One call for each log that overlaps its index. One PUT and a call to each acceptor for such an election.
 
-**Still open:** The other acceptors can be lost before that record, and a new leader repeats only the records of awake databases that lost a writer. The
+**Without evidence:** If the new term has committed a transaction, [a page server shows it](ingested-commits.md). Otherwise the other acceptors can be lost before that record, and a new leader repeats only the records of awake databases that lost a writer. The
 survivor and the store then look as they would had the tail been committed, so it takes effect. Closing that needs a
 PUT before each failover serves, which would stop failovers while the store is down.
 
 **Failed attempt:** The restore truncated a sole survivor's log at its own commit LSN. That dropped the discarded records in
-`known_issue_restore_ignores_the_discarded_records_of_an_unrecorded_election`. But an acceptor learns of a commit only with a later message, and journals that only with a later entry, so
+a test without that record. But an acceptor learns of a commit only with a later message, and journals that only with a later entry, so
 `replaced_disk_is_restorable_once_its_replacement_is_lost` lost the last of its ten acknowledged rows. That needs no failover at all, so it was undone.
 
 **Tests:** `restore_ignores_the_discarded_records_of_the_only_surviving_acceptor` and

@@ -19,8 +19,7 @@ the others write to the snapshot. A watermark adds a Raft commit to each trim.
 Between a restore or `cluster upgrade` and the first upload of a new generation, a start checks every database. With 2,000 stopped
 databases in a directory, such a start took 2,037 listings and 1.7 s, and one after an upload 38 listings and 0.3 s (one run each, of a debug build).
 
-**Open.** Only its acceptors know an awake database's trims, and waiting for them [kept every page server out](one-log-keeps-page-servers-out.md)
-(`known_issue_rollback_is_refused_without_the_acceptors_of_its_missing_commit`). Cluster version 3 has neither the field nor the request.
+**Remainder.** Only its acceptors knew an awake database's trims, which [a later fix](rollback-without-acceptors.md) covers.
 
 **Tests.** `rollback_under_stopped_page_servers_is_refused_despite_the_last_seals` and
 `restart_reads_no_index_of_a_database_that_stopped_before_the_last_uploads` in `tests/recovery/outdated_stores.rs`.

@@ -25,3 +25,7 @@ the other databases' uploads stay where they are by then. Moving only that datab
 
 **Failed attempt.** A first probe of 12 KiB instead of an empty one detected the hanging writes. But in a run under load a healthy page server
 then reported the store as cut, and the faulty one stayed the uploader. The larger probe is the suspected cause, so it was undone.
+
+**Second attempt.** That probe had the empty one's limit of 3 s, so a stall of a busy server counted as a fault. The probe of 12 KiB now follows
+the empty one, and is a fault only after 7 s: 10 s after the write that caused it began. A path on which only still larger writes hang cannot be
+told from a slow one. Test: `page_server_whose_nonempty_writes_hang_stops_being_the_uploader`.

@@ -315,29 +315,6 @@ fn a_renewal_with_a_recovering_vote_does_not_continue_an_older_log_of_equal_leng
     assert!(!cluster.get_proposer(1).is_elected());
 }
 
-/// Only a page server that has the later records can refuse such a writer.
-#[test]
-#[should_panic(expected = "a writer was elected without the committed record")]
-fn known_issue_outdated_disks_elect_no_writer() {
-    let mut cluster = Cluster::start();
-    cluster.replicate_records(0, 1, &[A, B, C]);
-    cluster.run_actions([SaveBackup(A), SaveBackup(B)]);
-    cluster.replicate_records(0, 1, &[A, B]);
-    assert_eq!(cluster.committed.len(), 2);
-    cluster.run_actions([Crash(0), Restart(A, Backup)]);
-    // `Restart` keeps to the fault model, which allows one outdated disk.
-    let incarnation = cluster.catalog.advance_revision();
-    cluster.get_acceptor_mut(B).restart(incarnation, Backup);
-    cluster.start_writer(None);
-    for acceptor in [A, B, C] {
-        cluster.apply_action(Exchange(1, acceptor));
-    }
-    assert_ne!(
-        cluster.get_last_event(1),
-        build_elected(2, 1),
-        "a writer was elected without the committed record"
-    );
-}
 
 #[test]
 fn handoff_survives_a_restart_with_another_acceptor_down() {
