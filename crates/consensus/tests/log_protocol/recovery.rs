@@ -315,7 +315,6 @@ fn a_renewal_with_a_recovering_vote_does_not_continue_an_older_log_of_equal_leng
     assert!(!cluster.get_proposer(1).is_elected());
 }
 
-
 #[test]
 fn handoff_survives_a_restart_with_another_acceptor_down() {
     let mut cluster = Cluster::start();

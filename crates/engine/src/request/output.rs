@@ -5,6 +5,7 @@ use std::hash::Hasher;
 use bytes::Bytes;
 use siphasher::sip::SipHasher13;
 use tenure_protocol::statement::Output;
+use tenure_protocol::version::{ClusterVersion, with_message_version};
 
 use crate::trace::DigestKey;
 
@@ -109,6 +110,10 @@ fn hash_output(hasher: &mut SipHasher13, output: &Output) {
             hasher.write_u8(b'C');
             hasher.write(&row_count.to_le_bytes());
         }
-        output => hasher.write(&postcard::to_vec(output).expect("an output has an encoding")),
+        output => {
+            // The digest omits the fields of later versions.
+            let bytes = with_message_version(ClusterVersion(4), || postcard::to_vec(output));
+            hasher.write(&bytes.expect("an output has an encoding"));
+        }
     }
 }
