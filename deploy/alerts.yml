@@ -19,6 +19,11 @@ groups:
         for: 1m
         annotations:
           summary: Links between nodes are cut or slow. `tenure node list` names them.
+      - alert: TenureDatabasesDependOnOneZone
+        expr: tenure_controller_databases_at_zone_risk > 0 and on (instance) tenure_controller_leader == 1
+        for: 5m
+        annotations:
+          summary: "The loss of one zone would harm {{ $value }} databases. `tenure node list` says why."
       - alert: TenureNodeNotReady
         expr: tenure_node_ready == 0 or up{job="tenure"} == 0
         for: 5m

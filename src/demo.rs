@@ -41,7 +41,7 @@ pub async fn run_demo(options: Options) -> anyhow::Result<()> {
     let directory = tempfile::TempDir::with_prefix("tenure-demo-")?;
     println!("Starting a cluster in {}", directory.path().display());
     let mut cluster = Command::new(std::env::current_exe()?)
-        .args(["up", "--no-restart", "--gateways", "2", "--base-port"])
+        .args(["up", "--no-restart", "--zones", "3", "--base-port"])
         .args([&options.base_port.to_string(), "--data-dir"])
         .arg(directory.path())
         .env(SUPERVISOR_PID_VARIABLE, std::process::id().to_string())

@@ -256,3 +256,28 @@ async fn restore_takes_neither_a_size_nor_a_drain_from_the_backup() {
     assert_eq!(*size, snapshot["page_count"].as_u64().unwrap() * 4096);
     cluster.wait_for_node_state("page-server-2", "up").await;
 }
+
+#[tokio::test]
+async fn restore_without_one_zone_keeps_a_member_of_each_log_there() {
+    let cluster = start_cluster(&["--zones", "3", "--acceptors", "5"]).await;
+    let mut stopped = Ledger::create(&cluster, "stopped").await;
+    stopped.stop(&cluster).await;
+    let mut running = Ledger::create(&cluster, "running").await;
+    create_backup(&cluster).await;
+    cluster.kill_node("acceptor-3").await;
+    cluster.wipe_node("acceptor-3");
+    running.assert_complete(&cluster).await;
+    wipe_nodes(&cluster, "controller").await;
+
+    restore_backup(&cluster, "acceptor-1,acceptor-2,acceptor-4,acceptor-5").await;
+    stopped.assert_complete(&cluster).await;
+    for name in ["stopped", "running"] {
+        let database = cluster.get_database(name).await;
+        assert!(
+            database["acceptors"].to_string().contains("acceptor-3"),
+            "{database}"
+        );
+    }
+    cluster.start_node("acceptor-3");
+    running.assert_complete(&cluster).await;
+}

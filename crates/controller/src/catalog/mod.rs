@@ -27,6 +27,7 @@ mod storage;
 pub mod stored;
 mod usage;
 mod versions;
+mod zone_returns;
 
 use std::collections::BTreeMap;
 use std::ops::Bound;
@@ -113,10 +114,12 @@ impl Catalog {
         }
         let chooser = self.get_node_chooser(placement);
         match command {
-            Command::Register(registration) => self.register_node(registration),
+            Command::Register(registration) => {
+                self.track_zone_returns(|catalog| catalog.register_node(registration))
+            }
             Command::RemoveNode(node) => self.remove_node(&node),
             Command::SetHealth(changes) => {
-                self.nodes.set_health(changes);
+                self.track_zone_returns(|catalog| catalog.nodes.set_health(changes));
                 Ok(Effect::Done)
             }
             Command::SetLinkFaults(changes) => {

@@ -35,7 +35,7 @@ use parking_lot::Mutex;
 use rustc_hash::{FxHashMap, FxHashSet};
 use tenure_node::{Node, get_unix_time_us};
 use tenure_protocol::messages::page_server::StoreWrite;
-use tenure_protocol::{ClusterVersion, DatabaseId, NodeId, Revision};
+use tenure_protocol::{DatabaseId, NodeId, Revision};
 use tokio::sync::Notify;
 use tokio::task::JoinSet;
 use tokio::time::Instant;
@@ -239,10 +239,10 @@ impl Controller {
         command: Command,
     ) -> Result<(Revision, Effect), RequestError> {
         self.admit_call()?;
-        let version = self.choose_proposal_version(&command)?;
+        self.check_proposal_version(&command)?;
         let controller = Arc::clone(self);
         let task = tokio::spawn(async move {
-            let result = controller.commit_with_placement(&command, version).await;
+            let result = controller.commit_with_placement(&command).await;
             match &result {
                 Ok((revision, outcome)) => {
                     tracing::debug!(%revision, ?command, ?outcome, "applied");
@@ -266,14 +266,13 @@ impl Controller {
     async fn commit_with_placement(
         &self,
         command: &Command,
-        min_version: ClusterVersion,
     ) -> Result<(Revision, Outcome), ReplicaError> {
         let mut attempt_count = 0;
         loop {
             attempt_count += 1;
             let (version, reservation) = self.read_catalog(|catalog| {
                 (
-                    catalog.get_version().max(min_version),
+                    catalog.get_format_version(),
                     self.placer.reserve_nodes(catalog, command),
                 )
             });

@@ -6,8 +6,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tenure_node::{get_build, wait_at_failpoint};
+use tenure_protocol::UnsupportedVersion;
 use tenure_protocol::messages::controller::{Refusal, Registration};
-use tenure_protocol::{ClusterVersion, UnsupportedVersion};
 
 use super::{Controller, PROPOSAL_RETRY_DELAY};
 use crate::catalog::{Catalog, Command};
@@ -35,19 +35,15 @@ pub(super) async fn upgrade_outdated_catalog(controller: Arc<Controller>) -> Inf
 }
 
 impl Controller {
-    /// Returns the version to encode `command` in, or fails if the catalog's version does not permit it.
-    pub(super) fn choose_proposal_version(
-        &self,
-        command: &Command,
-    ) -> Result<ClusterVersion, RequestError> {
+    /// Fails if the catalog's version does not permit `command`.
+    pub(super) fn check_proposal_version(&self, command: &Command) -> Result<(), RequestError> {
         self.read_catalog(|catalog| {
             if catalog.is_outdated()
                 && !matches!(command, Command::SetBuild { .. } | Command::RaiseVersion(_))
             {
                 return Err(RequestError::Timeout("the upgrade of the catalog"));
             }
-            catalog.check_command_version(command)?;
-            Ok(catalog.get_format_version())
+            Ok(catalog.check_command_version(command)?)
         })
     }
 

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use tenure_controller::catalog::Health;
+use tenure_controller::catalog::{Command, Health};
 use tenure_controller::planner::{FailureDetector, ProbeResult, ProbeTarget};
 use tenure_node::links::RoundTrip;
 use tenure_protocol::Revision;
@@ -207,4 +207,35 @@ fn new_leader_keeps_a_recorded_verdict_until_the_node_answers() {
     leader.script.set_health("acceptor-1", Health::Expired);
     leader.run_rounds(20, true, &["acceptor-1"]);
     assert_eq!(leader.get_health("acceptor-1"), Health::Expired);
+}
+
+#[test]
+fn acceptors_of_a_returning_zone_expire_only_after_another_timeout() {
+    const ZONE: [&str; 2] = ["acceptor-1", "acceptor-2"];
+    let register_in_zone = |script: &mut Script, name| {
+        let mut registration = build_registration(name, script.catalog.get_revision().0);
+        registration.failure_domain = Some("a".to_owned());
+        script
+            .apply_command(Command::Register(registration))
+            .unwrap();
+    };
+    for has_restarted in [false, true] {
+        let mut leader = Leader::new(Script::create_stopped());
+        for name in ZONE {
+            register_in_zone(&mut leader.script, name);
+        }
+        leader.run_rounds(200, true, &ZONE);
+        assert_eq!(ZONE.map(|it| leader.get_health(it)), [Health::Expired; 2]);
+        if has_restarted {
+            register_in_zone(&mut leader.script, ZONE[0]);
+            leader.commit_changes();
+        }
+        leader.run_rounds(90, true, &ZONE[1..]);
+        assert_eq!(
+            ZONE.map(|it| leader.get_health(it)),
+            [Health::Up, Health::Down]
+        );
+        leader.run_rounds(10, true, &ZONE[1..]);
+        assert_eq!(leader.get_health(ZONE[1]), Health::Expired);
+    }
 }

@@ -101,7 +101,7 @@ impl FailureDetector {
         let is_relay_round = self.round_count.is_multiple_of(DOWN_RELAY_PERIOD);
         for node in nodes.iter() {
             let observation = self.get_observation(node.get_id(), node.incarnation);
-            observation.begin_round(has_quorum);
+            observation.begin_round(has_quorum, node.health);
             observation
                 .paths
                 .request_probes(node.is_up() || is_relay_round);

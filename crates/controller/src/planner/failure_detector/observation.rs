@@ -37,6 +37,8 @@ pub(super) struct Observation {
     /// Whether `incarnation` answered the most recent conclusive probe.
     pub is_alive: Option<bool>,
     peak_round_trip: Duration,
+    /// Whether the catalog had the node as expired at the start of this round.
+    was_expired: bool,
 }
 
 impl Observation {
@@ -58,8 +60,12 @@ impl Observation {
         };
     }
 
-    pub fn begin_round(&mut self, has_quorum: bool) {
+    pub fn begin_round(&mut self, has_quorum: bool, health: Health) {
         self.paths.begin_round();
+        if self.is_expiry_revoked(health) {
+            self.silence = self.silence.min(MIN_DOWN_AFTER);
+        }
+        self.was_expired = health == Health::Expired;
         if self.silence.is_zero() {
             self.peak_round_trip -= self.peak_round_trip / PEAK_DECAY_DIVISOR;
         }
@@ -71,6 +77,11 @@ impl Observation {
         if self.is_alive != Some(true) || self.silence > MAX_RESPONSIVE_SILENCE {
             self.responsive_time = Duration::ZERO;
         }
+    }
+
+    /// The catalog turns an acceptor from expired to down when its zone returns.
+    fn is_expiry_revoked(&self, health: Health) -> bool {
+        self.was_expired && health == Health::Down
     }
 
     pub fn record_answer(&mut self, response: ProbeResponse, round_trip: RoundTrip) {
@@ -113,7 +124,7 @@ impl Observation {
             ),
             _ => (DOWN_AFTER, replace_after),
         };
-        if self.silence >= expire_after && !node.is_up() {
+        if self.silence >= expire_after && !node.is_up() && !self.is_expiry_revoked(node.health) {
             Health::Expired
         } else if self.silence >= down_after.max(min_down_after) || is_dead {
             node.health.max(Health::Down)
