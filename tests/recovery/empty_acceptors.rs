@@ -6,7 +6,7 @@ use tenure_protocol::messages::acceptor_control::{AcceptorRequest, AcceptorRespo
 
 use crate::disasters::*;
 use crate::ledger::Ledger;
-use crate::operator::{call_acceptor, wait_for_node_list};
+use crate::operator::{call_acceptor, expect_success, wait_for_node_list};
 use crate::start_cluster;
 use crate::support::{TestCluster, get_sqlstate, wait_until};
 
@@ -70,6 +70,10 @@ async fn logs_without_records_are_no_second_history_in_a_restore() {
     cluster
         .create_database("branch", json!({"ancestor": {"name": "ledger"}}))
         .await;
+    // The empty acceptors would get these databases' seals, which have the later epoch.
+    for name in ["branch", "demo"] {
+        expect_success(&cluster, &["db", "delete", name, "--yes"]).await;
+    }
     let id = serde_json::from_value(cluster.get_database("ledger").await["id"].clone()).unwrap();
     // Without a page server no new disk is recorded, so none gets a log record.
     let page_servers = cluster.list_node_ids("page-server");

@@ -16,9 +16,9 @@ would take two mount paths of one store for a move at every start.
 **Cost.** Two fields and a response in cluster version 4. A page server with a path of its own, which was down while another changed its path,
 needs the others to answer at its next start.
 
-**Open.** A catalog of version 3 cannot record a location, and a move does not change the previous store. So a page server that missed the
-move gets the same answers as at a plain restart beside a silent peer, and could refuse only both
-(`known_issue_previous_store_is_refused_before_cluster_version_4`).
+**Version 3.** A catalog of version 3 cannot record a location, and a move does not change the previous store. So a page server that missed the
+move gets the same answers as at a plain restart beside a silent peer, and could refuse only both.
+That ended with [the version](../../decisions/control-plane/stopped-upgrades.md).
 
 **Tests.** `store_from_before_a_move_counts_as_a_copy`, `page_server_that_missed_a_move_refuses_the_previous_store` and
 `second_path_to_the_store_is_no_move` in `tests/recovery/outdated_stores.rs`.

@@ -16,8 +16,8 @@ A branch of an earlier release gets that object when a page server of this build
 reports every unknown database that has a directory but no index and is no import. A skipped one with unknown pins gets a wildcard pin
 on each older database, which keeps the objects of earlier epochs. Listing those objects instead would not fit one command.
 
-**No fix is possible** if the store loses every object of such a branch before that, and no acceptor has its log
-(`known_issue_branch_without_any_object_keeps_its_layers`). The earlier release recorded a branch only in the catalog and under the branch's own
+**No fix is possible** if the store loses every object of such a branch before that, and no acceptor has its log.
+The earlier release recorded a branch only in the catalog and under the branch's own
 prefix. So the backup, the store and the acceptors are then as if it had never existed, and a restore must treat both histories alike.
 Keeping the layers would mean never deleting any object from before a restore, including the data of deleted databases.
 

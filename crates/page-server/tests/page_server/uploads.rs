@@ -405,6 +405,12 @@ async fn reads_pass_the_memory_limit_while_the_store_refuses_writes() {
         cluster.commit_records(DATABASE, &reference.generate_records(300));
         server.check_history(&reference, 37).await;
     }
-    server.check_state(&reference, Lsn(1100)).await.unwrap();
+    for first_index in 0..3 {
+        let acceptors = cluster.acceptors.iter().cycle().skip(first_index);
+        for (acceptor, health) in acceptors.zip([Health::Up, Health::Down, Health::Stalled]) {
+            acceptor.set_health(health);
+        }
+        server.check_state(&reference, Lsn(1100)).await.unwrap();
+    }
     assert!(server.get_progress().await.ingested_lsn <= Lsn(500));
 }
