@@ -1,5 +1,6 @@
 //! Failures of the process and of its storage.
 
+use std::error::Error as _;
 use std::io;
 use std::path::PathBuf;
 
@@ -72,6 +73,15 @@ pub(crate) enum OwnershipError {
         record_path: String,
     },
     #[error(
+        "the object store is an outdated copy: it lacks a page server's last write, and the uploads of \
+         database {database} cannot be checked. Mount the current store, or bring that database's \
+         acceptors or index back. Only if this store is current, create its empty object `{record_path}`"
+    )]
+    UnconfirmedRollback {
+        database: DatabaseId,
+        record_path: String,
+    },
+    #[error(
         "the object store ignores If-None-Match, so page servers could overwrite each other's \
          objects. Use an S3 server that supports it"
     )]
@@ -132,6 +142,8 @@ pub enum StorageError {
         "no index reaches LSN {0}, which the acceptors have trimmed; restore the missing objects"
     )]
     MissingIndex(Lsn),
+    #[error("ingest is paused at --memory-limit-mib, and no acceptor sends LSN {0}")]
+    MissingRecord(Lsn),
     #[error(
         "a writer's clock was wrong between LSN {0} and LSN {1}, so the timestamp names no single \
          state; give an LSN instead"
@@ -153,6 +165,18 @@ impl StorageError {
             Self::ObjectStore(object_store::Error::NotFound { .. })
         )
     }
+}
+
+/// Returns the status of the response that caused `error`, if there was one.
+pub(crate) fn find_http_status(error: &object_store::Error) -> Option<u16> {
+    std::iter::successors(error.source(), |&error| error.source()).find_map(|error| {
+        Some(
+            error
+                .downcast_ref::<object_store::RetryError>()?
+                .status()?
+                .as_u16(),
+        )
+    })
 }
 
 impl From<bytes::TryGetError> for StorageError {

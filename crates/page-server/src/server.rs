@@ -19,6 +19,7 @@ use tenure_protocol::{CatalogId, StoreOwner};
 use tokio::sync::{Mutex, MutexGuard, watch};
 
 use crate::handler::Handler;
+use crate::ingested_commits::IngestedCommits;
 use crate::scheduler::Scheduler;
 use crate::storage::Storage;
 use crate::store_copies::{PeerFilter, check_store_is_shared};
@@ -39,6 +40,7 @@ pub struct PageServer {
     pub(crate) handler: watch::Sender<Option<Handler>>,
     /// When a restore last asked for a description of the store.
     pub(crate) described_at: parking_lot::Mutex<Option<Instant>>,
+    ingested_commits: IngestedCommits,
     /// Held during each read of the owner, so that an older result never replaces a newer one.
     refreshed_at: Mutex<Option<Instant>>,
 }
@@ -63,6 +65,7 @@ impl PageServer {
             scheduler,
             handler: watch::Sender::default(),
             described_at: parking_lot::Mutex::default(),
+            ingested_commits: IngestedCommits::default(),
             refreshed_at: Mutex::default(),
         }))
     }
@@ -94,10 +97,12 @@ impl PageServer {
             PageServerRequest::FindProbe { owner, nonce } => {
                 let is_accepted = (self.handler.borrow().as_ref())
                     .is_some_and(|handler| handler.context.verifier.is_accepted());
-                Ok(match self.storage.locate_probe(owner, nonce).await? {
-                    Some(location) => PageServerResponse::FoundProbe(location),
-                    None => PageServerResponse::MissingProbe { is_accepted },
-                })
+                Ok(
+                    match self.storage.ownership.locate_probe(owner, nonce).await? {
+                        Some(location) => PageServerResponse::FoundProbe(location),
+                        None => PageServerResponse::MissingProbe { is_accepted },
+                    },
+                )
             }
             PageServerRequest::TakeOverStore {
                 owner,
@@ -117,19 +122,33 @@ impl PageServer {
                 }
                 // A catalog that repeats a failed restore owns the store already.
                 if owner.is_some_and(|owner| Some(owner.catalog) != caller) {
-                    self.storage.wait_for_objections().await?;
+                    self.storage.ownership.wait_for_veto().await?;
                 }
-                let owner = (self.storage.replace_owner(owner, above).await).inspect_err(
-                    |error| tracing::warn!(%error, "cannot take the object store over"),
-                )?;
+                let owner = (self.storage.ownership.replace_owner(owner, above).await)
+                    .inspect_err(
+                        |error| tracing::warn!(%error, "cannot take the object store over"),
+                    )?;
                 self.refresh_owner().await?;
                 Ok(PageServerResponse::Owner(owner))
             }
+            PageServerRequest::FindIngestedCommit((id, epoch, max_lsn)) => {
+                // This page server may not have noticed the restore yet, or may have another store.
+                let _ = self.find_handler(caller).await;
+                let find_commit = |caller| {
+                    self.ingested_commits
+                        .find_commit(CatalogId { epoch, ..caller }, id, max_lsn)
+                };
+                Ok(PageServerResponse::IngestedCommit(
+                    caller.and_then(find_commit),
+                ))
+            }
             request => {
-                self.find_handler(caller)
-                    .await?
-                    .handle_request(request)
-                    .await
+                let handler = self.find_handler(caller).await?;
+                // A catalog attaches no database before its restore has ended.
+                if matches!(request, PageServerRequest::Attach { .. }) {
+                    self.ingested_commits.clear();
+                }
+                handler.handle_request(request).await
             }
         }
     }
@@ -157,7 +176,7 @@ impl PageServer {
     /// Refreshes the owner whenever a check has found another than the handler's.
     pub(crate) async fn follow_owner(&self) -> Infallible {
         loop {
-            self.storage.wait_for_owner_mismatch().await;
+            self.storage.ownership.wait_for_owner_mismatch().await;
             // The next check repeats the notification.
             let _ = self.refresh_owner().await;
             tokio::time::sleep(MIN_REFRESH_INTERVAL).await;
@@ -178,7 +197,7 @@ impl PageServer {
         &self,
         mut refreshed_at: MutexGuard<'_, Option<Instant>>,
     ) -> Result<Option<StoreOwner>, StorageError> {
-        let result = self.storage.read_owner_object().await;
+        let result = self.storage.ownership.read_owner_object().await;
         *refreshed_at = Some(Instant::now());
         // A store without an owner may only be unmounted, which the handler treats as an outage.
         let Some(object) = result? else {
@@ -187,9 +206,16 @@ impl PageServer {
         let owner = object.owner;
         let is_current = (self.handler.borrow().as_ref())
             .map(|handler| &handler.context.storage)
-            .is_some_and(|storage| storage.has_owner_object(&object) && !storage.has_lost_write());
+            .is_some_and(|storage| {
+                storage.ownership.has_owner_object(&object) && !storage.has_lost_write()
+            });
         if !is_current {
             tracing::info!("the object store belongs to {}", owner.catalog);
+            let previous = self.handler.borrow().clone();
+            if let Some(previous) = previous.filter(|it| it.context.owner.catalog != owner.catalog)
+            {
+                self.ingested_commits.save_commits(&previous.context);
+            }
             self.handler
                 .send_replace(Some(Handler::start(self, object)));
         }

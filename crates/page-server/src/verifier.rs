@@ -8,13 +8,14 @@ use std::time::Duration;
 
 use tenure_node::{ControllerClient, Node};
 use tenure_protocol::messages::controller::{ControllerRequest, ControllerResponse, StoreEvidence};
-use tenure_protocol::messages::page_server::StoreStatus;
-use tenure_protocol::{CatalogId, Epoch, Peer, Revision, StoreOwner};
+use tenure_protocol::messages::page_server::{StoreStatus, StoreWrite};
+use tenure_protocol::{CatalogId, DatabaseId, Epoch, Peer, Revision, StoreOwner};
 use tokio::sync::Mutex;
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::error::OwnershipError;
-use crate::storage::{LocationStatus, Storage};
+use crate::ownership::LocationStatus;
+use crate::storage::Storage;
 use crate::store_copies::{
     PeerFilter, ProbeReport, check_recent_changes, check_store_is_shared, wait_for_any_peer,
 };
@@ -142,6 +143,49 @@ impl Verifier {
         }
     }
 
+    /// Returns the last write of any page server that the store lacks.
+    async fn find_lost_write(&self) -> Result<Option<StoreWrite>, OwnershipError> {
+        let controller = self.controller.clone().with_catalog(self.owner.catalog);
+        let response = timeout(
+            CONTROLLER_TIMEOUT,
+            controller.call(&ControllerRequest::ExchangeStoreWrites(None)),
+        )
+        .await;
+        let Some(ControllerResponse::StoreWrites(writes)) = response.ok().transpose()? else {
+            return Err(OwnershipError::Undecided);
+        };
+        for (_, write) in writes {
+            if self.storage.find_write(write, &[]).await?.is_none() {
+                return Ok(Some(write));
+            }
+        }
+        Ok(None)
+    }
+
+    /// The store lacks `write`, and nothing shows whether it also lacks an upload of `database`.
+    async fn require_confirmed_rollback(
+        &self,
+        write: StoreWrite,
+        database: DatabaseId,
+    ) -> Result<(), OwnershipError> {
+        let record_path = format!(
+            "rollbacks/{:08x}",
+            crc32fast::hash(format!("{write:?}").as_bytes())
+        );
+        match self
+            .storage
+            .client
+            .has_object(&record_path.as_str().into())
+            .await?
+        {
+            true => Ok(()),
+            false => Err(OwnershipError::UnconfirmedRollback {
+                database,
+                record_path,
+            }),
+        }
+    }
+
     /// A copy is accepted only if every node that could show it to be the wrong one has answered.
     async fn check_location(
         &self,
@@ -160,7 +204,7 @@ impl Verifier {
         }
         // A full store takes no record, and needs a page server to free its space.
         if !status.is_recorded
-            && let Err(error) = self.storage.write_location_record().await
+            && let Err(error) = self.storage.ownership.write_location_record().await
         {
             tracing::warn!(%error, "cannot record the object store's location");
         }
@@ -173,7 +217,8 @@ impl Verifier {
         mut locations: Vec<(Epoch, u32)>,
         shared_locations: &[(Epoch, u32)],
     ) {
-        let is_new = (self.storage.compute_location()).is_some_and(|it| !locations.contains(&it));
+        let is_new =
+            (self.storage.ownership.compute_location()).is_some_and(|it| !locations.contains(&it));
         locations.retain(|location| is_new && !shared_locations.contains(location));
         *self.previous_locations.lock() = locations;
     }
@@ -185,17 +230,27 @@ impl Verifier {
         let mut verified_writes = check.list_indexes();
         let location = self
             .storage
+            .ownership
             .read_location_status(&evidence.locations)
             .await?;
         if !self.is_verified() {
+            let lost_write = self.find_lost_write().await?;
             // Unlike a snapshot, a copy need not have the objects of a single moment.
             let includes_all = location.confirmation_path.is_some()
+                || lost_write.is_some()
                 || self.storage.is_rollback_suspected.load(Ordering::SeqCst);
             self.check_databases(&mut check, &mut evidence, includes_all)
                 .await?;
+            if let Some((write, database)) = lost_write.zip(
+                evidence
+                    .unreachable_log
+                    .or(check.find_unreadable_database()),
+            ) {
+                self.require_confirmed_rollback(write, database).await?;
+            }
         }
         check.finish_check()?;
-        self.storage.sync_store().await?;
+        self.storage.client.sync_store().await?;
         let _guard = self.probe_lock.lock().await;
         let (peers, filter) = (&evidence.page_servers, PeerFilter::Accepted);
         let ProbeReport {
@@ -208,7 +263,7 @@ impl Verifier {
         }
         self.check_location(&evidence, &silent_peers, location)
             .await?;
-        self.storage.check_owner().await?;
+        self.storage.ownership.check_owner().await?;
         if !self.is_verified() {
             match self.storage.write_join_marker().await {
                 Ok(write) => verified_writes.push(write),
