@@ -325,6 +325,8 @@ impl Attempt<'_> {
                 (progress == Progress::Paused).then_some(plan),
             ))
         };
+        // Whether the portal keeps its connection must not depend on the time to parse the schema.
+        context.task.progress.check_count.set(0);
         let (columns, unfinished_plan) = self.run(scope, options, start).await?;
         let mut portal = Portal::with_rows(context.reserve_rows(rows), None);
         if let Some(plan) = unfinished_plan {

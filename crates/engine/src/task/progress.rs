@@ -55,7 +55,7 @@ pub struct StepProgress {
     /// Mostly for pages.
     pub wait_count: Cell<u32>,
     page_wait_time: Cell<Duration>,
-    /// One for about 10 µs of work. Unlike its CPU time, this excludes any stall of the thread.
+    /// One for about 10 µs of work since its query started. Unlike CPU time, this excludes any stall of the thread.
     pub check_count: Cell<u32>,
     /// Its CPU time, without the stalls of the thread.
     pub work_time: Cell<Duration>,
