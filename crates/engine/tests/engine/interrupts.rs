@@ -41,6 +41,20 @@ async fn endless_query_shares_the_thread_until_it_is_canceled() {
 }
 
 #[tokio::test]
+async fn statement_timeout_ends_an_endless_cascade() {
+    let fixture = Fixture::create(
+        "CREATE TABLE t(id integer PRIMARY KEY, up int UNIQUE REFERENCES t ON DELETE CASCADE);; INSERT INTO t VALUES (1);;
+         CREATE TRIGGER add_child BEFORE DELETE ON t BEGIN INSERT INTO t VALUES (old.id + 1, old.id); END",
+    )
+    .await;
+    let [mut client] = fixture.connect();
+    client.timeouts.statement_ms = 20;
+    (client.expect_error("DELETE FROM t", SqlState::QUERY_CANCELED)).await;
+    client.timeouts.statement_ms = 0;
+    assert_eq!(client.query("SELECT id FROM t").await, ["1"]);
+}
+
+#[tokio::test]
 async fn statement_timeout_ends_every_kind_of_wait() {
     let fixture = create_cold_fixture().await;
     let [mut client, mut holder] = fixture.connect();

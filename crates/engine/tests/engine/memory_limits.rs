@@ -38,6 +38,29 @@ async fn statement_stops_at_its_first_refused_allocation() {
     assert_eq!(client.query("SELECT count(*) FROM t").await, ["3000"]);
 }
 
+/// One row of a temp table changes repeatedly, so only the events grow.
+#[tokio::test]
+async fn foreign_key_events_count_against_the_nodes_memory() {
+    static MEMORY: NodeMemory = NodeMemory::new(16 << 20, usize::MAX);
+    let fixture = create_fixture(&MEMORY, "SELECT 1").await;
+    for (clause, expected) in [
+        ("", None),
+        ("REFERENCES p (k) DEFERRABLE INITIALLY DEFERRED", Some(SqlState::OUT_OF_MEMORY)),
+    ] {
+        let [mut client] = fixture.connect();
+        let setup = format!(
+            "DISCARD TEMP;; CREATE TEMP TABLE p(id integer PRIMARY KEY, k text UNIQUE);; CREATE TEMP TABLE c(k text {clause});;
+             CREATE TEMP TABLE e(n int);; INSERT INTO p VALUES (1, '');;
+             CREATE TEMP TRIGGER change_key AFTER INSERT ON e BEGIN UPDATE p SET k = hex(zeroblob(5000)) || new.n; END"
+        );
+        client.query(&setup).await;
+        let sql = "BEGIN;; INSERT INTO e SELECT generate_series FROM generate_series(1, 3000)";
+        assert_eq!(client.try_query(sql).await.err().map(|it| it.state), expected);
+        assert_eq!(client.query("ROLLBACK;; SELECT length(k) FROM p").await, ["0"]);
+        assert!(MEMORY.get_working_bytes() < 4 << 20);
+    }
+}
+
 /// Together, the plans of each round are several times as large as the node's limit.
 #[tokio::test]
 async fn cached_plans_do_not_exhaust_working_memory() {
