@@ -1,5 +1,7 @@
 # The order of two foreign key actions decided whether a row was deleted
 
+Superseded by [the foreign key queue](../../decisions/transactions/foreign-key-queue.md).
+
 **Found by** an independent tester of the SQL fixes (a model), with a fuzzer.
 
 **Cause.** If `SET NULL` or `SET DEFAULT` changes a column that another key shares, the first action prevents the second. SQLite starts with the newest key, and PostgreSQL with the oldest.

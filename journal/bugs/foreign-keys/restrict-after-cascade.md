@@ -1,5 +1,7 @@
 # A cascade removed the row that `ON DELETE RESTRICT` should have protected
 
+Superseded by [the foreign key queue](../../decisions/transactions/foreign-key-queue.md).
+
 **Found by** a review of the manual's documented differences (a model).
 
 **Cause.** SQLite runs a row's foreign key actions from the newest key to the oldest, each with all its consequences.

@@ -1,5 +1,7 @@
 # `RESTRICT` failed a deletion whose trigger moves the child
 
+Superseded by [the foreign key queue](../../decisions/transactions/foreign-key-queue.md).
+
 **Found by** an independent tester of the SQL fixes (a model).
 
 **Cause.** [The early check](restrict-after-cascade.md) exempts the tables that a trigger can change, but followed only the actions of its deletions, and not `ON UPDATE CASCADE`.

@@ -1,5 +1,7 @@
 # `RESTRICT` failed deletions that also remove the child
 
+Superseded by [the foreign key queue](../../decisions/transactions/foreign-key-queue.md).
+
 **Found by** an independent tester of the SQL fixes (a model), with a fuzzer.
 
 **Symptom.** Deleting a whole tree under a `RESTRICT` key failed with `23503`. So did a deletion whose older cascade reaches the child at the depth of the check. PostgreSQL allows both,

@@ -1,5 +1,7 @@
 # Foreign keys over orphans
 
+Superseded by [the foreign key queue](foreign-key-queue.md).
+
 ## Problem
 
 SQLite does not remember which rows violate a foreign key. It keeps a count, which all keys share. A write that

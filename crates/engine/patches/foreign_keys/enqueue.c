@@ -48,7 +48,9 @@ static KeyHandler *queueParentRow(Parse *pParse, Table *pTab, int regOld, int *a
   Vdbe *v = pParse->pVdbe;
   KeyHandler *pHandler = 0;
   for(FKey *pFKey=sqlite3FkReferences(pTab); pFKey; pFKey=pFKey->pNextTo){
-    if( aChange && !fkParentIsModified(pTab, pFKey, aChange, isMoved) ) continue;
+    if( aChange && !pParse->mayChangeAnyKey && !fkParentIsModified(pTab, pFKey, aChange, isMoved) ){
+      continue;
+    }
     QueuedKey *pKey = getQueuedKey(pParse, pFKey);
     if( !pKey ) continue;
     if( !pHandler ) pHandler = addKeyHandler(pParse, HANDLER_PARENT_ROW, pTab);
@@ -157,7 +159,8 @@ static int hasParentKey(Parse *pParse, FKey *pFKey){
 static void queueChildChecks(Parse *pParse, Table *pTab, int *aChange, ChildWrite write){
   for(FKey *pPrevious=0, *pFKey; pPrevious!=pTab->u.tab.pFKey; pPrevious=pFKey){
     for(pFKey=pTab->u.tab.pFKey; pFKey->pNextFrom!=pPrevious; pFKey=pFKey->pNextFrom){}
-    write.isAssigned = !aChange || fkChildIsModified(pTab, pFKey, aChange, write.isMoved);
+    write.isAssigned =
+        !aChange || pParse->mayChangeAnyKey || fkChildIsModified(pTab, pFKey, aChange, write.isMoved);
     if( !isSetNullAction(pParse, pFKey) && (write.isAssigned || hasParentKey(pParse, pFKey)) ){
       queueChildCheck(pParse, pFKey, write);
     }
@@ -181,7 +184,19 @@ static void tenureQueueChange(Parse *pParse, Table *pTab, int regOld, int *aChan
   }
 }
 
-/* A BEFORE trigger may have changed the row since the image at regOld was loaded. */
+/* Returns whether an UPDATE of pTab can delete a parent by REPLACE. That row's actions can change the
+** updated row after its new values were computed. */
+static int tenureMayReplaceParent(Parse *pParse, Table *pTab, int onError){
+  sqlite3 *db = pParse->db;
+  if( !db->usesKeyQueue || !(db->flags & SQLITE_ForeignKeys) ) return 0;
+  int mayReplace = (onError==OE_Default ? pTab->keyConf : onError)==OE_Replace;
+  for(Index *pIndex=pTab->pIndex; pIndex && onError==OE_Default; pIndex=pIndex->pNext){
+    mayReplace |= pIndex->onError==OE_Replace;
+  }
+  return mayReplace && IsOrdinaryTable(pTab) && sqlite3FkReferences(pTab);
+}
+
+/* A BEFORE trigger or REPLACE may have changed the row since the image at regOld was loaded. */
 static void tenureReloadKeyColumns(Parse *pParse, Table *pTab, int iCursor, int regOld){
   u32 mask = pParse->db->usesKeyQueue ? sqlite3FkOldmask(pParse, pTab) : 0;
   for(int iCol=0; iCol<pTab->nCol; iCol++){

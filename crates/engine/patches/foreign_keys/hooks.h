@@ -9,6 +9,7 @@ static void tenureReadKeyName(Parse*, FKey*);
 static void tenureQueueInsert(Parse*, Table*, int regNew);
 static void tenureQueueChange(Parse*, Table*, int regOld, int *aChange, int isMoved);
 static int tenureQueueTrigger(Parse*, Trigger*, Table*, int regOld, int orconf);
+static int tenureMayReplaceParent(Parse*, Table*, int onError);
 static void tenureReloadKeyColumns(Parse*, Table*, int iCursor, int regOld);
 static void tenureCodeDispatch(Parse*, int isStatementEnd);
 static void tenureCodeDeferredCheck(Parse*, const char *zSignature);

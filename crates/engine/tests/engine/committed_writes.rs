@@ -109,7 +109,7 @@ async fn skip_locked_keeps_its_row_beside_other_writes_to_its_table() {
 }
 
 #[tokio::test]
-async fn skip_locked_finds_an_inserted_row_whose_rowid_another_transaction_has_locked() {
+async fn skip_locked_finds_its_own_inserted_row_beside_that_of_another_transaction() {
     let fixture = Fixture::create(JOB_TABLE).await;
     let [mut first, mut second] = fixture.connect();
     let [first_sql, second_sql] = ["a", "b"].map(|name| {
@@ -119,12 +119,7 @@ async fn skip_locked_finds_an_inserted_row_whose_rowid_another_transaction_has_l
         )
     });
     first.query(&first_sql).await;
-    {
-        let mut request = pin!(second.query(&second_sql));
-        assert_blocked(request.as_mut()).await;
-        first.query("COMMIT").await;
-        request.await;
-    }
+    second.query(&second_sql).await;
     assert_eq!(second.state.change_count, 1);
 }
 

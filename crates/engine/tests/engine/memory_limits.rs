@@ -45,7 +45,10 @@ async fn foreign_key_events_count_against_the_nodes_memory() {
     let fixture = create_fixture(&MEMORY, "SELECT 1").await;
     for (clause, expected) in [
         ("", None),
-        ("REFERENCES p (k) DEFERRABLE INITIALLY DEFERRED", Some(SqlState::OUT_OF_MEMORY)),
+        (
+            "REFERENCES p (k) DEFERRABLE INITIALLY DEFERRED",
+            Some(SqlState::OUT_OF_MEMORY),
+        ),
     ] {
         let [mut client] = fixture.connect();
         let setup = format!(
@@ -55,8 +58,14 @@ async fn foreign_key_events_count_against_the_nodes_memory() {
         );
         client.query(&setup).await;
         let sql = "BEGIN;; INSERT INTO e SELECT generate_series FROM generate_series(1, 3000)";
-        assert_eq!(client.try_query(sql).await.err().map(|it| it.state), expected);
-        assert_eq!(client.query("ROLLBACK;; SELECT length(k) FROM p").await, ["0"]);
+        assert_eq!(
+            client.try_query(sql).await.err().map(|it| it.state),
+            expected
+        );
+        assert_eq!(
+            client.query("ROLLBACK;; SELECT length(k) FROM p").await,
+            ["0"]
+        );
         assert!(MEMORY.get_working_bytes() < 4 << 20);
     }
 }

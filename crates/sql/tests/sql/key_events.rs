@@ -67,6 +67,7 @@ fn a_trigger_cannot_make_a_row_escape_its_check() {
             ("CREATE TRIGGER g BEFORE DELETE ON c BEGIN SELECT RAISE(IGNORE); END; DELETE FROM p", "23503"),
             ("CREATE TRIGGER g BEFORE DELETE ON p BEGIN UPDATE p SET u = u + 10 WHERE id = old.id; END; DELETE FROM p; TABLE c", ""),
             ("CREATE TRIGGER g BEFORE UPDATE ON c BEGIN UPDATE c SET a = 2; DELETE FROM p WHERE id = 1; END; UPDATE c SET a = 1", "23503"),
+            ("CREATE TRIGGER g BEFORE UPDATE ON p BEGIN UPDATE p SET u = 5 WHERE id = 1; END; UPDATE p SET u = 6 WHERE id = 1; TABLE c", "1|6"),
             ("INSERT INTO c VALUES ('2', 7), ('3', 1) ON CONFLICT DO NOTHING", "23503"),
         ]);
     }
@@ -87,6 +88,8 @@ fn the_actions_of_a_replaced_row_do_not_reach_new_children() {
     #[rustfmt::skip]
     check_each_case(schema, &[
         ("INSERT OR REPLACE INTO tree VALUES (1, NULL), (4, 1); TABLE tree ORDER BY 1", "1|NULL; 3|NULL; 4|1"),
+        ("ALTER TABLE tree ADD n int; UPDATE tree SET n = id; CREATE UNIQUE INDEX ON tree (n); INSERT INTO tree VALUES (4, NULL, 4);
+          ALTER TABLE tree ADD link int REFERENCES tree ON DELETE SET NULL; UPDATE tree SET link = 4; UPDATE OR REPLACE tree SET n = 4 WHERE id = 3", "23503"),
         ("INSERT INTO notes VALUES (2); INSERT OR REPLACE INTO tree VALUES (1, NULL)", "23503"),
         ("INSERT INTO tree VALUES (4, 3); UPDATE OR REPLACE tree SET id = 1 WHERE id = 3; TABLE tree ORDER BY 1", "1|NULL; 4|1"),
     ]);
