@@ -10,13 +10,14 @@ mod clients;
 mod collector;
 mod gauges;
 mod inventory;
+mod log_histories;
 mod monitor;
 mod orphans;
 mod reconciler;
 mod refusals;
-mod rehearsals;
 mod requests;
 mod restore_records;
+mod restore_tests;
 mod scaling;
 mod state_machine;
 mod store_takeover;
@@ -34,7 +35,7 @@ use parking_lot::Mutex;
 use rustc_hash::{FxHashMap, FxHashSet};
 use tenure_node::{Node, get_unix_time_us};
 use tenure_protocol::messages::page_server::StoreWrite;
-use tenure_protocol::{ClusterVersion, DatabaseId, NodeId, Revision};
+use tenure_protocol::{DatabaseId, NodeId, Revision};
 use tokio::sync::Notify;
 use tokio::task::JoinSet;
 use tokio::time::Instant;
@@ -70,6 +71,7 @@ pub(crate) struct Controller {
     pub build_lock: tokio::sync::RwLock<()>,
     /// The most recent first.
     validated_ids: Mutex<Vec<DatabaseId>>,
+    /// Before cluster version 5, the catalog does not have these.
     last_store_writes: Mutex<FxHashMap<NodeId, StoreWrite>>,
     /// The databases whose latest election may need a [record](term_records).
     reelected_ids: Mutex<FxHashSet<DatabaseId>>,
@@ -237,10 +239,10 @@ impl Controller {
         command: Command,
     ) -> Result<(Revision, Effect), RequestError> {
         self.admit_call()?;
-        let version = self.choose_proposal_version(&command)?;
+        self.check_proposal_version(&command)?;
         let controller = Arc::clone(self);
         let task = tokio::spawn(async move {
-            let result = controller.commit_with_placement(&command, version).await;
+            let result = controller.commit_with_placement(&command).await;
             match &result {
                 Ok((revision, outcome)) => {
                     tracing::debug!(%revision, ?command, ?outcome, "applied");
@@ -264,14 +266,13 @@ impl Controller {
     async fn commit_with_placement(
         &self,
         command: &Command,
-        min_version: ClusterVersion,
     ) -> Result<(Revision, Outcome), ReplicaError> {
         let mut attempt_count = 0;
         loop {
             attempt_count += 1;
             let (version, reservation) = self.read_catalog(|catalog| {
                 (
-                    catalog.get_version().max(min_version),
+                    catalog.get_format_version(),
                     self.placer.reserve_nodes(catalog, command),
                 )
             });
@@ -340,6 +341,7 @@ impl Controller {
             | Command::RequireAcceptors(_)
             | Command::SetAcceptorDisk { .. }
             | Command::FinishAcceptorRecord(..)
+            | Command::RecordStoreWrite(..)
             | Command::SetBuild { .. } => {}
         }
     }

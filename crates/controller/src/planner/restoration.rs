@@ -40,13 +40,16 @@ pub struct Inventory {
     pub truncations: Vec<(NodeId, DatabaseId, Lsn)>,
     /// What each most advanced log has at the end LSN of the index, if it still has that record.
     pub records_at_index_end: BTreeMap<DatabaseId, RecordStatus>,
+    /// The epoch of the last writer that each most advanced log has followed, if that log ends before
+    /// the index and in an earlier epoch.
+    pub announced_epochs: BTreeMap<DatabaseId, Epoch>,
     /// The disk of each fenced acceptor.
     pub disks: BTreeMap<NodeId, DiskStatus>,
-    /// Whether any of them has logs or a recorded disk, unlike those of a rehearsal.
+    /// Whether any of them has logs or a recorded disk, unlike those of a restore test.
     pub has_original_acceptor: bool,
     /// In ascending order.
-    pub rehearsal_epochs: Vec<Epoch>,
-    /// The epoch in which a rehearsal took the store from these acceptors.
+    pub restore_test_epochs: Vec<Epoch>,
+    /// The epoch in which a restore test took the store from these acceptors.
     pub abandoned_epoch: Option<Epoch>,
 }
 
@@ -95,14 +98,10 @@ impl Inventory {
         self.disks.get(acceptor).is_some_and(|disk| !disk.is_new)
     }
 
-    /// Returns whether an acceptor of `backup`, or a copy of the log of one of `databases`, is
-    /// missing. Otherwise the restore survives one outdated disk.
+    /// Returns whether an acceptor of `backup`, or a copy of the log of one of `databases`, is missing,
+    /// or any acceptor is empty. Otherwise the restore survives one outdated disk.
     pub fn has_lost_acceptor(&self, backup: &Catalog, databases: &[RestoredDatabase]) -> bool {
-        // An acceptor without logs joins the empty catalog, and then looks like one on a new disk.
-        let is_lost = |node: &NodeEntry| match self.disks.get(node.get_id()) {
-            Some(disk) => disk.is_new && node.database_count > 0,
-            None => true,
-        };
+        let is_lost = |node: &NodeEntry| !self.disks.contains_key(node.get_id());
         let lacks_copy = |database: &RestoredDatabase| {
             let mut logs = self.list_logs(database.id);
             logs.retain(|(acceptor, _)| self.has_complete_disk(acceptor));
@@ -112,11 +111,16 @@ impl Inventory {
                 && logs.iter().any(|(_, log)| log.position.term > Term::ZERO)
         };
         backup.get_nodes().iter_role(Role::Acceptor).any(is_lost)
+            || self.disks.values().any(|disk| disk.is_new)
             || databases.iter().any(lacks_copy)
     }
 
-    /// Fails if a rehearsal has extended or deleted a database that has no log to show that.
-    fn check_not_rehearsed(&self, id: DatabaseId, entry: Option<&Database>) -> Result<(), Damage> {
+    /// Fails if a restore test has extended or deleted a database that has no log to show that.
+    fn check_restore_test_changes(
+        &self,
+        id: DatabaseId,
+        entry: Option<&Database>,
+    ) -> Result<(), Damage> {
         let (Some(epoch), Some(index)) = (self.abandoned_epoch, self.get_index(id)) else {
             return Ok(());
         };
@@ -128,7 +132,7 @@ impl Inventory {
             }
         };
         match is_changed && id.get_epoch() < epoch {
-            true => Err(Damage::ChangedByRehearsal),
+            true => Err(Damage::ChangedByRestoreTest),
             false => Ok(()),
         }
     }
@@ -158,15 +162,14 @@ impl Inventory {
         logs.map(|(acceptor, _)| acceptor.clone()).collect()
     }
 
-    /// Ends the log `extent` of `acceptor` where it leaves `history`.
+    /// Ends the log `extent` of `acceptor` at `lsn`.
     pub fn omit_discarded_records(
         &mut self,
         acceptor: NodeId,
         id: DatabaseId,
         mut extent: LogExtent,
-        history: &TermHistory,
+        lsn: Lsn,
     ) {
-        let lsn = extent.find_resume_lsn(history);
         let mut logs = self.logs.get_mut(&id).into_iter().flatten();
         if lsn < extent.flush_lsn
             && let Some((_, log)) = logs.find(|(holder, _)| *holder == acceptor)
@@ -192,6 +195,15 @@ impl Inventory {
                     .all(|(_, log)| log.position.lsn == Lsn::ZERO)
         };
         Vec::from_iter(self.stored_databases.keys().copied().filter(is_unexplained))
+    }
+
+    /// Returns whether the log of `id` is a prefix of the uploaded one, which a writer was copying to it.
+    fn is_catching_up(&self, id: DatabaseId) -> bool {
+        let epochs = self.announced_epochs.get(&id).zip(self.get_index(id));
+        !self.tombstones.contains(&id)
+            && epochs.is_some_and(|(epoch, index)| {
+                (index.end_epoch..=index.version.0.get_epoch()).contains(epoch)
+            })
     }
 
     /// Returns whether the operator has removed the tombstone of `id`.
@@ -283,7 +295,7 @@ pub enum Damage {
         "it has two histories: a rehearsal on this object store has changed or deleted it. To keep \
          that change, restore with empty acceptors"
     )]
-    ChangedByRehearsal,
+    ChangedByRestoreTest,
 }
 
 /// A database that `backup` does not know gets the settings of `template`, and its name followed by
@@ -317,9 +329,9 @@ pub fn plan_restoration(
         let (newest_log, index) = (logs.first().map(|(_, log)| log), inventory.get_index(id));
         let is_deleted = entry.is_some_and(|entry| entry.lifecycle == Lifecycle::Deleted);
         let result = match newest_log {
-            _ if is_deleted => Ok(()),
+            _ if is_deleted || inventory.is_catching_up(id) => Ok(()),
             Some(log) => epochs.check_same_history(log, index, inventory.tombstones.contains(&id)),
-            None => inventory.check_not_rehearsed(id, entry),
+            None => inventory.check_restore_test_changes(id, entry),
         };
         let result = result.and_then(|()| match evaluate_deletion(id, entry, inventory) {
             Some(RestoredLog::MarkedDeleted)

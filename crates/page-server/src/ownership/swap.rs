@@ -1,28 +1,27 @@
 //! Replaces the object `owner` so that a write that arrives after a later restore's has no effect.
 
-use std::error::Error;
 use std::path::Path as FilePath;
 
 use object_store::path::Path;
-use object_store::{PutMode, RetryError, UpdateVersion};
+use object_store::{PutMode, UpdateVersion};
 use tenure_node::wait_at_failpoint;
 use tenure_protocol::{Epoch, StoreOwner};
 
-use super::Storage;
-use super::ownership::{CLAIM_PREFIX, compare_owners};
+use super::{CLAIM_PREFIX, Ownership, compare_owners};
 use crate::StorageError;
+use crate::error::find_http_status;
 
 const STAGED_SUFFIX: &str = ".owner";
 const NOT_IMPLEMENTED_STATUS: u16 = 501;
 
-impl Storage {
+impl Ownership {
     /// The caller has claimed the epoch of `owner`.
-    pub(super) async fn swap_owner(
+    pub async fn swap_owner(
         &self,
         previous: Option<StoreOwner>,
         owner: StoreOwner,
     ) -> Result<(), StorageError> {
-        match &self.object_directory {
+        match &self.client.object_directory {
             Some(root) => self.rename_staged_owner(root, previous, owner).await,
             None => self.put_owner_conditionally(previous, owner).await,
         }
@@ -37,22 +36,26 @@ impl Storage {
     ) -> Result<(), StorageError> {
         let epoch = owner.catalog.epoch;
         let (staged_path, path) = (get_staged_path(epoch), Path::from(StoreOwner::OBJECT_NAME));
-        (self.put_with_reserve(&staged_path, format!("{owner}\n"), PutMode::Overwrite)).await?;
+        (self
+            .client
+            .put_with_reserve(&staged_path, format!("{owner}\n"), PutMode::Overwrite))
+        .await?;
         let parse_epoch = |name: &str| name.strip_suffix(STAGED_SUFFIX)?.parse().ok().map(Epoch);
         let epochs = self.list_names(CLAIM_PREFIX.into(), parse_epoch).await?;
         let earlier_epochs = epochs.into_iter().filter(|it| *it < epoch);
         let earlier_paths = earlier_epochs.map(get_staged_path).collect();
-        self.delete_paths(earlier_paths).await?;
+        self.client.delete_paths(earlier_paths).await?;
         // A restore that claims its epoch after this check finds the staged file.
         self.require_newest_claim(epoch).await?;
         self.require_owner(previous).await?;
         wait_at_failpoint("restore-claimed").await;
         let rename = async {
             tokio::fs::rename(root.join(staged_path.as_ref()), root.join(path.as_ref())).await?;
-            self.sync_name(&path).await?;
-            self.sync_name(&staged_path).await
+            self.client.sync_name(&path).await?;
+            self.client.sync_name(&staged_path).await
         };
-        self.run_with_links(std::slice::from_ref(&path), rename)
+        self.client
+            .run_with_links(std::slice::from_ref(&path), rename)
             .await
     }
 
@@ -82,22 +85,23 @@ impl Storage {
             // The write has taken effect, and its response was lost.
             Some(current) if current.owner == owner => Ok(()),
             current if current == object && is_condition_refused(&error) => {
-                Ok(self.write_owner(owner, PutMode::Overwrite).await?)
+                self.write_owner(owner, PutMode::Overwrite).await
             }
-            current => compare_owners(current, previous).and(Err(error.into())),
+            current => compare_owners(current, previous).and(Err(error)),
         }
     }
 }
 
 /// Returns whether `error`, for an `If-Match` with the current ETag, shows that the server lacks that header.
-fn is_condition_refused(error: &object_store::Error) -> bool {
+fn is_condition_refused(error: &StorageError) -> bool {
     use object_store::Error::{NotImplemented, NotSupported, Precondition};
-    let status = std::iter::successors(error.source(), |&error| error.source())
-        .find_map(|error| error.downcast_ref::<RetryError>()?.status());
+    let StorageError::ObjectStore(error) = error else {
+        return false;
+    };
     matches!(
         error,
         NotImplemented { .. } | NotSupported { .. } | Precondition { .. }
-    ) || status.is_some_and(|status| status.as_u16() == NOT_IMPLEMENTED_STATUS)
+    ) || find_http_status(error) == Some(NOT_IMPLEMENTED_STATUS)
 }
 
 fn get_staged_path(epoch: Epoch) -> Path {
