@@ -1,6 +1,6 @@
 //! Connects the cursors of one running statement to its transaction's buffer, reads and locks.
 
-use std::cell::RefCell;
+use std::cell::{Cell, RefCell};
 use std::collections::BTreeSet;
 use std::time::Duration;
 
@@ -80,6 +80,8 @@ pub struct StatementAccess<'a> {
     reserved_growth: RefCell<(usize, Vec<Reservation>)>,
     /// The latest reads of single keys. If the statement inserts such a key, its lock replaces the read.
     lookups: RefCell<Vec<Read>>,
+    /// The rowid that a write has looked up last, until it writes or finds a duplicate.
+    last_rowid: Cell<Option<(TreeId, i64)>>,
     outcome: RefCell<AccessOutcome>,
 }
 
@@ -109,6 +111,7 @@ impl<'a> StatementAccess<'a> {
             reserved_growth: RefCell::new((buffer.get_size(), Vec::new())),
             buffer: RefCell::new(buffer),
             lookups: RefCell::default(),
+            last_rowid: Cell::new(None),
             outcome: RefCell::default(),
         }
     }
@@ -203,7 +206,7 @@ impl<'a> StatementAccess<'a> {
         let commits = self.task.context.locks.commits.borrow();
         let violation_state = match mode {
             _ if self.options.can_refresh => None,
-            LockMode::Insert => Some(SqlState::UNIQUE_VIOLATION),
+            LockMode::Insert | LockMode::DuplicateCheck => Some(SqlState::UNIQUE_VIOLATION),
             // The row itself is unchanged, so it has a new child.
             LockMode::Delete
                 if !commits.is_stale(tree.id, &key, LockMode::Write, self.options.snapshot_lsn) =>
@@ -285,6 +288,9 @@ impl TreeAccess for StatementAccess<'_> {
     }
 
     fn record_read(&self, read: Read) {
+        if let Some(rowid) = read.range.start.to_rowid() {
+            self.last_rowid.set(Some((read.tree, rowid)));
+        }
         if !self.options.records_reads || read.tree == SCHEMA_TREE && !self.options.is_query {
             return;
         } else if self.options.is_query || read.range.get_prefix().is_none() {
@@ -301,6 +307,20 @@ impl TreeAccess for StatementAccess<'_> {
         key: Key,
         lookup: KeyLookup,
     ) -> Result<(), SqlError> {
+        // PostgreSQL waits for another insert of the primary key before it checks the other keys.
+        if lookup == KeyLookup::Uniqueness
+            && let Some((table, rowid)) = self.last_rowid.take().filter(|it| it.0 == tree.table)
+        {
+            let request = LockRequest::for_key(
+                table,
+                table,
+                Key::from_rowid(rowid),
+                LockMode::DuplicateCheck,
+            );
+            if !self.task.context.locks.is_available(self.session, &request) {
+                self.wait_for_lock(request)?;
+            }
+        }
         self.lock_key(tree, key, lookup.get_lock_mode())
     }
 
@@ -384,6 +404,7 @@ impl TreeAccess for StatementAccess<'_> {
             let message = "a read-only statement attempted a write";
             return Err(SqlError::new(SqlState::READ_ONLY_SQL_TRANSACTION, message));
         };
+        self.last_rowid.set(None);
         let record = write.get_record();
         let size = self.buffer.borrow().get_size() + record.len();
         if size > max_size {

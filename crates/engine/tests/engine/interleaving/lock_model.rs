@@ -167,7 +167,8 @@ impl LockModel {
     ) {
         let (waiter, request) = path[path.len() - 1];
         let is_awaited = |(id, awaited): (u64, &Lock)| {
-            let granted = (self.0[&id].requested_locks.iter()).filter(|it| *it != awaited);
+            let granted = (self.0[&id].requested_locks.iter())
+                .filter(|it| it.0 != awaited.0 || it.is_required() && !awaited.is_required());
             // The schema's lock precedes all others.
             let granted = granted.filter(|_| awaited.0 != Target::Schema);
             id != waiter
