@@ -9,7 +9,7 @@ use rustc_hash::FxHashMap;
 use tenure_protocol::page::StartupImage;
 use tenure_protocol::statement::{Request, StateId};
 use tenure_protocol::{ConcurrencyControl, Lsn, SessionId, SqlError};
-use tenure_transaction::{Key, RowWrite, TreeId};
+use tenure_transaction::{Key, LockMode, RowWrite, TreeId};
 
 use crate::connection::{Connection, ConnectionPool};
 use crate::locks::{Locks, Predictions};
@@ -95,15 +95,15 @@ impl Shared {
         }
     }
 
-    /// Like [`Self::record_commit`], for a batch. Its new rows refer to `parent_keys`.
+    /// Like [`Self::record_commit`], for a batch. Its statements would have taken `key_locks`.
     pub fn record_unlocked_commit(
         &self,
         base: Version,
         changes: &[RowWrite],
-        parent_keys: Vec<(TreeId, Key)>,
+        key_locks: Vec<(TreeId, Key, LockMode)>,
     ) {
         if let Some(lsn) = self.trim_commit_index(base) {
-            (self.get_locks().commits.borrow_mut()).record_commit(lsn, changes, parent_keys);
+            (self.get_locks().commits.borrow_mut()).record_commit(lsn, changes, key_locks);
         }
     }
 

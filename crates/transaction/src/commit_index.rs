@@ -25,8 +25,9 @@ const MAX_UNINDEXED_KEY_COUNT: u64 = 64;
 struct Commit {
     lsn: Lsn,
     writes: Vec<RowWrite>,
-    /// The keys that its transaction held in [`LockMode::KeyShare`].
-    key_shares: Vec<(TreeId, Key)>,
+    /// The keys that its transaction held in [`LockMode::KeyShare`], and with [`LockMode::Delete`] the rows
+    /// whose update counts as a change of their keys.
+    key_locks: Vec<(TreeId, Key, LockMode)>,
 }
 
 /// When a key was last used in each way.
@@ -79,15 +80,14 @@ impl Commit {
             };
             (write.tree, &write.key, history)
         });
-        let history = KeyHistory {
-            share_lsn: self.lsn,
-            ..KeyHistory::default()
-        };
-        writes.chain(
-            self.key_shares
-                .iter()
-                .map(move |(tree, key)| (*tree, key, history)),
-        )
+        writes.chain(self.key_locks.iter().map(|(tree, key, mode)| {
+            let mut history = KeyHistory::default();
+            match mode {
+                LockMode::KeyShare => history.share_lsn = self.lsn,
+                _ => (history.write_lsn, history.delete_lsn) = (self.lsn, self.lsn),
+            }
+            (*tree, key, history)
+        }))
     }
 
     fn compute_size(&self) -> usize {
@@ -118,7 +118,7 @@ impl CommitIndex {
         &mut self,
         lsn: Lsn,
         writes: impl IntoIterator<Item = &'a RowWrite>,
-        key_shares: impl IntoIterator<Item = (TreeId, Key)>,
+        key_locks: impl IntoIterator<Item = (TreeId, Key, LockMode)>,
     ) {
         let truncate_record = |record: &Bytes| match record.get(..MAX_RECORD_SIZE) {
             Some(prefix) => Bytes::copy_from_slice(prefix),
@@ -130,17 +130,17 @@ impl CommitIndex {
             old_record: write.old_record.as_ref().map(truncate_record),
             new_record: write.new_record.as_ref().map(truncate_record),
         });
-        let (writes, key_shares) = (writes.collect(), key_shares.into_iter().collect());
+        let (writes, key_locks) = (writes.collect(), key_locks.into_iter().collect());
         self.add_commit(Arc::new(Commit {
             lsn,
             writes,
-            key_shares,
+            key_locks,
         }));
     }
 
     fn add_commit(&mut self, commit: Arc<Commit>) {
         let start_key_count = self.key_count;
-        self.key_count += (commit.writes.len() + commit.key_shares.len()) as u64;
+        self.key_count += (commit.writes.len() + commit.key_locks.len()) as u64;
         self.size += commit.compute_size();
         self.entries.push_back(Entry {
             commit,

@@ -212,25 +212,31 @@ impl Locks {
     }
 
     /// Follows the commit of `session` at `lsn`, and precedes the release of its locks.
-    pub fn record_commit<'a>(
-        &self,
-        session: SessionId,
-        lsn: Lsn,
-        writes: impl IntoIterator<Item = &'a RowWrite>,
-    ) {
+    /// `writes` are sorted by tree and key.
+    pub fn record_commit(&self, session: SessionId, lsn: Lsn, writes: &[RowWrite]) {
         let (table, mut releases) = (self.get_table(), self.advisory_releases.borrow_mut());
-        let (mut commits, mut key_shares) = (self.commits.borrow_mut(), Vec::new());
+        let (mut commits, mut key_locks) = (self.commits.borrow_mut(), Vec::new());
         releases.record_commit(session, lsn);
+        let is_updated = |tree, key| {
+            (writes.binary_search_by_key(&(tree, key), |write| (write.tree, &write.key)))
+                .is_ok_and(|index| writes[index].new_record.is_some())
+        };
         for lock in table.iter_transaction_locks(session) {
             match lock {
-                (LockTarget::Key(tree, key), LockMode::KeyShare) => {
-                    key_shares.push((*tree, key.clone()))
+                (LockTarget::Key(tree, key), mode @ LockMode::KeyShare) => {
+                    key_locks.push((*tree, key.clone(), mode))
+                }
+                // As in PostgreSQL, any update of a row that is locked `FOR UPDATE` counts as one of its keys.
+                (LockTarget::Key(tree, key), LockMode::Exclusive | LockMode::Delete)
+                    if is_updated(*tree, key) =>
+                {
+                    key_locks.push((*tree, key.clone(), LockMode::Delete))
                 }
                 (LockTarget::Advisory(key), _) => releases.record_release(*key, session, lsn),
                 _ => {}
             }
         }
-        commits.record_commit(lsn, writes, key_shares);
+        commits.record_commit(lsn, writes, key_locks);
         if commits.get_size() > MAX_SMALL_COMMIT_INDEX_SIZE && !self.account.has_spare_memory() {
             commits.shrink_to(MAX_SMALL_COMMIT_INDEX_SIZE);
         }

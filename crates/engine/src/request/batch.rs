@@ -204,7 +204,7 @@ impl Batch<'_> {
             shared,
             session,
             buffer: RefCell::default(),
-            parent_keys: RefCell::default(),
+            key_locks: RefCell::default(),
         };
         self.connection.view.open_snapshot();
         let replies = self
@@ -235,7 +235,7 @@ impl Batch<'_> {
         } else if !try_commit_changes(shared, self.connection, &sessions, &changes) {
             return None;
         }
-        shared.record_unlocked_commit(base, &changes, access.parent_keys.take());
+        shared.record_unlocked_commit(base, &changes, access.key_locks.take());
         Some(replies)
     }
 
@@ -328,7 +328,7 @@ struct BatchAccess<'a> {
     /// Stands for all sessions of the batch, none of which holds a lock.
     session: SessionId,
     buffer: RefCell<WriteBuffer>,
-    parent_keys: RefCell<Vec<(TreeId, Key)>>,
+    key_locks: RefCell<Vec<(TreeId, Key, LockMode)>>,
 }
 
 impl BatchAccess<'_> {
@@ -369,8 +369,10 @@ impl TreeAccess for BatchAccess<'_> {
         key: Key,
         lookup: KeyLookup,
     ) -> Result<(), SqlError> {
-        if lookup == KeyLookup::ForeignKeyParent {
-            self.parent_keys.borrow_mut().push((tree.id, key.clone()));
+        if lookup != KeyLookup::Uniqueness {
+            self.key_locks
+                .borrow_mut()
+                .push((tree.id, key.clone(), lookup.get_lock_mode()));
         }
         self.check_lock(tree, key, lookup.get_lock_mode())
     }

@@ -113,7 +113,7 @@ pub async fn start_statement(
 }
 
 /// For a statement whose snapshot cannot advance. As in PostgreSQL, a constraint sees every commit, so a
-/// violation with `state` at the head takes the place of the serialization failure.
+/// violation with `state` or of a foreign key at the head takes the place of the serialization failure.
 async fn choose_conflict_error(
     scope: &mut TransactionScope<'_>,
     attempts: &Attempts,
@@ -126,7 +126,14 @@ async fn choose_conflict_error(
     attempts.undo_writes(scope);
     scope.transaction.snapshot = snapshot;
     match result {
-        Err(Stop::Error(error)) if [state, SqlState::QUERY_CANCELED].contains(&error.state) => {
+        Err(Stop::Error(error))
+            if [
+                state,
+                SqlState::FOREIGN_KEY_VIOLATION,
+                SqlState::QUERY_CANCELED,
+            ]
+            .contains(&error.state) =>
+        {
             error
         }
         _ => create_update_conflict_error(),

@@ -190,11 +190,12 @@ impl<'a> StatementAccess<'a> {
         locks
             .check_memory(self.session)
             .map_err(|error| self.handle_memory_error(error))?;
-        // A duplicate is none if a later commit has deleted it.
-        let mode = if mode == LockMode::DuplicateCheck {
-            LockMode::KeyShare
-        } else {
-            mode
+        let mode = match mode {
+            // A duplicate is none if a later commit has deleted it.
+            LockMode::DuplicateCheck if self.options.can_refresh => LockMode::KeyShare,
+            // A conflict clause must not act on a row whose newest version it cannot see.
+            LockMode::DuplicateCheck => LockMode::Write,
+            _ => mode,
         };
         Ok((locks.commits.borrow()).is_stale(tree.id, &key, mode, self.options.snapshot_lsn))
     }

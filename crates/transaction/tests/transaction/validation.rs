@@ -135,7 +135,7 @@ proptest! {
         let get_shared = |number: usize| &commits[number.saturating_sub(1)][0];
         for (number, writes) in commits.iter().enumerate() {
             let (writes, shared) = (Vec::from_iter(writes.iter().map(ModelWrite::to_write)), get_shared(number).to_write());
-            index.record_commit(Lsn(number as u64 + 1), &writes, [(shared.tree, shared.key)]);
+            index.record_commit(Lsn(number as u64 + 1), &writes, [(shared.tree, shared.key, LockMode::KeyShare)]);
             index.remove_before(Lsn(oldest_snapshot.min(number / 2) as u64));
             let delta = postcard::to_vec(&index.export_since(&mut Lsn(number as u64), &mut 1)).unwrap();
             moved_index.import(postcard::from_bytes_exact(&delta).unwrap()).unwrap();

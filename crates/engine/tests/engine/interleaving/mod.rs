@@ -54,7 +54,7 @@ struct Run {
     create_transaction: CreateTransaction,
     fixture: Fixture,
     router: Rc<Router>,
-    replay_count: Cell<u64>,
+    restart_count: Cell<u64>,
     handoff_mutex: tokio::sync::Mutex<()>,
     random: RefCell<SmallRng>,
     attempts: RefCell<Vec<Attempt>>,
@@ -84,7 +84,7 @@ impl Run {
             create_transaction,
             router: Rc::new(Router::new(fixture.database.clone())),
             fixture,
-            replay_count: Cell::new(0),
+            restart_count: Cell::new(0),
             handoff_mutex: Default::default(),
             random: RefCell::new(SmallRng::seed_from_u64(seed)),
             attempts: RefCell::default(),
@@ -119,7 +119,7 @@ impl Run {
         if self.router.try_freeze().await {
             storage.apply_new_records(&candidate);
             self.router.switch_to(candidate, &mut exporter);
-            (self.replay_count).update(|count| count + writer.get_statistics().restart_count);
+            (self.restart_count).update(|count| count + writer.get_statistics().restart_count);
         }
     }
 
@@ -195,13 +195,11 @@ impl Run {
                 (self.lock_failures.borrow_mut()).push((format!("{result}: {action:?}"), has_cause))
             };
             let rows = decode_rows(&reply.outputs);
+            let has_failed = reply.error.is_some();
             match (action, reply.error) {
                 (_, Some(error)) if error.state == SqlState::SERIALIZATION_FAILURE => {
                     is_aborted = true;
                     is_deadlocked = error.message.contains("deadlock");
-                }
-                (Action::Execute(sql), error) if sql == "COMMIT" || sql == "ROLLBACK" => {
-                    assert_eq!(error, None)
                 }
                 // These depend on other sessions' locks, which plain SQLite does not have.
                 (_, Some(error)) if error.state == SqlState::DEADLOCK_DETECTED => {
@@ -210,6 +208,9 @@ impl Run {
                 (_, Some(error)) if error.state == SqlState::LOCK_NOT_AVAILABLE => {
                     let is_nowait = action.get_sql().ends_with("NOWAIT");
                     record_lock_failure("55P03", is_nowait && findings.has_met_locked_row)
+                }
+                (Action::Execute(sql), error) if sql == "COMMIT" || sql == "ROLLBACK" => {
+                    assert_eq!(error, None)
                 }
                 (Action::Execute(sql), None) if sql.ends_with("SKIP LOCKED") && rows.is_empty() => {
                     match findings.has_met_locked_row {
@@ -226,6 +227,9 @@ impl Run {
             }
             if reply.state.transaction.is_none() {
                 break;
+            } else if has_failed {
+                // An error rolls back to the savepoint at once.
+                outcomes.push((Action::Execute("ROLLBACK TO a".into()), Some(Vec::new())));
             }
         }
         self.attempts.borrow_mut().push(Attempt {
@@ -436,7 +440,7 @@ fn create_steps(action: &Action) -> Vec<Step> {
 
 /// Checks serializability, and returns the unjustified aborts.
 async fn run_seeds(mode: ConcurrencyControl) -> Vec<String> {
-    let (mut commit_count, mut abort_count, mut replay_count) = (0, 0, 0);
+    let (mut commit_count, mut abort_count, mut restart_count) = (0, 0, 0);
     let (mut handoff_count, mut deadlock_count) = (0, 0);
     let mut unjustified_aborts = Vec::new();
     for seed in list_seeds(30) {
@@ -452,7 +456,7 @@ async fn run_seeds(mode: ConcurrencyControl) -> Vec<String> {
             .iter()
             .filter(|attempt| attempt.is_aborted)
             .count();
-        replay_count += run.replay_count.get();
+        restart_count += run.restart_count.get();
         handoff_count += run.router.handoff_count.get();
         deadlock_count += (run.attempts.borrow().iter())
             .filter(|attempt| attempt.is_deadlocked)
@@ -460,13 +464,13 @@ async fn run_seeds(mode: ConcurrencyControl) -> Vec<String> {
     }
     let unjustified_count = unjustified_aborts.len();
     println!(
-        "{mode:?}: {commit_count} commits, {replay_count} replays, {handoff_count} handoffs, {abort_count} aborts, {deadlock_count} after a deadlock, {unjustified_count} without a conflict"
+        "{mode:?}: {commit_count} commits, {restart_count} restarts, {handoff_count} handoffs, {abort_count} aborts, {deadlock_count} after a deadlock, {unjustified_count} without a conflict"
     );
     assert!(commit_count > 3000 && abort_count > 20);
     assert!(handoff_count > 300);
     assert_eq!(deadlock_count > 0, mode != ConcurrencyControl::Lock);
     assert!(deadlock_count <= commit_count / 36);
-    assert_eq!(replay_count > 2000, mode != ConcurrencyControl::Lock);
+    assert_eq!(restart_count > 2000, mode != ConcurrencyControl::Lock);
     unjustified_aborts
 }
 

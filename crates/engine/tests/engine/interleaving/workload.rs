@@ -16,7 +16,7 @@ pub const SCHEMA: [&str; 15] = [
     "CREATE TABLE setting(id TEXT PRIMARY KEY, value INTEGER)",
     "CREATE TABLE counter(id INTEGER PRIMARY KEY, value INTEGER) WITHOUT ROWID",
     "CREATE TABLE note(id TEXT PRIMARY KEY, account INTEGER REFERENCES account ON DELETE CASCADE)",
-    "CREATE TABLE audit(id INTEGER PRIMARY KEY, value INTEGER)",
+    "CREATE TABLE audit(value INTEGER)",
     "CREATE TABLE plain_order(id INTEGER PRIMARY KEY, tag TEXT UNIQUE, token TEXT)",
     "CREATE TABLE serial_order(id INTEGER PRIMARY KEY AUTOINCREMENT, tag TEXT UNIQUE, token TEXT)",
     "CREATE TABLE line(id TEXT PRIMARY KEY, parent INTEGER REFERENCES plain_order DEFERRABLE INITIALLY DEFERRED)",
@@ -133,7 +133,6 @@ impl Generator<'_> {
             3 => format!("SELECT value FROM setting WHERE id = 'k{key}'"),
             4 => format!("SELECT id FROM account WHERE value BETWEEN {key}0 AND {key}9 + 300 ORDER BY id"),
             5 => format!("SELECT note.id, value FROM account JOIN note ON note.account = account.id WHERE account.id = {key} ORDER BY 1"),
-            // A replay may skip a query that is as expensive as this one.
             6 => "WITH RECURSIVE s(i) AS (SELECT 1 UNION ALL SELECT i + 1 FROM s WHERE i < 1000) SELECT sum(value) FROM setting, s".into(),
             _ => format!("SELECT * FROM account WHERE id = {key}"),
         });
@@ -229,7 +228,7 @@ impl Generator<'_> {
             }
             38 => {
                 return transaction.add_sql(format!(
-                    "INSERT INTO audit(value) VALUES ({value}) RETURNING id"
+                    "INSERT INTO audit(value) VALUES ({value}) RETURNING value"
                 ));
             }
             39..43 => {
