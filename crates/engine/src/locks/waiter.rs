@@ -23,7 +23,11 @@ pub struct LockWaiter {
 impl LockWaiter {
     /// A `timeout_ms` of zero disables the lock timeout.
     pub fn new(locks: &Locks, session: SessionId, timeout_ms: u32) -> Self {
-        let resumed_step = locks.state.borrow_mut().timeouts.start_request(session);
+        let mut state = locks.state.borrow_mut();
+        let resumed_step = state
+            .timeouts
+            .start_request(session)
+            .inspect(|_| state.table.resume_statement(session));
         Self {
             session,
             lock_timeout: (timeout_ms > 0).then(|| Duration::from_millis(timeout_ms.into())),

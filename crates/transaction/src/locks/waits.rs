@@ -30,13 +30,26 @@ impl LockTable {
         owner.outcome = None;
         match &mut owner.wait {
             Some(wait) if wait.request == conflict => {
-                wait.is_statement_undone = is_statement_undone
+                wait.is_statement_undone = is_statement_undone;
+                // It may have taken further locks since it joined the queue.
+                self.resolve_deadlocks(session);
             }
             Some(_) => {
                 self.cancel_wait(session);
                 self.start_wait(session, request, is_statement_undone);
             }
             None => self.join_queue(session, conflict, is_statement_undone),
+        }
+    }
+
+    /// Precedes another attempt of a statement that is still in a queue, and protects that attempt's locks.
+    pub fn resume_statement(&mut self, session: SessionId) {
+        if let Some(wait) = self
+            .owners
+            .get_mut(&session)
+            .and_then(|it| it.wait.as_mut())
+        {
+            wait.is_statement_undone = false;
         }
     }
 

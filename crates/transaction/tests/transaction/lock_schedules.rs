@@ -202,3 +202,20 @@ fn read_locks_delay_writes_until_a_deadlock() {
     assert_eq!(table.delay_write(first, &write), None);
     assert_eq!(commit(&mut table, 0), [2]);
 }
+
+#[test]
+fn resumed_waiter_keeps_its_new_locks_and_finds_the_deadlock_that_they_cause() {
+    let [first, second] = [1, 2].map(|rowid| create_row_request(rowid, Write));
+    let (mut table, shared) = (LockTable::default(), create_row_request(2, Share));
+    acquire(&mut table, 1, &first);
+    table.start_wait(create_session(0), &first, true);
+    table.resume_statement(create_session(0));
+    let mut copy = table.clone();
+    assert!(copy.try_acquire(create_session(0), &second));
+    assert_eq!(acquire(&mut copy, 1, &second), Some(Deadlock));
+
+    acquire(&mut table, 2, &shared);
+    assert_eq!(acquire(&mut table, 1, &second), None);
+    assert!(table.try_acquire(create_session(0), &shared));
+    assert_eq!(acquire(&mut table, 0, &first), Some(Deadlock));
+}

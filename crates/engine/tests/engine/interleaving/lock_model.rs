@@ -28,7 +28,9 @@ enum Mode {
     Exclusive,
     /// A read after a write. It never makes `NOWAIT` fail or `SKIP LOCKED` skip, and causes no `40P01`.
     Read,
-    /// The same before the first write. Its waiter gives up in a deadlock.
+    /// What a locking clause or a write has read. It conflicts only with `Write`.
+    Range,
+    /// A read before the first write. Its waiter gives up in a deadlock.
     Predicted,
     /// A write's wait for the reads that cover it.
     Write,
@@ -85,8 +87,9 @@ impl Lock {
             && match (self.1, held.1) {
                 (Mode::Predicted, _) | (Mode::Shared, Mode::Shared) => false,
                 (Mode::Write, mode) | (mode, Mode::Write) => {
-                    matches!(mode, Mode::Read | Mode::Predicted)
+                    matches!(mode, Mode::Read | Mode::Range | Mode::Predicted)
                 }
+                (Mode::Range, _) | (_, Mode::Range) => false,
                 _ => true,
             }
     }
@@ -168,7 +171,7 @@ impl LockModel {
         let (waiter, request) = path[path.len() - 1];
         let is_awaited = |(id, awaited): (u64, &Lock)| {
             let granted = (self.0[&id].requested_locks.iter())
-                .filter(|it| it.0 != awaited.0 || it.is_required() && !awaited.is_required());
+                .filter(|it| it.0 != awaited.0 || awaited.1 == Mode::Write && it.is_required());
             // The schema's lock precedes all others.
             let granted = granted.filter(|_| awaited.0 != Target::Schema);
             id != waiter
@@ -235,7 +238,7 @@ impl Session {
                 let rows = keys.map(|key| Target::Rows("account".into(), key..=key));
                 add_locks(vec![Target::Schema], schema_mode);
                 add_locks(rows.collect(), mode);
-                add_locks(list_read_targets(sql), Mode::Read);
+                add_locks(list_read_targets(sql), Mode::Range);
             }
             "SELECT" | "WITH" if has_written => add_locks(list_read_targets(sql), Mode::Read),
             "SELECT" => add_locks(list_read_targets(sql), Mode::Predicted),
@@ -247,7 +250,7 @@ impl Session {
                 let is_locked = |target: &Target| matches!(target, Target::Rows(table, keys) if *keys != ALL_KEYS || SHARED_ROW_TABLES.contains(&&**table));
                 let locked_targets = Vec::from_iter(targets.into_iter().filter(is_locked));
                 // A write that finds no row has read its key.
-                add_locks(locked_targets.clone(), Mode::Read);
+                add_locks(locked_targets.clone(), Mode::Range);
                 add_locks(locked_targets, Mode::Exclusive);
                 if let Some(key) = find_word_after(sql, "', ").filter(|_| sql.contains("INTO note"))
                 {
