@@ -73,6 +73,15 @@ impl Database {
         }
         tenure_engine::register_dialect_functions(&connection).unwrap();
         tenure_engine::enable_key_queue(&connection);
+        // With one session, every lock is granted and no locked row has changed.
+        for (name, result) in [
+            (tenure_sql::LOCK_ROWS_FUNCTION, Some(true)),
+            (tenure_sql::IS_RECHECKED_FUNCTION, Some(false)),
+            (tenure_sql::RECHECK_VALUE_FUNCTION, None),
+        ] {
+            let flags = FunctionFlags::SQLITE_UTF8;
+            (connection.create_scalar_function(name, -1, flags, move |_| Ok(result))).unwrap();
+        }
         // These replace the engine's registrations, which read the real clock.
         for function in FUNCTIONS.iter() {
             let mut flags = FunctionFlags::SQLITE_UTF8 | FunctionFlags::SQLITE_INNOCUOUS;
