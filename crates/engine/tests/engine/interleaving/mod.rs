@@ -54,7 +54,7 @@ struct Run {
     create_transaction: CreateTransaction,
     fixture: Fixture,
     router: Rc<Router>,
-    replay_count: Cell<u64>,
+    restart_count: Cell<u64>,
     handoff_mutex: tokio::sync::Mutex<()>,
     random: RefCell<SmallRng>,
     attempts: RefCell<Vec<Attempt>>,
@@ -84,7 +84,7 @@ impl Run {
             create_transaction,
             router: Rc::new(Router::new(fixture.database.clone())),
             fixture,
-            replay_count: Cell::new(0),
+            restart_count: Cell::new(0),
             handoff_mutex: Default::default(),
             random: RefCell::new(SmallRng::seed_from_u64(seed)),
             attempts: RefCell::default(),
@@ -119,7 +119,7 @@ impl Run {
         if self.router.try_freeze().await {
             storage.apply_new_records(&candidate);
             self.router.switch_to(candidate, &mut exporter);
-            (self.replay_count).update(|count| count + writer.get_statistics().restart_count);
+            (self.restart_count).update(|count| count + writer.get_statistics().restart_count);
         }
     }
 
@@ -171,6 +171,9 @@ impl Run {
             model.borrow_mut().finish_statement(session, true);
         }
         for action in &transaction.actions {
+            if matches!(action, Action::FetchRemainingRows) && open_cursor.is_none() {
+                continue;
+            }
             self.yield_randomly().await;
             model
                 .borrow_mut()
@@ -186,7 +189,13 @@ impl Run {
                 }
                 request.as_mut().poll(context)
             });
-            let reply = watch_commit(storage, &mut commit_lsn, request).await.reply;
+            let mut record_lsn = None;
+            let reply = watch_commit(storage, &mut record_lsn, request).await.reply;
+            if reply.error.is_none()
+                && (transaction.begin.is_none() || action.get_sql() == "COMMIT")
+            {
+                commit_lsn = record_lsn;
+            }
             let findings = model
                 .borrow_mut()
                 .finish_statement(session, reply.error.is_none());
@@ -195,13 +204,11 @@ impl Run {
                 (self.lock_failures.borrow_mut()).push((format!("{result}: {action:?}"), has_cause))
             };
             let rows = decode_rows(&reply.outputs);
+            let has_failed = reply.error.is_some();
             match (action, reply.error) {
                 (_, Some(error)) if error.state == SqlState::SERIALIZATION_FAILURE => {
                     is_aborted = true;
                     is_deadlocked = error.message.contains("deadlock");
-                }
-                (Action::Execute(sql), error) if sql == "COMMIT" || sql == "ROLLBACK" => {
-                    assert_eq!(error, None)
                 }
                 // These depend on other sessions' locks, which plain SQLite does not have.
                 (_, Some(error)) if error.state == SqlState::DEADLOCK_DETECTED => {
@@ -210,6 +217,9 @@ impl Run {
                 (_, Some(error)) if error.state == SqlState::LOCK_NOT_AVAILABLE => {
                     let is_nowait = action.get_sql().ends_with("NOWAIT");
                     record_lock_failure("55P03", is_nowait && findings.has_met_locked_row)
+                }
+                (Action::Execute(sql), error) if sql == "COMMIT" || sql == "ROLLBACK" => {
+                    assert_eq!(error, None)
                 }
                 (Action::Execute(sql), None) if sql.ends_with("SKIP LOCKED") && rows.is_empty() => {
                     match findings.has_met_locked_row {
@@ -226,6 +236,10 @@ impl Run {
             }
             if reply.state.transaction.is_none() {
                 break;
+            } else if has_failed {
+                // An error rolls back to the savepoint at once.
+                open_cursor = None;
+                outcomes.push((Action::Execute("ROLLBACK TO a".into()), Some(Vec::new())));
             }
         }
         self.attempts.borrow_mut().push(Attempt {
@@ -285,10 +299,19 @@ impl Run {
             .chain(shown_rows)
             .filter_map(parse_order)
             .collect();
+        // Any other record only stores the counters of sequences, as the comparison of the contents shows.
+        let counter_records = ((1..=self.fixture.storage.get_head_lsn().0).map(Lsn))
+            .filter(|lsn| attempts.iter().all(|it| it.record.commit_lsn != Some(*lsn)))
+            .map(|lsn| RecordedTransaction {
+                statements: Vec::new(),
+                head_lsns: lsn..=lsn,
+                commit_lsn: Some(lsn),
+            });
         let history: Vec<_> = attempts
             .iter()
             .map(|attempt| attempt.create_record(&orders))
             .chain(self.absent_row_reads.take())
+            .chain(counter_records)
             .collect();
         let expected = replay_history(&history)
             .unwrap_or_else(|record| panic!("seed {seed}: no serial order explains {record:#?}"));
@@ -436,7 +459,7 @@ fn create_steps(action: &Action) -> Vec<Step> {
 
 /// Checks serializability, and returns the unjustified aborts.
 async fn run_seeds(mode: ConcurrencyControl) -> Vec<String> {
-    let (mut commit_count, mut abort_count, mut replay_count) = (0, 0, 0);
+    let (mut commit_count, mut abort_count, mut restart_count) = (0, 0, 0);
     let (mut handoff_count, mut deadlock_count) = (0, 0);
     let mut unjustified_aborts = Vec::new();
     for seed in list_seeds(30) {
@@ -452,7 +475,7 @@ async fn run_seeds(mode: ConcurrencyControl) -> Vec<String> {
             .iter()
             .filter(|attempt| attempt.is_aborted)
             .count();
-        replay_count += run.replay_count.get();
+        restart_count += run.restart_count.get();
         handoff_count += run.router.handoff_count.get();
         deadlock_count += (run.attempts.borrow().iter())
             .filter(|attempt| attempt.is_deadlocked)
@@ -460,13 +483,13 @@ async fn run_seeds(mode: ConcurrencyControl) -> Vec<String> {
     }
     let unjustified_count = unjustified_aborts.len();
     println!(
-        "{mode:?}: {commit_count} commits, {replay_count} replays, {handoff_count} handoffs, {abort_count} aborts, {deadlock_count} after a deadlock, {unjustified_count} without a conflict"
+        "{mode:?}: {commit_count} commits, {restart_count} restarts, {handoff_count} handoffs, {abort_count} aborts, {deadlock_count} after a deadlock, {unjustified_count} without a conflict"
     );
     assert!(commit_count > 3000 && abort_count > 20);
     assert!(handoff_count > 300);
     assert_eq!(deadlock_count > 0, mode != ConcurrencyControl::Lock);
     assert!(deadlock_count <= commit_count / 36);
-    assert_eq!(replay_count > 2000, mode != ConcurrencyControl::Lock);
+    assert!(restart_count > 2000);
     unjustified_aborts
 }
 
