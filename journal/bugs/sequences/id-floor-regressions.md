@@ -1,5 +1,7 @@
 # Floors outlived a rolled-back migration, and setval freed ids
 
+Superseded by [sequences as counters](../../decisions/transactions/sequences.md).
+
 Found by an independent tester of [the fix for rolled-back ids](rollback-reissues-id.md) (a model). No release had the first four.
 
 | Symptom | Cause | Fix |

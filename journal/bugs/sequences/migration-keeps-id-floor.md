@@ -1,5 +1,7 @@
 # A rolled-back move to bigint exhausted the old sequence
 
+Superseded by [sequences as counters](../../decisions/transactions/sequences.md).
+
 Found by an independent tester of [the fixes for id floors](id-floor-regressions.md) (a model). No release had it. A transaction replaced or widened a table,
 called `setval` with 3,000,000,000 and rolled back. Every later insert got `22003`.
 

@@ -1,5 +1,7 @@
 # A rollback took back generated ids and setval
 
+Superseded by [sequences as counters](../../decisions/transactions/sequences.md).
+
 - **Found by:** a review of the manual against PostgreSQL (a model).
 - **Symptom:** After a rollback, the next insert got an id that a client had already seen, and `setval` had had no effect.
 - **Cause:** A sequence's value is a row of `sqlite_sequence`, which is part of the transaction.

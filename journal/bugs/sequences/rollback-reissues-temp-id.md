@@ -1,5 +1,7 @@
 # A rollback freed the ids of a temp table
 
+Superseded by [sequences as counters](../../decisions/transactions/sequences.md).
+
 - **Found by:** the developer of [the id floors](rollback-reissues-id.md) (a model).
 - **Symptom:** After a rollback, a temp table's `serial` column repeated an id, and its `setval` had had no effect.
 - **Cause:** Only the main database had floors.

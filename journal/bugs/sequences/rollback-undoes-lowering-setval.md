@@ -1,5 +1,7 @@
 # A rollback undid a setval that lowered a sequence
 
+Superseded by [sequences as counters](../../decisions/transactions/sequences.md).
+
 - **Found by:** the developer of [the id floors](rollback-reissues-id.md) (a model).
 - **Symptom:** After `setval(100); BEGIN; setval(5); ROLLBACK`, the next id was 101. PostgreSQL gives 6.
 - **Cause:** New ids are above both the floor and the row of `sqlite_sequence`, and the rollback restored that row.

@@ -1,5 +1,7 @@
 # setval renumbered its own transaction's rows
 
+Superseded by [sequences as counters](../../decisions/transactions/sequences.md).
+
 Found by independent testers of clients and of the core (models). No release had the first.
 
 | Symptom | Cause | Fix |

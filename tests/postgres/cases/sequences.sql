@@ -125,7 +125,7 @@ UPDATE t SET n = nextval('u_id_seq') RETURNING n;
 SELECT nextval('t_id_seq') FROM generate_series(1, 3) ORDER BY 1;
 SELECT n, n FROM (SELECT nextval('t_id_seq') AS n) s WHERE n > 0;
 -- parameters: ["t_id_seq"]
-SELECT nextval($1);
+SELECT nextval($1::text);
 SELECT nextval('t_id' || '_seq'), nextval(NULL);
 SELECT nextval('t');
 SELECT nextval('missing');
