@@ -43,6 +43,10 @@ until the waiters had resumed. That lost the order if the freeze followed a gran
 **A sharer passes a waiting writer until the holders that the writer first met have finished.** PostgreSQL always lets it pass, and can starve the writer.
 Strict order, the earlier rule, makes sessions wait that do not wait in PostgreSQL.
 
+**Autocommit statements in one queue go together.** Their commits used to share one lock mode, and losing that went unnoticed until the backlog of
+`tests/engine/contention.rs` fell to 3,643 commits/s in simulated time. Two guesses were wrong: strict order for sharers gave 3,634, and promotion in short
+queues 3,713.
+
 **`LOCK TABLE` delays no plain query.** Otherwise every query would need a lock, and autocommit queries could not leave the writer's thread.
 
 **Recent commits are a log with a lazy index.** The last 64 keys are searched linearly, so a database without old snapshots builds no tree.

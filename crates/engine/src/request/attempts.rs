@@ -114,7 +114,8 @@ impl Attempts {
                 task.progress.record_page_wait(started_at);
                 Ok(())
             }
-            Stop::Restart(Restart::Wait(request)) => {
+            Stop::Restart(Restart::Wait(mut request)) => {
+                request.is_autocommit = scope.transaction.is_autocommit;
                 context.suspend_if_frozen()?;
                 // The holder could not commit otherwise.
                 if scope

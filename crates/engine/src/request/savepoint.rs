@@ -2,6 +2,7 @@
 
 use tenure_protocol::{SqlError, SqlState};
 use tenure_sql::truncate_savepoint_name;
+use tenure_transaction::{KeyRange, LockMode, LockPosition, LockTarget};
 
 use super::exclusive::release_locks_after;
 use super::portal::close_queries;
@@ -97,6 +98,9 @@ pub fn roll_back_to_savepoint(
         snapshot.roll_back_to(savepoint.page_position.unwrap_or_default());
         transaction.page_writes.take_if(|_| ends_page_writes);
     }
+    if scope.transaction.is_serializable() {
+        record_undone_inserts(scope, savepoint.lock_position);
+    }
     release_locks_after(scope, savepoint.lock_position);
     Ok(())
 }
@@ -108,4 +112,17 @@ fn update_connection(
 ) -> Result<(), SqlError> {
     (scope.connection.as_deref_mut().map_or(Ok(()), update))
         .inspect_err(|_| scope.forbid_recovery())
+}
+
+/// Each insert after `position` has shown that its keys were absent, which only its locks kept true.
+fn record_undone_inserts(scope: &mut TransactionScope<'_>, position: LockPosition) {
+    let table = scope.context.get_locks().get_table();
+    for lock in table.iter_locks_after(scope.context.session, position) {
+        if let (LockTarget::Key(tree, key), LockMode::Insert) = lock {
+            scope
+                .transaction
+                .read_set
+                .add_range(*tree, KeyRange::with_prefix(key));
+        }
+    }
 }

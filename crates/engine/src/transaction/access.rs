@@ -419,11 +419,21 @@ impl TreeAccess for StatementAccess<'_> {
         if let Some(key) = tree.find_lock_key(&write.key, record) {
             let is_own_key =
                 |read: &Read| read.tree == tree.id && read.range.get_prefix() == Some(&key);
+            let mode = match get_write_mode(&write) {
+                // A rollback turns an insert's lock back into its read, and a generated rowid has none.
+                LockMode::Insert
+                    if self.options.isolation == IsolationLevel::Serializable
+                        && !self.lookups.borrow().iter().any(is_own_key) =>
+                {
+                    LockMode::Write
+                }
+                mode => mode,
+            };
             match write.old_record {
                 None => self.lookups.borrow_mut().retain(|read| !is_own_key(read)),
                 Some(_) => self.keep_lookups(),
             }
-            self.lock_key(tree, key, get_write_mode(&write))?;
+            self.lock_key(tree, key, mode)?;
         }
         if let Some(request) =
             (self.task.context.locks).find_read_lock_conflict(self.session, &write)

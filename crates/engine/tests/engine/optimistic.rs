@@ -86,6 +86,10 @@ async fn change_of_any_unlocked_read_fails_the_commit() {
         ),
         (SELECT_FIRST, INCREMENT),
         (&rolled_back_read, INCREMENT),
+        (
+            "SAVEPOINT s;; INSERT INTO account VALUES (4, 0);; ROLLBACK TO s",
+            "INSERT INTO account VALUES (4, 1)",
+        ),
         (&rolled_back_write, INCREMENT),
         (&rolled_back_claim, INCREMENT),
         (

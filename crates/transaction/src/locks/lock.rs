@@ -4,7 +4,8 @@
 //!
 //! - A waiter for a key or the database lets compatible requests pass until the holders that it first met
 //!   have finished. PostgreSQL always lets them pass a waiter for a row.
-//! - Waiters that can share a key get it together.
+//! - Waiters that can share a key get it together. Autocommit statements, which hold it for no round trip,
+//!   get it one directly after another.
 //! - In a long queue, a waiter for which other sessions wait is promoted.
 //!
 //! A waiter for the whole database can also *overtake* a holder: it gets its lock although that holder has
@@ -54,6 +55,8 @@ pub(super) struct Waiter {
     pub bypasses_queue: bool,
     /// It has been promoted, or a promoted waiter has been put directly before it.
     pub is_position_fixed: bool,
+    /// It is an autocommit statement that has not been moved forward with another one.
+    pub can_join_group: bool,
     /// It lets later requests pass while it conflicts with a holder whose `grant_number` is less.
     pub initial_grant_count: u64,
     /// The holders of the shared lock on the database beside which it gets the exclusive one.
@@ -214,11 +217,23 @@ impl Lock {
                 let is_new =
                     !waiter.is_instant && self.add_mode(waiter.session, waiter.mode, waiter.kind);
                 report_grant(&waiter, is_new);
+                if waiter.can_join_group {
+                    self.group_autocommit_waiters(index);
+                }
                 if matches!(target, LockTarget::Key(..)) {
                     shared_modes = shared_modes | waiter.mode.into();
                 }
             }
         }
+    }
+
+    /// Moves those after `index` there. They start no further group, so later arrivals starve nobody.
+    fn group_autocommit_waiters(&mut self, index: usize) {
+        let waiters = &mut self.waiters.make_contiguous()[index..];
+        waiters.sort_by_key(|waiter| !waiter.can_join_group);
+        waiters
+            .iter_mut()
+            .for_each(|waiter| waiter.can_join_group = false);
     }
 
     /// Moves the waiter forward. At most one goes directly before each other waiter, so promotions at

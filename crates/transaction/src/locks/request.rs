@@ -50,6 +50,8 @@ pub struct LockRequest {
     pub kind: LockKind,
     /// The table that is locked before the target, to exclude `LOCK TABLE`.
     pub table: Option<TreeId>,
+    /// Its transaction will end without waiting for its client.
+    pub is_autocommit: bool,
 }
 
 impl LockRequest {
@@ -59,6 +61,7 @@ impl LockRequest {
             mode,
             kind,
             table: None,
+            is_autocommit: false,
         }
     }
 

@@ -161,11 +161,20 @@ impl LockTable {
         &self,
         session: SessionId,
     ) -> impl Iterator<Item = (&LockTarget, LockMode)> {
+        self.iter_locks_after(session, LockPosition::default())
+    }
+
+    pub fn iter_locks_after(
+        &self,
+        session: SessionId,
+        position: LockPosition,
+    ) -> impl Iterator<Item = (&LockTarget, LockMode)> {
         let acquisitions = self
             .owners
             .get(&session)
+            .and_then(|it| it.acquisitions.get(position.0..))
             .into_iter()
-            .flat_map(|it| &it.acquisitions);
+            .flatten();
         acquisitions.filter_map(|acquisition| match acquisition {
             Acquisition::Lock(target, mode, LockKind::Transaction) => Some((target, *mode)),
             _ => None,

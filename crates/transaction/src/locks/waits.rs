@@ -70,6 +70,7 @@ impl LockTable {
                 || mode == LockMode::Insert && is_statement_undone,
             bypasses_queue: lock.can_bypass_queue(session, mode),
             is_position_fixed: false,
+            can_join_group: request.is_autocommit,
             overtaken_sessions: Vec::new(),
             initial_grant_count: match target {
                 LockTarget::Key(..) | LockTarget::Database => lock.grant_count,

@@ -96,6 +96,10 @@ impl Lock {
 }
 
 impl Footprint {
+    pub fn changes_schema(&self) -> bool {
+        self.writes.iter().any(|write| write.0 == Target::Schema)
+    }
+
     pub fn is_changed_by(&self, other: &Self) -> bool {
         (other.writes.iter()).any(|write| self.locks.iter().any(|lock| write.waits_for(lock)))
     }

@@ -360,7 +360,9 @@ impl Run {
             (aborted.was_in_cycle || !aborted.is_deadlocked)
                 && attempts.iter().filter(is_concurrent).any(|other| {
                     transaction.starts_with_read
-                        || aborted.is_deadlocked
+                        || aborted.was_in_cycle && other.footprint.changes_schema()
+                        || (aborted.is_deadlocked
+                            || (0..aborted.outcomes.len()).any(|it| aborted.is_rolled_back(it)))
                             && aborted.footprint.is_changed_by(&other.footprint)
                         || transaction
                             .keys
@@ -399,7 +401,13 @@ impl Attempt {
                         .get(&**tag)
                         .copied()
                         .unwrap_or((-1 - index as i64, ""));
-                    format!("INSERT INTO {table} VALUES ({id}, '{tag}', '{token}'){suffix}")
+                    // Another transaction can reuse the id of a plain order that was rolled back.
+                    let command = if *table != "serial_order" && self.is_rolled_back(index) {
+                        "REPLACE"
+                    } else {
+                        "INSERT"
+                    };
+                    format!("{command} INTO {table} VALUES ({id}, '{tag}', '{token}'){suffix}")
                 }
                 Action::FetchRemainingRows => panic!("a fetch failed in {self:#?}"),
             };
@@ -414,6 +422,15 @@ impl Attempt {
                 .collect(),
             ..self.record.clone()
         }
+    }
+
+    /// Returns whether a rollback to the savepoint has undone the outcome at `index`.
+    fn is_rolled_back(&self, index: usize) -> bool {
+        let contains = |outcomes: &[(Action, Outcome)], sql| {
+            outcomes.iter().any(|(it, _)| it.get_sql() == sql)
+        };
+        contains(&self.outcomes[..index], "SAVEPOINT a")
+            && contains(&self.outcomes[index..], "ROLLBACK TO a")
     }
 
     /// Returns the ids of the orders that it inserted before any rollback to a savepoint.
