@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures::SinkExt;
-use serde_json::json;
+use serde_json::{Value, json};
 use tokio_postgres::binary_copy::BinaryCopyInWriter;
 use tokio_postgres::types::Type;
 
@@ -13,11 +13,20 @@ use crate::cancels::send_cancel;
 use crate::support::{get_sqlstate, query_integer};
 use crate::{start_cluster, start_shop};
 
+/// Returns names and options of databases.
+fn list_modes() -> impl Iterator<Item = (&'static str, Value)> {
+    let modes =
+        ["hybrid", "optimistic", "lock"].map(|mode| (mode, json!({ "concurrency_control": mode })));
+    modes.into_iter().chain([(
+        "read-committed",
+        json!({ "default_isolation": "read_committed" }),
+    )])
+}
+
 #[tokio::test]
 async fn copy_fails_only_if_a_migration_changes_its_columns() {
     let cluster = start_cluster().await;
-    for mode in ["hybrid", "optimistic", "lock"] {
-        let options = json!({ "concurrency_control": mode });
+    for (mode, options) in list_modes() {
         let database = cluster.create_database(mode, options).await;
         let (loader, migrator) = (
             cluster.connect(&database).await,
@@ -78,8 +87,7 @@ async fn cancel_and_statement_timeout_end_a_copy() {
 #[tokio::test]
 async fn binary_copy_fails_only_if_a_migration_changes_a_listed_type() {
     let cluster = start_cluster().await;
-    for mode in ["hybrid", "optimistic", "lock"] {
-        let options = json!({ "concurrency_control": mode });
+    for (mode, options) in list_modes() {
         let database = cluster.create_database(mode, options).await;
         let loader = cluster.connect(&database).await;
         let migrator = cluster.connect(&database).await;

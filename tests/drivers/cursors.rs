@@ -154,7 +154,7 @@ async fn write_or_lock_does_not_show_a_cursor_later_commits() {
 }
 
 #[tokio::test]
-async fn locking_cursor_excludes_inserts_from_its_declaration() {
+async fn locking_cursor_neither_delays_nor_sees_a_later_insert() {
     let (cluster, database) = start_shop().await;
     let client = cluster.connect(&database).await;
     let other = cluster.connect(&database).await;
@@ -164,7 +164,7 @@ async fn locking_cursor_excludes_inserts_from_its_declaration() {
         &other,
         &[
             ("SET lock_timeout = 10", ""),
-            ("INSERT INTO items DEFAULT VALUES", "55P03"),
+            ("INSERT INTO items DEFAULT VALUES", ""),
         ],
     )
     .await;

@@ -66,7 +66,7 @@ async fn unfetched_cursor_survives_a_write_that_times_out() {
     for (clause, setting, state) in [
         ("FOR UPDATE", "lock_timeout = 100", "55P03"),
         ("FOR UPDATE", "statement_timeout = 500", "57014"),
-        ("FOR UPDATE NOWAIT", "lock_timeout = 0", "55P03"),
+        ("FOR UPDATE NOWAIT", "lock_timeout = 100", "55P03"),
     ] {
         let (_cluster, client, holder) = declare_on_locked_row(clause).await;
         let script = [

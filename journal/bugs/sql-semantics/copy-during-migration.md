@@ -10,4 +10,7 @@ were swapped.
 **Fix.** The transaction first describes the table's columns, so validation finds a change and gives `40001`. Sending an
 explicit column list was considered and rejected: its result can match neither serial order.
 
+With write buffers a description is no longer validated, and the test found the same swap again. The gateway now describes the columns
+before and after the rows, and compares them. That also works at `READ COMMITTED`.
+
 **Tests.** `copy_fails_only_if_a_migration_changes_its_columns`.

@@ -2,6 +2,7 @@
 
 use std::mem::take;
 use std::pin::Pin;
+use std::rc::Rc;
 use std::task::{Context, Poll};
 use std::time::Duration;
 
@@ -42,13 +43,7 @@ impl Session {
             Vec::new(),
             self.get_literal_context(),
         );
-        // The writer resolves the columns again for each batch of rows. With their description among the
-        // transaction's results, a migration that changes them meanwhile is a conflict.
-        let step = Step::describe(
-            build_copy_column_query(decode_sql(sql)?)?.into(),
-            Vec::new(),
-        );
-        self.push_transactional_step(step, StepOutput::Discard, false);
+        let initial_columns = self.describe_copy_columns(sql)?;
         self.request_description(&statement);
         self.run_batch().await?;
         let (format, column_count) = (
@@ -68,11 +63,38 @@ impl Session {
         // The rows before a malformed one still run, so that the first error is reported.
         self.push_rows(&statement, format, rows);
         let row_count = result?;
+        // The writer resolves the columns again for each batch. A migration can change them until the first one.
+        let final_columns = self.describe_copy_columns(sql)?;
         self.run_batch().await?;
+        let [initial_columns, final_columns] = [&initial_columns, &final_columns].map(|query| {
+            let columns = query
+                .description
+                .get()
+                .into_iter()
+                .flat_map(|it| &it.columns);
+            columns.map(|column| (&column.name, column.type_oid))
+        });
+        if initial_columns.ne(final_columns) {
+            let message =
+                "could not serialize access: a schema change has altered the columns of this COPY";
+            return Err(Interrupt::create_error(
+                SqlState::SERIALIZATION_FAILURE,
+                message,
+            ));
+        }
         let tag =
             CommandTag::COPY.with_row_count(row_count.saturating_sub(self.batch.skipped_row_count));
         backend::write_command_complete(&mut self.client.output, tag);
         Ok(())
+    }
+
+    /// The result has its description after the next batch.
+    fn describe_copy_columns(&mut self, sql: &Bytes) -> Outcome<Rc<Prepared>> {
+        let query_sql = build_copy_column_query(decode_sql(sql)?)?;
+        let query = Prepared::new(&query_sql, None, Vec::new(), self.get_literal_context());
+        let step = Step::describe(query.sql.clone(), Vec::new());
+        self.push_transactional_step(step, StepOutput::Description(query.clone()), false);
+        Ok(query)
     }
 
     pub(super) fn copy_to_client(&mut self, sql: &Bytes, options: CopyOptions) {
