@@ -23,7 +23,7 @@ use tokio::sync::{Notify, Semaphore};
 use tokio::task::{unconstrained, yield_now};
 
 pub const EXEMPT_TIME: Duration = Duration::from_micros(50);
-/// Enough for a write in a transaction, or a commit that replays a few.
+/// Enough for a write in a transaction, or a commit that applies a few.
 const GRACE_TIME: Duration = Duration::from_micros(200);
 const PRIORITY_GRACE_TIME: Duration = Duration::from_millis(1);
 /// A slice is extended by at most this many slices, and at most [`MAX_EXTENSION`].

@@ -1,24 +1,20 @@
 //! The handle through which a writer uses one database.
 
-use std::cell::{Cell, RefCell, RefMut};
+use std::cell::RefCell;
 use std::rc::Rc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use rustc_hash::FxHashMap;
 use tenure_protocol::page::StartupImage;
-use tenure_protocol::statement::{Request, StateId};
+use tenure_protocol::statement::Request;
 use tenure_protocol::{ConcurrencyControl, Lsn, SessionId, SqlError};
-use tenure_transaction::{Key, RowWrite, TreeId};
 
-use crate::connection::{Connection, ConnectionPool};
-use crate::locks::{Locks, Predictions};
-use crate::pages::{PageCache, PageStore, Version};
+use crate::locks::Predictions;
+use crate::pages::{PageCache, PageStore};
 use crate::request::{execute_batch, execute_request, log_exact_marks};
-use crate::sequences::{Marks, Sequences};
-use crate::session::{SessionSlot, SessionTable};
-use crate::task::{Interrupt, TaskContext};
-use crate::transaction::{Portal, Stream};
+use crate::session::SessionSlot;
+use crate::shared::Shared;
+use crate::task::Interrupt;
 use crate::transfer::StagedTransactions;
 use crate::{Completion, DatabaseConfig, EngineError, OutputSink, Storage, initialize_sqlite};
 
@@ -26,111 +22,7 @@ use crate::{Completion, DatabaseConfig, EngineError, OutputSink, Storage, initia
 #[derive(Clone)]
 pub struct Database {
     pub(crate) shared: Rc<Shared>,
-}
-
-pub(crate) struct Shared {
-    pub config: DatabaseConfig,
-    pub sessions: RefCell<SessionTable>,
-    pub pool: ConnectionPool,
-    pub store: Rc<PageStore>,
-    pub concurrency_control: Cell<ConcurrencyControl>,
-    pub staged_transactions: RefCell<StagedTransactions>,
-    /// For each late read, an LSN at or before the snapshot of its transaction. The commits after it are
-    /// kept until the session's next request, which brings that transaction.
-    pub transit_snapshots: RefCell<FxHashMap<SessionId, Lsn>>,
-    pub is_frozen: Cell<bool>,
-    /// The head at the last freeze. A thaw record after it is not in the successor's log.
-    pub frozen_head: Cell<Version>,
-    /// The sessions that were in a long read at the freeze.
-    pub late_readers: RefCell<Vec<SessionId>>,
-    pub restart_count: Cell<u64>,
-    pub task_context: Rc<TaskContext>,
-    pub is_closed: Cell<bool>,
-    pub has_failed_exact_marks: Cell<bool>,
-    last_state_sequence: Cell<u64>,
-}
-
-impl Shared {
-    pub fn get_sequences(&self) -> RefMut<'_, Sequences> {
-        self.task_context.sequences.borrow_mut()
-    }
-
-    /// Follows the commit of the transactions of `sessions`, which has stored `marks`.
-    pub fn confirm_sequences(&self, sessions: &[SessionId], marks: Marks) {
-        self.get_sequences()
-            .confirm_commit(sessions, marks, self.store.get_head().lsn);
-    }
-
-    pub fn get_locks(&self) -> &Locks {
-        &self.task_context.locks
-    }
-
-    /// Rolls back SQLite's transaction, and gives `connection` to the pool if another session can use it.
-    pub fn return_connection(&self, mut connection: Box<Connection>) {
-        if connection.release_snapshot().is_ok() && !self.is_closed.get() {
-            let has_spare_memory = self.task_context.memory_account.has_spare_memory();
-            self.pool.return_connection(connection, has_spare_memory);
-        }
-    }
-
-    pub fn close_stream(&self, stream: Option<Stream>) {
-        if let Some(Stream {
-            plan,
-            connection: Some(connection),
-        }) = stream
-        {
-            drop(plan);
-            self.return_connection(connection);
-        }
-    }
-
-    pub fn close_portal(&self, portal: Portal) {
-        self.close_stream(portal.query.and_then(|query| query.stream));
-    }
-
-    /// Follows the commit of `changes` on the version `base`, and precedes the release of the locks of `session`.
-    pub fn record_commit(&self, session: SessionId, base: Version, changes: &[RowWrite]) {
-        if let Some(lsn) = self.trim_commit_index(base) {
-            self.get_locks().record_commit(session, lsn, changes);
-        }
-    }
-
-    /// Like [`Self::record_commit`], for a batch. Its new rows refer to `parent_keys`.
-    pub fn record_unlocked_commit(
-        &self,
-        base: Version,
-        changes: &[RowWrite],
-        parent_keys: Vec<(TreeId, Key)>,
-    ) {
-        if let Some(lsn) = self.trim_commit_index(base) {
-            (self.get_locks().commits.borrow_mut()).record_commit(lsn, changes, parent_keys);
-        }
-    }
-
-    /// Returns the LSN of the commit on `base`, unless that has changed nothing.
-    fn trim_commit_index(&self, base: Version) -> Option<Lsn> {
-        let oldest_lsn = self.store.cache.borrow().get_oldest_snapshot_lsn();
-        let oldest_lsn = (self.transit_snapshots.borrow().values().copied())
-            .chain(oldest_lsn)
-            .min();
-        (self.get_locks().commits.borrow_mut()).remove_before(oldest_lsn.unwrap_or(base.lsn));
-        Some(self.store.get_head().content_lsn).filter(|lsn| *lsn != base.content_lsn)
-    }
-
-    fn end_transit(&self, session: SessionId) {
-        let mut snapshots = self.transit_snapshots.borrow_mut();
-        if !snapshots.is_empty() {
-            snapshots.remove(&session);
-        }
-    }
-
-    pub fn create_state_id(&self) -> StateId {
-        self.last_state_sequence.update(|sequence| sequence + 1);
-        StateId {
-            writer: self.config.writer,
-            sequence: self.last_state_sequence.get(),
-        }
-    }
+    pub(crate) staged_transactions: Rc<RefCell<StagedTransactions>>,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -161,23 +53,8 @@ impl Database {
         let cache = PageCache::new(image.lsn, image.page_count, &config);
         let store = Rc::new(PageStore::new(cache, storage));
         let database = Self {
-            shared: Rc::new(Shared {
-                config,
-                sessions: RefCell::default(),
-                pool: ConnectionPool::new(store.clone(), config.limits),
-                store,
-                concurrency_control: Cell::new(config.concurrency_control),
-                staged_transactions: RefCell::default(),
-                transit_snapshots: RefCell::default(),
-                frozen_head: Cell::default(),
-                is_frozen: Cell::new(false),
-                late_readers: RefCell::default(),
-                restart_count: Cell::new(0),
-                task_context: Rc::new(TaskContext::new(&config)),
-                is_closed: Cell::new(false),
-                has_failed_exact_marks: Cell::new(false),
-                last_state_sequence: Cell::new(0),
-            }),
+            shared: Rc::new(Shared::new(config, store)),
+            staged_transactions: Rc::default(),
         };
         (database.shared.get_locks().predictions)
             .replace(Predictions::from_hints(&image.writer_hints));
@@ -233,7 +110,7 @@ impl Database {
     /// Also rolls back the session's transaction. It must have no running request.
     pub fn release_advisory_locks(&self, id: SessionId) {
         if let Some(SessionSlot::Idle(session)) = self.shared.sessions.borrow_mut().get_mut(&id) {
-            session.release_locks(&self.shared, id);
+            self.shared.release_locks(session, id);
         }
         self.abort_transaction(id);
     }
@@ -244,8 +121,8 @@ impl Database {
             Some(SessionSlot::Running(task)) => task.control.interrupt(interrupt),
             Some(SessionSlot::Idle(session)) if interrupt >= Interrupt::Abort => {
                 match interrupt {
-                    Interrupt::Close => session.release_locks(&self.shared, id),
-                    _ => session.end_transaction(&self.shared, id),
+                    Interrupt::Close => self.shared.release_locks(session, id),
+                    _ => self.shared.end_transaction(session, id),
                 }
                 if interrupt == Interrupt::Close || !session.has_state() {
                     sessions.remove(&id);
@@ -255,7 +132,8 @@ impl Database {
         }
     }
 
-    /// Returns whether the session's request is rebuilding a transaction that a handoff has moved.
+    /// Returns whether the session's request is doing work that `statement_timeout` does not count, such as
+    /// opening a moved portal again.
     pub fn is_rebuilding(&self, session: SessionId) -> bool {
         matches!(self.shared.sessions.borrow().get(&session),
             Some(SessionSlot::Running(task)) if task.control.is_deadline_paused.get())

@@ -10,6 +10,7 @@
 //!
 //! - `freeze`, `transfer` and `handoff` move a database's sessions and cache to another writer.
 //! - `request` runs the steps of one request.
+//! - `shared` is the state that the requests of one database share.
 //! - `session` and `transaction` are what is left between requests.
 //! - `locks` makes transactions wait for each other.
 //! - `connection` is a pooled SQLite connection with its statement cache.
@@ -39,6 +40,7 @@ mod release;
 mod request;
 mod sequences;
 mod session;
+mod shared;
 mod sqlite;
 mod stall_budget;
 mod step_inputs;

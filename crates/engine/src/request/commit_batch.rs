@@ -14,8 +14,8 @@ use tenure_transaction::RowWrite;
 use super::running::RunningRequest;
 use crate::Completion;
 use crate::connection::Connection;
-use crate::database::Shared;
 use crate::session::SessionSlot;
+use crate::shared::Shared;
 use crate::task::Task;
 
 /// Bounds one apply, which cannot yield.

@@ -12,10 +12,10 @@ use tenure_sql::schema::Namespace;
 
 use super::scope::RequestContext;
 use crate::connection::Connection;
-use crate::database::Shared;
 use crate::locks::LockWaiter;
 use crate::pages::Snapshot;
 use crate::sequences::Marks;
+use crate::shared::Shared;
 use crate::task::{Task, is_suspension_error};
 
 /// No gateway has this incarnation.

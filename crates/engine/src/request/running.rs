@@ -14,10 +14,10 @@ use super::output::OutputBuffer;
 use super::portal::get_max_row_count;
 use super::scope::RequestContext;
 use super::step::run_step;
-use crate::database::Shared;
 use crate::locks::LockWaiter;
 use crate::memory::{MIN_RESERVED_SIZE, Reservation};
 use crate::session::{Session, SessionSlot};
+use crate::shared::Shared;
 use crate::task::{Interrupt, Task, is_suspension_error};
 use crate::{Completion, OutputSink};
 
@@ -147,8 +147,9 @@ impl<'a> RunningRequest<'a> {
             == state.transaction.map(|id| (id, state.step_count));
         let has_expected_locks = state.advisory_locks == self.session.advisory_locks.id;
         if !has_expected_locks {
-            self.session
-                .release_locks(self.context.shared, self.context.session);
+            self.context
+                .shared
+                .release_locks(&mut self.session, self.context.session);
             if state.advisory_locks.is_some() {
                 let message = "the writer that held this session's advisory locks was lost";
                 return Err(SqlError::new(SqlState::CRASH_SHUTDOWN, message));
@@ -272,8 +273,9 @@ impl<'a> RunningRequest<'a> {
     }
 
     pub fn end_transaction(&mut self) {
-        self.session
-            .end_transaction(self.context.shared, self.context.session);
+        self.context
+            .shared
+            .end_transaction(&mut self.session, self.context.session);
         self.context.task.progress.is_writing.set(false);
     }
 
@@ -351,10 +353,10 @@ impl Drop for RunningRequest<'_> {
         } = self.context;
         let interrupt = self.context.task.control.get_interrupt();
         if interrupt == Some(Interrupt::Close) {
-            self.session.release_locks(shared, id);
+            shared.release_locks(&mut self.session, id);
             shared.get_sequences().remove_session(id);
         } else if !self.is_finished || interrupt >= Some(Interrupt::Abort) {
-            self.session.end_transaction(shared, id);
+            shared.end_transaction(&mut self.session, id);
         }
         let mut sessions = shared.sessions.borrow_mut();
         if self.session.has_state() && interrupt != Some(Interrupt::Close) {

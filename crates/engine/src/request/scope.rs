@@ -8,12 +8,12 @@ use tenure_protocol::statement::Step;
 use tenure_protocol::{IsolationLevel, Lsn, SessionId, SqlError};
 
 use crate::connection::Connection;
-use crate::database::Shared;
 use crate::foreign_keys::DeferredChecks;
 use crate::locks::{AdvisoryLocks, LockWaiter, Locks, WriteGuard};
 use crate::memory;
 use crate::pages::Snapshot;
 use crate::sequences::{SequencePosition, Sequences};
+use crate::shared::Shared;
 use crate::sqlite::SCHEMA_TREE;
 use crate::task::{Interrupt, Task};
 use crate::transaction::{AccessOptions, AccessOutcome, StatementAccess, Transaction, WriteTarget};

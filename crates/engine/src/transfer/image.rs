@@ -8,10 +8,10 @@ use tenure_protocol::{ConcurrencyControl, IsolationLevel, SessionId};
 
 use super::delta::{SentTransaction, StagedTransaction, TransactionDelta};
 use super::page_delta::list_stamps;
-use crate::database::Shared;
 use crate::foreign_keys::DeferredChecks;
 use crate::interface::{EngineError, create_transfer_error};
 use crate::pages::{PrivatePages, Snapshot, Version};
+use crate::shared::Shared;
 use crate::transaction::{
     PageChanges, PageWrites, Portal, PortalQuery, QueryDefinition, Savepoint, Transaction,
 };

@@ -36,7 +36,7 @@ impl Database {
     /// Takes a part from [`export_ahead`](crate::TransactionExporter::export_ahead).
     pub fn stage_transactions(&self, part: &[u8]) -> Result<(), EngineError> {
         self.stage_part(
-            &mut self.shared.staged_transactions.borrow_mut(),
+            &mut self.staged_transactions.borrow_mut(),
             decode_part(part)?,
         )
     }
@@ -46,7 +46,7 @@ impl Database {
     pub fn install_transactions(&self, part: &[u8]) -> Result<(), EngineError> {
         let (part, shared): (FinalPart, _) = (decode_part(part)?, &self.shared);
         self.check_final_head(part.head)?;
-        let mut staged = shared.staged_transactions.take();
+        let mut staged = self.staged_transactions.take();
         if let Some(remainder) = part.remainder {
             self.stage_part(&mut staged, remainder)?;
         }
@@ -81,8 +81,10 @@ impl Database {
             )));
         }
         let id = part.transaction.session;
-        get_idle_session(&mut self.shared.sessions.borrow_mut(), id)?
-            .end_transaction(&self.shared, id);
+        self.shared.end_transaction(
+            get_idle_session(&mut self.shared.sessions.borrow_mut(), id)?,
+            id,
+        );
         self.install_image(part.transaction, part.head, StagedTransaction::default())
     }
 

@@ -9,11 +9,11 @@ use tenure_transaction::{CommitDelta, LockDelta, LockTableImage};
 
 use super::delta::TransactionDelta;
 use super::image::TransactionImage;
-use crate::database::Shared;
 use crate::interface::{EngineError, create_transfer_error};
 use crate::locks::{AdvisoryLocks, LocksImage};
 use crate::pages::{LastWrittenLsns, PageVersion, Version};
 use crate::sequences::Sequences;
+use crate::shared::Shared;
 
 /// Starts each value, and is followed by the version of its encoding.
 const VERSION_MARKER: [u8; 2] = [0x80, 0x00];

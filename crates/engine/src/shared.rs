@@ -1,0 +1,175 @@
+//! What the requests of one database share, and how a session gives its resources back.
+
+use std::cell::{Cell, RefCell, RefMut};
+use std::rc::Rc;
+
+use rustc_hash::FxHashMap;
+use tenure_protocol::statement::StateId;
+use tenure_protocol::{ConcurrencyControl, Lsn, SessionId};
+use tenure_transaction::{Key, RowWrite, TreeId};
+
+use crate::DatabaseConfig;
+use crate::connection::{Connection, ConnectionPool};
+use crate::locks::Locks;
+use crate::pages::{PageStore, Version};
+use crate::sequences::{Marks, Sequences};
+use crate::session::{Session, SessionTable};
+use crate::task::TaskContext;
+use crate::transaction::{Portal, Stream};
+
+pub struct Shared {
+    pub config: DatabaseConfig,
+    pub sessions: RefCell<SessionTable>,
+    pub pool: ConnectionPool,
+    pub store: Rc<PageStore>,
+    pub concurrency_control: Cell<ConcurrencyControl>,
+    /// For each late read, an LSN at or before the snapshot of its transaction. The commits after it are
+    /// kept until the session's next request, which brings that transaction.
+    pub transit_snapshots: RefCell<FxHashMap<SessionId, Lsn>>,
+    pub is_frozen: Cell<bool>,
+    /// The head at the last freeze. A thaw record after it is not in the successor's log.
+    pub frozen_head: Cell<Version>,
+    /// The sessions that were in a long read at the freeze.
+    pub late_readers: RefCell<Vec<SessionId>>,
+    pub restart_count: Cell<u64>,
+    pub task_context: Rc<TaskContext>,
+    pub is_closed: Cell<bool>,
+    pub has_failed_exact_marks: Cell<bool>,
+    last_state_sequence: Cell<u64>,
+}
+
+impl Shared {
+    pub fn new(config: DatabaseConfig, store: Rc<PageStore>) -> Self {
+        Self {
+            config,
+            sessions: RefCell::default(),
+            pool: ConnectionPool::new(store.clone(), config.limits),
+            store,
+            concurrency_control: Cell::new(config.concurrency_control),
+            transit_snapshots: RefCell::default(),
+            frozen_head: Cell::default(),
+            is_frozen: Cell::new(false),
+            late_readers: RefCell::default(),
+            restart_count: Cell::new(0),
+            task_context: Rc::new(TaskContext::new(&config)),
+            is_closed: Cell::new(false),
+            has_failed_exact_marks: Cell::new(false),
+            last_state_sequence: Cell::new(0),
+        }
+    }
+
+    pub fn get_sequences(&self) -> RefMut<'_, Sequences> {
+        self.task_context.sequences.borrow_mut()
+    }
+
+    /// Follows the commit of the transactions of `sessions`, which has stored `marks`.
+    pub fn confirm_sequences(&self, sessions: &[SessionId], marks: Marks) {
+        self.get_sequences()
+            .confirm_commit(sessions, marks, self.store.get_head().lsn);
+    }
+
+    pub fn get_locks(&self) -> &Locks {
+        &self.task_context.locks
+    }
+
+    /// Rolls back SQLite's transaction, and gives `connection` to the pool if another session can use it.
+    pub fn return_connection(&self, mut connection: Box<Connection>) {
+        if connection.release_snapshot().is_ok() && !self.is_closed.get() {
+            let has_spare_memory = self.task_context.memory_account.has_spare_memory();
+            self.pool.return_connection(connection, has_spare_memory);
+        }
+    }
+
+    pub fn close_stream(&self, stream: Option<Stream>) {
+        if let Some(Stream {
+            plan,
+            connection: Some(connection),
+        }) = stream
+        {
+            drop(plan);
+            self.return_connection(connection);
+        }
+    }
+
+    pub fn close_portal(&self, portal: Portal) {
+        self.close_stream(portal.query.and_then(|query| query.stream));
+    }
+
+    /// Follows the commit of `changes` on the version `base`, and precedes the release of the locks of `session`.
+    pub fn record_commit(&self, session: SessionId, base: Version, changes: &[RowWrite]) {
+        if let Some(lsn) = self.trim_commit_index(base) {
+            self.get_locks().record_commit(session, lsn, changes);
+        }
+    }
+
+    /// Like [`Self::record_commit`], for a batch. Its new rows refer to `parent_keys`.
+    pub fn record_unlocked_commit(
+        &self,
+        base: Version,
+        changes: &[RowWrite],
+        parent_keys: Vec<(TreeId, Key)>,
+    ) {
+        if let Some(lsn) = self.trim_commit_index(base) {
+            (self.get_locks().commits.borrow_mut()).record_commit(lsn, changes, parent_keys);
+        }
+    }
+
+    /// Returns the LSN of the commit on `base`, unless that has changed nothing.
+    fn trim_commit_index(&self, base: Version) -> Option<Lsn> {
+        let oldest_lsn = self.store.cache.borrow().get_oldest_snapshot_lsn();
+        let oldest_lsn = (self.transit_snapshots.borrow().values().copied())
+            .chain(oldest_lsn)
+            .min();
+        (self.get_locks().commits.borrow_mut()).remove_before(oldest_lsn.unwrap_or(base.lsn));
+        Some(self.store.get_head().content_lsn).filter(|lsn| *lsn != base.content_lsn)
+    }
+
+    pub fn end_transit(&self, session: SessionId) {
+        let mut snapshots = self.transit_snapshots.borrow_mut();
+        if !snapshots.is_empty() {
+            snapshots.remove(&session);
+        }
+    }
+
+    pub fn create_state_id(&self) -> StateId {
+        self.last_state_sequence.update(|sequence| sequence + 1);
+        StateId {
+            writer: self.config.writer,
+            sequence: self.last_state_sequence.get(),
+        }
+    }
+
+    /// Ends the transaction or autocommit statement, and rolls back whatever it has not committed.
+    pub fn end_transaction(&self, session: &mut Session, id: SessionId) {
+        if let Some(mut transaction) = session.transaction.take() {
+            (transaction.portals.drain(..)).for_each(|portal| self.close_portal(portal));
+            transaction.discard_buffer();
+        }
+        self.reset_connection(session);
+        self.get_sequences().end_transaction(id);
+        self.get_locks().release_transaction_locks(id);
+    }
+
+    /// Ends the transaction, and also releases the session-level advisory locks.
+    pub fn release_locks(&self, session: &mut Session, id: SessionId) {
+        std::mem::take(&mut session.advisory_locks).release_all(self.get_locks(), id);
+        self.end_transaction(session, id);
+    }
+
+    /// Rolls back SQLite's transaction, and gives up the connection unless temp objects need it.
+    fn reset_connection(&self, session: &mut Session) {
+        let temp_objects = session.temp_objects.take();
+        let Some(mut connection) = session.connection.take() else {
+            return;
+        };
+        if !connection.temp.has_objects {
+            return self.return_connection(connection);
+        }
+        // Otherwise closing the connection completes the rollback, and the session's next request is refused.
+        if connection.release_snapshot().is_ok() {
+            let is_changed = std::mem::take(&mut connection.temp.is_changed);
+            session.temp_objects = (is_changed.then(|| self.create_state_id())).or(temp_objects);
+            session.connection = Some(connection);
+        }
+    }
+}
