@@ -5,7 +5,7 @@ use std::rc::Rc;
 use tenure_protocol::statement::{
     Column, Execution, Output, SessionState, Settings, Step, TypeOid,
 };
-use tenure_protocol::{ConcurrencyControl, IsolationLevel, SqlError, SqlState};
+use tenure_protocol::{ConcurrencyControl, IsolationLevel, Lsn, SqlError, SqlState};
 use tenure_sql::{CommandTag, ParameterSource};
 use tenure_transaction::{KeyRange, LockRequest, TableMode};
 
@@ -113,7 +113,7 @@ pub async fn start_statement(
 }
 
 /// For a statement whose snapshot cannot advance. As in PostgreSQL, a constraint sees every commit, so a
-/// violation with `state` at the head takes the place of the serialization failure.
+/// violation with `state` or of a foreign key at the head takes the place of the serialization failure.
 async fn choose_conflict_error(
     scope: &mut TransactionScope<'_>,
     attempts: &Attempts,
@@ -126,7 +126,14 @@ async fn choose_conflict_error(
     attempts.undo_writes(scope);
     scope.transaction.snapshot = snapshot;
     match result {
-        Err(Stop::Error(error)) if [state, SqlState::QUERY_CANCELED].contains(&error.state) => {
+        Err(Stop::Error(error))
+            if [
+                state,
+                SqlState::FOREIGN_KEY_VIOLATION,
+                SqlState::QUERY_CANCELED,
+            ]
+            .contains(&error.state) =>
+        {
             error
         }
         _ => create_update_conflict_error(),
@@ -381,7 +388,13 @@ impl Attempt<'_> {
         }
         let is_autocommit = scope.transaction.is_autocommit;
         let (context, writes_pages) = (scope.context, options.write_target == WriteTarget::Pages);
-        enable_sequences(task, context.session, options.snapshot_lsn);
+        // Only marks can have been logged since the snapshot of a transaction that writes pages.
+        let current_lsn = if writes_pages {
+            Lsn(u64::MAX)
+        } else {
+            options.snapshot_lsn
+        };
+        enable_sequences(task, context.session, current_lsn);
         if let (Some(page_writes), true) = (&mut scope.transaction.page_writes, plan.is_vacuum()) {
             page_writes.changes.has_rewritten_database = true;
         }
