@@ -64,10 +64,23 @@ fn create_rowid_probe<'a>(
 extern "C" fn tenure_choose_rowid(database_index: c_int, root_page: u32, next_rowid: i64) -> i64 {
     let tree = TreeId(root_page);
     let rowid = with_statement(database_index, |task, statement, namespace| {
-        find_free_rowid(
+        let rowid = find_free_rowid(
             next_rowid,
             create_rowid_probe(task, statement, namespace, tree),
-        )
+        );
+        let (locks, session) = (&task.context.locks, statement.session);
+        // Otherwise a yield before the write would let another statement choose the same rowid.
+        if namespace == Namespace::Main
+            && task.usage.can_yield
+            && !locks.holds_database_lock(session, true)
+        {
+            let key = Key::from_rowid(rowid);
+            locks.try_acquire(
+                session,
+                &LockRequest::for_key(tree, tree, key, LockMode::Insert),
+            );
+        }
+        rowid
     });
     rowid.unwrap_or(next_rowid)
 }
