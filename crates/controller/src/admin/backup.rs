@@ -6,6 +6,7 @@ use std::sync::Arc;
 use axum::Json;
 use axum::extract::State;
 use axum::http::StatusCode;
+use axum::response::{IntoResponse, Response};
 use base64::prelude::{BASE64_STANDARD, Engine};
 use serde::{Deserialize, Serialize};
 use tenure_node::get_build;
@@ -15,7 +16,7 @@ use super::{ApiError, ApiResult};
 use crate::catalog::{Catalog, CatalogError, stored};
 use crate::driver::Controller;
 
-/// Enough for several hundred thousand databases.
+/// Enough for about 1.5 million databases.
 pub(super) const MAX_BACKUP_SIZE: usize = 512 << 20;
 
 #[derive(Serialize, Deserialize)]
@@ -30,6 +31,17 @@ pub struct Backup {
 }
 
 impl Backup {
+    fn encode_catalog(source: &Catalog) -> Self {
+        let format_version = source.get_format_version();
+        let catalog = BASE64_STANDARD.encode(stored::encode_value(source, format_version));
+        Self {
+            format_version,
+            database_count: source.count_databases(),
+            checksum: crc32fast::hash(catalog.as_bytes()),
+            catalog,
+        }
+    }
+
     /// Returns `None` if the backup is corrupt, or of a later version than this build reads.
     pub fn get_catalog_id(&self) -> Option<CatalogId> {
         self.decode_catalog().ok().map(|(_, id)| id)
@@ -63,10 +75,10 @@ pub(super) async fn require_leadership(controller: &Controller) -> ApiResult<()>
 
 pub(super) async fn create_backup(
     State(controller): State<Arc<Controller>>,
-) -> ApiResult<Json<Backup>> {
+) -> ApiResult<Response> {
     require_leadership(&controller).await?;
     controller.flush_acceptor_records().await;
-    let (format_version, bytes, database_count) = controller.read_catalog(|catalog| {
+    let catalog = controller.read_catalog(|catalog| {
         if catalog.is_restoring() {
             return Err(ApiError::from(CatalogError::Restoring));
         }
@@ -76,15 +88,10 @@ pub(super) async fn create_backup(
                  the controllers have lost their disks, run `tenure catalog restore`",
             ));
         }
-        let version = catalog.get_format_version();
-        let bytes = stored::encode_value(catalog, version);
-        Ok((version, bytes, catalog.iter_by_name(None, |_| true).count()))
-    })?;
-    let catalog = BASE64_STANDARD.encode(bytes);
-    Ok(Json(Backup {
-        format_version,
-        database_count,
-        checksum: crc32fast::hash(catalog.as_bytes()),
-        catalog,
-    }))
+Ok(catalog.clone())
+})?;
+    let encode = move || Json(Backup::encode_catalog(&catalog)).into_response();
+    tokio::task::spawn_blocking(encode)
+        .await
+        .map_err(ApiError::unavailable)
 }

@@ -56,7 +56,8 @@ pub(super) async fn restore_backup(
 }
 
 async fn run_restore(controller: &Arc<Controller>, body: RestoreBody) -> ApiResult<Json<Value>> {
-    let (backup, backup_id) = body.backup.decode_catalog()?;
+    let decoding = tokio::task::spawn_blocking(move || body.backup.decode_catalog());
+    let (backup, backup_id) = decoding.await.map_err(ApiError::unavailable)??;
     if !controller.read_catalog(Catalog::is_empty) {
         return Err(CatalogError::NotEmpty.into());
     }

@@ -271,6 +271,13 @@ impl Database {
         }
     }
 
+    /// Returns whether it is awake, or has a membership change or a cleanup in progress.
+    pub fn is_active(&self) -> bool {
+        self.get_assignment().is_some()
+            || self.next_acceptors.is_some()
+            || !self.cleanups.is_empty()
+    }
+
     pub fn is_seal_deferred(&self) -> bool {
         let stop = self.get_assignment().and_then(|assignment| assignment.stop);
         stop.is_some_and(|stop| stop.is_seal_deferred && !stop.is_wake_requested)

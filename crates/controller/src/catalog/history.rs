@@ -175,7 +175,7 @@ impl Catalog {
                 database.newest_term = database.newest_term.next();
                 database.lifecycle = Lifecycle::Stopped { lsn };
                 database.history.borrowed_objects = borrowed_objects;
-                self.ids_by_name.insert(database.name.clone(), id);
+                self.ids_by_name.insert(database.name.as_str().into(), id);
                 database
             }
             HistoryCommand::AbandonCreation => {
@@ -265,12 +265,11 @@ impl Catalog {
 
     /// Arranges for the deletion of the objects of `id` that were kept only for their pins.
     fn record_unpinning(&mut self, id: DatabaseId) {
-        let Some(owner) = self.databases.get_mut(&id) else {
-            return;
-        };
-        owner.history.changed_at = Some(self.revision);
-        if owner.lifecycle == Lifecycle::Deleted && !owner.is_in_grace_period() {
-            owner.schedule_layer_deletion(&self.nodes, self.revision);
-        }
+        self.databases.update_entry(id, |owner| {
+            owner.history.changed_at = Some(self.revision);
+            if owner.lifecycle == Lifecycle::Deleted && !owner.is_in_grace_period() {
+                owner.schedule_layer_deletion(&self.nodes, self.revision);
+            }
+        });
     }
 }

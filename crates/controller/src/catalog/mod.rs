@@ -12,6 +12,7 @@ mod access;
 mod clock_steps;
 mod command;
 mod database;
+mod database_table;
 mod deletion;
 mod editor;
 mod handoff;
@@ -32,6 +33,8 @@ mod zone_returns;
 use std::collections::BTreeMap;
 use std::ops::Bound;
 
+use imbl::{OrdMap, Vector};
+use smol_str::SmolStr;
 use tenure_protocol::messages::acceptor_control::CatalogLog;
 use tenure_protocol::messages::page_server::StoreWrite;
 use tenure_protocol::messages::probe::LiveGateways;
@@ -51,6 +54,7 @@ pub use database::{
     Assignment, Candidate, Cleanup, Database, Handoff, HandoffRequest, HandoffRequester,
     HandoffState, Instance, Lifecycle, Stop, Uploader,
 };
+use database_table::DatabaseTable;
 use editor::Editor;
 pub use history::{Creation, History, HistoryCommand};
 pub use links::{Connectivity, LinkFault, LinkFaults};
@@ -81,9 +85,9 @@ pub struct Catalog {
     /// The reading that `usage_clock` last advanced to.
     leader_uptime: Option<Uptime>,
     nodes: Nodes,
-    databases: BTreeMap<DatabaseId, Database>,
+    databases: DatabaseTable,
     /// Omits deleted databases, whose entries remain until their data is removed.
-    ids_by_name: BTreeMap<String, DatabaseId>,
+    ids_by_name: OrdMap<SmolStr, DatabaseId>,
     creations: BTreeMap<DatabaseId, Creation>,
     pin_counts: history::PinCounts,
     skipped_pins: history::SkippedPins,
@@ -92,7 +96,7 @@ pub struct Catalog {
     last_recorded_access: Option<AccessChange>,
     last_store_writes: BTreeMap<NodeId, StoreWrite>,
     /// Set during a restore.
-    restored_databases: Option<Vec<RestoredDatabase>>,
+    restored_databases: Option<Vector<RestoredDatabase>>,
 }
 
 impl Catalog {
@@ -149,16 +153,18 @@ impl Catalog {
             } => Ok(self.set_skipped_pins(database, borrowed_objects)),
             Command::SetDefaultSessionState(policy) => {
                 self.default_session_state = policy;
-                for database in self.databases.values_mut() {
-                    database.inherit_session_state(policy, revision);
-                }
+                self.databases.update_matching(
+                    |database| database.settings.session_state != policy,
+                    |database| database.inherit_session_state(policy, revision),
+                );
                 Ok(Effect::Done)
             }
             Command::SetDefaultIsolation(level) => {
                 self.default_isolation = level;
-                for database in self.databases.values_mut() {
-                    database.inherit_isolation(level, revision);
-                }
+                self.databases.update_matching(
+                    |database| database.settings.default_isolation.level != level,
+                    |database| database.inherit_isolation(level, revision),
+                );
                 Ok(Effect::Done)
             }
             Command::RecordStoreWrite(node, write) => {
@@ -260,14 +266,22 @@ impl Catalog {
     }
 
     pub fn iter_entries(&self) -> impl Iterator<Item = &Database> {
-        self.databases.values()
+        self.iter_entries_after(None)
+    }
+
+    /// Iterates in id order over the [active](Database::is_active) entries, and visits no others.
+    pub fn iter_active_entries(&self) -> impl Iterator<Item = &Database> {
+        self.databases.iter_active()
+    }
+
+    /// Omits deleted databases.
+    pub fn count_databases(&self) -> usize {
+        self.ids_by_name.len()
     }
 
     /// Iterates in id order over the entries that follow `after`.
     pub fn iter_entries_after(&self, after: Option<DatabaseId>) -> impl Iterator<Item = &Database> {
-        let start = after.map_or(Bound::Unbounded, Bound::Excluded);
-        let entries = self.databases.range((start, Bound::Unbounded));
-        entries.map(|(_, database)| database)
+        self.databases.iter_after(after)
     }
 
     /// Iterates in name order over the databases whose name follows `after` and matches. It looks
@@ -279,9 +293,9 @@ impl Catalog {
     ) -> impl Iterator<Item = &Database> {
         let start = after.map_or(Bound::Unbounded, Bound::Excluded);
         self.ids_by_name
-            .range::<str, _>((start, Bound::Unbounded))
+            .range::<_, str>((start, Bound::Unbounded))
             .filter(move |(name, _)| is_match(name))
-            .map(|(_, id)| &self.databases[id])
+            .filter_map(|(_, id)| self.databases.get(id))
     }
 
     /// Iterates in id order over the logs that follow `after` and that `acceptor` stores.
@@ -339,7 +353,13 @@ impl Catalog {
         self.last_store_writes.remove(node);
         let page_servers = self.nodes.iter_role(Role::PageServer);
         let substitute = page_servers.min_by_key(|page_server| page_server.health);
-        self.databases.retain(|_, database| {
+        let has_cleanup = |database: &Database| {
+            database
+                .cleanups
+                .iter()
+                .any(|cleanup| cleanup.get_node() == node)
+        };
+        let ids = self.databases.update_matching(has_cleanup, |database| {
             database
                 .cleanups
                 .retain_mut(|cleanup| match (cleanup, substitute) {
@@ -354,17 +374,25 @@ impl Catalog {
                     }
                     (cleanup, _) => cleanup.get_node() != node,
                 });
-            database.is_needed(&self.pin_counts)
         });
+        for id in ids {
+            if self
+                .get_entry(id)
+                .is_some_and(|database| !database.is_needed(&self.pin_counts))
+            {
+                self.databases.remove(&id);
+            }
+        }
         Ok(Effect::Done)
     }
 
     fn create_database(&mut self, new_database: NewDatabase, chooser: NodeChooser) -> Outcome {
-        if self.ids_by_name.contains_key(&new_database.name) {
+        if self.ids_by_name.contains_key(new_database.name.as_str()) {
             return Err(CatalogError::DatabaseExists(new_database.name));
         }
         let database = storage::place_database(&self.nodes, chooser, self.revision, new_database)?;
-        self.ids_by_name.insert(database.name.clone(), database.id);
+        self.ids_by_name
+            .insert(database.name.as_str().into(), database.id);
         self.store_database(database);
         Ok(Effect::Done)
     }
@@ -396,16 +424,18 @@ impl Catalog {
         self.update_usage(&mut database);
         self.schedule_access_record(&mut database);
         let effect = self.update_pins(&database);
-        if let Some(previous) = self.databases.remove(&database.id) {
-            self.nodes.add_load(&previous, -1);
+        if let Some(previous) = self.databases.get(&database.id) {
+            self.nodes.add_load(previous, -1);
             if database.lifecycle == Lifecycle::Deleted && previous.lifecycle != Lifecycle::Deleted
             {
-                self.ids_by_name.remove(&database.name);
+                self.ids_by_name.remove(database.name.as_str());
             }
         }
         if database.is_needed(&self.pin_counts) {
             self.nodes.add_load(&database, 1);
-            self.databases.insert(database.id, database);
+            self.databases.insert(database);
+        } else {
+            self.databases.remove(&database.id);
         }
         effect
     }

@@ -136,7 +136,7 @@ impl Catalog {
                 self.revision = epoch.build_revision(self.revision.get_index());
                 self.cluster_id = Some(cluster_id);
                 self.store_id = store_id;
-                self.restored_databases = Some(Vec::new());
+                self.restored_databases = Some(Default::default());
                 for id in Vec::from_iter(self.skipped_pins.keys().copied()) {
                     self.set_skipped_pins(id, Vec::new());
                 }
@@ -189,10 +189,11 @@ impl Catalog {
             let mut database = self.build_restored_entry(restored)?;
             if database.lifecycle != Lifecycle::Deleted {
                 // Only a name that was made up for a database can be taken.
-                while self.ids_by_name.contains_key(&database.name) {
+                while self.ids_by_name.contains_key(database.name.as_str()) {
                     database.name.push('_');
                 }
-                self.ids_by_name.insert(database.name.clone(), database.id);
+                self.ids_by_name
+                    .insert(database.name.as_str().into(), database.id);
             }
             self.store_database(database);
         }

@@ -116,10 +116,10 @@ impl Catalog {
             }
             *recorded_id = report.id;
             for (id, change) in report.changes {
-                if let Some(database) = self.databases.get_mut(&id) {
+                self.databases.update_entry(id, |database| {
                     database.usage = database.compute_usage(now);
                     database.usage.reported.add_change(change);
-                }
+                });
             }
         }
     }

@@ -101,10 +101,10 @@ impl Catalog {
             return Err(CatalogError::NodesNotUpgraded { version, nodes });
         }
         if actual < ClusterVersion(4) && version >= ClusterVersion(4) {
-            let databases = self.databases.values_mut();
-            for database in databases.filter(|it| it.get_last_sealed_lsn() > Lsn::ZERO) {
-                database.history.advanced_at = Some(self.revision);
-            }
+            self.databases.update_matching(
+                |database| database.get_last_sealed_lsn() > Lsn::ZERO,
+                |database| database.history.advanced_at = Some(self.revision),
+            );
         }
         self.version = Some(version);
         Ok(Effect::Done)

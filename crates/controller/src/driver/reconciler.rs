@@ -16,7 +16,7 @@ use tokio::time::Instant;
 
 use super::clients::is_storage_call;
 use super::{Controller, PROPOSAL_RETRY_DELAY, RequestError};
-use crate::catalog::{Database, DatabaseCommand, Instance, Nodes};
+use crate::catalog::{Catalog, Database, DatabaseCommand, Instance, Nodes};
 use crate::planner::{Call, CallId, Planner, Reply, iter_unsettled_databases};
 
 /// Work on stopped databases starts only below this many subtasks. Replacing an acceptor under all
@@ -135,19 +135,18 @@ impl Reconciler {
     fn scan_catalog(&mut self) {
         self.scanned_awake.clear();
         self.scanned_stopped.clear();
-        self.controller.read_catalog(|catalog| {
-            for database in iter_unsettled_databases(catalog) {
-                match database.get_assignment() {
-                    Some(assignment)
-                        if is_urgent(catalog.get_nodes(), database, &assignment.writer) =>
-                    {
-                        self.ready.insert(database.id);
-                    }
-                    Some(_) => self.scanned_awake.push(database.id),
-                    None => self.scanned_stopped.push(database.id),
+        let catalog = &self.controller.read_catalog(Catalog::clone);
+        for database in iter_unsettled_databases(catalog) {
+            match database.get_assignment() {
+                Some(assignment)
+                    if is_urgent(catalog.get_nodes(), database, &assignment.writer) =>
+                {
+                    self.ready.insert(database.id);
                 }
+                Some(_) => self.scanned_awake.push(database.id),
+                None => self.scanned_stopped.push(database.id),
             }
-        });
+        }
     }
 
     fn record_completion(

@@ -14,7 +14,7 @@ pub(super) async fn scale_databases(controller: Arc<Controller>) -> Infallible {
     let mut autoscaler = Autoscaler::new(controller.scale_down_after);
     controller.read_catalog(|catalog| {
         let awake = catalog
-            .iter_entries()
+            .iter_active_entries()
             .filter(|it| it.get_assignment().is_some());
         awake.for_each(|database| autoscaler.watch_database(database));
     });

@@ -57,6 +57,16 @@ impl StateMachine for Catalog {
         (revision, outcome)
     }
 
+    fn is_slow(proposal: &Proposal) -> bool {
+        matches!(
+            proposal.entry.command,
+            Command::Restore(_, RestoreStep::Finish { .. })
+                | Command::RemoveNode(_)
+                | Command::SetDefaultSessionState(_)
+                | Command::SetDefaultIsolation(_)
+        )
+    }
+
     fn is_restored(&self) -> bool {
         self.get_revision().get_epoch() > Epoch::ZERO && !self.is_restoring()
     }

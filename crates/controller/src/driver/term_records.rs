@@ -38,7 +38,7 @@ pub(super) async fn record_terms(controller: Arc<Controller>) -> Infallible {
         };
         Vec::from_iter(
             catalog
-                .iter_entries()
+                .iter_active_entries()
                 .filter(has_failed_over)
                 .map(|it| it.id),
         )

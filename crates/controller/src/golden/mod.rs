@@ -95,6 +95,8 @@ fn apply_random_commands(
         let outcome = catalog.apply_with_placement(revision, command.clone(), placement.as_ref());
         hasher.update(&[outcome.is_ok().into()]);
         if catalog != unchanged {
+            let active = catalog.iter_entries().filter(|entry| entry.is_active());
+            assert!(catalog.iter_active_entries().eq(active), "{command:?}");
             effective_variants.extend(stored::list_variants(&command));
             hasher.update(&stored::encode_value(&catalog, version));
         }

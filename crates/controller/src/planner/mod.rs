@@ -146,7 +146,12 @@ pub fn iter_unsettled_databases(catalog: &Catalog) -> impl Iterator<Item = &Data
         .map(|node| node.get_id())
         .collect();
     let is_unbalanced = placement::are_page_servers_unbalanced(nodes);
-    catalog.iter_entries().filter(move |database| {
+    let entries: Box<dyn Iterator<Item = &Database>> =
+        match is_unbalanced || !replaced_nodes.is_empty() {
+            true => Box::new(catalog.iter_entries()),
+            false => Box::new(catalog.iter_active_entries()),
+        };
+    entries.filter(move |database| {
         let is_stored_on =
             |id: &&NodeId| database.acceptors.contains(id) || database.page_servers.contains(id);
         database.get_assignment().is_some()

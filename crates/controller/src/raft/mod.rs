@@ -43,16 +43,22 @@ pub trait Payload: Sized {
     fn decode(bytes: &[u8]) -> io::Result<Self>;
 }
 
-/// The replicated state. Its encoding is the snapshot, so it must round-trip completely.
-pub trait StateMachine: Default + Payload + Send + Sync + 'static {
+/// The replicated state. Its encoding is the snapshot, so it must round-trip completely. A clone must be
+/// cheap, since commands wait for it.
+pub trait StateMachine: Clone + Default + Payload + Send + Sync + 'static {
     type Command: Payload + Send + 'static;
     type Outcome: Send + Sync + 'static;
 
     /// Applies a committed command. `revision` is never zero and increases strictly, with gaps.
     ///
-    /// It must be deterministic and free of side effects: it runs on every replica, again after a
-    /// restart, and on the private copy from which a snapshot is built.
+    /// It must be deterministic and free of side effects: it runs on every replica, and again after a
+    /// restart.
     fn apply(&mut self, revision: Revision, command: Self::Command) -> Self::Outcome;
+
+    /// Returns whether the time to apply `command` grows with the state. Readers then keep the previous state meanwhile.
+    fn is_slow(_command: &Self::Command) -> bool {
+        false
+    }
 
     /// Returns whether this state was made to replace another log's, which a member may then discard.
     fn is_restored(&self) -> bool {

@@ -26,6 +26,7 @@ use super::types::{EncodedCommand, Types};
 use super::{Payload, StateMachine, service, supervisor};
 
 const QUORUM_TIMEOUT: Duration = Duration::from_secs(5);
+const SLOW_COMMAND_TIMEOUT: Duration = Duration::from_secs(30);
 const BARRIER_RETRY_INTERVAL: Duration = Duration::from_millis(20);
 const MAX_COMMAND_BYTES: usize = 8 << 20;
 
@@ -182,7 +183,12 @@ impl<S: StateMachine> Replica<S> {
         let write = self
             .get_raft()?
             .client_write(EncodedCommand(encoded.into()));
-        match timeout(QUORUM_TIMEOUT, write).await {
+        let max_duration = if S::is_slow(&command) {
+            SLOW_COMMAND_TIMEOUT
+        } else {
+            QUORUM_TIMEOUT
+        };
+        match timeout(max_duration, write).await {
             Ok(Ok(response)) => {
                 let outcome = response
                     .data

@@ -1,20 +1,17 @@
 //! Snapshots, built without stopping the live state.
 //!
-//! A snapshot is the previous snapshot plus the commands applied since, replayed on a private copy
-//! in a blocking thread. That costs a second copy of the state for a moment, and apply never waits.
+//! A snapshot is a clone of the state, which a blocking thread encodes.
 
 use std::io;
-use std::marker::PhantomData;
 use std::path::PathBuf;
 use std::sync::{Arc, Mutex};
 
 use bytes::Bytes;
 use openraft::storage::RaftSnapshotBuilder;
-use tenure_protocol::Revision;
 
+use super::StateMachine;
 use super::file_format::{self, MemberIdentity, ReadError};
 use super::types::{LogId, Snapshot, SnapshotMeta, Types};
-use super::{Payload, StateMachine};
 
 /// The newest snapshot, on disk and in memory.
 pub struct SnapshotFile {
@@ -86,24 +83,17 @@ impl SnapshotFile {
 
 pub struct SnapshotBuilder<S> {
     pub file: Arc<SnapshotFile>,
-    /// The encoded state before `commands`, or `None` for the default state.
-    pub base: Option<Bytes>,
-    pub commands: Vec<(Revision, Bytes)>,
+    pub state: S,
     pub meta: SnapshotMeta,
-    pub state_type: PhantomData<S>,
 }
 
 impl<S: StateMachine> RaftSnapshotBuilder<Types> for SnapshotBuilder<S> {
     type SnapshotData = Bytes;
 
     async fn build_snapshot(&mut self) -> io::Result<Snapshot> {
-        let (file, base, meta) = (self.file.clone(), self.base.clone(), self.meta.clone());
-        let commands = self.commands.clone();
+        let (file, meta) = (self.file.clone(), self.meta.clone());
+        let state = self.state.clone();
         let build = move || {
-            let mut state = base.map_or_else(|| Ok(S::default()), |base| S::decode(&base))?;
-            for (revision, command) in commands {
-                state.apply(revision, Payload::decode(&command)?);
-            }
             let snapshot = Snapshot {
                 meta,
                 snapshot: state.encode().into(),

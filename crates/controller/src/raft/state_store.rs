@@ -1,7 +1,6 @@
 //! Applies committed entries to the in-memory state that [`Replica`](super::Replica) reads.
 
 use std::io;
-use std::marker::PhantomData;
 use std::sync::{Arc, RwLock};
 
 use bytes::Bytes;
@@ -35,6 +34,11 @@ impl<S> AppliedState<S> {
         self.revision.subscribe()
     }
 
+    fn replace_state(&self, revision: Revision, state: S) {
+        // The previous state is dropped after the lock is released.
+        drop(self.update(revision, |previous| std::mem::replace(previous, state)));
+    }
+
     fn update<T>(&self, revision: Revision, updater: impl FnOnce(&mut S) -> T) -> T {
         let result = {
             let mut guard = self
@@ -53,8 +57,6 @@ pub struct StateStore<S> {
     applied: Arc<AppliedState<S>>,
     meta: SnapshotMeta,
     snapshot_file: Arc<SnapshotFile>,
-    /// Every applied command that the current snapshot lacks, and possibly some that it has.
-    recent_commands: Vec<(Revision, Bytes)>,
 }
 
 impl<S: StateMachine> StateStore<S> {
@@ -65,24 +67,32 @@ impl<S: StateMachine> StateStore<S> {
             applied,
             meta: SnapshotMeta::default(),
             snapshot_file,
-            recent_commands: Vec::new(),
         }
     }
 
-    fn apply_entry(&mut self, entry: Entry) -> io::Result<Option<S::Outcome>> {
+    async fn apply_entry(&mut self, entry: Entry) -> io::Result<Option<S::Outcome>> {
         let revision = get_revision(Some(entry.log_id));
         let mut command = None;
         match entry.payload {
             EntryPayload::Blank => {}
             EntryPayload::Normal(encoded) => {
                 command = Some(Payload::decode(&encoded.0)?);
-                self.recent_commands.push((revision, encoded.0));
             }
             EntryPayload::Membership(membership) => {
                 self.meta.last_membership = StoredMembership::new(Some(entry.log_id), membership);
             }
         }
         self.meta.last_log_id = Some(entry.log_id);
+        if let Some(command) = command.take_if(|command| S::is_slow(command)) {
+            let applied = self.applied.clone();
+            let apply_to_clone = move || {
+                let (_, mut state) = applied.read(S::clone);
+                let outcome = state.apply(revision, command);
+                applied.replace_state(revision, state);
+                Some(outcome)
+            };
+            return Ok(tokio::task::spawn_blocking(apply_to_clone).await?);
+        }
         Ok(self.applied.update(revision, |state| {
             command.map(|command| state.apply(revision, command))
         }))
@@ -107,7 +117,7 @@ impl<S: StateMachine> RaftStateMachine<Types> for StateStore<S> {
         Entries: Stream<Item = io::Result<EntryResponder<Types>>> + Unpin + OptionalSend,
     {
         while let Some((entry, responder)) = entries.try_next().await? {
-            let outcome = self.apply_entry(entry)?;
+            let outcome = self.apply_entry(entry).await?;
             if let Some(responder) = responder {
                 responder.send(LocalOutcome {
                     value: outcome.map(|outcome| Box::new(outcome) as _),
@@ -120,16 +130,10 @@ impl<S: StateMachine> RaftStateMachine<Types> for StateStore<S> {
     }
 
     async fn get_snapshot_builder(&mut self) -> SnapshotBuilder<S> {
-        let base = self.snapshot_file.get_current();
-        let base_revision = get_revision(base.as_ref().and_then(|base| base.meta.last_log_id));
-        self.recent_commands
-            .retain(|(revision, _)| *revision > base_revision);
         SnapshotBuilder {
             file: self.snapshot_file.clone(),
-            base: base.map(|base| base.snapshot),
-            commands: self.recent_commands.clone(),
+            state: self.applied.read(S::clone).1,
             meta: self.meta.clone(),
-            state_type: PhantomData,
         }
     }
 
@@ -143,8 +147,7 @@ impl<S: StateMachine> RaftStateMachine<Types> for StateStore<S> {
             let state = S::decode(&snapshot.snapshot)?;
             file.save_if_newer(&snapshot)?;
             let revision = get_revision(snapshot.meta.last_log_id);
-            // The previous state is dropped after the lock is released.
-            drop(applied.update(revision, |previous| std::mem::replace(previous, state)));
+            applied.replace_state(revision, state);
             Ok(())
         };
         tokio::task::spawn_blocking(install).await??;

@@ -20,7 +20,7 @@ use super::supervisor::enable_campaigns;
 use super::types::Types;
 use super::{Payload, Replica, ReplicaConfig, StateMachine};
 
-#[derive(Default)]
+#[derive(Clone, Default)]
 struct EmptyState;
 
 impl Payload for EmptyState {

@@ -27,7 +27,7 @@ impl Fleet {
             for index in 10..40 {
                 let mut registration = build_registration(&format!("{prefix}-{index}"), 0);
                 registration.build.versions.newest = version;
-                registration.failure_domain = Some((index / 10).to_string().into());
+                registration.failure_domain = Some((index / 10).to_string());
                 script
                     .catalog
                     .apply(

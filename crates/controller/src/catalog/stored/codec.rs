@@ -5,10 +5,13 @@ use std::convert::Infallible;
 use std::num::NonZeroU32;
 use std::time::Duration;
 
+use imbl::{OrdMap, Vector};
 use smol_str::SmolStr;
 use tenure_protocol::{
     ClusterVersion, DatabaseId, Epoch, HandoffId, Lsn, NodeId, Revision, Term, WriterId,
 };
+
+use crate::catalog::DatabaseTable;
 
 #[derive(Debug, thiserror::Error)]
 pub enum DecodeError {
@@ -108,39 +111,65 @@ impl<A: Stored, B: Stored> Stored for (A, B) {
     }
 }
 
-impl<T: Stored> Stored for Vec<T> {
-    fn encode(&self, encoder: &mut Encoder) {
-        self.len().encode(encoder);
-        self.iter().for_each(|item| item.encode(encoder));
-    }
+macro_rules! store_sequences {
+    ($($type:ident<T $(: $bound:ident)?>),*) => {$(
+        impl<T: Stored $(+ $bound)?> Stored for $type<T> {
+            fn encode(&self, encoder: &mut Encoder) {
+                self.len().encode(encoder);
+                self.iter().for_each(|item| item.encode(encoder));
+            }
 
-    fn decode(decoder: &mut Decoder) -> Result<Self, DecodeError> {
-        decode_collection(decoder)
-    }
+            fn decode(decoder: &mut Decoder) -> Result<Self, DecodeError> {
+                decode_collection(decoder)
+            }
+        }
+    )*};
 }
 
-impl<T: Stored + Ord> Stored for BTreeSet<T> {
-    fn encode(&self, encoder: &mut Encoder) {
-        self.len().encode(encoder);
-        self.iter().for_each(|item| item.encode(encoder));
-    }
-
-    fn decode(decoder: &mut Decoder) -> Result<Self, DecodeError> {
-        decode_collection(decoder)
-    }
-}
+store_sequences!(Vec<T>, Vector<T: Clone>, BTreeSet<T: Ord>);
 
 impl<K: Stored + Ord, V: Stored> Stored for BTreeMap<K, V> {
     fn encode(&self, encoder: &mut Encoder) {
-        self.len().encode(encoder);
-        for (key, value) in self {
-            key.encode(encoder);
-            value.encode(encoder);
-        }
+        encode_map(self.len(), self, encoder);
     }
 
     fn decode(decoder: &mut Decoder) -> Result<Self, DecodeError> {
         decode_collection(decoder)
+    }
+}
+
+impl Stored for OrdMap<SmolStr, DatabaseId> {
+    fn encode(&self, encoder: &mut Encoder) {
+        encode_map(self.len(), self, encoder);
+    }
+
+    fn decode(decoder: &mut Decoder) -> Result<Self, DecodeError> {
+        decode_collection::<(SmolStr, DatabaseId), _>(decoder)
+    }
+}
+
+impl Stored for DatabaseTable {
+    fn encode(&self, encoder: &mut Encoder) {
+        let entries = self
+            .iter_after(None)
+            .map(|database| (&database.id, database));
+        encode_map(self.len(), entries, encoder);
+    }
+
+    fn decode(decoder: &mut Decoder) -> Result<Self, DecodeError> {
+        decode_collection(decoder)
+    }
+}
+
+fn encode_map<'a, K: Stored + 'a, V: Stored + 'a>(
+    entry_count: usize,
+    entries: impl IntoIterator<Item = (&'a K, &'a V)>,
+    encoder: &mut Encoder,
+) {
+    entry_count.encode(encoder);
+    for (key, value) in entries {
+        key.encode(encoder);
+        value.encode(encoder);
     }
 }
 

@@ -196,8 +196,8 @@ fn build_suspended_catalog() -> Catalog {
     (database.is_suspended, restored.is_suspended) = (true, true);
     Catalog {
         version: Some(ClusterVersion(3)),
-        databases: [(database.id, database)].into(),
-        restored_databases: Some(vec![restored]),
+        databases: [(database.id, database)].into_iter().collect(),
+        restored_databases: Some(vec![restored].into()),
         ..Catalog::default()
     }
 }
@@ -209,7 +209,7 @@ fn build_catalog_with_access_record() -> Catalog {
         revision: Revision(112),
     }];
     Catalog {
-        databases: [(database.id, database)].into(),
+        databases: [(database.id, database)].into_iter().collect(),
         ..Catalog::default()
     }
 }
@@ -226,8 +226,8 @@ fn build_catalog_with_usage() -> Catalog {
             unix_time_us: 96,
         }),
         nodes: Nodes([(node.get_id().clone(), node)].into()),
-        databases: [(database.id, database)].into(),
-        restored_databases: Some(vec![restored]),
+        databases: [(database.id, database)].into_iter().collect(),
+        restored_databases: Some(vec![restored].into()),
         ..Catalog::default()
     }
 }
@@ -313,11 +313,14 @@ fn build_catalog() -> Catalog {
         last_store_writes: BTreeMap::new(),
         store_id: None,
         nodes: Nodes(nodes.into()),
-        databases: databases.map(|database| (database.id, database)).into(),
-        ids_by_name: [("database-30".into(), DatabaseId(30))].into(),
+        databases: databases
+            .map(|database| (database.id, database))
+            .into_iter()
+            .collect(),
+        ids_by_name: vec![("database-30", DatabaseId(30))].into(),
         creations: [(DatabaseId(34), creation)].into(),
         pin_counts: [(DatabaseId(20), BTreeMap::from([(38, 39)]))].into(),
-        restored_databases: Some(list_restored_databases()),
+        restored_databases: Some(list_restored_databases().into()),
     }
 }
 

@@ -85,7 +85,7 @@ impl<'a> NodeLoad<'a> {
     fn list_databases(&self, catalog: &'a Catalog) -> Vec<(&'a Database, f64)> {
         let mut databases: Vec<_> = match self.is_overcommitted() {
             // Only the catalog knows the idle ones.
-            true => catalog.iter_entries().collect(),
+            true => catalog.iter_active_entries().collect(),
             false => (self
                 .writer_cpu
                 .keys()
