@@ -9,9 +9,9 @@ const SCHEMA: &str = "
 /// A statement, its SQLSTATE, and a part of its message or hint.
 #[rustfmt::skip]
 const CASES: &[(&str, &str, &str)] = &[
-    ("INSERT INTO items VALUES (2, 1)", "23505", "items.n"),
-    ("INSERT INTO orders VALUES (NULL, 1)", "23502", "orders.item_id"),
-    ("INSERT INTO orders VALUES (2, 1)", "23503", "FOREIGN KEY"),
+    ("INSERT INTO items VALUES (2, 1)", "23505", "items_n_key"),
+    ("INSERT INTO orders VALUES (NULL, 1)", "23502", "\"item_id\" of relation \"orders\""),
+    ("INSERT INTO orders VALUES (2, 1)", "23503", "orders_item_id_fkey"),
     ("INSERT INTO orders VALUES (1, 0)", "23514", "orders_amount_check"),
     ("SELEC 1", "42601", "SELEC"),
     ("SELECT * FROM missing", "42P01", "missing"),
@@ -80,4 +80,77 @@ async fn each_mistake_has_its_sqlstate_and_names_its_cause_in_both_protocols() {
         }
     }
     assert!(mismatches.is_empty(), "{}", mismatches.join("\n"));
+}
+
+#[tokio::test]
+async fn violation_has_the_fields_of_postgresql() {
+    let (cluster, database) = start_shop().await;
+    let client = cluster.connect(&database).await;
+    let schema = "CREATE SCHEMA s;
+        CREATE TABLE s.t (id serial PRIMARY KEY, name text NOT NULL, price numeric CHECK (price > 0), ok bool, UNIQUE (price, ok));
+        CREATE UNIQUE INDEX by_name ON s.t (lower(name));
+        INSERT INTO s.t VALUES (1, 'O''x', 1.5, true)";
+    client.batch_execute(schema).await.unwrap();
+    #[rustfmt::skip]
+    let cases = [
+        ("1, 'b', 2, true", "s|t||t_pkey|Key (id)=(1) already exists."),
+        ("2, 'b', 1.5, true", "s|t||t_price_ok_key|Key (price, ok)=(1.5, t) already exists."),
+        ("2, 'o''X', 2, true", "s|t||by_name|Key (lower(name))=(o'x) already exists."),
+        ("2, 'b', 0, true", "s|t||t_price_check|"),
+        ("2, NULL, 2, true", "s|t|name||"),
+        ("NULL, 'b', 2, true", "|t|id||"),
+    ];
+    for (values, expected) in cases {
+        let error = client
+            .batch_execute(&format!("INSERT INTO s.t VALUES ({values})"))
+            .await
+            .unwrap_err();
+        let error = error.as_db_error().unwrap();
+        let fields = [
+            error.schema(),
+            error.table(),
+            error.column(),
+            error.constraint(),
+            error.detail(),
+        ];
+        assert_eq!(
+            fields.map(Option::unwrap_or_default).join("|"),
+            expected,
+            "{error}"
+        );
+    }
+
+    let statement = client
+        .prepare("SELECT price, 's.t'::regclass::oid FROM s.t")
+        .await
+        .unwrap();
+    let table_oid: u32 = client.query_one(&statement, &[]).await.unwrap().get(1);
+    let origins = statement
+        .columns()
+        .iter()
+        .map(|it| it.table_oid().zip(it.column_id()));
+    assert_eq!(Vec::from_iter(origins), [Some((table_oid, 3)), None]);
+}
+
+#[tokio::test]
+async fn lock_table_excludes_other_writers() {
+    let (cluster, database) = start_shop().await;
+    let (holder, other) = (
+        cluster.connect(&database).await,
+        cluster.connect(&database).await,
+    );
+    let insert = "SET lock_timeout = 200; INSERT INTO items (n) VALUES (NULL)";
+    holder
+        .batch_execute("BEGIN; LOCK items IN ACCESS SHARE MODE")
+        .await
+        .unwrap();
+    other.batch_execute(insert).await.unwrap();
+    holder
+        .batch_execute("COMMIT; BEGIN; LOCK items")
+        .await
+        .unwrap();
+    let error = other.batch_execute(insert).await.unwrap_err();
+    assert_eq!(error.code().unwrap().code(), "55P03");
+    holder.batch_execute("COMMIT").await.unwrap();
+    other.batch_execute(insert).await.unwrap();
 }

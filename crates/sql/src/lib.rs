@@ -27,6 +27,7 @@ mod identifier;
 mod insert;
 mod json;
 mod lexer;
+mod lock_table;
 mod parameters;
 mod parse;
 pub mod portable;
@@ -49,6 +50,7 @@ mod tsv;
 mod type_syntax;
 mod types;
 mod value;
+mod violations;
 
 pub use advisory::{
     AdvisoryAction, AdvisoryCall, can_request_lock, has_call_with_effect, has_session_lock_call,
@@ -99,3 +101,4 @@ pub use types::{
     JSONB_COLLATION, NUMERIC_COLLATION, NumericModifier, Type, VOID, get_type_size, oid,
 };
 pub use value::Value;
+pub use violations::describe_violation;

@@ -36,6 +36,7 @@ const TIME_UNITS: [(&str, u32); 5] = [
 ];
 /// The value of [`DEFAULT_ISOLATION`] in a session that follows its database's setting.
 const DATABASE_ISOLATION: &str = "default";
+const LOCALES: &[&str] = &["C", "C.UTF-8", "POSIX", "en_US.UTF-8", "en_US.utf8"];
 const TRUE_SPELLINGS: &[&str] = &["on", "true", "yes", "1"];
 const FALSE_SPELLINGS: &[&str] = &["off", "false", "no", "0"];
 
@@ -124,6 +125,16 @@ pub const DEFINITIONS: &[Definition] = &[
     define_parameter("default_transaction_deferrable", "off", Kind::Boolean),
     define_parameter(DEFAULT_ISOLATION, DATABASE_ISOLATION, Kind::Isolation),
     define_reported(DEFAULT_READ_ONLY, "off", Kind::Boolean),
+    define_parameter("enable_bitmapscan", "on", Kind::Boolean),
+    define_parameter("enable_hashagg", "on", Kind::Boolean),
+    define_parameter("enable_hashjoin", "on", Kind::Boolean),
+    define_parameter("enable_indexonlyscan", "on", Kind::Boolean),
+    define_parameter("enable_indexscan", "on", Kind::Boolean),
+    define_parameter("enable_mergejoin", "on", Kind::Boolean),
+    define_parameter("enable_nestloop", "on", Kind::Boolean),
+    define_parameter("enable_seqscan", "on", Kind::Boolean),
+    define_parameter("enable_sort", "on", Kind::Boolean),
+    define_parameter("escape_string_warning", "on", Kind::Boolean),
     define_parameter("extra_float_digits", "1", Kind::Choice(&["1", "2", "3"])),
     define_parameter(IDLE_IN_TRANSACTION_TIMEOUT, "30s", Kind::Duration),
     define_reported("in_hot_standby", "off", Kind::Constant),
@@ -133,9 +144,17 @@ pub const DEFINITIONS: &[Definition] = &[
     define_parameter("jit", "off", Kind::Fixed(&["on", "off", "true", "false", "yes", "no", "1", "0"])),
     define_parameter("lc_collate", "C.UTF-8", Kind::Constant),
     define_parameter("lc_ctype", "C.UTF-8", Kind::Constant),
+    define_parameter("lc_messages", "C.UTF-8", Kind::Fixed(LOCALES)),
+    define_parameter("lc_monetary", "C.UTF-8", Kind::Fixed(LOCALES)),
+    define_parameter("lc_numeric", "C.UTF-8", Kind::Fixed(LOCALES)),
+    define_parameter("lc_time", "C.UTF-8", Kind::Fixed(LOCALES)),
     define_parameter(LOCK_TIMEOUT, "0", Kind::Duration),
+    define_parameter("maintenance_work_mem", "64MB", Kind::Text),
     define_parameter("max_identifier_length", "63", Kind::Constant),
     define_parameter("max_index_keys", "32", Kind::Constant),
+    define_parameter("max_parallel_workers_per_gather", "0", Kind::Text),
+    define_parameter("plan_cache_mode", "auto", Kind::Choice(&["auto", "force_generic_plan", "force_custom_plan"])),
+    define_parameter("random_page_cost", "4", Kind::Text),
     define_parameter("row_security", "on", Kind::Boolean),
     define_parameter(SEARCH_PATH_PARAMETER, "public", Kind::SearchPath),
     define_reported("server_encoding", "UTF8", Kind::Constant),
@@ -144,10 +163,13 @@ pub const DEFINITIONS: &[Definition] = &[
     define_reported(SESSION_AUTHORIZATION, "", Kind::Constant),
     define_reported("standard_conforming_strings", "on", Kind::Fixed(TRUE_SPELLINGS)),
     define_parameter(STATEMENT_TIMEOUT, "0", Kind::Duration),
+    define_parameter("synchronize_seqscans", "on", Kind::Boolean),
     define_parameter("synchronous_commit", "on", Kind::Fixed(&["on", "off", "local", "remote_write", "remote_apply"])),
     define_reported(TIME_ZONE, "UTC", Kind::TimeZone),
+    define_parameter("track_counts", "off", Kind::Constant),
     define_parameter(ISOLATION, DATABASE_ISOLATION, Kind::Isolation),
     define_parameter(READ_ONLY, "off", Kind::Constant),
+    define_parameter("work_mem", "4MB", Kind::Text),
     define_parameter("xmloption", "content", Kind::Text),
 ];
 

@@ -14,6 +14,7 @@ use crate::datetime::ClockLiteral;
 use crate::ddl::{check_temp_triggers, translate_definition};
 use crate::directives::{self, EMPTY_PATH_DIRECTIVE, SYNTAX_CHECK_DIRECTIVE};
 use crate::errors::create_unsupported_error;
+use crate::lock_table::translate_lock;
 use crate::parse::parse_data_statement;
 use crate::pragma::find_pragma_column_type;
 use crate::resolve::{ParameterCast, Resolver};
@@ -166,6 +167,7 @@ pub fn translate(
                     ..Translation::default()
                 });
             }
+            b"lock" => (translate_lock(sql, schema)?, ResultShape::default()),
             b"pragma" => (vec![sql.to_string()], ResultShape::Pragma),
             _ => (translate_definition(sql, schema)?, ResultShape::default()),
         },

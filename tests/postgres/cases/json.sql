@@ -62,7 +62,6 @@ SELECT array_agg(x ORDER BY id), array_agg(data ORDER BY id DESC), array_agg('['
 SELECT json_agg(price) OVER (ORDER BY id ROWS CURRENT ROW) FROM b;
 SELECT json_build_object('a');
 SELECT json_build_object(NULL, 1);
--- refused
 SELECT json_agg(DISTINCT id) FROM b;
 -- refused
 SELECT * FROM a, b RIGHT JOIN LATERAL (SELECT a.id) l ON true;

@@ -58,10 +58,7 @@ SET SCHEMA 'public';
 SET SCHEMA 'other';
 SHOW search_path;
 RESET search_path;
--- refused
 SET search_path = public, other;
--- refused
 SET search_path = public, pg_temp;
--- refused
 SET search_path = information_schema, public;
 RESET search_path;

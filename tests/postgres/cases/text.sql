@@ -24,7 +24,6 @@ SELECT 'a' ~ '[b-a]';
 SELECT 'a b' ~ 'a\b';
 -- refused
 SELECT 'aa' ~ '(a)\1';
--- refused
 SELECT substring('abc' FROM 'b');
 -- parameters: ["a\u0000b"]
 SELECT $1::text;

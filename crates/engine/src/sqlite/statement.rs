@@ -1,9 +1,11 @@
 //! A prepared statement that keeps its connection open, so that a cache or a cursor can own it.
 
+use super::SystemEnvironment;
 use std::ffi::{CStr, c_char, c_int};
 use std::ptr::{self, NonNull};
 use std::rc::Rc;
 use std::slice;
+use tenure_sql::describe_violation;
 
 use rusqlite::ffi;
 use tenure_protocol::{SqlError, SqlState};
@@ -143,7 +145,11 @@ impl Statement {
             ffi::SQLITE_ROW => Ok(StepResult::Row),
             ffi::SQLITE_DONE => Ok(StepResult::Done),
             ffi::SQLITE_BUSY => Ok(StepResult::Busy),
-            _ => Err(self.handle.get_error()),
+            _ => Err(describe_violation(
+                self.handle.get_error(),
+                &*self.handle,
+                &SystemEnvironment,
+            )),
         }
     }
 

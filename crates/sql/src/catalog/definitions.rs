@@ -3,10 +3,13 @@
 use tenure_protocol::statement::TypeOid;
 
 use super::builtins::find_operator_class;
-use super::deparse::deparse_expression;
+use super::deparse::{deparse_expression, describe_index_column};
 use super::names::Names;
 use super::objects::{ColumnEntry, ConstraintBody, ConstraintEntry, IndexEntry, RelationEntry};
-use crate::schema::definition::{Expression, KeyOperand, format_name, join_items};
+use crate::environment::Environment;
+use crate::schema::definition::{
+    Expression, IndexDefinition, KeyOperand, TableDefinition, format_name, join_items,
+};
 use crate::schema::format_stored_name;
 use crate::types::Type;
 use crate::value::Value;
@@ -87,12 +90,12 @@ impl Names<'_> {
             ));
         };
         let columns = &self.catalog.relations[index.table_index].columns;
-        let key = deparse_expression(expression, columns, None, is_pretty, self.environment);
-        Some(if key.is_call {
-            key.text
-        } else {
-            format!("({})", key.text)
-        })
+        Some(format_key_expression(
+            expression,
+            columns,
+            is_pretty,
+            self.environment,
+        ))
     }
 
     fn format_index_key(&self, index: &IndexEntry, position: usize, is_pretty: bool) -> String {
@@ -216,4 +219,43 @@ fn format_included_columns(index: &IndexEntry, table: &RelationEntry) -> String 
         [] => String::new(),
         numbers => format!(" INCLUDE ({})", format_columns(table, numbers)),
     }
+}
+
+fn format_key_expression(
+    expression: &Expression,
+    columns: &[ColumnEntry],
+    is_pretty: bool,
+    environment: &dyn Environment,
+) -> String {
+    let key = deparse_expression(expression, columns, None, is_pretty, environment);
+    if key.is_call {
+        key.text
+    } else {
+        format!("({})", key.text)
+    }
+}
+
+/// Returns the text and the type of each key, without loading the catalog.
+pub(crate) fn format_index_keys(
+    index: &IndexDefinition,
+    table: &TableDefinition,
+    environment: &dyn Environment,
+) -> Vec<(String, Type)> {
+    let columns = Vec::from_iter(
+        table
+            .columns
+            .iter()
+            .map(|it| ColumnEntry::new(&it.name, it.data_type)),
+    );
+    let keys = index.keys.iter().map(|key| {
+        let (_, column) = describe_index_column(&key.operand, &columns);
+        let text = match &key.operand {
+            KeyOperand::Column(_) => format_name(&column.name),
+            KeyOperand::Expression(expression) => {
+                format_key_expression(expression, &columns, true, environment)
+            }
+        };
+        (text, column.data_type)
+    });
+    keys.collect()
 }

@@ -8,7 +8,7 @@ use super::builtins::{
     CATALOG_SCHEMA_OID, DATABASE_OID, INFORMATION_SCHEMA_OID, PUBLIC_SCHEMA_OID, TEMP_SCHEMA_NAME,
     TEMP_SCHEMA_OID,
 };
-use super::deparse::describe_index_expression;
+use super::deparse::describe_index_column;
 use super::objects::*;
 use super::tables::{SYSTEM_TABLES, get_class_oid};
 use super::views::SYSTEM_VIEWS;
@@ -551,7 +551,7 @@ impl Loader<'_> {
             .map(|key| key.operand.clone())
             .chain(included_columns);
         let (column_numbers, columns): (Vec<_>, _) = operands
-            .map(|operand| describe_index_column(&operand, table))
+            .map(|operand| describe_index_column(&operand, &table.columns))
             .unzip();
         let relation_index = self.add_relation(oid, schema_oid, &definition.name, "i");
         let relation = &mut self.catalog.relations[relation_index];
@@ -646,23 +646,6 @@ impl Loader<'_> {
                 }
             }
         }
-    }
-}
-
-/// Returns the number of the column in `table`, or 0, and the index's own column.
-fn describe_index_column(operand: &KeyOperand, table: &RelationEntry) -> (usize, ColumnEntry) {
-    match operand {
-        KeyOperand::Column(name) => match table.get_column_number(name) {
-            0 => (0, ColumnEntry::new(name, Type::Any)),
-            number => (
-                number,
-                ColumnEntry::new(
-                    &table.columns[number - 1].name,
-                    table.columns[number - 1].data_type,
-                ),
-            ),
-        },
-        KeyOperand::Expression(expression) => (0, describe_index_expression(expression, table)),
     }
 }
 

@@ -21,6 +21,7 @@ use std::sync::Arc;
 use tenure_protocol::SqlError;
 
 pub(crate) use self::builtins::find_operator_class;
+pub(crate) use self::definitions::format_index_keys;
 use self::objects::Catalog;
 use self::scan::TableCache;
 pub(crate) use self::tables::find_system_table;

@@ -44,6 +44,34 @@ FROM pg_sequence JOIN pg_class c ON c.oid = seqrelid JOIN pg_namespace n ON n.oi
 
 CREATE VIEW pg_settings AS SELECT * FROM pg_show_all_settings();
 
+-- The counters are zero, as in PostgreSQL with track_counts off.
+CREATE VIEW pg_stat_all_indexes AS
+SELECT indrelid AS relid, indexrelid, nspname AS schemaname, t.relname, i.relname AS indexrelname,
+  0::bigint AS idx_scan, 0::bigint AS idx_tup_read, 0::bigint AS idx_tup_fetch
+FROM pg_index JOIN pg_class i ON i.oid = indexrelid JOIN pg_class t ON t.oid = indrelid
+  JOIN pg_namespace n ON n.oid = t.relnamespace;
+
+CREATE VIEW pg_stat_all_tables AS
+SELECT relid, schemaname, relname, 0::bigint AS seq_scan, 0::bigint AS seq_tup_read, idx_blks_hit AS idx_scan,
+  idx_blks_hit AS idx_tup_fetch, 0::bigint AS n_tup_ins, 0::bigint AS n_tup_upd, 0::bigint AS n_tup_del,
+  0::bigint AS n_tup_hot_upd, 0::bigint AS n_live_tup, 0::bigint AS n_dead_tup, 0::bigint AS n_mod_since_analyze,
+  0::bigint AS n_ins_since_vacuum, NULL::timestamptz AS last_vacuum, NULL::timestamptz AS last_autovacuum,
+  NULL::timestamptz AS last_analyze, NULL::timestamptz AS last_autoanalyze, 0::bigint AS vacuum_count,
+  0::bigint AS autovacuum_count, 0::bigint AS analyze_count, 0::bigint AS autoanalyze_count
+FROM pg_statio_all_tables;
+
+CREATE VIEW pg_stat_user_indexes AS SELECT * FROM pg_stat_all_indexes WHERE schemaname <> 'pg_catalog';
+
+CREATE VIEW pg_stat_user_tables AS SELECT * FROM pg_stat_all_tables WHERE schemaname <> 'pg_catalog';
+
+CREATE VIEW pg_statio_all_tables AS
+SELECT c.oid AS relid, nspname AS schemaname, relname, 0::bigint AS heap_blks_read, 0::bigint AS heap_blks_hit,
+  CASE WHEN relhasindex THEN 0::bigint END AS idx_blks_read, CASE WHEN relhasindex THEN 0::bigint END AS idx_blks_hit,
+  NULL::bigint AS toast_blks_read, NULL::bigint AS toast_blks_hit, NULL::bigint AS tidx_blks_read, NULL::bigint AS tidx_blks_hit
+FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace WHERE relkind = 'r';
+
+CREATE VIEW pg_statio_user_tables AS SELECT * FROM pg_statio_all_tables WHERE schemaname <> 'pg_catalog';
+
 CREATE VIEW pg_tables AS
 SELECT nspname AS schemaname, relname AS tablename, pg_get_userbyid(relowner) AS tableowner, NULL::name AS tablespace,
   relhasindex AS hasindexes, relhasrules AS hasrules, relhastriggers AS hastriggers, relrowsecurity AS rowsecurity

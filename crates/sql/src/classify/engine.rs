@@ -6,6 +6,7 @@ use super::{CommandTag, EngineStatement};
 use crate::cursor::Cursor;
 use crate::errors::{create_syntax_error, create_unsupported_error};
 use crate::lexer::Token;
+use crate::lock_table::has_strong_mode;
 use crate::set_value::SET_VALUE_FUNCTION;
 
 /// The keyword, the tag and whether the command can write. The most frequent commands come first.
@@ -49,12 +50,8 @@ const SCHEMA_COMMANDS: [&str; 18] = [
 ];
 
 /// Commands that PostgreSQL or SQLite has, each group with its alternative.
-const UNSUPPORTED_COMMANDS: [(&[&str], &str); 7] = [
+const UNSUPPORTED_COMMANDS: [(&[&str], &str); 6] = [
     (&["LISTEN", "NOTIFY"], "Poll a table instead."),
-    (
-        &["LOCK"],
-        "Start the transaction with BEGIN IMMEDIATE to take the write lock.",
-    ),
     (&["MERGE"], "Use INSERT ... ON CONFLICT DO UPDATE."),
     (&["DO", "CALL"], "Send the statements in one transaction."),
     (
@@ -82,6 +79,10 @@ pub(super) fn classify_command(
     }
     if command.matches_text("SET") && cursor.is_at("CONSTRAINTS") {
         let (tag, can_write) = (CommandTag("SET CONSTRAINTS"), false);
+        return Ok(Some(EngineStatement { tag, can_write }));
+    }
+    if command.matches_text("LOCK") {
+        let (tag, can_write) = (CommandTag("LOCK TABLE"), has_strong_mode(cursor.clone()));
         return Ok(Some(EngineStatement { tag, can_write }));
     }
     if command.matches_text("WITH") {

@@ -9,6 +9,7 @@ use super::script::Script;
 use super::table::TableEditor;
 use crate::identifier::Identifier;
 use crate::schema::definition::{IndexDefinition, Parser, QualifiedName};
+use crate::schema::stored_catalog::EntryKind;
 use crate::schema::{ObjectKind, StoredObject, join_table_schema, split_stored_name};
 
 pub(super) fn create_index(
@@ -67,7 +68,7 @@ pub(super) fn rename_index(
         text: split_stored_name(&name.name).1.to_owned(),
         ..name.name
     };
-    editor.rename_constraint_or_index(&own_name, new_name)?;
+    editor.rename_constraint_or_index(&own_name, new_name, EntryKind::Index)?;
     editor.finish()
 }
 

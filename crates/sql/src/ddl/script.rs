@@ -10,7 +10,7 @@ use tenure_protocol::{ClusterVersion, SqlError, SqlState};
 use super::names::qualify_name;
 use super::verification::EditedTable;
 use crate::errors::create_unsupported_error;
-use crate::functions::VERSION_5_FUNCTIONS;
+use crate::functions::is_version_5_function;
 use crate::lexer::Lexer;
 use crate::quoting::{quote_string, unquote_text};
 use crate::row_source::ROW_SOURCE_TABLE;
@@ -375,10 +375,7 @@ impl<'a> Script<'a> {
 }
 
 fn is_version_5_name(name: &str) -> bool {
-    [ROW_SOURCE_TABLE, ARRAY_COLLATION].contains(&name)
-        || VERSION_5_FUNCTIONS
-            .iter()
-            .any(|function| function.name == name)
+    [ROW_SOURCE_TABLE, ARRAY_COLLATION].contains(&name) || is_version_5_function(name)
 }
 
 fn format_table_key(namespace: Namespace, name: &str) -> String {

@@ -4,13 +4,15 @@ use std::collections::{BTreeMap, VecDeque};
 
 use tenure_protocol::{SqlError, SqlState};
 
-use super::FunctionResult;
 use super::arithmetic::{compute_float, narrow_float, parse_operand};
 use super::interval::IntervalSum;
+use super::statistics::Variance;
+use super::{FunctionResult, cast_value};
 use crate::codec::float::create_real;
 use crate::codec::format_value;
 use crate::decimal::Decimal;
-use crate::environment::Environment;
+use crate::environment::{Environment, NoEnvironment};
+use crate::types::Type;
 use crate::value::Value;
 
 pub struct Aggregate {
@@ -54,6 +56,9 @@ const fn define_aggregate(
     }
 }
 
+/// The releases of cluster version 4 lack the later [`AGGREGATES`].
+pub(super) const VERSION_4_AGGREGATE_COUNT: usize = 10;
+
 #[rustfmt::skip]
 pub static AGGREGATES: &[Aggregate] = &[
     define_aggregate("pg_sum_numeric", 1, || Box::new(NumericSum::default())),
@@ -64,8 +69,18 @@ pub static AGGREGATES: &[Aggregate] = &[
     define_aggregate("pg_sum_float8", 1, || Box::new(FloatSum::default())),
     define_aggregate("pg_avg_float8", 1, || Box::new(FloatSum { is_average: true, ..FloatSum::default() })),
     define_aggregate("pg_string_agg", 2, || Box::new(Concatenation::default())),
-    define_aggregate("pg_json_agg", 1, || Box::new(JsonArray::default())),
+    define_aggregate("pg_json_agg", 1, || JsonContainer::create(JsonLayout::Array)),
     define_aggregate("pg_single", 1, || Box::new(SingleRow::default())),
+
+    define_aggregate("pg_json_agg_lines", 1, || JsonContainer::create(JsonLayout::MultilineArray)),
+    define_aggregate("pg_json_object_agg", 1, || JsonContainer::create(JsonLayout::Object)),
+    define_aggregate("pg_jsonb_object_agg", 1, || JsonContainer::create(JsonLayout::JsonbObject)),
+    define_aggregate("pg_var_pop", 1, || Variance::create(false, false)),
+    define_aggregate("pg_var_samp", 1, || Variance::create(true, false)),
+    define_aggregate("pg_variance", 1, || Variance::create(true, false)),
+    define_aggregate("pg_stddev_pop", 1, || Variance::create(false, true)),
+    define_aggregate("pg_stddev_samp", 1, || Variance::create(true, true)),
+    define_aggregate("pg_stddev", 1, || Variance::create(true, true)),
 ];
 
 #[derive(Default)]
@@ -267,18 +282,40 @@ impl Accumulator for Concatenation {
     }
 }
 
-/// Each row's argument is JSON.
-#[derive(Default)]
-struct JsonArray(Concatenation);
+enum JsonLayout {
+    Array,
+    MultilineArray,
+    Object,
+    JsonbObject,
+}
 
-impl Accumulator for JsonArray {
+/// Each row's argument is JSON: an element, or an object with one member.
+struct JsonContainer(Concatenation, JsonLayout);
+
+impl JsonContainer {
+    fn create(layout: JsonLayout) -> Box<dyn Accumulator> {
+        Box::new(Self(Concatenation::default(), layout))
+    }
+}
+
+impl Accumulator for JsonContainer {
     fn add_row(
         &mut self,
         arguments: &[Value<'_>],
         environment: &dyn Environment,
     ) -> Result<(), SqlError> {
-        self.0
-            .add_row(&[arguments[0].clone(), ", ".into()], environment)
+        let text = format_value(&arguments[0]);
+        let parts = match self.1 {
+            _ if arguments[0] == Value::Null => return Ok(()),
+            JsonLayout::Array => [&*text, ", "],
+            JsonLayout::MultilineArray => [&*text, ", \n "],
+            JsonLayout::Object | JsonLayout::JsonbObject => [
+                text.get(1..text.len().saturating_sub(1))
+                    .unwrap_or_default(),
+                ", ",
+            ],
+        };
+        self.0.add_row(&parts.map(Value::from), environment)
     }
 
     fn remove_row(
@@ -290,10 +327,20 @@ impl Accumulator for JsonArray {
     }
 
     fn get_result(&self) -> FunctionResult {
-        Ok(match self.0.get_result()? {
-            Value::Text(elements) => format!("[{elements}]").into(),
-            _ => Value::Null,
-        })
+        let Value::Text(items) = self.0.get_result()? else {
+            return Ok(Value::Null);
+        };
+        match self.1 {
+            JsonLayout::Array | JsonLayout::MultilineArray => Ok(format!("[{items}]").into()),
+            JsonLayout::Object => Ok(format!("{{ {items} }}").into()),
+            JsonLayout::JsonbObject => cast_value(
+                &format!("{{{items}}}").into(),
+                Type::Json,
+                Type::Jsonb,
+                false,
+                &NoEnvironment,
+            ),
+        }
     }
 
     fn get_size(&self) -> usize {

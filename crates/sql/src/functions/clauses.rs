@@ -144,8 +144,14 @@ pub(super) fn raise_error(arguments: &[Value<'_>], _: &dyn Environment) -> Funct
         let characters = text.chars().take_while(|character| *character != '\0');
         String::from_iter(characters.take(MAX_MESSAGE_LENGTH))
     };
-    Err(create_function_failure(
+    let mut error = create_function_failure(
         state.unwrap_or(SqlState::RAISE_EXCEPTION),
         &format_text(&arguments[1]),
-    ))
+    );
+    if state == Some(SqlState::NOT_NULL_VIOLATION) {
+        // The message has these two names in quotes.
+        [error.diagnostics.column, error.diagnostics.table] =
+            [1, 3].map(|index| error.message.split('"').nth(index).map(str::to_owned));
+    }
+    Err(error)
 }

@@ -6,6 +6,7 @@
 mod aggregates;
 mod arithmetic;
 mod arrays;
+mod calendar;
 mod casts;
 mod clauses;
 mod datetime;
@@ -13,15 +14,20 @@ mod degrees;
 mod hash;
 mod interval;
 mod json;
+mod json_sets;
 mod jsonb;
 mod legacy;
 mod like;
 mod regexp;
+mod regexp_matches;
 mod sets;
 mod settings;
+mod statistics;
 mod stored_form;
+mod strings;
 mod system;
 mod text;
+mod time_templates;
 mod truncation;
 
 use std::cmp::Ordering;
@@ -251,7 +257,7 @@ static TYPED_FUNCTIONS: &[Function] = &[
 
 /// A writer of cluster version 4 lacks these, so no definition may call them until the cluster has version 5.
 #[rustfmt::skip]
-pub(crate) static VERSION_5_FUNCTIONS: &[Function] = &[
+static VERSION_5_FUNCTIONS: &[Function] = &[
     define_deterministic("pg_array_bound", 3, strict!(arrays::get_bound)),
     define_deterministic("pg_array_subscript", 3, strict!(arrays::get_element)),
     define_deterministic("pg_array_slice", 3, strict!(arrays::take_slice)),
@@ -271,7 +277,32 @@ pub(crate) static VERSION_5_FUNCTIONS: &[Function] = &[
     define_volatile("pg_set_config", 3, settings::confirm_setting),
     define_deterministic("pg_size_pretty", 1, strict!(system::format_size)),
     define_deterministic("pg_type_property", 3, strict!(system::get_type_property)),
+
+    define_deterministic("pg_string", 4, strict!(strings::call_string_function)),
+    define_deterministic("pg_ascii", 1, strict!(|arguments, _| Ok(format_value(&arguments[0]).chars().next().map_or(0, u32::from).into()))),
+    define_deterministic("pg_chr", 1, strict!(strings::create_character)),
+    define_deterministic("pg_digest", 2, strict!(strings::compute_digest)),
+    define_deterministic("pg_encode", 2, strict!(strings::encode_bytes)),
+    define_deterministic("pg_decode", 2, strict!(strings::decode_bytes)),
+    define_deterministic("pg_convert", 2, strict!(strings::convert_encoding)),
+    define_deterministic("pg_regexp_match", 3, strict!(regexp_matches::find_match)),
+    define_deterministic("pg_regexp_replace", 4, strict!(regexp_matches::replace_matches)),
+    define_deterministic("pg_regexp_split_to_array", 3, strict!(regexp_matches::split_at_matches)),
+    define_deterministic("pg_json_typeof", 1, strict!(json_sets::find_type)),
+    define_volatile("pg_to_char", 3, strict!(time_templates::format_time)),
+    define_volatile("pg_parse_time", 3, strict!(time_templates::parse_time)),
+    define_deterministic("pg_to_timestamp", 1, strict!(calendar::convert_unix_time)),
+    define_deterministic("pg_make_timestamp", 7, strict!(calendar::make_timestamp)),
+    define_deterministic("pg_make_interval", 7, strict!(calendar::make_interval)),
+    define_deterministic("pg_age", 2, strict!(calendar::compute_age)),
 ];
+
+pub(crate) fn is_version_5_function(name: &str) -> bool {
+    VERSION_5_FUNCTIONS.iter().any(|it| it.name == name)
+        || AGGREGATES[aggregates::VERSION_4_AGGREGATE_COUNT..]
+            .iter()
+            .any(|it| it.name == name)
+}
 
 /// Decodes an argument that [`Type::get_code`] produced.
 #[inline(always)]

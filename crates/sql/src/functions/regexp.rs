@@ -21,11 +21,27 @@ use crate::value::Value;
 const MAX_TRANSLATION_COST: usize = 1 << 22;
 
 #[derive(PartialEq)]
-struct Source {
+pub(super) struct Source {
     pattern: String,
     ignores_case: bool,
     /// The characters of the text that are not ASCII.
     alphabet: BTreeSet<char>,
+}
+
+impl Source {
+    pub fn new(pattern: &str, ignores_case: bool, text: &str) -> Self {
+        Self {
+            pattern: pattern.to_owned(),
+            ignores_case,
+            alphabet: text.chars().filter(|it| !it.is_ascii()).collect(),
+        }
+    }
+}
+
+pub(super) struct Translation {
+    pub text: String,
+    /// The pattern has an alternative or a quantified group.
+    pub has_choice: bool,
 }
 
 thread_local! {
@@ -36,22 +52,16 @@ thread_local! {
 /// `arguments` are the pattern and the text.
 pub(super) fn match_pattern(arguments: &[Value<'_>], ignores_case: bool) -> FunctionResult {
     let text = format_value(&arguments[1]);
-    let mut source = Source {
-        pattern: format_value(&arguments[0]).into_owned(),
-        ignores_case,
-        alphabet: BTreeSet::new(),
-    };
+
     legacy::regexp::check_text_size(&text)?;
-    source
-        .alphabet
-        .extend(text.chars().filter(|character| !character.is_ascii()));
+    let source = Source::new(&format_value(&arguments[0]), ignores_case, &text);
     LAST_TRANSLATION.with_borrow_mut(|last| {
         let entry = match last
             .take()
             .filter(|(last_source, _)| *last_source == source)
         {
             Some(entry) => entry,
-            None => translate_pattern(&source).map(|translation| (source, translation))?,
+            None => translate_pattern(&source, None).map(|it| (source, it.text))?,
         };
         legacy::regexp::match_pattern(&last.insert(entry).1.as_str().into(), &arguments[1]).map_err(
             |error| {
@@ -70,7 +80,11 @@ enum Member {
     Class(fn(char) -> bool),
 }
 
-fn translate_pattern(source: &Source) -> Result<String, SqlError> {
+/// `anchors` is present if the caller uses the matched text. It tells whether `^` and `$` can match.
+pub(super) fn translate_pattern(
+    source: &Source,
+    anchors: Option<[bool; 2]>,
+) -> Result<Translation, SqlError> {
     if source.pattern.len() * (128 + source.alphabet.len()) > MAX_TRANSLATION_COST {
         return Err(create_pattern_error("regular expression is too complex"));
     }
@@ -78,6 +92,11 @@ fn translate_pattern(source: &Source) -> Result<String, SqlError> {
     let ignores_case = source.ignores_case || unprefixed.is_some();
     let mut rest = unprefixed.unwrap_or(&source.pattern).chars();
     let (mut output, mut is_after_atom) = (String::new(), false);
+    let (mut has_choice, mut has_greedy, mut has_lazy) = (false, false, false);
+    let translate_assertion = |assertion| match (assertion, anchors) {
+        ("^", Some([false, _])) | ("$", Some([_, false])) => r"\b\B",
+        _ => assertion,
+    };
     while let Some(character) = rest.next() {
         let is_bound = character == '{'
             && rest
@@ -87,6 +106,7 @@ fn translate_pattern(source: &Source) -> Result<String, SqlError> {
         if is_quantifier && !is_after_atom {
             return Err(create_pattern_error("quantifier operand invalid"));
         }
+        has_choice |= character == '|' || is_quantifier && output.ends_with(')');
         is_after_atom = matches!(character, '.' | ')');
         match character {
             _ if is_quantifier => {
@@ -95,14 +115,22 @@ fn translate_pattern(source: &Source) -> Result<String, SqlError> {
                     output += take_bound(&mut rest)?;
                 }
                 // Whether a quantifier is greedy does not change whether the text matches.
-                accept_prefix(&mut rest, "?");
+                let is_lazy = accept_prefix(&mut rest, "?") && anchors.is_some();
+                output.extend(is_lazy.then_some('?'));
+                has_lazy |= is_lazy;
+                has_greedy |= !is_lazy;
             }
+            '(' if anchors.is_some() && !rest.as_str().starts_with('?') => output.push(character),
             '(' if accept_prefix(&mut rest, "?:") || !rest.as_str().starts_with('?') => {
                 output += "(?:"
             }
             '(' => return Err(create_syntax_refusal("lookaround or an embedded option")),
-            '.' | ')' | '|' | '^' | '$' => output.push(character),
-            '\\' if let Some(assertion) = take_assertion(&mut rest, source)? => output += assertion,
+            '.' | ')' | '|' => output.push(character),
+            '^' => output += translate_assertion("^"),
+            '$' => output += translate_assertion("$"),
+            '\\' if let Some(assertion) = take_assertion(&mut rest, source)? => {
+                output += translate_assertion(assertion)
+            }
             _ => {
                 let is_negated = character == '[' && accept_prefix(&mut rest, "^");
                 let members = match character {
@@ -122,7 +150,16 @@ fn translate_pattern(source: &Source) -> Result<String, SqlError> {
             }
         }
     }
-    Ok(output)
+    // PostgreSQL applies the preference of the first quantifier to the whole match.
+    if has_lazy && (has_greedy || has_choice) {
+        return Err(create_syntax_refusal(
+            "a non-greedy quantifier beside a greedy one or a choice",
+        ));
+    }
+    Ok(Translation {
+        text: output,
+        has_choice,
+    })
 }
 
 impl Member {

@@ -3,7 +3,7 @@
 use tenure_protocol::SqlError;
 
 use super::arrays::get_lower_bound;
-use super::{get_type_argument, settings};
+use super::{get_type_argument, json_sets, regexp_matches, settings};
 use crate::codec::array::{count_elements, list_elements};
 use crate::environment::Environment;
 use crate::errors::create_argument_error;
@@ -39,6 +39,10 @@ pub(crate) static SET_FUNCTIONS: &[SetFunction] = &[
     define_set("expand_array", 2, expand_array),
     define_set("generate_series", 3, generate_integers),
     define_set("generate_subscripts", 3, generate_subscripts),
+    define_set("json_elements", 2, json_sets::generate_elements),
+    define_set("json_members", 2, json_sets::generate_members),
+    define_set("json_records", 2, json_sets::generate_records),
+    define_set("regexp_matches", 3, regexp_matches::generate_matches),
     define_set("options", 2, split_options),
     define_set("extensions", 0, |_, _| Ok(Box::new(super::EXTENSIONS.into_iter().map(|(name, version)| vec![name.into(), version.into()])))),
     define_set("settings", 0, |_, environment| Ok(Box::new(settings::list_settings(environment)?.into_iter()))),

@@ -11,6 +11,7 @@ use crate::codec::format_value;
 use crate::environment::Environment;
 use crate::errors::{create_argument_error, create_unsupported_error};
 use crate::quoting::quote_string;
+use crate::schema::definition::format_name;
 use crate::types::Type;
 use crate::value::Value;
 
@@ -176,7 +177,7 @@ pub(super) fn format_arguments(
     arguments: &[Value<'_>],
     environment: &dyn Environment,
 ) -> FunctionResult {
-    const HINT: &str = "format has %s, %L and %%. SQLite's printf has numbers and %w.";
+    const HINT: &str = "format has %s, %I, %L and %%. SQLite's printf has numbers.";
     let mut arguments = arguments.iter();
     let Some(Value::Text(template)) = arguments.next() else {
         return Ok(Value::Null);
@@ -198,7 +199,16 @@ pub(super) fn format_arguments(
                 value => format_value(value),
             },
             Some('L') => quote_literal(take_argument()?).into(),
-            Some(symbol @ ('I' | '*' | '$')) => {
+            Some('I') => match take_argument()? {
+                Value::Null => {
+                    return Err(SqlError::new(
+                        SqlState::NULL_VALUE_NOT_ALLOWED,
+                        "null values cannot be formatted as an SQL identifier",
+                    ));
+                }
+                value => format_name(&format_value(value)).into(),
+            },
+            Some(symbol @ ('*' | '$')) => {
                 return Err(create_unsupported_error(
                     &format!("a format() specifier with {symbol}"),
                     HINT,

@@ -192,6 +192,7 @@ impl Tokenizer<'_> {
             ">" => Token::Gt,
             "<=" => Token::LtEq,
             ">=" => Token::GtEq,
+            "=>" => Token::RArrow,
             "+" => Token::Plus,
             "-" => Token::Minus,
             "*" => Token::Mul,

@@ -16,6 +16,7 @@ use crate::errors::abbreviate_text;
 use crate::identifier::join_path;
 use crate::parse::strip_parentheses;
 use crate::routines::CastContext;
+use crate::schema::split_stored_name;
 use crate::schema::{Column, Generation, Relation};
 use crate::tree::{Assignment, Expression, ExpressionKind, Query, SourceId};
 use crate::types::Type;
@@ -240,8 +241,9 @@ fn refuse_null_rowid(value: Expression, relation: &Relation, column: &Column) ->
         return value;
     }
     let message = format!(
-        "NOT NULL constraint failed: {}.{}",
-        relation.name, column.name
+        "null value in column \"{}\" of relation \"{}\" violates not-null constraint",
+        column.name,
+        split_stored_name(&relation.name).1
     );
     let error = Expression::from_error(SqlState::NOT_NULL_VIOLATION, message);
     Expression::from_syntax(NULL_CHECK, [value, error], column.data_type)

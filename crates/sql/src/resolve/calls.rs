@@ -8,13 +8,13 @@ use tenure_protocol::SqlState;
 
 use super::coercion::{check_comparable, list_types};
 use super::expressions::refuse_expression;
-use super::names::{fold_builtin_name, fold_path};
+use super::names::{fold_alias, fold_builtin_name, fold_path};
 use super::{Resolver, Result, fail, refuse};
 use crate::advisory::AdvisoryCall;
 use crate::errors::create_syntax_error;
 use crate::execute::ARGUMENT_FUNCTION;
 use crate::routines::{self, CastContext, RoutineKind};
-use crate::tree::{Aggregate, Expression, ExpressionKind};
+use crate::tree::{Aggregate, Expression, ExpressionKind, SortKey};
 use crate::types::{Type, UNKNOWN};
 use crate::value::Value;
 
@@ -43,9 +43,12 @@ impl Resolver<'_> {
     }
 
     pub(super) fn resolve_function(&mut self, call: &ast::Function) -> Result<Expression> {
-        let name = fold_builtin_name(&call.name);
+        let mut name = fold_builtin_name(&call.name);
         if let ("array", FunctionArguments::Subquery(query)) = (&*name, &call.args) {
             return self.resolve_query_array(query);
+        } else if let ("make_interval", FunctionArguments::List(list)) = (&*name, &call.args) {
+            let fields = self.resolve_interval_fields(&list.args)?;
+            return self.call_function(&name, fields);
         }
         let whole_row = find_whole_row_argument(call);
         let sources = if whole_row.is_some() {
@@ -73,6 +76,14 @@ impl Resolver<'_> {
         } else if ["to_json", "to_jsonb", "row_to_json"].contains(&&*name)
             || name.starts_with("json") && (name.contains("_build_") || name.ends_with("_agg"))
         {
+            if name == "json_agg"
+                && matches!(
+                    list_types(&arguments)[..],
+                    [Type::Record(_) | Type::Array(_)]
+                )
+            {
+                name = "tenure_json_agg_lines".into();
+            }
             arguments = arguments
                 .into_iter()
                 .map(|it| self.convert_record_to_json(it))
@@ -115,14 +126,31 @@ impl Resolver<'_> {
             return fail(SqlState::WRONG_OBJECT_TYPE, message);
         }
         let arguments = self.coerce_arguments(&routine, arguments)?;
+        let mut order = self.resolve_sort_keys(order)?;
         match (is_distinct, &arguments[..], &call.over) {
             (false, ..) => {}
-            // PostgreSQL sorts the distinct values, and SQLite would compare their JSON.
-            (true, ..) if matches!(&*name, "json_agg" | "array_agg") => {
-                return refuse(
-                    &format!("DISTINCT in {name}"),
-                    "Remove the duplicates in a subquery.",
-                );
+            (true, [value, separator @ ..], None)
+                if name.ends_with("_agg") && (separator.is_empty() || name == "string_agg") =>
+            {
+                // SQLite compares the text that the values become, which may differ for equal values.
+                let has_one_form = match value.data_type {
+                    Type::Jsonb => name != "array_agg",
+                    Type::Json | Type::Any => false,
+                    other => other.get_collation().is_none() && !other.is_float(),
+                };
+                if !has_one_form || separator.iter().any(|it| it.as_constant().is_none()) {
+                    return refuse(
+                        &format!("DISTINCT in {name} with these arguments"),
+                        "Remove the duplicates in a subquery.",
+                    );
+                } else if order.is_empty() {
+                    order.push(SortKey {
+                        key: self.copy_expression(value)?,
+                        is_descending: false,
+                        are_nulls_first: false,
+                        is_never_null: false,
+                    });
+                }
             }
             (true, [argument], None) => check_comparable(argument.data_type)?,
             _ => {
@@ -132,7 +160,7 @@ impl Resolver<'_> {
         }
         let mut aggregate = Aggregate {
             is_distinct,
-            order: self.resolve_sort_keys(order)?,
+            order,
             filter: (call.filter.as_ref())
                 .map(|it| self.resolve_condition(it, "FILTER"))
                 .transpose()?,
@@ -147,8 +175,64 @@ impl Resolver<'_> {
         // The order is irrelevant to these, whose argument carries a collation.
         if matches!(&*name, "min" | "max") {
             aggregate.order.clear();
+        } else if name == "string_agg" && is_distinct {
+            return self.join_distinct_strings(aggregate, arguments);
         }
         self.register_aggregate(aggregate, arguments)
+    }
+
+    /// SQLite allows `DISTINCT` only with one argument, so this collects an array first.
+    fn join_distinct_strings(
+        &mut self,
+        mut aggregate: Aggregate,
+        mut arguments: Vec<Expression>,
+    ) -> Result<Expression> {
+        let separator = arguments.remove(1);
+        let is_present = Expression::from_syntax(
+            &["(", " IS NOT NULL)"],
+            [self.copy_expression(&arguments[0])?],
+            Type::Bool,
+        );
+        let add_condition =
+            |left, right| Expression::from_syntax(&["(", " AND ", ")"], [right, left], Type::Bool);
+        aggregate.filter = Some(aggregate.filter.into_iter().fold(is_present, add_condition));
+        aggregate.routine = routines::resolve_function("array_agg", &[Type::Text])?;
+        let array = self.register_aggregate(aggregate, arguments)?;
+        self.call_function("array_to_string", vec![array, separator])
+    }
+
+    /// Resolves the arguments of `make_interval`, which have names and default to zero.
+    fn resolve_interval_fields(&mut self, arguments: &[FunctionArg]) -> Result<Vec<Expression>> {
+        const NAMES: [&str; 7] = ["years", "months", "weeks", "days", "hours", "mins", "secs"];
+        let mut fields = NAMES.map(|_| None);
+        for (position, argument) in arguments.iter().enumerate() {
+            let find_index = |name| NAMES.iter().position(|it| *it == fold_alias(name).text);
+            let (index, value) = match argument {
+                FunctionArg::Named { name, arg, .. }
+                | FunctionArg::ExprNamed {
+                    name: Expr::Identifier(name),
+                    arg,
+                    ..
+                } => (find_index(name), arg),
+                FunctionArg::ExprNamed { arg, .. } => (None, arg),
+                FunctionArg::Unnamed(arg) => (Some(position), arg),
+            };
+            let (Some(field @ None), FunctionArgExpr::Expr(value)) =
+                (index.and_then(|index| fields.get_mut(index)), value)
+            else {
+                return fail(
+                    SqlState::UNDEFINED_FUNCTION,
+                    format!(
+                        "make_interval takes {}, each at most once",
+                        NAMES.join(", ")
+                    ),
+                );
+            };
+            *field = Some(self.resolve_expression(value)?);
+        }
+        Ok(fields
+            .map(|field| field.unwrap_or(Expression::from_constant(Value::Integer(0), Type::Int4)))
+            .into())
     }
 
     /// Calls a scalar function.

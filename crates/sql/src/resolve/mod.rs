@@ -14,6 +14,7 @@ mod changes;
 mod coercion;
 mod common_tables;
 mod comparisons;
+mod distinct_on;
 mod expressions;
 mod from;
 mod grouping;
@@ -101,6 +102,8 @@ pub(crate) struct Resolver<'a> {
     pub read_relations: Vec<Arc<Relation>>,
     /// The fields of each [`Type::Record`].
     record_types: Vec<Vec<Column>>,
+    /// The functions in `FROM` whose whole row is their only column.
+    scalar_sources: Vec<crate::tree::SourceId>,
     pub sources: Vec<Source>,
     /// The qualifiers of `sources`, in lower case.
     qualifiers: HashSet<String>,
@@ -130,6 +133,7 @@ impl<'a> Resolver<'a> {
             foldable_branch_types: None,
             read_relations: Vec::new(),
             record_types: Vec::new(),
+            scalar_sources: Vec::new(),
             sources: Vec::new(),
             qualifiers: HashSet::new(),
             scopes: vec![Scope::default()],

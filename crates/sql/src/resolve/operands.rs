@@ -79,6 +79,16 @@ impl Resolver<'_> {
                 (AccessExpr::Subscript(subscript), Some(element_type)) if rest.is_empty() => {
                     self.resolve_array_subscript(document, element_type, subscript)?
                 }
+                // The first byte of a name.
+                (
+                    AccessExpr::Subscript(Subscript::Index {
+                        index: Expr::Value(index),
+                    }),
+                    _,
+                ) if document.data_type == Type::Name && index.to_string() == "0" => {
+                    let text = self.coerce_expression(document, Type::Text)?;
+                    self.cast_expression(text, Type::BYTE, CastContext::Explicit)?
+                }
                 _ => break,
             };
             accesses = rest;

@@ -142,11 +142,16 @@ impl Resolver<'_> {
         let order = clauses.order.unwrap_or_default();
         let mut locks = Vec::new();
         let mut query = self.descend(|resolver| match body {
-            SetExpr::Select(select) => resolver.run_in_scope(|resolver| {
-                let mut query = resolver.resolve_select(select, order)?;
-                locks = resolver.resolve_locks(&clauses.locks, &mut query)?;
-                Ok(query)
-            }),
+            SetExpr::Select(select)
+                if clauses.locks.is_empty()
+                    || !matches!(select.distinct, Some(ast::Distinct::On(_))) =>
+            {
+                resolver.run_in_scope(|resolver| {
+                    let mut query = resolver.resolve_select(select, order)?;
+                    locks = resolver.resolve_locks(&clauses.locks, &mut query)?;
+                    Ok(query)
+                })
+            }
             _ if !clauses.locks.is_empty() => refuse(
                 "a locking clause on this kind of query",
                 "Lock the rows with a SELECT.",

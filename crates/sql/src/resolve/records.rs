@@ -55,6 +55,9 @@ impl Resolver<'_> {
     /// Resolves a table's name, or `name.*`, as one value.
     pub(super) fn resolve_whole_row(&mut self, qualifier: &[Identifier]) -> Result<Expression> {
         let source = self.resolve_qualifier(qualifier)?;
+        if self.scalar_sources.contains(&source) {
+            return Ok(self.create_reference(source, 0));
+        }
         let (columns, fields) = split_outputs(self.expand_star(qualifier)?);
         let record = self.create_record(columns, fields)?;
         let (relation, name) = (

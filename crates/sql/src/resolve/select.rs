@@ -33,18 +33,9 @@ impl Resolver<'_> {
         if !source.lateral_views.is_empty() || !source.connect_by.is_empty() {
             return Err(create_syntax_error(Some("SELECT")));
         }
-        let is_distinct = match source.distinct {
-            None | Some(ast::Distinct::All) => false,
-            Some(ast::Distinct::Distinct) => true,
-            Some(ast::Distinct::On(_)) => {
-                return refuse(
-                    "DISTINCT ON",
-                    "Filter on row_number() OVER (PARTITION BY ... ORDER BY ...).",
-                );
-            }
-        };
+        let is_distinct = source.distinct == Some(ast::Distinct::Distinct);
         let from = self.resolve_from(&source.from)?;
-        if is_distinct
+        if source.distinct.is_some()
             || matches!(&source.group_by, ast::GroupByExpr::Expressions(keys, _) if !keys.is_empty())
         {
             self.get_scope().subqueries = Some(HashMap::new());
@@ -61,6 +52,7 @@ impl Resolver<'_> {
             .map(|it| self.resolve_condition(it, "HAVING"))
             .transpose()?;
         let mut order = self.resolve_query_order(order, &outputs)?;
+        let distinct_keys = self.resolve_distinct_keys(source, &outputs)?;
         let group_keys = self.resolve_group_keys(&source.group_by)?;
         self.record_scans(None, from.as_ref(), filter.as_ref());
 
@@ -80,19 +72,30 @@ impl Resolver<'_> {
             check_distinct(&select.outputs, &order)?;
         }
         self.join_set_calls(&mut select, set_calls)?;
-        self.finish_grouping(&mut select, &order)?;
+        self.finish_grouping(
+            &mut select,
+            order.iter().chain(distinct_keys.iter().flatten()),
+        )?;
         mark_filtered_keys(&select, &mut order);
-        Ok(Query {
+        let query = Query {
             order,
             ..Query::from_select(select, columns)
-        })
+        };
+        match distinct_keys {
+            Some(keys) => self.keep_first_rows(query, keys),
+            None => Ok(query),
+        }
     }
 
-    fn finish_grouping(&mut self, select: &mut Select, order: &[SortKey]) -> Result<()> {
+    fn finish_grouping<'k>(
+        &mut self,
+        select: &mut Select,
+        order: impl Iterator<Item = &'k SortKey>,
+    ) -> Result<()> {
         let Some(keys) = &select.group_keys else {
             return Ok(());
         };
-        let sort_keys = order.iter().map(|term| &term.key);
+        let sort_keys = order.map(|term| &term.key);
         for expression in select.outputs.iter().chain(&select.having).chain(sort_keys) {
             self.check_grouping(expression, keys)?;
         }

@@ -2,12 +2,15 @@
 
 use std::sync::Arc;
 
+use serde_json::json;
 use sqlparser::ast::TableAlias;
+use tenure_protocol::SqlState;
 
 use super::joins::create_cross_join;
 use super::names::fold_alias;
-use super::{Resolver, Result, refuse};
-use crate::routines::{Routine, RoutineKind, resolve_function};
+use super::{Resolver, Result, fail, refuse};
+use crate::parse::resolve_type;
+use crate::routines::{CastContext, Routine, RoutineKind, resolve_function};
 use crate::row_source::{ROW_SOURCE_ARGUMENT_COUNT, ROW_SOURCE_COLUMN_COUNT};
 use crate::schema::Column;
 use crate::tree::{Expression, ExpressionKind, FromItem, Origin, Query, Select, SourceId};
@@ -60,6 +63,27 @@ impl Resolver<'_> {
         has_ordinality: bool,
         alias: Option<&TableAlias>,
     ) -> Result<FromItem> {
+        if let Some((prefix @ ("json" | "jsonb"), kind @ ("record" | "recordset"))) =
+            name.split_once("_to_")
+            && let ([document], Some(alias), false) = (&arguments[..], alias, has_ordinality)
+        {
+            let data_type = if prefix == "json" {
+                Type::Json
+            } else {
+                Type::Jsonb
+            };
+            let document =
+                self.cast_expression(document.clone(), data_type, CastContext::Implicit)?;
+            let syntax = if kind == "record" {
+                &["('[' || ", " || ']')"]
+            } else {
+                &["", ""]
+            };
+            return self.add_json_records(
+                Expression::from_syntax(syntax, [document], data_type),
+                alias,
+            );
+        }
         let argument_lists = match name {
             "unnest" if arguments.len() > 1 => {
                 arguments.into_iter().map(|array| vec![array]).collect()
@@ -94,12 +118,54 @@ impl Resolver<'_> {
                 .flat_map(|call| list_columns(call, &column_name)),
         );
         columns.extend(has_ordinality.then(|| Column::new("ordinality", Type::Int8)));
-        self.add_derived_item(
+        let is_scalar = columns.len() == 1;
+        let item = self.add_derived_item(
             create_origin(calls)?,
             columns,
             Some(name.to_owned().into()),
             alias,
-        )
+        )?;
+        if let (FromItem::Source(source, _), true) = (&item, is_scalar) {
+            self.scalar_sources.push(*source);
+        }
+        Ok(item)
+    }
+
+    /// Adds a `FROM` item with a row for each of `objects`, and the columns that `alias` defines.
+    fn add_json_records(&mut self, objects: Expression, alias: &TableAlias) -> Result<FromItem> {
+        let (mut columns, mut definitions) = (Vec::new(), Vec::new());
+        for (name, data_type) in alias
+            .columns
+            .iter()
+            .filter_map(|it| Some((fold_alias(&it.name).text, it.data_type.as_ref()?)))
+        {
+            let data_type = resolve_type(data_type)?;
+            definitions.extend([
+                json!(name),
+                json!(data_type.get_code()),
+                json!(data_type.get_modifier()),
+            ]);
+            columns.push(Column::new(name, data_type));
+        }
+        if columns.len() < alias.columns.len().max(1) {
+            return fail(
+                SqlState::SYNTAX_ERROR,
+                "a column definition list is required for functions returning \"record\"",
+            );
+        } else if columns.len() + 1 >= ROW_SOURCE_COLUMN_COUNT {
+            return refuse(
+                "this many columns in a column definition list",
+                "Use jsonb_array_elements and ->>.",
+            );
+        }
+        let operands = [
+            Expression::from_constant((columns.len() as i64).into(), Type::Int8),
+            objects,
+            Expression::from_text(json!(definitions).to_string()),
+        ];
+        let call =
+            Expression::from_syntax(&["'json_records', ", ", ", ", ", ""], operands, Type::Any);
+        self.add_derived_item(Origin::Rows(vec![call]), columns, None, Some(alias))
     }
 
     /// Returns `SELECT * FROM name(argument)`.

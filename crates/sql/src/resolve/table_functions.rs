@@ -44,10 +44,7 @@ impl Resolver<'_> {
         if relation.name == "jsonb_each"
             && matches!(list_types(&arguments)[..], [Type::Jsonb | Type::Unknown])
         {
-            return refuse(
-                "jsonb_each",
-                "Use json_each(document, '$'), which is SQLite's function.",
-            );
+            return self.resolve_set_function(name, arguments, false, alias);
         }
         self.read_relations.push(relation.clone());
         // A parameter is described as text, and then executed with that type.

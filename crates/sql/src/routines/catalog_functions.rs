@@ -77,6 +77,7 @@ pub(super) static CATALOG_FUNCTIONS: &[Signature] = &[
     define("pg_partition_ancestors", &[REGCLASS], REGCLASS, "'value', 1, {0} + NULL").returning_rows(&[("relid", REGCLASS)]),
     define("pg_tablespace_location", &[OID], TEXT, "substr({0}, 1, 0)"),
 
+    define_lookup("acldefault", &[TEXT, OID], Exact(Type::ACLITEM_ARRAY)),
     define_lookup(PRIVILEGE_FUNCTIONS, &[TEXT, TEXT], BOOL),
     define_lookup(PRIVILEGE_FUNCTIONS, &[OID, TEXT], BOOL),
     define_lookup(PRIVILEGE_FUNCTIONS, &[NameOrNumber, TEXT, TEXT], BOOL),

@@ -7,6 +7,7 @@ mod array_functions;
 mod casts;
 mod catalog_functions;
 mod comparisons;
+mod library_functions;
 mod operators;
 mod overloads;
 mod postgres_functions;
@@ -25,6 +26,7 @@ pub use self::casts::{
 };
 use self::catalog_functions::CATALOG_FUNCTIONS;
 use self::comparisons::IndexRange;
+use self::library_functions::LIBRARY_FUNCTIONS;
 use self::operators::OPERATORS;
 use self::overloads::{OverloadTable, index_signatures, select_overload};
 use self::postgres_functions::POSTGRES_FUNCTIONS;
@@ -68,7 +70,15 @@ pub struct Routine {
 static OPERATOR_TABLE: LazyLock<OverloadTable> =
     LazyLock::new(|| index_signatures(&[OPERATORS, ARRAY_FUNCTIONS].concat()));
 static POSTGRES_TABLE: LazyLock<OverloadTable> = LazyLock::new(|| {
-    index_signatures(&[POSTGRES_FUNCTIONS, ARRAY_FUNCTIONS, CATALOG_FUNCTIONS].concat())
+    index_signatures(
+        &[
+            POSTGRES_FUNCTIONS,
+            LIBRARY_FUNCTIONS,
+            ARRAY_FUNCTIONS,
+            CATALOG_FUNCTIONS,
+        ]
+        .concat(),
+    )
 });
 static SQLITE_TABLE: LazyLock<OverloadTable> = LazyLock::new(|| index_signatures(SQLITE_FUNCTIONS));
 

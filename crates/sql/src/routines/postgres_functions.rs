@@ -65,7 +65,6 @@ pub(super) static POSTGRES_FUNCTIONS: &[Signature] = &[
     define("substr substring", &[BYTEA, INT4, INT4], BYTEA, "pg_substring({*})"),
     define("substr substring", &[Dynamic, INT8], ANY, "pg_substring({*})"),
     define("substr substring", &[Dynamic, INT8, INT8], ANY, "pg_substring({*})"),
-    define_refused("substring", &[TEXT, TEXT], SUBSTRING_HINT),
     define_refused("substring", &[TEXT, TEXT, TEXT], SUBSTRING_HINT),
     define("position strpos", &[TEXT, TEXT], INT4, "instr({*})"),
     define("position", &[BYTEA, BYTEA], INT4, "instr({*})"),

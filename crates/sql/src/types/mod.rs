@@ -139,8 +139,10 @@ impl Type {
     pub const TIMESTAMP: Self = Self::Timestamp(None);
     pub const TIMESTAMPTZ: Self = Self::Timestamptz(None);
     pub(crate) const INT4_ARRAY: Self = Self::Array(ElementType(oid::INT4));
+    pub(crate) const ACLITEM_ARRAY: Self = Self::Array(ElementType(TypeOid(1033)));
     pub(crate) const NAME_ARRAY: Self = Self::Array(ElementType(oid::NAME));
     pub(crate) const TEXT_ARRAY: Self = Self::Array(ElementType(oid::TEXT));
+    pub(crate) const BYTE: Self = Self::Registered(RegisteredType::new(18, Representation::Byte));
     pub(crate) const NODE_TREE: Self =
         Self::Registered(RegisteredType::new(194, Representation::Opaque));
     pub(crate) const REGCLASS: Self = Self::create_object_id(2205);

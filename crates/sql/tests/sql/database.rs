@@ -14,8 +14,8 @@ use tenure_sql::schema::{
 };
 use tenure_sql::{
     Environment, FUNCTIONS, NoEnvironment, RowWriter, SystemCatalog, Translation, Value,
-    classify_statement, decode_parameter, encode_function_error, load_catalog, map_error,
-    split_statements, translate,
+    classify_statement, decode_parameter, describe_violation, encode_function_error, load_catalog,
+    map_error, split_statements, translate,
 };
 
 pub struct Database {
@@ -119,6 +119,7 @@ impl Database {
     pub fn run_script(&self, script: &str) -> Result<QueryResult, SqlError> {
         split_statements(script).try_fold(QueryResult::default(), |_, sql| {
             self.run_statement(sql, &[], &[])
+                .map_err(|error| describe_violation(error, self, &NoEnvironment))
         })
     }
 

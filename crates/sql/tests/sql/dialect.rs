@@ -213,8 +213,8 @@ fn translates_schema_statements() {
         ("ALTER TABLE t ADD c text DEFAULT 'x'::text, ADD COLUMN IF NOT EXISTS name text; SELECT * FROM t LIMIT 1", "1|Ann|x"),
         ("ALTER TABLE t DROP COLUMN IF EXISTS missing, DROP name CASCADE; SELECT * FROM t", "1; 2"),
         ("ALTER TABLE IF EXISTS missing ADD c int; ALTER TABLE t RENAME TO u; SELECT count(*) FROM u", "2"),
-        ("ALTER TABLE ONLY public.t ADD CONSTRAINT u UNIQUE (name); INSERT INTO t VALUES (3, 'Ann')", "23505: UNIQUE constraint failed: t.name"),
-        ("CREATE TABLE k (a int); ALTER TABLE k ADD PRIMARY KEY (a); INSERT INTO k VALUES (NULL)", "23502: NOT NULL constraint failed: k.a"),
+        ("ALTER TABLE ONLY public.t ADD CONSTRAINT u UNIQUE (name); INSERT INTO t VALUES (3, 'Ann')", "23505: duplicate key value violates unique constraint \"u\""),
+        ("CREATE TABLE k (a int); ALTER TABLE k ADD PRIMARY KEY (a); INSERT INTO k VALUES (NULL)", "23502: null value in column \"a\" of relation \"k\" violates not-null constraint"),
         ("CREATE INDEX CONCURRENTLY ON public.t USING btree (name DESC); SELECT name FROM sqlite_schema WHERE type = 'index'", "t_name_idx"),
         ("CREATE VIEW v AS SELECT '' AS id; CREATE OR REPLACE VIEW v AS SELECT id::text FROM t; SELECT * FROM v", "1; 2"),
         ("CREATE TABLE u (a); DROP TABLE IF EXISTS t, missing, public.u CASCADE; SELECT count(*) FROM sqlite_schema", "0"),
@@ -250,7 +250,6 @@ fn refuses_with_a_hint() {
         ),
         ("CREATE TABLE s (tags text[])", "JSON"),
         ("SELECT tags[1] FROM t", "JSON"),
-        ("SELECT DISTINCT ON (id) * FROM t", "row_number"),
         ("SELECT * FROM t, LATERAL (SELECT datetime(t.at)) s", "Cast"),
         ("SELECT 'é' ~* 'e' COLLATE \"C\"", "default"),
         (
@@ -261,7 +260,6 @@ fn refuses_with_a_hint() {
             "INSERT INTO t (id) VALUES (1), (2) ON CONFLICT (id) DO UPDATE SET id = 2",
             "one row",
         ),
-        ("SELECT * FROM t, jsonb_each(j)", "json_each"),
         (
             "CREATE TABLE excluded (n int UNIQUE); INSERT INTO excluded AS e VALUES (1) ON CONFLICT (n) DO UPDATE SET n = 1",
             "Rename",
@@ -283,8 +281,11 @@ fn refuses_with_a_hint() {
         ("SELECT INTERVAL '1' DAY", "in the string"),
         ("SELECT j #- '{a}' FROM t", "jsonb_set"),
         ("SELECT :name", "$1"),
-        ("SELECT array_agg(DISTINCT id) FROM t", "subquery"),
-        ("SELECT substring(tags FROM 'a+') FROM t", "position"),
+        ("SELECT array_agg(DISTINCT id::numeric) FROM t", "subquery"),
+        (
+            "SELECT substring(tags FROM 'a+' FOR '#') FROM t",
+            "position",
+        ),
         ("SELECT 1 FETCH FIRST 2 ROWS WITH TIES", "rank()"),
         ("VACUUM INTO 'copy.db'", "COPY"),
     ] {

@@ -219,7 +219,7 @@ proptest! {
 
     /// An imported schema can call any function with any arguments.
     #[test]
-    fn no_arguments_make_a_function_panic(arguments in prop::array::uniform5(generate_value())) {
+    fn no_arguments_make_a_function_panic(arguments in prop::array::uniform7(generate_value())) {
         for function in FUNCTIONS.iter() {
             let counts = usize::try_from(function.argument_count).map_or(0..=5, |count| count..=count);
             counts.for_each(|count| drop((function.call)(&arguments[..count], &NoEnvironment)));

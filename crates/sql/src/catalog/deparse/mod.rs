@@ -10,10 +10,11 @@ mod term;
 use sqlparser::ast::{self, Expr, UnaryOperator};
 
 use self::term::{Context, Shape, Term};
-use super::objects::{ColumnEntry, RelationEntry};
+use super::objects::ColumnEntry;
 use crate::environment::{Environment, NoEnvironment};
 use crate::parse::{fold_identifier, parse_expression, resolve_type, strip_parentheses};
 use crate::routines::parse_number_literal;
+use crate::schema::definition::KeyOperand;
 use crate::schema::definition::{Expression, format_name};
 use crate::types::Type;
 
@@ -56,13 +57,29 @@ pub(super) fn deparse_expression(
     }
 }
 
-/// Returns the column that an index on `table` has for `expression`.
-pub(super) fn describe_index_expression(
-    expression: &Expression,
-    table: &RelationEntry,
-) -> ColumnEntry {
+/// Returns the number of `operand` among a table's `columns`, or 0, and the index's own column.
+pub(super) fn describe_index_column(
+    operand: &KeyOperand,
+    columns: &[ColumnEntry],
+) -> (usize, ColumnEntry) {
+    match operand {
+        KeyOperand::Column(name) => match columns
+            .iter()
+            .position(|column| column.name.eq_ignore_ascii_case(name))
+        {
+            None => (0, ColumnEntry::new(name, Type::Any)),
+            Some(index) => (
+                index + 1,
+                ColumnEntry::new(&columns[index].name, columns[index].data_type),
+            ),
+        },
+        KeyOperand::Expression(expression) => (0, describe_index_expression(expression, columns)),
+    }
+}
+
+fn describe_index_expression(expression: &Expression, columns: &[ColumnEntry]) -> ColumnEntry {
     let deparser = Deparser {
-        columns: &table.columns,
+        columns,
         is_pretty: true,
         environment: &NoEnvironment,
     };

@@ -97,6 +97,17 @@ pub(super) fn call_function(names: &Names<'_>, name: &str, values: &[Value<'_>])
             .find(oid)
             .map(|it| it.kind == "r" && oid >= FIRST_USER_OID && it.schema_oid != TEMP_SCHEMA_OID)
             .into(),
+        "acldefault" if values.len() == 2 => {
+            let owner = match values[1].get_integer()? {
+                oid if oid == i64::from(OWNER_OID) => names.environment.get_user_name(),
+                oid => oid.to_string(),
+            };
+            build_array(
+                1,
+                privileges::list_default_privileges(get_text(&values[0]), &owner)?,
+                names.environment,
+            )?
+        }
         "pg_get_userbyid" if oid == OWNER_OID => names.environment.get_user_name().into(),
         "pg_get_userbyid" => format!("unknown (OID={oid})").into(),
         "obj_description" | "shobj_description" => {

@@ -127,3 +127,40 @@ fn find_object(
         },
     })
 }
+
+/// Returns the privileges that `owner`, and everyone, has on a new object of this `kind`.
+pub(super) fn list_default_privileges(kind: &str, owner: &str) -> Result<Vec<String>, SqlError> {
+    let (public_privileges, owner_privileges) = match kind {
+        "c" => ("", ""),
+        "r" => ("", "arwdDxt"),
+        "s" => ("", "rwU"),
+        "d" => ("Tc", "CTc"),
+        "f" => ("X", "X"),
+        "l" | "T" => ("U", "U"),
+        "L" => ("", "rw"),
+        "n" => ("", "UC"),
+        "p" => ("", "sA"),
+        "t" => ("", "C"),
+        "F" | "S" => ("", "U"),
+        _ => {
+            return Err(create_argument_error(format!(
+                "unrecognized object type abbreviation: {}",
+                abbreviate_text(kind)
+            )));
+        }
+    };
+    let is_plain = owner
+        .chars()
+        .all(|it| it.is_ascii_alphanumeric() || it == '_');
+    let owner = if is_plain {
+        owner.to_owned()
+    } else {
+        format!("\"{}\"", owner.replace('"', "\"\""))
+    };
+    let items = [("", public_privileges), (&owner, owner_privileges)]
+        .into_iter()
+        .filter(|it| !it.1.is_empty());
+    Ok(items
+        .map(|(role, privileges)| format!("{role}={privileges}/{owner}"))
+        .collect())
+}

@@ -22,6 +22,7 @@ use crate::schema::definition::{
     ColumnDefinition, Constraint, ConstraintKind, Expression, Identity, Parser, Sequence,
     SequenceOptions,
 };
+use crate::schema::stored_catalog::EntryKind;
 use crate::schema::{Namespace, ObjectKind};
 
 enum TableChange {
@@ -127,7 +128,7 @@ pub(in crate::ddl) fn alter_table(
         }
         TableChange::ConstraintName(name, new_name) => {
             let mut editor = TableEditor::open(script, &table)?;
-            editor.rename_constraint_or_index(&name, new_name)?;
+            editor.rename_constraint_or_index(&name, new_name, EntryKind::Constraint)?;
             return editor.finish();
         }
         TableChange::Actions(actions) => actions,

@@ -15,12 +15,21 @@ use crate::schema::join_table_schema;
 use crate::schema::stored_catalog::EntryKind;
 
 impl TableEditor<'_, '_> {
+    /// `preferred_kind` decides if both a constraint and a separate index have `name`.
     pub fn rename_constraint_or_index(
         &mut self,
         name: &Identifier,
         new_name: Identifier,
+        preferred_kind: EntryKind,
     ) -> Result<(), SqlError> {
-        let old_name = if let Some(index) = self.find_constraint(name) {
+        let is_shared = self
+            .find_constraint(name)
+            .and(self.find_index(name))
+            .is_some();
+        let old_name = if let Some(index) = self
+            .find_constraint(name)
+            .filter(|_| !is_shared || preferred_kind == EntryKind::Constraint)
+        {
             self.check_new_name(
                 &new_name,
                 self.current.table.constraints[index].get_key().is_some(),
@@ -38,7 +47,8 @@ impl TableEditor<'_, '_> {
             index.ignores_case = new_name.ignores_case;
             std::mem::replace(&mut index.name, new_name.text.clone())
         };
-        for kind in [EntryKind::Constraint, EntryKind::Index] {
+        let kinds = [EntryKind::Constraint, EntryKind::Index].into_iter();
+        for kind in kinds.filter(|kind| !is_shared || *kind == preferred_kind) {
             self.script
                 .rename_member(&self.object, kind, &old_name, &new_name);
         }
@@ -56,7 +66,14 @@ impl TableEditor<'_, '_> {
                 new_name.check_available(self.script.schema)?;
             }
         }
-        if self.has_name(name) || name.eq_ignore_ascii_case(RELOAD_CONSTRAINT_NAME) {
+        // A check or a foreign key may have the name of an index that is no constraint.
+        let has_other_index = self
+            .find_index(name)
+            .is_some_and(|it| is_index || self.current.indexes[it].constraint.is_some());
+        if has_other_index
+            || self.find_constraint(name).is_some()
+            || name.eq_ignore_ascii_case(RELOAD_CONSTRAINT_NAME)
+        {
             let message = format!(
                 "{} already exists",
                 describe_constraint(name, &self.object.name)

@@ -48,7 +48,7 @@ pub(in crate::functions) fn check_text_size(text: &str) -> Result<(), SqlError> 
     Ok(())
 }
 
-fn compile_pattern(pattern: &str) -> Result<Regex, SqlError> {
+pub(in crate::functions) fn compile_pattern(pattern: &str) -> Result<Regex, SqlError> {
     RegexBuilder::new(pattern)
         .size_limit(MAX_COMPILED_SIZE)
         .dot_matches_new_line(true)

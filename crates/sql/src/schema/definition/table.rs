@@ -15,7 +15,7 @@ use crate::lexer::Lexer;
 use crate::quoting::{quote_name, unquote_text};
 
 /// Starts the name of a generated copy of a check.
-const RECHECK_PREFIX: &str = "tenure_recheck ";
+pub(crate) const RECHECK_PREFIX: &str = "tenure_recheck ";
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub(crate) struct TableDefinition {

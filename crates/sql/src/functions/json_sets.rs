@@ -1,0 +1,119 @@
+//! The functions that take a JSON document apart.
+
+use tenure_protocol::SqlError;
+
+use super::sets::{RowsResult, create_rows};
+use super::{FunctionResult, cast_value, get_type_argument};
+use crate::codec::array::list_elements;
+use crate::codec::format_value;
+use crate::environment::Environment;
+use crate::errors::create_argument_error;
+use crate::json;
+use crate::types::Type;
+use crate::value::{Row, Value};
+
+fn get_type_name(document: &str) -> &'static str {
+    match document.trim_ascii_start().bytes().next() {
+        Some(b'{') => "object",
+        Some(b'[') => "array",
+        Some(b'"') => "string",
+        Some(b't' | b'f') => "boolean",
+        Some(b'n') => "null",
+        _ => "number",
+    }
+}
+
+pub(super) fn find_type(arguments: &[Value<'_>], _: &dyn Environment) -> FunctionResult {
+    Ok(get_type_name(&format_value(&arguments[0])).into())
+}
+
+/// Returns the source text of an array's elements, or of an object's keys and values in turn.
+fn list_children(
+    document: &str,
+    expected_type: &str,
+    environment: &dyn Environment,
+) -> Result<Vec<String>, SqlError> {
+    if get_type_name(document) != expected_type {
+        return Err(create_argument_error(format!(
+            "expected a JSON {expected_type}, not a JSON {}",
+            get_type_name(document)
+        )));
+    }
+    let mut children = Vec::new();
+    json::visit_elements(document, environment, |child| {
+        children.push(child.to_owned());
+        environment.check_value_size(size_of_val(&children[..]))
+    })?;
+    Ok(children)
+}
+
+/// With `is_text`, this converts like `->>`.
+fn convert_child(source: &str, is_text: bool) -> FunctionResult {
+    Ok(match get_type_name(source) {
+        "null" if is_text => Value::Null,
+        "string" if is_text => json::decode_string(source)?.into_owned().into(),
+        _ => source.to_owned().into(),
+    })
+}
+
+/// The arguments are a document and whether to return text.
+pub(super) fn generate_elements(
+    arguments: &[Value<'_>],
+    environment: &dyn Environment,
+) -> RowsResult {
+    let children = list_children(&format_value(&arguments[0]), "array", environment)?;
+    let values: Result<Row, _> = children
+        .iter()
+        .map(|it| convert_child(it, arguments[1] == true.into()))
+        .collect();
+    values.map(create_rows)
+}
+
+/// Like [`generate_elements`], with the key before each value.
+pub(super) fn generate_members(
+    arguments: &[Value<'_>],
+    environment: &dyn Environment,
+) -> RowsResult {
+    let children = list_children(&format_value(&arguments[0]), "object", environment)?;
+    let rows = children.as_chunks().0.iter().map(|[key, value]| {
+        Ok(vec![
+            convert_child(key, true)?,
+            convert_child(value, arguments[1] == true.into())?,
+        ])
+    });
+    Ok(Box::new(
+        rows.collect::<Result<Vec<_>, SqlError>>()?.into_iter(),
+    ))
+}
+
+/// The arguments are an array of objects, and an array with the name, type code and modifier of each column in turn.
+pub(super) fn generate_records(
+    arguments: &[Value<'_>],
+    environment: &dyn Environment,
+) -> RowsResult {
+    let (columns, mut rows, mut size) = (
+        list_elements(&arguments[1], Type::Any, environment)?,
+        Vec::new(),
+        0,
+    );
+    for object in list_children(&format_value(&arguments[0]), "array", environment)? {
+        list_children(&object, "object", environment)?;
+        let row = columns.as_chunks().0.iter().map(|[name, code, modifier]| {
+            let target = get_type_argument(code)?.with_modifier(modifier.get_integer()? as i32);
+            let member =
+                json::find_member(&object, &format_value(name), environment)?.unwrap_or("null");
+            let is_text = member == "null" || !matches!(target, Type::Json | Type::Jsonb);
+            let value = cast_value(
+                &convert_child(member, is_text)?,
+                Type::Text,
+                target,
+                false,
+                environment,
+            )?;
+            size += size_of::<usize>() + value.get_size();
+            environment.check_value_size(size).map(|()| value)
+        });
+        rows.push(row.collect::<Result<Row, SqlError>>()?);
+    }
+    Ok(Box::new(rows.into_iter()))
+}

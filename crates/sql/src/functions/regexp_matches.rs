@@ -1,0 +1,195 @@
+//! The functions that use the text which a regular expression matches.
+//!
+//! PostgreSQL takes the longest match at the first position, and `regex_lite` the first that it finds there. The two
+//! agree unless the pattern has an alternative or a quantified group, so only then are longer matches searched for.
+
+use std::ops::Range;
+
+use regex_lite::{Captures, Regex};
+use tenure_protocol::{SqlError, SqlState};
+
+use super::FunctionResult;
+use super::legacy::regexp::{check_text_size, compile_pattern};
+use super::regexp::{Source, translate_pattern};
+use super::sets::{RowsResult, create_rows};
+use crate::codec::array::build_array;
+use crate::codec::format_value;
+use crate::environment::Environment;
+use crate::errors::{create_argument_error, create_unsupported_error};
+use crate::value::Value;
+
+/// The cost of a search, besides that of its text, in the units of [`Environment::record_work`].
+const SEARCH_COST: usize = 256;
+
+/// The range of the whole match, and then that of each group.
+type Match = Vec<Option<Range<usize>>>;
+
+/// `arguments` are the text, the pattern and the flags. Without the flag `g`, this finds at most one match.
+fn list_matches(
+    arguments: &[Value<'_>],
+    environment: &dyn Environment,
+) -> Result<Vec<Match>, SqlError> {
+    let [text, pattern, flags] = [0, 1, 2].map(|index| format_value(&arguments[index]));
+    check_text_size(&text)?;
+    if let Some(flag) = flags.chars().find(|flag| !"gics".contains(*flag)) {
+        return Err(match "bemnpqtwx".contains(flag) {
+            true => create_unsupported_error(
+                &format!("the regular expression flag {flag}"),
+                "The flags are g, i, c and s.",
+            ),
+            false => {
+                create_argument_error(format!("invalid regular expression option: \"{flag}\""))
+            }
+        });
+    }
+    let source = Source::new(&pattern, flags.rfind('i') > flags.rfind('c'), &text);
+    let compile = |anchors, [prefix, suffix]: [&str; 2]| -> Result<(Regex, bool), SqlError> {
+        let translation = translate_pattern(&source, Some(anchors))?;
+        let regex = compile_pattern(&[prefix, &translation.text, suffix].concat());
+        Ok((
+            regex.map_err(|error| {
+                SqlError::new(
+                    SqlState::INVALID_REGULAR_EXPRESSION,
+                    error.into_fields().message,
+                )
+            })?,
+            translation.has_choice,
+        ))
+    };
+    let (regex, has_choice) = compile([true; 2], [""; 2])?;
+    // Each matches a whole part of the text. The index tells whether that starts and ends the text.
+    let part_anchors = [[false, false], [false, true], [true, false], [true, true]]
+        .into_iter()
+        .filter(|_| has_choice);
+    let part_regexes: Vec<_> = part_anchors
+        .map(|anchors| compile(anchors, ["^(?:", ")$"]))
+        .collect::<Result<_, _>>()?;
+    let list_ranges = |captures: Captures<'_>, offset| {
+        Match::from_iter(
+            captures
+                .iter()
+                .map(|it| Some(offset + it?.start()..offset + it?.end())),
+        )
+    };
+    let (mut matches, mut position) = (Vec::new(), Some(0));
+    while let Some(captures) = position.and_then(|position| regex.captures_at(&text, position)) {
+        let Range { start, mut end } = captures.get(0).map_or(0..0, |it| it.range());
+        let mut ranges = list_ranges(captures, 0);
+        for candidate in (end + 1..=text.len())
+            .rev()
+            .take_while(|_| has_choice)
+            .filter(|it| text.is_char_boundary(*it))
+        {
+            environment.record_work(SEARCH_COST + candidate - start)?;
+            let (regex, _) =
+                &part_regexes[2 * usize::from(start == 0) + usize::from(candidate == text.len())];
+            if let Some(captures) = regex.captures(&text[start..candidate]) {
+                (ranges, end) = (list_ranges(captures, start), candidate);
+                break;
+            }
+        }
+        environment.record_work(SEARCH_COST + text.len() - start)?;
+        environment.check_value_size(matches.len() * size_of_val(&ranges[..]))?;
+        matches.push(ranges);
+        position = if end > start {
+            Some(end)
+        } else {
+            text[end..].chars().next().map(|next| end + next.len_utf8())
+        };
+        position = position.filter(|_| flags.contains('g'));
+    }
+    Ok(matches)
+}
+
+/// `pg_regexp_replace(text, pattern, flags, replacement)`.
+pub(super) fn replace_matches(
+    arguments: &[Value<'_>],
+    environment: &dyn Environment,
+) -> FunctionResult {
+    let (text, replacement) = (format_value(&arguments[0]), format_value(&arguments[3]));
+    let (mut output, mut offset) = (String::new(), 0);
+    for ranges in list_matches(arguments, environment)? {
+        let get_range = |index: usize| ranges.get(index).cloned().flatten().unwrap_or_default();
+        output += &text[std::mem::replace(&mut offset, get_range(0).end)..get_range(0).start];
+        environment.record_work(replacement.len())?;
+        let mut characters = replacement.chars().peekable();
+        while let Some(character) = characters.next() {
+            match characters
+                .next_if(|next| character == '\\' && matches!(next, '1'..='9' | '&' | '\\'))
+            {
+                None | Some('\\') => output.push(character),
+                Some(group) => output += &text[get_range(group.to_digit(10).unwrap_or(0) as usize)],
+            }
+            environment.check_value_size(output.len())?;
+        }
+    }
+    Ok((output + &text[offset..]).into())
+}
+
+/// Returns an array for each match: its groups, or else its whole text.
+fn list_groups(
+    arguments: &[Value<'_>],
+    environment: &dyn Environment,
+) -> Result<Vec<Value<'static>>, SqlError> {
+    let text = format_value(&arguments[0]);
+    let build = |ranges: Match| {
+        let groups = ranges[usize::from(ranges.len() > 1)..]
+            .iter()
+            .map(|range| Some(&text[range.clone()?]));
+        build_array(1, groups, environment)
+    };
+    list_matches(arguments, environment)?
+        .into_iter()
+        .map(build)
+        .collect()
+}
+
+fn check_not_global(flags: &Value<'_>) -> Result<(), SqlError> {
+    match format_value(flags).contains('g') {
+        true => Err(create_argument_error(
+            "this function does not support the \"global\" option",
+        )),
+        false => Ok(()),
+    }
+}
+
+pub(super) fn find_match(arguments: &[Value<'_>], environment: &dyn Environment) -> FunctionResult {
+    check_not_global(&arguments[2])?;
+    Ok(list_groups(arguments, environment)?.pop().into())
+}
+
+pub(super) fn generate_matches(
+    arguments: &[Value<'_>],
+    environment: &dyn Environment,
+) -> RowsResult {
+    list_groups(arguments, environment).map(create_rows)
+}
+
+/// An empty match does not count at either end of the text, or right after another match.
+pub(super) fn split_at_matches(
+    arguments: &[Value<'_>],
+    environment: &dyn Environment,
+) -> FunctionResult {
+    check_not_global(&arguments[2])?;
+    let (text, flags) = (
+        format_value(&arguments[0]),
+        format!("{}g", format_value(&arguments[2])),
+    );
+    let (mut parts, mut offset) = (Vec::new(), 0);
+    for ranges in list_matches(
+        &[
+            arguments[0].as_borrowed(),
+            arguments[1].as_borrowed(),
+            flags.into(),
+        ],
+        environment,
+    )? {
+        if let Some(range) = ranges[0]
+            .as_ref()
+            .filter(|range| range.start < text.len() && range.end > offset)
+        {
+            parts.push(&text[std::mem::replace(&mut offset, range.end)..range.start]);
+        }
+    }
+    build_array(1, parts.into_iter().chain([&text[offset..]]), environment)
+}
