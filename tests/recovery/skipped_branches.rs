@@ -18,6 +18,8 @@ enum PinSource {
     Store,
     /// As for a branch that an earlier release created after the backup.
     None,
+    /// The same on S3, where no empty directory shows that the branch existed.
+    NoDirectory,
 }
 
 struct SkippedBranch {
@@ -44,13 +46,17 @@ async fn skip_branch(source: PinSource) -> SkippedBranch {
     match source {
         PinSource::Backup => create_backup(&cluster).await,
         PinSource::Store => {}
-        PinSource::None => fs::remove_dir_all(get_store_path(&cluster).join("branches")).unwrap(),
+        PinSource::None | PinSource::NoDirectory => {
+            fs::remove_dir_all(get_store_path(&cluster).join("branches")).unwrap()
+        }
     }
     let directory = get_object_directory(&cluster, "branch").await;
     let ancestor_directory = get_object_directory(&cluster, "ancestor").await;
     let saved_path = cluster.get_data_path().join("indexes");
     fs::rename(directory.join("indexes"), &saved_path).unwrap();
-
+    if matches!(source, PinSource::NoDirectory) {
+        fs::remove_dir_all(&directory).unwrap();
+    }
     restore_without_branch(&cluster).await;
     create_backup(&cluster).await;
     restore_without_branch(&cluster).await;
@@ -120,4 +126,10 @@ async fn assert_tombstone_releases_layers(branch: SkippedBranch) {
 #[tokio::test]
 async fn earlier_releases_branch_without_index_keeps_its_layers() {
     assert_branch_is_restorable(skip_branch(PinSource::None).await).await;
+}
+
+#[tokio::test]
+#[should_panic(expected = "the skipped branch's layers were deleted")]
+async fn known_issue_branch_without_any_object_keeps_its_layers() {
+    assert_branch_is_restorable(skip_branch(PinSource::NoDirectory).await).await;
 }

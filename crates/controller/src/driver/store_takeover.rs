@@ -234,6 +234,15 @@ mod tests {
         (socket, peers, id)
     }
 
+    /// The page server listens on another machine, which mounts the store's directory from this one's disk.
+    #[tokio::test]
+    #[should_panic(expected = "the shared directory was accepted")]
+    async fn known_issue_shared_directory_of_a_loopback_cluster_is_refused() {
+        let (_socket, peers, id) = bind_page_server_port();
+        let result = check_ports_are_closed(peers, &[], id, false).await;
+        assert!(result.is_err(), "the shared directory was accepted");
+    }
+
     #[tokio::test]
     async fn remote_store_is_refused_although_a_new_page_server_has_the_loopback_address() {
         let (socket, peers, id) = bind_page_server_port();
