@@ -49,6 +49,7 @@ mod tsv;
 mod type_syntax;
 mod types;
 mod value;
+mod violations;
 
 pub use advisory::{
     AdvisoryAction, AdvisoryCall, can_request_lock, has_call_with_effect, has_session_lock_call,
@@ -97,3 +98,4 @@ pub use types::{
     JSONB_COLLATION, NUMERIC_COLLATION, NumericModifier, Type, VOID, get_type_size, oid,
 };
 pub use value::Value;
+pub use violations::describe_violation;

@@ -1,9 +1,11 @@
 //! A prepared statement that keeps its connection open, so that a cache or a cursor can own it.
 
+use super::SystemEnvironment;
 use std::ffi::{CStr, c_char, c_int};
 use std::ptr::{self, NonNull};
 use std::rc::Rc;
 use std::slice;
+use tenure_sql::describe_violation;
 
 use rusqlite::ffi;
 use tenure_protocol::{SqlError, SqlState};
@@ -163,7 +165,11 @@ impl Statement {
                     _ => ConflictAction::Abort,
                 };
                 self.handle.conflict_action.set(action);
-                Err(self.handle.get_error())
+                Err(describe_violation(
+                    self.handle.get_error(),
+                    &*self.handle,
+                    &SystemEnvironment,
+                ))
             }
         }
     }

@@ -9,26 +9,12 @@ use crate::types::Type;
 #[rustfmt::skip]
 const FUNCTION_HINTS: &[(&str, &str)] = &[
     ("generate_series", "Call generate_series in FROM."),
-    ("json*_object_agg", "Use json_group_object."),
-    ("jsonb_agg", "Cast the result of json_agg."),
-    ("jsonb_build_object row_to_json", "Use json_build_object."),
-    ("jsonb_build_array", "Cast the result of json_build_array."),
-    ("to_json*", "Use json_quote."),
-    ("json*_typeof", "Use json_type."),
-    ("json*_array_elements* unnest", "Use json_each."),
-    ("json_extract_path*", "Use #> and #>>."),
     ("array_fill trim_array", "Use ARRAY(query)."),
-    ("to_char", "Use strftime or printf."),
     ("date_trunc", "Pass a unit and a timestamp or interval, and use AT TIME ZONE for another zone."),
-    ("to_timestamp", "Use datetime(seconds, 'unixepoch')."),
     ("clock_timestamp", "Use statement_timestamp()."),
     ("current_time", "Use localtime."),
-    ("age", "Subtract the timestamps."),
-    ("make_interval", "Multiply, as in n * interval '1 day'."),
-    ("lpad rpad", "Use printf, as in printf('%05d', n)."),
     ("like", "Use the LIKE operator."),
-    ("regexp_*", "Use the ~ operator, replace or split_part."),
-    ("encode decode", "Use hex or unhex."),
+    ("regexp_*", "Use regexp_match, regexp_matches or regexp_replace."),
 ];
 
 /// Returns `function name(type, ...)` or `operator type symbol type`.
