@@ -6,8 +6,8 @@
 use std::rc::Rc;
 
 use rustc_hash::FxHashMap;
-use tenure_protocol::SessionId;
 use tenure_protocol::statement::StateId;
+use tenure_protocol::{IsolationLevel, SessionId};
 
 use crate::connection::Connection;
 use crate::locks::AdvisoryLocks;
@@ -32,6 +32,13 @@ pub struct Session {
 }
 
 impl SessionSlot {
+    pub fn get_isolation(&self) -> Option<IsolationLevel> {
+        match self {
+            Self::Idle(session) => session.transaction.as_ref().map(|it| it.isolation),
+            Self::Running(task) => Some(task.environment.state.get().isolation.get_level()),
+        }
+    }
+
     pub fn get_idle_transaction(&mut self) -> Option<&mut Transaction> {
         match self {
             Self::Idle(session) => session.transaction.as_deref_mut(),

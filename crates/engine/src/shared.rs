@@ -5,7 +5,7 @@ use std::rc::Rc;
 
 use rustc_hash::FxHashMap;
 use tenure_protocol::statement::StateId;
-use tenure_protocol::{ConcurrencyControl, Lsn, SessionId};
+use tenure_protocol::{ConcurrencyControl, IsolationLevel, Lsn, SessionId};
 use tenure_transaction::{Key, LockMode, RowWrite, TreeId};
 
 use crate::DatabaseConfig;
@@ -13,7 +13,7 @@ use crate::connection::{Connection, ConnectionPool};
 use crate::locks::Locks;
 use crate::pages::{PageStore, Version};
 use crate::sequences::{Marks, Sequences};
-use crate::session::{Session, SessionTable};
+use crate::session::{Session, SessionSlot, SessionTable};
 use crate::task::TaskContext;
 use crate::transaction::{Portal, Stream};
 
@@ -97,7 +97,7 @@ impl Shared {
 
     /// Follows the commit of `changes` on the version `base`, and precedes the release of the locks of `session`.
     pub fn record_commit(&self, session: SessionId, base: Version, changes: &[RowWrite]) {
-        if let Some(lsn) = self.trim_commit_index(base) {
+        if let Some(lsn) = self.assign_commit_lsn(base, changes) {
             self.get_locks().record_commit(session, lsn, changes);
         }
     }
@@ -109,19 +109,39 @@ impl Shared {
         changes: &[RowWrite],
         key_locks: Vec<(TreeId, Key, LockMode)>,
     ) {
-        if let Some(lsn) = self.trim_commit_index(base) {
+        if let Some(lsn) = self.assign_commit_lsn(base, changes) {
             (self.get_locks().commits.borrow_mut()).record_commit(lsn, changes, key_locks);
         }
     }
 
-    /// Returns the LSN of the commit on `base`, unless that has changed nothing.
-    fn trim_commit_index(&self, base: Version) -> Option<Lsn> {
+    /// Returns the LSN of the commit of `changes` on `base`, unless no transaction could notice it.
+    fn assign_commit_lsn(&self, base: Version, changes: &[RowWrite]) -> Option<Lsn> {
+        let mut lsn = self.store.get_head().content_lsn;
+        if lsn == base.content_lsn {
+            if changes.is_empty() || !self.has_repeatable_reader() {
+                return None;
+            }
+            // As in PostgreSQL, an update conflicts with `REPEATABLE READ` even if it changes no value.
+            self.store.append_empty_record();
+            lsn = self.store.get_head().lsn;
+        }
+        self.trim_commit_index(base);
+        Some(lsn)
+    }
+
+    fn has_repeatable_reader(&self) -> bool {
+        let is_repeatable =
+            |slot: &SessionSlot| slot.get_isolation() == Some(IsolationLevel::RepeatableRead);
+        !self.transit_snapshots.borrow().is_empty()
+            || self.sessions.borrow().values().any(is_repeatable)
+    }
+
+    fn trim_commit_index(&self, base: Version) {
         let oldest_lsn = self.store.cache.borrow().get_oldest_snapshot_lsn();
         let oldest_lsn = (self.transit_snapshots.borrow().values().copied())
             .chain(oldest_lsn)
             .min();
         (self.get_locks().commits.borrow_mut()).remove_before(oldest_lsn.unwrap_or(base.lsn));
-        Some(self.store.get_head().content_lsn).filter(|lsn| *lsn != base.content_lsn)
     }
 
     pub fn end_transit(&self, session: SessionId) {

@@ -146,7 +146,7 @@ impl Plan {
     pub fn writes_pages(&self) -> bool {
         self.is_vacuum()
             || !self.is_read_only && self.needs_write_lock && self.effects.changes_schema
-            || self.effects.writes_sequence_table && self.needs_write_lock
+            || self.can_redefine_sequences() && self.needs_write_lock
     }
 
     pub fn can_redefine_sequences(&self) -> bool {

@@ -28,8 +28,7 @@ pub fn try_advance_snapshot(scope: &mut TransactionScope<'_>) -> bool {
     }
     let can_advance = scope.transaction.has_statement_snapshots() || are_reads_current(scope);
     let head = scope.context.shared.store.get_head();
-    (scope.transaction.snapshot)
-        .take_if(|it| can_advance && it.get_version().lsn < head.content_lsn);
+    (scope.transaction.snapshot).take_if(|it| can_advance && it.get_version().lsn < head.lsn);
     can_advance
 }
 

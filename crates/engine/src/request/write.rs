@@ -52,6 +52,9 @@ fn run_script(
     let mut result = ReturnedRows::default();
     for index in 0..script.translation.statements.len() {
         let plan = connection.compile_script_statement(&script.translation, index)?;
+        if plan.writes_pages() {
+            connection.handle.require_page_writes()?;
+        }
         result.is_row_change =
             run_plan(connection, task, &plan, execution, usize::MAX)?.is_row_change;
     }

@@ -150,6 +150,10 @@ impl Authorizer {
                 effects.writes_main_database |=
                     schema == Some("main") && first != "sqlite_temp_master";
             }
+            ffi::SQLITE_REINDEX => {
+                effects.changes_schema = true;
+                effects.writes_main_database |= schema == Some("main");
+            }
             ffi::SQLITE_READ if first.eq_ignore_ascii_case("pragma_data_version") => {
                 return deny(format!(
                     "{first} is not allowed, because sessions share connections"

@@ -202,7 +202,16 @@ fn open_snapshot(
             "a snapshot at LSN {lsn} is past the head at LSN {head_lsn}"
         )));
     }
-    if exporter_head.content_lsn <= version.lsn && head.content_lsn <= exporter_head.lsn {
+    let has_later_commit = shared
+        .get_locks()
+        .commits
+        .borrow()
+        .count_keys_since(version.lsn)
+        > 0;
+    if !has_later_commit
+        && exporter_head.content_lsn <= version.lsn
+        && head.content_lsn <= exporter_head.lsn
+    {
         version = head;
     } else if version.schema_lsn == exporter_head.schema_lsn && head.schema_lsn <= exporter_head.lsn
     {

@@ -336,3 +336,38 @@ async fn older_snapshot_cannot_write_past_a_schema_change() {
         .await;
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn update_to_the_same_value_conflicts_only_with_repeatable_read() {
+    let update = "UPDATE t SET value = value WHERE id = 1";
+    for write in [update, &format!("BEGIN;; {update};; COMMIT")] {
+        let script = format!(
+            "a: BEGIN;; SELECT value FROM t -> 10,20
+             b: {write}
+             a: UPDATE t SET value = 11 WHERE id = 1;; COMMIT -> ok / 40001 / ok"
+        );
+        run_schedule(ROWS, &script).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn truncate_also_removes_the_rows_after_its_snapshot() {
+    for (tables, table) in [("t", "t"), ("other", "other"), ("third, other", "other")] {
+        let script = format!(
+            "a: CREATE TABLE third(id INT);; CREATE TABLE fourth(id INT)
+             a: BEGIN;; SELECT count(*) FROM fourth -> 0
+             b: INSERT INTO {table}(id) VALUES (3)
+             a: TRUNCATE {tables};; COMMIT;; SELECT count(*) FROM {table} -> 0"
+        );
+        run_schedule(ROWS, &script).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn reindex_excludes_writers() {
+    let script = "a: CREATE INDEX i ON t(value);; BEGIN;; REINDEX t
+                  b: UPDATE t SET value = 11 WHERE id = 1 -> waits
+                  a: COMMIT
+                  b: -> ok";
+    run_schedule(ROWS, script).await;
+}

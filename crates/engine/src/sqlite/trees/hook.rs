@@ -95,6 +95,15 @@ fn find_collation(name: &str) -> Option<Collation> {
 }
 
 impl Handle {
+    /// Fails, so that the statement restarts, if its writes go to a buffer.
+    pub fn require_page_writes(&self) -> Result<(), SqlError> {
+        let check = |access: &dyn TreeAccess| match access.is_buffered() {
+            true => access.prepare_page_write(super::SCHEMA_TREE, false),
+            false => Ok(()),
+        };
+        self.get_tree_hook().with_access(check).unwrap_or(Ok(()))
+    }
+
     /// Runs `function`, whose statements use the main database through `access`.
     pub fn with_tree_access<T>(&self, access: &dyn TreeAccess, function: impl FnOnce() -> T) -> T {
         struct Attachment<'a>(&'a TreeHook);
