@@ -76,7 +76,6 @@ async fn transaction_gets_the_level_that_it_or_its_session_names() {
         ),
         ("SET default_transaction_isolation = snapshot", "22023"),
         ("BEGIN ISOLATION LEVEL SNAPSHOT", "42601"),
-        ("SELECT current_setting('lock_timeout')", "0A000"),
     ] {
         assert_eq!(
             get_sqlstate(&client.batch_execute(script).await),

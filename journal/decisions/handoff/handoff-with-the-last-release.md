@@ -19,3 +19,5 @@ The format follows the newest version that both ends of the connection support, 
 
 **Limits.** If pinned session state postpones the old writer's freeze past the hold, the candidate declines, and the handoff must be repeated. If such a
 freeze, or one behind a gateway that is not upgraded, meets a long read in a transaction, that transaction gets `40001`, since the final state does not show it.
+
+**A bug of the first version.** A drain hung once, because a gateway whose last session had closed forgot the candidate without answering it. It now detaches from the candidate too.

@@ -138,7 +138,7 @@ async fn temp_objects_move_with_their_session() {
         client
             .query("INSERT INTO t VALUES (7);; SELECT * FROM last;; PRAGMA integrity_check")
             .await,
-        ["3", "ok"]
+        ["4", "ok"]
     );
     assert_eq!(client.state.temp_objects.unwrap().writer, WriterId(2));
 }

@@ -246,10 +246,14 @@ async fn buffer_that_was_sent_ahead_can_still_be_rolled_back_or_committed() {
 async fn id_of_a_candidate_that_dies_is_not_given_again() {
     let (fixture, [mut client, mut other]) = start_schedule(Serializable).await;
     let insert = "BEGIN;; INSERT INTO event DEFAULT VALUES RETURNING id;; ROLLBACK";
-    let mut ids = client.query(insert).await;
+    let draw_id = async |client: &mut Client| client.query(insert).await[0].parse::<i64>().unwrap();
+    // This commit logs a mark above the last id.
+    client
+        .query("INSERT INTO event(body) SELECT NULL FROM generate_series(1, 200)")
+        .await;
+    assert_eq!(draw_id(&mut client).await, 201);
     hand_off(&fixture, [&mut client]);
-    ids.extend(client.query(insert).await);
-    assert_eq!(ids, ["1", "2"]);
+    assert_eq!(draw_id(&mut client).await, 202);
     // The old writer can resume only if the candidate has not extended the log.
     assert_eq!(
         fixture.storage.get_head_lsn(),
@@ -257,7 +261,7 @@ async fn id_of_a_candidate_that_dies_is_not_given_again() {
     );
     fixture.database.append_empty_record();
     fixture.database.thaw();
-    assert!(other.query(insert).await[0].parse::<i64>().unwrap() > 2);
+    assert!(draw_id(&mut other).await > 202);
 }
 
 #[tokio::test]

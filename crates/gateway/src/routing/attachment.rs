@@ -174,7 +174,10 @@ impl Router {
             self.send_message(recipient, GatewayMessage::Detach);
         }
         self.attachment = None;
-        self.successor = None;
+        // A candidate may be waiting for this router's transactions to end.
+        if let Some(successor) = self.successor.take() {
+            self.send_message((&successor).into(), GatewayMessage::Detach);
+        }
     }
 
     /// A writer that was wrongly declared lost would otherwise keep its streaming reads.

@@ -53,3 +53,11 @@ fn unanswered_begin_counts_as_a_transaction() {
     assert_eq!(script.send_notice(2, Frozen), "");
     assert_eq!(script.send_reply(1, 1), "s1 reply, w2 watch");
 }
+
+#[test]
+fn router_without_sessions_leaves_the_candidate_too() {
+    let mut script = Script::with_sessions(1);
+    script.send_notice(1, Successor(create_location(2)));
+    script.close_session(1);
+    assert_eq!(script.advance_ms(1000), "w1 detach, w2 detach");
+}
