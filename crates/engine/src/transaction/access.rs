@@ -167,6 +167,8 @@ impl<'a> StatementAccess<'a> {
         };
         self.options.isolation == IsolationLevel::RepeatableRead
             && !self.options.can_refresh
+// A handoff must not end a wait.
+&& !self.task.context.locks.is_waiting(self.session)
             && self.task.context.locks.commits.borrow().is_stale(
                 tree,
                 key,

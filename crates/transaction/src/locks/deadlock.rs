@@ -110,7 +110,7 @@ impl LockTable {
             waiter,
             holder,
         } = edge;
-        if !holder.get_all_modes().conflicts_with(waiter.mode) {
+        if !waiter.waits_for(holder) {
             Resolution::BypassQueue
         } else if let Some(lock_count) = self.count_releasable_locks(edge) {
             Resolution::ReleaseStatementLocks { lock_count }
@@ -170,9 +170,7 @@ fn iter_edges<'a>(
 ) -> Option<impl Iterator<Item = Edge<'a>>> {
     let waiter = &lock.waiters[lock.find_waiter_index(session)?];
     let holders = lock.holders.iter().filter(move |holder| {
-        holder.session != session
-            && !waiter.overtakes(holder)
-            && (!waiter.bypasses_queue || holder.get_all_modes().conflicts_with(waiter.mode))
+        holder.session != session && (!waiter.bypasses_queue || waiter.waits_for(holder))
     });
     Some(holders.map(move |holder| Edge {
         target,

@@ -69,7 +69,11 @@ impl Waiter {
         holder.grant_number < self.initial_grant_count
     }
 
-    pub fn overtakes(&self, holder: &Holder) -> bool {
+    pub fn waits_for(&self, holder: &Holder) -> bool {
+        holder.get_all_modes().conflicts_with(self.mode) && !self.overtakes(holder)
+    }
+
+    fn overtakes(&self, holder: &Holder) -> bool {
         self.overtaken_sessions.contains(&holder.session)
             && !holder.get_all_modes().contains(LockMode::Exclusive)
     }

@@ -46,6 +46,7 @@ fn generate_request() -> impl Strategy<Value = LockRequest> {
         1 => (0..3i64, generate_mode(), kind).prop_map(|(rowid, mode, kind)| {
             LockRequest { kind, ..create_row_request(rowid, mode) }
         }),
+        2 => any::<bool>().prop_map(LockRequest::for_database),
         1 => generate_mode().prop_map(|mode| {
             let key = AdvisoryKey { number: 1, is_pair: false };
             LockRequest::new(LockTarget::Advisory(key), mode, LockKind::Transaction)
@@ -139,13 +140,25 @@ impl Model {
 
     fn record_grant(&mut self, index: usize, request: LockRequest) {
         if request.kind.is_required() {
-            assert_eq!(
-                self.list_conflicting_holders(index, &request),
-                [0; 0],
-                "{request:?}"
-            );
+            // The exclusive lock on the database can overtake those who share it.
+            let can_overtake = request == LockRequest::for_database(true);
+            for holder in self.list_conflicting_holders(index, &request) {
+                assert!(
+                    can_overtake && !self.sessions[holder].held_locks.contains(&request)
+                        || self.is_regranted(index, &request),
+                    "{request:?}"
+                );
+            }
             self.sessions[index].held_locks.push(request);
         }
+    }
+
+    /// Returns whether the exclusive holder of the database asks for it again.
+    fn is_regranted(&self, index: usize, request: &LockRequest) -> bool {
+        request.target == LockTarget::Database
+            && self.sessions[index]
+                .held_locks
+                .contains(&LockRequest::for_database(true))
     }
 
     fn list_conflicting_holders(&self, index: usize, request: &LockRequest) -> Vec<usize> {
