@@ -69,6 +69,8 @@ pub async fn start_page_writes(
     context.get_sequences().mark_pages.clear();
     drop(mark_guard);
     advance_snapshot(scope)?;
+    // After an error, its reads must still be validated from here on.
+    scope.get_snapshot();
     let snapshot = Snapshot::open_at_head(&context.shared.store);
     let changes = Vec::from_iter(scope.transaction.buffer.iter_changes());
     let connection = scope.open_connection(&snapshot).await?;

@@ -61,6 +61,7 @@ pub async fn run_step(
         advisory_locks: &mut session.advisory_locks,
         later_steps,
     };
+    let had_snapshot = scope.transaction.snapshot.is_some();
     let result = match step {
         Step::Execute(execution) => execute_statement(scope, execution, outputs).await,
         // The boxes keep the future of an ordinary request small.
@@ -79,6 +80,12 @@ pub async fn run_step(
             .map(|()| outputs.push(Output::Done { row_count: 0 })),
     };
     outputs.has_commit |= context.task.is_committing();
+    if result.as_ref().is_err_and(is_suspension_error)
+        && !had_snapshot
+        && scope.transaction.page_writes.is_none()
+    {
+        scope.transaction.snapshot = None;
+    }
     // As in PostgreSQL, an error releases at once what the client's `ROLLBACK TO` would.
     if result
         .as_ref()

@@ -350,3 +350,32 @@ async fn format_of_the_last_release_moves_advisory_locks_and_no_transaction() {
     let sql = "SELECT pg_try_advisory_lock_shared(1);; SELECT pg_try_advisory_lock(2);; SELECT pg_try_advisory_lock_shared(2)";
     assert_eq!(other.query(sql).await, ["f", "f", "t"]);
 }
+
+#[tokio::test]
+async fn suspended_first_statement_leaves_no_snapshot() {
+    let config = DatabaseConfig {
+        max_repeated_cpu_time: Duration::MAX,
+        ..DatabaseConfig::default()
+    };
+    let fixture = Fixture::open(
+        create_fixture(ConcurrencyControl::Hybrid).await.storage,
+        config,
+    );
+    let [mut other, mut client] = fixture.connect();
+    client.state.isolation.database = RepeatableRead;
+    client.query("BEGIN").await;
+    {
+        let sql = format!(
+            "{INCREMENT} AND (SELECT count(*) FROM {}) > 0",
+            format_series(1_000_000)
+        );
+        let mut request = pin!(client.send_sql(&sql));
+        assert!(futures::poll!(&mut request).is_pending());
+        assert_eq!(fixture.database.try_freeze(), Ok(Vec::new()));
+        assert_eq!(request.await.resume_step, Some(0));
+    }
+    hand_off(&fixture, [&mut other, &mut client]);
+    other.query(INCREMENT).await;
+    client.query(INCREMENT).await;
+    assert_eq!(client.query(SELECT_FIRST).await, ["12"]);
+}
