@@ -26,7 +26,7 @@ typedef struct MergedCursor MergedCursor;
 enum CursorOperation {
   MERGE_FIRST, MERGE_LAST, MERGE_NEXT, MERGE_PREVIOUS, MERGE_RESTORE, MERGE_CLEAR, MERGE_FINISH_SEEK,
   MERGE_TEST_EMPTY, MERGE_LARGEST_ROWID, MERGE_DELETE, MERGE_CHECK_DUPLICATE, MERGE_LOCK_KEY_CHANGE,
-  MERGE_REPORT_READS
+  MERGE_LOCK_UPSERT_TARGET, MERGE_REPORT_READS
 };
 enum FilterHint { FILTER_START, FILTER_EQUAL, FILTER_LESS, FILTER_AT_MOST, FILTER_GREATER, FILTER_AT_LEAST };
 #define MAX_FILTER_VALUE_COUNT 1024
@@ -228,6 +228,11 @@ static int checkDuplicate(BtCursor *pCur){
 static int lockKeyChange(BtCursor *pCur){
   if( pCur->pMerged ) return operateCursor(pCur, MERGE_LOCK_KEY_CHANGE);
   return checksLocks(pCur) ? checkStoredEntry(pCur, 1) : SQLITE_OK;
+}
+
+/* Precedes the WHERE of an upsert that has found the cursor's row. */
+static int lockUpsertTarget(BtCursor *pCur){
+  return pCur->pMerged ? operateCursor(pCur, MERGE_LOCK_UPSERT_TARGET) : SQLITE_OK;
 }
 
 /* Makes the cursors that stay open, such as a portal's, report what they have read so far. */

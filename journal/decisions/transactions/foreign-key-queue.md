@@ -38,6 +38,8 @@ Only the last was built. The others were rejected from SQLite's source, without 
 ## Results
 
 Five generators with 1,000 seeds each ran 422,000 statements on both servers, of which 27,152 failed with `23503`. No answer or SQLSTATE differed.
+Three of them fail if checks wait for the statement's end, and two if a later write of a row does not supersede its check. Of the 12 tests of concurrent
+writes, 9 fail without the key-share lock and 4 without the lock of a key change. None needs the test of the index entry, since a commit now records a key change on the row too.
 
 Medians of five alternating runs in ms, for one in-memory connection with and without the queue, in the test profile on a heavily loaded machine.
 The baseline is SQLite's own enforcement, without the queries that predicted the order. There are 100,000 parents and 300,000 children.

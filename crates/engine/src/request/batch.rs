@@ -369,7 +369,7 @@ impl TreeAccess for BatchAccess<'_> {
         key: Key,
         lookup: KeyLookup,
     ) -> Result<(), SqlError> {
-        if lookup != KeyLookup::Uniqueness {
+        if matches!(lookup, KeyLookup::ForeignKeyParent | KeyLookup::KeyChange) {
             self.key_locks
                 .borrow_mut()
                 .push((tree.id, key.clone(), lookup.get_lock_mode()));

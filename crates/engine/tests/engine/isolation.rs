@@ -243,6 +243,26 @@ async fn keys_outside_a_unique_constraint_do_not_wait() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn upsert_locks_the_row_that_its_condition_skips() {
+    for definition in [
+        "(k INTEGER PRIMARY KEY, n INT)",
+        "(k INT UNIQUE, n INT)",
+        "(k INT UNIQUE, n INT, id INT DEFAULT 1 PRIMARY KEY) WITHOUT ROWID",
+    ] {
+        run_schedule(
+            &format!("CREATE TABLE u{definition};; INSERT INTO u(k, n) VALUES (1, 0)"),
+            "
+            a: BEGIN;; INSERT INTO u(k) VALUES (1) ON CONFLICT (k) DO UPDATE SET n = 5 WHERE u.n > 0
+            b: SELECT n FROM u FOR KEY SHARE -> 0
+            b: UPDATE u SET n = 1 -> waits
+            a: COMMIT
+            b:",
+        )
+        .await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn upserts_of_one_key_both_count() {
     let upsert = "BEGIN;; INSERT INTO t VALUES (3, 1) ON CONFLICT (id) DO UPDATE SET value = t.value + 1 RETURNING value";
     run_schedule(

@@ -114,6 +114,7 @@ extern "C" fn tenure_operate_cursor(
             cursor.lock_row(access, &table, KeyLookup::Uniqueness)
         }
         CursorOperation::LockKeyChange => cursor.lock_entry(access, KeyLookup::KeyChange),
+        CursorOperation::LockUpsertTarget => cursor.lock_entry(access, KeyLookup::UpsertTarget),
         CursorOperation::Clear => {
             cursor.clear(access);
             Ok(())

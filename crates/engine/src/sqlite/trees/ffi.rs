@@ -61,6 +61,7 @@ pub enum CursorOperation {
     Delete,
     CheckDuplicate,
     LockKeyChange,
+    LockUpsertTarget,
     ReportReads,
 }
 

@@ -34,6 +34,8 @@ pub enum KeyLookup {
     ForeignKeyParent,
     /// An update is about to change a unique key of the row.
     KeyChange,
+    /// An upsert has found the row, and has yet to test its `WHERE`.
+    UpsertTarget,
 }
 
 impl KeyLookup {
@@ -42,6 +44,7 @@ impl KeyLookup {
             Self::Uniqueness => LockMode::DuplicateCheck,
             Self::ForeignKeyParent => LockMode::KeyShare,
             Self::KeyChange => LockMode::Delete,
+            Self::UpsertTarget => LockMode::NoKeyExclusive,
         }
     }
 }
