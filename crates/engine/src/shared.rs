@@ -167,6 +167,9 @@ impl Shared {
         }
         self.reset_connection(session);
         self.get_sequences().end_transaction(id);
+        if session.temp_objects.is_none() {
+            self.get_sequences().remove_temp_counters(id);
+        }
         self.get_locks().release_transaction_locks(id);
     }
 

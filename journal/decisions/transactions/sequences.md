@@ -28,7 +28,9 @@ an increment in `take_value`.
 
 - Ids follow the order of inserts. Under `hybrid`, 48f26e56 renumbered unseen ids into commit order.
 - A stop logs one more record if a mark is above its counter. A statement that logs a mark postpones a freeze until it has.
-- Each schema change reads the definitions of the `AUTOINCREMENT` tables two or three times. An insert no longer scans `sqlite_sequence`. Neither was timed.
+- Each schema change reads the definitions of the `AUTOINCREMENT` tables two or three times. In one run on a busy machine, creating 1,000 tables with
+  a `serial` key took 13.4 s against 7.4 s with an `int` key, in a debug build. A release build of 48f26e56 took 6.4 and 5.2 s.
+- An insert no longer scans `sqlite_sequence`. That was not timed.
 
 ## Mistakes
 

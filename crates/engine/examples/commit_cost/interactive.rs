@@ -305,5 +305,5 @@ pub async fn measure_workload(workload: &'static str) {
         .expect("every request succeeds");
     let time_us = (get_thread_time() - start_time).as_secs_f64() * 1e6 / COMMIT_COUNT as f64;
     let step_count = database.get_statistics().restart_count as f64 / COMMIT_COUNT as f64;
-    println!("{workload:<28}{time_us:>6.2} µs{step_count:>6.1} steps replayed outside batches");
+    println!("{workload:<28}{time_us:>6.2} µs{step_count:>6.1} restarts");
 }

@@ -10,6 +10,9 @@ use tenure_sql::schema::Namespace;
 use super::changes::SequenceChanges;
 use super::counters::{Counters, Marks};
 
+/// For one session.
+const MAX_CURRENT_VALUE_COUNT: usize = 10_000;
+
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub(super) struct SequenceId {
     pub is_temp: bool,
@@ -24,6 +27,26 @@ pub(super) struct CurrentValues {
     pub values: BTreeMap<SequenceId, i64>,
     /// The sequence that last gave the session a value.
     pub last_sequence: Option<SequenceId>,
+}
+
+impl CurrentValues {
+    /// The values of dropped sequences stay, and most of those are of temp tables.
+    pub fn evict_oldest_values(&mut self) {
+        while self.values.len() > MAX_CURRENT_VALUE_COUNT {
+            let first_temp_id = SequenceId {
+                is_temp: true,
+                counter_id: 0,
+            };
+            if self
+                .values
+                .extract_if(first_temp_id.., |_, _| true)
+                .next()
+                .is_none()
+            {
+                self.values.pop_first();
+            }
+        }
+    }
 }
 
 #[derive(Clone, Default, Serialize, Deserialize)]
@@ -120,9 +143,13 @@ impl Sequences {
         self.transactions.remove(&session);
     }
 
+    pub fn remove_temp_counters(&mut self, session: SessionId) {
+        self.temp_counters.remove(&session);
+    }
+
     pub fn remove_session(&mut self, session: SessionId) {
         self.end_transaction(session);
-        self.temp_counters.remove(&session);
+        self.remove_temp_counters(session);
         self.current_values.remove(&session);
     }
 

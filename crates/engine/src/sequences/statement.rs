@@ -204,6 +204,7 @@ impl StatementSequences {
                 .iter()
                 .filter_map(|it| Some((it.id, it.current_value?))),
         );
+        current.evict_oldest_values();
         current.last_sequence = self.last_sequence.or(current.last_sequence);
         current.use_count = use_count.wrapping_add(1);
         current.use_count

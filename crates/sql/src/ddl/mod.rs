@@ -27,7 +27,6 @@ mod view;
 use tenure_protocol::SqlError;
 
 pub(crate) use self::expressions::render_conversion;
-pub(crate) use self::names::find_object;
 pub(crate) use self::names::get_relation;
 use self::script::Script;
 pub(crate) use self::script::render_error;
