@@ -15,7 +15,7 @@ use crate::pages::Snapshot;
 use crate::sequences::{SequencePosition, Sequences};
 use crate::shared::Shared;
 use crate::sqlite::SCHEMA_TREE;
-use crate::task::{Interrupt, Task};
+use crate::task::{Interrupt, Task, create_stop_error};
 use crate::transaction::{AccessOptions, AccessOutcome, StatementAccess, Transaction, WriteTarget};
 
 /// The limit on a write buffer while its database or node is short of memory.
@@ -247,9 +247,12 @@ impl TransactionScope<'_> {
     }
 
     /// Keeps what the last attempt of a statement has read and written. Even an error shows data, unless it
-    /// is an interrupt.
+    /// is an interrupt or a restart.
     pub fn record_outcome<T>(&mut self, outcome: AccessOutcome, result: &Result<T, SqlError>) {
-        if result.is_ok() || self.context.task.check_interrupt().is_ok() {
+        let is_shown = |error: &SqlError| {
+            *error != create_stop_error() && self.context.task.check_interrupt().is_ok()
+        };
+        if result.as_ref().err().is_none_or(is_shown) {
             self.transaction.read_set.append(outcome.reads);
         }
         if let Some(page_writes) = &mut self.transaction.page_writes {
