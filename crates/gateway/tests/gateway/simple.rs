@@ -265,7 +265,7 @@ async fn copy_from_client_is_one_transaction() {
         .push_message(b'c', &[]);
     assert_eq!(client.read_until('Z').await, "C(COPY 3) Z(I)");
     let steps = cluster.writer.take_steps();
-    assert_eq!(steps, "Begin Describe Describe | Execute | Commit");
+    assert_eq!(steps, "Begin Describe Describe | Execute Describe | Commit");
 
     client.push_query("COPY t FROM STDIN").read_until('G').await;
     client
