@@ -27,3 +27,9 @@ time; this was not measured. A waiting clause inside a subquery has no such rech
 ## A mistake
 
 The recheck bound its parameters once, but a reset clears them. Every changed row after the first was then left out. The test with a join found it.
+
+## Plain cursors under `hybrid`
+
+Locking a cursor's reads only as they were fetched broke the promise of `hybrid`: the interleaving test had 54 aborts without a conflict in 28 seeds, and all 13
+that were examined had a cursor. Locking the trees that the query has opened would lock a whole table for each driver's single-row portal. So the query now runs
+up to 1 MiB past its first rows and discards those. A later fetch opens it again.

@@ -12,12 +12,17 @@ use tokio::time::{Instant, sleep_until, timeout};
 use super::{Locks, WriteGuard};
 use crate::task::Task;
 
+/// After this many, a deadlock no longer releases a statement's locks, so that it cannot recur for ever.
+const MAX_LOCK_LOSS_COUNT: u32 = 8;
+
 pub struct LockWaiter {
     session: SessionId,
     lock_timeout: Option<Duration>,
     /// How long the step had waited for its current lock when a freeze suspended it.
     earlier_wait_time: Cell<Duration>,
     has_abandoned_read_lock: Cell<bool>,
+    /// How often a deadlock has released the locks of this step.
+    lock_loss_count: Cell<u32>,
 }
 
 impl LockWaiter {
@@ -35,6 +40,7 @@ impl LockWaiter {
                 .map_or(Duration::ZERO, |step| step.wait_time)
                 .into(),
             has_abandoned_read_lock: false.into(),
+            lock_loss_count: 0.into(),
         }
     }
 
@@ -58,7 +64,15 @@ impl LockWaiter {
         task: &Task,
         request: &LockRequest,
     ) -> Result<(), SqlError> {
-        self.wait_for_lock(task, request, true).await.map(drop)
+        let get_position = || task.context.locks.get_position(self.session);
+        let (position, can_lose_locks) = (
+            get_position(),
+            self.lock_loss_count.get() < MAX_LOCK_LOSS_COUNT,
+        );
+        self.wait_for_lock(task, request, can_lose_locks).await?;
+        self.lock_loss_count
+            .update(|count| count + u32::from(get_position() < position));
+        Ok(())
     }
 
     async fn wait_for_lock(
@@ -161,6 +175,7 @@ impl LockWaiter {
     pub fn finish_step(&self, locks: &Locks, is_suspended: bool) {
         let (session, wait_time) = (self.session, self.earlier_wait_time.take());
         self.has_abandoned_read_lock.set(false);
+        self.lock_loss_count.set(0);
         if locks.is_empty() {
             return;
         }

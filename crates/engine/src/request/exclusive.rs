@@ -8,7 +8,7 @@ use std::pin::pin;
 use std::time::Duration;
 
 use tenure_protocol::{ConcurrencyControl, SqlError, SqlState};
-use tenure_transaction::{LockPosition, LockRequest};
+use tenure_transaction::{LockMode, LockPosition, LockRequest, TableMode};
 use tokio::time::timeout;
 
 use super::portal::finish_private_queries;
@@ -40,7 +40,15 @@ pub async fn become_exclusive(
         return Ok(());
     }
     // Two statements that each kept the locks of an undone attempt would wait for each other.
-    context.get_locks().release_statement_locks(context.session);
+    // A schema change keeps a table for which it has waited, or it could lose that table for ever.
+    let has_table_lock = (context
+        .get_locks()
+        .get_table()
+        .iter_transaction_locks(context.session))
+    .any(|(_, mode)| mode == LockMode::Table(TableMode::Exclusive));
+    if !has_table_lock {
+        context.get_locks().release_statement_locks(context.session);
+    }
     scope.release_connection();
     let mut acquisition = pin!(context.waiter.acquire(&context.task, &request));
     if let Some(delay) = overtake_delay {

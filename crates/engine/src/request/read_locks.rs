@@ -1,17 +1,20 @@
 //! Locks the reads of a serializable statement, as its transaction's `concurrency_control` says.
 
-use tenure_protocol::ConcurrencyControl;
 use tenure_protocol::statement::Execution;
+use tenure_protocol::{ConcurrencyControl, SqlError};
 use tenure_transaction::ReadSet;
 
 use super::scope::TransactionScope;
 use super::snapshots::are_reads_current;
-use crate::connection::Plan;
+use crate::connection::{Plan, RunningPlan};
 use crate::locks::{ReadContext, ReadLockOutcome, ReadingStatement};
+use crate::task::Task;
 use crate::transaction::Restart;
 
 /// A prediction depends only on this many of the last writes.
 const MAX_EXAMINED_WRITE_COUNT: usize = 64;
+/// How many bytes of a portal's further rows are locked when it is opened.
+const READ_AHEAD_SIZE: usize = 1 << 20;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum StatementKind {
@@ -59,6 +62,19 @@ pub fn lock_attempt_reads(
         // It can still commit as a reader, but no longer write.
         locks.release_predicted_locks(context.session);
         None
+    }
+}
+
+/// Runs a portal's query past its first rows, so that what later fetches will read is locked too. Runs on
+/// a coroutine.
+pub fn read_ahead(task: &Task, mut plan: RunningPlan) -> Result<(), SqlError> {
+    let Err(error) = plan.write_rows(&mut Vec::new(), READ_AHEAD_SIZE, &mut 0, u64::MAX) else {
+        return Ok(());
+    };
+    match task.failure.take_error().unwrap_or(error) {
+        // Only the fetch of that row reports a cardinality violation or a data exception.
+        error if matches!(&error.state.as_str()[..2], "21" | "22") => Ok(()),
+        error => Err(error),
     }
 }
 

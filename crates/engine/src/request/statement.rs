@@ -17,7 +17,7 @@ use super::portal::{
     INITIAL_ROWS_CAPACITY, close_outdated_streams, create_row_limit_error, finish_private_queries,
     get_max_row_count, must_lock_all_rows,
 };
-use super::read_locks::{StatementKind, can_lock_reads, lock_attempt_reads};
+use super::read_locks::{StatementKind, can_lock_reads, lock_attempt_reads, read_ahead};
 use super::scope::TransactionScope;
 use super::sequences::{Redefinition, enable_sequences};
 use super::snapshots::{advance_snapshot, choose_snapshot, create_update_conflict_error};
@@ -316,8 +316,12 @@ impl Attempt<'_> {
             .row_limit
             .filter(|it| !must_finish && (it.row_count == 0 || !locks_all_rows));
         let max_row_count = get_max_row_count(row_limit);
-        let may_restart = plan.needs_write_lock
-            || options.records_reads && context.has_started_locking() && can_lock_reads(scope);
+        let locks_reads =
+            options.records_reads && context.has_started_locking() && can_lock_reads(scope);
+        let may_restart = plan.needs_write_lock || locks_reads;
+        let reads_ahead = locks_reads
+            && !plan.needs_write_lock
+            && scope.transaction.mode == ConcurrencyControl::Hybrid;
         let max_size = if may_restart {
             scope.get_free_row_size()
         } else {
@@ -327,16 +331,17 @@ impl Attempt<'_> {
         let start = |_: &mut Connection, _: &mut DeferredChecks| {
             let mut plan = RunningPlan::start(plan.clone(), execution)?;
             let progress = plan.write_rows(&mut rows, max_size, &mut row_count, max_row_count)?;
-            Ok((
-                plan.get_columns(),
-                (progress == Progress::Paused).then_some(plan),
-            ))
+            let (columns, is_paused) = (plan.get_columns(), progress == Progress::Paused);
+            if is_paused && reads_ahead {
+                return read_ahead(&context.task, plan).map(|()| (columns, is_paused, None));
+            }
+            Ok((columns, is_paused, is_paused.then_some(plan)))
         };
         // Whether the portal keeps its connection must not depend on the time to parse the schema.
         context.task.progress.check_count.set(0);
-        let (columns, unfinished_plan) = self.run(scope, options, start).await?;
+        let (columns, is_paused, paused_plan) = self.run(scope, options, start).await?;
         let mut portal = Portal::with_rows(context.reserve_rows(rows), None);
-        if let Some(plan) = unfinished_plan {
+        if is_paused {
             if must_finish {
                 return Err(create_row_limit_error(
                     scope,
@@ -363,7 +368,7 @@ impl Attempt<'_> {
                     is_declared: false,
                 },
                 snapshot: scope.get_snapshot(),
-                stream: Some(Stream {
+                stream: paused_plan.map(|plan| Stream {
                     plan,
                     connection: scope.connection.take_if(|_| !is_private),
                 }),
