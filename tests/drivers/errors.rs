@@ -1,5 +1,7 @@
 //! What a user sees for each kind of mistake, and for SQL that must not run.
 
+use ::tokio_postgres::error::ErrorPosition;
+
 use crate::start_shop;
 
 const SCHEMA: &str = "
@@ -153,4 +155,31 @@ async fn lock_table_excludes_other_writers() {
     assert_eq!(error.code().unwrap().code(), "55P03");
     holder.batch_execute("COMMIT").await.unwrap();
     other.batch_execute(insert).await.unwrap();
+}
+
+#[tokio::test]
+async fn error_has_a_position_if_its_token_is_unique() {
+    let (cluster, database) = start_shop().await;
+    let client = cluster.connect(&database).await;
+    for (sql, expected) in [
+        ("SELECT 'é', i.Missing FROM items i", Some(13)),
+        ("SELECT 'missing' FROM public.missing", Some(23)),
+        ("SELECT 1 + missing(1)", Some(12)),
+        ("SELECT 1 AS a b", Some(15)),
+        (" SELEC 1", Some(2)),
+        ("SELECT missing AS missing", None),
+    ] {
+        for result in [
+            client.batch_execute(sql).await,
+            client.prepare(sql).await.map(drop),
+        ] {
+            let error = result.unwrap_err();
+            let position = error.as_db_error().unwrap().position().cloned();
+            assert_eq!(
+                position,
+                expected.map(ErrorPosition::Original),
+                "{sql}: {error:?}"
+            );
+        }
+    }
 }

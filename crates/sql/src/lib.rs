@@ -19,6 +19,7 @@ mod ddl;
 mod decimal;
 mod directives;
 mod environment;
+mod error_position;
 mod errors;
 mod execute;
 mod functions;
@@ -68,6 +69,7 @@ pub use datetime::{has_zone_history, load_time_zone, parse_time_zone};
 pub use ddl::{is_catalog_update, is_schema_edit};
 pub use directives::{EMPTY_PATH_DIRECTIVE, SYNTAX_CHECK_DIRECTIVE, is_grammar_error};
 pub use environment::{Environment, NoEnvironment, SystemCatalog};
+pub use error_position::{MAX_POSITION_TEXT_SIZE, find_error_position};
 pub use errors::{encode_function_error, is_transient, map_error};
 pub use execute::bind_arguments;
 pub use functions::{

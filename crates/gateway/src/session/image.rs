@@ -101,6 +101,7 @@ impl Session {
     /// The batch must be empty.
     pub(super) fn create_image(&self) -> SessionImage {
         let Self {
+            error_source: _,
             client,
             handle,
             parameters,
@@ -252,6 +253,7 @@ impl SessionImage {
         let handle = SessionHandle::adopt(shard, self.handle, &self.state, counted, &limits)?;
         handle.set_application_name(parameters.get_application_name());
         Ok(Session {
+            error_source: Default::default(),
             client,
             handle,
             parameters,

@@ -9,6 +9,7 @@ mod batch;
 mod copy;
 mod cursors;
 mod descriptions;
+mod error_source;
 mod exchange;
 mod extended;
 mod failures;
@@ -89,6 +90,7 @@ pub(crate) struct Session {
     is_running_script: bool,
     /// Set by an error in an extended-protocol message.
     is_skipping_to_sync: bool,
+    error_source: error_source::ErrorSource,
     /// Whether the client has sent a message since the last `ReadyForQuery`.
     is_awaiting_sync: bool,
 }
@@ -124,6 +126,7 @@ impl Session {
             pool_reset: PoolReset::default(),
             is_running_script: false,
             is_skipping_to_sync: false,
+            error_source: Default::default(),
             is_awaiting_sync: false,
         }
     }
@@ -244,6 +247,7 @@ impl Session {
     }
 
     async fn plan_message(&mut self, message: Message) -> Outcome {
+        self.error_source.record_message(&message);
         match message {
             Message::Query(sql) => self.run_query(sql).await,
             Message::Parse {
@@ -289,11 +293,12 @@ impl Session {
 
     /// Reports `error` after the responses that precede it, or an earlier error in its place.
     async fn report_error(&mut self, error: SqlError) -> Outcome {
-        let error = match self.run_batch().await {
+        let mut error = match self.run_batch().await {
             Ok(()) => error,
             Err(Interrupt::Error(earlier_error)) => earlier_error,
             Err(interrupt) => return Err(interrupt),
         };
+        self.error_source.add_position(&mut error);
         backend::write_error(&mut self.client.output, Severity::Error, &error);
         self.client.charge_output()?;
         self.has_unreported_commit &= error.state != SqlState::TRANSACTION_RESOLUTION_UNKNOWN;
@@ -316,6 +321,7 @@ impl Session {
             (self.handle).update_prepared_pin(self.is_prepared_pin_reported);
         }
         self.client.is_copying_in = false;
+        self.error_source = Default::default();
         (self.has_implicit_cursor, self.has_implicit_lock) = (false, false);
         backend::write_ready_for_query(&mut self.client.output, self.transaction.get_status());
         self.client.charge_output()?;

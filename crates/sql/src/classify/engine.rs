@@ -85,6 +85,9 @@ pub(super) fn classify_command(
         let (tag, can_write) = (CommandTag("LOCK TABLE"), has_strong_mode(cursor.clone()));
         return Ok(Some(EngineStatement { tag, can_write }));
     }
+    if command.is_any(&["GRANT", "REVOKE"]) && has_public_grantee(cursor.clone()) {
+        return Ok(None);
+    }
     if command.matches_text("WITH") {
         return classify_with(cursor).map(Some);
     }
@@ -101,6 +104,15 @@ pub(super) fn classify_command(
         )),
         None => Ok(None),
     }
+}
+
+/// Such a statement changes no access, since the only role owns every object.
+fn has_public_grantee(mut cursor: Cursor<'_>) -> bool {
+    cursor.take_until(&["ON"]).is_ok()
+        && cursor.accept("ON")
+        && cursor.take_until(&["TO", "FROM"]).is_ok()
+        && cursor.accept_any(&["TO PUBLIC", "FROM PUBLIC"])
+        && cursor.peek().is_none()
 }
 
 pub(super) fn find_command(token: Token<'_>) -> Option<EngineStatement> {

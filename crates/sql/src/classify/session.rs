@@ -66,6 +66,14 @@ pub(super) fn parse_command<'a>(command: Token<'a>, cursor: &mut Cursor<'a>) -> 
         _ if command.matches_text("MOVE") => cursors::parse_fetch(CommandTag::MOVE, cursor)?,
         _ if command.matches_text("CLOSE") && cursor.accept("ALL") => Statement::CloseAll,
         _ if command.matches_text("CLOSE") => Statement::Close(cursor.take_name()?),
+        // `classify_command` has refused those that could change access.
+        _ if let Some(tag) = ["GRANT", "REVOKE"]
+            .into_iter()
+            .find(|it| command.matches_text(it)) =>
+        {
+            cursor.take_until(&[";"])?;
+            Statement::NoOp(CommandTag(tag))
+        }
         _ if command.matches_text("UNLISTEN") => {
             cursor.take_if(|token| token.matches_text("*") || token.is_name())?;
             Statement::NoOp(CommandTag("UNLISTEN"))

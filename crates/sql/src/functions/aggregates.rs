@@ -6,7 +6,7 @@ use tenure_protocol::{SqlError, SqlState};
 
 use super::arithmetic::{compute_float, narrow_float, parse_operand};
 use super::interval::IntervalSum;
-use super::statistics::Variance;
+use super::statistics::{BitCounts, Variance};
 use super::{FunctionResult, cast_value};
 use crate::codec::float::create_real;
 use crate::codec::format_value;
@@ -75,6 +75,9 @@ pub static AGGREGATES: &[Aggregate] = &[
     define_aggregate("pg_json_agg_lines", 1, || JsonContainer::create(JsonLayout::MultilineArray)),
     define_aggregate("pg_json_object_agg", 1, || JsonContainer::create(JsonLayout::Object)),
     define_aggregate("pg_jsonb_object_agg", 1, || JsonContainer::create(JsonLayout::JsonbObject)),
+    define_aggregate("pg_bit_and", 1, || BitCounts::create(|count, row_count| count == row_count)),
+    define_aggregate("pg_bit_or", 1, || BitCounts::create(|count, _| count > 0)),
+    define_aggregate("pg_bit_xor", 1, || BitCounts::create(|count, _| count % 2 == 1)),
     define_aggregate("pg_var_pop", 1, || Variance::create(false, false)),
     define_aggregate("pg_var_samp", 1, || Variance::create(true, false)),
     define_aggregate("pg_variance", 1, || Variance::create(true, false)),

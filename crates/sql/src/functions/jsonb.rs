@@ -160,3 +160,54 @@ pub(super) fn set_path(arguments: &[Value<'_>], environment: &dyn Environment) -
     let creates_missing = arguments[3].get_integer()? != 0;
     json::set_path(&document, &path, &value, creates_missing, environment).map(Value::from)
 }
+
+/// `#-`.
+pub(super) fn remove_path(
+    arguments: &[Value<'_>],
+    environment: &dyn Environment,
+) -> FunctionResult {
+    let (document, path) = (
+        read_document(&arguments[0], environment)?,
+        list_keys(&arguments[1], environment)?,
+    );
+    if !document.starts_with(['[', '{']) {
+        return Err(create_argument_error("cannot delete path in scalar"));
+    }
+    let mut parent = &*document;
+    for (depth, step) in path.iter().enumerate().take_while(|_| document.len() > 2) {
+        let create_error = |state, problem| {
+            SqlError::new(
+                state,
+                format!("path element at position {} is {problem}", depth + 1),
+            )
+        };
+        let step = step
+            .as_deref()
+            .ok_or_else(|| create_error(SqlState::NULL_VALUE_NOT_ALLOWED, "null"))?;
+        let key = match parent.starts_with('[') {
+            true => json::parse_index(step)
+                .ok_or_else(|| {
+                    create_error(SqlState::INVALID_TEXT_REPRESENTATION, "not an integer")
+                })?
+                .into(),
+            false => Value::from(step),
+        };
+        match json::find_child(parent, step, environment)? {
+            None => break,
+            Some(child) if depth + 1 < path.len() => parent = child,
+            Some(_) if depth == 0 => return remove_item(&[parent.into(), key], environment),
+            Some(_) => {
+                let edited = remove_item(&[parent.into(), key], environment)?;
+                return json::set_path(
+                    &document,
+                    &path[..depth],
+                    &format_value(&edited),
+                    false,
+                    environment,
+                )
+                .map(Value::from);
+            }
+        }
+    }
+    Ok(document.into())
+}

@@ -14,6 +14,7 @@ mod degrees;
 mod hash;
 mod interval;
 mod json;
+mod json_layout;
 mod json_sets;
 mod jsonb;
 mod legacy;
@@ -280,6 +281,17 @@ static VERSION_5_FUNCTIONS: &[Function] = &[
 
     define_deterministic("pg_string", 4, strict!(strings::call_string_function)),
     define_deterministic("pg_ascii", 1, strict!(|arguments, _| Ok(format_value(&arguments[0]).chars().next().map_or(0, u32::from).into()))),
+    define_deterministic("pg_overlay", 3, strict!(strings::replace_range)),
+    define_deterministic("pg_overlay", 4, strict!(strings::replace_range)),
+    define_deterministic("pg_to_hex", 1, strict!(|arguments, _| Ok(format!("{:x}", arguments[0].get_integer()?).into()))),
+    define_deterministic("pg_similar_to_escape", 2, strict!(regexp_matches::translate_similar_pattern)),
+    define_deterministic("pg_jsonb_pretty", 1, strict!(json_layout::indent_document)),
+    define_deterministic("pg_jsonb_strip_nulls", 1, strict!(json_layout::remove_null_members)),
+    define_deterministic("pg_jsonb_remove_path", 2, strict!(jsonb::remove_path)),
+    define_deterministic("pg_num_nulls", -1, |arguments, _| Ok((arguments.iter().filter(|it| **it == Value::Null).count() as i64).into())),
+    define_deterministic("pg_num_nonnulls", -1, |arguments, _| Ok((arguments.iter().filter(|it| **it != Value::Null).count() as i64).into())),
+    define_deterministic("pg_mode", 2, strict!(statistics::find_mode)),
+    define_deterministic("pg_percentile", 4, strict!(statistics::compute_percentile)),
     define_deterministic("pg_chr", 1, strict!(strings::create_character)),
     define_deterministic("pg_digest", 2, strict!(strings::compute_digest)),
     define_deterministic("pg_encode", 2, strict!(strings::encode_bytes)),

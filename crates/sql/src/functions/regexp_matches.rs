@@ -193,3 +193,53 @@ pub(super) fn split_at_matches(
     }
     build_array(1, parts.into_iter().chain([&text[offset..]]), environment)
 }
+
+/// Returns the regular expression for the pattern and the escape character of `SIMILAR TO`.
+pub(super) fn translate_similar_pattern(
+    arguments: &[Value<'_>],
+    _: &dyn Environment,
+) -> FunctionResult {
+    let (pattern, escape) = (format_value(&arguments[0]), format_value(&arguments[1]));
+    if escape.chars().nth(1).is_some() {
+        return Err(SqlError::new(
+            SqlState::INVALID_ESCAPE_SEQUENCE,
+            "invalid escape string",
+        ));
+    }
+    let (mut output, mut characters, mut bracket_depth) = ("^(?:".to_owned(), pattern.chars(), 0);
+    while let Some(character) = characters.next() {
+        match character {
+            _ if escape.starts_with(character) => match characters.next() {
+                Some('"') => {
+                    return Err(create_unsupported_error(
+                        "an escaped double quote in SIMILAR TO",
+                        "Use ~.",
+                    ));
+                }
+                next => output.extend(next.into_iter().flat_map(|it| ['\\', it])),
+            },
+            // A bracket expression can start with its own `]`, and can contain classes.
+            '[' if bracket_depth == 0 || characters.as_str().starts_with(':') => {
+                let start = ["]", "^]"]
+                    .into_iter()
+                    .find(|it| characters.as_str().starts_with(it));
+                output.extend(
+                    [character]
+                        .into_iter()
+                        .chain(characters.by_ref().take(start.map_or(0, str::len))),
+                );
+                bracket_depth += 1;
+            }
+            _ if bracket_depth > 0 => {
+                output.push(character);
+                bracket_depth -= usize::from(character == ']');
+            }
+            '%' => output += ".*",
+            '_' => output += ".",
+            '(' => output += "(?:",
+            '\\' | '.' | '^' | '$' => output.extend(['\\', character]),
+            _ => output.push(character),
+        }
+    }
+    Ok((output + ")$").into())
+}

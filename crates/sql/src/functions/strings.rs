@@ -197,3 +197,31 @@ pub(super) fn convert_encoding(arguments: &[Value<'_>], _: &dyn Environment) -> 
         text => Ok(Value::Blob(get_bytes(text).to_vec().into())),
     }
 }
+
+/// `overlay(text, replacement, start[, count])`.
+pub(super) fn replace_range(arguments: &[Value<'_>], _: &dyn Environment) -> FunctionResult {
+    let (text, replacement, start) = (
+        format_value(&arguments[0]),
+        format_value(&arguments[1]),
+        arguments[2].get_integer()?,
+    );
+    if start < 1 {
+        return Err(SqlError::new(
+            SqlState::SUBSTRING_ERROR,
+            "negative substring length not allowed",
+        ));
+    }
+    let count = arguments
+        .get(3)
+        .map_or(Ok(replacement.chars().count() as i64), Value::get_integer)?;
+    let tail = text
+        .chars()
+        .skip((start - 1).saturating_add(count).max(0) as usize);
+    Ok(String::from_iter(
+        text.chars()
+            .take(start as usize - 1)
+            .chain(replacement.chars())
+            .chain(tail),
+    )
+    .into())
+}

@@ -16,7 +16,7 @@ use tenure_protocol::{SqlError, SqlState};
 pub(crate) use self::edit::{concatenate_documents, remove_items, set_path};
 pub(crate) use self::normalize::normalize_document;
 pub(crate) use self::order::{compare_documents, create_sort_key};
-pub(crate) use self::search::{contains_document, find_child, has_key, is_string};
+pub(crate) use self::search::{contains_document, find_child, has_key, is_string, parse_index};
 use crate::environment::Environment;
 use crate::errors::create_input_error;
 use crate::types::Type;

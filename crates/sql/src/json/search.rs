@@ -106,6 +106,6 @@ pub(crate) fn find_child<'a>(
     }
 }
 
-pub(super) fn parse_index(step: &str) -> Option<i64> {
+pub(crate) fn parse_index(step: &str) -> Option<i64> {
     step.trim_ascii_start().parse::<i32>().ok().map(i64::from)
 }

@@ -49,6 +49,8 @@ impl Resolver<'_> {
         } else if let ("make_interval", FunctionArguments::List(list)) = (&*name, &call.args) {
             let fields = self.resolve_interval_fields(&list.args)?;
             return self.call_function(&name, fields);
+        } else if !call.within_group.is_empty() {
+            return self.resolve_ordered_set(&name, call);
         }
         let whole_row = find_whole_row_argument(call);
         let sources = if whole_row.is_some() {
@@ -125,7 +127,7 @@ impl Resolver<'_> {
             let message = format!("window function {name} requires an OVER clause");
             return fail(SqlState::WRONG_OBJECT_TYPE, message);
         }
-        let arguments = self.coerce_arguments(&routine, arguments)?;
+        let mut arguments = self.coerce_arguments(&routine, arguments)?;
         let mut order = self.resolve_sort_keys(order)?;
         match (is_distinct, &arguments[..], &call.over) {
             (false, ..) => {}
@@ -176,29 +178,10 @@ impl Resolver<'_> {
         if matches!(&*name, "min" | "max") {
             aggregate.order.clear();
         } else if name == "string_agg" && is_distinct {
-            return self.join_distinct_strings(aggregate, arguments);
+            let array = self.collect_values(aggregate, arguments.remove(0))?;
+            return self.call_function("array_to_string", vec![array, arguments.remove(0)]);
         }
         self.register_aggregate(aggregate, arguments)
-    }
-
-    /// SQLite allows `DISTINCT` only with one argument, so this collects an array first.
-    fn join_distinct_strings(
-        &mut self,
-        mut aggregate: Aggregate,
-        mut arguments: Vec<Expression>,
-    ) -> Result<Expression> {
-        let separator = arguments.remove(1);
-        let is_present = Expression::from_syntax(
-            &["(", " IS NOT NULL)"],
-            [self.copy_expression(&arguments[0])?],
-            Type::Bool,
-        );
-        let add_condition =
-            |left, right| Expression::from_syntax(&["(", " AND ", ")"], [right, left], Type::Bool);
-        aggregate.filter = Some(aggregate.filter.into_iter().fold(is_present, add_condition));
-        aggregate.routine = routines::resolve_function("array_agg", &[Type::Text])?;
-        let array = self.register_aggregate(aggregate, arguments)?;
-        self.call_function("array_to_string", vec![array, separator])
     }
 
     /// Resolves the arguments of `make_interval`, which have names and default to zero.
@@ -354,6 +337,32 @@ impl Resolver<'_> {
                 )
             }
             Expr::Position { expr, r#in } => ("position", self.resolve_each([&**r#in, expr])?),
+            Expr::Overlay {
+                expr,
+                overlay_what,
+                overlay_from,
+                overlay_for,
+            } => (
+                "overlay",
+                self.resolve_each(
+                    [expr, overlay_what, overlay_from]
+                        .into_iter()
+                        .chain(overlay_for)
+                        .map(|it| &**it),
+                )?,
+            ),
+            Expr::SimilarTo {
+                negated,
+                expr,
+                pattern,
+                escape_char,
+            } => {
+                let text = self.resolve_expression(expr)?;
+                let arguments =
+                    self.resolve_each([&**pattern].into_iter().chain(escape_char.as_deref()))?;
+                let pattern = self.call_function("similar_to_escape", arguments)?;
+                return self.call_operator(if *negated { "!~" } else { "~" }, vec![text, pattern]);
+            }
             Expr::AtTimeZone {
                 timestamp,
                 time_zone,

@@ -475,7 +475,6 @@ pub(super) fn is_keyword(identifier: &ast::Ident, keyword: &str) -> bool {
 /// Returns the error for syntax that no other part of the resolver handles.
 pub(super) fn refuse_expression<T>(source: &Expr) -> Result<T> {
     match source {
-        Expr::SimilarTo { .. } => refuse("SIMILAR TO", "Use LIKE or ~."),
         Expr::GroupingSets(_) | Expr::Cube(_) | Expr::Rollup(_) => refuse(
             "a grouping set",
             "Combine one query for each set with UNION ALL.",

@@ -28,6 +28,7 @@ mod names;
 mod operands;
 mod operators;
 mod ordered_scans;
+mod ordered_sets;
 mod ordering;
 mod origins;
 mod queries;

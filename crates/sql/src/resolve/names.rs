@@ -98,6 +98,7 @@ fn find_own_name(source: &Expr) -> Option<String> {
         Expr::Array(_) => "array",
         Expr::Extract { .. } => "extract",
         Expr::Position { .. } => "position",
+        Expr::Overlay { .. } => "overlay",
         Expr::Substring {
             shorthand: true, ..
         } => "substr",

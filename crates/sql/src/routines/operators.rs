@@ -103,6 +103,7 @@ pub(super) static OPERATORS: &[Signature] = &[
     define("?", &[JSONB, TEXT], BOOL, "pg_jsonb_has_key({*})"),
     define("?|", &[JSONB, TEXT_ARRAY], BOOL, "pg_jsonb_has_any_key({*})"),
     define("?&", &[JSONB, TEXT_ARRAY], BOOL, "pg_jsonb_has_all_keys({*})"),
+    define("#-", &[JSONB, TEXT_ARRAY], JSONB, "pg_jsonb_remove_path({*})"),
     define("-", &[JSONB, TEXT], JSONB, "pg_jsonb_remove({*})"),
     define("-", &[JSONB, INT4], JSONB, "pg_jsonb_remove({*})"),
     define("-", &[JSONB, TEXT_ARRAY], JSONB, "pg_jsonb_remove_keys({*})"),

@@ -48,7 +48,7 @@ pub(super) fn create_operator_error(symbol: &str, operands: &[Type]) -> SqlError
         _ if has_operand(|operand| matches!(operand, Type::Array(_))) => {
             "Use = ANY(...), or JSON arrays with json_each."
         }
-        "#-" => "Use - and jsonb_set.",
+
         "@?" | "@@" => "Use ->, #>, @> or ?.",
         "%" if has_operand(Type::is_float) => {
             let hint =

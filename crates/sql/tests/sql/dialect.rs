@@ -268,7 +268,6 @@ fn refuses_with_a_hint() {
         ("SELECT 1 FROM t GROUP BY random()", "subquery"),
         ("SELECT 1 FROM t GROUP BY ROLLUP (id)", "UNION ALL"),
         ("SELECT 1 EXCEPT ALL SELECT 1", "row_number"),
-        ("SELECT 'a' SIMILAR TO 'a'", "LIKE"),
         ("SELECT 'a' COLLATE \"de_DE\"", "NOCASE"),
         ("SELECT B'1'", "integer"),
         ("SELECT U&'a'", "E'"),
@@ -279,7 +278,6 @@ fn refuses_with_a_hint() {
         ),
         ("EXPLAIN ANALYZE SELECT 1", "QUERY PLAN"),
         ("SELECT INTERVAL '1' DAY", "in the string"),
-        ("SELECT j #- '{a}' FROM t", "jsonb_set"),
         ("SELECT :name", "$1"),
         ("SELECT array_agg(DISTINCT id::numeric) FROM t", "subquery"),
         (

@@ -52,6 +52,8 @@ enum Action {
     },
     ChangeColumn(Identifier, ColumnChange),
     ValidateConstraint(Identifier),
+    /// Sets an option of the table, or of this column, that affects no result.
+    Tune(Option<Identifier>),
 }
 
 enum ColumnChange {
@@ -79,7 +81,7 @@ impl Action {
             Self::AddColumn { .. } => 2,
             Self::AddConstraint { constraint, .. } if constraint.get_key().is_some() => 3,
             Self::AddConstraint { .. } | Self::ChangeColumn(..) => 4,
-            Self::ValidateConstraint(_) => 5,
+            Self::ValidateConstraint(_) | Self::Tune(_) => 5,
         }
     }
 }
@@ -241,6 +243,11 @@ impl TableEditor<'_, '_> {
             Action::ChangeColumn(name, change) => {
                 self.change_column(self.get_column_index(&name)?, change)?
             }
+            Action::Tune(column_name) => drop(
+                column_name
+                    .map(|name| self.get_column_index(&name))
+                    .transpose()?,
+            ),
             Action::ValidateConstraint(name) => {
                 let index = self
                     .find_constraint(&name)
@@ -325,6 +332,10 @@ fn take_action(parser: &mut Parser<'_>) -> Result<Action, SqlError> {
             name: parser.take_name()?,
             cascades: accept_cascade(parser),
         })
+    } else if skip_options(parser)?
+        || parser.accept_any(&["SET LOGGED", "SET WITHOUT OIDS", "SET WITHOUT CLUSTER"])
+    {
+        Ok(Action::Tune(None))
     } else if parser.accept("VALIDATE CONSTRAINT") {
         parser.take_name().map(Action::ValidateConstraint)
     } else if !parser.is_at_phrase("ALTER CONSTRAINT")
@@ -334,6 +345,15 @@ fn take_action(parser: &mut Parser<'_>) -> Result<Action, SqlError> {
     } else {
         Err(create_action_error(parser))
     }
+}
+
+fn skip_options(parser: &mut Parser<'_>) -> Result<bool, SqlError> {
+    let has_options = parser.accept_any(&["SET (", "RESET ("]);
+    if has_options {
+        parser.take_until(&[")"])?;
+        parser.expect(")")?;
+    }
+    Ok(has_options)
 }
 
 fn take_addition(parser: &mut Parser<'_>) -> Result<Action, SqlError> {
@@ -377,6 +397,12 @@ fn take_column_action(parser: &mut Parser<'_>) -> Result<Action, SqlError> {
                 .then(|| parser.take_expression(&[",", ";"]))
                 .transpose()?,
         }));
+    } else if skip_options(parser)? {
+        return Ok(Action::Tune(Some(column_name)));
+    } else if parser.accept_any(&["SET STATISTICS", "SET STORAGE", "SET COMPRESSION"]) {
+        parser.accept("-");
+        parser.take_if(|token| !token.is_any(&[",", ";"]))?;
+        return Ok(Action::Tune(Some(column_name)));
     } else if parser.accept("SET DEFAULT") {
         ColumnChange::Default(Some(parser.take_expression(&[",", ";"])?))
     } else if parser.accept("DROP DEFAULT") {
