@@ -7,6 +7,7 @@
 
 mod actions;
 mod client;
+mod dumps;
 mod generator;
 mod migrations;
 mod pair;

@@ -6,7 +6,9 @@ use super::builtins::find_operator_class;
 use super::deparse::{deparse_expression, describe_index_column};
 use super::names::Names;
 use super::objects::{ColumnEntry, ConstraintBody, ConstraintEntry, IndexEntry, RelationEntry};
+use super::view_text::ViewText;
 use crate::environment::Environment;
+use crate::quoting::quote_name;
 use crate::schema::definition::{
     Expression, IndexDefinition, KeyOperand, TableDefinition, format_name, join_items,
 };
@@ -70,6 +72,30 @@ impl Names<'_> {
             self.environment,
         )
         .text
+    }
+
+    /// Adds the schema of each relation that the `search_path` does not find.
+    pub fn format_view(&self, view: &ViewText) -> String {
+        let (mut text, mut copied_end) = (" ".to_owned(), 0);
+        for (offset, index) in view
+            .references
+            .iter()
+            .filter_map(|it| it.unqualified_offset.zip(it.relation_index))
+        {
+            let relation = &self.catalog.relations[index];
+            if let Some(schema) = self
+                .catalog
+                .find_schema_name(relation.schema_oid)
+                .filter(|_| !self.is_relation_visible(relation))
+            {
+                text.extend([
+                    &view.query[std::mem::replace(&mut copied_end, offset)..offset],
+                    &format_name(schema),
+                    ".",
+                ]);
+            }
+        }
+        text + &view.query[copied_end..] + ";"
     }
 
     /// Returns a key or an included column of `index`, without its options.
@@ -258,4 +284,20 @@ pub(crate) fn format_index_keys(
         (text, column.data_type)
     });
     keys.collect()
+}
+
+/// Returns an `aclitem` that `owner` has granted to itself, or else to everyone.
+pub(super) fn format_privileges(owner: &str, is_for_owner: bool, privileges: &str) -> String {
+    let is_plain = owner
+        .chars()
+        .all(|it| it.is_ascii_alphanumeric() || it == '_');
+    let owner = if is_plain {
+        owner.to_owned()
+    } else {
+        quote_name(owner)
+    };
+    format!(
+        "{}={privileges}/{owner}",
+        if is_for_owner { &owner } else { "" }
+    )
 }

@@ -1,6 +1,6 @@
 //! Builds a [`Catalog`] from the definitions in `sqlite_schema` and the stored catalog.
 
-use std::collections::HashMap;
+use std::collections::{BTreeSet, HashMap};
 
 use tenure_protocol::SqlError;
 
@@ -11,6 +11,7 @@ use super::builtins::{
 use super::deparse::describe_index_column;
 use super::objects::*;
 use super::tables::{SYSTEM_TABLES, get_class_oid};
+use super::view_text::ViewText;
 use super::views::SYSTEM_VIEWS;
 use crate::quoting::quote_string;
 use crate::schema::definition::{
@@ -50,6 +51,7 @@ pub(super) fn load_objects(schema: Schema<'_>) -> Result<Catalog, SqlError> {
     loader.oids = OidAllocator::new(Namespace::Temp, Vec::new());
     loader.add_database(Namespace::Temp)?;
     loader.resolve_foreign_keys();
+    loader.resolve_view_references();
     loader.catalog.comments.sort();
     Ok(loader.catalog)
 }
@@ -171,6 +173,36 @@ impl Loader<'_> {
         index
     }
 
+    /// A view has no rule, so it depends on its relations itself.
+    fn resolve_view_references(&mut self) {
+        let mut indexes = Vec::from_iter(
+            self.stored_relations
+                .iter()
+                .map(|((namespace, _), index)| (*index, *namespace)),
+        );
+        indexes.sort_by_key(|(index, _)| *index);
+        for (index, namespace) in indexes {
+            let Some(mut view) = self.catalog.relations[index].view_text.take() else {
+                continue;
+            };
+            for reference in &mut view.references {
+                let find_in = |namespace| {
+                    self.stored_relations
+                        .get(&(namespace, reference.stored_name.clone()))
+                };
+                reference.relation_index = find_in(namespace).or(find_in(Namespace::Main)).copied();
+            }
+            for other_index in
+                BTreeSet::from_iter(view.references.iter().filter_map(|it| it.relation_index))
+            {
+                let [dependent, referenced] =
+                    [index, other_index].map(|it| ("pg_class", self.catalog.relations[it].oid));
+                self.add_dependency(dependent, referenced, 0, "n");
+            }
+            self.catalog.relations[index].view_text = Some(view);
+        }
+    }
+
     fn add_dependency(
         &mut self,
         dependent: (&'static str, u32),
@@ -282,8 +314,9 @@ impl Loader<'_> {
                     view.name.ignores_case || object.is_legacy(),
                     columns,
                 );
-                self.catalog.relations[index].view_query =
-                    Some(view.query.get_display_text().to_owned());
+                let relation = &mut self.catalog.relations[index];
+                let column_names = Vec::from_iter(relation.columns.iter().map(|it| &*it.name));
+                relation.view_text = Some(ViewText::new(&view.query, &column_names));
             }
             (ParsedObject::OtherRelation, _) => {
                 _ = self.add_table_or_view(object, true, self.list_sqlite_columns(object)?)

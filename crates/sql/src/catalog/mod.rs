@@ -14,6 +14,7 @@ mod objects;
 mod rows;
 mod scan;
 mod tables;
+mod view_text;
 mod views;
 
 use std::sync::Arc;

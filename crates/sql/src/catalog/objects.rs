@@ -2,6 +2,7 @@
 
 use std::collections::HashMap;
 
+use super::view_text::ViewText;
 use crate::schema::Namespace;
 use crate::schema::definition::{Expression, ForeignKey, Identity, IndexDefinition};
 use crate::types::{Type, TypeDefinition};
@@ -82,7 +83,7 @@ pub(super) struct RelationEntry {
     pub index_oids: Vec<u32>,
     /// As in PostgreSQL, a foreign key counts as a trigger on both of its tables.
     pub has_triggers: bool,
-    pub view_query: Option<String>,
+    pub view_text: Option<ViewText>,
 }
 
 pub(super) struct ColumnEntry {

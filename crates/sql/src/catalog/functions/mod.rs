@@ -217,7 +217,7 @@ fn format_definition(
         "pg_get_viewdef" => catalog
             .relations
             .find(oid)
-            .and_then(|it| Some(format!(" {};", it.view_query.as_ref()?))),
+            .and_then(|it| Some(names.format_view(it.view_text.as_ref()?))),
         "pg_get_function_arguments" | "pg_get_function_identity_arguments" => {
             find_function(oid).map(|function| names.format_types(&function.argument_types, ", "))
         }

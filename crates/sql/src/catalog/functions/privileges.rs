@@ -6,6 +6,7 @@ use super::create_unknown_function_error;
 use crate::catalog::builtins::{
     DATABASE_OID, OWNER_OID, PUBLIC_SCHEMA_OID, TEMP_SCHEMA_OID, find_function,
 };
+use crate::catalog::definitions::format_privileges;
 use crate::catalog::names::{Names, create_missing_error};
 use crate::errors::{abbreviate_text, create_argument_error};
 use crate::schema::get_text;
@@ -149,18 +150,10 @@ pub(super) fn list_default_privileges(kind: &str, owner: &str) -> Result<Vec<Str
             )));
         }
     };
-    let is_plain = owner
-        .chars()
-        .all(|it| it.is_ascii_alphanumeric() || it == '_');
-    let owner = if is_plain {
-        owner.to_owned()
-    } else {
-        format!("\"{}\"", owner.replace('"', "\"\""))
-    };
-    let items = [("", public_privileges), (&owner, owner_privileges)]
+    let items = [(false, public_privileges), (true, owner_privileges)]
         .into_iter()
         .filter(|it| !it.1.is_empty());
     Ok(items
-        .map(|(role, privileges)| format!("{role}={privileges}/{owner}"))
+        .map(|(is_for_owner, privileges)| format_privileges(owner, is_for_owner, privileges))
         .collect())
 }

@@ -49,7 +49,7 @@ pub(super) fn find_reader(table_name: &str) -> TableReader {
         "pg_extension" => define_reader(|it| list_all(&it.extensions), |it, row, name, _| system::read_extension(&it.extensions[row.0], name)),
         "pg_index" => define_reader(|it| list_all(&it.indexes), |it, row, name, _| indexes::read_index(it, &it.indexes[row.0], name)),
         "pg_language" => define_reader(|_| list_all(&LANGUAGES), |_, row, name, _| system::read_named_object(LANGUAGES[row.0], name)),
-        "pg_namespace" => define_reader(|it| list_all(&it.schemas), |it, row, name, _| system::read_named_object((it.schemas[row.0].0, &it.schemas[row.0].1), name)),
+        "pg_namespace" => define_reader(|it| list_all(&it.schemas), |it, row, name, environment| system::read_schema(&it.schemas[row.0], name, environment)),
         "pg_opclass" => define_reader(|_| list_all(&OPERATOR_CLASSES), |_, row, name, _| indexes::read_operator_class(&OPERATOR_CLASSES[row.0], name)),
         "pg_proc" => define_reader(|_| list_all(&FUNCTIONS), |_, row, name, _| types::read_function(&FUNCTIONS[row.0], name)),
         "pg_sequence" => define_reader(|it| list_all(&it.sequences), |it, row, name, _| relations::read_sequence(&it.sequences[row.0], name)),

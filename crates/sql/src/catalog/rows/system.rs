@@ -1,7 +1,9 @@
 //! The small tables: the database, its role, schemas, comments, extensions, collations and access methods.
 
 use super::RowKey;
+use crate::catalog::builtins::PUBLIC_SCHEMA_OID;
 use crate::catalog::builtins::*;
+use crate::catalog::definitions::format_privileges;
 use crate::catalog::objects::{Catalog, CommentTarget, ExtensionEntry};
 use crate::environment::Environment;
 use crate::value::Value;
@@ -93,4 +95,24 @@ pub(super) fn read_comment<'a>(
         "description" => text.as_str().into(),
         _ => return None,
     })
+}
+
+pub(super) fn read_schema<'a>(
+    (oid, schema): &'a (u32, String),
+    name: &str,
+    environment: &dyn Environment,
+) -> Option<Value<'a>> {
+    match name {
+        "nspacl" if *oid == PUBLIC_SCHEMA_OID => {
+            let owner = environment.get_user_name();
+            Some(super::create_array(
+                1,
+                [
+                    format_privileges(&owner, true, "UC"),
+                    format_privileges(&owner, false, "U"),
+                ],
+            ))
+        }
+        _ => read_named_object((*oid, schema), name),
+    }
 }
