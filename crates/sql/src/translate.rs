@@ -161,7 +161,7 @@ pub fn translate(
                 });
             }
             b"lock" => {
-                let tables = Some(TableLocks::parse(&sql, schema)?);
+                let tables = Some(TableLocks::parse(sql, schema)?);
                 return Ok(Translation {
                     locks: RequestedLocks {
                         tables,
