@@ -3,8 +3,6 @@
 //! The gateway keeps everything about a session that can outlive a writer and sends it with each
 //! [`Request`], so any writer can serve the session's next one.
 
-use std::hash::{Hash, Hasher};
-
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
@@ -297,7 +295,7 @@ impl RowLimit {
     pub const UNLIMITED: u32 = u32::MAX;
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Column {
     pub name: String,
     pub type_oid: TypeOid,
@@ -307,15 +305,8 @@ pub struct Column {
     pub origin: ColumnOrigin,
 }
 
-/// Omits `origin`, since builds without it compute the digests of a transaction's results too.
-impl Hash for Column {
-    fn hash<H: Hasher>(&self, state: &mut H) {
-        (&self.name, self.type_oid, self.type_modifier).hash(state);
-    }
-}
-
 /// The column of a table or view that a result column is. Both fields are 0 for an expression.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct ColumnOrigin {
     pub table_oid: u32,
     pub column_number: u16,

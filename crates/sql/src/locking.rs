@@ -127,7 +127,10 @@ impl TableLocks {
         let mut names = Vec::new();
         for path in &paths {
             let relation = get_relation(schema, path)?;
-            if relation.kind != RelationKind::Table {
+            if relation.kind != RelationKind::Table && mode == TableMode::AccessShare {
+                // That is the mode of a query, which takes no lock here.
+                continue;
+            } else if relation.kind != RelationKind::Table {
                 let hint = "Lock ordinary tables, or start the transaction with BEGIN IMMEDIATE.";
                 return Err(create_unsupported_error(
                     "LOCK TABLE on a view or a virtual table",
