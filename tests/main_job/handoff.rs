@@ -176,7 +176,7 @@ async fn migrate_moves_temp_tables_pragmas_and_the_last_rowid() {
 
 /// Other sessions' queries stretch the rebuild past the timeout and the gateway's 1 s after it.
 #[tokio::test]
-async fn slow_rebuild_causes_no_statement_timeout() {
+async fn slow_reopening_of_a_cursor_causes_no_statement_timeout() {
     const SERIES: &str = "generate_series(1, 9000000000000000000) i";
     let (cluster, database) = start_default_shop().await;
     let neighbors = join_all((0..40).map(|_| cluster.connect(&database))).await;

@@ -18,9 +18,9 @@ use crate::writer_handle::WriterHandle;
 /// A request pauses once this many partial results await the client. Two keep the link busy.
 const MAX_UNCONSUMED_PARTIAL_COUNT: usize = 2;
 /// Well below the 1 s that a gateway waits for a silent writer after `statement_timeout`.
-const REBUILD_REPORT_INTERVAL: Duration = Duration::from_millis(250);
+const REOPEN_REPORT_INTERVAL: Duration = Duration::from_millis(250);
 /// Covers the 10 s that a handoff may delay a session. After that the gateway's timeout applies.
-const MAX_REBUILD_REPORT_COUNT: usize = 40;
+const MAX_REOPEN_REPORT_COUNT: usize = 40;
 
 /// Flow control for the requests that are streaming a large result.
 #[derive(Default)]
@@ -51,15 +51,15 @@ impl Sink {
         }
     }
 
-    /// Keeps the gateway from counting a rebuild of the request's transaction against `statement_timeout`.
-    async fn execute_with_rebuild_reports(&mut self, request: Request) -> Completion {
+    /// Keeps the gateway from counting the reopening of a moved cursor against `statement_timeout`.
+    async fn execute_with_reopen_reports(&mut self, request: Request) -> Completion {
         let (writer, engine, session) = (self.writer.clone(), self.engine.clone(), self.session);
         let mut execution = std::pin::pin!(engine.execute(session, request, self));
-        for _ in 0..MAX_REBUILD_REPORT_COUNT {
-            match tokio::time::timeout(REBUILD_REPORT_INTERVAL, &mut execution).await {
+        for _ in 0..MAX_REOPEN_REPORT_COUNT {
+            match tokio::time::timeout(REOPEN_REPORT_INTERVAL, &mut execution).await {
                 Ok(completion) => return completion,
-                Err(_) if engine.is_rebuilding(session) => {
-                    writer.update(|machine, _| machine.report_rebuild(session));
+                Err(_) if engine.is_reopening_cursor(session) => {
+                    writer.update(|machine, _| machine.report_reopening(session));
                 }
                 Err(_) => {}
             }
@@ -144,7 +144,7 @@ fn start_execution(
     let mut running = Box::pin(async move {
         let completion = if request.timeouts.statement_ms > 0 && request.state.transaction.is_some()
         {
-            Box::pin(sink.execute_with_rebuild_reports(request)).await
+            Box::pin(sink.execute_with_reopen_reports(request)).await
         } else {
             engine.execute(session, request, &mut sink).await
         };

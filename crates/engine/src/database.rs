@@ -134,7 +134,7 @@ impl Database {
 
     /// Returns whether the session's request is doing work that `statement_timeout` does not count, such as
     /// opening a moved portal again.
-    pub fn is_rebuilding(&self, session: SessionId) -> bool {
+    pub fn is_reopening_cursor(&self, session: SessionId) -> bool {
         matches!(self.shared.sessions.borrow().get(&session),
             Some(SessionSlot::Running(task)) if task.control.is_deadline_paused.get())
     }

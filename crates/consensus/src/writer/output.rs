@@ -35,8 +35,8 @@ impl Writer {
         }
     }
 
-    /// Tells the gateway that the engine is rebuilding the transaction of `id`. That depends on no data.
-    pub fn report_rebuild(&mut self, id: SessionId) {
+    /// Tells the gateway that the engine is reopening a cursor of `id`. That depends on no data.
+    pub fn report_reopening(&mut self, id: SessionId) {
         if let Some(request) = self.sessions.table.get(&id).and_then(|it| it.request)
             && let Some(link) = request.link
         {

@@ -142,6 +142,7 @@ impl TransactionImage {
         for image in self.portals {
             let rows = staged.portal_rows.remove(&image.id).unwrap_or_default();
             let offset = (rows.len().checked_sub(image.row_size))
+                .filter(|offset| has_whole_messages(&rows[*offset..]))
                 .ok_or_else(|| create_error("lacks a portal's rows"))?;
             let open_query = |(definition, version): (QueryDefinition, Option<Version>)| {
                 let snapshot = match version {
@@ -186,6 +187,16 @@ impl TransactionImage {
         transaction.reserve_memory(account);
         Ok(transaction)
     }
+}
+
+/// Each message has a type byte, and then a length that includes itself.
+fn has_whole_messages(mut rows: &[u8]) -> bool {
+    while let Some(&[_, ref length @ ..]) = rows.first_chunk::<5>()
+        && let Some(rest) = rows.get(1 + u32::from_be_bytes(*length) as usize..)
+    {
+        rows = rest;
+    }
+    rows.is_empty()
 }
 
 /// A writer that has seen no change of the contents or the schema knows them by the LSN at which it

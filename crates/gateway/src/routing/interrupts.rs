@@ -61,7 +61,7 @@ impl Command {
         Some(self.find_unblocked_time(interrupt.get_time())? + delay)
     }
 
-    /// The writer is rebuilding the transaction after a handoff, which `statement_timeout` does not count.
+    /// The writer is reopening a cursor after a handoff, which `statement_timeout` does not count.
     pub(super) fn restart_statement_timeout(&mut self, now: Duration) {
         if let (Some(Interrupt::StatementTimeout { .. }), Some(request)) =
             (self.interrupt, self.get_request())

@@ -35,7 +35,7 @@ fn assert_fails_after(script: &mut Script, delay_ms: u64, sqlstate: &str) {
 }
 
 #[test]
-fn moved_transaction_has_time_for_its_rebuild() {
+fn moved_cursor_has_time_to_reopen() {
     for report_count in [0, 1, 12] {
         let mut script = Script::with_sessions(1);
         script.serve_term(2, 2);

@@ -191,7 +191,7 @@ pub enum SessionResponse {
     /// The command had no effect and may be sent again. An earlier [`Notice`] says why.
     NotExecuted,
     /// The next part of a large result. An empty one needs no `Continue`, and reports that the writer
-    /// is rebuilding the request's transaction.
+    /// is reopening a moved cursor, which `statement_timeout` does not count.
     Partial(Vec<Output>),
     Reply(Reply),
     Suspended(Box<Suspension>),

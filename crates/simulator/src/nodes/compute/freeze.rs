@@ -7,7 +7,7 @@ use tenure_protocol::messages::session::PinReason;
 use super::engine::{Engine, Session};
 use crate::coverage::{Event, record_event};
 
-/// A transaction with more writes stands for one that is too large to rebuild.
+/// A transaction with more writes stands for one that is too large to move.
 const MAX_MOVABLE_WRITE_COUNT: usize = 2;
 
 impl Engine {
