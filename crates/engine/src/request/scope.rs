@@ -5,7 +5,7 @@ use std::rc::Rc;
 
 use bytes::Bytes;
 use tenure_protocol::statement::Step;
-use tenure_protocol::{IsolationLevel, Lsn, SessionId, SqlError};
+use tenure_protocol::{IsolationLevel, Lsn, SessionId, SqlError, SqlState};
 
 use crate::connection::Connection;
 use crate::foreign_keys::DeferredChecks;
@@ -247,10 +247,13 @@ impl TransactionScope<'_> {
     }
 
     /// Keeps what the last attempt of a statement has read and written. Even an error shows data, unless it
-    /// is an interrupt or a restart.
+    /// is an interrupt, a restart or that of a lock.
     pub fn record_outcome<T>(&mut self, outcome: AccessOutcome, result: &Result<T, SqlError>) {
         let is_shown = |error: &SqlError| {
-            *error != create_stop_error() && self.context.task.check_interrupt().is_ok()
+            *error != create_stop_error()
+                && ![SqlState::LOCK_NOT_AVAILABLE, SqlState::DEADLOCK_DETECTED]
+                    .contains(&error.state)
+                && self.context.task.check_interrupt().is_ok()
         };
         if result.as_ref().err().is_none_or(is_shown) {
             self.transaction.read_set.append(outcome.reads);

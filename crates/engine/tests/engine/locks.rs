@@ -655,3 +655,17 @@ async fn blocking_process_ids_name_the_holder() {
     let rows = holder.query(&format!("{sql};; COMMIT;; {sql}")).await;
     assert_eq!(rows, [&format!("{{{holder_id}}}"), "{}"]);
 }
+
+#[tokio::test]
+async fn statement_that_fails_for_a_lock_has_read_nothing() {
+    let [mut holder, mut client] = create_fixture(ConcurrencyControl::Hybrid).await.connect();
+    holder.query(&format!("BEGIN;; {INCREMENT}")).await;
+    let sql = format!(
+        "BEGIN;; INSERT INTO file DEFAULT VALUES;; SAVEPOINT s;; {SELECT_FIRST} FOR UPDATE NOWAIT"
+    );
+    client
+        .expect_error(&sql, SqlState::LOCK_NOT_AVAILABLE)
+        .await;
+    holder.query("COMMIT").await;
+    client.query("ROLLBACK TO s;; COMMIT").await;
+}
