@@ -53,6 +53,16 @@ pub struct LockingClause {
 }
 
 impl LockingClause {
+    /// Returns whether it locks the rows of all its tables for an update, and waits for them.
+    pub fn waits_to_update(&self) -> bool {
+        let is_match = |lock: RowLock| {
+            lock.strength >= LockStrength::NoKeyUpdate && lock.wait_policy == WaitPolicy::Wait
+        };
+        self.tables
+            .iter()
+            .all(|table| table.lock.is_some_and(is_match))
+    }
+
     /// Returns whether its query must restart when it meets a changed row, which it cannot recheck or skip.
     pub fn may_need_restart(&self) -> bool {
         let mut locks = self.tables.iter().filter_map(|table| table.lock);

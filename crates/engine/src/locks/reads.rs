@@ -27,6 +27,8 @@ pub struct ReadingStatement<'a> {
     pub sql: &'a [u8],
     pub reads: &'a ReadSet,
     pub is_query: bool,
+    /// It waits to lock every row that it selects for an update, and so also queues for absent ones.
+    pub is_for_update: bool,
     /// Includes the statement's own writes and locking clauses.
     pub context: ReadContext,
     pub mode: ConcurrencyControl,
@@ -57,9 +59,8 @@ pub(super) struct ObservedReads {
 impl ObservedStatement {
     fn new(statement: &ReadingStatement<'_>) -> Self {
         // The ranges of a large statement matter more than the rows to which they have led.
-        let is_row = |read: &&Read| read.range.get_prefix().and_then(Key::to_rowid).is_some();
-        let ranges = statement.reads.iter().filter(|read| !is_row(read));
-        let reads = ranges.chain(statement.reads.iter().filter(is_row));
+        let ranges = statement.reads.iter().filter(|read| !is_row_read(read));
+        let reads = ranges.chain(statement.reads.iter().filter(|read| is_row_read(read)));
         Self {
             fingerprint: Fingerprint::new(statement.sql, statement.context),
             reads: reads.take(MAX_OBSERVED_READ_COUNT).cloned().collect(),
@@ -98,6 +99,23 @@ impl ObservedStatement {
                     && !table.try_acquire(session, request)
             })
     }
+}
+
+/// The rows to which a range has led are either locked or not selected.
+fn lock_clause_ranges(
+    table: &mut LockTable,
+    session: SessionId,
+    statement: &ReadingStatement<'_>,
+) -> Option<LockRequest> {
+    let mut observed = ObservedStatement::new(statement);
+    observed
+        .reads
+        .retain(|read| statement.reads.len() == 1 || !is_row_read(read));
+    observed.lock_queue_keys(table, session, LockMode::NoKeyExclusive, LockKind::Optional)
+}
+
+fn is_row_read(read: &Read) -> bool {
+    read.range.get_prefix().and_then(Key::to_rowid).is_some()
 }
 
 fn create_queue_key(read: &Read) -> Key {
@@ -162,7 +180,14 @@ impl Locks {
             let table = &mut state.table;
             let awaited = (observed.filter(|it| it.is_query))
                 .and_then(|observed| observed.lock_queue_keys(table, session, queue_mode, kind))
-                .or_else(|| table.find_delayed_write(session, statement.reads, kind));
+                .or_else(|| {
+                    statement
+                        .is_for_update
+                        .then(|| lock_clause_ranges(table, session, statement))
+                        .flatten()
+                })
+                .or_else(|| table.find_delayed_write(session, statement.reads, kind))
+                .or_else(|| self.find_running_commit(table, session, kind));
             match awaited {
                 Some(request) if statement.can_wait => return ReadLockOutcome::Wait(request),
                 Some(_) if !has_written => return ReadLockOutcome::Unlocked,
@@ -173,6 +198,18 @@ impl Locks {
             }
             ReadLockOutcome::Locked
         })
+    }
+
+    /// A commit that waits for a page has already checked its writes against the read locks.
+    fn find_running_commit(
+        &self,
+        table: &LockTable,
+        session: SessionId,
+        kind: LockKind,
+    ) -> Option<LockRequest> {
+        let committer = self.write_lock.get_committer()?;
+        let request = LockRequest::new(LockTarget::Release(committer), LockMode::Share, kind);
+        (!table.is_available(session, &request)).then_some(request)
     }
 
     pub fn release_predicted_locks(&self, session: SessionId) {
@@ -224,6 +261,7 @@ impl Locks {
         session: SessionId,
         writes: impl IntoIterator<Item = &'a RowWrite>,
     ) -> Option<LockRequest> {
+        self.write_lock.start_commit(session);
         self.update_state(|state| {
             writes
                 .into_iter()

@@ -12,6 +12,8 @@ use tenure_protocol::SessionId;
 #[derive(Default)]
 pub struct WriteLock {
     holder: Cell<Option<SessionId>>,
+    /// The holder, once it has started to commit a buffer.
+    committer: Cell<Option<SessionId>>,
     can_be_bypassed: Cell<bool>,
     waiters: RefCell<VecDeque<(SessionId, Waker)>>,
 }
@@ -30,6 +32,15 @@ impl WriteLock {
     /// Returns whether the holder writes private pages, beside which the marks of sequences can be logged.
     pub fn can_be_bypassed(&self) -> bool {
         self.can_be_bypassed.get()
+    }
+
+    pub(super) fn start_commit(&self, session: SessionId) {
+        self.committer
+            .update(|it| it.or(self.holder.get().filter(|holder| *holder == session)));
+    }
+
+    pub(super) fn get_committer(&self) -> Option<SessionId> {
+        self.committer.get()
     }
 
     pub fn try_acquire(self: &Rc<Self>, session: SessionId) -> Option<WriteGuard> {
@@ -74,6 +85,9 @@ impl WriteGuard {
 
 impl Drop for WriteGuard {
     fn drop(&mut self) {
+        self.lock
+            .committer
+            .update(|it| it.filter(|session| *session != self.session));
         let mut waiters = self.lock.waiters.borrow_mut();
         if self.lock.holder.get() != Some(self.session) {
             return waiters.retain(|(session, _)| *session != self.session);

@@ -2,6 +2,7 @@
 
 use tenure_protocol::statement::Execution;
 use tenure_protocol::{ConcurrencyControl, SqlError};
+use tenure_sql::LockingClause;
 use tenure_transaction::ReadSet;
 
 use super::scope::TransactionScope;
@@ -20,14 +21,23 @@ const READ_AHEAD_SIZE: usize = 1 << 20;
 pub enum StatementKind {
     PlainQuery,
     /// Its reads are locked under `optimistic` too.
-    LockingClause,
+    LockingClause {
+        is_for_update: bool,
+    },
     Write,
 }
 
 impl StatementKind {
     pub fn classify(plan: &Plan) -> Self {
         match plan.is_read_only {
-            _ if !plan.translation.locks.clauses.is_empty() => Self::LockingClause,
+            _ if !plan.translation.locks.clauses.is_empty() => Self::LockingClause {
+                is_for_update: plan
+                    .translation
+                    .locks
+                    .clauses
+                    .iter()
+                    .all(LockingClause::waits_to_update),
+            },
             true => Self::PlainQuery,
             false => Self::Write,
         }
@@ -117,6 +127,10 @@ fn request_read_locks(
     let statement = ReadingStatement {
         sql: &execution.sql,
         reads,
+        is_for_update: kind
+            == StatementKind::LockingClause {
+                is_for_update: true,
+            },
         is_query: kind == StatementKind::PlainQuery,
         context: match scope.context.has_started_locking() {
             false => ReadContext::NoWrite,
@@ -125,7 +139,9 @@ fn request_read_locks(
             }
             true => ReadContext::OnlyInserts,
         },
-        mode: match scope.transaction.is_autocommit || kind == StatementKind::LockingClause {
+        mode: match scope.transaction.is_autocommit
+            || matches!(kind, StatementKind::LockingClause { .. })
+        {
             true => ConcurrencyControl::Hybrid,
             false => scope.transaction.mode,
         },

@@ -669,3 +669,20 @@ async fn statement_that_fails_for_a_lock_has_read_nothing() {
     holder.query("COMMIT").await;
     client.query("ROLLBACK TO s;; COMMIT").await;
 }
+
+#[tokio::test]
+async fn for_update_of_an_absent_row_queues_those_who_would_create_it() {
+    for (column, value) in [("id", "7"), ("priority", "7"), ("name", "'x'")] {
+        let [mut first, mut second] = Fixture::create(SCHEMA).await.connect();
+        let select = format!("BEGIN;; SELECT 1 FROM job WHERE {column} = {value} FOR UPDATE");
+        assert!(first.query(&select).await.is_empty());
+        let mut read = pin!(second.query(&select));
+        assert_blocked(read.as_mut()).await;
+        first
+            .query(&format!(
+                "INSERT INTO job({column}) VALUES ({value});; COMMIT"
+            ))
+            .await;
+        assert_eq!(read.await, ["1"]);
+    }
+}

@@ -245,7 +245,7 @@ impl Session {
                 add_locks(list_read_targets(sql), Mode::Range);
             }
             "SELECT" | "WITH" if has_written => add_locks(list_read_targets(sql), Mode::Read),
-            "SELECT" => add_locks(list_read_targets(sql), Mode::Predicted),
+            "SELECT" | "WITH" => add_locks(list_read_targets(sql), Mode::Predicted),
             "INSERT" | "REPLACE" | "UPDATE" | "DELETE" => {
                 let targets = list_written_targets(sql);
                 (self.writes).extend(targets.iter().map(|it| Lock(it.clone(), Mode::Write)));
