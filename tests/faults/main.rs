@@ -24,6 +24,7 @@ mod controllers;
 mod disks;
 mod fencing;
 mod handoffs;
+mod isolation_levels;
 mod leases;
 mod link_matrix;
 mod links;

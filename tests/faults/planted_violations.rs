@@ -28,6 +28,7 @@ fn create_valid_record() -> Record {
         outcome: SessionOutcome::Intact,
     };
     Record {
+        history: History::default(),
         verdict: check_history(&History::default()),
         errors: vec![
             create_error("40001", CONFLICT_MESSAGE),

@@ -60,8 +60,10 @@ pub struct ConnectAttempt {
 /// Everything that the clients of one database saw.
 #[derive(Clone, Debug)]
 pub struct Record {
-    /// Of the load's history. A request that got `40001` or `57P03` counts as aborted in it, so any
-    /// effect of that request is a violation.
+    /// A request that got `40001` or `57P03` counts as aborted in it, so any effect of that request
+    /// is a violation.
+    pub history: History,
+    /// Of `history`, at the load's isolation level.
     pub verdict: Verdict,
     pub errors: Vec<ClientError>,
     /// The origin of the times in `errors`.
@@ -172,6 +174,7 @@ impl Record {
             is_successful: transaction.outcome == Outcome::Committed,
         });
         Self {
+            history: history.clone(),
             verdict,
             errors,
             epoch,

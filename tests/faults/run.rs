@@ -15,6 +15,16 @@ use crate::support::{query_integer, wait_for_value};
 /// Enough that every session of the load is likely to have committed.
 const PROGRESS_COMMIT_COUNT: u64 = 50;
 
+pub fn create_load_options() -> LoadOptions {
+    LoadOptions {
+        workload: Workload::ListAppend,
+        rate: Rate::PerSecond(300),
+        session_count: 12,
+        thread_count: NonZeroUsize::MIN,
+        ..LoadOptions::default()
+    }
+}
+
 pub struct Run<'a> {
     pub cluster: &'a FaultCluster,
     pub database: Database,
@@ -27,13 +37,10 @@ pub struct Run<'a> {
 impl<'a> Run<'a> {
     /// The database migrates session state, and stops as soon as it believes that it has no session.
     pub async fn start(cluster: &'a FaultCluster) -> Self {
-        let options = LoadOptions {
-            workload: Workload::ListAppend,
-            rate: Rate::PerSecond(300),
-            session_count: 12,
-            thread_count: NonZeroUsize::MIN,
-            ..LoadOptions::default()
-        };
+        Self::start_with_options(cluster, create_load_options()).await
+    }
+
+    pub async fn start_with_options(cluster: &'a FaultCluster, options: LoadOptions) -> Self {
         let target = Target::from_data_dir(cluster.get_data_path()).unwrap();
         let load = Load::start(&target, options).await.unwrap();
         let database = load.get_databases().remove(0);
