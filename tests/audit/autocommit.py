@@ -1,4 +1,4 @@
-"""Writes of one request. The writer may commit those of several sessions together."""
+"""Writes of one request."""
 
 import contextlib
 import random
@@ -12,7 +12,6 @@ from schema import (
     SEAT_COUNT,
     choose_account,
     choose_document,
-    choose_ledger_insert,
     format_slow_count,
 )
 
@@ -31,11 +30,11 @@ INVALID_TOKENS = [
 
 def run_autocommit(recorder: Recorder) -> None:
     recorder.is_committing = True
-    recorder.execute(choose_ledger_insert(), recorder.transaction.id)
+    recorder.execute(INSERT_LEDGER, recorder.transaction.id)
 
 
 def run_edit(recorder: Recorder) -> None:
-    """Its trigger inserts into the ledger and then changes another page."""
+    """Its trigger changes another page and then inserts into the ledger."""
     recorder.is_committing = True
     update = "UPDATE documents SET editor = %s WHERE id = %s RETURNING version"
     recorder.execute(update, recorder.transaction.id, choose_document())
@@ -89,6 +88,7 @@ def run_invalid_token(recorder: Recorder) -> None:
 
 def run_batch(recorder: Recorder) -> None:
     """Sends several statements at once, which commit or fail together."""
+    recorder.transaction.may_deadlock = True
     statements = [
         format_literal_sql(ADD_BALANCE, 3, choose_account()),
         format_literal_sql(ADD_BALANCE, -3, choose_account()),

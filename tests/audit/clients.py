@@ -163,6 +163,7 @@ class Database:
                 transaction = run_random_transaction(connection, self.name, weights)
                 transaction.gateway, transaction.session_id = connect.gateway, connect.session_id
                 transaction.may_conflict &= self.profile.permits_conflict(transaction)
+                transaction.may_deadlock &= self.profile.permits_conflict(transaction)
                 self.events.append(transaction)
                 if transaction.error is None:
                     session.end = transaction.start

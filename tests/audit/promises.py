@@ -81,7 +81,9 @@ def list_permitted_errors(request: Request, faults: list[Fault]) -> list[str]:
     if isinstance(request, Transaction):
         permitted += request.expected_errors
         if request.may_conflict:
-            permitted += ["40001", "40P01"] if request.may_deadlock else ["40001"]
+            permitted.append("40001")
+        if request.may_deadlock:
+            permitted.append("40P01")
     if faults:
         permitted += [REFUSED] if isinstance(request, Connect | Copy) else ["40001", "57P03"]
         # A transaction has failed for certain if it is interrupted before its commit is sent.

@@ -50,6 +50,7 @@ class Transaction(Request):
     kind: str
     outcome: Outcome = "failed"
     may_conflict: bool = False
+    # Whether it locks rows in a random order.
     may_deadlock: bool = False
     # The SQLSTATEs that it provokes, with a timeout, a cancel or an invalid row.
     expected_errors: list[str] = field(default_factory=list)

@@ -9,7 +9,7 @@ from typing import Any
 
 import psycopg
 from record import DISCONNECTED, Request, Transaction, get_time
-from schema import INSERT_LEDGER, choose_ledger_insert
+from schema import INSERT_LEDGER
 
 Connection = psycopg.Connection[Any]
 
@@ -69,7 +69,16 @@ class Recorder:
         self.pause_randomly()
 
     def insert_ledger_row(self) -> None:
-        self.execute(choose_ledger_insert(), self.transaction.id)
+        self.execute(INSERT_LEDGER, self.transaction.id)
+
+    def run_first_write(self) -> None:
+        """Makes the later reads those of a transaction that has written."""
+        self.execute("INSERT INTO first_writes VALUES (%s)", self.transaction.id)
+
+    def roll_back_to(self, savepoint: str) -> None:
+        """Releases the locks of the reads since `savepoint`, which the commit still validates."""
+        self.transaction.may_conflict = True
+        self.execute(f"ROLLBACK TO {savepoint}")
 
     def begin_transaction(self, begin: str = "BEGIN") -> None:
         self.send(begin)
@@ -128,11 +137,10 @@ class Recorder:
         self, begin: str = "BEGIN", *, has_ledger: bool = True, rollback_probability: float = 0.03
     ) -> Iterator[None]:
         self.begin_transaction(begin)
-        is_ledger_first = random.random() < 0.25
-        if has_ledger and is_ledger_first:
-            self.insert_ledger_row()
+        if has_ledger and random.random() < 0.25:
+            self.run_first_write()
         yield
-        if has_ledger and not is_ledger_first:
+        if has_ledger:
             self.insert_ledger_row()
         if random.random() < rollback_probability:
             self.send("ROLLBACK")

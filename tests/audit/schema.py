@@ -1,7 +1,8 @@
 """The audited tables, which Tenure and plain SQLite both run.
 
-Every writing transaction, except an increment, inserts its id into `commit_order`, directly or through
-the trigger of `ledger`. Hidden rowids are never reserved ahead of the commit, and so give the serial order.
+Every writing transaction, except an increment, ends by inserting its id into `ledger`, whose trigger
+adds it to `commit_order`. The row of `last_commit` stays locked from then on, so positions ascend in
+commit order. No transaction waits for another lock afterwards.
 Neither table has a unique key on the id, so a transaction that ran twice appears twice.
 """
 
@@ -21,10 +22,14 @@ DOCUMENT_COUNT = 10_000
 
 SCHEMA = f"""
 CREATE TABLE ledger (transaction_id TEXT);
-CREATE TABLE commit_order (transaction_id TEXT);
+CREATE TABLE commit_order (position INTEGER PRIMARY KEY, transaction_id TEXT);
+CREATE TABLE last_commit (position INTEGER);
+INSERT INTO last_commit VALUES (0);
 CREATE TRIGGER record_order AFTER INSERT ON ledger BEGIN
-  INSERT INTO commit_order (transaction_id) VALUES (new.transaction_id);
+  UPDATE last_commit SET position = position + 1;
+  INSERT INTO commit_order SELECT position, new.transaction_id FROM last_commit;
 END;
+CREATE TABLE first_writes (transaction_id TEXT);
 CREATE TABLE accounts (id INTEGER PRIMARY KEY, balance INTEGER, padding TEXT);
 CREATE INDEX accounts_by_balance ON accounts (balance);
 CREATE TABLE orders (id INTEGER PRIMARY KEY, account_id INTEGER REFERENCES accounts, note TEXT);
@@ -34,8 +39,8 @@ CREATE INDEX lines_by_order ON order_lines (order_id);
 CREATE TABLE claims (name TEXT PRIMARY KEY, owner TEXT) WITHOUT ROWID;
 CREATE TABLE documents (id INTEGER PRIMARY KEY, version INTEGER, editor TEXT, body BLOB);
 CREATE TRIGGER record_edit AFTER UPDATE OF editor ON documents BEGIN
-  INSERT INTO ledger VALUES (new.editor);
   UPDATE documents SET version = version + 1 WHERE id = new.id * 7 % {DOCUMENT_COUNT};
+  INSERT INTO ledger VALUES (new.editor);
 END;
 CREATE TABLE counters (id INTEGER PRIMARY KEY, n INTEGER, padding TEXT);
 CREATE TABLE seats (id INTEGER PRIMARY KEY, booking_count INTEGER, editor TEXT);
@@ -61,9 +66,9 @@ END;
 CREATE TABLE imports (remaining_row_count INTEGER, transaction_id TEXT);
 CREATE TABLE import_sizes (transaction_id TEXT, row_count INTEGER);
 CREATE TRIGGER finish_import AFTER INSERT ON imports WHEN new.remaining_row_count = 0 BEGIN
-  INSERT INTO ledger VALUES (new.transaction_id);
   INSERT INTO import_sizes SELECT new.transaction_id, count(*) FROM imports;
   DELETE FROM imports;
+  INSERT INTO ledger VALUES (new.transaction_id);
 END;
 WITH RECURSIVE ids (id) AS (SELECT 0 UNION ALL SELECT id + 1 FROM ids LIMIT {ACCOUNT_COUNT})
   INSERT INTO accounts SELECT id, 100, hex(zeroblob(300)) FROM ids;
@@ -74,14 +79,9 @@ INSERT INTO tokens VALUES (1, 'schema', 'schema', 0, 0, 0);
 
 ADD_BALANCE = "UPDATE accounts SET balance = balance + %s WHERE id = %s"
 INSERT_LEDGER = "INSERT INTO ledger VALUES (%s)"
-SELECT_LAST_COMMIT = "SELECT transaction_id FROM commit_order ORDER BY rowid DESC LIMIT 1"
+SELECT_LAST_COMMIT = "SELECT transaction_id FROM commit_order ORDER BY position DESC LIMIT 1"
 
 Query = Callable[[str], list[Any]]
-
-
-def choose_ledger_insert() -> str:
-    """The writer batches only statements and transactions that fire no trigger."""
-    return random.choice([INSERT_LEDGER, "INSERT INTO commit_order VALUES (%s)"])
 
 
 def choose_account() -> int:
@@ -100,9 +100,8 @@ def format_slow_count(count: int) -> str:
 def compute_table_digests(query: Query) -> dict[str, str]:
     digests = {}
     tables = ["ledger", "commit_order", "accounts", "orders", "order_lines", "claims", "documents"]
-    tables += ["seats", "shifts", "tokens", "imports", "import_sizes"]
+    tables += ["seats", "shifts", "tokens", "imports", "import_sizes", "first_writes"]
     columns = {
-        "commit_order": "rowid, transaction_id",
         "documents": "id, version, editor, hex(substr(body, length(body) - 11))",
         "tokens": "owner, coalesce(name, '')",
     }
@@ -119,7 +118,7 @@ def read_final_state(database: str, source: str, query: Query) -> FinalState:
         database=database,
         source=source,
         commit_order=[
-            id for (id,) in query("SELECT transaction_id FROM commit_order ORDER BY rowid")
+            id for (id,) in query("SELECT transaction_id FROM commit_order ORDER BY position")
         ],
         table_digests=compute_table_digests(query),
         counters=[n for (n,) in query("SELECT n FROM counters ORDER BY id")],

@@ -243,6 +243,7 @@ PLANTED_VIOLATIONS: list[tuple[str, Change]] = [
     ("lock_held_twice", lambda r: r.share_seat(r.waiter)),
     ("lock_without_holder", lambda r: update_event(r.waiter, start=70, end=71, is_abandoned=True)),
     ("error_without_fault", lambda r: update_event(r.holder, error="40P01", may_conflict=True)),
+    ("error_without_fault", lambda r: update_event(r.holder, error="40001", may_deadlock=True)),
     ("error_without_fault", lambda r: update_event(r.duplicate, error="23503")),
     ("conflict_without_commit", lambda r: update_event(r.duplicate, token_name="b")),
     ("conflict_without_commit", lambda r: update_event(r.duplicate, end=4.9)),

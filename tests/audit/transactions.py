@@ -46,13 +46,14 @@ def run_rewrite(recorder: Recorder) -> None:
 
 
 def run_transfer(recorder: Recorder) -> None:
+    recorder.transaction.may_deadlock = True
     amount = random.randint(1, 20)
     with recorder.open_transaction():
         recorder.execute(ADD_BALANCE, -amount, choose_account())
         if random.random() < 0.2:
             recorder.execute("SAVEPOINT attempt")
             recorder.execute(ADD_BALANCE, 1000, choose_account())
-            recorder.execute("ROLLBACK TO attempt")
+            recorder.roll_back_to("attempt")
         recorder.execute(ADD_BALANCE, amount, choose_account())
         if random.random() < 0.3:
             update = "UPDATE documents SET version = version + 1 WHERE id = %s"
@@ -60,7 +61,7 @@ def run_transfer(recorder: Recorder) -> None:
 
 
 def run_guarded_transfer(recorder: Recorder) -> None:
-    recorder.transaction.may_conflict = True
+    recorder.transaction.may_conflict = recorder.transaction.may_deadlock = True
     amount = random.randint(1, 80)
     with recorder.open_transaction():
         if recorder.execute(f"{ADD_BALANCE} AND balance >= %s", -amount, choose_account(), amount):
@@ -68,6 +69,7 @@ def run_guarded_transfer(recorder: Recorder) -> None:
 
 
 def run_read_modify_write(recorder: Recorder) -> None:
+    recorder.transaction.may_deadlock = True
     begin = random.choice(["BEGIN", "BEGIN", "BEGIN", "BEGIN IMMEDIATE"])
     recorder.transaction.may_conflict = begin == "BEGIN"
     with recorder.open_transaction(begin):
@@ -95,6 +97,7 @@ def run_order(recorder: Recorder) -> None:
 
 
 def run_savepoints(recorder: Recorder) -> None:
+    recorder.transaction.may_deadlock = True
     with recorder.open_transaction():
         recorder.execute("SAVEPOINT outer_scope")
         recorder.execute(ADD_BALANCE, 2, choose_account())
@@ -104,7 +107,7 @@ def run_savepoints(recorder: Recorder) -> None:
             "INSERT INTO seats VALUES (0, 0, '')", psycopg.errors.UniqueViolation
         )
         recorder.pause_randomly()
-        recorder.execute("ROLLBACK TO inner_scope")
+        recorder.roll_back_to("inner_scope")
         recorder.execute(ADD_BALANCE, -2, choose_account())
         recorder.execute(random.choice(["RELEASE outer_scope", "ROLLBACK TO outer_scope"]))
 
@@ -167,7 +170,7 @@ def run_schema_change(recorder: Recorder) -> None:
 
 
 def run_increment(recorder: Recorder) -> None:
-    """Skips the ledger, whose last page would make every concurrent transaction run again."""
+    """Skips the ledger, whose lock would keep it from committing together with others."""
     recorder.transaction.may_conflict = True
     counter_id = random.randrange(COUNTER_COUNT)
     with recorder.open_transaction(has_ledger=False):
