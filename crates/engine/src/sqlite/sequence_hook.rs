@@ -52,7 +52,7 @@ fn create_rowid_probe<'a>(
         statement.snapshot_lsn,
     );
     move |rowid| {
-        let (key, mode) = (Key::from_rowid(rowid), LockMode::Insert);
+        let (key, mode) = (Key::from_rowid(rowid), LockMode::Write);
         namespace == Namespace::Main
             && (locks.commits.borrow().is_stale(tree, &key, mode, lsn)
                 || !locks.is_available(session, &LockRequest::for_key(tree, tree, key, mode)))
@@ -77,7 +77,7 @@ extern "C" fn tenure_choose_rowid(database_index: c_int, root_page: u32, next_ro
             let key = Key::from_rowid(rowid);
             locks.try_acquire(
                 session,
-                &LockRequest::for_key(tree, tree, key, LockMode::Insert),
+                &LockRequest::for_key(tree, tree, key, LockMode::Write),
             );
         }
         rowid

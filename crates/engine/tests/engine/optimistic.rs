@@ -386,3 +386,19 @@ async fn returned_row_waits_for_the_holder_of_the_write_lock() {
     assert!(!fixture.database.holds_write_lock(client.id));
     client.query("COMMIT").await;
 }
+
+#[tokio::test]
+async fn rowid_that_a_rollback_has_freed_is_no_read() {
+    for columns in ["x", "id INTEGER PRIMARY KEY, x"] {
+        let schema = format!("CREATE TABLE t({columns});; CREATE TABLE u(x)");
+        let [mut client, mut other] = Fixture::create(&schema).await.connect();
+        let insert = "INSERT INTO t(x) VALUES (1)";
+        client
+            .query(&format!(
+                "BEGIN;; INSERT INTO u VALUES (1);; SAVEPOINT s;; {insert};; ROLLBACK TO s"
+            ))
+            .await;
+        other.query(insert).await;
+        client.query("COMMIT").await;
+    }
+}
