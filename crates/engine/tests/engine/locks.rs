@@ -655,3 +655,34 @@ async fn blocking_process_ids_name_the_holder() {
     let rows = holder.query(&format!("{sql};; COMMIT;; {sql}")).await;
     assert_eq!(rows, [&format!("{{{holder_id}}}"), "{}"]);
 }
+
+#[tokio::test]
+async fn statement_that_fails_for_a_lock_has_read_nothing() {
+    let [mut holder, mut client] = create_fixture(ConcurrencyControl::Hybrid).await.connect();
+    holder.query(&format!("BEGIN;; {INCREMENT}")).await;
+    let sql = format!(
+        "BEGIN;; INSERT INTO file DEFAULT VALUES;; SAVEPOINT s;; {SELECT_FIRST} FOR UPDATE NOWAIT"
+    );
+    client
+        .expect_error(&sql, SqlState::LOCK_NOT_AVAILABLE)
+        .await;
+    holder.query("COMMIT").await;
+    client.query("ROLLBACK TO s;; COMMIT").await;
+}
+
+#[tokio::test]
+async fn for_update_of_an_absent_row_queues_those_who_would_create_it() {
+    for (column, value) in [("id", "7"), ("priority", "7"), ("name", "'x'")] {
+        let [mut first, mut second] = Fixture::create(SCHEMA).await.connect();
+        let select = format!("BEGIN;; SELECT 1 FROM job WHERE {column} = {value} FOR UPDATE");
+        assert!(first.query(&select).await.is_empty());
+        let mut read = pin!(second.query(&select));
+        assert_blocked(read.as_mut()).await;
+        first
+            .query(&format!(
+                "INSERT INTO job({column}) VALUES ({value});; COMMIT"
+            ))
+            .await;
+        assert_eq!(read.await, ["1"]);
+    }
+}
