@@ -114,7 +114,7 @@ impl Model {
                 .push((table.get_position(id), session.held_locks.len())),
             Action::RollbackToSavepoint => {
                 let (position, lock_count) = session.savepoints.pop().unwrap_or_default();
-                table.release_after(id, position);
+                table.release_all_after(id, position);
                 session.held_locks.truncate(lock_count);
             }
         }
