@@ -21,7 +21,7 @@ def lock_seat(recorder: Recorder, seat_id: int, clause: str) -> int | None:
     try:
         rows = recorder.send(f"{select} {clause} {random.choice(WAIT_POLICIES)}").fetchall()
     except psycopg.errors.LockNotAvailable:
-        recorder.roll_back_to("attempt")
+        recorder.execute("ROLLBACK TO attempt")
     if not rows:
         transaction.is_lock_refused = True
         return None
@@ -63,13 +63,12 @@ def run_advisory_lock(recorder: Recorder) -> None:
 
 
 def run_shift(recorder: Recorder) -> None:
-    """Keeps a key range at three rows or fewer. Only its rows exclude another locking clause."""
+    """Locks a key range, which may be empty, and keeps it at three rows or fewer."""
     day = random.randrange(3)
     select = f"SELECT owner FROM shifts WHERE day = {day} ORDER BY owner"
     with recorder.open_transaction():
         rows = recorder.send(f"{select} FOR UPDATE").fetchall()
         recorder.record_rows(select, rows)
-        recorder.transaction.may_conflict = not rows
         if len(rows) < 3:
             recorder.execute("INSERT INTO shifts VALUES (%s, %s)", day, recorder.transaction.id)
         else:
