@@ -81,3 +81,25 @@ async fn tables_are_listed_and_described() {
     let output = run_script(&cluster, &database, script).await;
     assert_eq!(output, include_str!("psql_descriptions.txt").trim_end());
 }
+
+#[tokio::test]
+async fn oids_and_comments_survive_changes_a_wake_and_a_branch() {
+    let (cluster, database) = start_shop().await;
+    let query = r"\t on
+        SELECT oid, obj_description(oid) FROM pg_class WHERE relnamespace = 2200 AND relname <> 'other' ORDER BY 1";
+    let schema = "CREATE TABLE other (n int); CREATE TABLE last (n int UNIQUE); COMMENT ON TABLE last IS 'text'";
+    run_script(&cluster, &database, schema).await;
+    let expected = run_script(&cluster, &database, query).await;
+
+    let changes = "DROP TABLE other; ALTER TABLE items ALTER n TYPE text; ALTER TABLE last RENAME TO renamed; VACUUM";
+    run_script(&cluster, &database, changes).await;
+    cluster.stop_writer("shop").await;
+    assert_eq!(run_script(&cluster, &database, query).await, expected);
+    let branch = cluster
+        .create_database(
+            "branch",
+            serde_json::json!({ "ancestor": { "name": "shop" } }),
+        )
+        .await;
+    assert_eq!(run_script(&cluster, &branch, query).await, expected);
+}

@@ -15,6 +15,10 @@ const SCHEMA: &str = r#"
     COMMENT ON COLUMN s.a.y IS 'it''s';
     INSERT INTO a (id, p, j, z, b) VALUES (1, 2, '{"a": 1}', '2020-01-01', '\x00');
     INSERT INTO s.a VALUES (NULL, 1, 2);
+    CREATE TABLE used (id serial PRIMARY KEY);
+    CREATE TABLE s.unused (id bigint GENERATED ALWAYS AS IDENTITY (START WITH 5) PRIMARY KEY);
+    INSERT INTO used VALUES (DEFAULT), (DEFAULT);
+    DELETE FROM used WHERE id = 2;
     CREATE VIEW z AS SELECT id, extract(year FROM z) AS year FROM a WHERE now() IS DISTINCT FROM z ORDER BY id, z;
     CREATE VIEW v AS WITH a AS (SELECT 1 AS n) SELECT n, y FROM a, (z JOIN s.a AS other USING (id));
     SET search_path = s, public;

@@ -497,6 +497,8 @@ impl Loader<'_> {
             let kind = if matches!(identity, Some(Identity::Always | Identity::ByDefault)) {
                 "i"
             } else {
+                let default_oid = self.catalog.relations[table_index].columns[number - 1].oid;
+                self.add_dependency(("pg_attrdef", default_oid), ("pg_class", oid), 0, "n");
                 "a"
             };
             self.add_dependency(("pg_class", oid), ("pg_class", table_oid), number, kind);

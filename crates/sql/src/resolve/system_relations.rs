@@ -1,16 +1,20 @@
-//! The catalog's tables and views in a `FROM` clause.
+//! The catalog's tables and views, and sequences, in a `FROM` clause.
 
 use std::sync::Arc;
 
 use sqlparser::ast::TableAlias;
 
 use super::names::fold_alias;
-use super::{Resolver, Result};
+use super::{Resolver, Result, refuse};
 use crate::catalog::{find_system_table, find_system_view};
 use crate::identifier::Identifier;
 use crate::parse::parse_query;
-use crate::schema::{Column, Relation, RelationKind, Schema};
-use crate::search_path::SearchPath;
+use crate::quoting::{quote_name, quote_string};
+use crate::schema::definition::Parser;
+use crate::schema::{
+    Column, Namespace, Relation, RelationKind, Schema, StoredSequence, split_stored_name,
+};
+use crate::search_path::{PUBLIC_SCHEMA, SearchPath};
 use crate::tree::{Expression, FromItem, Origin, Query};
 
 impl<'a> Resolver<'a> {
@@ -44,11 +48,46 @@ impl<'a> Resolver<'a> {
                 self.schema.without_temp().with_search_path(&EMPTY_PATH),
             )?;
             (Origin::Subquery(query.clone().into()), query.columns)
+        } else if let Some(query) = self.find_sequence_relation(path)? {
+            (Origin::Subquery(query.clone().into()), query.columns)
         } else {
             return Ok(None);
         };
         self.add_named_item(origin, columns, name.clone(), alias)
             .map(Some)
+    }
+
+    /// Returns the query for the one row of a column's sequence. Its next id also exceeds every stored one.
+    fn find_sequence_relation(&mut self, path: &[Identifier]) -> Result<Option<Query>> {
+        let text = Vec::from_iter(path.iter().map(|part| quote_name(part))).join(".");
+        let Ok(name) = Parser::for_session(&text, self.schema).take_qualified_name() else {
+            return Ok(None);
+        };
+        let Some(StoredSequence {
+            object,
+            column: Some(column),
+            sequence,
+        }) = self.schema.find_sequence(&name)?
+        else {
+            return Ok(None);
+        };
+        if self.stored_in.is_some()
+            || object.namespace == Namespace::Temp
+            || !column.uses_sequence()
+        {
+            return refuse("reading this sequence here", "Select the largest id.");
+        }
+        let ((schema, table), start) = (split_stored_name(&object.name), sequence.get_start());
+        let sql = format!(
+            "SELECT CASE WHEN id IN (0, {start} - 1) THEN id + 1 ELSE id END AS last_value, 0::bigint AS log_cnt, \
+             id NOT IN (0, {start} - 1) AS is_called FROM (SELECT greatest(0, max({}), \
+             (SELECT seq::bigint FROM main.sqlite_sequence WHERE name = {})) AS id FROM {}.{}) AS counter",
+            quote_name(&column.name),
+            quote_string(&object.name),
+            quote_name(schema.unwrap_or(PUBLIC_SCHEMA)),
+            quote_name(table)
+        );
+        self.resolve_view_query(&sql, self.schema).map(Some)
     }
 
     /// The stored query of a view on the catalog that an earlier release created contains that release's catalog.
