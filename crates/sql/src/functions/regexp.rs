@@ -42,6 +42,8 @@ pub(super) struct Translation {
     pub text: String,
     /// The pattern has an alternative or a quantified group.
     pub has_choice: bool,
+    /// Those that a match can contain.
+    pub characters: BTreeSet<char>,
 }
 
 thread_local! {
@@ -93,6 +95,10 @@ pub(super) fn translate_pattern(
     let mut rest = unprefixed.unwrap_or(&source.pattern).chars();
     let (mut output, mut is_after_atom) = (String::new(), false);
     let (mut has_choice, mut has_greedy, mut has_lazy) = (false, false, false);
+    let (alphabet, mut characters) = (
+        ('\0'..='\x7f').chain(source.alphabet.iter().copied()),
+        BTreeSet::new(),
+    );
     let translate_assertion = |assertion| match (assertion, anchors) {
         ("^", Some([false, _])) | ("$", Some([_, false])) => r"\b\B",
         _ => assertion,
@@ -125,7 +131,11 @@ pub(super) fn translate_pattern(
                 output += "(?:"
             }
             '(' => return Err(create_syntax_refusal("lookaround or an embedded option")),
-            '.' | ')' | '|' => output.push(character),
+            '.' => {
+                output.push(character);
+                characters.extend(alphabet.clone().take_while(|_| anchors.is_some()));
+            }
+            ')' | '|' => output.push(character),
             '^' => output += translate_assertion("^"),
             '$' => output += translate_assertion("$"),
             '\\' if let Some(assertion) = take_assertion(&mut rest, source)? => {
@@ -144,8 +154,13 @@ pub(super) fn translate_pattern(
                             .iter()
                             .any(|member| member.contains(*candidate, ignores_case))
                 };
-                let alphabet = ('\0'..='\x7f').chain(source.alphabet.iter().copied());
-                write_set(alphabet.filter(is_member), &mut output);
+                characters.extend(
+                    alphabet
+                        .clone()
+                        .take_while(|_| anchors.is_some())
+                        .filter(is_member),
+                );
+                write_set(alphabet.clone().filter(is_member), &mut output);
                 is_after_atom = true;
             }
         }
@@ -159,6 +174,7 @@ pub(super) fn translate_pattern(
     Ok(Translation {
         text: output,
         has_choice,
+        characters,
     })
 }
 

@@ -3,6 +3,8 @@
 //! PostgreSQL takes the longest match at the first position, and `regex_lite` the first that it finds there. The two
 //! agree unless the pattern has an alternative or a quantified group, so only then are longer matches searched for.
 
+use std::cell::Cell;
+use std::collections::BTreeSet;
 use std::ops::Range;
 
 use regex_lite::{Captures, Regex};
@@ -24,6 +26,48 @@ const SEARCH_COST: usize = 256;
 /// The range of the whole match, and then that of each group.
 type Match = Vec<Option<Range<usize>>>;
 
+struct Matcher {
+    source: Source,
+    regex: Regex,
+    /// If the pattern has a choice, each matches a whole part of the text. The index tells whether that starts and ends the text.
+    part_regexes: Vec<Regex>,
+    characters: BTreeSet<char>,
+}
+
+thread_local! {
+    /// A statement uses the same pattern for each row. A call takes it out, since other statements run during a search.
+    static LAST_MATCHER: Cell<Option<Matcher>> = const { Cell::new(None) };
+}
+
+impl Matcher {
+    fn compile(source: Source) -> Result<Self, SqlError> {
+        let compile = |text: &str| {
+            compile_pattern(text).map_err(|error| {
+                SqlError::new(
+                    SqlState::INVALID_REGULAR_EXPRESSION,
+                    error.into_fields().message,
+                )
+            })
+        };
+        let translation = translate_pattern(&source, Some([true; 2]))?;
+        let part_anchors = [[false, false], [false, true], [true, false], [true, true]]
+            .into_iter()
+            .filter(|_| translation.has_choice);
+        let compile_part = |anchors| {
+            compile(&format!(
+                "^(?:{})$",
+                translate_pattern(&source, Some(anchors))?.text
+            ))
+        };
+        Ok(Self {
+            regex: compile(&translation.text)?,
+            part_regexes: part_anchors.map(compile_part).collect::<Result<_, _>>()?,
+            characters: translation.characters,
+            source,
+        })
+    }
+}
+
 /// `arguments` are the text, the pattern and the flags. Without the flag `g`, this finds at most one match.
 fn list_matches(
     arguments: &[Value<'_>],
@@ -43,27 +87,13 @@ fn list_matches(
         });
     }
     let source = Source::new(&pattern, flags.rfind('i') > flags.rfind('c'), &text);
-    let compile = |anchors, [prefix, suffix]: [&str; 2]| -> Result<(Regex, bool), SqlError> {
-        let translation = translate_pattern(&source, Some(anchors))?;
-        let regex = compile_pattern(&[prefix, &translation.text, suffix].concat());
-        Ok((
-            regex.map_err(|error| {
-                SqlError::new(
-                    SqlState::INVALID_REGULAR_EXPRESSION,
-                    error.into_fields().message,
-                )
-            })?,
-            translation.has_choice,
-        ))
+    let matcher = match LAST_MATCHER
+        .take()
+        .filter(|matcher| matcher.source == source)
+    {
+        Some(matcher) => matcher,
+        None => Matcher::compile(source)?,
     };
-    let (regex, has_choice) = compile([true; 2], [""; 2])?;
-    // Each matches a whole part of the text. The index tells whether that starts and ends the text.
-    let part_anchors = [[false, false], [false, true], [true, false], [true, true]]
-        .into_iter()
-        .filter(|_| has_choice);
-    let part_regexes: Vec<_> = part_anchors
-        .map(|anchors| compile(anchors, ["^(?:", ")$"]))
-        .collect::<Result<_, _>>()?;
     let list_ranges = |captures: Captures<'_>, offset| {
         Match::from_iter(
             captures
@@ -72,17 +102,21 @@ fn list_matches(
         )
     };
     let (mut matches, mut position) = (Vec::new(), Some(0));
-    while let Some(captures) = position.and_then(|position| regex.captures_at(&text, position)) {
+    while let Some(captures) =
+        position.and_then(|position| matcher.regex.captures_at(&text, position))
+    {
         let Range { start, mut end } = captures.get(0).map_or(0..0, |it| it.range());
         let mut ranges = list_ranges(captures, 0);
-        for candidate in (end + 1..=text.len())
+        let extension = text[end..]
+            .chars()
+            .take_while(|it| !matcher.part_regexes.is_empty() && matcher.characters.contains(it));
+        for candidate in (end + 1..=end + extension.map(char::len_utf8).sum::<usize>())
             .rev()
-            .take_while(|_| has_choice)
             .filter(|it| text.is_char_boundary(*it))
         {
             environment.record_work(SEARCH_COST + candidate - start)?;
-            let (regex, _) =
-                &part_regexes[2 * usize::from(start == 0) + usize::from(candidate == text.len())];
+            let regex = &matcher.part_regexes
+                [2 * usize::from(start == 0) + usize::from(candidate == text.len())];
             if let Some(captures) = regex.captures(&text[start..candidate]) {
                 (ranges, end) = (list_ranges(captures, start), candidate);
                 break;
@@ -98,6 +132,7 @@ fn list_matches(
         };
         position = position.filter(|_| flags.contains('g'));
     }
+    LAST_MATCHER.set(Some(matcher));
     Ok(matches)
 }
 

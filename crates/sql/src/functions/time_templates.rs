@@ -16,8 +16,13 @@ use crate::types::Type;
 use crate::value::Value;
 
 /// All of PostgreSQL's patterns, each before its prefixes. One that is missing here would pass for literal text.
-const PATTERNS: &str = "A.D. A.M. AD AM B.C. BC CC DAY DDD DD DY D FF FM FX HH24 HH12 HH IDDD ID IW IYYY IYY IY I J MI MM MONTH MON \
-    MS OF P.M. PM Q RM SP SSSSS SSSS SS TH TM TZH TZM TZ US WW W Y,YYY YYYY YYY YY Y";
+#[rustfmt::skip]
+const PATTERNS: &[&str] = &[
+    "A.D.", "A.M.", "AD", "AM", "B.C.", "BC", "CC", "DAY", "DDD", "DD", "DY", "D", "FF", "FM", "FX", "HH24",
+    "HH12", "HH", "IDDD", "ID", "IW", "IYYY", "IYY", "IY", "I", "J", "MI", "MM", "MONTH", "MON", "MS", "OF",
+    "P.M.", "PM", "Q", "RM", "SP", "SSSSS", "SSSS", "SS", "TH", "TM", "TZH", "TZM", "TZ", "US", "WW", "W",
+    "Y,YYY", "YYYY", "YYY", "YY", "Y",
+];
 /// The cost of one byte of a template, in the units of [`Environment::record_work`].
 const BYTE_COST: usize = 256;
 
@@ -37,7 +42,10 @@ fn take_part<'a>(template: &mut &'a str) -> Result<Option<Part<'a>>, SqlError> {
                         || ["Day", "Dy", "Month", "Mon"].contains(&it))
         })
     };
-    let (part, length) = match (PATTERNS.split(' ').find(is_spelling), text.chars().next()) {
+    let (part, length) = match (
+        PATTERNS.iter().copied().find(is_spelling),
+        text.chars().next(),
+    ) {
         (_, None) => return Ok(None),
         (Some(pattern), _) => (Part::Field(pattern, &text[..pattern.len()]), pattern.len()),
         (None, Some('"')) => {
