@@ -50,6 +50,8 @@ async fn dump_restores_the_same_schema_and_rows_in_postgresql() {
     )
     .await;
 
+    // A stop returns the ids that the sequences have reserved.
+    cluster.stop_writer("source").await;
     run_program("pg_dump", &["-Fc", "-f", &path, &source]).await;
     run_program("pg_restore", &["--no-owner", "-d", &restored, &path]).await;
 

@@ -11,10 +11,8 @@ use crate::identifier::Identifier;
 use crate::parse::parse_query;
 use crate::quoting::{quote_name, quote_string};
 use crate::schema::definition::Parser;
-use crate::schema::{
-    Column, Namespace, Relation, RelationKind, Schema, StoredSequence, split_stored_name,
-};
-use crate::search_path::{PUBLIC_SCHEMA, SearchPath};
+use crate::schema::{Column, Namespace, Relation, RelationKind, Schema, StoredSequence};
+use crate::search_path::SearchPath;
 use crate::tree::{Expression, FromItem, Origin, Query};
 
 impl<'a> Resolver<'a> {
@@ -57,7 +55,7 @@ impl<'a> Resolver<'a> {
             .map(Some)
     }
 
-    /// Returns the query for the one row of a column's sequence. Its next id also exceeds every stored one.
+    /// Returns the query for the one row of a column's sequence. The value includes the ids that the writer has reserved.
     fn find_sequence_relation(&mut self, path: &[Identifier]) -> Result<Option<Query>> {
         let text = Vec::from_iter(path.iter().map(|part| quote_name(part))).join(".");
         let Ok(name) = Parser::for_session(&text, self.schema).take_qualified_name() else {
@@ -77,15 +75,11 @@ impl<'a> Resolver<'a> {
         {
             return refuse("reading this sequence here", "Select the largest id.");
         }
-        let ((schema, table), start) = (split_stored_name(&object.name), sequence.get_start());
+        let (table, start) = (quote_string(&object.name), sequence.get_start());
         let sql = format!(
             "SELECT CASE WHEN id IN (0, {start} - 1) THEN id + 1 ELSE id END AS last_value, 0::bigint AS log_cnt, \
-             id NOT IN (0, {start} - 1) AS is_called FROM (SELECT greatest(0, max({}), \
-             (SELECT seq::bigint FROM main.sqlite_sequence WHERE name = {})) AS id FROM {}.{}) AS counter",
-            quote_name(&column.name),
-            quote_string(&object.name),
-            quote_name(schema.unwrap_or(PUBLIC_SCHEMA)),
-            quote_name(table)
+             id NOT IN (0, {start} - 1) AS is_called \
+             FROM (SELECT greatest(0, max(seq::bigint)) AS id FROM main.sqlite_sequence WHERE name = {table}) AS counter"
         );
         self.resolve_view_query(&sql, self.schema).map(Some)
     }
