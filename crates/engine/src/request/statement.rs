@@ -78,17 +78,17 @@ pub async fn prepare_plan(
         .await?
         .prepare_plan(task, sql, parameter_types, settings)
         .await;
-    if scope.transaction.isolation != IsolationLevel::ReadCommitted
-        && !scope.transaction.is_autocommit
-        && task.control.get_interrupt().is_none()
-        && result.as_deref().map_or(true, Plan::shows_schema)
-    {
-        scope
-            .transaction
-            .read_set
-            .add_range(SCHEMA_TREE, KeyRange::all());
+    if result.is_err() && task.control.get_interrupt().is_none() {
+        record_schema_read(scope);
     }
     result
+}
+
+fn record_schema_read(scope: &mut TransactionScope<'_>) {
+    let transaction = &mut *scope.transaction;
+    if transaction.isolation != IsolationLevel::ReadCommitted && !transaction.is_autocommit {
+        transaction.read_set.add_range(SCHEMA_TREE, KeyRange::all());
+    }
 }
 
 /// A query produces about `first_part_size` bytes of rows, unless it must be able to restart after more.
@@ -153,6 +153,26 @@ async fn run_attempt(
         &execution.settings,
     )
     .await?;
+    let shows_schema = plan.shows_schema();
+    let result = run_plan(scope, attempts, plan, execution, first_part_size).await;
+    let is_shown = match &result {
+        Ok(_) => true,
+        Err(Stop::Error(_)) => scope.context.task.control.get_interrupt().is_none(),
+        Err(Stop::Restart(_) | Stop::Miss(_)) => false,
+    };
+    if shows_schema && is_shown {
+        record_schema_read(scope);
+    }
+    result
+}
+
+async fn run_plan(
+    scope: &mut TransactionScope<'_>,
+    attempts: &Attempts,
+    plan: Rc<Plan>,
+    execution: &Execution,
+    first_part_size: usize,
+) -> Result<StartedStatement, Stop> {
     plan.check_execution(execution)?;
     let (attempt, translation) = (
         Attempt {

@@ -391,3 +391,15 @@ async fn reindex_excludes_writers() {
                   b: -> ok";
     run_schedule(ROWS, script).await;
 }
+
+#[tokio::test(start_paused = true)]
+async fn write_with_a_trigger_succeeds_after_waiting_for_a_schema_change() {
+    let script =
+        "a: CREATE TRIGGER g AFTER INSERT ON t BEGIN INSERT INTO other VALUES (new.id); END
+                  a: BEGIN;; SELECT 1 -> 1
+                  b: BEGIN;; CREATE TABLE third(id INT)
+                  a: INSERT INTO t VALUES (3, 30);; COMMIT -> waits
+                  b: COMMIT
+                  a: -> ok";
+    run_schedule(ROWS, script).await;
+}
