@@ -74,7 +74,6 @@ impl Database {
         request: Request,
         sink: &mut impl OutputSink,
     ) -> Completion {
-        self.finish_later_writes();
         self.shared.end_transit(session);
         execute_request(&self.shared, session, request, sink).await
     }
@@ -83,7 +82,6 @@ impl Database {
     /// transaction, at less cost than [`Self::execute`]. Their sessions must differ. A request without a
     /// completion has had no effect.
     pub fn execute_batch(&self, requests: &[(SessionId, Request)]) -> Vec<Option<Completion>> {
-        self.finish_later_writes();
         (requests.iter()).for_each(|(session, _)| self.shared.end_transit(*session));
         execute_batch(&self.shared, requests)
     }

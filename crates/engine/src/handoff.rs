@@ -17,7 +17,7 @@ use tenure_protocol::schema_pages::SchemaReferences;
 use tenure_protocol::statement::{PragmaSet, SessionState};
 use tokio::task::yield_now;
 
-use crate::connection::{Connection, SCAN_RESULT_VERSION};
+use crate::connection::Connection;
 use crate::pages::PageMiss;
 use crate::session::SessionSlot;
 use crate::task::Task;
@@ -99,12 +99,9 @@ impl Database {
         statements.into_iter().collect()
     }
 
-    /// Returns the results of the scans of legacy columns, from index `start` on, if a candidate can decode them.
+    /// Returns the results of the scans of legacy columns, from index `start` on.
     pub fn list_scan_results(&self, start: usize) -> Vec<(String, Lsn, i64)> {
-        match self.shared.store.storage.get_cluster_version() >= SCAN_RESULT_VERSION {
-            true => self.shared.pool.get_scan_cache().list_results(start),
-            false => Vec::new(),
-        }
+        self.shared.pool.get_scan_cache().list_results(start)
     }
 
     pub fn install_scan_results(&self, results: Vec<(String, Lsn, i64)>) {
@@ -112,7 +109,7 @@ impl Database {
             self.shared
                 .pool
                 .get_scan_cache()
-                .add_result(identity, lsn, None, result);
+                .add_result(identity, lsn, result);
         }
     }
 
@@ -149,27 +146,8 @@ impl Database {
     /// Applies the record that follows the head to the cached pages.
     pub fn apply_record(&self, record: &[u8]) -> Result<(), EngineError> {
         let record = Record::decode(record)?;
-        self.shared
-            .pool
-            .get_scan_cache()
-            .discard_uncommitted_results();
         self.shared.store.cache.borrow_mut().apply_record(&record)?;
-        self.record_later_write();
         Ok(())
-    }
-
-    pub(crate) fn record_later_write(&self) {
-        let store = &self.shared.store;
-        if store.storage.get_cluster_version() < SCAN_RESULT_VERSION {
-            (self.shared.pool.get_scan_cache()).record_later_write(store.get_head().content_lsn);
-        }
-    }
-
-    /// Precedes each request. The first one shows that no record of the predecessor follows.
-    pub(crate) fn finish_later_writes(&self) {
-        if self.shared.pool.get_scan_cache().finish_later_writes() {
-            self.shared.pool.discard_translations();
-        }
     }
 
     /// Moves the head to `lsn` and drops `changed_pages`: all that the skipped records changed.
@@ -183,12 +161,7 @@ impl Database {
         if lsn < head_lsn {
             return Err(EngineError::BackwardSkip { head_lsn, lsn });
         }
-        self.shared
-            .pool
-            .get_scan_cache()
-            .discard_uncommitted_results();
         (self.shared.store.cache.borrow_mut()).skip_to(lsn, page_count, changed_pages);
-        self.record_later_write();
         Ok(())
     }
 

@@ -7,7 +7,7 @@
 **Cause.** A [scan's result](../earlier-releases/legacy-stored-forms.md) holds for later states only if this release wrote them. The candidate scans while its predecessor
 writes, and a scan after the handoff reads the oldest moved snapshot.
 
-**Fix.** Before cluster version 4, a successor whose translations used a scan discards them at its first request. A result from before the predecessor's last write
+**First fix.** Before cluster version 4, a successor whose translations used a scan discards them at its first request. A result from before the predecessor's last write
 is then completed: the interior pages of the table's B-tree give the rowids of the leaves that were written since, and only those rows are read. A table of up to 64 pages,
 or a changed `WITHOUT ROWID` table, is read as a whole. Such results are neither stored nor sent in a handoff.
 
@@ -24,11 +24,10 @@ with six sessions, on a shared machine:
 
 **Wrong guess.** That the changed leaves always cost much less than a scan. Scattered ones take a fetch each, so their number has its own limit.
 
-**Left.** The row is still missed in three cases:
+**Left.** That fix still missed the row in three cases:
 
 - The write changed only an overflow page, which SQLite overwrites in place if the row keeps its size.
 - Over 8,192 pages of the table, or over 3,072 separate ranges, would have to be read, which could exceed the delay that a handoff may cause. Once the predecessor has written 14,000 different pages, all uncached ones can count as changed.
 - The row was removed again before that read, and only a moved snapshot has it.
 
-**Tests.** `candidate_finds_a_form_that_the_last_release_writes_after_its_scan`, `scan_at_a_moved_snapshot_finds_a_later_form_of_the_last_release` and
-`known_issue_candidate_finds_a_later_form_in_an_overflow_page` in the suite `engine`.
+**Final fix.** No node runs a cluster version below 4, so deaca46 cannot be a predecessor. The search for later writes and its tests are deleted.

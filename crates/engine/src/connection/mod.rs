@@ -4,7 +4,6 @@
 //! transaction. It keeps one only for temp objects, a streaming cursor or page writes. Before each
 //! statement, the connection catches up with the schema of its snapshot and with the session's PRAGMAs.
 
-mod later_writes;
 mod plan;
 mod pool;
 mod recheck;
@@ -17,14 +16,12 @@ mod templates;
 mod translation;
 mod warming;
 
-use std::cell::Cell;
 use std::rc::Rc;
 
 use tenure_protocol::statement::{PragmaSet, Settings, TypeOid};
 use tenure_protocol::{Lsn, SqlError, SqlState};
 use tenure_sql::{SearchPath, Template, Translation, is_schema_edit};
 
-pub use self::later_writes::SCAN_RESULT_VERSION;
 use self::plan::StatementCache;
 pub use self::plan::{HotStatement, Plan};
 pub use self::pool::ConnectionPool;
@@ -60,8 +57,6 @@ pub struct Connection {
     schema_lsn: Option<Lsn>,
     /// [`Self::find_private_scan_lsn`] when those caches were chosen.
     private_scan_lsn: Option<Lsn>,
-    /// Of the oldest state on which the results of the current scan rest.
-    oldest_scan_lsn: Cell<Option<Lsn>>,
     has_initial_pragmas: bool,
     /// SQLite's copy of the schema may have changes that no commit has confirmed.
     has_uncommitted_schema: bool,
@@ -95,7 +90,6 @@ impl Connection {
             shared_relations,
             schema_lsn: None,
             private_scan_lsn: None,
-            oldest_scan_lsn: Cell::new(None),
             has_initial_pragmas: false,
             has_uncommitted_schema: false,
             has_invalid_schema: false,

@@ -178,14 +178,6 @@ impl ConnectionPool {
         })
     }
 
-    /// Makes the idle connections translate and compile their statements again.
-    pub fn discard_translations(&self) {
-        self.relations.discard_newest_cache();
-        for idle in self.idle_connections.borrow_mut().iter_mut() {
-            idle.connection.schema_lsn = None;
-        }
-    }
-
     pub fn get_scan_cache(&self) -> &ScanCache {
         &self.relations.scans
     }

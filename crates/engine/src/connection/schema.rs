@@ -32,10 +32,6 @@ impl SharedRelationCache {
         self.newest.borrow().1.upgrade()
     }
 
-    pub fn discard_newest_cache(&self) {
-        self.newest.borrow_mut().1 = Weak::new();
-    }
-
     pub fn get_cache(&self, schema_lsn: Lsn) -> Rc<RelationCache> {
         let (newest_lsn, newest_cache) = &mut *self.newest.borrow_mut();
         let cache = newest_cache

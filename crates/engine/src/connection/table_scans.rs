@@ -11,11 +11,10 @@ use std::time::Duration;
 
 use hashlink::LinkedHashMap;
 use tenure_protocol::{Lsn, SqlError};
-use tenure_sql::schema::{FormQuery, FormRecord, Row, ScanResult, SchemaSource, StoredColumn};
+use tenure_sql::schema::{FormRecord, Row, ScanResult, SchemaSource, StoredColumn};
 use tokio::sync::{Mutex, OwnedMutexGuard};
 use tokio::time::Instant;
 
-use super::later_writes::LaterWrites;
 use super::{Connection, INITIAL_PRAGMAS};
 use crate::coroutine::suspend_until;
 use crate::pages::{PageStore, PageView};
@@ -25,15 +24,15 @@ use crate::sqlite::Handle;
 const SCAN_TIMEOUT: Duration = Duration::from_secs(600);
 
 /// The result of one query. The request that runs the query holds the lock.
-pub(super) type PartResult = Arc<Mutex<Option<Vec<Row>>>>;
+type PartResult = Arc<Mutex<Option<Vec<Row>>>>;
 
 /// The scans at one schema. A snapshot before `lsn`, which a handoff can bring, gets another group.
 struct ScanGroup {
     schema_lsn: Lsn,
     /// Of the newest state that a part has read.
     lsn: Lsn,
-    /// By the text of the query, each with the LSN of the state that it has read.
-    parts: HashMap<String, (PartResult, Rc<Cell<Lsn>>)>,
+    /// By the text of the query.
+    parts: HashMap<String, PartResult>,
     unfinished_columns: HashSet<StoredColumn>,
     /// All parts read this while a scan is unfinished. Otherwise a row could move into a part that was read already.
     snapshot: Option<PageView>,
@@ -43,16 +42,11 @@ struct ScanGroup {
 struct ColumnResult {
     /// The first LSN for which it holds.
     lsn: Lsn,
-    /// Of the oldest state that the scan read, unless a predecessor ran it.
-    oldest_lsn: Option<Lsn>,
     code: i64,
 }
 
 #[derive(Default)]
 pub struct ScanCache {
-    pub(super) later_writes: LaterWrites,
-    /// A translation may have relied on a scan or on the header's results.
-    is_used: Cell<bool>,
     /// By a column's identity, in the order of their addition.
     column_results: RefCell<LinkedHashMap<String, ColumnResult>>,
     /// The parts of those scans, so that an interrupted one can continue.
@@ -66,40 +60,17 @@ pub struct ScanCache {
 }
 
 impl ScanCache {
-    /// Leaves out the results that lack [`LaterWrites`].
     pub fn list_results(&self, start: usize) -> Vec<(String, Lsn, i64)> {
-        let last_lsn = self.later_writes.last_lsn.get();
-        (self.column_results.borrow().iter())
-            .filter(|(_, it)| it.oldest_lsn.is_none_or(|lsn| lsn >= last_lsn))
-            .skip(start)
+        (self.column_results.borrow().iter().skip(start))
             .map(|(identity, it)| (identity.clone(), it.lsn, it.code))
             .collect()
     }
 
-    /// Notes that a predecessor which may write other forms has changed pages at `lsn`.
-    pub fn record_later_write(&self, lsn: Lsn) {
-        self.later_writes.last_lsn.set(lsn);
-    }
-
-    /// Follows the predecessor's last record. Returns whether the existing translations may be outdated.
-    pub fn finish_later_writes(&self) -> bool {
-        !self.later_writes.is_complete.replace(true)
-            && self.later_writes.last_lsn.get() > Lsn::ZERO
-            && self.is_used.get()
-    }
-
-    pub fn add_result(&self, identity: String, lsn: Lsn, oldest_lsn: Option<Lsn>, code: i64) {
+    pub fn add_result(&self, identity: String, lsn: Lsn, code: i64) {
         self.newest_scan_lsn.update(|newest| newest.max(lsn));
         let mut results = self.column_results.borrow_mut();
         if !results.contains_key(&identity) {
-            results.insert(
-                identity,
-                ColumnResult {
-                    lsn,
-                    oldest_lsn,
-                    code,
-                },
-            );
+            results.insert(identity, ColumnResult { lsn, code });
         }
     }
 
@@ -121,11 +92,6 @@ impl ScanCache {
         }
     }
 
-    /// A candidate calls this for each record of its predecessor, which may be a release that writes other forms.
-    pub fn discard_uncommitted_results(&self) {
-        self.uncommitted_results.take();
-    }
-
     /// Finished scans stay if they are at `schema_lsn`.
     pub fn remove_expired_scans(&self, schema_lsn: Lsn) {
         if self
@@ -137,11 +103,7 @@ impl ScanCache {
         }
         let can_expire =
             |it: &ScanGroup| it.schema_lsn != schema_lsn || !it.unfinished_columns.is_empty();
-        let is_running = |it: &ScanGroup| {
-            it.parts
-                .values()
-                .any(|(part, _)| Arc::strong_count(part) > 1)
-        };
+        let is_running = |it: &ScanGroup| it.parts.values().any(|part| Arc::strong_count(part) > 1);
         let mut groups = self.groups.borrow_mut();
         groups.retain(|it| !can_expire(it) || it.deadline > Instant::now() || is_running(it));
         self.next_deadline.set(
@@ -179,30 +141,26 @@ impl ScanCache {
 }
 
 /// Runs on a coroutine.
-pub(super) fn lock_part(part: PartResult) -> Result<OwnedMutexGuard<Option<Vec<Row>>>, SqlError> {
+fn lock_part(part: PartResult) -> Result<OwnedMutexGuard<Option<Vec<Row>>>, SqlError> {
     match part.clone().try_lock_owned() {
         Ok(result) => Ok(result),
         Err(_) => suspend_until(part.lock_owned()),
     }
 }
 
-/// Returns the rows of all `queries`, and closes `view`. Runs on a coroutine.
-pub(super) fn query_view(view: Rc<PageView>, queries: &[String]) -> Result<Vec<Row>, SqlError> {
+/// Returns the rows of `sql`, and closes `view`. Runs on a coroutine.
+fn query_view(view: Rc<PageView>, sql: &str) -> Result<Vec<Row>, SqlError> {
     let rows = Handle::open(view.clone(), view.get_limits()).and_then(|handle| {
         handle.execute_trusted(INITIAL_PRAGMAS)?;
-        (queries.iter().map(|sql| handle.query_rows(sql, &[]))).collect::<Result<Vec<_>, _>>()
+        handle.query_rows(sql, &[])
     });
     view.close();
-    Ok(rows?.concat())
+    rows
 }
 
 impl Connection {
-    fn record_scan_lsn(&self, lsn: Option<Lsn>) {
-        (self.oldest_scan_lsn).update(|oldest| oldest.into_iter().chain(lsn).min());
-    }
-
     /// Unlike `has_uncommitted_schema`, this ignores temp objects. Runs on a coroutine.
-    pub(super) fn has_changed_main_schema(&self) -> Result<bool, SqlError> {
+    fn has_changed_main_schema(&self) -> Result<bool, SqlError> {
         if !self.has_uncommitted_schema {
             return Ok(false);
         }
@@ -249,7 +207,6 @@ impl SchemaSource for Connection {
     }
 
     fn read_form_record(&self) -> Result<FormRecord, SqlError> {
-        self.shared_relations.scans.is_used.set(true);
         self.view.read_form_record()
     }
 
@@ -257,23 +214,13 @@ impl SchemaSource for Connection {
         let results = self.shared_relations.scans.column_results.borrow();
         Ok((results.get(identity))
             .filter(|it| it.lsn <= self.view.get_lsn())
-            .inspect(|it| self.record_scan_lsn(it.oldest_lsn))
             .map(|it| it.code))
-    }
-
-    fn scan_later_writes(&self, query: &FormQuery) -> Result<Vec<Row>, SqlError> {
-        self.query_later_writes(query)
     }
 
     fn save_scan_result(&self, identity: &str, result: i64) -> Result<(), SqlError> {
         if !self.has_changed_main_schema()? {
             let scans = &self.shared_relations.scans;
-            scans.add_result(
-                identity.to_owned(),
-                scans.newest_scan_lsn.get(),
-                self.oldest_scan_lsn.get(),
-                result,
-            );
+            scans.add_result(identity.to_owned(), scans.newest_scan_lsn.get(), result);
         }
         Ok(())
     }
@@ -286,32 +233,20 @@ impl SchemaSource for Connection {
         let scans = &self.shared_relations.scans;
         let mut group = scans.get_group(&self.view);
         group.unfinished_columns.insert(column.clone());
-        let (entry, lsn) = group.parts.entry(sql.to_owned()).or_default().clone();
+        let entry = group.parts.entry(sql.to_owned()).or_default().clone();
         drop(group);
         let mut result = lock_part(entry)?;
         if let Some(rows) = &*result {
-            self.record_scan_lsn(Some(lsn.get()));
             return Ok(rows.clone());
         }
         let view = Rc::new(self.open_scan_view()?);
-        lsn.set(view.get_lsn());
-        self.record_scan_lsn(Some(lsn.get()));
-        let rows = query_view(view, &[sql.to_owned()]);
+        let rows = query_view(view, sql);
         // A slow part may have outlasted the deadline.
         drop(scans.get_group(&self.view));
         Ok(result.insert(rows?).clone())
     }
 
-    fn finish_scan(
-        &self,
-        column: &StoredColumn,
-        mut results: Vec<ScanResult>,
-    ) -> Result<(), SqlError> {
-        // The search for later writes has limits, so the next writer must scan again.
-        if self.find_outdated_scan_lsn().is_some() {
-            results.clear();
-        }
-        self.oldest_scan_lsn.take();
+    fn finish_scan(&self, column: &StoredColumn, results: Vec<ScanResult>) -> Result<(), SqlError> {
         let scans = &self.shared_relations.scans;
         if scans.groups.borrow().is_empty() || self.has_changed_main_schema()? {
             return Ok(());

@@ -8,7 +8,7 @@ use std::sync::Arc;
 use tenure_protocol::statement::TypeOid;
 use tenure_protocol::{ClusterVersion, SqlError, SqlState};
 use tenure_sql::schema::{
-    FormQuery, FormRecord, Row, ScanResult, Schema, SchemaCache, SchemaSource, StoredColumn,
+    FormRecord, Row, ScanResult, Schema, SchemaCache, SchemaSource, StoredColumn,
 };
 use tenure_sql::{SearchPath, Translation, check_token_count, estimate_tree_size, translate};
 use tokio::sync::{Semaphore, mpsc, oneshot};
@@ -68,11 +68,6 @@ impl SchemaSource for RemoteSource {
     fn scan_table(&self, column: &StoredColumn, sql: &str) -> Result<Vec<Row>, SqlError> {
         let (column, sql) = (column.clone(), sql.to_owned());
         self.run_lookup(move |source| source.scan_table(&column, &sql))
-    }
-
-    fn scan_later_writes(&self, query: &FormQuery) -> Result<Vec<Row>, SqlError> {
-        let query = query.clone();
-        self.run_lookup(move |source| source.scan_later_writes(&query))
     }
 
     fn finish_scan(&self, column: &StoredColumn, results: Vec<ScanResult>) -> Result<(), SqlError> {

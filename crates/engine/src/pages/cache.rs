@@ -152,13 +152,6 @@ impl PageCache {
             .min(self.recent_writes.get(number))
     }
 
-    /// Can also be true for a page that was last written long ago.
-    pub fn is_written_after(&self, number: PageNumber, lsn: Lsn) -> bool {
-        self.head.content_lsn > lsn
-            && self.recent_writes.get(number) > lsn
-            && self.get_last_written_lsn(number) > lsn
-    }
-
     pub fn get_recent_writes(&self) -> &LastWrittenLsns {
         &self.recent_writes
     }

@@ -4,7 +4,6 @@
 //! [`PageCache`]. A transaction owns a [`Snapshot`], which any view can open.
 
 mod cache;
-mod changed_rows;
 mod fetch;
 mod header;
 mod history;

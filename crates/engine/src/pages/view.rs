@@ -107,11 +107,6 @@ impl PageView {
         self.version.get()
     }
 
-    /// Can also be true for a page that was last written before `lsn`, or after this view's version.
-    pub(super) fn is_written_after(&self, number: PageNumber, lsn: Lsn) -> bool {
-        self.store.cache.borrow().is_written_after(number, lsn)
-    }
-
     /// Returns whether SQLite holds its shared lock, and so pages of one version.
     pub fn is_locked(&self) -> bool {
         self.base_lsn.get().is_some()
@@ -168,18 +163,8 @@ impl PageView {
     /// Opens a second view, of the oldest committed state with this view's schema that a snapshot can
     /// read. The caller must close it. Runs on a coroutine.
     pub fn open_oldest_view(&self) -> Result<Self, SqlError> {
-        self.open_oldest_view_from(Lsn::ZERO)
-    }
-
-    /// Like [`Self::open_oldest_view`], for the states from `min_lsn` on. If this view precedes `min_lsn`
-    /// and the head has another schema, the result has this view's version.
-    pub fn open_oldest_view_from(&self, min_lsn: Lsn) -> Result<Self, SqlError> {
-        let (own, head) = (self.version.get(), self.store.get_head());
-        if own.lsn < min_lsn.min(head.lsn) && own.schema_lsn == head.schema_lsn {
-            return self.open_version(head).open_oldest_view_from(min_lsn);
-        }
-        let oldest_lsn =
-            (self.store.cache.borrow()).find_snapshot_lsn_from(own.schema_lsn.max(min_lsn));
+        let own = self.version.get();
+        let oldest_lsn = (self.store.cache.borrow()).find_snapshot_lsn_from(own.schema_lsn);
         let lsn = oldest_lsn.map_or(own.lsn, |it| it.min(own.lsn));
         let view = self.open_version(Version {
             lsn,

@@ -107,8 +107,6 @@ impl Database {
             get_idle_session(&mut shared.sessions.borrow_mut(), id)?.advisory_locks = locks;
         }
         shared.store.cache.borrow_mut().stop_following();
-        // A moved snapshot can precede writes from before this candidate's start.
-        self.record_later_write();
         Ok(())
     }
 

@@ -5,9 +5,9 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use tenure_engine::{DatabaseConfig, STORED_FORMS_FIELD, Storage};
+use tenure_protocol::SqlState;
 use tenure_protocol::page::PAGE_SIZE;
 use tenure_protocol::record::RecordBuilder;
-use tenure_protocol::{ClusterVersion, SqlState};
 use tenure_sql::schema::STORED_FORMS_STAMP;
 
 use crate::support::{Fixture, MemoryStorage, format_series};
@@ -15,7 +15,7 @@ use crate::support::{Fixture, MemoryStorage, format_series};
 const SEARCH: &str = "SELECT count(*) FROM t WHERE n = 0 AND at = '2024-05-06'";
 const INSERT_DATE: &str = "INSERT INTO t VALUES (1000000, 0, '2024-05-06')";
 
-/// Runs `sql` on `file` with SQLite, which treats the header as the last release does.
+/// Runs `sql` on `file` with SQLite, which treats the header as deaca46 does.
 fn edit_file(file: &[u8], sql: &str) -> Vec<u8> {
     tenure_engine::initialize_sqlite().unwrap();
     let path = tempfile::NamedTempFile::new().unwrap().into_temp_path();
@@ -182,84 +182,4 @@ async fn commit_of_an_earlier_release_voids_the_results_and_the_stamp() {
         let fixture = open_file(&edit_file(&fixture.storage.build_file(), INSERT_DATE));
         assert_eq!(search_after_wake(&fixture).await, ("1".into(), true));
     }
-}
-
-/// Commits the pages that `sql` changes as the last release would, and applies them to the fixture's database.
-fn commit_as_last_release(fixture: &Fixture, sql: &str) {
-    let old_file = fixture.storage.build_file();
-    let new_file = edit_file(&old_file, sql);
-    let [old_pages, new_pages] = [&old_file, &new_file].map(|it| it.as_chunks::<PAGE_SIZE>().0);
-    let mut builder = RecordBuilder::new(0, new_pages.len() as u32);
-    for (index, page) in new_pages.iter().enumerate() {
-        if old_pages.get(index) != Some(page) {
-            builder.add_page(index as u32 + 1, None, page);
-        }
-    }
-    fixture.storage.append_record(builder.finish());
-    fixture.storage.apply_new_records(&fixture.database);
-}
-
-/// Returns the result of [`SEARCH`] on a candidate whose predecessor ran `sql` after the candidate's scan, and
-/// the number of pages that the search fetched.
-async fn search_after_handoff(file: &[u8], sql: &str) -> (String, usize) {
-    let fixture = open_file(file).reopen(100);
-    fixture.storage.cluster_version.set(Some(ClusterVersion(3)));
-    let statement = tenure_engine::HotStatement {
-        sql: SEARCH.into(),
-        parameter_types: Vec::new(),
-    };
-    fixture
-        .database
-        .prepare_statements(vec![statement], 1)
-        .await;
-    commit_as_last_release(&fixture, sql);
-    fixture.storage.fetches.take();
-    let [mut client] = fixture.connect();
-    (
-        client.query(SEARCH).await.concat(),
-        count_fetched_pages(&fixture),
-    )
-}
-
-#[tokio::test]
-async fn candidate_finds_a_form_that_the_last_release_writes_after_its_scan() {
-    let file = create_file("INSERT INTO t SELECT -id << 40, n, at FROM t WHERE id < 2000");
-    let updates = [-1999 << 40, -1000 << 40, 1, 60_000, 120_000_i64]
-        .map(|id| format!("UPDATE t SET n = 0, at = '2024-05-06' WHERE id = {id}"));
-    for sql in updates.iter().map(String::as_str).chain([INSERT_DATE]) {
-        let (count, page_count) = search_after_handoff(&file, sql).await;
-        assert_eq!(count, "1", "{sql}");
-        assert!(page_count < 100, "{sql}: {page_count} pages");
-    }
-    for (option, row_count) in [("", 1), ("WITHOUT ROWID", 20_000)] {
-        let file = edit_file(&[], &format!("CREATE TABLE t (id integer PRIMARY KEY, n int, at timestamp) {option};
-            CREATE INDEX i ON t (n, at); INSERT INTO t SELECT i, i, datetime(i, 'unixepoch') FROM {}", format_series(row_count)));
-        assert_eq!(search_after_handoff(&file, INSERT_DATE).await.0, "1");
-    }
-}
-
-#[tokio::test]
-async fn scan_at_a_moved_snapshot_finds_a_later_form_of_the_last_release() {
-    let writer = open_file(&create_file(""));
-    writer.storage.cluster_version.set(Some(ClusterVersion(3)));
-    let [mut reader, mut client] = writer.connect();
-    reader.query("BEGIN;; SELECT max(id) FROM t").await;
-    commit_as_last_release(&writer, INSERT_DATE);
-    crate::moves::hand_off(&writer, [&mut reader, &mut client]);
-    assert_eq!(reader.query(&format!("{SEARCH};; COMMIT")).await, ["0"]);
-    assert_eq!(client.query(SEARCH).await, ["1"]);
-    assert_eq!(search_after_wake(&writer).await.0, "1");
-}
-
-#[tokio::test]
-#[should_panic(expected = "the candidate misses the row")]
-async fn known_issue_candidate_finds_a_later_form_in_an_overflow_page() {
-    let file = edit_file(&[], &format!("CREATE TABLE t (id integer PRIMARY KEY, n int, data blob, at timestamp);
-        CREATE INDEX i ON t (n, at); INSERT INTO t SELECT i, 0, zeroblob(7000), datetime(i, 'unixepoch') FROM {}", format_series(100)));
-    let sql = "UPDATE t SET at = '2024-05-06T00:00:00' WHERE id = 50";
-    assert_eq!(
-        search_after_handoff(&file, sql).await.0,
-        "1",
-        "the candidate misses the row"
-    );
 }

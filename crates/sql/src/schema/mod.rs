@@ -27,7 +27,7 @@ use tenure_protocol::{ClusterVersion, SqlError};
 pub use self::constraint_mode::ConstraintMode;
 use self::definition::{Marker, Parser};
 pub(crate) use self::forms::render_assumption;
-pub use self::forms::{FormQuery, FormRecord, STORED_FORMS_STAMP, ScanResult, StoredColumn};
+pub use self::forms::{FormRecord, STORED_FORMS_STAMP, ScanResult, StoredColumn};
 pub(crate) use self::outdated::may_have_star;
 pub use self::relation::{Column, Generation, IndexColumn, Relation, RelationKind, UniqueKey};
 pub(crate) use self::sequences::StoredSequence;
@@ -70,12 +70,6 @@ pub trait SchemaSource {
     /// All queries for `column` read the same state until [`Self::finish_scan`], also if a statement is interrupted.
     fn scan_table(&self, _column: &StoredColumn, sql: &str) -> Result<Vec<Row>, SqlError> {
         self.query_rows(sql, &[])
-    }
-
-    /// Follows the scan of a column, or the lookup of its result. Returns the results of `query` for the rows that an
-    /// earlier release has written since the state that the scan read.
-    fn scan_later_writes(&self, _query: &FormQuery) -> Result<Vec<Row>, SqlError> {
-        Ok(Vec::new())
     }
 
     /// Ends the scan for `column`. Its `results` belong in the [`FormRecord`].

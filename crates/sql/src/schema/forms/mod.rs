@@ -15,7 +15,6 @@ use tenure_protocol::SqlError;
 
 pub(crate) use self::assumptions::render_assumption;
 pub use self::record::{FormRecord, STORED_FORMS_STAMP, ScanResult};
-pub use self::scans::FormQuery;
 use self::scans::Scan;
 use self::writers::Definitions;
 use super::definition::ForeignKey;

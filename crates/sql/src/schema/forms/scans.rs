@@ -27,17 +27,6 @@ impl Schema<'_> {
     }
 }
 
-/// The argument of [`SchemaSource::scan_later_writes`].
-#[derive(Clone)]
-pub struct FormQuery {
-    pub identity: String,
-    pub root_page: u32,
-    /// `sql` can take a `WHERE` clause on `_rowid_`.
-    pub has_rowid: bool,
-    /// Yields the code of the column's forms.
-    pub sql: String,
-}
-
 fn render_form(column: &StoredColumn) -> String {
     let (name, code) = (quote_name(&column.name), column.data_type.get_code());
     format!("{CLASSIFY_FORM_FUNCTION}({name}, {code})")
@@ -124,25 +113,8 @@ impl<'a> Scan<'a> {
             .find_relation(column.namespace, &column.relation_name)
             .and_then(|(_, table)| table);
         let has_rowid = table.is_some_and(|it| it.has_rowid) && has_rowid_name.get_integer()? != 0;
-        let query = FormQuery {
-            identity,
-            root_page: root_page.get_integer()? as u32,
-            has_rowid,
-            sql: format!(
-                "SELECT ifnull(max({}), 0) FROM main.{}",
-                render_form(column),
-                quote_name(&column.relation_name)
-            ),
-        };
-        let source = self.source;
-        let add_later_writes = |mut code: i64| {
-            for row in source.scan_later_writes(&query)? {
-                code = code.max(row[0].get_integer()?);
-            }
-            Ok(Forms::from_code(code))
-        };
-        if is_permanent && let Some(code) = source.find_scan_result(&query.identity)? {
-            return add_later_writes(code);
+        if is_permanent && let Some(code) = self.source.find_scan_result(&identity)? {
+            return Ok(Forms::from_code(code));
         }
         let key = match leads_index.get_integer()? != 0 {
             true => Some(format!("{name} COLLATE BINARY")),
@@ -154,9 +126,9 @@ impl<'a> Scan<'a> {
                 .push((column.clone(), is_permanent.then(|| Forms::from_code(code))));
         }
         if is_permanent {
-            source.save_scan_result(&query.identity, code)?;
+            self.source.save_scan_result(&identity, code)?;
         }
-        add_later_writes(code)
+        Ok(Forms::from_code(code))
     }
 
     /// Reads `column` in the order of `key`, or without one in a single part. Returns the code of its forms, and
