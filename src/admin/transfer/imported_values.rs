@@ -217,19 +217,7 @@ impl TableConversion {
 
 /// Returns what the default of `column` stores. One that fails here also fails in an `INSERT`.
 fn evaluate_default(connection: &Connection, column: &TypedColumn) -> Option<SqliteValue> {
-    // A comparison with a cast applies that affinity to the other operand, as storing it would.
-    let value = match column.affinity {
-        "BLOB" => "value",
-        "TEXT" => "iif(typeof(value) = 'blob', value, CAST(value AS TEXT))",
-        _ => {
-            "CASE value WHEN CAST(value AS INTEGER) THEN CAST(value AS INTEGER) \
-              WHEN CAST(value AS REAL) THEN CAST(value AS REAL) ELSE value END"
-        }
-    };
-    let sql = format!(
-        "WITH sample (value) AS MATERIALIZED (SELECT {}) SELECT {value} FROM sample",
-        column.default_sql.as_ref()?
-    );
+    let sql = column.render_default_query()?;
     connection.query_row(&sql, [], |row| row.get(0)).ok()
 }
 
