@@ -12,7 +12,8 @@ update that way. So the source's column must now be marked as added, or the orde
 `VACUUM` erases that order.
 
 **Different names.** deaca46 marks an added column, so the trigger is also refused if both tables have gained equally many. Copying a table removes those
-marks. The stored schema then equals that of a common explicit list, so no rule can refuse only the `*`, and that case is left.
+marks. The stored schema then equals that of a common explicit list, so no rule can refuse only the `*`. Both are refused if the remaining columns have the same types and
+defaults, since an error is better than an archive that loses a column. A default that reads the clock is exempt, and that case is left.
 
 **No exact fix is possible.** deaca46 stores the same text for `*` and for the explicit list, so replacing one with the other in any history leaves the same database.
 On its binary, a `*` followed by two added `DEFAULT now()` columns and `VACUUM` gave the same `sqlite_schema`, with the same rowids, as tables that had those columns from

@@ -8,7 +8,7 @@ use std::collections::{BTreeSet, HashMap, HashSet};
 
 use tenure_protocol::SqlError;
 
-use super::definition::{TriggerDefinition, ViewDefinition};
+use super::definition::{Expression, TriggerDefinition, ViewDefinition};
 use super::{Column, Generation, ObjectKind, Relation, RelationKind, Schema, StoredObject};
 use crate::cursor::Cursor;
 use crate::errors::create_unsupported_error;
@@ -239,8 +239,8 @@ impl Schema<'_> {
                 && let Some(omitted) = columns.next()
                 && let Ok(query) = cursor.take_until(&[";"])
             {
-                let (tokens, omitted_count) =
-                    (Vec::from_iter(Lexer::for_stored(sql)), columns.count() + 1);
+                let tokens = Vec::from_iter(Lexer::for_stored(sql));
+                let omitted = Vec::from_iter([omitted].into_iter().chain(columns));
                 for [_, name] in tokens.array_windows().filter(|[keyword, name]| {
                     keyword.is_any(&["ON", "FROM", "JOIN"]) && name.kind == Kind::QuotedName
                 }) {
@@ -248,22 +248,9 @@ impl Schema<'_> {
                         .find_sqlite_relation(&unquote_text(name.text))?
                         .filter(|it| it.name != target.name)
                         && let may_be_copy = self.may_be_newer(&source.name, trigger)?
-                        // `CREATE OR REPLACE VIEW` marks no column as added.
-                        && let is_view = matches!(source.kind, RelationKind::View { .. })
-                        && source
-                            .columns
-                            .iter()
-                            .enumerate()
-                            .filter(|(_, it)| it.is_added || may_be_copy || is_view && omitted.is_added)
-                            .any(|(index, it)| {
-                                let is_added_to_both = it.is_added
-                                    && omitted.is_added
-                                    && source.columns.len() - index == omitted_count;
-                                (it.matches_name(&omitted.name) || is_added_to_both)
-                                    && may_have_star(query, &source.columns[..index])
-                                    && (it.matches_name(&omitted.name)
-                                        || !may_have_star(query, &source.columns[..=index]))
-                            })
+                        && (0..source.columns.len()).any(|index| {
+                            may_have_outdated_star(query, &source, index, &omitted, may_be_copy)
+                        })
                     {
                         return Ok(true);
                     }
@@ -272,6 +259,36 @@ impl Schema<'_> {
         }
         Ok(false)
     }
+}
+
+/// Returns whether `query` may have a `*` from when `source` had `index` columns and the target lacked `omitted`.
+fn may_have_outdated_star(
+    query: &str,
+    source: &Relation,
+    index: usize,
+    omitted: &[&Column],
+    may_be_copy: bool,
+) -> bool {
+    let (next, remaining) = (&source.columns[index], &source.columns[index..]);
+    // `CREATE OR REPLACE VIEW` marks no column as added.
+    let is_view = matches!(source.kind, RelationKind::View { .. });
+    let has_same_name = next.matches_name(&omitted[0].name)
+        && (next.is_added || may_be_copy || is_view && omitted[0].is_added);
+    // Copying a table removes the marks. An explicit list commonly omits a column whose default reads the clock.
+    let is_counterpart = |(column, target): (&Column, &&Column)| {
+        column.data_type == target.data_type
+            && column.default_sql == target.default_sql
+            && !target.is_rowid
+            && !target.default_sql.clone().is_some_and(|sql| {
+                sql.to_ascii_lowercase().contains("current_")
+                    || Expression { sql, source: None }.is_volatile()
+            })
+    };
+    let is_added_to_both = remaining.len() == omitted.len()
+        && (next.is_added && omitted[0].is_added
+            || remaining.iter().zip(omitted).all(is_counterpart));
+    (has_same_name || is_added_to_both && !may_have_star(query, &source.columns[..=index]))
+        && may_have_star(query, &source.columns[..index])
 }
 
 /// Returns whether a select list in the generated text `sql` has an output for each of `columns`, as the expansion of `*` does.

@@ -266,7 +266,7 @@ fn an_earlier_releases_star_is_refused_if_the_added_names_differ() {
             true,
         ),
         (
-            "ALTER TABLE live ADD note text; DROP TABLE archive; CREATE TABLE archive (a int, b int, reason text)",
+            "ALTER TABLE live ADD note text; DROP TABLE archive; CREATE TABLE archive (a int, b int, reason int)",
             true,
         ),
     ] {
@@ -278,21 +278,39 @@ fn an_earlier_releases_star_is_refused_if_the_added_names_differ() {
     }
 }
 
-#[test]
-#[should_panic(expected = "left: [false, false]")]
-fn known_issue_an_earlier_releases_star_is_refused_after_its_tables_were_copied() {
+/// Returns whether the trigger is refused after both tables gained a column of `definition`, with another name and with the same.
+fn are_copied_stars_refused(definition: &str) -> [bool; 2] {
     // A copy removes the columns' markers, and `VACUUM` puts the trigger after all tables.
-    let are_refused = ["last_note", "note"].map(|name| {
+    ["last_note", "note"].map(|name| {
         let database = crate::database::Database::new("");
         let schema = format!(
-            "{EARLIER_ARCHIVE}; ALTER TABLE live ADD note text; ALTER TABLE archive ADD {name} text"
+            "{EARLIER_ARCHIVE}; ALTER TABLE live ADD note {definition}; ALTER TABLE archive ADD {name} {definition}"
         );
         database.connection.execute_batch(&schema).unwrap();
         tenure_sql::schema::Schema::new(&database, &Default::default())
             .check_stored_query("g")
             .is_err()
-    });
-    assert_eq!(are_refused, [true; 2], "the trigger omits a column");
+    })
+}
+
+#[test]
+fn an_earlier_releases_star_is_refused_after_its_tables_were_copied() {
+    for definition in ["text", "int NOT NULL DEFAULT 0"] {
+        assert_eq!(
+            are_copied_stars_refused(definition),
+            [true; 2],
+            "{definition}"
+        );
+    }
+}
+
+#[test]
+#[should_panic(expected = "left: [false, false]")]
+fn known_issue_an_earlier_releases_star_that_lacks_a_clock_default_is_refused() {
+    assert_eq!(
+        are_copied_stars_refused("timestamp DEFAULT CURRENT_TIMESTAMP"),
+        [true; 2]
+    );
 }
 
 #[test]
