@@ -119,6 +119,7 @@ async fn legacy_values_keep_their_form_until_the_version_is_committed() {
     let sql =
         "CREATE TABLE t (n integer, at timestamp UNIQUE); INSERT INTO t VALUES (1.5, '2024-05-06')";
     let path = cluster.get_data_path().join("legacy.db");
+    tenure_engine::initialize_sqlite().unwrap();
     rusqlite::Connection::open(&path)
         .unwrap()
         .execute_batch(sql)

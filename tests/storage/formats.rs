@@ -145,11 +145,12 @@ async fn a_migrated_schema_gives_the_released_answers() {
     for release in RELEASES {
         let cluster = start_from_fixture(&format!("{release}/killed-cluster.tar.xz")).await;
         let is_upgraded = async || {
-            cluster
-                .run_cli(&["cluster", "upgrade"])
-                .await
-                .status
-                .success()
+            eprintln!(
+                "{}",
+                get_stderr(&cluster.run_cli(&["cluster", "upgrade"]).await)
+            );
+            cluster.get("/v1/cluster").await.expect_status(200)["version"]
+                == tenure_protocol::ClusterVersion::NEWEST.0
         };
         wait_until("the version is committed", is_upgraded).await;
         let client = cluster

@@ -21,7 +21,8 @@ once more, so a skipped column and an older snapshot stay correct.
 **What is converted.** The importer's function decides whether a value converts without loss. Its test of definitions is too weak here, because an import leaves its source
 file and can be refused. So any legacy view or trigger that may use the column prevents the conversion, as `length(at) = 10` has no literal to detect.
 
-**Wrong guess.** That a freeze could suspend the migration like a client's request. The compute node waits only for its clients' requests, so it would have exported the migration's database lock. A handoff now waits.
+**Wrong guesses.** That a freeze could suspend the migration like a client's request. The compute node waits only for its clients' requests, so it would have exported the migration's database lock. A handoff now waits.
+The first version also converted defaults before rows. A row from before `ADD COLUMN` then read the new default, and its index kept the old one.
 
 **Not converted.** An unmarked zone index still needs SQLite's patch, since `REINDEX` can violate a unique key. Triggers of deaca46 have no source to translate again, so their detection stays too.
 

@@ -112,6 +112,19 @@ async fn keys_are_converted_together_without_triggers_or_actions() {
 }
 
 #[tokio::test]
+async fn index_follows_a_row_that_predates_its_column() {
+    let fixture = open_legacy_database(
+        "CREATE TABLE t (n int); INSERT INTO t VALUES (1);
+        ALTER TABLE t ADD at timestamp DEFAULT '2024-05-06'; CREATE INDEX i ON t (at)",
+    );
+    check_migration(&fixture, SEARCH).await.unwrap();
+    assert_eq!(
+        query(&fixture, STORED_VALUES).await,
+        "'2024-05-06 00:00:00'"
+    );
+}
+
+#[tokio::test]
 async fn legacy_partial_index_serves_a_converted_column() {
     let fixture = open_legacy_database(&format!(
         "{DATE_TABLE}; CREATE INDEX i ON t (n) WHERE at = '2024-05-06 00:00:00'"

@@ -47,6 +47,10 @@ pub(super) fn migrate_database(
         true => values::plan_conversion(script.schema.without_temp(), &mut tables)?,
         false => Default::default(),
     };
+    // A row from before `ADD COLUMN` reads the default, which must still match its index entries.
+    for sql in updates.values() {
+        script.add_statement(sql.clone())?;
+    }
     for ((mut table, original), sql) in tables.into_iter().zip(originals).zip(texts) {
         let is_redefined = table != original;
         if updates.contains_key(&table.name)
@@ -62,7 +66,5 @@ pub(super) fn migrate_database(
             script.request_reload(Namespace::Main);
         }
     }
-    updates
-        .into_values()
-        .try_for_each(|sql| script.add_statement(sql))
+    Ok(())
 }
