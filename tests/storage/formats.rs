@@ -145,10 +145,9 @@ async fn a_migrated_schema_gives_the_released_answers() {
     for release in RELEASES {
         let cluster = start_from_fixture(&format!("{release}/killed-cluster.tar.xz")).await;
         let is_upgraded = async || {
-            eprintln!(
-                "{}",
-                get_stderr(&cluster.run_cli(&["cluster", "upgrade"]).await)
-            );
+            // The fixture's catalog lists this node, which no longer runs.
+            cluster.run_cli(&["node", "remove", "page-server-3"]).await;
+            cluster.run_cli(&["cluster", "upgrade"]).await;
             cluster.get("/v1/cluster").await.expect_status(200)["version"]
                 == tenure_protocol::ClusterVersion::NEWEST.0
         };

@@ -172,3 +172,14 @@ async fn a_database_and_its_past_states_are_migrated_at_their_first_use() {
     check_migration(&create_branch(&cluster, "past", json!({"name": "shop", "lsn": lsn})).await)
         .await;
 }
+
+#[tokio::test]
+async fn an_import_converts_the_index_of_a_row_that_predates_its_column() {
+    let cluster = TestCluster::start(&["--compute", "small=1"]).await;
+    let sql = "CREATE TABLE t (n int); INSERT INTO t VALUES (1);
+        ALTER TABLE t ADD at timestamp DEFAULT '2024-05-06'; CREATE INDEX i ON t (at)";
+    let path = create_foreign_file(&cluster, "foreign.db", sql);
+    let client = import_copy(&cluster, "shop", Path::new(&path)).await;
+    let sql = format!("{SEARCH}; PRAGMA integrity_check");
+    assert_eq!(query_rows(&client, &sql).await, "1; ok");
+}

@@ -15,7 +15,8 @@ use tenure_sql::{Type, Value};
 use super::schema_edit::{SchemaObject, quote_name};
 
 pub struct TableConversion {
-    table_name: String,
+    pub table_name: String,
+    pub changes_default: bool,
     /// The SQL expression that describes a row.
     row_label: String,
     /// The columns that have a value in another form.
@@ -48,6 +49,7 @@ impl TableConversion {
         };
         let mut conversion = Self {
             table_name: object.name.clone(),
+            changes_default: false,
             row_label: table.render_row_label(),
             columns: table.list_columns(),
             reformatted_columns: Vec::new(),
@@ -77,6 +79,7 @@ impl TableConversion {
             }
             if table.convert_expression(&column.name, stored_default.as_ref(), flag == Some(true)) {
                 object.sql = table.render_definition();
+                conversion.changes_default |= stored_default.is_some();
             }
             conversion
                 .reformatted_columns
