@@ -230,16 +230,16 @@ impl LockTable {
 
     /// Lists the conflicting holders and earlier waiters of the lock that `session` waits for.
     pub fn list_blocking_sessions(&self, session: SessionId) -> Vec<SessionId> {
-        let Some((wait, (_, lock))) = self.find_wait(session).zip(self.find_awaited_lock(session))
+        let awaited_lock = self.find_awaited_lock(session);
+        let Some((lock, index)) =
+            awaited_lock.and_then(|(_, lock)| Some((lock, lock.find_waiter_index(session)?)))
         else {
             return Vec::new();
         };
-        let holders = lock.iter_conflicting_holders(session, wait.request.mode);
-        let waiters = (lock
-            .waiters
-            .iter()
-            .take_while(|waiter| waiter.session != session))
-        .filter(|waiter| waiter.mode.conflicts_with(wait.request.mode));
+        let waiter = &lock.waiters[index];
+        let holders = lock.iter_awaited_holders(waiter);
+        let waiters = (lock.waiters.range(..index))
+            .filter(|other| !waiter.bypasses_queue && other.mode.conflicts_with(waiter.mode));
         let mut sessions = Vec::from_iter(
             holders
                 .map(|it| it.session)

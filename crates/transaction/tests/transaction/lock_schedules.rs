@@ -219,3 +219,25 @@ fn resumed_waiter_keeps_its_new_locks_and_finds_the_deadlock_that_they_cause() {
     assert!(table.try_acquire(create_session(0), &shared));
     assert_eq!(acquire(&mut table, 0, &first), Some(Deadlock));
 }
+
+#[test]
+fn waiter_that_bypasses_the_queue_is_blocked_only_by_holders() {
+    let mut table = LockTable::default();
+    for (index, mode) in [
+        (0, Write),
+        (1, KeyShare),
+        (2, Delete),
+        (1, Write),
+        (3, Write),
+    ] {
+        acquire(&mut table, index, &create_row_request(1, mode));
+    }
+    assert_eq!(
+        table.list_blocking_sessions(create_session(1)),
+        [create_session(0)]
+    );
+    assert_eq!(
+        table.list_blocking_sessions(create_session(3)),
+        [0, 1, 2].map(create_session)
+    );
+}
