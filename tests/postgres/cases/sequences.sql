@@ -147,3 +147,29 @@ DISCARD SEQUENCES;
 SELECT currval('t_id_seq');
 -- refused
 CREATE VIEW w AS SELECT nextval('t_id_seq');
+
+-- Calls whose order would differ are refused.
+CREATE TABLE t (id serial PRIMARY KEY, n bigint);
+INSERT INTO t (n) VALUES (1), (2) RETURNING id = currval('t_id_seq');
+SELECT g, nextval('t_id_seq') FROM (SELECT g FROM generate_series(1, 3) g ORDER BY -g) s;
+SELECT g, nextval('t_id_seq') FROM (SELECT g FROM generate_series(1, 5) g ORDER BY -g LIMIT 2) s;
+INSERT INTO t VALUES (currval('t_id_seq'), lastval()) RETURNING *;
+SELECT setval('t_id_seq', id) FROM t ORDER BY id DESC LIMIT 1;
+SELECT nextval('t_id_seq');
+-- refused
+SELECT g, nextval('t_id_seq') FROM generate_series(1, 3) g ORDER BY -g;
+
+CREATE TABLE t (id serial PRIMARY KEY, n bigint);
+INSERT INTO t (n) VALUES (0);
+-- refused
+INSERT INTO t (n) VALUES (currval('t_id_seq')) RETURNING *;
+
+CREATE TABLE t (id serial PRIMARY KEY, n bigint);
+INSERT INTO t (n) VALUES (0);
+-- refused
+INSERT INTO t VALUES (DEFAULT, lastval()) RETURNING *;
+
+CREATE TABLE t (id serial PRIMARY KEY, n bigint);
+INSERT INTO t (n) VALUES (0);
+-- refused
+INSERT INTO t VALUES (nextval('t_id_seq'), currval('t_id_seq')) RETURNING *;

@@ -1,7 +1,7 @@
 //! Connects a statement to [`crate::sequences`].
 
 use tenure_protocol::statement::SessionState;
-use tenure_protocol::{Lsn, SessionId, SqlError};
+use tenure_protocol::{Lsn, SessionId, SqlError, SqlState};
 use tenure_sql::schema::Namespace;
 
 use super::marks::log_due_marks;
@@ -16,6 +16,23 @@ pub fn enable_sequences(task: &Task, session: SessionId, snapshot_lsn: Lsn) {
     statement
         .get_or_insert_with(|| StatementSequences::new(session))
         .snapshot_lsn = snapshot_lsn;
+}
+
+/// SQLite computes a row's id after its other columns, and PostgreSQL in the order of the columns.
+pub fn check_read_order(task: &Task) -> Result<(), SqlError> {
+    if !task
+        .environment
+        .sequences
+        .borrow()
+        .as_ref()
+        .is_some_and(|it| it.has_outdated_read)
+    {
+        return Ok(());
+    }
+    let message =
+        "currval or lastval in a row that also takes a value from that sequence is not supported";
+    Err(SqlError::new(SqlState::FEATURE_NOT_SUPPORTED, message)
+        .with_hint("Call nextval in an earlier statement, and insert currval as the id."))
 }
 
 /// A running statement that changes the schema or `sqlite_sequence`. Its methods run on a coroutine.

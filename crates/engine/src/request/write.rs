@@ -6,6 +6,7 @@ use tenure_protocol::SqlError;
 use tenure_protocol::statement::{Column, Execution};
 use tenure_sql::ParameterSource;
 
+use super::sequences::check_read_order;
 use crate::connection::{Connection, Plan, Progress, RunningPlan};
 use crate::foreign_keys::DeferredChecks;
 use crate::task::Task;
@@ -78,6 +79,9 @@ fn run_plan(
                 }
                 _ => running_plan.write_rows(&mut rows, max_size, &mut 0, u64::MAX),
             };
+            if plan.is_row_change() && progress.is_ok() {
+                check_read_order(task)?;
+            }
             Ok(ReturnedRows {
                 columns: running_plan.get_columns(),
                 rows,

@@ -35,6 +35,10 @@ pub struct StatementSequences {
     pub redefined_namespaces: &'static [Namespace],
     /// A value that it has taken or assigned may be above the logged mark.
     pub has_unlogged_value: bool,
+    /// The attempt has taken a value after `currval` or `lastval` returned one of an earlier statement.
+    pub has_outdated_read: bool,
+    /// The tables of those calls, or `None` for `lastval`.
+    early_reads: Vec<Option<(Namespace, String)>>,
     uses: Vec<SequenceUse>,
     last_sequence: Option<SequenceId>,
 }
@@ -65,6 +69,8 @@ impl StatementSequences {
             snapshot_lsn: Lsn::ZERO,
             redefined_namespaces: &[],
             has_unlogged_value: false,
+            has_outdated_read: false,
+            early_reads: Vec::new(),
             uses: Vec::new(),
             last_sequence: None,
         }
@@ -103,8 +109,32 @@ impl StatementSequences {
         sequence_use.usage.record_value(value);
         sequence_use.current_value = Some(value);
         self.last_sequence = Some(sequence_use.id);
+        self.has_outdated_read |= self.has_early_read(None) || self.has_early_read(Some(row));
         self.has_unlogged_value |= row.namespace == Namespace::Main && !counter.is_logged();
         Some(value)
+    }
+
+    fn has_early_read(&self, row: Option<SequenceRow<'_>>) -> bool {
+        let mut reads = self
+            .early_reads
+            .iter()
+            .map(|it| it.as_ref().map(|(namespace, table)| (*namespace, &**table)));
+        reads.any(|read| read == row.map(|it| (it.namespace, it.table)))
+    }
+
+    /// Records a call of `currval` for `row`, or else of `lastval`.
+    pub fn record_read(&mut self, sequences: &mut Sequences, row: Option<SequenceRow<'_>>) {
+        let has_own_value = row.map_or(self.last_sequence.is_some(), |row| {
+            let (changes, counters) = sequences.get_changes(self.session, row.namespace);
+            let id = row.get_id(&changes.load_counter(counters, row.table, row.stored_value));
+            self.uses
+                .iter()
+                .any(|it| it.id == id && it.current_value.is_some())
+        });
+        if !has_own_value && !self.has_early_read(row) {
+            self.early_reads
+                .push(row.map(|it| (it.namespace, it.table.to_owned())));
+        }
     }
 
     pub fn has_counter(&self, sequences: &mut Sequences, row: SequenceRow<'_>) -> bool {
@@ -165,6 +195,8 @@ impl StatementSequences {
     }
 
     pub fn undo_attempt(&mut self) {
+        self.has_outdated_read = false;
+        self.early_reads.clear();
         self.last_sequence = None;
         for sequence_use in &mut self.uses {
             sequence_use.usage.undo_attempt();

@@ -147,11 +147,14 @@ fn set_value(
 fn find_current_value(row: Option<SequenceRow<'_>>, description: &str) -> rusqlite::Result<i64> {
     let use_count =
         with_current_task(|task| task.environment.state.get().sequence_use_count).unwrap_or(0);
-    with_sequences(|statement, sequences| statement.find_current_value(sequences, row, use_count))?
-        .ok_or_else(|| {
-            create_error(
-                SqlState::OBJECT_NOT_IN_PREREQUISITE_STATE,
-                format!("{description} is not yet defined in this session"),
-            )
-        })
+    with_sequences(|statement, sequences| {
+        statement.record_read(sequences, row);
+        statement.find_current_value(sequences, row, use_count)
+    })?
+    .ok_or_else(|| {
+        create_error(
+            SqlState::OBJECT_NOT_IN_PREREQUISITE_STATE,
+            format!("{description} is not yet defined in this session"),
+        )
+    })
 }

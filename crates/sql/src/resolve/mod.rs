@@ -98,6 +98,8 @@ pub(crate) struct Resolver<'a> {
     is_at_result_query: bool,
     pub advisory_call: Option<AdvisoryCall>,
     allows_advisory_call: bool,
+    /// The calls of `nextval` and `setval` so far.
+    sequence_change_count: usize,
     /// If present, collects the types of the branches to which PostgreSQL's planner may reduce a `CASE`
     /// or `coalesce`.
     pub foldable_branch_types: Option<HashSet<Type>>,
@@ -134,6 +136,7 @@ impl<'a> Resolver<'a> {
             is_at_result_query: false,
             advisory_call: None,
             allows_advisory_call: false,
+            sequence_change_count: 0,
             foldable_branch_types: None,
             read_relations: Vec::new(),
             record_types: Vec::new(),

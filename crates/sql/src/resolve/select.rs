@@ -43,7 +43,9 @@ impl Resolver<'_> {
         self.define_windows(&source.named_window)?;
         self.set_clause(Clause::Output);
         self.get_scope().set_calls = Some(Default::default());
+        let change_count = self.sequence_change_count;
         let outputs = Rc::new(self.resolve_select_list(&source.projection)?);
+        let changes_sequence = self.sequence_change_count > change_count;
         let set_calls = self.get_scope().set_calls.take().unwrap_or_default();
         self.get_scope().outputs = outputs.clone();
         let filter = self.resolve_filter(source.selection.as_ref())?;
@@ -52,6 +54,9 @@ impl Resolver<'_> {
             .map(|it| self.resolve_condition(it, "HAVING"))
             .transpose()?;
         let mut order = self.resolve_query_order(order, &outputs)?;
+        if changes_sequence {
+            self.check_sequence_order(source, &outputs, &order)?;
+        }
         let distinct_keys = self.resolve_distinct_keys(source, &outputs)?;
         let group_keys = self.resolve_group_keys(&source.group_by)?;
 
