@@ -194,12 +194,19 @@ async fn restore_ignores_the_discarded_records_that_only_a_page_server_disproves
     assert_discarded_records_are_ignored(NextTerm::UnrecordedTransaction).await;
 }
 
+#[tokio::test]
+#[should_panic(expected = "left: {1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 10")]
+async fn known_issue_restore_ignores_the_discarded_records_of_an_unrecorded_election() {
+    assert_discarded_records_are_ignored(NextTerm::Unrecorded).await;
+}
+
 /// What the object store has of the term that discards the records.
 #[derive(Clone, Copy, PartialEq)]
 enum NextTerm {
     UploadedTransaction,
     Uploaded,
     Recorded,
+    Unrecorded,
     /// Only the page servers' memory has its transaction, which the restore therefore loses.
     UnrecordedTransaction,
 }
@@ -259,7 +266,10 @@ async fn assert_discarded_records_are_ignored(next_term: NextTerm) {
     }
     cluster.kill_node("compute-small-1").await;
     wipe_nodes(&cluster, "controller").await;
-    if next_term == NextTerm::UnrecordedTransaction {
+    if matches!(
+        next_term,
+        NextTerm::Unrecorded | NextTerm::UnrecordedTransaction
+    ) {
         fs::remove_file(path).unwrap();
     }
     for id in lost_ids {
