@@ -84,6 +84,18 @@ async fn fetch_of_a_changed_row_follows_the_isolation_level() {
 }
 
 #[tokio::test]
+#[should_panic(expected = "the row with the new key")]
+async fn known_issue_fetch_follows_a_changed_primary_key() {
+    let [mut client, mut other] = Fixture::create(SCHEMA).await.connect();
+    client.state.isolation.database = IsolationLevel::ReadCommitted;
+    let sql = "SELECT * FROM job ORDER BY id FOR UPDATE";
+    assert_eq!(open_cursor(&mut client, sql, 1).await, "1|1");
+    other.query("UPDATE job SET id = 9 WHERE id = 2").await;
+    let row = fetch_rows(&mut client, 1).await;
+    assert_eq!(row, "9|2", "the row with the new key");
+}
+
+#[tokio::test]
 async fn rechecked_row_keeps_its_join_partners_through_a_handoff() {
     let fixture = Fixture::create(SCHEMA).await;
     let [mut client, mut other] = fixture.connect();
