@@ -61,3 +61,16 @@ SELECT setting FROM pg_settings WHERE name = 'TimeZone';
 
 -- psql sends an OID as a literal, also that of a table outside the search path.
 SELECT '16393'::regclass::int;
+
+-- A constraint that one statement drops and adds loses its comment.
+CREATE TABLE t (a int CONSTRAINT ck CHECK (a > 0) CONSTRAINT uq UNIQUE);
+COMMENT ON CONSTRAINT ck ON t IS 'check';
+COMMENT ON CONSTRAINT uq ON t IS 'key';
+COMMENT ON INDEX uq IS 'index';
+ALTER TABLE t DROP CONSTRAINT ck, ADD CONSTRAINT ck CHECK (a > 1);
+SELECT conname, obj_description(oid, 'pg_constraint') FROM pg_constraint WHERE conrelid = 't'::regclass;
+ALTER TABLE t DROP CONSTRAINT uq, ADD CONSTRAINT uq UNIQUE (a);
+SELECT conname, obj_description(oid, 'pg_constraint'), obj_description(conindid, 'pg_class') FROM pg_constraint WHERE conrelid = 't'::regclass;
+ALTER TABLE t DROP CONSTRAINT uq, ADD CONSTRAINT uq UNIQUE (a);
+COMMENT ON CONSTRAINT uq ON t IS 'new';
+SELECT conname, obj_description(oid, 'pg_constraint') FROM pg_constraint WHERE conrelid = 't'::regclass;

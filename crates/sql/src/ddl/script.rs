@@ -165,6 +165,12 @@ impl<'a> Script<'a> {
             .extend((namespace == Namespace::Main).then_some(statement));
     }
 
+    /// Discards the OID and the comment of `key`. If the script adds it again, the final update gives it a new entry.
+    pub fn delete_member(&mut self, namespace: Namespace, key: &EntryKey) {
+        self.edit_catalog(namespace, key.render_deletion());
+        self.edit_catalog(namespace, key.render_checksum_reset());
+    }
+
     /// Keeps the OID and the comment of a member of `table` that the script renames.
     pub fn rename_member(
         &mut self,
@@ -227,9 +233,9 @@ impl<'a> Script<'a> {
     ) {
         if kind == "column" {
             // The statement may add another column with this name.
-            self.edit_catalog(
+            self.delete_member(
                 namespace,
-                EntryKey::new(EntryKind::Column, &table.name, name).render_deletion(),
+                &EntryKey::new(EntryKind::Column, &table.name, name),
             );
         }
         self.record_edit(namespace, table)

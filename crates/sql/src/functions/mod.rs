@@ -20,6 +20,7 @@ mod jsonb;
 mod legacy;
 mod like;
 mod regexp;
+mod regexp_groups;
 mod regexp_matches;
 mod sets;
 mod settings;

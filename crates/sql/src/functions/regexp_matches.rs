@@ -13,6 +13,7 @@ use tenure_protocol::{SqlError, SqlState};
 use super::FunctionResult;
 use super::legacy::regexp::{check_text_size, compile_pattern};
 use super::regexp::{Source, translate_pattern};
+use super::regexp_groups::{Match, Node, assign_groups};
 use super::sets::{RowsResult, create_rows};
 use crate::codec::array::build_array;
 use crate::codec::format_value;
@@ -23,15 +24,14 @@ use crate::value::Value;
 /// The cost of a search, besides that of its text, in the units of [`Environment::record_work`].
 const SEARCH_COST: usize = 256;
 
-/// The range of the whole match, and then that of each group.
-type Match = Vec<Option<Range<usize>>>;
-
 struct Matcher {
     source: Source,
     regex: Regex,
     /// If the pattern has a choice, each matches a whole part of the text. The index tells whether that starts and ends the text.
     part_regexes: Vec<Regex>,
     characters: BTreeSet<char>,
+    /// Present if the pattern has a choice and a capturing group.
+    tree: Option<Node>,
 }
 
 thread_local! {
@@ -59,8 +59,11 @@ impl Matcher {
                 translate_pattern(&source, Some(anchors))?.text
             ))
         };
+        let regex = compile(&translation.text)?;
         Ok(Self {
-            regex: compile(&translation.text)?,
+            tree: (translation.has_choice && regex.captures_len() > 1)
+                .then(|| Node::parse_translation(&translation.text)),
+            regex,
             part_regexes: part_anchors.map(compile_part).collect::<Result<_, _>>()?,
             characters: translation.characters,
             source,
@@ -121,6 +124,9 @@ fn list_matches(
                 (ranges, end) = (list_ranges(captures, start), candidate);
                 break;
             }
+        }
+        if let Some(tree) = &matcher.tree {
+            assign_groups(tree, &text, &mut ranges, environment)?;
         }
         environment.record_work(SEARCH_COST + text.len() - start)?;
         environment.check_value_size(matches.len() * size_of_val(&ranges[..]))?;

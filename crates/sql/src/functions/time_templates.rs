@@ -159,6 +159,7 @@ pub(super) fn format_time(
             Part::Field(pattern, _) => {
                 let (number, width) =
                     find_number(pattern, time).ok_or_else(|| create_pattern_error(pattern))?;
+                let is_padded = is_padded || matches!(pattern, "MS" | "US");
                 format!("{number:00$}", if is_padded { width } else { 0 })
             }
         };

@@ -6,6 +6,7 @@ use sqlparser::ast::{self, Expr};
 use tenure_protocol::SqlState;
 
 use super::calls::list_plain_arguments;
+use super::comparisons::list_row_fields;
 use super::names::{fold_builtin_name, get_expression_name};
 use super::operators::get_symbol;
 use super::scope::Output;
@@ -275,7 +276,9 @@ impl Resolver<'_> {
         syntax: &'static [&'static str],
     ) -> Result<Expression> {
         let mut fields = self.resolve_row(operand)?;
-        if let [_] = fields[..] {
+        // A row constructor's fields are already listed, and a nested record counts as one value.
+        if matches!(list_row_fields(operand)?[..], [field] if std::ptr::eq(strip_parentheses(field), strip_parentheses(operand)))
+        {
             fields = self.list_fields(fields.remove(0))?;
         }
         if fields.is_empty() {

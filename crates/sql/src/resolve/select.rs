@@ -75,6 +75,9 @@ impl Resolver<'_> {
         if is_distinct {
             check_distinct(&select.outputs, &order)?;
         }
+        if let Some(keys) = &distinct_keys {
+            set_calls.check_distinct_keys(keys, &order, &select)?;
+        }
         self.join_set_calls(&mut select, set_calls)?;
         self.finish_grouping(
             &mut select,

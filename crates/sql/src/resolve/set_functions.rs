@@ -13,7 +13,7 @@ use crate::parse::resolve_type;
 use crate::routines::{CastContext, Routine, RoutineKind, resolve_function};
 use crate::row_source::{ROW_SOURCE_ARGUMENT_COUNT, ROW_SOURCE_COLUMN_COUNT};
 use crate::schema::Column;
-use crate::tree::{Expression, ExpressionKind, FromItem, Origin, Query, Select, SourceId};
+use crate::tree::{Expression, ExpressionKind, FromItem, Origin, Query, Select, SortKey, SourceId};
 use crate::types::Type;
 
 /// A call passes at most this many arguments besides its own.
@@ -24,6 +24,31 @@ const MAX_ADDED_ARGUMENT_COUNT: usize = 3;
 pub(super) struct SetCalls {
     source: Option<SourceId>,
     calls: Vec<Expression>,
+}
+
+impl SetCalls {
+    /// With an `order`, PostgreSQL makes the calls after `DISTINCT ON`, unless that or `keys` reads one.
+    pub fn check_distinct_keys(
+        &self,
+        keys: &[SortKey],
+        order: &[SortKey],
+        select: &Select,
+    ) -> Result<()> {
+        let Some(source) = self.source else {
+            return Ok(());
+        };
+        let reads_call = |key: &SortKey| {
+            key.get_value(select)
+                .contains(|part| part.as_column().is_some_and(|it| it.source == source))
+        };
+        match order.is_empty() || keys.iter().chain(order).any(reads_call) {
+            true => Ok(()),
+            false => refuse(
+                "a set-returning function in a select list with DISTINCT ON and ORDER BY",
+                "Move DISTINCT ON into a subquery.",
+            ),
+        }
+    }
 }
 
 /// `name` is that of a function's only column, unless it has named ones.
@@ -75,7 +100,7 @@ impl Resolver<'_> {
             let document =
                 self.cast_expression(document.clone(), data_type, CastContext::Implicit)?;
             let syntax = if kind == "record" {
-                &["('[' || ", " || ']')"]
+                &["('[' || coalesce(", ", '{}') || ']')"]
             } else {
                 &["", ""]
             };
@@ -118,13 +143,19 @@ impl Resolver<'_> {
                 .flat_map(|call| list_columns(call, &column_name)),
         );
         columns.extend(has_ordinality.then(|| Column::new("ordinality", Type::Int8)));
-        let is_scalar = columns.len() == 1;
-        let item = self.add_derived_item(
-            create_origin(calls)?,
-            columns,
-            Some(name.to_owned().into()),
-            alias,
-        )?;
+        self.add_function_source(create_origin(calls)?, columns, name, alias)
+    }
+
+    /// Adds the `FROM` item of the function `name`. With one visible column, its whole row is that column's value.
+    pub(super) fn add_function_source(
+        &mut self,
+        origin: Origin,
+        columns: Vec<Column>,
+        name: &str,
+        alias: Option<&TableAlias>,
+    ) -> Result<FromItem> {
+        let is_scalar = columns.iter().filter(|it| !it.is_hidden).count() == 1;
+        let item = self.add_derived_item(origin, columns, Some(name.to_owned().into()), alias)?;
         if let (FromItem::Source(source, _), true) = (&item, is_scalar) {
             self.scalar_sources.push(*source);
         }

@@ -125,12 +125,7 @@ impl Resolver<'_> {
             });
         }
         let origin = Origin::Series(arguments, resolve_operator("+", &[data_type, step_type])?);
-        self.add_derived_item(
-            origin,
-            columns,
-            Some(SERIES_FUNCTION.to_owned().into()),
-            alias,
-        )
+        self.add_function_source(origin, columns, SERIES_FUNCTION, alias)
     }
 
     pub(super) fn resolve_set_function(
@@ -161,12 +156,7 @@ impl Resolver<'_> {
                 .map(|data_type| Column::new(&name, data_type)),
         );
         columns.extend(has_ordinality.then(|| Column::new("ordinality", Type::Int8)));
-        self.add_derived_item(
-            Origin::Elements(arrays),
-            columns,
-            Some("unnest".to_owned().into()),
-            alias,
-        )
+        self.add_function_source(Origin::Elements(arrays), columns, "unnest", alias)
     }
 
     /// Returns PostgreSQL's `json_each`, which has two columns and whose values are JSON.

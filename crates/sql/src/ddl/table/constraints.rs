@@ -15,6 +15,7 @@ use crate::schema::definition::{
     Constraint, ConstraintKind, IndexDefinition, IndexKey, Key, KeyKind, KeyOperand, generate_names,
 };
 use crate::schema::matches_name;
+use crate::schema::stored_catalog::{EntryKey, EntryKind};
 use crate::types::Type;
 
 /// Choosing their names takes quadratic time, and the catalog has OIDs for about this many.
@@ -259,19 +260,32 @@ impl TableEditor<'_, '_> {
             index.constraint.is_some() || index.is_legacy && index.is_unique
         };
         if let Some(index) = self.find_constraint(name) {
+            let constraint = &self.current.table.constraints[index];
+            self.delete_catalog_entries(&constraint.name.clone(), constraint.get_key().is_some());
             let target = describe_constraint(name, &self.object.name);
             self.remove_keys(&target, cascades, |definitions| {
                 drop(definitions.table.constraints.remove(index))
             })
-        } else if self
+        } else if let Some(index) = self
             .find_index(name)
-            .is_some_and(|index| is_constraint(&self.current.indexes[index]))
+            .filter(|index| is_constraint(&self.current.indexes[*index]))
         {
+            self.delete_catalog_entries(&self.current.indexes[index].name.clone(), true);
             self.drop_index(name, cascades)
         } else if is_optional {
             Ok(())
         } else {
             Err(create_missing_constraint_error(name))
+        }
+    }
+
+    /// The statement may add another constraint with `name`, which must not inherit the OID or the comment.
+    fn delete_catalog_entries(&mut self, name: &str, has_index: bool) {
+        for kind in
+            std::iter::once(EntryKind::Constraint).chain(has_index.then_some(EntryKind::Index))
+        {
+            let key = EntryKey::new(kind, &self.object.name, name);
+            self.script.delete_member(self.object.namespace, &key);
         }
     }
 

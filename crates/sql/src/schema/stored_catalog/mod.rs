@@ -139,6 +139,14 @@ impl EntryKey {
         )
     }
 
+    /// Makes the next update list the members of this key's relation, even if its definition is unchanged.
+    pub fn render_checksum_reset(&self) -> String {
+        format!(
+            "UPDATE main.{TABLE_NAME} SET checksum = -1 WHERE {}",
+            Self::for_relation(&self.relation).render_condition()
+        )
+    }
+
     pub fn render_rename(&self, new_name: &str) -> String {
         let assignment = match self.kind {
             EntryKind::Relation => {
