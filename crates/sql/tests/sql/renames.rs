@@ -57,3 +57,16 @@ fn known_issue_a_rename_reaches_a_correlated_common_table() {
         &[(&sql, ""), ("ALTER TABLE a RENAME id TO pk; TABLE v", "2")],
     );
 }
+
+#[test]
+#[should_panic(expected = "actual:   {\"id\":1}")]
+fn known_issue_a_whole_row_in_a_view_follows_its_table() {
+    let sql = "CREATE TABLE t (id int); INSERT INTO t VALUES (1); CREATE VIEW v AS SELECT to_json(t) FROM t";
+    check_steps(
+        "",
+        &[
+            (sql, ""),
+            ("ALTER TABLE t RENAME id TO pk; TABLE v", r#"{"pk":1}"#),
+        ],
+    );
+}
