@@ -11,10 +11,15 @@ The [docs](../docs) describe the present. The bugs' causes are model-labelled. `
 - [Deciding that a node is down](decisions/control-plane/controller-failure-detection.md)
 - [Operations that a new leader resumes](decisions/control-plane/controller-planner.md)
 - [Autoscaling, admission and the fleet scenarios](decisions/control-plane/fleet.md)
-- [Judging health by links](decisions/control-plane/link-health.md)
+- [Judging health by links](decisions/control-plane/link-health.md) (superseded)
+- [The leader proposes placements](decisions/control-plane/proposed-placements.md)
 - [A commit after the writer was cut off](decisions/control-plane/relay-bypass.md)
+- [Ping the links in use, and a sample of the rest](decisions/control-plane/sampled-links.md)
+- [A catalog that clones in constant time](decisions/control-plane/shared-catalog.md)
+- [No cluster version below 4](decisions/control-plane/stopped-upgrades.md)
 - [Usage accounting](decisions/control-plane/usage-accounting.md)
 - [The round trips of a wake](decisions/control-plane/wake-round-trips.md)
+- [Zones](decisions/control-plane/zones.md)
 
 ## decisions/engine
 
@@ -41,12 +46,14 @@ The [docs](../docs) describe the present. The bugs' causes are model-labelled. `
 
 - [Many handoffs at once](decisions/handoff/concurrent-handoffs.md)
 - [How much of the cache a handoff waits for](decisions/handoff/handoff-cache-copy.md)
-- [Handing off with open transactions](decisions/handoff/handoff-open-transactions.md)
+- [Handing off with open transactions](decisions/handoff/handoff-open-transactions.md) (superseded)
 - [Schedules in which a transaction meets a handoff](decisions/handoff/handoff-schedules.md)
 - [The longest handoff waits](decisions/handoff/handoff-tail.md)
 - [Moving large temp databases](decisions/handoff/handoff-temp-objects.md)
 - [Where a handoff under application traffic spent its time](decisions/handoff/handoff-warm-up.md)
+- [A handoff with 48f26e56](decisions/handoff/handoff-with-the-last-release.md)
 - [Who drives a handoff, and where requests wait](decisions/handoff/handoff.md)
+- [Moving transactions as data](decisions/handoff/transactions-as-data.md)
 
 ## decisions/log
 
@@ -59,6 +66,7 @@ The [docs](../docs) describe the present. The bugs' causes are model-labelled. `
 ## decisions/sql
 
 - [Intervals and `jsonb` operators](decisions/sql/intervals.md)
+- [Legacy values are converted once, and conversion at read time stays as the fallback](decisions/sql/legacy-migration.md)
 - [Statements with literals](decisions/sql/literal-sql.md)
 - [What unmodified ORM applications need](decisions/sql/orm-applications.md)
 - [Storing and changing typed definitions](decisions/sql/schema-definitions.md)
@@ -67,6 +75,7 @@ The [docs](../docs) describe the present. The bugs' causes are model-labelled. `
 - [Ordered scans on nullable columns](decisions/sql/sql-ordered-scans.md)
 - [The typed SQL pipeline](decisions/sql/sql-pipeline.md)
 - [PostgreSQL's values in SQLite's storage classes](decisions/sql/sql-values.md)
+- [The catalog is computed from the schema, and only OIDs and comments are stored](decisions/sql/system-catalog.md)
 
 ## decisions/storage
 
@@ -76,6 +85,7 @@ The [docs](../docs) describe the present. The bugs' causes are model-labelled. `
 - [Fencing page servers](decisions/storage/page-generations.md)
 - [Page layers](decisions/storage/page-layers.md)
 - [Long runs and large databases](decisions/storage/page-long-runs.md)
+- [Reads past the memory limit](decisions/storage/reads-past-the-memory-limit.md)
 - [Retries that stay bounded](decisions/storage/storage-retries.md)
 - [Who owns the object store, and what shows a deletion](decisions/storage/store-ownership.md)
 - [Requests to the object store](decisions/storage/store-requests.md)
@@ -93,12 +103,19 @@ The [docs](../docs) describe the present. The bugs' causes are model-labelled. `
 
 - [Advisory locks](decisions/transactions/advisory-locks.md)
 - [Batches of autocommit statements](decisions/transactions/autocommit-batches.md)
-- [Foreign keys over orphans](decisions/transactions/foreign-key-orphans.md)
-- [Interactive transactions across a network](decisions/transactions/interactive-transactions.md)
+- [Foreign keys over orphans](decisions/transactions/foreign-key-orphans.md) (superseded)
+- [A queue for foreign key actions and checks](decisions/transactions/foreign-key-queue.md)
+- [Interactive transactions across a network](decisions/transactions/interactive-transactions.md) (superseded)
+- [Where a transaction's isolation level is chosen](decisions/transactions/isolation-settings.md)
 - [Why a backlog never cleared](decisions/transactions/lock-queues.md)
-- [Locks on rows instead of the database](decisions/transactions/row-locks.md)
+- [One lock table for keys, tables and reads](decisions/transactions/lock-table.md)
+- [Locking a row when the query returns it](decisions/transactions/locking-clauses.md)
+- [Locks on rows instead of the database](decisions/transactions/row-locks.md) (superseded)
+- [Narrowing a read to its comparisons and columns](decisions/transactions/scan-filters.md)
+- [Sequences are counters outside transactions](decisions/transactions/sequences.md)
 - [The CPU of interactive transactions](decisions/transactions/transaction-cpu.md)
-- [A transaction is a value](decisions/transactions/transactions-as-values.md)
+- [A transaction is a value](decisions/transactions/transactions-as-values.md) (superseded)
+- [Transactions as write buffers](decisions/transactions/write-buffers.md)
 
 ## measurements
 
@@ -112,6 +129,8 @@ The [docs](../docs) describe the present. The bugs' causes are model-labelled. `
 - [Speed against the baseline, and the peak on many machines](measurements/peak.md)
 - [Auditing the promises](measurements/promise-audit.md)
 - [23ea805 against 765b528](measurements/round-comparison.md)
+- [Audit of transactions as write buffers](measurements/write-buffer-audit.md)
+- [Write buffers against the last release](measurements/write-buffers.md)
 
 ## bugs/clocks
 
@@ -130,6 +149,7 @@ The [docs](../docs) describe the present. The bugs' causes are model-labelled. `
 - [`ON CONFLICT` did not find an index of deaca46 on `lower(s COLLATE "C")`](bugs/earlier-releases/earlier-index-conflict-target.md)
 - [A trigger of deaca46 with `SELECT *` stored NULL in added columns](bugs/earlier-releases/earlier-trigger-star.md)
 - [A trigger of deaca46 with `SELECT new.*` discarded a view's added column](bugs/earlier-releases/earlier-view-trigger-star.md)
+- [A check of deaca46 rejected its own rows from before 1970](bugs/earlier-releases/earlier-zone-check.md)
 - [An index of the last release missed times before 1970](bugs/earlier-releases/earlier-zone-index.md)
 - [A correct history trigger of deaca46 failed every update after the upgrade](bugs/earlier-releases/explicit-list-refused.md)
 - [A write gave every row of a legacy column the same random value](bugs/earlier-releases/legacy-check-repeats-value.md)
@@ -158,14 +178,14 @@ The [docs](../docs) describe the present. The bugs' causes are model-labelled. `
 
 ## bugs/foreign-keys
 
-- [The order of two foreign key actions decided whether a row was deleted](bugs/foreign-keys/action-order.md)
+- [The order of two foreign key actions decided whether a row was deleted](bugs/foreign-keys/action-order.md) (superseded)
 - [`CASCADE` on a parent key left a foreign key](bugs/foreign-keys/cascade-kept-foreign-key.md)
 - [A legacy column with other forms could not be converted under a foreign key](bugs/foreign-keys/conversion-under-foreign-key.md)
 - [A `DELETE` removed a row whose key differed only in case](bugs/foreign-keys/deletion-by-looser-collation.md)
 - [`SET CONSTRAINTS` failed with `25006` in a read-only transaction](bugs/foreign-keys/read-only-set-constraints.md)
-- [A cascade removed the row that `ON DELETE RESTRICT` should have protected](bugs/foreign-keys/restrict-after-cascade.md)
-- [`RESTRICT` failed a deletion whose trigger moves the child](bugs/foreign-keys/restrict-before-trigger-update.md)
-- [`RESTRICT` failed deletions that also remove the child](bugs/foreign-keys/restrict-false-errors.md)
+- [A cascade removed the row that `ON DELETE RESTRICT` should have protected](bugs/foreign-keys/restrict-after-cascade.md) (superseded)
+- [`RESTRICT` failed a deletion whose trigger moves the child](bugs/foreign-keys/restrict-before-trigger-update.md) (superseded)
+- [`RESTRICT` failed deletions that also remove the child](bugs/foreign-keys/restrict-false-errors.md) (superseded)
 - [`TRUNCATE ... CASCADE` took cubic time](bugs/foreign-keys/truncate-cascade-time.md)
 
 ## bugs/log-and-election
@@ -181,12 +201,14 @@ The [docs](../docs) describe the present. The bugs' causes are model-labelled. `
 - [Reading pages at a future LSN gave 503](bugs/log-and-election/pages-at-future-lsn.md)
 - [A large commit on a slow link ended its writer](bugs/log-and-election/slow-commit-ends-writer.md)
 - [A cancelled handoff's term blocked an acceptor's recovery](bugs/log-and-election/unused-term.md)
+- [A zone's outage left a majority of each log in one zone](bugs/log-and-election/zone-majority.md)
 
 ## bugs/other
 
 - [A branch of the head lacked a commit, and other branches were refused](bugs/other/branch-head.md)
 - [A candidate missed a form that deaca46 wrote after its scan](bugs/other/candidate-misses-later-form.md)
 - [Some certificates failed every libpq login](bugs/other/channel-binding-hash.md)
+- [An export contained deleted rows](bugs/other/export-contains-deleted-rows.md)
 - [A forwarded admin call ran after its 503](bugs/other/late-admin-call.md)
 - [Savepoint names differed after 63 bytes](bugs/other/long-savepoint-name.md)
 - [One lost database of an earlier release kept every page server down](bugs/other/lost-database-of-earlier-release.md)
@@ -197,6 +219,7 @@ The [docs](../docs) describe the present. The bugs' causes are model-labelled. `
 - [Transfers that made progress were timed out](bugs/other/slow-transfers.md)
 - [The status page misreported five states](bugs/other/status-page-misreports.md)
 - [A database whose writer could not start could not be stopped](bugs/other/stop-needs-startup-image.md)
+- [A leader that accepted no connection stayed leader](bugs/other/unreachable-leader.md)
 - [Checks that were weaker than the promises](bugs/other/weak-checks.md)
 
 ## bugs/replay-and-locks
@@ -205,6 +228,7 @@ The [docs](../docs) describe the present. The bugs' causes are model-labelled. `
 - [The first advisory lock call after a failover needed the controllers](bugs/replay-and-locks/advisory-lock-needs-controllers.md)
 - [An advisory lock's holder missed the previous holder's commit](bugs/replay-and-locks/advisory-lock-stale-snapshot.md)
 - [An autocommit FOR SHARE SKIP LOCKED skipped a shared row](bugs/replay-and-locks/autocommit-share-skips-shared-row.md)
+- [`TRUNCATE` and `REINDEX` ran beside other writers](bugs/replay-and-locks/buffered-truncate-and-reindex.md)
 - [The rows of a canceled query were never validated](bugs/replay-and-locks/canceled-read-not-validated.md)
 - [Three more bugs in declared cursors](bugs/replay-and-locks/cursor-check-after-failed-replay.md)
 - [A cursor ignored SKIP LOCKED after its first fetch](bugs/replay-and-locks/cursor-ignores-skip-locked.md)
@@ -220,25 +244,38 @@ The [docs](../docs) describe the present. The bugs' causes are model-labelled. `
 - [A locking cursor returns a row that its transaction has deleted (open)](bugs/replay-and-locks/locking-cursor-returns-deleted-row.md)
 - [A gateway that missed a failover blocked every advisory lock call](bugs/replay-and-locks/missed-failover-blocks-advisory-locks.md)
 - [A view with a parenthesized join failed every rename](bugs/replay-and-locks/nested-join-blocks-rename.md)
+- [Two inserts of NULL into a unique column conflicted](bugs/replay-and-locks/null-key-read.md)
+- [A deadlock of two exclusive requests was not detected](bugs/replay-and-locks/overtaking-waiter-hid-deadlock.md)
+- [A plain read got `55P03` for a predicted lock](bugs/replay-and-locks/predicted-lock-caused-timeout.md)
 - [ORDER BY random() FOR UPDATE locked other rows than it returned](bugs/replay-and-locks/random-choice-locks-other-rows.md)
 - [A key range did not exclude locks on its rows](bugs/replay-and-locks/range-lock-ignores-row-locks.md)
 - [A key range used another time zone than its statement](bugs/replay-and-locks/range-lock-time-zone.md)
+- [READ COMMITTED used one snapshot](bugs/replay-and-locks/read-committed-used-one-snapshot.md)
 - [A rebuilt transaction committed other rows than its client had read](bugs/replay-and-locks/rebuild-changes-rows.md)
 - [Rebuilds after a handoff caused a statement timeout](bugs/replay-and-locks/rebuild-exceeds-gateway-timeout.md)
 - [The work that a handoff deferred had no bound](bugs/replay-and-locks/rebuild-waits.md)
 - [An uncommitted rename postponed a handoff](bugs/replay-and-locks/rename-postpones-handoff.md)
 - [A handoff between releases fails an open insert](bugs/replay-and-locks/replay-across-builds.md)
 - [A replay used, and left behind, another time zone](bugs/replay-and-locks/replay-time-zone.md)
+- [A deadlock after a handoff was not detected](bugs/replay-and-locks/resumed-waiter-hid-deadlock.md)
+- [`ROLLBACK TO` kept row locks](bugs/replay-and-locks/rollback-to-kept-locks.md)
 - [A write with RETURNING got 40001 although it had locked its row](bugs/replay-and-locks/row-lock-skips-running-write.md)
+- [Two open transactions chose one rowid](bugs/replay-and-locks/rowid-chosen-twice.md)
+- [An update to the same value left no trace](bugs/replay-and-locks/same-value-update.md)
 - [An interrupted scan missed a row that a trigger moved](bugs/replay-and-locks/scan-misses-moved-row.md)
+- [Sequence functions ran in another order than PostgreSQL's](bugs/replay-and-locks/sequence-call-order.md)
+- [A write of one row took no lock](bugs/replay-and-locks/single-row-write-took-no-lock.md)
+- [A cursor with `SKIP LOCKED` returned rows that it had not locked](bugs/replay-and-locks/skip-locked-in-parts.md)
 - [A write through SKIP LOCKED was committed to another row](bugs/replay-and-locks/skip-locked-own-rows.md)
 - [A write with `SKIP LOCKED` on another table took no lock](bugs/replay-and-locks/skip-locked-write-takes-no-lock.md)
 - [A slow cursor or a long statement postpones a handoff (open)](bugs/replay-and-locks/slow-cursor-postpones-handoff.md)
 - [A slow client held the write lock while it read](bugs/replay-and-locks/slow-reader-holds-write-lock.md)
 - [The result of a legacy column's scan became false](bugs/replay-and-locks/stale-scan-result.md)
 - [Short statements postponed a handoff on a busy host](bugs/replay-and-locks/stalled-step-counts-as-long.md)
+- [A handoff gave a first statement an old snapshot](bugs/replay-and-locks/suspended-first-snapshot.md)
 - [A trigger's DELETE ignored row locks](bugs/replay-and-locks/trigger-delete-ignores-locks.md)
 - [A trigger's query took no lock on its statement's table](bugs/replay-and-locks/trigger-query-takes-no-lock.md)
+- [A write that waited for a schema change got `40001`](bugs/replay-and-locks/undone-schema-read.md)
 - [Large locking clauses deadlock without a common row (partly fixed)](bugs/replay-and-locks/unlisted-range-false-deadlock.md)
 - [Two large updates passed a row lock to each other for ever](bugs/replay-and-locks/unlisted-range-livelock.md)
 - [An UPDATE to the snapshot's value had no effect](bugs/replay-and-locks/update-to-snapshot-value.md)
@@ -276,15 +313,16 @@ The [docs](../docs) describe the present. The bugs' causes are model-labelled. `
 - [An ActiveRecord transaction returned normally and stored nothing](bugs/sequences/active-record-sequence-reset.md)
 - [A `BEFORE INSERT` trigger made a table skip every second id](bugs/sequences/before-trigger-skipped-ids.md)
 - [A failed INSERT moved a sequence past its explicit id](bugs/sequences/failed-insert-moves-sequence.md)
-- [Floors outlived a rolled-back migration, and setval freed ids](bugs/sequences/id-floor-regressions.md)
+- [An omitted key was attached to an arbitrary parent](bugs/sequences/generated-key-references-a-row.md)
+- [Floors outlived a rolled-back migration, and setval freed ids](bugs/sequences/id-floor-regressions.md) (superseded)
 - [`START WITH` was ignored when one statement turned a serial column into an identity](bugs/sequences/identity-start.md)
 - [Another session's open insert changed what an INSERT stored](bugs/sequences/last-insert-rowid-in-insert.md)
-- [A rolled-back move to bigint exhausted the old sequence](bugs/sequences/migration-keeps-id-floor.md)
-- [A rollback took back generated ids and setval](bugs/sequences/rollback-reissues-id.md)
-- [A rollback freed the ids of a temp table](bugs/sequences/rollback-reissues-temp-id.md)
-- [A rollback undid a setval that lowered a sequence](bugs/sequences/rollback-undoes-lowering-setval.md)
-- [setval renumbered its own transaction's rows](bugs/sequences/setval-renumbers-own-rows.md)
-- [A clean stop freed a shown id and undid setval](bugs/sequences/stop-aborts-floor-commit.md)
+- [A rolled-back move to bigint exhausted the old sequence](bugs/sequences/migration-keeps-id-floor.md) (superseded)
+- [A rollback took back generated ids and setval](bugs/sequences/rollback-reissues-id.md) (superseded)
+- [A rollback freed the ids of a temp table](bugs/sequences/rollback-reissues-temp-id.md) (superseded)
+- [A rollback undid a setval that lowered a sequence](bugs/sequences/rollback-undoes-lowering-setval.md) (superseded)
+- [setval renumbered its own transaction's rows](bugs/sequences/setval-renumbers-own-rows.md) (superseded)
+- [A clean stop freed a shown id and undid setval](bugs/sequences/stop-aborts-floor-commit.md) (superseded)
 - [An upsert overwrote a row that it had just inserted](bugs/sequences/upsert-with-generated-id.md)
 
 ## bugs/session-state
@@ -313,6 +351,7 @@ The [docs](../docs) describe the present. The bugs' causes are model-labelled. `
 - [asyncpg's pool raised `40001` for a committed write](bugs/session-state/pool-reset-hides-commit.md)
 - [One session's state reached another through a connection or a cache](bugs/session-state/pooled-connection-state.md)
 - [A cursor or portal was empty after a failed or skipped first fetch](bugs/session-state/portal-empty-after-error.md)
+- [A client got `ParameterStatus` before its authentication had ended](bugs/session-state/probe-before-authentication.md)
 - [A successful `node replace` was reported as failed](bugs/session-state/replacement-reported-as-failed.md)
 - [Three session statements ignored their implicit transaction](bugs/session-state/session-state-after-error.md)
 - [The simulator reported a collection past the commit position](bugs/session-state/simulator-commit-oracle.md)
@@ -363,8 +402,11 @@ The [docs](../docs) describe the present. The bugs' causes are model-labelled. `
 - [Statistics changed where NULL sorts](bugs/sql-semantics/null-order-after-analyze.md)
 - [A subquery that starts with a parenthesis was refused, and `interval(0) '...'` ignored its precision](bugs/sql-semantics/parser-gaps.md)
 - [`position` in a `bytea` counted characters after the first row](bugs/sql-semantics/position-in-bytea.md)
+- [A user's query was taken for one of psql's](bugs/sql-semantics/queries-recognized-by-their-text.md)
 - [A random value was drawn too rarely or too often](bugs/sql-semantics/random-evaluation-count.md)
 - [Rare forms of SQL silently differed from PostgreSQL](bugs/sql-semantics/rare-sql-forms.md)
+- [Regular expression groups, and six smaller wrong answers](bugs/sql-semantics/regexp-groups-and-records.md)
+- [A catalog query with OR returned no rows](bugs/sql-semantics/row-source-arguments-tested-again.md)
 - [postgres.js reordered two writes after an outdated literal](bugs/sql-semantics/stale-literal-retry.md)
 - [`SELECT j [n]` returned all of `j`](bugs/sql-semantics/subscript-as-alias.md)
 - [A view locked nothing beside a row of its table](bugs/sql-semantics/view-beside-its-table.md)
@@ -385,18 +427,21 @@ The [docs](../docs) describe the present. The bugs' causes are model-labelled. `
 - [A surviving writer hid that every acceptor was empty](bugs/store-and-disk-identity/empty-acceptors-live-writer.md)
 - [A log started over beneath its uploads](bugs/store-and-disk-identity/empty-acceptors.md)
 - [A scheduled backup replaced the only good one](bugs/store-and-disk-identity/empty-backup.md)
+- [Empty logs counted as a second history](bugs/store-and-disk-identity/empty-logs-as-second-history.md)
 - [A start on empty mount points made a restore refuse the original disks](bugs/store-and-disk-identity/empty-mount-replaces-disk.md)
 - [A cluster waited after a failed restore without saying why](bugs/store-and-disk-identity/failed-restore-without-notice.md)
 - [Empty controllers committed a rolling upgrade](bugs/store-and-disk-identity/foreign-cluster-version.md)
 - [A full bucket kept restarted page servers down](bugs/store-and-disk-identity/full-bucket-registration.md)
 - [A full store was not freed](bugs/store-and-disk-identity/full-store.md)
 - [An idle database's uploader missed the commits of a writer that could not reach it](bugs/store-and-disk-identity/idle-uploader-cut-off.md)
+- [A restore applied discarded records that a page server could disprove](bugs/store-and-disk-identity/ingested-commits.md)
 - [Version 4 of empty controllers still reached a cluster in a rolling upgrade](bugs/store-and-disk-identity/initial-version-marker.md)
 - [A resumed controller never came up in one fault test](bugs/store-and-disk-identity/killed-paused-controller.md)
 - [An upgraded acceptor's directory can get a peer's id](bugs/store-and-disk-identity/mislabeled-acceptor-directory.md)
 - [An index write that took effect but reported a failure blocked progress](bugs/store-and-disk-identity/misreported-index-writes.md)
+- [A controller without its file `origin` never rejoined](bugs/store-and-disk-identity/missing-origin.md)
 - [One database without acceptors kept every page server from joining](bugs/store-and-disk-identity/one-log-keeps-page-servers-out.md)
-- [Several outdated acceptors elect a writer (partly open)](bugs/store-and-disk-identity/outdated-acceptors.md)
+- [Several outdated acceptors elect a writer](bugs/store-and-disk-identity/outdated-acceptors.md)
 - [A large record on a full acceptor blocked the trims that free it](bugs/store-and-disk-identity/oversized-entry-on-full-disk.md)
 - [A power loss could corrupt the owner that a restore had just replaced](bugs/store-and-disk-identity/owner-rename-power-loss.md)
 - [A paged listing could miss the current index](bugs/store-and-disk-identity/paged-index-listing.md)
@@ -433,6 +478,7 @@ The [docs](../docs) describe the present. The bugs' causes are model-labelled. `
 - [A rollback between a restart of the cluster and its first upload went unnoticed](bugs/store-and-disk-identity/rollback-after-restart.md)
 - [A rollback soon after a verification went unnoticed if it kept every sampled index](bugs/store-and-disk-identity/rollback-outside-verified-sample.md)
 - [A store that was rolled back while every page server was stopped was accepted](bugs/store-and-disk-identity/rollback-under-stopped-page-servers.md)
+- [A rolled-back store was accepted while the acceptors of its missing upload were down](bugs/store-and-disk-identity/rollback-without-acceptors.md)
 - [Removing a skipped database destroyed its branches](bugs/store-and-disk-identity/skipped-ancestor.md)
 - [A skipped branch lost its ancestor's layers](bugs/store-and-disk-identity/skipped-branch-layers.md)
 - [A slow listing, or writing only bundles, hid a rollback of the store](bugs/store-and-disk-identity/slow-listing-hides-rollback.md)
@@ -449,7 +495,10 @@ The [docs](../docs) describe the present. The bugs' causes are model-labelled. `
 - [`trust-disk` accepted a journal with a corrupt last segment](bugs/store-and-disk-identity/trusted-corrupt-last-segment.md)
 - [`trust-disk` took a damaged last write for a torn one](bugs/store-and-disk-identity/trusted-torn-tail.md)
 - [A restore mixed two histories](bugs/store-and-disk-identity/two-histories.md)
+- [Any failed conditional write of `owner` led to an unconditional one](bugs/store-and-disk-identity/unconditional-owner-write.md)
 - [An acceptor misjudged its own disk](bugs/store-and-disk-identity/unlisted-logs.md)
+- [A restore misjudged disks that the store had no record of](bugs/store-and-disk-identity/unrecorded-disks.md)
+- [A log was not trimmed after a page server restarted](bugs/store-and-disk-identity/untrimmed-log.md)
 - [An acceptor that could not write stayed a member](bugs/store-and-disk-identity/unusable-acceptor.md)
 - [An upgraded cluster adopted another's store](bugs/store-and-disk-identity/upgrade-foreign-store.md)
 - [Each new uploader restarted the upload interval](bugs/store-and-disk-identity/upload-interval-restart.md)
