@@ -120,3 +120,16 @@ The handoff load, in ms, over the 8 handoffs of each run:
 - Abort rates, except on order. `tenure-bench commit` reports no `abort_fraction`, and neither its error counts nor the handoff load's
   `abort_fraction` were kept. These rates are unknown, not zero.
 - Any commit after `b6859fa1`.
+
+## A first look at the skewed load
+
+One run of 4 s each, on an idle 32-core machine, with `d4ad6a18`. The cost vanishes under `optimistic`, which points to `hybrid`'s read locks on the hottest row.
+
+| Commits/s at peak | `48f26e56` | `d4ad6a18` |
+| --- | ---: | ---: |
+| application-skewed | 3,909 | 3,561 |
+| The same with `--concurrency-control optimistic` | 3,906 | 3,873 |
+| `--workload transactions --keys 1 --sessions 30`: one row, updated with `RETURNING` | 427 | 463 |
+
+On three zones, beside another cluster's test, 10 handoffs at 3,000 commits/s had a median longest wait of 8.7 s, against 11.2 s without one. At 1,500 commits/s
+they had 64 ms against 55, and probes 13 ms. Both histories were valid, with no client error.
