@@ -149,7 +149,6 @@ The [docs](../docs) describe the present. The bugs' causes are model-labelled. `
 - [`ON CONFLICT` did not find an index of deaca46 on `lower(s COLLATE "C")`](bugs/earlier-releases/earlier-index-conflict-target.md)
 - [A trigger of deaca46 with `SELECT *` stored NULL in added columns](bugs/earlier-releases/earlier-trigger-star.md)
 - [A trigger of deaca46 with `SELECT new.*` discarded a view's added column](bugs/earlier-releases/earlier-view-trigger-star.md)
-- [A check of deaca46 rejected its own rows from before 1970](bugs/earlier-releases/earlier-zone-check.md)
 - [An index of the last release missed times before 1970](bugs/earlier-releases/earlier-zone-index.md)
 - [A correct history trigger of deaca46 failed every update after the upgrade](bugs/earlier-releases/explicit-list-refused.md)
 - [A write gave every row of a legacy column the same random value](bugs/earlier-releases/legacy-check-repeats-value.md)

@@ -141,33 +141,6 @@ async fn a_released_schema_gives_the_released_answers() {
 }
 
 #[tokio::test]
-async fn a_migrated_schema_gives_the_released_answers() {
-    for release in RELEASES {
-        let cluster = start_from_fixture(&format!("{release}/killed-cluster.tar.xz")).await;
-        let is_upgraded = async || {
-            // The fixture's catalog lists this node, which no longer runs.
-            cluster.run_cli(&["node", "remove", "page-server-3"]).await;
-            cluster.run_cli(&["cluster", "upgrade"]).await;
-            cluster.get("/v1/cluster").await.expect_status(200)["version"]
-                == tenure_protocol::ClusterVersion::NEWEST.0
-        };
-        wait_until("the version is committed", is_upgraded).await;
-        let client = cluster
-            .connect(&read_credentials(&cluster, "all_types"))
-            .await;
-        let is_migrated = async || {
-            client
-                .batch_execute(tenure_sql::CONVERTING_MIGRATION)
-                .await
-                .is_ok()
-        };
-        wait_until("the writer accepts the migration", is_migrated).await;
-        assert_released_answers(&cluster, release, "all_types").await;
-        assert_released_answers(&cluster, release, "all_types_branch").await;
-    }
-}
-
-#[tokio::test]
 async fn a_cluster_that_was_killed_before_its_upgrade_runs_the_main_job() {
     for release in RELEASES {
         let cluster = start_from_fixture(&format!("{release}/killed-cluster.tar.xz")).await;

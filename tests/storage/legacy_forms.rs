@@ -11,8 +11,7 @@ const SEARCH: &str = "SELECT count(*) FROM t WHERE at = '2024-05-06'";
 /// Returns two sessions of a database in which only the row with `id` 1 has a value in another form.
 async fn create_database(cluster: &TestCluster) -> [Client; 2] {
     let sql = "CREATE TABLE t (id integer PRIMARY KEY, at timestamp UNIQUE, note text);
-        CREATE TRIGGER g AFTER INSERT ON t BEGIN UPDATE t SET at = date(at); END;
-        CREATE VIEW migration_blocker AS SELECT at FROM t";
+        CREATE TRIGGER g AFTER INSERT ON t BEGIN UPDATE t SET at = date(at); END";
     let path = create_foreign_file(cluster, "foreign.db", sql);
     let client = import_copy(cluster, "shop", Path::new(&path)).await;
     query_rows(
@@ -144,42 +143,4 @@ async fn a_scan_after_uncommitted_ddl_leaves_no_wrong_result() {
         assert_eq!(query_rows(&writer, &sql).await, "0; 1", "{ddl}");
         assert_eq!(query_rows(&reader, SEARCH).await, "1", "{ddl}");
     }
-}
-
-#[tokio::test]
-async fn a_database_and_its_past_states_are_migrated_at_their_first_use() {
-    const STORED_VALUE: &str = "SELECT quote(at) FROM t WHERE at = '2024-05-06'";
-    let cluster = TestCluster::start(&["--compute", "small=2"]).await;
-    // The import cannot convert 1.5, so it keeps every value.
-    let sql = "CREATE TABLE t (n integer, at timestamp UNIQUE DEFAULT (date())); INSERT INTO t VALUES (1.5, '2024-05-06')";
-    let path = create_foreign_file(&cluster, "foreign.db", sql);
-    let shop = create_with_cli(&cluster, &["import", "shop", &path, "--keep-values"]).await;
-    let lsn = get_commit_lsn(&cluster, "shop").await;
-    let check_migration = async |database: &TestDatabase| {
-        let client = cluster.connect(database).await;
-        assert_eq!(query_rows(&client, STORED_VALUE).await, "'2024-05-06'");
-        let is_converted = async || {
-            assert_eq!(query_rows(&client, SEARCH).await, "1");
-            query_rows(&client, STORED_VALUE).await == "'2024-05-06 00:00:00'"
-        };
-        wait_until("the value is converted", is_converted).await;
-        client
-    };
-    let client = check_migration(&shop).await;
-    cluster.move_writer("shop").await;
-    query_rows(&client, "UPDATE t SET n = 1").await;
-    check_round_trips(&cluster, "shop", &client, STORED_VALUE).await;
-    check_migration(&create_branch(&cluster, "past", json!({"name": "shop", "lsn": lsn})).await)
-        .await;
-}
-
-#[tokio::test]
-async fn an_import_converts_the_index_of_a_row_that_predates_its_column() {
-    let cluster = TestCluster::start(&["--compute", "small=1"]).await;
-    let sql = "CREATE TABLE t (n int); INSERT INTO t VALUES (1);
-        ALTER TABLE t ADD at timestamp DEFAULT '2024-05-06'; CREATE INDEX i ON t (at)";
-    let path = create_foreign_file(&cluster, "foreign.db", sql);
-    let client = import_copy(&cluster, "shop", Path::new(&path)).await;
-    let sql = format!("{SEARCH}; PRAGMA integrity_check");
-    assert_eq!(query_rows(&client, &sql).await, "1; ok");
 }

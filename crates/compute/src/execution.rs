@@ -121,19 +121,7 @@ pub fn start_executions(
     for (session, request) in requests {
         start_execution(writer, credits, engine.clone(), session, request);
     }
-    start_due_migration(writer, engine);
     request_count
-}
-
-fn start_due_migration(writer: &WriterHandle, engine: &Database) {
-    if engine.take_migration_request() {
-        let (database, engine) = (writer.database, engine.clone());
-        tokio::task::spawn_local(async move {
-            if let Err(error) = engine.migrate().await {
-                tracing::warn!(%database, %error, "cannot convert the values of legacy columns");
-            }
-        });
-    }
 }
 
 /// Runs `request` until it first waits, and only then gives it a task. Most requests never wait,
@@ -173,7 +161,6 @@ fn start_execution(
         sink.writer.update(|machine, now| {
             machine.handle_completion(execution, reply, resume_step, export_transaction, now)
         });
-        start_due_migration(&sink.writer, &engine);
     });
     if running
         .as_mut()

@@ -9,7 +9,6 @@ use tenure_protocol::page::PAGE_SIZE;
 use tenure_protocol::{IsolationLevel, Lsn, SessionId};
 
 use crate::Database;
-use crate::migration::MIGRATION_SESSION;
 use crate::session::{Session, SessionSlot};
 use crate::task::{BlockReason, Interrupt, Mobility, Task};
 use crate::transaction::Transaction;
@@ -177,8 +176,6 @@ impl Database {
 
     fn choose_freeze_action(&self, session: SessionId, slot: &SessionSlot) -> FreezeAction {
         match slot {
-            // The host would not wait for its suspension, and would export its locks.
-            _ if session == MIGRATION_SESSION => FreezeAction::Postpone(BlockReason::LongStatement),
             SessionSlot::Idle(_) => (slot.get_mobility().block_reason)
                 .map_or(FreezeAction::Move, FreezeAction::Postpone),
             SessionSlot::Running(task) => choose_request_action(

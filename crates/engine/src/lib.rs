@@ -9,7 +9,6 @@
 //! From the top down:
 //!
 //! - `freeze`, `transfer` and `handoff` move a database's sessions and cache to another writer.
-//! - `migration` converts what earlier releases stored.
 //! - `request` runs the steps of one request.
 //! - `shared` is the state that the requests of one database share.
 //! - `session` and `transaction` are what is left between requests.
@@ -35,7 +34,6 @@ mod handoff;
 mod interface;
 mod locks;
 mod memory;
-mod migration;
 mod pages;
 mod prefetch;
 mod release;

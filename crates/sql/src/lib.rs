@@ -65,7 +65,7 @@ pub use copy::{
     CopyDecoder, CopyEncoder, CopyFormat, CopyOptions, CopyRow, build_copy_column_query, pack_row,
 };
 pub use datetime::{has_zone_history, load_time_zone, parse_time_zone};
-pub use ddl::{CONVERTING_MIGRATION, DEFINITION_MIGRATION, is_catalog_update, is_schema_edit};
+pub use ddl::{is_catalog_update, is_schema_edit};
 pub use directives::{EMPTY_PATH_DIRECTIVE, SYNTAX_CHECK_DIRECTIVE, is_grammar_error};
 pub use environment::{Environment, NoEnvironment, SystemCatalog};
 pub use error_position::{MAX_POSITION_TEXT_SIZE, find_error_position};

@@ -27,3 +27,14 @@ The first version also converted defaults before rows. A row from before `ADD CO
 **Not converted.** An unmarked zone index still needs SQLite's patch, since `REINDEX` can violate a unique key. Triggers of deaca46 have no source to translate again, so their detection stays too.
 
 **To delete the fallback,** a release needs batches, and must refuse the remaining columns until their owner has removed the duplicate keys or the legacy definitions.
+
+## Reverted
+
+The commits 58df0f90, c726bf3e, 1f4d188a and 0cc05caa have this design. They are reverted, because an independent tester (a model) found these faults:
+
+| Fault | Direction |
+| --- | --- |
+| Rows older than `ADD COLUMN v timestamp DEFAULT (cast('2024-01-01 00:00:00' AS text))` read NULL afterwards, and were missing from an index. `convert_default` wrapped the default in a function call although its value was in the stored form | Convert no such default, and rewrite every older row first |
+| A converted default violated a legacy check on its column, such as `length(v) = 32` on a `uuid` | Skip the columns that a legacy check names |
+| `ifnull`, `json_array` and `json_valid` changed their results for text in a `blob` column | Convert no `bytea` |
+| 240,000 rows blocked other tables' writers for 3 s, on a loaded machine | Convert in steps |

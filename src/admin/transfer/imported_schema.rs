@@ -68,13 +68,6 @@ impl Conversion {
                 .try_for_each(|table| table.check_literals(&objects))?;
             tables.retain(TableConversion::changes_rows);
             stale_table_names = list_stale_tables(connection, is_export)?;
-            // A row from before `ADD COLUMN` reads the converted default, and its index entries have the old one.
-            stale_table_names.extend(
-                tables
-                    .iter()
-                    .filter(|it| it.changes_default)
-                    .map(|it| it.table_name.clone()),
-            );
         }
         let changes = objects
             .into_iter()

@@ -15,8 +15,7 @@ use tenure_sql::{Type, Value};
 use super::schema_edit::{SchemaObject, quote_name};
 
 pub struct TableConversion {
-    pub table_name: String,
-    pub changes_default: bool,
+    table_name: String,
     /// The SQL expression that describes a row.
     row_label: String,
     /// The columns that have a value in another form.
@@ -49,7 +48,6 @@ impl TableConversion {
         };
         let mut conversion = Self {
             table_name: object.name.clone(),
-            changes_default: false,
             row_label: table.render_row_label(),
             columns: table.list_columns(),
             reformatted_columns: Vec::new(),
@@ -79,7 +77,6 @@ impl TableConversion {
             }
             if table.convert_expression(&column.name, stored_default.as_ref(), flag == Some(true)) {
                 object.sql = table.render_definition();
-                conversion.changes_default |= stored_default.is_some();
             }
             conversion
                 .reformatted_columns
@@ -220,7 +217,19 @@ impl TableConversion {
 
 /// Returns what the default of `column` stores. One that fails here also fails in an `INSERT`.
 fn evaluate_default(connection: &Connection, column: &TypedColumn) -> Option<SqliteValue> {
-    let sql = column.render_default_query()?;
+    // A comparison with a cast applies that affinity to the other operand, as storing it would.
+    let value = match column.affinity {
+        "BLOB" => "value",
+        "TEXT" => "iif(typeof(value) = 'blob', value, CAST(value AS TEXT))",
+        _ => {
+            "CASE value WHEN CAST(value AS INTEGER) THEN CAST(value AS INTEGER) \
+              WHEN CAST(value AS REAL) THEN CAST(value AS REAL) ELSE value END"
+        }
+    };
+    let sql = format!(
+        "WITH sample (value) AS MATERIALIZED (SELECT {}) SELECT {value} FROM sample",
+        column.default_sql.as_ref()?
+    );
     connection.query_row(&sql, [], |row| row.get(0)).ok()
 }
 

@@ -14,7 +14,7 @@ use tenure_protocol::{Lsn, SqlError};
 use tokio::sync::{Mutex, Notify};
 use tokio::time::timeout;
 
-use super::schema::{MigrationRequest, SharedRelationCache};
+use super::schema::SharedRelationCache;
 use super::table_scans::ScanCache;
 use super::{Connection, HotStatement};
 use crate::Limits;
@@ -176,10 +176,6 @@ impl ConnectionPool {
         self.relations.get_newest_cache().is_some_and(|cache| {
             cache.translations.borrow().count_statements() > MAX_SMALL_STATEMENT_COUNT
         })
-    }
-
-    pub fn get_migration_request(&self) -> &MigrationRequest {
-        &self.relations.migration_request
     }
 
     pub fn get_scan_cache(&self) -> &ScanCache {

@@ -1,6 +1,6 @@
 //! The tables and views of a connection, as translation and rowid sequences need them.
 
-use std::cell::{Cell, RefCell};
+use std::cell::RefCell;
 use std::collections::HashSet;
 use std::rc::{Rc, Weak};
 
@@ -25,14 +25,6 @@ pub(super) struct RelationCache {
 pub(super) struct SharedRelationCache {
     newest: RefCell<(Lsn, Weak<RelationCache>)>,
     pub scans: ScanCache,
-    pub migration_request: MigrationRequest,
-}
-
-/// See [`SchemaSource::request_migration`].
-#[derive(Default)]
-pub struct MigrationRequest {
-    pub is_made: Cell<bool>,
-    pub is_taken: Cell<bool>,
 }
 
 impl SharedRelationCache {

@@ -206,11 +206,6 @@ impl SchemaSource for Connection {
         self.handle.has_temp_database()
     }
 
-    fn request_migration(&self) -> Result<(), SqlError> {
-        self.shared_relations.migration_request.is_made.set(true);
-        Ok(())
-    }
-
     fn read_form_record(&self) -> Result<FormRecord, SqlError> {
         self.view.read_form_record()
     }

@@ -75,10 +75,6 @@ impl SchemaSource for RemoteSource {
         self.run_lookup(move |source| source.finish_scan(&column, results))
     }
 
-    fn request_migration(&self) -> Result<(), SqlError> {
-        self.run_lookup(|source| source.request_migration())
-    }
-
     fn read_form_record(&self) -> Result<FormRecord, SqlError> {
         self.run_lookup(|source| source.read_form_record())
     }

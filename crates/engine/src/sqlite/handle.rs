@@ -137,14 +137,7 @@ impl Handle {
     /// Runs the engine's own UPDATE of `sqlite_schema`. The caller must then make SQLite reload it.
     pub fn edit_schema(&self, sql: &str) -> Result<(), SqlError> {
         self.run_trusted(|connection| {
-            let has_foreign_keys = connection.db_config(DbConfig::SQLITE_DBCONFIG_ENABLE_FKEY)?;
             let set_writable = |is_writable: bool| {
-                // A migration changes the forms of values, which is no event for a trigger or a foreign key.
-                connection.set_db_config(DbConfig::SQLITE_DBCONFIG_ENABLE_TRIGGER, !is_writable)?;
-                connection.set_db_config(
-                    DbConfig::SQLITE_DBCONFIG_ENABLE_FKEY,
-                    has_foreign_keys && !is_writable,
-                )?;
                 connection.set_db_config(DbConfig::SQLITE_DBCONFIG_DEFENSIVE, !is_writable)?;
                 connection.set_db_config(DbConfig::SQLITE_DBCONFIG_WRITABLE_SCHEMA, is_writable)
             };

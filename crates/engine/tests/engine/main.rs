@@ -32,7 +32,6 @@ mod locks;
 mod long_loops;
 mod many_statements;
 mod memory_limits;
-mod migration;
 mod move_schedules;
 mod moves;
 mod neighbours;

@@ -162,14 +162,6 @@ fn classify_schema_command(
             },
             can_write: true,
         }),
-        None if command == "ALTER DATABASE"
-            && cursor.accept_any(&["CONVERT LEGACY VALUES", "KEEP LEGACY VALUES"]) =>
-        {
-            Ok(EngineStatement {
-                tag: CommandTag("ALTER DATABASE"),
-                can_write: true,
-            })
-        }
         None if POSTGRESQL_OBJECTS
             .iter()
             .any(|name| object.matches_text(name)) =>

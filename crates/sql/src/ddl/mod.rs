@@ -13,7 +13,6 @@ mod expressions;
 mod extension;
 mod index;
 mod maintenance;
-mod migration;
 mod names;
 mod outline;
 mod reference_graph;
@@ -28,7 +27,6 @@ mod view;
 use tenure_protocol::SqlError;
 
 pub(crate) use self::expressions::render_conversion;
-pub use self::migration::{CONVERTING_MIGRATION, DEFINITION_MIGRATION};
 pub(crate) use self::names::get_relation;
 use self::script::Script;
 pub(crate) use self::script::render_error;
@@ -65,12 +63,6 @@ fn build_script(parser: &mut Parser<'_>, mut script: Script<'_>) -> Result<Vec<S
         "DROP" if parser.accept("EXTENSION") => extension::drop_extensions(parser, &mut script),
         "COMMENT" => comment::set_comment(parser, &mut script),
         "CREATE" => create_object(parser, &mut script),
-        "ALTER" if parser.accept("DATABASE CONVERT LEGACY VALUES") => {
-            migration::migrate_database(&mut script, !parser.is_syntax_check)
-        }
-        "ALTER" if parser.accept("DATABASE KEEP LEGACY VALUES") => {
-            migration::migrate_database(&mut script, false)
-        }
         "ALTER" if parser.accept("INDEX") => index::rename_index(parser, &mut script),
         "ALTER" => table::alter_table(parser, &mut script),
         "DROP" => drop::drop_objects(parser, &mut script),

@@ -43,10 +43,7 @@ pub use self::aggregates::{AGGREGATES, Accumulator, Aggregate};
 pub(crate) use self::casts::cast_value;
 pub(crate) use self::legacy::*;
 pub(crate) use self::sets::{Rows, SET_FUNCTIONS};
-pub(crate) use self::stored_form::{
-    CLASSIFY_FORM_FUNCTION, CONVERT_FORM_FUNCTION, Forms, classify_form, convert_form,
-    convert_losslessly,
-};
+pub(crate) use self::stored_form::{CLASSIFY_FORM_FUNCTION, Forms, classify_form};
 pub(crate) use self::system::EXTENSIONS;
 use crate::codec::format_value;
 pub use crate::environment::Environment;
@@ -263,7 +260,6 @@ static TYPED_FUNCTIONS: &[Function] = &[
 /// A writer of cluster version 4 lacks these, so no definition may call them until the cluster has version 5.
 #[rustfmt::skip]
 static VERSION_5_FUNCTIONS: &[Function] = &[
-    define_deterministic(CONVERT_FORM_FUNCTION, 2, stored_form::call_convert_form),
     define_deterministic("pg_array_bound", 3, strict!(arrays::get_bound)),
     define_deterministic("pg_array_subscript", 3, strict!(arrays::get_element)),
     define_deterministic("pg_array_slice", 3, strict!(arrays::take_slice)),

@@ -5,13 +5,12 @@ use std::sync::Arc;
 
 use tenure_protocol::SqlError;
 
-use super::definition::{ConstraintKind, IndexDefinition, TableDefinition, ViewDefinition};
+use super::definition::{IndexDefinition, TableDefinition, ViewDefinition};
 use super::legacy_view::infer_view_types;
 use super::stored_catalog::INTERNAL_NAME_PREFIX;
 use super::{
     Column, Namespace, ObjectKind, Relation, RelationKind, Row, Schema, StoredObject, get_text,
 };
-use crate::datetime::has_unmarked_zone_call;
 use crate::identifier::Identifier;
 use crate::types::Type;
 use crate::value::Value;
@@ -116,9 +115,6 @@ impl Schema<'_> {
             }
             Err(error) => return Err(error),
         };
-        if (table.constraints.iter()).any(|it| matches!(&it.kind, ConstraintKind::Check { condition, .. } if has_unmarked_zone_call(&condition.sql))) {
-            self.source.request_migration()?;
-        }
         let indexes: Vec<_> = (related_objects.iter())
             .filter(|index| index.kind == ObjectKind::Index && index.namespace == object.namespace)
             .filter_map(|index| IndexDefinition::parse_stored(&index.sql).ok())

@@ -52,11 +52,6 @@ pub trait SchemaSource {
     /// Runs a read-only query in SQLite's dialect.
     fn query_rows(&self, sql: &str, parameters: &[&str]) -> Result<Vec<Row>, SqlError>;
 
-    /// Reports data for which [`CONVERTING_MIGRATION`](crate::CONVERTING_MIGRATION) has not run.
-    fn request_migration(&self) -> Result<(), SqlError> {
-        Ok(())
-    }
-
     fn read_form_record(&self) -> Result<FormRecord, SqlError> {
         Ok(FormRecord::default())
     }

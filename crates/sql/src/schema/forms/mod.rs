@@ -17,7 +17,7 @@ pub(crate) use self::assumptions::render_assumption;
 pub use self::record::{FormRecord, STORED_FORMS_STAMP, ScanResult};
 use self::scans::Scan;
 use self::writers::Definitions;
-use super::definition::{ForeignKey, TableDefinition};
+use super::definition::ForeignKey;
 use super::{Namespace, Relation, Schema, StoredObject};
 use crate::errors::create_unsupported_error;
 use crate::functions::Forms;
@@ -48,12 +48,6 @@ impl StoredColumn {
                 data_type: data_type.without_modifier(),
             })
     }
-
-    /// Returns the legacy columns of a table of the main database whose types have several forms.
-    pub(crate) fn list_for_table(table: &TableDefinition) -> impl Iterator<Item = Self> {
-        (table.columns.iter().filter(|it| it.is_legacy))
-            .filter_map(|it| Self::new(Namespace::Main, &table.name, &it.name, it.data_type))
-    }
 }
 
 /// An item of the depth-first traversal in [`Schema::find_forms`].
@@ -79,14 +73,6 @@ impl Schema<'_> {
             return Ok(*forms);
         }
         let forms = self.search_forms(column, true)?;
-        if forms != Forms::Stored
-            && let Some((_, Some(table))) = self
-                .get_definitions()?
-                .find_relation(column.namespace, &column.relation_name)
-            && table.migration_count == 0
-        {
-            self.source.request_migration()?;
-        }
         cache.borrow_mut().insert(column.clone(), forms);
         Ok(forms)
     }

@@ -125,10 +125,12 @@ impl Definitions {
         let numbers = self.column_numbers.get_or_init(|| {
             let tables = (self.legacy_table_names.iter())
                 .filter_map(|name| self.find_relation(Namespace::Main, name)?.1);
-            tables
-                .flat_map(StoredColumn::list_for_table)
-                .zip(1..)
-                .collect()
+            let columns = tables.flat_map(|table| {
+                (table.columns.iter().filter(|it| it.is_legacy)).filter_map(|it| {
+                    StoredColumn::new(Namespace::Main, &table.name, &it.name, it.data_type)
+                })
+            });
+            columns.zip(1..).collect()
         });
         numbers.get(column).copied()
     }
