@@ -330,11 +330,11 @@ async fn suspended_request_with_a_commit_resumes_on_the_successor() {
     );
     {
         let mut request = pin!(client.send_steps(steps.clone()));
-        while !fixture.database.is_writing(session) {
+        // The insert postpones a freeze while it stores the mark of its sequence.
+        while !fixture.database.is_writing(session) || fixture.database.try_freeze().is_err() {
             assert!(futures::poll!(&mut request).is_pending());
             tokio::task::yield_now().await;
         }
-        fixture.database.try_freeze().unwrap();
         steps.drain(..request.await.resume_step.unwrap());
     }
     let successor = hand_off(&fixture, [&mut client]);
