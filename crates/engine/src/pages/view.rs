@@ -103,10 +103,6 @@ impl PageView {
         self.version.get().lsn
     }
 
-    pub fn get_version(&self) -> Version {
-        self.version.get()
-    }
-
     /// Returns whether SQLite holds its shared lock, and so pages of one version.
     pub fn is_locked(&self) -> bool {
         self.base_lsn.get().is_some()
