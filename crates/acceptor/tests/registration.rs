@@ -40,7 +40,8 @@ async fn probes_of_another_cluster_with_an_equal_incarnation_do_not_prevent_a_re
         ..Probe::default()
     };
     wait_until("the node registers again", async || {
-        client.call(&probe, TIMEOUT).await.unwrap().incarnation > incarnation
+        let result = client.call(&probe, TIMEOUT).await;
+        result.is_ok_and(|response| response.incarnation > incarnation)
     })
     .await;
 }
