@@ -144,3 +144,25 @@ async fn a_scan_after_uncommitted_ddl_leaves_no_wrong_result() {
         assert_eq!(query_rows(&reader, SEARCH).await, "1", "{ddl}");
     }
 }
+
+#[tokio::test]
+async fn an_import_keeps_the_value_of_a_row_that_predates_its_column() {
+    let cluster = TestCluster::start(&["--compute", "small=1"]).await;
+    for (name, default) in [
+        ("literal", "'2024-05-06'"),
+        ("quoted", r#""2024-05-06 00:00:00""#),
+        ("date_cast", "(CAST('2024-05-06' AS text))"),
+        ("stored_cast", "(CAST('2024-05-06 00:00:00' AS text))"),
+    ] {
+        let sql = format!(
+            "CREATE TABLE t (n int); INSERT INTO t VALUES (1);
+            ALTER TABLE t ADD at timestamp DEFAULT {default}; CREATE INDEX i ON t (at)"
+        );
+        let path = create_foreign_file(&cluster, name, &sql);
+        let client = import_copy(&cluster, name, Path::new(&path)).await;
+        let sql =
+            format!("TABLE t; INSERT INTO t (n) VALUES (2); {SEARCH}; PRAGMA integrity_check");
+        let expected = "1|2024-05-06 00:00:00; 2; ok";
+        assert_eq!(query_rows(&client, &sql).await, expected, "{default}");
+    }
+}

@@ -11,7 +11,7 @@ use tenure_sql::portable::{
 };
 
 use super::imported_indexes::{count_orphans, list_full_text_indexes, list_stale_tables};
-use super::imported_values::{TableConversion, check_row_sizes};
+use super::imported_values::{DefaultChange, TableConversion, check_row_sizes};
 use super::schema_edit::{
     SchemaObject, list_objects, open_for_edits, quote_name, replace_definitions,
 };
@@ -32,6 +32,7 @@ pub struct Conversion {
     /// The objects whose text changes, with the new text.
     objects: Vec<SchemaObject>,
     tables: Vec<TableConversion>,
+    default_changes: Vec<DefaultChange>,
 }
 
 impl Conversion {
@@ -51,6 +52,7 @@ impl Conversion {
         }
         replace_quoted_strings(&mut objects)?;
         let (mut tables, mut stale_table_names) = (Vec::new(), Vec::new());
+        let mut default_changes = Vec::new();
         if scope != Scope::Definitions {
             for table in objects
                 .iter_mut()
@@ -66,6 +68,7 @@ impl Conversion {
             tables
                 .iter()
                 .try_for_each(|table| table.check_literals(&objects))?;
+            default_changes.extend(tables.iter_mut().filter_map(|it| it.default_change.take()));
             tables.retain(TableConversion::changes_rows);
             stale_table_names = list_stale_tables(connection, is_export)?;
         }
@@ -79,6 +82,7 @@ impl Conversion {
             stale_table_names,
             objects,
             tables,
+            default_changes,
         })
     }
 
@@ -91,7 +95,8 @@ impl Conversion {
         let connection = open_for_edits(path)?;
         // `VACUUM` has renumbered the rows of `sqlite_schema`.
         let copies = index_objects(&connection)?;
-        for object in &mut self.objects {
+        let originals = self.default_changes.iter_mut().map(|it| &mut it.original);
+        for object in self.objects.iter_mut().chain(originals) {
             object.rowid = copies
                 .get(&object.to_string())
                 .with_context(|| format!("its copy lacks {object}"))?
@@ -101,13 +106,29 @@ impl Conversion {
         if self.scope == Scope::Definitions {
             return Ok(());
         }
+        self.rewrite_rows_with_original_defaults(&connection)?;
         for name in &self.stale_table_names {
-            (connection.execute_batch(&format!("REINDEX main.{}", quote_name(name))))
-                .with_context(|| format!("cannot rebuild the indexes of table {name:?}"))?;
+            rebuild_indexes(&connection, name)?;
         }
         Self::convert_tables(&connection, self.tables)?;
         (self.objects.iter().filter(|it| it.kind == "table"))
             .try_for_each(|table| check_restored_table(&connection, table))
+    }
+
+    fn rewrite_rows_with_original_defaults(&self, connection: &Connection) -> anyhow::Result<()> {
+        if self.default_changes.is_empty() {
+            return Ok(());
+        }
+        let originals = Vec::from_iter(self.default_changes.iter().map(|it| it.original.clone()));
+        replace_definitions(connection, &originals)?;
+        for change in &self.default_changes {
+            if self.stale_table_names.contains(&change.original.name) {
+                rebuild_indexes(connection, &change.original.name)?;
+            }
+            change.rewrite_rows(connection)?;
+        }
+        replace_definitions(connection, &self.objects)?;
+        Ok(())
     }
 
     fn convert_tables(connection: &Connection, tables: Vec<TableConversion>) -> anyhow::Result<()> {
@@ -132,6 +153,11 @@ impl Conversion {
             .into_iter()
             .try_for_each(|index| index.rebuild_if_changed(connection))
     }
+}
+
+fn rebuild_indexes(connection: &Connection, table_name: &str) -> anyhow::Result<()> {
+    (connection.execute_batch(&format!("REINDEX main.{}", quote_name(table_name))))
+        .with_context(|| format!("cannot rebuild the indexes of table {table_name:?}"))
 }
 
 /// In an export, the substitute of a check can accept rows that the original refuses.

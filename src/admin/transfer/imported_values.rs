@@ -16,12 +16,37 @@ use super::schema_edit::{SchemaObject, quote_name};
 
 pub struct TableConversion {
     table_name: String,
+    /// Present if a default is converted.
+    pub default_change: Option<DefaultChange>,
     /// The SQL expression that describes a row.
     row_label: String,
     /// The columns that have a value in another form.
     columns: Vec<TypedColumn>,
     /// The columns for which the file's definitions may expect another form than Tenure stores.
     reformatted_columns: Vec<TypedColumn>,
+}
+
+/// A row from before `ADD COLUMN` stores no value for that column, and reads its current default.
+pub struct DefaultChange {
+    /// The table before its conversion.
+    pub original: SchemaObject,
+    column_name: String,
+}
+
+impl DefaultChange {
+    /// Makes every row store all of its values. The table must have its original defaults.
+    pub fn rewrite_rows(&self, connection: &Connection) -> anyhow::Result<()> {
+        let (table, column) = (
+            quote_name(&self.original.name),
+            quote_name(&self.column_name),
+        );
+        let sql = format!(
+            "PRAGMA ignore_check_constraints = ON; UPDATE OR ABORT {table} SET {column} = {column}; \
+             PRAGMA ignore_check_constraints = OFF"
+        );
+        (connection.execute_batch(&sql))
+            .with_context(|| format!("cannot rewrite the rows of {}", self.original))
+    }
 }
 
 /// The context of an error about one value.
@@ -48,6 +73,7 @@ impl TableConversion {
         };
         let mut conversion = Self {
             table_name: object.name.clone(),
+            default_change: None,
             row_label: table.render_row_label(),
             columns: table.list_columns(),
             reformatted_columns: Vec::new(),
@@ -76,6 +102,12 @@ impl TableConversion {
                 };
             }
             if table.convert_expression(&column.name, stored_default.as_ref(), flag == Some(true)) {
+                if !column.is_generated {
+                    (conversion.default_change).get_or_insert_with(|| DefaultChange {
+                        original: object.clone(),
+                        column_name: column.name.clone(),
+                    });
+                }
                 object.sql = table.render_definition();
             }
             conversion
