@@ -19,4 +19,7 @@ defaults, since an error is better than an archive that loses a column. A defaul
 On its binary, a `*` followed by two added `DEFAULT now()` columns and `VACUUM` gave the same `sqlite_schema`, with the same rowids, as tables that had those columns from
 the start and a trigger that omits them on purpose. The first fix refused both, which blocked that ordinary trigger.
 
-**Tests.** `an_earlier_releases_star_*` in the suite `sql`.
+**Decision.** Where the schema suggests a `*`, the trigger fails, since a false error is repaired by creating it again and a lost column is not. Elsewhere the stored list is the definition.
+On the databases of both histories above, the binaries of deaca46 and 48f26e56 showed `INSERT INTO "archive" ("a", "b")` in `pg_get_triggerdef`, and gave the third column its default. So does this build.
+
+**Tests.** `an_earlier_releases_*` in the suite `sql`.

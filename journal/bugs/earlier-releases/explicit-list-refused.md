@@ -8,4 +8,4 @@
 
 **Left.** Any dropped object leaves such a gap, so the refusal can still be false. `VACUUM` closes the gaps, so after it a copied table's `*` is never refused.
 
-**Tests.** `an_earlier_releases_explicit_list_can_follow_its_table` and `known_issue_an_earlier_releases_explicit_list_works_after_a_drop` in the suite `sql`.
+**Tests.** `an_earlier_releases_explicit_list_can_follow_its_table` and `an_earlier_releases_explicit_list_is_refused_if_its_table_may_be_a_copy` in the suite `sql`.

@@ -246,10 +246,9 @@ fn an_earlier_releases_explicit_list_can_follow_its_table() {
 }
 
 #[test]
-#[should_panic(expected = "the trigger is refused")]
-fn known_issue_an_earlier_releases_explicit_list_works_after_a_drop() {
+fn an_earlier_releases_explicit_list_is_refused_if_its_table_may_be_a_copy() {
     let sql = "CREATE TABLE t (id int); CREATE TABLE u (id int); DROP TABLE t";
-    assert!(is_adjacent_trigger_usable(sql), "the trigger is refused");
+    assert!(!is_adjacent_trigger_usable(sql));
 }
 
 #[test]
@@ -304,12 +303,23 @@ fn an_earlier_releases_star_is_refused_after_its_tables_were_copied() {
     }
 }
 
+/// deaca46 stores this schema for an explicit list, and for a `*` that precedes both columns `at` and a `VACUUM`.
+/// The results are those of deaca46 and 48f26e56.
 #[test]
-#[should_panic(expected = "left: [false, false]")]
-fn known_issue_an_earlier_releases_star_that_lacks_a_clock_default_is_refused() {
+fn an_earlier_releases_trigger_runs_the_list_that_its_definition_shows() {
     assert_eq!(
         are_copied_stars_refused("timestamp DEFAULT CURRENT_TIMESTAMP"),
-        [true; 2]
+        [false; 2]
+    );
+    check_steps(
+        &EARLIER_ARCHIVE.replace("b int", "b int, at timestamp DEFAULT CURRENT_TIMESTAMP"),
+        &[
+            (
+                "INSERT INTO live VALUES (1, 2, '2000-01-01'); DELETE FROM live",
+                "",
+            ),
+            ("SELECT a + b FROM archive WHERE at > '2020-01-01'", "3"),
+        ],
     );
 }
 
