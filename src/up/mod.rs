@@ -11,6 +11,7 @@ use std::time::Instant;
 
 use anyhow::{Context, bail, ensure};
 use clap::value_parser;
+use tenure_protocol::{Role, StoreOwner};
 use tokio::signal::unix::{Signal, SignalKind, signal};
 
 use self::plan::{ClusterPlan, ComputeCounts, NodeCounts};
@@ -56,6 +57,10 @@ pub struct Options {
     /// credentials from the AWS_* variables [default: object-store in the data directory]
     #[arg(long, value_name = "DIR|URL")]
     object_store: Option<String>,
+    /// Declare that an --object-store of version 0.1.0, which names no cluster, is this cluster's or a
+    /// copy of it, and that no node of 0.1.0 uses it
+    #[arg(long)]
+    adopt_store: bool,
     /// How long the objects of a deleted database stay in the object store [default: 86400]
     #[arg(long, value_name = "SECONDS")]
     deletion_grace_seconds: Option<u32>,
@@ -114,7 +119,13 @@ async fn supervise_cluster(directory: &ClusterDirectory, options: Options) -> an
     let executable = std::env::current_exe().context("cannot find the tenure executable")?;
     let default_store = || directory.get_object_store_path().display().to_string();
     let object_store = settings.object_store.clone().unwrap_or_else(default_store);
-    let plan = plan::plan_cluster(
+    // A store inside the locked data directory is this cluster's.
+    let default_path = directory.get_object_store_path();
+    let has_unowned_default_store = settings.object_store.is_none()
+        && default_path.exists()
+        && !default_path.is_symlink()
+        && !default_path.join(StoreOwner::OBJECT_NAME).exists();
+    let mut plan = plan::plan_cluster(
         &executable,
         directory,
         options.base_port,
@@ -122,6 +133,13 @@ async fn supervise_cluster(directory: &ClusterDirectory, options: Options) -> an
         &object_store,
         options.deletion_grace_seconds,
     )?;
+    if options.adopt_store || has_unowned_default_store {
+        let page_servers = plan
+            .nodes
+            .iter_mut()
+            .filter(|it| it.role == Role::PageServer);
+        page_servers.for_each(|node| node.argv.push("--adopt-store".into()));
+    }
     startup::check_ports(&plan).await?;
     // A mistyped location must not become the one that later starts insist on.
     let is_store_used = tenure_page_server::is_object_store_used(&object_store).await?;

@@ -20,6 +20,8 @@ enum PinSource {
     None,
     /// The same on S3, where no empty directory shows that the branch existed.
     NoDirectory,
+    /// Like `NoDirectory`, but the acceptors have a log of the branch.
+    Log,
 }
 
 struct SkippedBranch {
@@ -43,18 +45,23 @@ async fn skip_branch(source: PinSource) -> SkippedBranch {
     create_backup(&cluster).await;
     let request = json!({"ancestor": {"name": "ancestor"}});
     ledger.database = cluster.create_database("branch", request).await;
+    if matches!(source, PinSource::Log) {
+        ledger.assert_complete(&cluster).await;
+        ledger.stop(&cluster).await;
+    }
     match source {
         PinSource::Backup => create_backup(&cluster).await,
         PinSource::Store => {}
-        PinSource::None | PinSource::NoDirectory => {
+        PinSource::None | PinSource::NoDirectory | PinSource::Log => {
             fs::remove_dir_all(get_store_path(&cluster).join("branches")).unwrap()
         }
     }
     let directory = get_object_directory(&cluster, "branch").await;
     let ancestor_directory = get_object_directory(&cluster, "ancestor").await;
-    let saved_path = cluster.get_data_path().join("indexes");
-    fs::rename(directory.join("indexes"), &saved_path).unwrap();
-    if matches!(source, PinSource::NoDirectory) {
+    let saved_path = cluster.get_data_path().join("saved-branch");
+    copy_directory(&directory, &saved_path);
+    fs::remove_dir_all(directory.join("indexes")).unwrap();
+    if matches!(source, PinSource::NoDirectory | PinSource::Log) {
         fs::remove_dir_all(&directory).unwrap();
     }
     restore_without_branch(&cluster).await;
@@ -65,8 +72,11 @@ async fn skip_branch(source: PinSource) -> SkippedBranch {
         count_files(&ancestor_directory.join("indexes")) == 0
     })
     .await;
-    fs::create_dir_all(&directory).unwrap();
-    copy_directory(&saved_path, &directory.join("indexes"));
+    if directory.exists() {
+        copy_directory(&saved_path.join("indexes"), &directory.join("indexes"));
+    } else {
+        copy_directory(&saved_path, &directory);
+    }
     SkippedBranch {
         cluster,
         ledger,
@@ -128,6 +138,12 @@ async fn earlier_releases_branch_without_index_keeps_its_layers() {
     assert_branch_is_restorable(skip_branch(PinSource::None).await).await;
 }
 
+#[tokio::test]
+async fn branch_with_a_log_and_no_object_keeps_its_layers() {
+    assert_branch_is_restorable(skip_branch(PinSource::Log).await).await;
+}
+
+/// Beyond the fault model: the backup, the store and the acceptors are as if the branch had never existed.
 #[tokio::test]
 #[should_panic(expected = "the skipped branch's layers were deleted")]
 async fn known_issue_branch_without_any_object_keeps_its_layers() {

@@ -2,6 +2,7 @@
 //!
 //! If this fails, a stored format has changed. Give the new format a version, and keep reading the old.
 
+use std::collections::BTreeSet;
 use std::fs;
 
 use serde_json::json;
@@ -177,7 +178,7 @@ async fn a_cluster_that_was_killed_before_its_upgrade_runs_the_main_job() {
     }
 }
 
-async fn restore_released_backup(cluster: &TestCluster) {
+async fn run_restore(cluster: &TestCluster) -> std::process::Output {
     wait_until("a page server has called the controllers", async || {
         let response = cluster.get("/v1/nodes").await.expect_status(200);
         let mut nodes = response["nodes"].as_array().unwrap().iter();
@@ -194,7 +195,11 @@ async fn restore_released_backup(cluster: &TestCluster) {
         &acceptors,
         "--ignore-backup-nodes",
     ];
-    let output = cluster.run_cli(&arguments).await;
+    cluster.run_cli(&arguments).await
+}
+
+async fn restore_released_backup(cluster: &TestCluster) {
+    let output = run_restore(cluster).await;
     assert!(output.status.success(), "{}", get_stderr(&output));
 }
 
@@ -251,6 +256,50 @@ async fn a_released_store_is_adopted_by_its_own_catalog_or_backup_only() {
     start_nodes();
     restore_released_backup(&cluster).await;
     assert_acknowledged_commits(&cluster).await;
+}
+
+/// No check tells the store from that of an identical cluster, or from one that 0.1.0 uses on another machine.
+#[tokio::test]
+async fn a_store_without_an_owner_is_unchanged_until_the_operator_adopts_it() {
+    const FLAG: &str = "--adopt-store";
+    let cluster = start_from_fixture(KILLED_CLUSTER).await;
+    let list_objects = || {
+        let mut find = std::process::Command::new("find");
+        find.arg(get_store_path(&cluster));
+        let output = find
+            .args(["-type", "f", "-not", "-name", "reserve"])
+            .output();
+        let paths = String::from_utf8(output.unwrap().stdout).unwrap();
+        BTreeSet::from_iter(paths.lines().map(String::from))
+    };
+    for is_restore in [false, true] {
+        replace_data(&cluster, KILLED_CLUSTER, KILLED_CLUSTER).await;
+        let original_objects = list_objects();
+        for node in &cluster.manifest.nodes {
+            if is_restore && node.role == "controller" {
+                cluster.wipe_node(&node.id);
+            }
+            cluster.start_node_with(&node.id, |argv| argv.retain(|it| it != FLAG));
+        }
+        if is_restore {
+            let error = get_stderr(&run_restore(&cluster).await);
+            assert!(error.contains(FLAG), "{error}");
+        } else {
+            wait_until("the page servers refuse the store", async || {
+                let nodes = cluster.get("/v1/nodes").await.expect_status(200);
+                nodes.to_string().matches(FLAG).count() == 2
+            })
+            .await;
+        }
+        assert_eq!(list_objects(), original_objects);
+        for id in cluster.list_node_ids("page-server") {
+            cluster.restart_node(&id).await;
+        }
+        if is_restore {
+            restore_released_backup(&cluster).await;
+        }
+        assert_acknowledged_commits(&cluster).await;
+    }
 }
 
 #[tokio::test]

@@ -126,6 +126,12 @@ pub enum StorageError {
          If that cluster has lost its controllers, restart its page servers with these, or stop them"
     )]
     InUse,
+    #[error(
+        "the object store names no cluster, as under version 0.1.0, and its contents do not rule out \
+         another one. Check --object-store. Only if it is this cluster's store or a copy of it, and no \
+         node of 0.1.0 uses it, start the page servers or `tenure up` with --adopt-store"
+    )]
+    UnconfirmedAdoption,
     #[error("the object store may have been replaced by a copy, and is being checked again")]
     Replaced,
     #[error("another restore has claimed epoch {0} of the object store")]

@@ -22,6 +22,10 @@ pub struct Options {
     /// A directory or an s3://bucket/prefix URL, the same for every page server
     #[arg(long, value_name = "DIR|URL")]
     pub object_store: String,
+    /// Declare that a store of version 0.1.0, which names no cluster, is this cluster's or a copy
+    /// of it, and that no node of 0.1.0 uses it
+    #[arg(long)]
+    pub adopt_store: bool,
     /// The size of a database's new records at which they are uploaded
     #[arg(long, value_name = "MIB", default_value_t = (Config::default().upload_size >> 20) as u32,
           value_parser = clap::value_parser!(u32).range(1..=64))]
@@ -61,6 +65,7 @@ impl Options {
                 _ => self.object_store.trim_end_matches('/').to_owned(),
             },
             object_directory,
+            adopts_store: self.adopt_store,
             upload_size: (self.upload_size_mib as usize) << 20,
             upload_interval: Duration::from_millis(self.upload_interval_ms),
             idle_timeout: Duration::from_millis(self.idle_timeout_ms),

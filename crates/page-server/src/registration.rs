@@ -7,13 +7,14 @@ use std::time::Duration;
 use tenure_node::{ControllerClient, NodeError};
 use tenure_protocol::StoreOwner;
 use tenure_protocol::messages::controller::{ControllerRequest, ControllerResponse};
+use tenure_protocol::messages::page_server::StoreStatus;
 use tenure_rpc::Backoff;
 
-use crate::PageServer;
 use crate::context::Context;
 use crate::error::OwnershipError;
 use crate::store_copies::check_recent_changes;
 use crate::verifier::request_acceptance;
+use crate::{PageServer, StorageError};
 
 /// Describing a store without an owner takes many listings. A new owner or catalog ends the delay.
 const RETRY_BACKOFF: Backoff = Backoff::new(Duration::from_secs(1), Duration::from_secs(30));
@@ -108,7 +109,8 @@ impl PageServer {
         Ok(context)
     }
 
-    /// Claims the store if it has no owner and the catalog agrees.
+    /// Claims the store if it has no owner and the catalog agrees. Two clusters can write equal ids and
+    /// LSNs, so a store with databases also needs the operator's declaration.
     async fn ensure_owner(
         &self,
         controller: &ControllerClient,
@@ -120,8 +122,12 @@ impl PageServer {
                 return Ok(Arc::clone(&handler.context));
             }
             let status = self.storage.describe_store(None).await?;
+            let is_empty = matches!(&status, StoreStatus::Unowned(sample) if sample.ids.is_empty());
             let (catalog, evidence) = request_acceptance(controller, status).await?;
             (check_recent_changes(&self.storage, &evidence).await?).finish_check()?;
+            if !is_empty && !self.config.adopts_store {
+                return Err(StorageError::UnconfirmedAdoption.into());
+            }
             self.check_conditional_writes().await?;
             let store_id = rand::random();
             (self

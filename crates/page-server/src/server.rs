@@ -119,6 +119,9 @@ impl PageServer {
                     )
                     .await
                     .map_err(|error| PageServerError::Storage(error.to_string()))?;
+                } else if !self.config.adopts_store {
+                    // A page server of 0.1.0 vetoes no restore.
+                    return Err(StorageError::UnconfirmedAdoption.into());
                 }
                 // A catalog that repeats a failed restore owns the store already.
                 if owner.is_some_and(|owner| Some(owner.catalog) != caller) {

@@ -15,11 +15,10 @@ cluster's own acceptors take part.
 
 **Rejected:** Telling a copy of a 0.1.0 store by its modification times, which `cp -a` keeps.
 
-**Cost and limits:** A rehearsal beside a running 0.1.0 cluster needs an `owner` line in the copy. A 0.1.0 cluster on
-loopback addresses is invisible from another machine, so on S3 or a network file system its store always needs that line, also if the new cluster has the same ports.
-The file system's type comes from `statfs`. No test mounts such a file system. A rehearsal on the store of a stopped cluster is [undone](rehearsal-outlasts-restore.md).
+**Cost and limits:** A rehearsal beside a running 0.1.0 cluster needs an `owner` line in the copy.
+A rehearsal on the store of a stopped cluster is [undone](rehearsal-outlasts-restore.md).
 
-**Still open:** A directory on this machine's disk, which another machine or container mounts, looks like a copy. An attempt treated loopback addresses as unknown for every store.
-That refused `tenure up --restore` on a copy of a stopped local 0.1.0 cluster's store, which is the documented rehearsal, and would refuse every restore of such a cluster without its acceptors. It was undone.
+**Wrong guess:** That closed ports and the file system's type from `statfs` show that no 0.1.0 cluster runs. One on the loopback addresses of a container that
+mounts this machine's directory passed. A restore now takes no store without an owner unless the operator passes `--adopt-store`, and the `statfs` check is deleted.
 
-**Tests:** `tests/recovery/rehearsal.rs`, and the test in `crates/controller/src/driver/store_takeover.rs`.
+**Tests:** `a_store_without_an_owner_is_unchanged_until_the_operator_adopts_it` in the suite `storage`, and the test in `crates/controller/src/driver/store_takeover.rs`.

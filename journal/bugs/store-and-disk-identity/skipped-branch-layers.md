@@ -20,6 +20,8 @@ on each older database, which keeps the objects of earlier epochs. Listing those
 The earlier release recorded a branch only in the catalog and under the branch's own
 prefix. So the backup, the store and the acceptors are then as if it had never existed, and a restore must treat both histories alike.
 Keeping the layers would mean never deleting any object from before a restore, including the data of deleted databases.
+Limiting that to backups before cluster version 4 would still keep the deleted data of every such cluster for good. The case needs the loss of the catalog and of objects,
+so it is [beyond the fault model](../../../docs/guarantees.md#beyond-the-fault-model). A branch that has had a writer leaves a log on the acceptors, which does keep the layers.
 
 **Cost.** One PUT for each branch, and one GET for each database at the upgrade. The wildcard keeps garbage and deleted data until the
 skipped database is given up. An interrupted first upload whose acceptors are lost now needs `--skip-damaged`. A command and a catalog field in cluster version 4. A restore into a catalog of version 3 refuses to skip a branch.

@@ -17,10 +17,11 @@ which a message has no times. The leader now makes it ask again.
 **Cost and limits:** Clocks that differed by over 100 ms can cause a refusal, whose notice has the override. An awake database whose whole log is trimmed has no upper bound. Clusters that ran within 100
 ms of each other still pass.
 
-**Still open:** After a snapshot, nothing has the time of a creation. What the two catalogs still differ in, such as
+**Times are no proof:** After a snapshot, nothing has the time of a creation. What the two catalogs still differ in, such as
 password salts and registration nonces, never reached a 0.1.0 store, and the store's nonces never reached the catalog. Acceptors keep only terms and LSNs of a trimmed log, and a
 page server's cache has no names and may be empty. So no
-check can refuse an earlier twin's store and accept the cluster's own. Refusing both would stop every upgrade after 20,000
-commands, until the operator confirms a location that they have already given.
+check can refuse an earlier twin's store and accept the cluster's own. Both are now refused until the operator passes `--adopt-store`, which costs one flag at one start.
+The comparisons still apply with it. `tenure up` passes it for the store inside its own data directory.
 
-**Tests:** `store_of_an_identical_cluster_is_refused_for_the_time_of_its_commits` in `crates/controller/tests/planner`.
+**Tests:** `store_of_an_identical_cluster_is_refused_for_the_time_of_its_commits` in `crates/controller/tests/planner`, and
+`a_store_without_an_owner_is_unchanged_until_the_operator_adopts_it` in the suite `storage`.

@@ -9,7 +9,7 @@ use tenure_node::wait_at_failpoint;
 use tenure_protocol::messages::controller::{ControllerRequest, ControllerResponse};
 use tenure_protocol::messages::page_server::{PageServerRequest, PageServerResponse, StoreStatus};
 use tenure_protocol::{CatalogId, NodeId, Peer, Role, StoreOwner};
-use tokio::net::{TcpStream, lookup_host};
+use tokio::net::TcpStream;
 use tokio::time::{Instant, sleep, timeout};
 
 use super::Controller;
@@ -24,8 +24,6 @@ const STORE_SEARCH_INTERVAL: Duration = Duration::from_millis(500);
 struct FoundStore {
     page_server: Peer,
     owner: Option<StoreOwner>,
-    /// Whether it has no owner and is on S3 or a network file system.
-    is_remote: bool,
     /// Every page server whose store would do.
     peers: Vec<Peer>,
 }
@@ -46,7 +44,7 @@ impl Controller {
         let store = self.find_object_store(backup, backup_id, nodes).await?;
         if store.owner.is_none() && !self.has_acceptor_with_logs(acceptors).await {
             let peers = Vec::from_iter(iter_peers(backup.get_nodes().iter(), Role::PageServer));
-            check_ports_are_closed(peers, &store.peers, backup_id, store.is_remote).await?;
+            check_ports_are_closed(peers, &store.peers, backup_id).await?;
         }
         let owner = self.replace_store_owner(&store, backup_id, nodes).await?;
         Ok((store.page_server, owner))
@@ -114,7 +112,6 @@ impl Controller {
             let mut peers = BTreeSet::from_iter(iter_peers(nodes, Role::PageServer));
             peers.extend(self.list_known_peers(Role::PageServer));
             let (mut stores, mut problems) = (Vec::new(), Vec::new());
-            let mut is_remote = false;
             let results = join_all(Vec::from_iter(peers.into_iter().map(describe_store))).await;
             for (peer, result) in results.into_iter().flatten() {
                 // A store of an earlier epoch, or with fewer databases, is an outdated copy.
@@ -123,7 +120,6 @@ impl Controller {
                         stores.push(((Some(owner.catalog.epoch), 0), peer, Some(owner)));
                     }
                     Ok(StoreStatus::Unowned(sample)) => {
-                        is_remote |= sample.is_remote;
                         stores.push(((None, sample.ids.len()), peer, None));
                     }
                     Err(problem) => problems.push(format!("{}: {problem}", peer.id)),
@@ -135,7 +131,6 @@ impl Controller {
                     return Ok(FoundStore {
                         page_server,
                         owner,
-                        is_remote,
                         peers,
                     });
                 }
@@ -183,23 +178,18 @@ impl Controller {
     }
 }
 
-/// The page servers of version 0.1.0 can neither object to a restore nor answer this build. If
-/// `is_store_remote`, a loopback address may be that of another machine, so neither its closed port
-/// nor one of `upgraded_peers` on that port proves anything.
+/// The page servers of version 0.1.0 can neither veto a restore nor answer this build. An open
+/// port contradicts `--adopt-store`. A closed one proves nothing, since its address may be another machine's.
 async fn check_ports_are_closed(
     page_servers: Vec<Peer>,
     upgraded_peers: &[Peer],
     backup_id: CatalogId,
-    is_store_remote: bool,
 ) -> Result<(), InventoryError> {
     for peer in page_servers {
         let result = timeout(PROBE_TIMEOUT, TcpStream::connect(peer.address.as_str())).await;
-        let is_unknown = is_store_remote
-            && (lookup_host(peer.address.as_str()).await)
-                .is_ok_and(|mut addresses| addresses.any(|it| it.ip().is_loopback()));
         let is_stopped = upgraded_peers.iter().any(|it| it.address == peer.address)
             || matches!(result, Ok(Err(error)) if error.kind() == ErrorKind::ConnectionRefused);
-        if is_unknown || !is_stopped {
+        if !is_stopped {
             let owner = StoreOwner {
                 catalog: backup_id,
                 store_id: backup_id.cluster_id,
@@ -234,34 +224,13 @@ mod tests {
         (socket, peers, id)
     }
 
-    /// The page server listens on another machine, which mounts the store's directory from this one's disk.
-    #[tokio::test]
-    #[should_panic(expected = "the shared directory was accepted")]
-    async fn known_issue_shared_directory_of_a_loopback_cluster_is_refused() {
-        let (_socket, peers, id) = bind_page_server_port();
-        let result = check_ports_are_closed(peers, &[], id, false).await;
-        assert!(result.is_err(), "the shared directory was accepted");
-    }
-
-    #[tokio::test]
-    async fn remote_store_is_refused_although_a_new_page_server_has_the_loopback_address() {
-        let (socket, peers, id) = bind_page_server_port();
-        let _listener = socket.listen(2).unwrap();
-        (check_ports_are_closed(peers.clone(), &peers, id, false).await).unwrap();
-        let result = check_ports_are_closed(peers.clone(), &peers, id, true).await;
-        assert!(matches!(result, Err(InventoryError::UnownedStoreInUse(..))));
-    }
-
     #[tokio::test]
     async fn a_store_without_an_owner_is_refused_while_a_former_page_server_listens() {
         let (socket, peers, id) = bind_page_server_port();
-        check_ports_are_closed(peers.clone(), &[], id, false)
-            .await
-            .unwrap();
-        let result = check_ports_are_closed(peers.clone(), &[], id, true).await;
-        assert!(matches!(result, Err(InventoryError::UnownedStoreInUse(..))));
-        let _listener = socket.listen(1).unwrap();
-        let result = check_ports_are_closed(peers, &[], id, false).await;
+        (check_ports_are_closed(peers.clone(), &[], id).await).unwrap();
+        let _listener = socket.listen(2).unwrap();
+        (check_ports_are_closed(peers.clone(), &peers, id).await).unwrap();
+        let result = check_ports_are_closed(peers, &[], id).await;
         assert!(matches!(result, Err(InventoryError::UnownedStoreInUse(..))));
     }
 }

@@ -175,12 +175,6 @@ fn store_of_an_awake_database_must_agree_with_the_times_of_its_log() {
     }
 }
 
-#[test]
-#[should_panic(expected = "the commit at second 9")]
-fn known_issue_store_of_an_identical_cluster_is_adopted_after_a_raft_snapshot() {
-    assert_commit_times_are_checked(true, &[(9, false), (10, true), (20, true), (21, false)]);
-}
-
 /// `cases` has the second of the last commit, and whether the store is accepted. A purged log keeps
 /// only its last command.
 fn assert_commit_times_are_checked(is_log_purged: bool, cases: &[(u64, bool)]) {

@@ -48,7 +48,7 @@ impl Storage {
             ids,
             databases,
             has_tombstones: !self.list_tombstones().await?.is_empty(),
-            is_remote: self.client.is_remote().await,
+            is_remote: true,
         }))
     }
 

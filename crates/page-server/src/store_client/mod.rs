@@ -28,17 +28,6 @@ pub use location::{is_object_store_used, open_object_store};
 
 /// The most names that one request to S3 lists.
 const NAMES_PER_LISTING: usize = 1000;
-/// The `f_type` values of `statfs` for the file systems that several machines can mount.
-const NETWORK_FILE_SYSTEM_TYPES: [u32; 8] = [
-    0x0000_6969, // NFS
-    0xff53_4d42, // CIFS
-    0xfe53_4d42, // SMB2
-    0x00c3_6400, // CephFS
-    0x6573_5546, // FUSE, which includes sshfs, GlusterFS and virtiofs
-    0x0102_1997, // 9P
-    0x0116_1970, // GFS2
-    0x7461_636f, // OCFS2
-];
 
 /// Clones share their state.
 #[derive(Clone, Debug)]
@@ -131,17 +120,6 @@ impl StoreClient {
             Ok(_) => Ok(true),
             Err(object_store::Error::NotFound { .. }) => Ok(false),
             Err(error) => Err(error.into()),
-        }
-    }
-
-    /// Returns whether the store is on S3 or on a network file system. If `statfs` fails, it may be.
-    pub async fn is_remote(&self) -> bool {
-        let Some(directory) = self.object_directory.clone() else {
-            return true;
-        };
-        match tokio::task::spawn_blocking(move || rustix::fs::statfs(directory)).await {
-            Ok(Ok(status)) => NETWORK_FILE_SYSTEM_TYPES.contains(&(status.f_type as u32)),
-            _ => true,
         }
     }
 }

@@ -234,7 +234,7 @@ pub struct StoreSample {
     pub databases: Vec<(DatabaseId, StoredDatabase)>,
     /// Only a store that had an owner has any.
     pub has_tombstones: bool,
-    /// Whether it is on S3 or a network file system, where a cluster on any machine may use it.
+    /// Whether a cluster on another machine may use it, which is always true. Only 48f26e56 reads it.
     pub is_remote: bool,
 }
 
