@@ -41,6 +41,20 @@ static void codeKeyChangeLock(Parse *pParse, UpdatedRow *pRow, int assignsRowid)
   sqlite3VdbeJumpHere(v, addrUnchanged);
 }
 
+/* Passes a record of the row's new rowid or primary key to setNewKey(). */
+static void codeNewKey(Parse *pParse, UpdatedRow *pRow){
+  Vdbe *v = pParse->pVdbe;
+  Index *pKey = HasRowid(pRow->pTab) ? 0 : sqlite3PrimaryKeyIndex(pRow->pTab);
+  int nField = pKey ? pKey->nKeyCol : 1, regRecord = pParse->nMem + 1;
+  pParse->nMem += 1 + nField;
+  for(int i=0; i<nField; i++){
+    int iOffset = pKey ? 1 + sqlite3TableColumnToStorage(pRow->pTab, pKey->aiColumn[i]) : 0;
+    sqlite3VdbeAddOp2(v, OP_Copy, pRow->regNewRowid + iOffset, regRecord + 1 + i);
+  }
+  sqlite3VdbeAddOp3(v, OP_MakeRecord, regRecord + 1, nField, regRecord);
+  sqlite3VdbeAddOp3(v, OP_CursorLock, pRow->iCursor, regRecord, 3);
+}
+
 /* Precedes the OP_Delete of an update that assigns the rowid or the primary key, and skips it unless
 ** that changes. */
 static void codeUnmovedRowTest(Parse *pParse, UpdatedRow *pRow){
@@ -53,6 +67,8 @@ static void codeUnmovedRowTest(Parse *pParse, UpdatedRow *pRow){
   }
   sqlite3VdbeAddOp3(v, OP_Delete, pRow->iCursor, OPFLAG_ISUPDATE|OPFLAG_ISNOOP, pRow->regNewRowid);
   sqlite3VdbeAppendP4(v, pRow->pTab, P4_TABLE);
-  sqlite3VdbeGoto(v, sqlite3VdbeCurrentAddr(v)+2);
+  int addrUnmoved = sqlite3VdbeAddOp0(v, OP_Goto);
   sqlite3VdbeResolveLabel(v, lblMoved);
+  codeNewKey(pParse, pRow);
+  sqlite3VdbeChangeP2(v, addrUnmoved, sqlite3VdbeCurrentAddr(v)+1);
 }

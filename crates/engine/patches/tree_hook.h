@@ -45,6 +45,8 @@ int tenure_count_added_entries(void *pState, i64*);
 int tenure_prepare_page_write(void *pHook, Pgno);
 int tenure_check_new_entry(void *pHook, Pgno, i64, const void *pIndexRecord);
 int tenure_check_stored_entry(void *pHook, Pgno, BtCursor*, int isDeleted);
+void tenure_set_new_key(void *pHook, const void *pRecord, int nRecord);
+int tenure_record_page_delete(void *pHook, Pgno, BtCursor*);
 void tenure_begin_statement(void *pHook, int iSavepoint);
 void tenure_end_statement(void *pHook, int iSavepoint, int isUndone);
 
@@ -230,6 +232,11 @@ static int lockKeyChange(BtCursor *pCur){
   return checksLocks(pCur) ? checkStoredEntry(pCur, 1) : SQLITE_OK;
 }
 
+/* Directly precedes the deletion of a row that an update will insert again with the key in pRecord. */
+static void setNewKey(BtCursor *pCur, const Mem *pRecord){
+  if( pCur->pMerged || checksLocks(pCur) ) tenure_set_new_key(pCur->pBtree->pTreeHook, pRecord->z, pRecord->n);
+}
+
 /* Precedes the WHERE of an upsert that has found the cursor's row. */
 static int lockUpsertTarget(BtCursor *pCur){
   return pCur->pMerged ? operateCursor(pCur, MERGE_LOCK_UPSERT_TARGET) : SQLITE_OK;
@@ -359,6 +366,9 @@ static int hookedDelete(BtCursor *pCur, u8 flags){
   int rc;
   if( pCur->pMerged==0 ){
     rc = checksLocks(pCur) ? checkStoredEntry(pCur, 1) : SQLITE_OK;
+    if( rc==SQLITE_OK && checksLocks(pCur) && pCur->eState==CURSOR_VALID ){
+      rc = tenure_record_page_delete(pCur->pBtree->pTreeHook, pCur->pgnoRoot, pCur);
+    }
     return rc ? rc : sqlite3BtreeDelete(pCur, flags);
   }
   rc = invalidateOtherCursors(pCur, &pCur->pMerged->entry.iRowid);

@@ -6,7 +6,7 @@ use std::rc::Rc;
 use rustc_hash::FxHashMap;
 use tenure_protocol::statement::StateId;
 use tenure_protocol::{ConcurrencyControl, IsolationLevel, Lsn, SessionId};
-use tenure_transaction::{Key, LockMode, RowWrite, TreeId};
+use tenure_transaction::{Key, LockMode, RemovedRow, RowWrite, TreeId};
 
 use crate::DatabaseConfig;
 use crate::connection::{Connection, ConnectionPool};
@@ -96,8 +96,15 @@ impl Shared {
     }
 
     /// Follows the commit of `changes` on the version `base`, and precedes the release of the locks of `session`.
-    pub fn record_commit(&self, session: SessionId, base: Version, changes: &[RowWrite]) {
+    pub fn record_commit(
+        &self,
+        session: SessionId,
+        base: Version,
+        changes: &[RowWrite],
+        removed_rows: Vec<RemovedRow>,
+    ) {
         if let Some(lsn) = self.assign_commit_lsn(base, changes) {
+            (self.get_locks().commits.borrow_mut().removals).record_removals(lsn, removed_rows);
             self.get_locks().record_commit(session, lsn, changes);
         }
     }
@@ -107,10 +114,13 @@ impl Shared {
         &self,
         base: Version,
         changes: &[RowWrite],
+        removed_rows: Vec<RemovedRow>,
         key_locks: Vec<(TreeId, Key, LockMode)>,
     ) {
         if let Some(lsn) = self.assign_commit_lsn(base, changes) {
-            (self.get_locks().commits.borrow_mut()).record_commit(lsn, changes, key_locks);
+            let mut commits = self.get_locks().commits.borrow_mut();
+            commits.removals.record_removals(lsn, removed_rows);
+            commits.record_commit(lsn, changes, key_locks);
         }
     }
 

@@ -8,7 +8,7 @@ use std::ops::Bound;
 
 use bytes::Bytes;
 
-use crate::{Direction, Key, RowWrite, TreeId};
+use crate::{Direction, Key, RemovedRow, RowWrite, TreeId};
 
 struct LogEntry {
     /// The index of the previous write of the same key.
@@ -93,6 +93,17 @@ impl WriteBuffer {
         (self.trees.keys()).flat_map(|tree| self.view_tree(*tree, self.len()).iter_changes())
     }
 
+    /// Yields the rows that the buffer has deleted or moved, from the first to the last.
+    pub fn iter_removed_rows(&self) -> impl Iterator<Item = RemovedRow> {
+        self.writes.iter().filter_map(|write| {
+            Some(RemovedRow {
+                removal: write.removal.clone()?,
+                tree: write.tree,
+                key: write.key.clone(),
+            })
+        })
+    }
+
     /// Returns the writes to `tree` among the first `length`.
     pub fn view_tree(&self, tree: TreeId, length: usize) -> TreeWrites<'_> {
         TreeWrites {
@@ -161,6 +172,7 @@ impl<'a> TreeWrites<'a> {
                 key: last.key.clone(),
                 old_record,
                 new_record: last.new_record.clone(),
+                removal: None,
             })
         })
     }
@@ -186,6 +198,7 @@ mod tests {
             key: Key::from_rowid(rowid),
             old_record,
             new_record,
+            removal: None,
         }
     }
 

@@ -12,9 +12,10 @@ use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 use tenure_protocol::Lsn;
 
-use crate::{Key, LockMode, ReadSet, RowWrite, TreeId};
+use crate::removals::RemovalDelta;
+use crate::{Key, LockMode, ReadSet, RemovalHistory, RowLocation, RowWrite, TreeId, TreeSchema};
 
-/// Past this size, the oldest commits count as changes of their whole trees.
+/// Past this size, the oldest commits count as changes of their whole trees. The removals may take as much again.
 const MAX_SIZE: usize = 32 << 20;
 /// A filter takes the fields after this many bytes of a record as changed.
 const MAX_RECORD_SIZE: usize = 2048;
@@ -48,6 +49,7 @@ struct Entry {
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub struct CommitDelta {
     commits: Vec<Arc<Commit>>,
+    removals: RemovalDelta,
     floor_lsn: Lsn,
     tree_change_lsns: FxHashMap<TreeId, Lsn>,
 }
@@ -68,6 +70,8 @@ pub struct CommitIndex {
     /// No value of `tree_change_lsns` is greater.
     last_tree_change_lsn: Lsn,
     size: usize,
+    /// A commit's removals are recorded before [`Self::record_commit`], which bounds them.
+    pub removals: RemovalHistory,
 }
 
 impl Commit {
@@ -129,6 +133,7 @@ impl CommitIndex {
             key: write.key.clone(),
             old_record: write.old_record.as_ref().map(truncate_record),
             new_record: write.new_record.as_ref().map(truncate_record),
+            removal: None,
         });
         let (writes, key_locks) = (writes.collect(), key_locks.into_iter().collect());
         self.add_commit(Arc::new(Commit {
@@ -175,6 +180,7 @@ impl CommitIndex {
     /// Keeps only what the snapshots from `lsn` on need. For older ones, everything has changed.
     pub fn remove_before(&mut self, lsn: Lsn) {
         self.floor_lsn = self.floor_lsn.max(lsn);
+        self.removals.remove_before(lsn);
         while self
             .entries
             .front()
@@ -189,6 +195,7 @@ impl CommitIndex {
 
     /// Replaces the oldest commits by changes of their whole trees, until `max_size` bytes are left.
     pub fn shrink_to(&mut self, max_size: usize) {
+        self.removals.shrink_to(max_size);
         while self.size > max_size
             && let Some(commit) = self.remove_oldest_commit()
         {
@@ -235,6 +242,14 @@ impl CommitIndex {
                 || unindexed_keys.any(|(other_tree, key, history)| {
                     other_tree == tree && key.starts_with(lock_key) && is_newer(history)
                 }))
+    }
+
+    /// Follows the row that has `key` at the snapshot `since` through all later commits.
+    pub fn locate_row(&self, table: &TreeSchema, key: &Key, since: Lsn) -> RowLocation {
+        match self.floor_lsn > since {
+            true => RowLocation::Unknown,
+            false => self.removals.locate_row(table, key, since),
+        }
     }
 
     /// Returns whether a commit after the snapshot `since` affects `reads`. It visits the reads or the
@@ -314,7 +329,7 @@ impl CommitIndex {
 
     /// Estimates the bytes that the index has allocated.
     pub fn get_size(&self) -> usize {
-        self.size
+        self.size + self.removals.get_size()
     }
 
     pub fn count_keys_since(&self, since: Lsn) -> u64 {
@@ -324,9 +339,17 @@ impl CommitIndex {
     /// Takes the commits of whole log records while `remaining_size` is positive, and subtracts their
     /// sizes from it. Advances `since` to the last of them.
     pub fn export_since(&self, since: &mut Lsn, remaining_size: &mut usize) -> CommitDelta {
-        let mut commits = Vec::new();
+        let (mut commits, start_lsn) = (Vec::new(), *since);
+        let max_lsn = self.removals.find_lsn_at_size(start_lsn, *remaining_size);
+        let first_lsn = self.entries.front().map(|entry| entry.commit.lsn);
+        // The removals outlast the commits that `shrink_to` has evicted.
+        if first_lsn.is_none_or(|lsn| lsn > start_lsn) && *remaining_size > 0 {
+            let evicted_lsn = first_lsn.map_or(self.removals.get_last_lsn(), |lsn| Lsn(lsn.0 - 1));
+            *since = start_lsn.max(max_lsn.map_or(evicted_lsn, |lsn| lsn.min(evicted_lsn)));
+        }
         for Entry { commit, .. } in self.entries.range(self.find_first_index(*since)..) {
-            if *remaining_size == 0 && commit.lsn > *since {
+            let is_full = *remaining_size == 0 || max_lsn.is_some_and(|lsn| lsn <= *since);
+            if is_full && commit.lsn > *since {
                 break;
             }
             *remaining_size = remaining_size.saturating_sub(commit.compute_size());
@@ -335,6 +358,7 @@ impl CommitIndex {
         }
         CommitDelta {
             commits,
+            removals: (self.removals).export_range(start_lsn, *since, remaining_size),
             floor_lsn: self.floor_lsn,
             tree_change_lsns: self.tree_change_lsns.clone(),
         }
@@ -349,6 +373,7 @@ impl CommitIndex {
         {
             return Err("the LSNs of the imported commits do not ascend".into());
         }
+        self.removals.import_delta(delta.removals)?;
         delta
             .commits
             .into_iter()

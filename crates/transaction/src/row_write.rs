@@ -3,7 +3,7 @@
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::{Key, TreeId};
+use crate::{Key, Removal, TreeId};
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct RowWrite {
@@ -13,6 +13,8 @@ pub struct RowWrite {
     pub old_record: Option<Bytes>,
     /// `None` for a delete.
     pub new_record: Option<Bytes>,
+    /// Present for a delete from a table's own tree. A net change has none.
+    pub removal: Option<Removal>,
 }
 
 impl RowWrite {

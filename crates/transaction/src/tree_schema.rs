@@ -1,6 +1,6 @@
 //! How the entries of one B-tree are identified and locked.
 
-use crate::{FieldFormat, Key, TreeId, encode_record};
+use crate::{FieldFormat, Key, KeyValue, RecordFields, TreeId, encode_record};
 
 #[derive(Clone, Debug)]
 pub struct TreeSchema {
@@ -23,6 +23,15 @@ impl TreeSchema {
     pub fn encode_key(&self, record: &[u8], buffer: &mut Vec<u8>) -> Option<Key> {
         buffer.clear();
         encode_record(buffer, record, &self.key_fields).map(|_| Key::from(&buffer[..]))
+    }
+
+    /// Returns the key of the row whose rowid or primary key is in `key_record`.
+    pub(crate) fn encode_row_key(&self, key_record: &[u8]) -> Option<Key> {
+        match (self.has_rowid_keys(), RecordFields::new(key_record).next()?) {
+            (true, KeyValue::Integer(rowid)) => Some(Key::from_rowid(rowid)),
+            (true, _) => None,
+            (false, _) => self.encode_key(key_record, &mut Vec::new()),
+        }
     }
 
     /// Returns the key to lock for the entry with `key` and `record`, or `None` if the lock on its row

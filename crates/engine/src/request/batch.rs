@@ -235,7 +235,8 @@ impl Batch<'_> {
         } else if !try_commit_changes(shared, self.connection, &sessions, &changes) {
             return None;
         }
-        shared.record_unlocked_commit(base, &changes, access.key_locks.take());
+        let removed_rows = access.buffer.borrow().iter_removed_rows().collect();
+        shared.record_unlocked_commit(base, &changes, removed_rows, access.key_locks.take());
         Some(replies)
     }
 

@@ -131,7 +131,12 @@ async fn commit_buffer(
             .await;
         task.set_miss_deferral(false);
         let (Err(error), miss) = (result, task.take_deferred_miss()) else {
-            shared.record_commit(*session, head, changes);
+            shared.record_commit(
+                *session,
+                head,
+                changes,
+                scope.transaction.list_removed_rows(),
+            );
             confirm_marks(context, marks);
             return Ok(CommitOutcome::Committed);
         };
@@ -158,6 +163,7 @@ async fn commit_pages(
     context.suspend_if_frozen()?;
     wait_for_log_capacity(context).await?;
     let snapshot = scope.get_snapshot();
+    let removed_rows = scope.transaction.list_removed_rows();
     let connection = scope.open_connection(&snapshot).await?;
     let _mark_guard = context.acquire_mark_lock().await?;
     let list_marks = |_: &Connection| {
@@ -182,7 +188,7 @@ async fn commit_pages(
         confirm_marks(context, marks);
         let head = shared.store.get_head();
         trees.extend((head.schema_lsn != base.schema_lsn).then_some(SCHEMA_TREE));
-        shared.record_commit(context.session, base, changes);
+        shared.record_commit(context.session, base, changes, removed_rows);
         let mut commits = context.get_locks().commits.borrow_mut();
         if page_changes.has_rewritten_database {
             commits.remove_before(head.content_lsn);
@@ -190,6 +196,11 @@ async fn commit_pages(
             trees
                 .into_iter()
                 .for_each(|tree| commits.record_tree_change(head.content_lsn, tree));
+            for &tree in &page_changes.removals.unknown_trees {
+                commits
+                    .removals
+                    .record_unknown_removals(head.content_lsn, tree);
+            }
         }
         drop(commits);
         connection.view.allow_writes();

@@ -9,7 +9,7 @@ use std::task::{Context, Waker};
 use futures::FutureExt;
 use tenure_protocol::SessionId;
 use tenure_protocol::statement::{Output, Request, SessionState, Step};
-use tenure_transaction::RowWrite;
+use tenure_transaction::{RemovedRow, RowWrite};
 
 use super::running::RunningRequest;
 use crate::Completion;
@@ -60,12 +60,12 @@ pub fn is_commit(request: &Request) -> bool {
     matches!(request.steps[..], [Step::Commit])
 }
 
-/// Returns the changes that `request` commits and their size, if they can follow `earlier_changes`.
+/// Returns the changes that `request` commits, its removed rows and its size, if they can follow `earlier_changes`.
 fn find_changes(
     shared: &Shared,
     (id, request): &(SessionId, Request),
     earlier_changes: &[RowWrite],
-) -> Option<(Vec<RowWrite>, usize)> {
+) -> Option<(Vec<RowWrite>, Vec<RemovedRow>, usize)> {
     let (sessions, locks, state) = (shared.sessions.borrow(), shared.get_locks(), &request.state);
     let SessionSlot::Idle(session) = sessions.get(id).filter(|_| is_commit(request))? else {
         return None;
@@ -98,7 +98,7 @@ fn find_changes(
     locks
         .find_commit_conflict(*id, &changes)
         .is_none()
-        .then_some((changes, size))
+        .then(|| (changes, transaction.list_removed_rows(), size))
 }
 
 /// Completes those of `requests` that only commit a small transaction.
@@ -110,25 +110,31 @@ pub fn run_commits(
 ) {
     let mut indexes = 0..requests.len();
     loop {
-        // Each member is a request's index, with the range of its changes.
+        // Each member is a request's index, with the range of its changes and its removed rows.
         let (mut members, mut changes, mut total_size) = (Vec::new(), Vec::new(), 0);
         while total_size < MAX_BATCH_BUFFER_SIZE
             && let Some(index) = indexes.next()
         {
-            if let Some((own_changes, size)) = find_changes(shared, &requests[index], &changes) {
-                members.push((index, changes.len()..changes.len() + own_changes.len()));
+            if let Some((own_changes, removed_rows, size)) =
+                find_changes(shared, &requests[index], &changes)
+            {
+                members.push((
+                    index,
+                    changes.len()..changes.len() + own_changes.len(),
+                    removed_rows,
+                ));
                 changes.extend(own_changes);
                 total_size += size;
             }
         }
         let base = shared.store.get_head();
-        let sessions = Vec::from_iter(members.iter().map(|(index, _)| requests[*index].0));
+        let sessions = Vec::from_iter(members.iter().map(|(index, ..)| requests[*index].0));
         if sessions.is_empty() || !try_commit_changes(shared, connection, &sessions, &changes) {
             return;
         }
-        for (index, range) in members {
+        for (index, range, removed_rows) in members {
             let (session, request) = &requests[index];
-            shared.record_commit(*session, base, &changes[range]);
+            shared.record_commit(*session, base, &changes[range], removed_rows);
             let Ok(Some(mut request)) = RunningRequest::start(shared, *session, request) else {
                 unreachable!("a batch runs only the idle sessions of a database that is serving");
             };

@@ -30,6 +30,7 @@ pub fn create_savepoint(scope: &mut TransactionScope<'_>, name: &str) -> Result<
         lock_position: context.get_locks().get_position(context.session),
         deferred_position: transaction.deferred_checks.get_position(),
         page_position: private_snapshot.map(|snapshot| snapshot.create_savepoint()),
+        page_removal_count: transaction.get_page_removals().len(),
         sequence_position,
         has_later_write: false,
     });
@@ -97,6 +98,9 @@ pub fn roll_back_to_savepoint(
     {
         snapshot.roll_back_to(savepoint.page_position.unwrap_or_default());
         transaction.page_writes.take_if(|_| ends_page_writes);
+    }
+    if let Some(page_writes) = &mut transaction.page_writes {
+        (page_writes.changes.removals).truncate(savepoint.page_removal_count);
     }
     if scope.transaction.is_serializable() {
         record_undone_inserts(scope, savepoint.lock_position);

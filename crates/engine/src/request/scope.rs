@@ -263,6 +263,9 @@ impl TransactionScope<'_> {
                 .changes
                 .written_trees
                 .extend(outcome.written_trees);
+            if result.is_ok() {
+                page_writes.changes.removals.append(outcome.page_removals);
+            }
         }
     }
 

@@ -7,10 +7,11 @@ use std::time::Duration;
 use tenure_protocol::{IsolationLevel, Lsn, SessionId, SqlError, SqlState};
 use tenure_sql::{LockStrength, WaitPolicy};
 use tenure_transaction::{
-    Key, KeyRange, LockMode, LockRequest, Read, ReadSet, RowWrite, TableMode, TreeId, TreeSchema,
-    WriteBuffer,
+    Key, KeyRange, LockMode, LockRequest, Read, ReadSet, RemovedRow, RowLocation, RowWrite,
+    TableMode, TreeId, TreeSchema, WriteBuffer,
 };
 
+use super::PageRemovals;
 use crate::coroutine::{block_on, record_work};
 use crate::locks::LockWaiter;
 use crate::memory::{MIN_RESERVED_SIZE, Reservation};
@@ -67,6 +68,7 @@ pub struct AccessOutcome {
     pub reads: ReadSet,
     /// Empty unless the statement writes pages.
     pub written_trees: BTreeSet<TreeId>,
+    pub page_removals: PageRemovals,
 }
 
 pub struct StatementAccess<'a> {
@@ -250,6 +252,93 @@ impl<'a> StatementAccess<'a> {
             && find_write(self.options.visible_length) != find_write(usize::MAX)
     }
 
+    /// Locks `row` at the key to which later commits have moved it.
+    fn lock_newest_version(&self, row: &ClauseRow<'_>) -> Result<ClauseOutcome, SqlError> {
+        let locks = &self.task.context.locks;
+        loop {
+            let position = locks.get_position(self.session);
+            let location = self.locate_row(&row.tree, &row.key);
+            let outcome = match &location {
+                RowLocation::Unmoved => self.lock_row_at(row, &row.key)?,
+                RowLocation::Moved { key, .. } => {
+                    self.lock_row_at(row, key)?.max(ClauseOutcome::Changed)
+                }
+                RowLocation::Deleted => ClauseOutcome::Skipped,
+                RowLocation::Unknown => return Err(self.stop_for(Restart::Stale)),
+            };
+            if location == self.locate_row(&row.tree, &row.key) {
+                return Ok(outcome);
+            }
+            // The previous holder of the lock has removed the row from that key.
+            locks.release_after(self.session, position);
+        }
+    }
+
+    fn lock_row_at(&self, row: &ClauseRow<'_>, key: &Key) -> Result<ClauseOutcome, SqlError> {
+        let (locks, tree, session) = (&self.task.context.locks, row.tree.id, self.session);
+        let mode = match row.lock.strength {
+            LockStrength::KeyShare => LockMode::KeyShare,
+            LockStrength::Share => LockMode::Share,
+            LockStrength::NoKeyUpdate => LockMode::NoKeyExclusive,
+            LockStrength::Update => LockMode::Exclusive,
+        };
+        record_work(WRITE_COST)?;
+        let request = LockRequest::for_key(tree, tree, key.clone(), mode);
+        match row.lock.wait_policy {
+            _ if self.has_later_write(tree, key) => return Ok(ClauseOutcome::Skipped),
+            _ if locks.is_only_writer(session) || self.must_fail_at(tree, key, mode) => {}
+            _ if self.options.can_restart
+                && !locks.holds_database_lock(session, true)
+                && locks.has_too_many_locks(session) =>
+            {
+                return Err(self.stop_for(Restart::Exclusive));
+            }
+            WaitPolicy::Wait if locks.try_acquire(session, &request) => {}
+            WaitPolicy::Wait => self.wait_for_lock(request)?,
+            _ if locks.try_preempt(session, &request) => {}
+            // Both policies apply only to rows.
+            _ if let Some(table_request) = request
+                .get_parent()
+                .filter(|it| !locks.try_acquire(session, it)) =>
+            {
+                self.wait_for_lock(table_request)?;
+                return self.lock_row_at(row, key);
+            }
+            WaitPolicy::SkipLocked => return Ok(ClauseOutcome::Skipped),
+            WaitPolicy::NoWait => {
+                let message = format!(
+                    "could not obtain lock on row in relation \"{}\"",
+                    row.table_name
+                );
+                return Err(SqlError::new(SqlState::LOCK_NOT_AVAILABLE, message));
+            }
+        }
+        if !self.options.can_restart {
+            locks.check_memory(session)?;
+        }
+        if !locks
+            .commits
+            .borrow()
+            .is_stale(tree, key, mode, self.options.snapshot_lsn)
+        {
+            if row.lock.wait_policy == WaitPolicy::SkipLocked {
+                // A rollback to a savepoint ends the lock, but not what the client knows.
+                self.record_read(Read::new(tree, KeyRange::with_prefix(key)));
+            }
+            return Ok(ClauseOutcome::Locked);
+        }
+        match (self.options.can_restart, self.options.isolation) {
+            (false, IsolationLevel::ReadCommitted) if row.can_recheck => Ok(ClauseOutcome::Changed),
+            // The row was locked at some time during the query.
+            (false, IsolationLevel::ReadCommitted | IsolationLevel::Serializable)
+                if row.lock.wait_policy == WaitPolicy::SkipLocked =>
+            {
+                Ok(ClauseOutcome::Skipped)
+            }
+            _ => self.mark_stale().map(|()| ClauseOutcome::Locked),
+        }
+    }
+
     fn reserve_buffer(&self, size: usize) -> Result<(), SqlError> {
         let (reserved_size, reservations) = &mut *self.reserved_growth.borrow_mut();
         if size >= *reserved_size + MIN_RESERVED_SIZE {
@@ -336,68 +425,16 @@ impl TreeAccess for StatementAccess<'_> {
     }
 
     fn lock_clause_row(&self, row: ClauseRow<'_>) -> Result<ClauseOutcome, SqlError> {
-        let (locks, tree, session) = (&self.task.context.locks, row.tree.id, self.session);
-        let mode = match row.lock.strength {
-            LockStrength::KeyShare => LockMode::KeyShare,
-            LockStrength::Share => LockMode::Share,
-            LockStrength::NoKeyUpdate => LockMode::NoKeyExclusive,
-            LockStrength::Update => LockMode::Exclusive,
-        };
-        record_work(WRITE_COST)?;
-        let request = LockRequest::for_key(tree, tree, row.key.clone(), mode);
-        match row.lock.wait_policy {
-            _ if self.has_later_write(tree, &row.key) => return Ok(ClauseOutcome::Skipped),
-            _ if locks.is_only_writer(session) || self.must_fail_at(tree, &row.key, mode) => {}
-            _ if self.options.can_restart
-                && !locks.holds_database_lock(session, true)
-                && locks.has_too_many_locks(session) =>
-            {
-                return Err(self.stop_for(Restart::Exclusive));
-            }
-            WaitPolicy::Wait if locks.try_acquire(session, &request) => {}
-            WaitPolicy::Wait => self.wait_for_lock(request)?,
-            _ if locks.try_preempt(session, &request) => {}
-            // Both policies apply only to rows.
-            _ if let Some(table_request) = request
-                .get_parent()
-                .filter(|it| !locks.try_acquire(session, it)) =>
-            {
-                self.wait_for_lock(table_request)?;
-                return self.lock_clause_row(row);
-            }
-            WaitPolicy::SkipLocked => return Ok(ClauseOutcome::Skipped),
-            WaitPolicy::NoWait => {
-                let message = format!(
-                    "could not obtain lock on row in relation \"{}\"",
-                    row.table_name
-                );
-                return Err(SqlError::new(SqlState::LOCK_NOT_AVAILABLE, message));
-            }
-        }
-        if !self.options.can_restart {
-            locks.check_memory(session)?;
-        }
-        if !locks
-            .commits
-            .borrow()
-            .is_stale(tree, &row.key, mode, self.options.snapshot_lsn)
-        {
-            if row.lock.wait_policy == WaitPolicy::SkipLocked {
-                // A rollback to a savepoint ends the lock, but not what the client knows.
-                self.record_read(Read::new(tree, KeyRange::with_prefix(&row.key)));
-            }
-            return Ok(ClauseOutcome::Locked);
-        }
         match (self.options.can_restart, self.options.isolation) {
-            (false, IsolationLevel::ReadCommitted) if row.can_recheck => Ok(ClauseOutcome::Changed),
-            // The row was locked at some time during the query.
-            (false, IsolationLevel::ReadCommitted | IsolationLevel::Serializable)
-                if row.lock.wait_policy == WaitPolicy::SkipLocked =>
-            {
-                Ok(ClauseOutcome::Skipped)
+            (false, IsolationLevel::ReadCommitted) if row.can_recheck => {
+                self.lock_newest_version(&row)
             }
-            _ => self.mark_stale().map(|()| ClauseOutcome::Locked),
+            _ => self.lock_row_at(&row, &row.key),
         }
+    }
+
+    fn locate_row(&self, table: &TreeSchema, key: &Key) -> RowLocation {
+        (self.task.context.locks.commits.borrow()).locate_row(table, key, self.options.snapshot_lsn)
     }
 
     fn write_entry(&self, tree: &TreeSchema, write: RowWrite) -> Result<(), SqlError> {
@@ -453,10 +490,15 @@ impl TreeAccess for StatementAccess<'_> {
             }));
         }
         self.outcome.borrow_mut().written_trees.insert(tree);
-        match is_whole_tree {
-            true => self.wait_until_available(LockRequest::for_table(tree, TableMode::Exclusive)),
-            false => Ok(()),
+        if !is_whole_tree {
+            return Ok(());
         }
+        (self.outcome.borrow_mut().page_removals.unknown_trees).insert(tree);
+        self.wait_until_available(LockRequest::for_table(tree, TableMode::Exclusive))
+    }
+
+    fn record_page_removal(&self, row: RemovedRow) {
+        self.outcome.borrow_mut().page_removals.push(row);
     }
 
     fn checks_page_entries(&self) -> bool {

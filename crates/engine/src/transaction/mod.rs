@@ -4,6 +4,7 @@
 //! database's lock table, under its session's id.
 
 mod access;
+mod page_removals;
 mod page_writes;
 mod portal;
 
@@ -13,11 +14,12 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 use tenure_protocol::statement::{CursorId, StateId};
 use tenure_protocol::{ConcurrencyControl, IsolationLevel, SqlError, SqlState};
-use tenure_transaction::{LockPosition, ReadSet, WriteBuffer};
+use tenure_transaction::{LockPosition, ReadSet, RemovedRow, WriteBuffer};
 
 pub use self::access::{
     AccessOptions, AccessOutcome, Restart, StatementAccess, WriteTarget, get_write_mode,
 };
+pub use self::page_removals::PageRemovals;
 pub use self::page_writes::{PageChanges, PageWrites};
 pub use self::portal::{Portal, PortalQuery, QueryDefinition, Stream};
 use crate::foreign_keys::{DeferredChecks, DeferredPosition};
@@ -34,6 +36,7 @@ pub struct Savepoint {
     pub sequence_position: SequencePosition,
     /// Present if the transaction was writing pages.
     pub page_position: Option<crate::pages::UndoPosition>,
+    pub page_removal_count: usize,
     /// A statement has written between this savepoint and the next.
     pub has_later_write: bool,
 }
@@ -97,6 +100,16 @@ impl Transaction {
     pub fn remove_portal(&mut self, id: CursorId) -> Option<Portal> {
         let index = self.portals.iter().position(|portal| portal.id == id)?;
         Some(self.portals.swap_remove(index))
+    }
+
+    pub fn get_page_removals(&self) -> &[RemovedRow] {
+        (self.page_writes.as_ref()).map_or(&[], |it| it.changes.removals.get_rows())
+    }
+
+    /// Returns the rows that it has deleted or moved, from the first to the last.
+    pub fn list_removed_rows(&self) -> Vec<RemovedRow> {
+        let page_removals = self.get_page_removals().iter().cloned();
+        (self.buffer.iter_removed_rows().chain(page_removals)).collect()
     }
 
     /// Returns the size of the rows that the portals have produced and not sent.

@@ -10,6 +10,7 @@ use serde::{Deserialize, Serialize};
 use tenure_protocol::SqlError;
 use tenure_transaction::TreeId;
 
+use super::PageRemovals;
 use crate::locks::WriteGuard;
 use crate::sqlite::Handle;
 
@@ -31,6 +32,7 @@ struct SchemaObject {
 #[derive(Clone, Serialize, Deserialize)]
 pub struct PageChanges {
     pub written_trees: BTreeSet<TreeId>,
+    pub removals: PageRemovals,
     /// `VACUUM` moves every tree and can renumber rows.
     pub has_rewritten_database: bool,
     initial_objects: BTreeSet<SchemaObject>,
@@ -41,6 +43,7 @@ impl PageChanges {
     pub fn start(handle: &Handle) -> Result<Self, SqlError> {
         Ok(Self {
             written_trees: BTreeSet::new(),
+            removals: PageRemovals::default(),
             has_rewritten_database: false,
             initial_objects: read_schema_objects(handle)?,
         })

@@ -83,16 +83,130 @@ async fn fetch_of_a_changed_row_follows_the_isolation_level() {
     }
 }
 
-#[tokio::test]
-#[should_panic(expected = "the row with the new key")]
-async fn known_issue_fetch_follows_a_changed_primary_key() {
-    let [mut client, mut other] = Fixture::create(SCHEMA).await.connect();
+/// In the second table, the rowid is not the primary key.
+const ITEM_TABLES: [&str; 4] = [
+    "item(id INTEGER PRIMARY KEY, name text)",
+    "item(id int, name text, PRIMARY KEY (id, name))",
+    "item(id int PRIMARY KEY, name text) WITHOUT ROWID",
+    "item(id int, name text, PRIMARY KEY (name DESC, id)) WITHOUT ROWID",
+];
+/// Changes of the rows `2|b 3|c`, each with what PostgreSQL's cursor then returns.
+const KEY_CHANGES: [(&str, &str); 9] = [
+    ("UPDATE item SET id = 9 WHERE id = 2", "9|b 3|c"),
+    ("UPDATE item SET id = 99 WHERE id = 2", "3|c"),
+    (
+        "UPDATE item SET id = id WHERE id = 3;; UPDATE item SET id = 9, name = 'x' WHERE id = 2",
+        "9|x 3|c",
+    ),
+    (
+        "UPDATE item SET id = id + 5 WHERE id > 1;; UPDATE item SET id = 10 - id WHERE id > 1",
+        "3|b 2|c",
+    ),
+    (
+        "UPDATE item SET id = 9 WHERE id = 2;; INSERT INTO item VALUES (2, 'b')",
+        "9|b 3|c",
+    ),
+    (
+        "UPDATE item SET id = 9 WHERE id = 2;; DELETE FROM item WHERE id = 9;; INSERT INTO item VALUES (9, 'b')",
+        "3|c",
+    ),
+    (
+        "DELETE FROM item WHERE id = 3;; INSERT INTO item VALUES (9, 'c')",
+        "2|b",
+    ),
+    (
+        "DELETE FROM item WHERE id = 3;; INSERT INTO item VALUES (3, 'x')",
+        "2|b",
+    ),
+    (
+        "DELETE FROM item WHERE id = 2;; UPDATE item SET id = 2 WHERE id = 3",
+        "2|c",
+    ),
+];
+
+/// Returns a client whose cursor has fetched the first of three rows, and another client.
+async fn open_item_cursor(table: &str, strength: &str) -> (Fixture, [Client; 2]) {
+    let setup =
+        format!("CREATE TABLE {table};; INSERT INTO item VALUES (1, 'a'), (2, 'b'), (3, 'c')");
+    let fixture = Fixture::create(&setup).await;
+    let [mut client, other] = fixture.connect();
     client.state.isolation.database = IsolationLevel::ReadCommitted;
-    let sql = "SELECT * FROM job ORDER BY id FOR UPDATE";
+    let sql = format!("SELECT * FROM item WHERE id < 50 ORDER BY id FOR {strength}");
+    assert_eq!(open_cursor(&mut client, &sql, 1).await, "1|a");
+    (fixture, [client, other])
+}
+
+#[tokio::test]
+async fn fetch_follows_a_changed_primary_key() {
+    for table in ITEM_TABLES {
+        for (change, expected) in KEY_CHANGES {
+            for strength in ["UPDATE", "KEY SHARE", "SHARE SKIP LOCKED"] {
+                let (fixture, [mut client, mut other]) = open_item_cursor(table, strength).await;
+                other.query(change).await;
+                hand_off(&fixture, [&mut client, &mut other]);
+                assert_eq!(
+                    fetch_rows(&mut client, 9).await,
+                    expected,
+                    "{table}: {change}"
+                );
+                assert_only_returned_rows_locked(&mut other, expected).await;
+            }
+        }
+    }
+}
+
+/// As in PostgreSQL, a row that no longer has an `id` below 50 stays locked too.
+async fn assert_only_returned_rows_locked(other: &mut Client, returned_rows: &str) {
+    let sql = "SELECT * FROM item WHERE id BETWEEN 2 AND 49 ORDER BY id";
+    let mut expected = other.query(sql).await;
+    expected.retain(|row| !returned_rows.split(' ').any(|it| it == row));
+    assert_eq!(
+        other.query(&format!("{sql} FOR UPDATE SKIP LOCKED")).await,
+        expected
+    );
+}
+
+#[tokio::test(start_paused = true)]
+async fn waiting_fetch_follows_buffered_and_page_writes_that_have_moved() {
+    let undone_change = "SAVEPOINT point;; UPDATE item SET id = 20 WHERE id = 2;;\
+        DELETE FROM item WHERE id = 3;; ROLLBACK TO point";
+    for table in ITEM_TABLES {
+        for (change, expected) in KEY_CHANGES {
+            for writes_pages in [false, true] {
+                let (fixture, [mut client, mut other]) = open_item_cursor(table, "UPDATE").await;
+                other.query("BEGIN").await;
+                if writes_pages {
+                    other.query("CREATE TABLE unrelated(x int)").await;
+                }
+                other.query(&format!("{undone_change};; {change}")).await;
+                hand_off(&fixture, [&mut client, &mut other]);
+                let mut fetch = pin!(fetch_rows(&mut client, 9));
+                assert_blocked(fetch.as_mut()).await;
+                other.query("COMMIT").await;
+                assert_eq!(fetch.await, expected, "{table}, {writes_pages}: {change}");
+                assert_only_returned_rows_locked(&mut other, expected).await;
+            }
+        }
+    }
+}
+
+#[tokio::test]
+async fn fetch_follows_cascades_and_updates_of_referenced_columns() {
+    let setup = "CREATE TABLE parent(id INTEGER PRIMARY KEY, code int UNIQUE, peer int REFERENCES parent);;\
+        CREATE TABLE child(id INTEGER PRIMARY KEY REFERENCES parent ON UPDATE CASCADE,\
+            code int REFERENCES parent(code) ON UPDATE CASCADE);;\
+        INSERT INTO parent(id, code) VALUES (1, 1), (2, 2), (3, 3);; INSERT INTO child SELECT id, code FROM parent";
+    let [mut client, mut other] = Fixture::create(setup).await.connect();
+    client.state.isolation.database = IsolationLevel::ReadCommitted;
+    let sql = "SELECT id, child.code FROM parent JOIN child USING (id) ORDER BY id FOR UPDATE";
     assert_eq!(open_cursor(&mut client, sql, 1).await, "1|1");
-    other.query("UPDATE job SET id = 9 WHERE id = 2").await;
-    let row = fetch_rows(&mut client, 1).await;
-    assert_eq!(row, "9|2", "the row with the new key");
+    other
+        .query(
+            "INSERT INTO parent(id) VALUES (2) ON CONFLICT (id) DO UPDATE SET id = 9;;\
+            UPDATE parent SET code = 7, peer = 3 WHERE id = 3",
+        )
+        .await;
+    assert_eq!(fetch_rows(&mut client, 9).await, "9|2 3|7");
 }
 
 #[tokio::test]

@@ -180,6 +180,7 @@ fn read_locks_delay_writes_until_a_deadlock() {
         key: Key::from_rowid(1),
         old_record: None,
         new_record: Some(Bytes::new()),
+        removal: None,
     };
     reads.add_range(TREE, KeyRange::all());
     for session in [first, second] {

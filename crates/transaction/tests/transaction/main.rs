@@ -3,6 +3,7 @@
 mod key_order;
 mod lock_model;
 mod lock_schedules;
+mod removals;
 mod validation;
 
 use tenure_engine as _;

@@ -35,6 +35,7 @@ impl ModelWrite {
             key: Key::from_rowid(self.rowid),
             old_record: self.old_row.map(encode_row),
             new_record: self.new_row.map(encode_row),
+            removal: None,
         }
     }
 }

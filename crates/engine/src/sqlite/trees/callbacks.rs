@@ -9,11 +9,12 @@ use std::ffi::c_int;
 use std::ptr;
 use std::rc::Rc;
 
+use bytes::Bytes;
 use rusqlite::ffi::{SQLITE_MISUSE, SQLITE_OK};
 use tenure_sql::map_error;
 use tenure_transaction::{
-    Direction, FieldFormat, FieldSet, Key, KeyRange, LockMode, Position, Read, StoredCursor,
-    TreeId, TreeSchema,
+    Direction, FieldFormat, FieldSet, Key, KeyRange, LockMode, Position, Read, RemovedRow,
+    StoredCursor, TreeId, TreeSchema,
 };
 
 use super::cursor::{TreeCursor, report_access_error};
@@ -106,7 +107,7 @@ extern "C" fn tenure_operate_cursor(
         CursorOperation::Restore => cursor.refresh_entry(access),
         CursorOperation::TestEmpty => cursor.test_emptiness(access),
         CursorOperation::LargestRowid => cursor.peek_end(access, Direction::Backward),
-        CursorOperation::Delete => cursor.delete_entry(access),
+        CursorOperation::Delete => cursor.delete_entry(access, hook),
         CursorOperation::CheckDuplicate => {
             let table = hook
                 .get_tree_schema(cursor.get_table())
@@ -297,6 +298,32 @@ unsafe extern "C" fn tenure_check_stored_entry(
     check_page_entry(hook, root, mode, |schema| {
         let mut stored = unsafe { StoredTree::new(cursor, schema.clone()) };
         Ok(schema.find_lock_key(&stored.read_key()?, &stored.read_record()?))
+    })
+}
+
+#[unsafe(no_mangle)]
+unsafe extern "C" fn tenure_set_new_key(hook: &TreeHook, record: *const u8, size: c_int) {
+    let record = Bytes::copy_from_slice(unsafe { borrow_bytes(record, size as usize) });
+    hook.new_key.set(Some(record.into()));
+}
+
+/// `cursor` is at an entry that it deletes. A tree that the statement is creating has no schema yet.
+#[unsafe(no_mangle)]
+unsafe extern "C" fn tenure_record_page_delete(
+    hook: &TreeHook,
+    root: u32,
+    cursor: *mut BtCursor,
+) -> c_int {
+    let tree = TreeId(root);
+    call_access(hook, |access| {
+        if tree != SCHEMA_TREE
+            && let Ok(schema) = hook.get_tree_schema(tree)
+            && let Some(removal) = hook.take_removal(&schema)
+        {
+            let key = unsafe { StoredTree::new(cursor, schema) }.read_key()?;
+            access.record_page_removal(RemovedRow { tree, key, removal });
+        }
+        Ok(())
     })
 }
 

@@ -8,11 +8,12 @@ use bytes::Bytes;
 use rusqlite::ffi::{SQLITE_CORRUPT, SQLITE_LOCKED};
 use tenure_protocol::SqlError;
 use tenure_transaction::{
-    Direction, FieldSet, Key, KeyRange, KeyValue, MergingCursor, Position, RecordFields, RowWrite,
-    Scan, TreeId, TreeSchema, TreeWrites,
+    Direction, FieldSet, Key, KeyRange, KeyValue, MergingCursor, Position, RecordFields, Removal,
+    RowWrite, Scan, TreeId, TreeSchema, TreeWrites,
 };
 
 use super::filter::CursorFilter;
+use super::hook::TreeHook;
 use super::stored::{CodeResult, SearchFields, StoredTree};
 use super::{KeyLookup, TreeAccess};
 use crate::coroutine::report_failure;
@@ -305,13 +306,14 @@ impl TreeCursor {
             let stored_order = self.stored.seek_entry(&key, &record)?;
             self.move_to_key(access, &key, stored_order);
         }
-        self.write_entry(access, key, self.copy_record()?, Some(record))
+        self.write_entry(access, key, self.copy_record()?, Some(record), None)
     }
 
-    pub fn delete_entry(&mut self, access: &dyn TreeAccess) -> CodeResult<()> {
+    pub fn delete_entry(&mut self, access: &dyn TreeAccess, hook: &TreeHook) -> CodeResult<()> {
+        let removal = hook.take_removal(&self.stored.schema);
         self.refresh_entry(access)?;
         match self.copy_entry()? {
-            Some((key, record)) => self.write_entry(access, key, Some(record), None),
+            Some((key, record)) => self.write_entry(access, key, Some(record), None, removal),
             None => Ok(()),
         }
     }
@@ -322,6 +324,7 @@ impl TreeCursor {
         key: Key,
         old_record: Option<Bytes>,
         new_record: Option<Bytes>,
+        removal: Option<Removal>,
     ) -> CodeResult<()> {
         let schema = &self.stored.schema;
         let write = RowWrite {
@@ -329,6 +332,7 @@ impl TreeCursor {
             key: key.clone(),
             old_record,
             new_record: new_record.clone(),
+            removal,
         };
         access
             .write_entry(schema, write)

@@ -5,10 +5,11 @@ use std::ffi::{CString, c_int};
 use std::ptr::{self, NonNull};
 use std::rc::Rc;
 
+use bytes::Bytes;
 use rusqlite::ffi::sqlite3;
 use rustc_hash::FxHashMap;
 use tenure_protocol::{SqlError, SqlState};
-use tenure_transaction::{Collation, FieldFormat, TreeId, TreeSchema};
+use tenure_transaction::{Collation, FieldFormat, Removal, TreeId, TreeSchema};
 
 use super::TreeAccess;
 use super::ffi::{self, HookMode, TreeDescription};
@@ -22,6 +23,8 @@ pub struct TreeHook {
     access: Cell<Option<NonNull<dyn TreeAccess>>>,
     /// The depth of each open statement journal, and the length of the buffer at its start.
     pub(super) statement_starts: RefCell<Vec<(c_int, usize)>>,
+    /// The new key of the row that an update deletes next.
+    pub(super) new_key: Cell<Option<Box<Bytes>>>,
     /// The trees that have been used, and the version of the schema that describes them.
     schemas: RefCell<(u64, FxHashMap<TreeId, Rc<TreeSchema>>)>,
 }
@@ -32,6 +35,7 @@ impl TreeHook {
             connection,
             access: Cell::new(None),
             statement_starts: RefCell::default(),
+            new_key: Cell::new(None),
             schemas: RefCell::default(),
         }
     }
@@ -39,6 +43,12 @@ impl TreeHook {
     pub(super) fn with_access<T>(&self, function: impl FnOnce(&dyn TreeAccess) -> T) -> Option<T> {
         // SAFETY: `with_tree_access` clears the pointer before its borrow ends.
         (self.access.get()).map(|access| function(unsafe { access.as_ref() }))
+    }
+
+    /// Describes the delete from `tree` that is in progress, unless `tree` is an index.
+    pub(super) fn take_removal(&self, tree: &TreeSchema) -> Option<Removal> {
+        (tree.id == tree.table)
+            .then(|| self.new_key.take().map_or(Removal::Deleted, Removal::Moved))
     }
 
     pub(super) fn get_tree_schema(&self, tree: TreeId) -> Result<Rc<TreeSchema>, SqlError> {
@@ -114,6 +124,7 @@ impl Handle {
                     ffi::tenure_set_tree_hook(self.0.connection, ptr::null(), HookMode::None);
                 }
                 self.0.access.set(None);
+                self.0.new_key.set(None);
                 self.0.statement_starts.borrow_mut().clear();
             }
         }

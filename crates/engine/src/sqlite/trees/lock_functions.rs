@@ -10,7 +10,7 @@ use tenure_sql::{
     ClauseTable, IS_RECHECKED_FUNCTION, LOCK_ROWS_FUNCTION, LockingClause, RECHECK_VALUE_FUNCTION,
     RowLock, Value,
 };
-use tenure_transaction::{Key, KeyValue, TreeSchema, encode_field};
+use tenure_transaction::{Key, KeyValue, RecordFields, RowLocation, TreeSchema, encode_field};
 
 use super::hook::TreeHook;
 use crate::clause_state::ClauseState;
@@ -104,10 +104,7 @@ fn decide_row(
         ClauseOutcome::Locked => None,
         ClauseOutcome::Skipped => with_clause_state(ClauseState::skip_row),
         ClauseOutcome::Changed => {
-            let keys = keys
-                .iter()
-                .map(|key| convert_value(*key).map(Value::into_owned))
-                .collect::<Result<_, _>>()?;
+            let keys = list_current_keys(hook, &clauses[clause_index], &keys)?;
             with_clause_state(|state| state.mark_row_changed(keys))
         }
     };
@@ -149,6 +146,43 @@ fn lock_rows(
         }
     }
     Ok(outcome)
+}
+
+/// Returns `keys`, with the new key of each row that a commit after the snapshot has moved.
+fn list_current_keys(
+    hook: &TreeHook,
+    clause: &LockingClause,
+    mut keys: &[ValueRef<'_>],
+) -> Result<Vec<Value<'static>>, SqlError> {
+    let mut current_keys = Vec::new();
+    for table in &clause.tables {
+        let values = keys.split_off(..table.key_count).unwrap_or_default();
+        let mut location = None;
+        if let Some(tree) = hook.find_table_tree(&table.name) {
+            let tree = hook.get_tree_schema(tree)?;
+            location = hook.with_access(|it| it.locate_row(&tree, &encode_key(&tree, values)));
+        }
+        let values = match &location {
+            Some(RowLocation::Moved { key_record, .. }) => {
+                RecordFields::new(key_record).map(convert_field).collect()
+            }
+            _ => values.to_vec(),
+        };
+        for value in values {
+            current_keys.push(convert_value(value)?.into_owned());
+        }
+    }
+    Ok(current_keys)
+}
+
+fn convert_field(field: KeyValue<'_>) -> ValueRef<'_> {
+    match field {
+        KeyValue::Null => ValueRef::Null,
+        KeyValue::Integer(integer) => ValueRef::Integer(integer),
+        KeyValue::Real(real) => ValueRef::Real(real),
+        KeyValue::Text(text) => ValueRef::Text(text),
+        KeyValue::Blob(blob) => ValueRef::Blob(blob),
+    }
 }
 
 fn encode_key(tree: &TreeSchema, values: &[ValueRef<'_>]) -> Key {

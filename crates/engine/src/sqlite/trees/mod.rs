@@ -18,7 +18,9 @@ mod tests;
 use std::cell::RefCell;
 
 use tenure_protocol::{SqlError, SqlState};
-use tenure_transaction::{Key, LockMode, Read, RowWrite, TreeId, TreeSchema, WriteBuffer};
+use tenure_transaction::{
+    Key, LockMode, Read, RemovedRow, RowLocation, RowWrite, TreeId, TreeSchema, WriteBuffer,
+};
 
 pub(super) use self::hook::TreeHook;
 pub(super) use self::lock_functions::register_lock_functions;
@@ -84,6 +86,11 @@ pub trait TreeAccess {
         ))
     }
 
+    /// Follows the row that has `key` at the statement's snapshot through all later commits.
+    fn locate_row(&self, _table: &TreeSchema, _key: &Key) -> RowLocation {
+        RowLocation::Unmoved
+    }
+
     /// Follows the key-share lock on a parent that was found by `key` in the unique index `tree`. A commit
     /// after the snapshot may have changed that key without deleting the row.
     fn check_parent_key(&self, _tree: TreeId, _key: &Key) -> Result<(), SqlError> {
@@ -100,6 +107,9 @@ pub trait TreeAccess {
     fn checks_page_entries(&self) -> bool {
         false
     }
+
+    /// Follows [`Self::check_page_entry`] for a row that the statement deletes or moves.
+    fn record_page_removal(&self, _row: RemovedRow) {}
 
     /// Reports a key that a buffered statement would lock in `mode`.
     fn check_page_entry(
