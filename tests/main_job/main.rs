@@ -5,7 +5,6 @@ mod clients;
 mod failover;
 mod handoff;
 mod isolation_settings;
-mod known_issues;
 mod lifecycle;
 mod transactions;
 

@@ -8,6 +8,7 @@
 //! Nothing here does I/O or links SQLite.
 
 mod advisory;
+mod bound_names;
 mod catalog;
 mod classify;
 mod codec;

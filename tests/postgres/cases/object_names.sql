@@ -93,3 +93,24 @@ SET lock_timeout = '2s';
 SELECT current_setting('app.tenant')::int + 1, current_setting('app.other', true), current_setting('Lock_Timeout'), current_setting('server_version_num')::int / 10000;
 SELECT name, setting, unit, vartype FROM pg_settings WHERE name IN ('lock_timeout', 'max_index_keys', 'standard_conforming_strings') ORDER BY 1;
 SELECT current_setting('missing');
+
+-- A definition binds a regclass literal when it is created.
+CREATE SCHEMA a;
+CREATE SCHEMA b;
+CREATE TABLE a.t (n int);
+CREATE TABLE b.t (n int);
+SET search_path = a;
+CREATE VIEW v AS SELECT 't'::regclass::oid AS id;
+CREATE VIEW invalid AS SELECT 'missing'::regclass::oid AS id;
+CREATE TABLE defaults (id bigint DEFAULT 't'::regclass::oid::bigint);
+SET search_path = b;
+INSERT INTO a.defaults DEFAULT VALUES;
+SELECT v.id::regclass::text, d.id::oid::regclass::text FROM a.v v, a.defaults d;
+ALTER TABLE a.t ALTER n TYPE text;
+SELECT id::regclass::text FROM a.v;
+DROP TABLE a.t;
+DROP VIEW a.v;
+DROP TABLE a.t;
+DROP TABLE b.t;
+DROP TABLE a.t, a.defaults;
+RESET search_path;

@@ -173,3 +173,16 @@ CREATE TABLE t (id serial PRIMARY KEY, n bigint);
 INSERT INTO t (n) VALUES (0);
 -- refused
 INSERT INTO t VALUES (nextval('t_id_seq'), currval('t_id_seq')) RETURNING *;
+
+-- A call runs although the outer query does not use its column.
+CREATE TABLE t (id serial PRIMARY KEY);
+SELECT count(*) FROM (SELECT setval('t_id_seq', 250)) x;
+SELECT nextval('t_id_seq');
+SELECT n FROM (SELECT n, nextval('t_id_seq') FROM generate_series(1, 3) n) x ORDER BY 1;
+SELECT nextval('t_id_seq');
+SELECT count(*) FROM (VALUES (nextval('t_id_seq')), (nextval('t_id_seq'))) x;
+SELECT nextval('t_id_seq');
+SELECT count(*) FROM (SELECT nextval('t_id_seq') UNION ALL SELECT nextval('t_id_seq')) x;
+SELECT nextval('t_id_seq');
+SELECT count(*) FROM (SELECT * FROM (SELECT nextval('t_id_seq')) x) y;
+SELECT nextval('t_id_seq');

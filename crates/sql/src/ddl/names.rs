@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use tenure_protocol::{SqlError, SqlState};
 
+use crate::catalog::{find_system_table, find_system_view};
 use crate::errors::{abbreviate_text, create_unsupported_error};
 use crate::identifier::Identifier;
 use crate::quoting::quote_name;
@@ -67,6 +68,16 @@ impl NewName {
     pub fn check_available(&self, schema: Schema<'_>) -> Result<bool, SqlError> {
         let (namespace, name) = (self.get_namespace(), &self.name);
         schema.check_schema_exists(split_stored_name(name).0)?;
+        let own_name = split_stored_name(name).1;
+        // PostgreSQL would read the catalog's relation for the unqualified name.
+        if namespace == Namespace::Main
+            && (find_system_table(own_name).is_some()
+                || find_system_view("pg_catalog", own_name).is_some())
+            && !is_name_taken(schema, namespace, name)?
+        {
+            let feature = format!("a relation with the name of pg_catalog.{own_name}");
+            return Err(create_unsupported_error(&feature, "Choose another name."));
+        }
         let objects =
             schema.list_objects("name = ?1 COLLATE NOCASE AND type <> 'trigger'", &[name])?;
         match objects.iter().find(|object| object.namespace == namespace) {

@@ -9,6 +9,7 @@ use tenure_protocol::{ClusterVersion, SqlError, SqlState};
 
 use super::names::qualify_name;
 use super::verification::EditedTable;
+use crate::bound_names::{BOUND_NAME_PREFIX, iter_bound_names};
 use crate::errors::create_unsupported_error;
 use crate::functions::is_version_5_function;
 use crate::lexer::Lexer;
@@ -92,11 +93,42 @@ impl<'a> Script<'a> {
             true => self.add_catalog_updates()?,
             false => self.check_older_writers()?,
         }
+        self.verify_bound_names()?;
         // The engine would send the client the columns of a validation that is the only statement.
         if matches!(&self.statements[..], [statement] if statement.starts_with("SELECT")) {
             self.statements.push("SELECT 1".to_owned());
         }
         Ok(self.statements)
+    }
+
+    /// Fails the statement if it drops or renames a relation that a remaining `regclass` literal names.
+    fn verify_bound_names(&mut self) -> Result<(), SqlError> {
+        if self.keeps_objects || self.statements.is_empty() {
+            return Ok(());
+        }
+        let prefix = BOUND_NAME_PREFIX;
+        for object in self.schema.list_objects("instr(sql, ?1)", &[prefix])? {
+            for name in iter_bound_names(&object.sql) {
+                // The relation is already missing if it or the definition belongs to a session.
+                let lookup = format!("SELECT tenure_catalog('to_regclass', {name})");
+                if self.schema.query_rows(&lookup, &[])? == [[Value::Null]] {
+                    continue;
+                }
+                let message = format!(
+                    "cannot drop or rename {} because a regclass literal of {} \"{}\" names it",
+                    unquote_text(name),
+                    object.kind.get_name(),
+                    object.name
+                );
+                self.add_statement(format!(
+                    "SELECT {} FROM {} WHERE instr(sql, {}) AND ({lookup}) IS NULL",
+                    render_error(SqlState::DEPENDENT_OBJECTS_STILL_EXIST, &message),
+                    qualify_name(object.namespace, "sqlite_master"),
+                    quote_string(&[prefix, name].concat()),
+                ))?;
+            }
+        }
+        Ok(())
     }
 
     fn add_catalog_updates(&mut self) -> Result<(), SqlError> {

@@ -221,12 +221,19 @@ impl Generator<'_> {
             Origin::Subquery(query) if matches!(query.body, QueryBody::Values(_)) => {
                 let rows = self.render_query(query, Naming::Positional);
                 match query.has_expression(Expression::is_volatile) {
-                    true => format!("(SELECT * FROM ({rows}) LIMIT -1 OFFSET 0)"),
+                    true => keep_unused_columns(&format!(
+                        "SELECT * FROM {} LIMIT -1 OFFSET 0",
+                        keep_unused_columns(&rows)
+                    )),
                     false => format!("({rows})"),
                 }
             }
             Origin::Subquery(query) => {
-                format!("({})", self.render_table_query(query, Naming::Positional))
+                let sql = self.render_table_query(query, Naming::Positional);
+                match query.has_expression(Expression::is_volatile) {
+                    true => keep_unused_columns(&sql),
+                    false => format!("({sql})"),
+                }
             }
             Origin::Elements(arrays) => self.render_elements(arrays),
             Origin::Rows(arguments) => {
@@ -337,4 +344,9 @@ pub(super) fn append_index_hint(sql: &mut String, hint: Option<&IndexHint>) {
         Some(IndexHint::NotIndexed) => sql.push_str(" NOT INDEXED"),
         None => {}
     }
+}
+
+/// SQLite omits the unused columns of a subquery, and so their side effects, but not those of a common table.
+fn keep_unused_columns(query_sql: &str) -> String {
+    format!("(WITH tenure_volatile AS ({query_sql}) SELECT * FROM tenure_volatile)")
 }

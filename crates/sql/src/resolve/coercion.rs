@@ -3,6 +3,7 @@
 use tenure_protocol::{SqlError, SqlState};
 
 use super::{ParameterCast, Resolver, Result, fail, refuse};
+use crate::bound_names::{BOUND_NAME_PREFIX, qualify_relation_name};
 use crate::datetime::ClockLiteral;
 use crate::routines::{
     CastContext, Routine, Volatility, convert_constant, find_cast, find_common_type,
@@ -47,6 +48,14 @@ impl Resolver<'_> {
         if cast.is_identity() || expression.as_constant() == Some(&Value::Null) {
             expression.data_type = target;
             return Ok(expression);
+        }
+        if (source, target) == (Type::Unknown, Type::REGCLASS)
+            && self.stored_in.is_some()
+            && let Some(Value::Text(name)) = expression.as_constant()
+            && name != "-"
+            && name.parse::<u32>().is_err()
+        {
+            return self.bind_relation(name);
         }
         if let Some(value) = expression
             .as_constant()
@@ -105,6 +114,20 @@ impl Resolver<'_> {
                 false => call,
             },
         )
+    }
+
+    /// A definition keeps the relation that `name` denotes under this session's `search_path`.
+    fn bind_relation(&self, name: &str) -> Result<Expression> {
+        let qualified_name = qualify_relation_name(self.schema, name)?;
+        let operand = Expression::from_constant(qualified_name, Type::Text);
+        let template = [BOUND_NAME_PREFIX, "{0})"].concat();
+        let mut routine = Routine::new(vec![Type::Text], Type::REGCLASS, template);
+        routine.volatility = Volatility::Stable;
+        Ok(Expression::new(
+            ExpressionKind::Call(routine.into()),
+            vec![operand],
+            Type::REGCLASS,
+        ))
     }
 
     pub(super) fn coerce_expression(

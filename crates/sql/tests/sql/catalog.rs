@@ -89,7 +89,6 @@ fn answers_drivers() {
         ("WITH t AS (SELECT tablename FROM pg_tables WHERE schemaname = 'public') SELECT count(*) FROM t", "2"),
         ("SELECT table_type FROM information_schema.tables WHERE table_name = 'names'", "VIEW"),
         ("SELECT data_type, is_nullable FROM information_schema.columns WHERE table_name = 'parent'", "integer|NO"),
-        ("CREATE TABLE pg_class (a); SELECT count(*) FROM pg_class", "0"),
         ("SELECT * FROM pg_catalog.pg_locks", "42P01: relation \"pg_catalog.pg_locks\" does not exist"),
     ];
     check_cases(&cases, get_rows);
@@ -276,4 +275,19 @@ fn extensions_and_schemas_have_comments() {
         CREATE SCHEMA app; COMMENT ON SCHEMA app IS 'b'; COMMENT ON SCHEMA public IS 'c';
         SELECT extname, obj_description(oid), obj_description('app'::regnamespace), obj_description(2200) FROM pg_extension"#;
     assert_eq!(get_rows(sql), "uuid-ossp|a|b|c");
+}
+
+#[test]
+fn a_name_never_changes_its_relation() {
+    let cases = [
+        (
+            "CREATE TABLE a (n int); CREATE VIEW v AS SELECT 'a'::regclass::oid; ALTER TABLE a RENAME TO b",
+            "2BP01: cannot drop or rename public.a because a regclass literal of view \"v\" names it",
+        ),
+        (
+            "CREATE TABLE pg_class (n int)",
+            "0A000: a relation with the name of pg_catalog.pg_class is not supported",
+        ),
+    ];
+    check_cases(&cases, get_rows);
 }

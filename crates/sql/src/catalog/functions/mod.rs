@@ -62,7 +62,12 @@ pub(super) fn call_function(names: &Names<'_>, name: &str, values: &[Value<'_>])
                 .format_type(oid, modifier)
                 .map_or("???".into(), Value::from)
         }
-        "regclass" => names
+        "qualify_relation" => {
+            let oid = names.resolve_name(Type::REGCLASS, arguments.get_text(0))?;
+            let relation = names.catalog.relations.find(oid);
+            relation.map(|it| names.qualify_relation(it)).into()
+        }
+        "regclass" | "bound_relation" => names
             .resolve_name(Type::REGCLASS, arguments.get_text(0))?
             .into(),
         _ if let Some(data_type) = name.strip_prefix("to_").and_then(Type::from_catalog_name) => {

@@ -88,7 +88,7 @@ impl TableEditor<'_, '_> {
             default,
             None,
             declared_type.or(Some(column.data_type)),
-            self.script.schema,
+            self.script.session_schema,
         )?;
         if !translation.is_constant {
             default.sql = format!("({})", default.sql);

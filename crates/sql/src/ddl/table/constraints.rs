@@ -67,7 +67,7 @@ impl TableEditor<'_, '_> {
                     condition,
                     Some(&relation),
                     Some(Type::Bool),
-                    self.script.schema,
+                    self.script.session_schema,
                 )?;
             }
             ConstraintKind::Foreign(key) => {
