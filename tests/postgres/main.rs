@@ -15,6 +15,7 @@ mod plans;
 mod report;
 mod restrictions;
 mod statement;
+mod user_types;
 mod verdict;
 
 use std::ops::Range;

@@ -4,6 +4,7 @@ use std::collections::HashMap;
 
 use crate::client::{Address, Answer, Argument, Client, Outcome, ServerError};
 use crate::statement::{Parameter, Protocol, Statement};
+use crate::user_types::{UserTypes, is_user_type, replace_user_oids};
 
 const POSTGRES_RELATION_QUERY: &str = "
     SELECT CASE relpersistence WHEN 't' THEN 'pg_temp' ELSE 'public' END AS namespace, relname AS name,
@@ -182,7 +183,7 @@ impl Session {
                 if is_binary {
                     let typed_arguments = arguments.iter_mut().zip(&parameter_types);
                     typed_arguments.for_each(|(argument, type_oid)| {
-                        convert_to_binary(argument, *type_oid, encoder)
+                        convert_to_binary(argument, *type_oid, encoder, &mut self.client)
                     });
                 }
                 self.client.push_execution(&name, &arguments, is_binary)
@@ -192,10 +193,9 @@ impl Session {
         if !statement.is_ordered() {
             answer.rows.sort();
         }
-        Ok(Answer {
-            parameter_types,
-            ..answer
-        })
+        answer.parameter_types = parameter_types;
+        replace_user_oids(&mut answer, &mut self.client);
+        Ok(answer)
     }
 
     fn describe_statement(&mut self, name: &str, sql: &str, declared_types: &[u32]) -> Outcome {
@@ -229,7 +229,16 @@ fn encode_text(parameter: &Parameter) -> Argument {
 }
 
 /// Invalid text stays text.
-fn convert_to_binary(argument: &mut Argument, type_oid: u32, encoder: &mut Client) {
+fn convert_to_binary(
+    argument: &mut Argument,
+    type_oid: u32,
+    encoder: &mut Client,
+    recipient: &mut Client,
+) {
+    let user_types = is_user_type(type_oid).then(|| [recipient, encoder].map(UserTypes::load));
+    let type_oid = user_types
+        .as_ref()
+        .map_or(type_oid, |[own, other]| own.convert_oid(type_oid, other));
     encoder.push_parse("", "SELECT $1", &[type_oid]);
     encoder.push_execution("", std::slice::from_ref(argument), true);
     if let Ok(mut answer) = encoder.finish_request(&[]) {
@@ -237,5 +246,8 @@ fn convert_to_binary(argument: &mut Argument, type_oid: u32, encoder: &mut Clien
             is_binary: true,
             bytes: answer.rows[0].remove(0),
         };
+        if let (Some([own, other]), Some(bytes)) = (user_types, &mut argument.bytes) {
+            *bytes = other.convert_value(bytes, &own).into();
+        }
     }
 }

@@ -83,7 +83,7 @@ pub(crate) fn compile_stored_query(
     for data_type in query.list_types() {
         if [Some(data_type), data_type.get_element_type()]
             .iter()
-            .any(|it| matches!(it, Some(Type::Registered(_))))
+            .any(|it| matches!(it, Some(Type::Registered(_) | Type::Record(_))))
         {
             let feature = format!("a column of type {data_type}");
             return Err(create_unsupported_error(&feature, "Cast it to text."));

@@ -3,10 +3,10 @@
 use std::sync::Arc;
 
 use jiff::tz::TimeZone;
-use tenure_protocol::statement::{IntervalStyle, Settings};
+use tenure_protocol::statement::{IntervalStyle, Settings, TypeOid};
 use tenure_protocol::{SessionIsolation, SqlError, SqlState};
 
-use crate::types::Type;
+use crate::types::{Type, UserType};
 use crate::value::{Row, Value};
 
 /// Applies where the engine sets no limit.
@@ -54,6 +54,11 @@ pub trait Environment {
 
     /// Returns the catalog of the schema that the current statement sees.
     fn get_catalog(&self) -> Result<Arc<dyn SystemCatalog>, SqlError> {
+        Err(create_no_database_error())
+    }
+
+    /// Returns a type of the schema that the current statement sees.
+    fn get_user_type(&self, _type_oid: TypeOid) -> Result<Arc<UserType>, SqlError> {
         Err(create_no_database_error())
     }
 

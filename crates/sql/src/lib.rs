@@ -61,7 +61,7 @@ pub use classify::{
     CommandTag, EngineStatement, Fetch, Statement, TransactionOptions, classify_statement,
     is_schema_statement, truncate_savepoint_name,
 };
-pub use codec::{RowWriter, decode_parameter};
+pub use codec::{Record, RowWriter, decode_parameter};
 pub use copy::{
     CopyDecoder, CopyEncoder, CopyFormat, CopyOptions, CopyRow, build_copy_column_query, pack_row,
 };
@@ -98,7 +98,8 @@ pub use split::split_statements;
 pub use template::{Literals, Template};
 pub use translate::{ParameterSource, Translation, is_definition, translate};
 pub use types::{
-    JSONB_COLLATION, NUMERIC_COLLATION, NumericModifier, Type, VOID, get_type_size, oid,
+    Domain, DomainCheck, EnumLabel, Field, JSONB_COLLATION, NUMERIC_COLLATION, NumericModifier,
+    RecordType, Type, TypeBody, UserType, VOID, get_type_size, oid,
 };
 pub use value::Value;
 pub use violations::describe_violation;

@@ -113,6 +113,14 @@ pub fn translate(
     declared_types: &[TypeOid],
     schema: Schema<'_>,
 ) -> Result<Translation, SqlError> {
+    translate_command(sql, declared_types, schema).map_err(|error| schema.insert_type_names(error))
+}
+
+fn translate_command(
+    sql: &str,
+    declared_types: &[TypeOid],
+    schema: Schema<'_>,
+) -> Result<Translation, SqlError> {
     let is_syntax_check = sql.starts_with(SYNTAX_CHECK_DIRECTIVE);
     let has_empty_path = sql.starts_with(EMPTY_PATH_DIRECTIVE);
     let mut statements = split_statements(sql);
@@ -234,7 +242,7 @@ pub(crate) fn translate_data_statement(
     for &type_oid in declared_types {
         resolver
             .parameter_types
-            .push(Type::from_oid(type_oid).ok_or_else(|| {
+            .push(schema.find_type_by_oid(type_oid)?.ok_or_else(|| {
                 let feature = format!("a parameter of the type with OID {}", type_oid.0);
                 create_unsupported_error(&feature, "Send the value as text.")
             })?);

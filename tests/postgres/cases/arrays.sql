@@ -41,5 +41,4 @@ SELECT row_to_json(t), to_json(t.*), (t)."Name", t IS NULL, t IS NOT NULL, to_js
 SELECT json_agg(u ORDER BY t.id)::jsonb, count(u), count(u.*) FROM t LEFT JOIN t u ON u.id = t.id + 1;
 SELECT json_build_object('row', s) FROM (SELECT id, ARRAY[id] AS ids FROM t) s;
 SELECT (t).missing FROM t;
--- refused
 SELECT t FROM t;

@@ -5,11 +5,11 @@ use std::rc::Rc;
 use std::sync::Arc;
 
 use rusqlite::ffi;
-use tenure_protocol::statement::{IntervalStyle, Settings};
+use tenure_protocol::statement::{IntervalStyle, Settings, TypeOid};
 use tenure_protocol::{SessionIsolation, SqlError, SqlState};
-use tenure_sql::schema::{Row, SchemaSource};
+use tenure_sql::schema::{Row, SchemaSource, load_user_type};
 use tenure_sql::{
-    Environment, NoEnvironment, SystemCatalog, TimeZone, load_catalog, load_time_zone,
+    Environment, NoEnvironment, SystemCatalog, TimeZone, UserType, load_catalog, load_time_zone,
 };
 
 use super::Handle;
@@ -58,6 +58,14 @@ impl Environment for SystemEnvironment {
         };
         let cache = handle.catalog_cache.borrow().clone();
         load_catalog(&*handle, &cache)
+    }
+
+    fn get_user_type(&self, type_oid: TypeOid) -> Result<Arc<UserType>, SqlError> {
+        let Some(handle) = find_current_handle() else {
+            return NoEnvironment.get_user_type(type_oid);
+        };
+        let cache = handle.catalog_cache.borrow().clone();
+        load_user_type(&*handle, &cache, type_oid)
     }
 
     fn query_rows(&self, sql: &str, parameters: &[&str]) -> Result<Vec<Row>, SqlError> {

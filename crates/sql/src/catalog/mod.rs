@@ -42,12 +42,13 @@ pub fn load_catalog(
     source: &dyn SchemaSource,
     cache: &CatalogCache,
 ) -> Result<Arc<dyn SystemCatalog>, SqlError> {
-    if let Some(catalog) = cache.get() {
+    if let Some(catalog) = cache.system_catalog.get() {
         return Ok(catalog.clone());
     }
     // Another request may load it while this one is suspended.
     let catalog = load::load_objects(Schema::new(source, &SchemaCache::default()))?;
     Ok(cache
+        .system_catalog
         .get_or_init(|| {
             Arc::new(LoadedCatalog {
                 catalog,

@@ -16,7 +16,7 @@ pub(crate) fn is_canonical(value: &Value<'_>, data_type: Type) -> bool {
         (Value::Real(real), Type::Float4) => f64::from(*real as f32) == *real,
         (Value::Integer(_), Type::Int8)
         | (Value::Integer(0 | 1), Type::Bool)
-        | (Value::Real(_), Type::Float8)
+        | (Value::Real(_), Type::Float8 | Type::Enum(_))
         | (Value::Blob(_), Type::Bytea) => true,
         (Value::Text(text), _) => is_canonical_text(text, data_type),
         _ => false,
@@ -30,6 +30,8 @@ pub(crate) fn is_canonical_text(text: &str, data_type: Type) -> bool {
         Type::Varchar(Some(length)) => text.len() <= length as usize,
         Type::Char(Some(length)) => text.chars().count() == length as usize,
         Type::Numeric(modifier) => is_number(bytes, modifier),
+        // Only Tenure's own functions produce these.
+        Type::Array(_) | Type::Record(_) => text.starts_with(['[', '/']) && text.ends_with(']'),
         Type::Date => is_date(bytes),
         Type::Time(precision) => is_time(bytes, precision),
         Type::Timestamp(precision) | Type::Timestamptz(precision) => {

@@ -7,7 +7,7 @@ use tenure_protocol::statement::{Format, TypeOid};
 use tenure_protocol::{SqlError, SqlState};
 use uuid::Uuid;
 
-use super::{array, float, is_canonical_text, numeric, registered};
+use super::{array, float, is_canonical_text, numeric, record, registered};
 use crate::datetime::{self, Interval, MICROS_PER_DAY};
 use crate::decimal::Decimal;
 use crate::environment::Environment;
@@ -28,7 +28,11 @@ pub fn decode_parameter<'a>(
     bytes: Option<&'a [u8]>,
     environment: &dyn Environment,
 ) -> Result<Value<'a>, SqlError> {
-    match (bytes, format, Type::from_oid(type_oid)) {
+    match (
+        bytes,
+        format,
+        Type::from_any_oid(type_oid, |it| environment.get_user_type(it))?,
+    ) {
         (None, ..) => Ok(Value::Null),
         // See `render_parameter`.
         (Some(text), Format::Text, Some(Type::Jsonb))
@@ -81,10 +85,8 @@ pub(crate) fn parse_text<'a>(
         Type::Name => Ok(text[..text.floor_char_boundary(MAX_NAME_SIZE)].into()),
         Type::Int2 | Type::Int4 | Type::Int8 | Type::Oid => parse_integer(data_type, text),
         Type::Registered(it) => registered::parse_text(it, text, environment),
-        Type::Record(_) => Err(create_unsupported_error(
-            "the input of a composite value",
-            "Use ROW(...).",
-        )),
+        Type::Enum(type_oid) => environment.get_user_type(type_oid)?.parse_label(text),
+        Type::Record(record_type) => record::parse_text(record_type, text, environment),
         Type::Float4 | Type::Float8 => float::parse_text(data_type, text),
         Type::Numeric(_) => Decimal::parse(text)?.to_value(),
         Type::LegacyNumeric => {
@@ -112,7 +114,7 @@ pub(crate) fn parse_text<'a>(
                 datetime::parse_text(data_type, text, environment)?,
             )
         }
-        Type::Array(element_type) => array::parse_text(data_type, text, environment, |element| {
+        Type::Array(element_type) => array::parse_text(text, environment, |element| {
             parse_text(element_type.get_type(), element, environment)
         }),
         Type::Any | Type::Unknown => Ok(parse_untyped(text)),
@@ -158,7 +160,10 @@ pub(super) fn parse_binary<'a>(
             datetime::create_value(data_type, input.get_i64())
         }
         (Type::Array(element_type), _) => array::parse_binary(element_type, bytes, environment),
-        _ if data_type.is_string() || matches!(data_type, Type::Json | Type::Unknown) => {
+        (Type::Record(record_type), _) => record::parse_binary(record_type, bytes, environment),
+        _ if data_type.is_string()
+            || matches!(data_type, Type::Enum(_) | Type::Json | Type::Unknown) =>
+        {
             parse_text(data_type, decode_text(bytes)?, environment)
         }
         _ => Err(create_binary_error(bytes, data_type)),

@@ -9,7 +9,7 @@ use uuid::Uuid;
 
 use super::decode::{check_integer_range, parse_bool};
 use super::float::format_real;
-use super::{array, is_canonical, numeric, registered};
+use super::{array, is_canonical, numeric, record, registered};
 use crate::datetime::{self, Interval, MICROS_PER_DAY};
 use crate::decimal::Decimal;
 use crate::environment::Environment;
@@ -42,7 +42,8 @@ impl<'a> RowWriter<'a> {
         format: Format,
         environment: &dyn Environment,
     ) -> Result<(), SqlError> {
-        let data_type = Type::from_oid(column.type_oid).unwrap_or(Type::Text);
+        let data_type = Type::from_any_oid(column.type_oid, |it| environment.get_user_type(it))?
+            .unwrap_or(Type::Text);
         write_field(value, data_type, format, environment, self.output).map_err(|mut error| {
             if error.state == SqlState::DATATYPE_MISMATCH {
                 error.message = format!("column \"{}\": {}", column.name, error.message);
@@ -129,6 +130,16 @@ fn write_text(
         Type::Array(element_type) => {
             return array::write_text(value, element_type.get_type(), environment, output);
         }
+        Type::Enum(type_oid) => {
+            output.put_slice(
+                environment
+                    .get_user_type(type_oid)?
+                    .format_label(value)?
+                    .as_bytes(),
+            );
+            return Ok(());
+        }
+        Type::Record(_) => &record::format_text(value, environment)?,
         Type::Registered(it) => &registered::format_text(value, it, environment)?,
         Type::Json | Type::Jsonb if matches!(value, Value::Blob(_)) => {
             return Err(value.create_mismatch_error(data_type));
@@ -158,6 +169,7 @@ fn write_binary(
             numeric::write_binary(&Decimal::from_value(value)?.to_string(), output);
         }
         Type::Registered(it) => registered::write_binary(value, it, environment, output)?,
+        Type::Record(_) => record::write_binary(value, environment, output)?,
         Type::Bool => output.push(get_bool(value)?.into()),
         Type::Bytea => output.put_slice(get_bytes(value)?),
         Type::Uuid => output.put_slice(get_uuid(value)?.as_bytes()),

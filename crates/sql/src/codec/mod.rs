@@ -7,6 +7,7 @@ mod decode;
 mod encode;
 pub(crate) mod float;
 mod numeric;
+mod record;
 mod registered;
 
 pub(crate) use canonical::{is_canonical, is_canonical_text};
@@ -14,6 +15,13 @@ pub use decode::decode_parameter;
 pub(crate) use decode::{check_integer_range, decode_text, parse_bool, parse_text, parse_untyped};
 pub use encode::RowWriter;
 pub(crate) use encode::{format_text, format_value};
+pub use record::Record;
+pub(crate) use record::{FieldNames, format_header};
+
+/// The white space in the text formats of arrays and records.
+fn is_space(character: char) -> bool {
+    matches!(character, ' ' | '\t'..='\r')
+}
 
 /// Consumes a length-prefixed value, as in a `DataRow`, an array or binary COPY. The inner `None` is
 /// NULL; the outer one means that `bytes` is too short.

@@ -75,7 +75,7 @@ pub(super) fn translate_named_query(
 /// Converts the value of `sql` to the stored form of `data_type`, which a legacy value may not have.
 pub(crate) fn render_conversion(sql: &str, data_type: Type) -> String {
     match find_cast(Type::Any, data_type, CastContext::Assignment) {
-        Some(cast) => cast.render(&[format!("({sql})")]),
-        None => sql.to_owned(),
+        Some(cast) if !data_type.has_internal_form() => cast.render(&[format!("({sql})")]),
+        _ => sql.to_owned(),
     }
 }

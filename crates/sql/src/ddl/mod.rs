@@ -23,6 +23,7 @@ mod table;
 mod trigger;
 mod verification;
 mod view;
+mod whole_rows;
 
 use tenure_protocol::SqlError;
 

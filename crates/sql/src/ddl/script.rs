@@ -11,7 +11,7 @@ use super::names::qualify_name;
 use super::verification::EditedTable;
 use crate::bound_names::{BOUND_NAME_PREFIX, iter_bound_names};
 use crate::errors::create_unsupported_error;
-use crate::functions::is_version_5_function;
+use crate::functions::{COLLATIONS, is_version_5_function};
 use crate::lexer::Lexer;
 use crate::quoting::{quote_string, unquote_text};
 use crate::row_source::ROW_SOURCE_TABLE;
@@ -20,7 +20,7 @@ use crate::schema::definition::{
 };
 use crate::schema::stored_catalog::{EntryKey, EntryKind};
 use crate::schema::{Namespace, ObjectKind, Schema, StoredObject};
-use crate::types::ARRAY_COLLATION;
+use crate::types::CONTAINER_COLLATION_PREFIX;
 use crate::value::Value;
 
 pub(crate) const SCHEMA_EDIT_PREFIX: &str = "/*schema edit*/ ";
@@ -413,7 +413,10 @@ impl<'a> Script<'a> {
 }
 
 fn is_version_5_name(name: &str) -> bool {
-    [ROW_SOURCE_TABLE, ARRAY_COLLATION].contains(&name) || is_version_5_function(name)
+    name == ROW_SOURCE_TABLE
+        || name.starts_with(CONTAINER_COLLATION_PREFIX)
+            && COLLATIONS.iter().any(|it| it.name == name)
+        || is_version_5_function(name)
 }
 
 fn format_table_key(namespace: Namespace, name: &str) -> String {

@@ -8,6 +8,7 @@ use super::expressions::translate_named_query;
 use super::names::{NewName, find_object, get_qualifier, get_relation};
 use super::script::Script;
 use super::trigger::refresh_triggers;
+use super::whole_rows::update_whole_rows;
 use crate::identifier::Identifier;
 use crate::schema::definition::{Expression, Parser, QualifiedName, ViewDefinition};
 use crate::schema::{Column, Namespace, ObjectKind, Relation, RelationKind, StoredObject};
@@ -89,6 +90,9 @@ pub(super) fn create_view(
         table_name: relation.name.clone(),
         sql: String::new(),
     };
+    if is_replacement {
+        update_whole_rows(script, &object, &relation)?;
+    }
     refresh_triggers(script, &object, None, &relation)
 }
 

@@ -2,15 +2,16 @@
 
 use std::cmp::Ordering;
 
-use tenure_protocol::SqlError;
+use tenure_protocol::{SqlError, SqlState};
 
 use super::clauses::compare_values;
 use super::{FunctionResult, get_type_argument};
 use crate::codec::array::{
-    ArrayBuilder, build_array, count_elements, list_elements, split_lower_bound, visit_elements,
+    ArrayBuilder, build_array, find_lower_bound, list_elements, visit_elements,
 };
 use crate::codec::{format_text, format_value};
 use crate::environment::Environment;
+use crate::errors::create_unsupported_error;
 use crate::types::Type;
 use crate::value::Value;
 
@@ -21,8 +22,11 @@ fn get_element_type(arguments: &[Value<'_>]) -> Result<Type, SqlError> {
     get_type_argument(&arguments[arguments.len() - 1])
 }
 
-pub(super) fn get_lower_bound(array: &Value<'_>) -> i64 {
-    split_lower_bound(&format_value(array)).0
+/// Fails if `array` has several dimensions, in which `action` is undefined.
+fn get_lower_bound(array: &Value<'_>, action: &str) -> Result<i64, SqlError> {
+    find_lower_bound(array).ok_or_else(|| {
+        create_unsupported_error(&format!("{action} multidimensional arrays"), "Use unnest.")
+    })
 }
 
 /// NULL equals NULL, and is larger than any other value.
@@ -39,94 +43,7 @@ fn compare_elements(
     }
 }
 
-/// Returns bytes in the order of arrays whose elements have no collation.
-pub(super) fn create_sort_key(array: &str, environment: &dyn Environment) -> Vec<u8> {
-    let encode_integer = |integer: i64| (integer ^ i64::MIN).to_be_bytes();
-    let mut key = Vec::new();
-    let result = visit_elements(&array.into(), Type::Any, environment, |element| {
-        key.push(1 + u8::from(*element == Value::Null));
-        match element {
-            Value::Integer(integer) => key.extend(encode_integer(*integer)),
-            Value::Real(real) => key.extend(encode_integer(
-                real.abs().to_bits().cast_signed() * real.signum() as i64,
-            )),
-            Value::Text(text) => key.extend(text.bytes().chain([0])),
-            Value::Null | Value::Blob(_) => {}
-        }
-        Ok(())
-    });
-    key.push(0);
-    key.extend(encode_integer(split_lower_bound(array).0));
-    result.map_or_else(|_| array.into(), |()| key)
-}
-
-/// `pg_array_bound(name of the SQL function, array, dimension)`.
-pub(super) fn get_bound(arguments: &[Value<'_>], environment: &dyn Environment) -> FunctionResult {
-    let (lower, length) = (
-        get_lower_bound(&arguments[1]),
-        count_elements(&arguments[1], environment)?,
-    );
-    Ok(match &*format_value(&arguments[0]) {
-        "cardinality" => length.into(),
-        _ if length == 0 || arguments[2].get_integer()? != 1 => Value::Null,
-        "array_lower" => lower.into(),
-        "array_upper" => (lower + length - 1).into(),
-        "array_ndims" => Value::Integer(1),
-        "array_dims" => format!("[{lower}:{}]", lower + length - 1).into(),
-        _ => length.into(),
-    })
-}
-
-/// `pg_array_subscript(subscript, type code, array)`.
-pub(super) fn get_element(
-    arguments: &[Value<'_>],
-    environment: &dyn Environment,
-) -> FunctionResult {
-    let array = format_value(&arguments[2]);
-    let (lower_bound, json) = split_lower_bound(&array);
-    match arguments[0].get_integer()?.saturating_sub(lower_bound) {
-        ..0 => Ok(Value::Null),
-        index => super::clauses::get_array_element(
-            &[json.into(), index.into(), arguments[1].clone()],
-            environment,
-        ),
-    }
-}
-
-/// `pg_array_slice(first subscript, last subscript, array)`.
-pub(super) fn take_slice(arguments: &[Value<'_>], environment: &dyn Environment) -> FunctionResult {
-    let subscripts = arguments[0].get_integer()?..=arguments[1].get_integer()?;
-    let elements = (get_lower_bound(&arguments[2])..).zip(list_elements(
-        &arguments[2],
-        Type::Any,
-        environment,
-    )?);
-    build_array(
-        1,
-        elements.filter_map(|(subscript, it)| subscripts.contains(&subscript).then_some(it)),
-        environment,
-    )
-}
-
-/// `pg_array_concat(left, right, array whose lower bound the result has)`.
-pub(super) fn concatenate_arrays(
-    arguments: &[Value<'_>],
-    environment: &dyn Environment,
-) -> FunctionResult {
-    if arguments[..2] == [Value::Null, Value::Null] {
-        return Ok(Value::Null);
-    }
-    let mut elements = list_elements(&arguments[0], Type::Any, environment)?;
-    let uses_right_bound = elements.is_empty() || arguments[2] == Value::Integer(1);
-    elements.append(&mut list_elements(&arguments[1], Type::Any, environment)?);
-    build_array(
-        get_lower_bound(&arguments[usize::from(uses_right_bound)]),
-        elements,
-        environment,
-    )
-}
-
-/// `pg_array_positions(array, value)`.
+/// `pg_array_positions(array, value, first subscript)`.
 pub(super) fn find_positions(
     arguments: &[Value<'_>],
     environment: &dyn Environment,
@@ -134,11 +51,21 @@ pub(super) fn find_positions(
     if arguments[0] == Value::Null {
         return Ok(Value::Null);
     }
-    let (element_type, mut subscript) =
-        (get_element_type(arguments)?, get_lower_bound(&arguments[0]));
+    let (element_type, mut subscript) = (
+        get_element_type(arguments)?,
+        get_lower_bound(&arguments[0], "searching for elements in")?,
+    );
+    let first_subscript = (arguments[2].to_exact_integer()).ok_or_else(|| {
+        SqlError::new(
+            SqlState::NULL_VALUE_NOT_ALLOWED,
+            "initial position must not be null",
+        )
+    })?;
     let mut positions = ArrayBuilder::new(environment);
     visit_elements(&arguments[0], element_type, environment, |element| {
-        if compare_elements(element, &arguments[1], element_type, environment)?.is_eq() {
+        if subscript >= first_subscript
+            && compare_elements(element, &arguments[1], element_type, environment)?.is_eq()
+        {
             positions.push(&subscript.into())?;
         }
         subscript += 1;
@@ -156,7 +83,10 @@ pub(super) fn replace_elements(
         return Ok(Value::Null);
     };
     let element_type = get_element_type(arguments)?;
-    let mut result = ArrayBuilder::with_lower_bound(get_lower_bound(array), environment);
+    if replacement.is_empty() {
+        get_lower_bound(array, "removing elements from")?;
+    }
+    let mut result = ArrayBuilder::with_dimensions_of(array, environment);
     visit_elements(
         array,
         element_type,

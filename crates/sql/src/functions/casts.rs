@@ -5,12 +5,14 @@ use tenure_protocol::{SqlError, SqlState};
 use super::arithmetic::narrow_float;
 use super::{FunctionResult, get_type_argument};
 use crate::codec::array::{self, ArrayBuilder};
-use crate::codec::{check_integer_range, format_text, format_value, is_canonical, parse_text};
+use crate::codec::{
+    Record, check_integer_range, format_text, format_value, is_canonical, parse_text,
+};
 use crate::datetime::{self, MICROS_PER_DAY};
 use crate::decimal::Decimal;
 use crate::environment::{Environment, NoEnvironment};
 use crate::errors::{abbreviate_text, create_argument_error};
-use crate::types::Type;
+use crate::types::{RecordType, Type, UserType};
 use crate::value::Value;
 
 /// `pg_cast_local(value, source code, target code, target modifier, is explicit)`.
@@ -48,9 +50,46 @@ pub(crate) fn cast_value(
     is_explicit: bool,
     environment: &dyn Environment,
 ) -> FunctionResult {
+    if let (Type::Array(element), Value::Text(_)) = (target, value)
+        && target.get_modifier() >= 0
+        && source.get_element_type().is_none()
+    {
+        let array = convert_value(
+            value,
+            source.without_modifier(),
+            target.without_modifier(),
+            environment,
+        )?;
+        let target = element.get_type();
+        return cast_elements(
+            &array,
+            target.without_modifier(),
+            target,
+            is_explicit,
+            environment,
+        );
+    }
+    match (value, source, target) {
+        (Value::Null, ..) => return Ok(Value::Null),
+        (_, _, Type::Array(target)) if let Some(source) = source.get_element_type() => {
+            return cast_elements(value, source, target.get_type(), is_explicit, environment);
+        }
+        (_, Type::Record(_), Type::Record(RecordType::Anonymous(_))) => {
+            return Ok(value.clone().into_owned());
+        }
+        (_, Type::Record(_), Type::Record(RecordType::Named(type_oid))) if source != target => {
+            return cast_fields(
+                value,
+                &*environment.get_user_type(type_oid)?,
+                is_explicit,
+                environment,
+            );
+        }
+        _ => {}
+    }
     let keeps_form = source == target.without_modifier()
         || source == Type::Any && (target.is_temporal() || target == Type::Uuid);
-    if *value == Value::Null || (keeps_form && is_canonical(value, target)) {
+    if keeps_form && is_canonical(value, target) {
         return Ok(value.clone().into_owned());
     }
     let converted = match (source.without_modifier(), target.without_modifier()) {
@@ -76,6 +115,45 @@ pub(crate) fn cast_value(
     }
 }
 
+fn cast_elements(
+    array: &Value<'_>,
+    source: Type,
+    target: Type,
+    is_explicit: bool,
+    environment: &dyn Environment,
+) -> FunctionResult {
+    let mut result = ArrayBuilder::with_dimensions_of(array, environment);
+    array::visit_elements(array, source, environment, |element| {
+        result.push(&cast_value(
+            element,
+            source,
+            target,
+            is_explicit,
+            environment,
+        )?)
+    })?;
+    Ok(result.finish())
+}
+
+fn cast_fields(
+    record: &Value<'_>,
+    target: &UserType,
+    is_explicit: bool,
+    environment: &dyn Environment,
+) -> FunctionResult {
+    let fields = Record::decode(record, environment)?.fields;
+    if fields.len() != target.get_fields().len() {
+        return Err(SqlError::new(
+            SqlState::CANNOT_COERCE,
+            format!("cannot cast type record to {}", target.name),
+        ));
+    }
+    let values = (fields.iter().zip(target.get_fields())).map(|((value, source), field)| {
+        cast_value(value, *source, field.data_type, is_explicit, environment)
+    });
+    Record::new(target, values.collect::<Result<Vec<_>, _>>()?).encode(environment)
+}
+
 /// Neither type has a modifier.
 fn convert_value(
     value: &Value<'_>,
@@ -91,22 +169,16 @@ fn convert_value(
             let integer = number.to_integer().filter(|_| number.get_scale() == 0);
             Ok(integer.map_or_else(|| Value::Real(number.to_real()), Value::Integer))
         }
+        (_, Any)
+            if source
+                .get_element_type()
+                .unwrap_or(source)
+                .has_internal_form() =>
+        {
+            format_text(value, source, environment).map(Value::from)
+        }
         _ if source == target || target == Any => Ok(value.clone().into_owned()),
         (Any, _) => convert_dynamic(value, target, environment),
-        (_, Array(target)) if let Some(source) = source.get_element_type() => {
-            let mut result =
-                ArrayBuilder::with_lower_bound(super::arrays::get_lower_bound(value), environment);
-            array::visit_elements(value, source, environment, |element| {
-                result.push(&cast_value(
-                    element,
-                    source,
-                    target.get_type(),
-                    true,
-                    environment,
-                )?)
-            })?;
-            Ok(result.finish())
-        }
         (Int2 | Int4 | Int8, Bool) => match value {
             Value::Integer(0 | 1) => Ok(value.clone().into_owned()),
             _ => Err(value

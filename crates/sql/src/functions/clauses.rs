@@ -5,7 +5,7 @@ use std::cmp::Ordering;
 use tenure_protocol::{SqlError, SqlState};
 
 use super::{COLLATIONS, FunctionResult, get_type_argument};
-use crate::codec::array::{ArrayBuilder, visit_elements};
+use crate::codec::array::{ArrayBuilder, find_element};
 use crate::codec::format_value;
 use crate::environment::Environment;
 use crate::errors::{create_function_failure, create_unsupported_error, parse_function_state};
@@ -30,22 +30,12 @@ pub(super) fn get_array_element(
     arguments: &[Value<'_>],
     environment: &dyn Environment,
 ) -> FunctionResult {
-    let (array, mut element) = (format_value(&arguments[0]), Value::Null);
-    if let Some(source) =
-        crate::json::find_element(&array, arguments[1].get_integer()?, environment)?
-    {
-        let data_type = get_type_argument(&arguments[2])?;
-        visit_elements(
-            &format!("[{source}]").into(),
-            data_type,
-            environment,
-            |value| {
-                element = value.clone().into_owned();
-                Ok(())
-            },
-        )?;
-    }
-    Ok(element)
+    find_element(
+        &arguments[0],
+        arguments[1].get_integer()?,
+        get_type_argument(&arguments[2])?,
+        environment,
+    )
 }
 
 /// `pg_greatest(type code, value, ...)` and `pg_least`, which ignore NULL.

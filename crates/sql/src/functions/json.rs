@@ -3,8 +3,8 @@
 use tenure_protocol::SqlError;
 
 use super::{FunctionResult, get_type_argument};
-use crate::codec::array::visit_elements;
-use crate::codec::{format_value, parse_untyped};
+use crate::codec::array::join_nested;
+use crate::codec::{Record, format_value, parse_untyped};
 use crate::environment::Environment;
 use crate::errors::create_argument_error;
 use crate::json;
@@ -130,32 +130,55 @@ pub(super) fn build_object(
     Ok(format!("{{{}}}", members.join(", ")).into())
 }
 
-/// `pg_array_to_json(array, code of the elements' type)`.
-pub(super) fn convert_array_to_json(
+/// `pg_container_to_json(array or record, type code)`.
+pub(super) fn convert_container_to_json(
     arguments: &[Value<'_>],
     environment: &dyn Environment,
 ) -> FunctionResult {
-    if arguments[0] == Value::Null {
-        return Ok("null".into());
-    }
-    let (element_type, mut json) = (get_type_argument(&arguments[1])?, String::new());
-    let text_type = if let Type::Char(_) = element_type {
-        element_type
-    } else {
-        Type::Text
+    format_json(
+        &arguments[0],
+        get_type_argument(&arguments[1])?,
+        environment,
+    )
+    .map(Value::from)
+}
+
+fn format_json(
+    value: &Value<'_>,
+    data_type: Type,
+    environment: &dyn Environment,
+) -> Result<String, SqlError> {
+    let text_type = match (value, data_type) {
+        (Value::Null, _) | (_, Type::Char(_)) => data_type,
+        _ if let Some(element_type) = data_type.get_element_type() => {
+            return join_nested(value, element_type, ["[", "]"], environment, |it| {
+                format_json(it, element_type, environment)
+            });
+        }
+        (_, Type::Record(_)) => {
+            let (record, mut members) = (Record::decode(value, environment)?, Vec::new());
+            for (name, (value, data_type)) in record
+                .list_names(environment)?
+                .into_iter()
+                .zip(&record.fields)
+            {
+                members.push(format!(
+                    "{}:{}",
+                    serde_json::Value::from(name),
+                    format_json(value, *data_type, environment)?
+                ));
+            }
+            return Ok(format!("{{{}}}", members.join(",")));
+        }
+        _ => Type::Text,
     };
-    visit_elements(&arguments[0], element_type, environment, |element| {
-        let text = super::cast_value(element, element_type, text_type, true, environment)?;
-        json.extend([
-            ",",
-            &format_value(&convert_to_json(
-                &[text, arguments[1].clone()],
-                environment,
-            )?),
-        ]);
-        environment.check_value_size(json.len())
-    })?;
-    Ok(format!("[{}]", json.trim_start_matches(',')).into())
+    let text = super::cast_value(value, data_type, text_type, true, environment)?;
+    // A dynamic field converts like a value of its storage class.
+    let code = value
+        .get_type()
+        .filter(|_| data_type == Type::Any)
+        .map_or(data_type.get_code(), |it| it.0.into());
+    Ok(format_value(&convert_to_json(&[text, code.into()], environment)?).into_owned())
 }
 
 /// The arguments are a JSON array of the fields' names, and the JSON of each field.

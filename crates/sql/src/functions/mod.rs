@@ -5,6 +5,7 @@
 
 mod aggregates;
 mod arithmetic;
+mod array_shapes;
 mod arrays;
 mod calendar;
 mod casts;
@@ -19,11 +20,13 @@ mod json_sets;
 mod jsonb;
 mod legacy;
 mod like;
+mod records;
 mod regexp;
 mod regexp_groups;
 mod regexp_matches;
 mod sets;
 mod settings;
+mod sort_keys;
 mod statistics;
 mod stored_form;
 mod strings;
@@ -43,6 +46,7 @@ pub use self::aggregates::{AGGREGATES, Accumulator, Aggregate};
 pub(crate) use self::casts::cast_value;
 pub(crate) use self::legacy::*;
 pub(crate) use self::sets::{Rows, SET_FUNCTIONS};
+use self::sort_keys::{create_array_key, create_record_key};
 pub(crate) use self::stored_form::{CLASSIFY_FORM_FUNCTION, Forms, classify_form};
 pub(crate) use self::system::EXTENSIONS;
 use crate::codec::format_value;
@@ -50,7 +54,9 @@ pub use crate::environment::Environment;
 use crate::environment::NoEnvironment;
 use crate::errors::create_argument_error;
 use crate::schema::definition::format_name;
-use crate::types::{ARRAY_COLLATION, INTERVAL_COLLATION, JSONB_COLLATION, NUMERIC_COLLATION, Type};
+use crate::types::{
+    INTERVAL_COLLATION, JSONB_COLLATION, NUMERIC_COLLATION, RECORD_COLLATION, Type,
+};
 use crate::value::Value;
 
 pub type FunctionResult = Result<Value<'static>, SqlError>;
@@ -73,6 +79,26 @@ pub struct Collation {
     pub create_sort_key: fn(&str) -> Vec<u8>,
 }
 
+macro_rules! define_array_collation {
+    ($element_type:expr) => {
+        Collation {
+            name: $element_type.get_array_collation(),
+            compare: |left, right, environment| match left == right {
+                true => Ordering::Equal,
+                false => create_array_key(left, $element_type, environment).cmp(&create_array_key(
+                    right,
+                    $element_type,
+                    environment,
+                )),
+            },
+            create_sort_key: |array| create_array_key(array, $element_type, &NoEnvironment),
+        }
+    };
+}
+
+/// Builds the whole row of a relation in a view or trigger, from a header and each column.
+pub(crate) const WHOLE_ROW_FUNCTION: &str = "pg_whole_row";
+
 pub static COLLATIONS: &[Collation] = &[
     Collation {
         name: NUMERIC_COLLATION,
@@ -90,13 +116,18 @@ pub static COLLATIONS: &[Collation] = &[
         create_sort_key: crate::datetime::create_interval_sort_key,
     },
     Collation {
-        name: ARRAY_COLLATION,
+        name: RECORD_COLLATION,
         compare: |left, right, environment| {
-            arrays::create_sort_key(left, environment)
-                .cmp(&arrays::create_sort_key(right, environment))
+            create_record_key(left, environment).cmp(&create_record_key(right, environment))
         },
-        create_sort_key: |array| arrays::create_sort_key(array, &NoEnvironment),
+        create_sort_key: |record| create_record_key(record, &NoEnvironment),
     },
+    define_array_collation!(Type::Any),
+    define_array_collation!(Type::NUMERIC),
+    define_array_collation!(Type::Char(None)),
+    define_array_collation!(Type::Jsonb),
+    define_array_collation!(Type::Interval),
+    define_array_collation!(Type::RECORD),
     Collation {
         name: LEGACY_TIMESTAMP_COLLATION,
         compare: |left, right, _| get_timestamp_key(left).cmp(get_timestamp_key(right)),
@@ -260,16 +291,28 @@ static TYPED_FUNCTIONS: &[Function] = &[
 /// A writer of cluster version 4 lacks these, so no definition may call them until the cluster has version 5.
 #[rustfmt::skip]
 static VERSION_5_FUNCTIONS: &[Function] = &[
-    define_deterministic("pg_array_bound", 3, strict!(arrays::get_bound)),
-    define_deterministic("pg_array_subscript", 3, strict!(arrays::get_element)),
-    define_deterministic("pg_array_slice", 3, strict!(arrays::take_slice)),
-    define_deterministic("pg_array_concat", 3, arrays::concatenate_arrays),
-    define_deterministic("pg_array_positions", 3, arrays::find_positions),
+    define_deterministic("pg_array_bound", 3, strict!(array_shapes::get_bound)),
+    define_deterministic("pg_array_subscript", -1, strict!(array_shapes::get_element)),
+    define_deterministic("pg_array_slice", -1, strict!(array_shapes::take_slice)),
+    define_deterministic("pg_trim_array", 2, strict!(array_shapes::trim_array)),
+    define_deterministic("pg_array_set_element", -1, array_shapes::set_element),
+    define_deterministic("pg_array_set_slice", -1, array_shapes::set_slice),
+    define_deterministic("pg_array_concat", 2, array_shapes::concatenate_arrays),
+    define_deterministic("pg_array_push", 3, array_shapes::push_element),
+    define_deterministic("pg_array_stack", 2, strict!(array_shapes::stack_arrays)),
+    define_deterministic("pg_array_fill", 2, array_shapes::fill_array),
+    define_deterministic("pg_array_fill", 3, array_shapes::fill_array),
+    define_deterministic("pg_array_positions", 4, arrays::find_positions),
     define_deterministic("pg_array_replace", 3, arrays::replace_elements),
     define_deterministic("pg_array_replace", 4, arrays::replace_elements),
     define_deterministic("pg_array_contains", 4, strict!(arrays::contains_elements)),
     define_volatile("pg_array_to_string", 4, arrays::join_elements),
-    define_volatile("pg_array_to_json", 2, json::convert_array_to_json),
+    define_volatile("pg_container_to_json", 2, json::convert_container_to_json),
+    define_deterministic("pg_record", -1, clauses::create_array),
+    define_deterministic(WHOLE_ROW_FUNCTION, -1, clauses::create_array),
+    define_deterministic("pg_test_fields", 2, records::test_fields),
+    define_deterministic("pg_set_field", 3, records::set_field),
+    define_volatile("pg_enum_range", 3, records::list_labels),
     define_deterministic("pg_string_to_array", 3, arrays::split_text),
     define_deterministic("pg_record_to_json", -1, json::convert_record_to_json),
 

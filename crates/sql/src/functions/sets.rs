@@ -2,9 +2,8 @@
 
 use tenure_protocol::SqlError;
 
-use super::arrays::get_lower_bound;
 use super::{get_type_argument, json_sets, regexp_matches, settings};
-use crate::codec::array::{count_elements, list_elements};
+use crate::codec::array::{list_dimensions, list_elements};
 use crate::environment::Environment;
 use crate::errors::create_argument_error;
 use crate::value::{Row, Value};
@@ -104,11 +103,10 @@ fn generate_integers(arguments: &[Value<'_>], _: &dyn Environment) -> RowsResult
 
 /// The arguments are an array, a dimension and whether to count downward.
 fn generate_subscripts(arguments: &[Value<'_>], environment: &dyn Environment) -> RowsResult {
-    let start = get_lower_bound(&arguments[0]);
-    let subscripts = match arguments[1].get_integer()? {
-        1 => start..start + count_elements(&arguments[0], environment)?,
-        _ => start..start,
-    };
+    let mut dimensions = list_dimensions(&arguments[0], environment)?.into_iter();
+    let subscripts = dimensions
+        .nth(arguments[1].get_integer()?.wrapping_sub(1) as usize)
+        .unwrap_or_default();
     Ok(match arguments[2].get_integer()? {
         0 => create_rows(subscripts),
         _ => create_rows(subscripts.rev()),

@@ -56,7 +56,7 @@ impl Generator<'_> {
                     self.render_key(&operands[0])
                 )
             }
-            ExpressionKind::Record => format!("pg_array({})", self.render_list(operands)),
+            ExpressionKind::Record => format!("pg_record({})", self.render_list(operands)),
             ExpressionKind::Row => format!("({})", self.render_keys(operands)),
             ExpressionKind::Case { has_subject } => self.render_case(*has_subject, operands),
             ExpressionKind::Syntax(parts) => {

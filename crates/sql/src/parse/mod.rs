@@ -21,7 +21,7 @@ use self::depth::{MAX_NESTING_DEPTH, create_nesting_error};
 use self::dialect::UnionDialect;
 pub(crate) use self::gaps::{KEY_STRENGTH_MARKER, split_window_name};
 use self::tokens::tokenize;
-pub(crate) use self::type_names::{get_cast_name, resolve_type};
+pub(crate) use self::type_names::{get_cast_name, parse_custom_type, resolve_builtin_type};
 pub(crate) use self::upsert::{ConflictTarget, Upsert};
 use crate::errors::create_syntax_error;
 use crate::identifier::Identifier;

@@ -3,8 +3,10 @@
 use sqlparser::ast;
 use tenure_protocol::{SqlError, SqlState};
 
+use crate::cursor::Cursor;
 use crate::errors::create_syntax_error;
-use crate::types::Type;
+use crate::type_syntax::TypeSyntax;
+use crate::types::{Type, find_type};
 
 /// Returns the name with its modifiers, in lower case and without its schema. Only `"char"` keeps quotes.
 fn format_type_name(data_type: &ast::DataType) -> String {
@@ -24,7 +26,20 @@ fn format_type_name(data_type: &ast::DataType) -> String {
     }
 }
 
-pub(crate) fn resolve_type(data_type: &ast::DataType) -> Result<Type, SqlError> {
+/// Returns `None` if a keyword names `data_type` or its elements.
+pub(crate) fn parse_custom_type(data_type: &ast::DataType) -> Option<TypeSyntax> {
+    let mut element = data_type;
+    while let ast::DataType::Array(
+        ast::ArrayElemTypeDef::SquareBracket(inner, _) | ast::ArrayElemTypeDef::Qualified(inner, _),
+    ) = element
+    {
+        element = inner;
+    }
+    let text = matches!(element, ast::DataType::Custom(..)).then(|| data_type.to_string())?;
+    Cursor::new(&text).take_type_syntax().ok()
+}
+
+pub(crate) fn resolve_builtin_type(data_type: &ast::DataType) -> Result<Type, SqlError> {
     parse_type_name(&format_type_name(data_type))
 }
 
@@ -54,5 +69,14 @@ fn parse_type_name(text: &str) -> Result<Type, SqlError> {
 /// Returns the name of a result column that is a cast to `data_type`.
 pub(crate) fn get_cast_name(data_type: &ast::DataType) -> String {
     let name = format_type_name(data_type);
-    parse_type_name(&name).map_or(name, |data_type| data_type.get_catalog_name().to_owned())
+    match parse_custom_type(data_type).and_then(|mut syntax| syntax.path.pop()) {
+        Some(own_name)
+            if find_type(&own_name).is_none() || own_name.contains(char::is_uppercase) =>
+        {
+            own_name
+        }
+        _ => {
+            parse_type_name(&name).map_or(name, |data_type| data_type.get_catalog_name().to_owned())
+        }
+    }
 }

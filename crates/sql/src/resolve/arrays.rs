@@ -1,11 +1,16 @@
 //! Array constructors and subscripts, and `ANY` and `ALL` with operators other than `=` and `<>`.
 
+use std::vec::IntoIter;
+
 use sqlparser::ast::{self, Expr, Subscript};
 use tenure_protocol::SqlState;
 
+use super::coercion::choose_default_type;
+use super::records::create_native_call;
 use super::{Resolver, Result, fail, refuse};
+use crate::codec::array::{Dimension, check_dimensions};
 use crate::parse::strip_parentheses;
-use crate::routines::{CastContext, resolve_function};
+use crate::routines::CastContext;
 use crate::tree::{Expression, ExpressionKind, Query};
 use crate::types::Type;
 use crate::value::Value;
@@ -15,50 +20,80 @@ const MAX_ELEMENTS_PER_CALL: usize = 100;
 
 impl Resolver<'_> {
     /// Returns `None` unless `source` is `ARRAY[...]`, under any number of casts.
-    pub(super) fn resolve_array(&mut self, source: &Expr) -> Result<Option<Expression>> {
-        let Some((elements, element_type)) = self.resolve_elements(source, None)? else {
-            return Ok(None);
+    pub(super) fn resolve_array(
+        &mut self,
+        source: &Expr,
+        element_target: Option<Type>,
+    ) -> Result<Option<Expression>> {
+        let elements = self.resolve_elements(source, element_target)?;
+        elements
+            .map(|(elements, element_type)| self.create_array(elements, element_type))
+            .transpose()
+    }
+
+    /// If `elements` are arrays, the result has one more dimension.
+    pub(super) fn create_array(
+        &mut self,
+        elements: Vec<Expression>,
+        element_type: Type,
+    ) -> Result<Expression> {
+        if elements.is_empty() && element_type == Type::Unknown {
+            return fail(
+                SqlState::INDETERMINATE_DATATYPE,
+                "cannot determine type of empty array",
+            );
+        }
+        let element_type = choose_default_type(element_type);
+        let array_type = get_array_type(element_type)?;
+        let element_type = if element_type == Type::LegacyNumeric {
+            Type::NUMERIC
+        } else {
+            element_type
         };
-        if elements.is_empty() {
-            return match element_type
-                .to_array()
-                .filter(|_| element_type != Type::Unknown)
-            {
-                Some(array_type) => Ok(Some(Expression::from_constant("[]".into(), array_type))),
-                None => fail(
-                    SqlState::INDETERMINATE_DATATYPE,
-                    "cannot determine type of empty array",
-                ),
-            };
-        }
-        let (mut array, mut elements) = (None, elements.into_iter());
+        let mut elements = self.coerce_each(elements, element_type)?.into_iter();
+        let take_part = |elements: &mut IntoIter<_>| {
+            create_native_call(
+                "pg_array",
+                elements.take(MAX_ELEMENTS_PER_CALL).collect(),
+                array_type,
+            )
+        };
+        let mut array = take_part(&mut elements);
         while elements.len() > 0 {
-            let part = self.call_function(
-                "array",
-                elements.by_ref().take(MAX_ELEMENTS_PER_CALL).collect(),
-            )?;
-            array = Some(match array {
-                Some(array) => self.call_function("array_cat", vec![array, part])?,
-                None => part,
-            });
             self.charge_work(elements.len())?;
+            array = create_native_call(
+                "pg_array_concat",
+                vec![array, take_part(&mut elements)],
+                array_type,
+            );
         }
-        Ok(array)
+        Ok(match element_type {
+            Type::Array(_) => {
+                Expression::from_syntax(&["pg_array_stack(", ", 0)"], [array], array_type)
+            }
+            _ => array,
+        })
     }
 
     /// Resolves `ARRAY(query)`.
     pub(super) fn resolve_query_array(&mut self, source: &ast::Query) -> Result<Expression> {
         let mut query = self.resolve_query(source)?;
-        let array_type = resolve_function("array", &[get_column_type(&query)?])?.result_type;
+        let array_type = get_array_type(get_column_type(&query)?)?;
         // SQLite keeps the order of a subquery that has an offset.
         query
             .offset
             .get_or_insert(Expression::from_constant(Value::Integer(0), Type::Int8));
         self.aggregate_query(query, |_, element| {
-            let syntax = &[
-                "('[' || ifnull(group_concat(trim(pg_array(",
-                "), '[]')), '') || ']')",
-            ];
+            let syntax = match element.data_type {
+                Type::Array(_) => &[
+                    "pg_array_stack('[' || ifnull(group_concat(trim(pg_array(",
+                    "), '[]')), '') || ']', 1)",
+                ],
+                _ => &[
+                    "('[' || ifnull(group_concat(trim(pg_array(",
+                    "), '[]')), '') || ']')",
+                ],
+            };
             Ok(Expression::from_syntax(syntax, [element], array_type))
         })
     }
@@ -74,60 +109,77 @@ impl Resolver<'_> {
             .map(Expression::from_query)
     }
 
-    pub(super) fn resolve_array_subscript(
+    /// Returns an index for each of `subscripts`, or two bounds for each if any is a slice, and whether one is.
+    pub(super) fn resolve_bounds(
+        &mut self,
+        subscripts: &[&Subscript],
+    ) -> Result<(Vec<Expression>, bool)> {
+        check_dimensions(&vec![Dimension::default(); subscripts.len()])?;
+        let is_slice = subscripts
+            .iter()
+            .any(|it| matches!(it, Subscript::Slice { .. }));
+        let mut bounds = Vec::new();
+        for subscript in subscripts {
+            match subscript {
+                Subscript::Index { index } => {
+                    bounds.extend(
+                        is_slice.then(|| Expression::from_constant(Value::Integer(1), Type::Int4)),
+                    );
+                    bounds.push(self.resolve_subscript(Some(index))?);
+                }
+                Subscript::Slice {
+                    lower_bound,
+                    upper_bound,
+                    stride: None,
+                } => {
+                    bounds.extend([
+                        self.resolve_subscript(lower_bound.as_ref())?,
+                        self.resolve_subscript(upper_bound.as_ref())?,
+                    ]);
+                }
+                Subscript::Slice { .. } => {
+                    return fail(SqlState::SYNTAX_ERROR, "syntax error at or near \":\"");
+                }
+            }
+        }
+        Ok((bounds, is_slice))
+    }
+
+    /// An omitted bound has a value that no `integer` has.
+    fn resolve_subscript(&mut self, source: Option<&Expr>) -> Result<Expression> {
+        let Some(bound) = source.map(|it| self.resolve_expression(it)).transpose()? else {
+            return Ok(Expression::from_constant(i64::MAX.into(), Type::Int8));
+        };
+        match self.cast_expression(bound, Type::Int4, CastContext::Assignment) {
+            Err(error) if error.state == SqlState::CANNOT_COERCE => fail(
+                SqlState::DATATYPE_MISMATCH,
+                "array subscript must have type integer",
+            ),
+            result => result,
+        }
+    }
+
+    pub(super) fn resolve_array_subscripts(
         &mut self,
         array: Expression,
         element_type: Type,
-        subscript: &Subscript,
+        subscripts: &[&Subscript],
     ) -> Result<Expression> {
-        let create_integer = |value| Expression::from_constant(Value::Integer(value), Type::Int8);
-        let mut resolve_bound = |source: Option<&Expr>, default: i32| {
-            let Some(bound) = source.map(|it| self.resolve_expression(it)).transpose()? else {
-                return Ok(create_integer(default.into()));
-            };
-            match self.cast_expression(bound, Type::Int4, CastContext::Assignment) {
-                Err(error) if error.state == SqlState::CANNOT_COERCE => fail(
-                    SqlState::DATATYPE_MISMATCH,
-                    "array subscript must have type integer",
-                ),
-                result => result,
-            }
+        let (mut operands, is_slice) = self.resolve_bounds(subscripts)?;
+        let (name, data_type) = match is_slice {
+            true => (
+                "pg_array_slice",
+                element_type.to_array().unwrap_or(array.data_type),
+            ),
+            false => ("pg_array_subscript", element_type),
         };
+        operands.extend(
+            (!is_slice)
+                .then(|| Expression::from_constant(element_type.get_code().into(), Type::Int8)),
+        );
         // The last operand gives the result column its name.
-        match subscript {
-            Subscript::Index { index } => {
-                let operands = [
-                    resolve_bound(Some(index), 0)?,
-                    create_integer(element_type.get_code()),
-                    array,
-                ];
-                Ok(Expression::from_syntax(
-                    &["pg_array_subscript(", ", ", ", ", ")"],
-                    operands,
-                    element_type,
-                ))
-            }
-            Subscript::Slice {
-                lower_bound,
-                upper_bound,
-                stride: None,
-            } => {
-                let data_type = element_type.to_array().unwrap_or(array.data_type);
-                let operands = [
-                    resolve_bound(lower_bound.as_ref(), i32::MIN)?,
-                    resolve_bound(upper_bound.as_ref(), i32::MAX)?,
-                    array,
-                ];
-                Ok(Expression::from_syntax(
-                    &["pg_array_slice(", ", ", ", ", ")"],
-                    operands,
-                    data_type,
-                ))
-            }
-            Subscript::Slice { .. } => {
-                fail(SqlState::SYNTAX_ERROR, "syntax error at or near \":\"")
-            }
-        }
+        operands.push(array);
+        Ok(create_native_call(name, operands, data_type))
     }
 
     /// Resolves `subject symbol ANY (collection)`, or `ALL` if `needs_all`.
@@ -183,6 +235,27 @@ impl Resolver<'_> {
         })?;
         Ok(test.negate_if(needs_all))
     }
+}
+
+/// Returns the type of an array that is built from values of `item_type`.
+fn get_array_type(item_type: Type) -> Result<Type> {
+    match (item_type, item_type.to_array()) {
+        (Type::Array(_), _) => Ok(item_type),
+        (_, Some(array_type)) if item_type != Type::Any => Ok(array_type),
+        _ => refuse(
+            &format!("an array with elements of type {item_type}"),
+            "Use json_array.",
+        ),
+    }
+}
+
+/// Returns the subscripts at the start of `accesses`.
+pub(super) fn list_leading_subscripts(accesses: &[ast::AccessExpr]) -> Vec<&Subscript> {
+    let subscripts = accesses.iter().map_while(|access| match access {
+        ast::AccessExpr::Subscript(subscript) => Some(subscript),
+        ast::AccessExpr::Dot(_) => None,
+    });
+    subscripts.collect()
 }
 
 fn get_column_type(query: &Query) -> Result<Type> {

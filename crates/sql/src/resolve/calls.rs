@@ -9,6 +9,7 @@ use tenure_protocol::SqlState;
 use super::coercion::{check_comparable, list_types};
 use super::expressions::refuse_expression;
 use super::names::{fold_alias, fold_builtin_name, fold_path};
+use super::select::split_outputs;
 use super::{Resolver, Result, fail, refuse};
 use crate::advisory::AdvisoryCall;
 use crate::errors::create_syntax_error;
@@ -73,7 +74,10 @@ impl Resolver<'_> {
             "jsonb_set" => self.resolve_operands(sources)?,
             _ => self.resolve_each(sources)?,
         };
-        if name == "row" && whole_row.is_none() {
+        if name == "row" {
+            if whole_row.is_some() {
+                arguments = split_outputs(self.expand_record(&arguments[0])?).1;
+            }
             return self.create_anonymous_record(arguments);
         } else if ["to_json", "to_jsonb", "row_to_json"].contains(&&*name)
             || name.starts_with("json") && (name.contains("_build_") || name.ends_with("_agg"))
@@ -181,7 +185,14 @@ impl Resolver<'_> {
             let array = self.collect_values(aggregate, arguments.remove(0))?;
             return self.call_function("array_to_string", vec![array, arguments.remove(0)]);
         }
-        self.register_aggregate(aggregate, arguments)
+        let stacks_arrays = name == "array_agg" && matches!(arguments[0].data_type, Type::Array(_));
+        let value = self.register_aggregate(aggregate, arguments)?;
+        Ok(match (stacks_arrays, value.data_type) {
+            (true, data_type) => {
+                Expression::from_syntax(&["pg_array_stack(", ", 1)"], [value], data_type)
+            }
+            (false, _) => value,
+        })
     }
 
     /// Resolves the arguments of `make_interval`, which have names and default to zero.

@@ -7,7 +7,6 @@ use super::ascii_collation::{ASCII_COLLATION, UNICODE_COLLATION};
 use super::names::fold_builtin_name;
 use super::{Resolver, Result, fail, refuse};
 use crate::errors::abbreviate_text;
-use crate::parse::resolve_type;
 use crate::routines::CastContext;
 use crate::tree::Expression;
 use crate::types::{Type, is_ascii_collation};
@@ -25,7 +24,11 @@ impl Resolver<'_> {
             let syntax = &["CAST(", " AS BLOB)"];
             return Ok(Expression::from_syntax(syntax, [operand], Type::Bytea));
         }
-        self.cast_expression(operand, resolve_type(data_type)?, CastContext::Explicit)
+        self.cast_expression(
+            operand,
+            self.schema.resolve_type(data_type)?,
+            CastContext::Explicit,
+        )
     }
 
     pub(super) fn resolve_collation(

@@ -2,14 +2,14 @@
 
 use tenure_protocol::{SqlError, SqlState};
 
-use super::{ParameterCast, Resolver, Result, fail, refuse};
+use super::{ParameterCast, Resolver, Result, fail};
 use crate::bound_names::{BOUND_NAME_PREFIX, qualify_relation_name};
 use crate::datetime::ClockLiteral;
 use crate::routines::{
-    CastContext, Routine, Volatility, convert_constant, find_cast, find_common_type,
+    CastContext, Routine, Volatility, convert_constant_with, find_cast, find_common_type,
 };
 use crate::tree::{Expression, ExpressionKind, Query, QueryBody};
-use crate::types::Type;
+use crate::types::{RecordType, Type};
 use crate::value::Value;
 
 impl Resolver<'_> {
@@ -33,10 +33,16 @@ impl Resolver<'_> {
         {
             self.literal_types.push(target);
         }
-        if let Type::Record(_) = source {
-            return refuse(
-                "a cast of a composite value",
-                "List its fields, or convert it with to_json.",
+        if let (
+            ExpressionKind::Record,
+            Type::Record(RecordType::Anonymous(_)),
+            Type::Record(RecordType::Named(type_oid)),
+        ) = (&expression.kind, source, target)
+        {
+            return self.cast_constructor(
+                expression,
+                &*self.schema.get_user_type(type_oid)?,
+                context,
             );
         }
         let Some(cast) = find_cast(source, target, context) else {
@@ -69,7 +75,9 @@ impl Resolver<'_> {
                 && self.stored_in.is_none();
             let defers_error =
                 source != Type::Unknown && (is_in_order || cast.volatility == Volatility::Stable);
-            match convert_constant(value, cast.argument_types[0], target, context) {
+            match convert_constant_with(value, cast.argument_types[0], target, context, &|it| {
+                self.schema.get_user_type(it)
+            }) {
                 Ok(Some(value)) => return Ok(Expression::from_constant(value, target)),
                 Err(error) if !defers_error => return Err(error),
                 _ => {}
@@ -382,10 +390,6 @@ pub(super) fn check_assignment(source: Type, target: Type, column_name: &str) ->
 pub(super) fn check_comparable(data_type: Type) -> Result<()> {
     match data_type {
         _ if data_type.is_comparable() => Ok(()),
-        Type::Array(_) => refuse(
-            &format!("comparing values of type {data_type}"),
-            "Compare their elements.",
-        ),
         _ => {
             let message = format!("could not identify a comparison operator for type {data_type}");
             fail(SqlState::UNDEFINED_FUNCTION, message)

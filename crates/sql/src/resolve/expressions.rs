@@ -7,8 +7,9 @@ use tenure_protocol::SqlState;
 
 use super::calls::list_plain_arguments;
 use super::comparisons::list_row_fields;
-use super::names::{fold_builtin_name, get_expression_name};
+use super::names::{fold_builtin_name, fold_path, get_expression_name};
 use super::operators::get_symbol;
+use super::records::{create_native_call, find_constructor_fields};
 use super::scope::Output;
 use super::{Resolver, Result, fail, refuse};
 use crate::errors::{abbreviate_text, create_syntax_error};
@@ -73,7 +74,7 @@ impl Resolver<'_> {
                 self.call_function(&name.value.to_ascii_lowercase(), Vec::new())
             }
             Expr::Array(_) | Expr::Cast { .. }
-                if let Some(array) = self.resolve_array(source)? =>
+                if let Some(array) = self.resolve_array(source, None)? =>
             {
                 Ok(array)
             }
@@ -88,6 +89,7 @@ impl Resolver<'_> {
                 .resolve_column(slice::from_ref(name))
                 .map(|it| it.value),
             Expr::CompoundIdentifier(path) => self.resolve_column(path).map(|it| it.value),
+            Expr::QualifiedWildcard(table, _) => self.resolve_whole_row(&fold_path(table)),
             Expr::Value(literal) => self.resolve_literal(&literal.value),
             Expr::TypedString(typed)
                 if !matches!(typed.value.value, ast::Value::SingleQuotedString(_)) =>
@@ -278,8 +280,19 @@ impl Resolver<'_> {
         let mut fields = self.resolve_row(operand)?;
         // A row constructor's fields are already listed, and a nested record counts as one value.
         if matches!(list_row_fields(operand)?[..], [field] if std::ptr::eq(strip_parentheses(field), strip_parentheses(operand)))
+            && let Type::Record(_) = fields[0].data_type
         {
-            fields = self.list_fields(fields.remove(0))?;
+            let record = fields.remove(0);
+            let Some(constructor_fields) = find_constructor_fields(&record) else {
+                let expects_null =
+                    Expression::from_constant((syntax[1] == " IS NULL)").into(), Type::Bool);
+                return Ok(create_native_call(
+                    "pg_test_fields",
+                    vec![record, expects_null],
+                    Type::Bool,
+                ));
+            };
+            fields = constructor_fields.to_vec();
         }
         if fields.is_empty() {
             return Ok(Expression::from_constant(true.into(), Type::Bool));

@@ -10,7 +10,7 @@ use super::grouping::{is_call_at, wrap_in_select};
 use super::{NODE_WORK, Resolver, Result, fail, refuse};
 use crate::codec::array::visit_elements;
 use crate::environment::NoEnvironment;
-use crate::parse::{resolve_type, strip_parentheses};
+use crate::parse::strip_parentheses;
 use crate::routines::{CastContext, find_common_type, render_array_elements};
 use crate::tree::{Expression, ExpressionKind, Query};
 use crate::types::Type;
@@ -211,6 +211,10 @@ impl Resolver<'_> {
             // PostgreSQL makes untyped elements text, which only a string can be compared with.
             let element_type = match element_type {
                 Type::Unknown if subject.data_type.is_string() => Type::Text,
+                Type::Array(_) => {
+                    let array = self.create_array(elements, element_type)?;
+                    return self.search_array(subject, array);
+                }
                 other => other,
             };
             return self.search_list(subject, elements, element_type);
@@ -226,10 +230,22 @@ impl Resolver<'_> {
         target: Option<Type>,
     ) -> Result<Option<(Vec<Expression>, Type)>> {
         let elements = match strip_parentheses(source) {
-            Expr::Array(array) => self.resolve_each(&array.elem)?,
+            Expr::Array(array) => {
+                let resolve_element = |source| match self
+                    .descend(|resolver| resolver.resolve_array(source, target))?
+                {
+                    Some(subarray) => Ok(subarray),
+                    None => self.resolve_expression(source),
+                };
+                array
+                    .elem
+                    .iter()
+                    .map(resolve_element)
+                    .collect::<Result<Vec<_>>>()?
+            }
             Expr::Cast {
                 expr, data_type, ..
-            } if let Ok(Type::Array(element)) = resolve_type(data_type) => {
+            } if let Ok(Type::Array(element)) = self.schema.resolve_type(data_type) => {
                 match self
                     .descend(|resolver| resolver.resolve_elements(expr, Some(element.get_type())))?
                 {
@@ -241,6 +257,13 @@ impl Resolver<'_> {
         };
         Ok(Some(match target {
             Some(target) => {
+                let has_subarrays = elements
+                    .iter()
+                    .any(|it| matches!(it.data_type, Type::Array(_)));
+                let target = target
+                    .to_array()
+                    .filter(|_| has_subarrays)
+                    .unwrap_or(target);
                 let cast = |element| self.cast_expression(element, target, CastContext::Explicit);
                 (
                     elements.into_iter().map(cast).collect::<Result<_>>()?,

@@ -49,6 +49,7 @@ use tenure_protocol::{SqlError, SqlState};
 
 use self::common_tables::CommonTableEntry;
 pub(crate) use self::from::create_relation_error;
+pub(crate) use self::records::MAX_FIELD_COUNT;
 use self::scope::{Clause, Scope};
 use crate::advisory::AdvisoryCall;
 use crate::datetime::ClockLiteral;
@@ -105,7 +106,7 @@ pub(crate) struct Resolver<'a> {
     pub foldable_branch_types: Option<HashSet<Type>>,
     /// The stored relations that were read so far, once for each use.
     pub read_relations: Vec<Arc<Relation>>,
-    /// The fields of each [`Type::Record`].
+    /// The fields of each anonymous [`Type::Record`].
     record_types: Vec<Vec<Column>>,
     /// The functions in `FROM` whose whole row is their only column.
     scalar_sources: Vec<crate::tree::SourceId>,
@@ -174,7 +175,6 @@ impl<'a> Resolver<'a> {
             statement => (None, statement),
         };
         let change = self.resolve_change(with, statement, parsed)?;
-        records::check_no_record(&change.columns)?;
         Ok(Statement::Change(change.into()))
     }
 

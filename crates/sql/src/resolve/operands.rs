@@ -3,6 +3,7 @@
 use sqlparser::ast::{self, AccessExpr, DateTimeField, Expr, Subscript};
 use tenure_protocol::SqlState;
 
+use super::arrays::list_leading_subscripts;
 use super::expressions::{ARRAY_HINT, refuse_expression};
 use super::{Resolver, Result, fail, refuse};
 use crate::parse::{fold_identifier, strip_parentheses};
@@ -76,8 +77,12 @@ impl Resolver<'_> {
                 (AccessExpr::Dot(Expr::Identifier(name)), _) => {
                     self.select_field(&document, &fold_identifier(name))?
                 }
-                (AccessExpr::Subscript(subscript), Some(element_type)) if rest.is_empty() => {
-                    self.resolve_array_subscript(document, element_type, subscript)?
+                (AccessExpr::Subscript(_), Some(element_type)) => {
+                    let subscripts = list_leading_subscripts(accesses);
+                    document =
+                        self.resolve_array_subscripts(document, element_type, &subscripts)?;
+                    accesses = &accesses[subscripts.len()..];
+                    continue;
                 }
                 // The first byte of a name.
                 (

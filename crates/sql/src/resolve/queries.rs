@@ -7,7 +7,6 @@ use tenure_protocol::SqlState;
 
 use super::coercion::check_comparable;
 use super::locking::RowKeys;
-use super::records::check_no_record;
 use super::scope::Clause;
 use super::{Resolver, Result, fail, refuse};
 use crate::errors::create_syntax_error;
@@ -79,7 +78,6 @@ impl Resolver<'_> {
         if query.columns.is_empty() {
             return refuse("a result without columns", "Select a constant.");
         }
-        check_no_record(&query.columns)?;
         Ok(query)
     }
 

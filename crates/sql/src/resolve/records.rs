@@ -1,55 +1,98 @@
-//! Composite values: whole rows, `ROW(...)` and the results of functions with several columns.
+//! Composite values: whole rows, `ROW(...)`, named composite types and the results of functions with several columns.
 
 use tenure_protocol::SqlState;
 
+use super::coercion::{choose_default_type, list_types};
+use super::scope::Output;
 use super::select::split_outputs;
 use super::{NODE_WORK, Resolver, Result, fail, refuse};
+use crate::codec::{FieldNames, format_header};
 use crate::errors::abbreviate_text;
+use crate::functions::WHOLE_ROW_FUNCTION;
 use crate::identifier::Identifier;
+use crate::routines::{CastContext, Routine};
 use crate::schema::Column;
-use crate::tree::{Expression, ExpressionKind};
-use crate::types::Type;
+use crate::tree::{Expression, ExpressionKind, SourceId};
+use crate::types::{RecordType, Type, UserType};
 use crate::value::Value;
 
 /// Below SQLite's limit on the arguments of a call.
-const MAX_FIELD_COUNT: usize = 120;
+pub(crate) const MAX_FIELD_COUNT: usize = 120;
 /// The operands are a condition and the value that the record has if that holds.
 const OPTIONAL_RECORD: &[&str] = &["(CASE WHEN ", " THEN ", " END)"];
 
 impl Resolver<'_> {
+    fn register_record_type(&mut self, columns: Vec<Column>) -> Result<Type> {
+        check_field_count(columns.len())?;
+        self.charge_work(NODE_WORK * columns.len())?;
+        self.record_types.push(columns);
+        Ok(Type::Record(RecordType::Anonymous(
+            self.record_types.len() as u32
+        )))
+    }
+
+    /// Returns the fields of `record_type`. It has none if only its values know them.
+    fn list_record_columns(&mut self, record_type: RecordType) -> Result<Vec<Column>> {
+        let columns = match record_type {
+            RecordType::Anonymous(0) => Vec::new(),
+            RecordType::Anonymous(number) => self.record_types[number as usize - 1].clone(),
+            RecordType::Named(type_oid) => {
+                let user_type = self.schema.get_user_type(type_oid)?;
+                user_type
+                    .get_fields()
+                    .iter()
+                    .map(|it| Column::new(&it.name, it.data_type))
+                    .collect()
+            }
+        };
+        self.charge_work(NODE_WORK * columns.len())?;
+        Ok(columns)
+    }
+
     pub(super) fn create_record(
         &mut self,
         columns: Vec<Column>,
         fields: Vec<Expression>,
     ) -> Result<Expression> {
-        if fields.len() > MAX_FIELD_COUNT {
-            return refuse(
-                &format!("a row value with more than {MAX_FIELD_COUNT} fields"),
-                "List the columns.",
-            );
-        }
-        self.charge_work(NODE_WORK * columns.len())?;
-        self.record_types.push(columns);
-        Ok(Expression::new(
-            ExpressionKind::Record,
-            fields,
-            Type::Record(self.record_types.len() as u32 - 1),
-        ))
+        let names = FieldNames::Listed(columns.iter().map(|column| &*column.name).collect());
+        let record = build_record(names, fields, Type::RECORD);
+        Ok(Expression {
+            data_type: self.register_record_type(columns)?,
+            ..record
+        })
     }
 
+    /// A literal or parameter among `fields` gets its type if the record is cast to a named type.
     pub(super) fn create_anonymous_record(
         &mut self,
         fields: Vec<Expression>,
     ) -> Result<Expression> {
-        let fields: Vec<_> = fields
-            .into_iter()
-            .map(|it| self.apply_default_type(it))
-            .collect::<Result<_>>()?;
-        let columns = fields
-            .iter()
-            .zip(1..)
-            .map(|(field, number)| Column::new(format!("f{number}"), field.data_type));
-        self.create_record(columns.collect(), fields)
+        let create_column = |(field, number): (&Expression, _)| {
+            Column::new(format!("f{number}"), choose_default_type(field.data_type))
+        };
+        let data_type =
+            self.register_record_type(fields.iter().zip(1..).map(create_column).collect())?;
+        Ok(build_record(FieldNames::Numbered, fields, data_type))
+    }
+
+    /// Casts each field of the row constructor `record`.
+    pub(super) fn cast_constructor(
+        &mut self,
+        record: Expression,
+        target: &UserType,
+        context: CastContext,
+    ) -> Result<Expression> {
+        if record.operands.len() != target.get_fields().len() + 1 {
+            return fail(
+                SqlState::CANNOT_COERCE,
+                format!("cannot cast type record to {}", target.get_type()),
+            );
+        }
+        let pairs = record.operands.into_iter().skip(1).zip(target.get_fields());
+        let fields = pairs.map(|(value, field)| {
+            self.descend(|resolver| resolver.cast_expression(value, field.data_type, context))
+        });
+        create_named_record(target, fields.collect::<Result<_>>()?)
     }
 
     /// Resolves a table's name, or `name.*`, as one value.
@@ -59,7 +102,7 @@ impl Resolver<'_> {
             return Ok(self.create_reference(source, 0));
         }
         let (columns, fields) = split_outputs(self.expand_star(qualifier)?);
-        let record = self.create_record(columns, fields)?;
+        let record = self.create_whole_row(source, columns, fields)?;
         let (relation, name) = (
             &self.sources[source].relation,
             self.sources[source].qualifier.as_deref(),
@@ -94,106 +137,183 @@ impl Resolver<'_> {
         ))
     }
 
-    pub(super) fn select_field(
+    fn create_whole_row(
         &mut self,
-        record: &Expression,
-        name: &Identifier,
+        source: SourceId,
+        columns: Vec<Column>,
+        mut fields: Vec<Expression>,
     ) -> Result<Expression> {
-        let Type::Record(type_index) = record.data_type else {
+        let relation = self.sources[source].relation.clone();
+        if self.sources[source].is_derived {
+            return self.create_record(columns, fields);
+        } else if self.stored_in.is_none() {
+            return match self.schema.find_row_type(&relation)? {
+                Some(row_type) => create_named_record(&row_type, fields),
+                None => self.create_record(columns, fields),
+            };
+        } else if self.sources[source].qualifier.is_none() {
+            return refuse("a whole row in a table's definition", "List the columns.");
+        }
+        // `ALTER TABLE` edits this call, so nothing else in the stored text may list the columns.
+        fields.insert(0, Expression::from_text(relation.format_row_header()));
+        let data_type = self.register_record_type(columns)?;
+        Ok(create_native_call(WHOLE_ROW_FUNCTION, fields, data_type))
+    }
+
+    /// Returns the index and the type of the field `name` of a value of `data_type`.
+    pub(super) fn find_field(
+        &mut self,
+        data_type: Type,
+        name: &Identifier,
+    ) -> Result<(usize, Type)> {
+        let Type::Record(record_type) = data_type else {
             let message = format!(
-                "column notation .{name} applied to type {}, which is not a composite type",
-                record.data_type
+                "column notation .{name} applied to type {data_type}, which is not a composite type"
             );
             return fail(SqlState::WRONG_OBJECT_TYPE, message);
         };
-        match self.record_types[type_index as usize]
-            .iter()
-            .position(|column| column.matches_name(name))
-        {
-            Some(index) => self.read_field(record, type_index, index),
+        let columns = self.list_record_columns(record_type)?;
+        match columns.iter().position(|column| column.matches_name(name)) {
+            Some(index) => Ok((index, columns[index].data_type)),
+            None if data_type == Type::RECORD => refuse(
+                "a field of a record whose fields vary",
+                "Cast the record to a named type.",
+            ),
             None => fail(
                 SqlState::UNDEFINED_COLUMN,
                 format!(
-                    "could not identify column \"{}\" in record data type",
+                    "column \"{}\" not found in data type {data_type}",
                     abbreviate_text(name)
                 ),
             ),
         }
     }
 
+    pub(super) fn select_field(
+        &mut self,
+        record: &Expression,
+        name: &Identifier,
+    ) -> Result<Expression> {
+        let (index, data_type) = self.find_field(record.data_type, name)?;
+        self.read_field(record, index, data_type)
+    }
+
     fn read_field(
         &mut self,
         record: &Expression,
-        type_index: u32,
         index: usize,
+        data_type: Type,
     ) -> Result<Expression> {
-        match record.kind {
-            ExpressionKind::Record => self.copy_expression(&record.operands[index]),
-            ExpressionKind::Syntax(OPTIONAL_RECORD) => {
-                self.read_field(&record.operands[1], type_index, index)
-            }
-            _ => {
-                let data_type = self.record_types[type_index as usize][index].data_type;
-                let [index, code] = [index as i64, data_type.get_code()]
-                    .map(|it| Expression::from_constant(Value::Integer(it), Type::Int8));
-                let syntax = &["pg_array_element(", ", ", ", ", ")"];
-                Ok(Expression::from_syntax(
-                    syntax,
-                    [self.copy_expression(record)?, index, code],
-                    data_type,
-                ))
-            }
+        if let Some(fields) = find_constructor_fields(record) {
+            let field = self.copy_expression(&fields[index])?;
+            return self.apply_default_type(field);
         }
+        // The header precedes the fields.
+        let [index, code] = [index as i64 + 1, data_type.get_code()]
+            .map(|it| Expression::from_constant(Value::Integer(it), Type::Int8));
+        let syntax = &["pg_array_element(", ", ", ", ", ")"];
+        Ok(Expression::from_syntax(
+            syntax,
+            [self.copy_expression(record)?, index, code],
+            data_type,
+        ))
     }
 
-    /// Returns the fields of `value` if it is a record, and otherwise `value` itself.
-    pub(super) fn list_fields(&mut self, value: Expression) -> Result<Vec<Expression>> {
-        match value.data_type {
-            Type::Record(type_index) => (0..self.record_types[type_index as usize].len())
-                .map(|index| self.read_field(&value, type_index, index))
-                .collect(),
-            _ => Ok(vec![value]),
-        }
+    /// Resolves `(record).*`.
+    pub(super) fn expand_record(&mut self, record: &Expression) -> Result<Vec<Output>> {
+        let columns = match record.data_type {
+            Type::RECORD => {
+                return refuse(
+                    "the fields of a record whose fields vary",
+                    "Cast the record to a named type.",
+                );
+            }
+            Type::Record(record_type) => self.list_record_columns(record_type)?,
+            other => {
+                return fail(
+                    SqlState::WRONG_OBJECT_TYPE,
+                    format!("type {other} is not composite"),
+                );
+            }
+        };
+        let read_output = |(index, column): (usize, &Column)| {
+            let value = self.read_field(record, index, column.data_type)?;
+            Ok(self.create_output(&column.name, value))
+        };
+        columns.iter().enumerate().map(read_output).collect()
     }
 
-    /// Replaces a record by its JSON object. Only this resolver knows the names and types of its fields.
+    /// Replaces a row constructor by its JSON object, which is faster than building the record first.
     pub(super) fn convert_record_to_json(&mut self, value: Expression) -> Result<Expression> {
-        let Type::Record(type_index) = value.data_type else {
+        if find_constructor_fields(&value).is_none() || value.data_type == Type::RECORD {
             return Ok(value);
-        };
-        let names = Vec::from_iter(
-            self.record_types[type_index as usize]
-                .iter()
-                .map(|column| &column.name),
-        );
+        }
+        let (columns, fields) = split_outputs(self.expand_record(&value)?);
+        let names = Vec::from_iter(columns.iter().map(|column| &column.name));
         let mut arguments = vec![Expression::from_text(serde_json::json!(names).to_string())];
-        let condition = match value.kind {
-            ExpressionKind::Record => None,
-            ExpressionKind::Syntax(OPTIONAL_RECORD) => Some(value.operands[0].clone()),
-            _ => Some(Expression::from_syntax(
-                &["(", " IS NOT NULL)"],
-                [self.copy_expression(&value)?],
-                Type::Bool,
-            )),
-        };
-        for field in self.list_fields(value)? {
+        for field in fields {
             arguments.push(self.descend(|resolver| resolver.convert_record_to_json(field))?);
         }
         let object = self.call_function("tenure_record_to_json", arguments)?;
-        Ok(condition.into_iter().fold(object, |object, it| {
-            Expression::from_syntax(OPTIONAL_RECORD, [it, object], Type::Json)
-        }))
+        Ok(match value.kind {
+            ExpressionKind::Record => object,
+            _ => Expression::from_syntax(
+                OPTIONAL_RECORD,
+                [value.operands[0].clone(), object],
+                Type::Json,
+            ),
+        })
     }
 }
 
-pub(super) fn check_no_record(columns: &[Column]) -> Result<()> {
-    match columns
-        .iter()
-        .any(|column| matches!(column.data_type, Type::Record(_)))
-    {
+/// Returns the expressions of the fields of `record`, if it is built from them. Each is NULL if the record is.
+pub(super) fn find_constructor_fields(record: &Expression) -> Option<&[Expression]> {
+    match record.kind {
+        ExpressionKind::Record => Some(&record.operands[1..]),
+        ExpressionKind::Syntax(OPTIONAL_RECORD) => find_constructor_fields(&record.operands[1]),
+        _ => None,
+    }
+}
+
+/// `fields` have the types of the fields of `user_type`.
+pub(super) fn create_named_record(
+    user_type: &UserType,
+    fields: Vec<Expression>,
+) -> Result<Expression> {
+    check_field_count(fields.len())?;
+    Ok(build_record(
+        FieldNames::Type(user_type.oid),
+        fields,
+        user_type.get_type(),
+    ))
+}
+
+fn build_record(names: FieldNames<'_>, mut fields: Vec<Expression>, data_type: Type) -> Expression {
+    let header = format_header(fields.iter().map(|field| field.data_type), names);
+    fields.insert(0, Expression::from_text(header));
+    Expression::new(ExpressionKind::Record, fields, data_type)
+}
+
+/// Returns a call of the SQLite function `name`.
+pub(super) fn create_native_call(
+    name: &str,
+    arguments: Vec<Expression>,
+    result_type: Type,
+) -> Expression {
+    let placeholders = Vec::from_iter((0..arguments.len()).map(|index| format!("{{{index}}}")));
+    let routine = Routine::new(
+        list_types(&arguments),
+        result_type,
+        format!("{name}({})", placeholders.join(", ")),
+    );
+    Expression::new(ExpressionKind::Call(routine.into()), arguments, result_type)
+}
+
+fn check_field_count(count: usize) -> Result<()> {
+    match count > MAX_FIELD_COUNT {
         true => refuse(
-            "a composite value in a result",
-            "List its fields, or convert it with to_json.",
+            &format!("a row value with more than {MAX_FIELD_COUNT} fields"),
+            "List the columns.",
         ),
         false => Ok(()),
     }

@@ -187,7 +187,11 @@ impl Resolver<'_> {
                 ) => {
                     outputs.append(&mut self.expand_star(&fold_path(name))?);
                 }
-                _ => return refuse("a composite value", "List the columns."),
+                SelectItem::QualifiedWildcard(SelectItemQualifiedWildcardKind::Expr(source), _) => {
+                    let record = self.resolve_expression(source)?;
+                    outputs.append(&mut self.expand_record(&record)?);
+                }
+                _ => return refuse("several aliases for one value", "List the columns."),
             }
             if outputs.len() > MAX_COLUMN_COUNT {
                 let message = format!("the result exceeds the limit of {MAX_COLUMN_COUNT} columns");

@@ -9,7 +9,6 @@ use tenure_protocol::SqlState;
 use super::joins::create_cross_join;
 use super::names::fold_alias;
 use super::{Resolver, Result, fail, refuse};
-use crate::parse::resolve_type;
 use crate::routines::{CastContext, Routine, RoutineKind, resolve_function};
 use crate::row_source::{ROW_SOURCE_ARGUMENT_COUNT, ROW_SOURCE_COLUMN_COUNT};
 use crate::schema::Column;
@@ -170,7 +169,7 @@ impl Resolver<'_> {
             .iter()
             .filter_map(|it| Some((fold_alias(&it.name).text, it.data_type.as_ref()?)))
         {
-            let data_type = resolve_type(data_type)?;
+            let data_type = self.schema.resolve_type(data_type)?;
             definitions.extend([
                 json!(name),
                 json!(data_type.get_code()),

@@ -4,7 +4,7 @@ use std::cell::Cell;
 use std::sync::Arc;
 
 use jiff::tz::TimeZone;
-use tenure_protocol::statement::IntervalStyle;
+use tenure_protocol::statement::{IntervalStyle, TypeOid};
 use tenure_protocol::{SqlError, SqlState};
 
 use super::{IDENTITY_TEMPLATE, Routine, Volatility};
@@ -12,7 +12,7 @@ use crate::decimal::Decimal;
 use crate::environment::{Environment, NoEnvironment, SystemCatalog, check_size_limit};
 use crate::errors::create_unsupported_error;
 use crate::functions::cast_value;
-use crate::types::Type;
+use crate::types::{RecordType, Type, UserType};
 use crate::value::Value;
 
 /// Bounds the memory of a plan's constants. It admits the digits of any `double precision`.
@@ -30,6 +30,8 @@ pub enum CastContext {
 pub(super) enum Category {
     Array,
     Boolean,
+    Composite,
+    Enum,
     Interval,
     Number,
     String,
@@ -42,6 +44,8 @@ pub(super) fn get_category(data_type: Type) -> Category {
     match data_type {
         Type::Array(_) => Category::Array,
         Type::Bool => Category::Boolean,
+        Type::Record(_) => Category::Composite,
+        Type::Enum(_) => Category::Enum,
         Type::Interval => Category::Interval,
         Type::Any | Type::SqliteJson | Type::Unknown => Category::Untyped,
         _ if data_type.is_number() || data_type.is_object_identifier() => Category::Number,
@@ -73,7 +77,8 @@ fn find_required_context(source: Type, target: Type) -> Option<CastContext> {
     use {CastContext::*, Type::*};
     Some(match (source, target) {
         _ if source.without_modifier() == target.without_modifier() => Implicit,
-        (Record(_), _) => return None,
+        (Record(RecordType::Anonymous(_)), Record(_))
+        | (Record(_), Record(RecordType::Anonymous(_))) => Implicit,
         (Unknown | Any | SqliteJson, _) | (_, Any) | (Time(_), Interval) => Implicit,
         (Int2 | Int4 | Int8 | Oid, _) if target.is_object_identifier() => Implicit,
         (_, Oid) if source.is_object_identifier() => Implicit,
@@ -143,8 +148,8 @@ pub fn find_cast(source: Type, target: Type, context: CastContext) -> Option<Rou
             // Equal casts must have equal text, or SQLite would not match an index's expression.
             let is_explicit = context == CastContext::Explicit
                 && matches!(
-                    target,
-                    Type::Varchar(Some(_)) | Type::Char(Some(_)) | Type::Bool
+                    target.get_element_type().unwrap_or(target),
+                    Type::Varchar(Some(_)) | Type::Char(Some(_)) | Type::Bool | Type::Record(_)
                 );
             let (modifier, flag) = (target.get_modifier(), u8::from(is_explicit));
             format!("{function}({{0}}, {source_code}, {target_code}, {modifier}, {flag})")
@@ -163,7 +168,13 @@ fn find_simple_template(source: Type, target: Type) -> Option<&'static str> {
     use Type::*;
     Some(match (source, target) {
         _ if source == target || source.without_modifier() == target => IDENTITY_TEMPLATE,
-        (Numeric(_), Any) => return None,
+        (Numeric(_) | Enum(_) | Record(_), Any) => return None,
+        (Array(element), Any) if element.get_type().has_internal_form() => return None,
+        (Record(_), Record(RecordType::Anonymous(_))) => IDENTITY_TEMPLATE,
+        (Array(source), Array(target)) => {
+            find_simple_template(source.get_type(), target.get_type())
+                .filter(|it| *it == IDENTITY_TEMPLATE)?
+        }
         (Registered(_), Array(element))
             if source.get_element_type() == Some(element.get_type()) =>
         {
@@ -190,6 +201,9 @@ fn depends_on_session(source: Type, target: Type) -> bool {
     match (source, target) {
         (Type::Array(element), _) => depends_on_session(element.get_type(), target),
         (_, Type::Array(element)) => depends_on_session(source, element.get_type()),
+        (Type::Enum(_) | Type::Record(_), _) | (_, Type::Enum(_) | Type::Record(_)) => {
+            find_simple_template(source, target).is_none()
+        }
         _ if source.is_object_name() && target.is_string()
             || source.is_string() && target.is_object_name() =>
         {
@@ -223,6 +237,16 @@ pub fn find_common_type(construct: &str, types: &[Type]) -> Result<Type, SqlErro
             Some(_) => Type::Any,
         });
     }
+    if known_types().all(|next| matches!(next, Type::Record(_)))
+        && known_types().any(|next| next != common)
+        && known_types().any(|next| matches!(next, Type::Record(RecordType::Anonymous(_))))
+    {
+        return Ok(if let Type::Record(RecordType::Named(_)) = common {
+            common
+        } else {
+            Type::RECORD
+        });
+    }
     common = common.without_modifier();
     for next in known_types().map(Type::without_modifier) {
         if get_category(next) != get_category(common) {
@@ -244,13 +268,20 @@ pub fn find_common_type(construct: &str, types: &[Type]) -> Result<Type, SqlErro
     })
 }
 
+type UserTypeLookup<'a> = &'a dyn Fn(TypeOid) -> Result<Arc<UserType>, SqlError>;
+
 /// Records whether a conversion at plan time needed a session, or the memory accounting of one.
-struct PlanEnvironment {
+struct PlanEnvironment<'a> {
+    get_user_type: UserTypeLookup<'a>,
     max_value_size: usize,
     is_used: Cell<bool>,
 }
 
-impl Environment for PlanEnvironment {
+impl Environment for PlanEnvironment<'_> {
+    fn get_user_type(&self, type_oid: TypeOid) -> Result<Arc<UserType>, SqlError> {
+        (self.get_user_type)(type_oid)
+    }
+
     fn get_unix_time_micros(&self) -> i64 {
         self.is_used.set(true);
         0
@@ -287,11 +318,25 @@ pub fn convert_constant(
     target: Type,
     context: CastContext,
 ) -> Result<Option<Value<'static>>, SqlError> {
+    convert_constant_with(value, source, target, context, &|it| {
+        NoEnvironment.get_user_type(it)
+    })
+}
+
+/// Like [`convert_constant`], also for the types that `get_user_type` finds.
+pub(crate) fn convert_constant_with(
+    value: &Value<'_>,
+    source: Type,
+    target: Type,
+    context: CastContext,
+    get_user_type: UserTypeLookup<'_>,
+) -> Result<Option<Value<'static>>, SqlError> {
     // In PostgreSQL this depends on `DateStyle`, so a result that is too long fails only for a row.
     if matches!(source, Type::Date | Type::Timestamp(_)) && target.is_string() {
         return Ok(None);
     }
     let environment = PlanEnvironment {
+        get_user_type,
         max_value_size: MAX_CONSTANT_GROWTH + 2 * value.get_size(),
         is_used: Cell::new(false),
     };

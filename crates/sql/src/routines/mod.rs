@@ -20,6 +20,7 @@ use std::sync::LazyLock;
 use tenure_protocol::SqlError;
 
 use self::array_functions::ARRAY_FUNCTIONS;
+pub(crate) use self::casts::convert_constant_with;
 pub use self::casts::{
     CastContext, convert_constant, convert_literal, find_cast, find_common_type,
     parse_number_literal,

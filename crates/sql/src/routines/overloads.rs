@@ -69,9 +69,9 @@ fn accepts_arguments(signature: &Signature, arguments: &[Type], is_operator: boo
         Pattern::NameOrNumber => ![Type::Text, Type::Oid]
             .into_iter()
             .any(|it| is_implicit_cast(argument, it)),
-        Pattern::CastToText if matches!(argument, Type::Array(_)) => true,
-        Pattern::Common | Pattern::Mixed => false,
-        _ => matches!(argument, Type::Record(_)),
+        Pattern::CastToText => matches!(argument, Type::Array(_)),
+        Pattern::CommonEnum => !matches!(argument, Type::Enum(_) | Type::Unknown),
+        _ => false,
     });
     // An argument must give the array's type, and an operator must not take a string for an array.
     let has_array_type = count(is_array_match) > 0
@@ -82,6 +82,8 @@ fn accepts_arguments(signature: &Signature, arguments: &[Type], is_operator: boo
         count(|pattern, argument| pattern == Pattern::Common && matches!(argument, Type::Array(_)))
             > 0;
     mismatch_count == 0
+        && (count(|pattern, _| pattern == Pattern::CommonEnum) == 0
+            || count(|_, argument| matches!(argument, Type::Enum(_))) > 0)
         && (count(|pattern, _| pattern == Pattern::CommonArray) == 0
             || has_array_type && !has_nested_array)
         && (count(|pattern, _| pattern == Pattern::Dynamic) == 0 || count(is_dynamic_match) > 0)

@@ -9,7 +9,6 @@ use crate::types::Type;
 #[rustfmt::skip]
 const FUNCTION_HINTS: &[(&str, &str)] = &[
     ("generate_series", "Call generate_series in FROM."),
-    ("array_fill trim_array", "Use ARRAY(query)."),
     ("date_trunc", "Pass a unit and a timestamp or interval, and use AT TIME ZONE for another zone."),
     ("clock_timestamp", "Use statement_timestamp()."),
     ("current_time", "Use localtime."),
@@ -42,10 +41,6 @@ pub(super) fn create_operator_error(symbol: &str, operands: &[Type]) -> SqlError
     let call = describe_call(symbol, operands);
     let has_operand = |is_match: fn(Type) -> bool| operands.iter().copied().any(is_match);
     let hint = match symbol {
-        _ if has_operand(|operand| matches!(operand, Type::Array(_))) => {
-            "Use = ANY(...), or JSON arrays with json_each."
-        }
-
         "@?" | "@@" => "Use ->, #>, @> or ?.",
         "%" if has_operand(Type::is_float) => {
             let hint =

@@ -17,6 +17,8 @@ pub(super) enum Pattern {
     Common,
     /// Like `Common`, but the dynamic type if there is no common one.
     Mixed,
+    /// Like `Common`, but only for an enum.
+    CommonEnum,
     /// An array of the common type.
     CommonArray,
     /// An object's name or its number, passed as it is.
@@ -196,7 +198,7 @@ impl Signature {
         }
         let resolve_pattern = |pattern, argument| match (pattern, argument) {
             (Pattern::Exact(data_type), _) => data_type,
-            (Pattern::Common | Pattern::Mixed, _) => common_type,
+            (Pattern::Common | Pattern::CommonEnum | Pattern::Mixed, _) => common_type,
             (Pattern::CommonArray, _) => common_type.to_array().unwrap_or(common_type),
             (
                 Pattern::CastToText
@@ -253,7 +255,7 @@ impl Signature {
 
     fn find_polymorphic_type(&self, name: &str, arguments: &[Type]) -> Result<Type, SqlError> {
         let find_type = |(index, argument): (usize, &Type)| match self.get_parameter(index) {
-            Pattern::Common | Pattern::Mixed => Some(*argument),
+            Pattern::Common | Pattern::CommonEnum | Pattern::Mixed => Some(*argument),
             Pattern::CommonArray => Some(argument.get_element_type().unwrap_or(*argument)),
             _ => None,
         };
@@ -262,7 +264,8 @@ impl Signature {
             Err(_) if self.result == Pattern::Mixed => Ok(Type::Any),
             Ok(element)
                 if self.result == Pattern::CommonArray
-                    && (element == Type::Any || element.to_array().is_none()) =>
+                    && (element == Type::Any
+                        || element.to_array().is_none() && self.kind != RoutineKind::Aggregate) =>
             {
                 let feature = format!("an array with elements of type {element}");
                 Err(create_unsupported_error(&feature, "Use json_array."))
@@ -276,9 +279,12 @@ impl Signature {
 fn find_conversion(pattern: Pattern, argument_type: Type) -> (String, Volatility) {
     let template = match (pattern, argument_type) {
         (Pattern::JsonValue, Type::Json | Type::Jsonb | Type::Numeric(_)) => "json({0})",
-        (Pattern::ConvertedToJson, _) if let Some(element) = argument_type.get_element_type() => {
+        (Pattern::ConvertedToJson, _)
+            if argument_type.get_element_type().is_some()
+                || matches!(argument_type, Type::Record(_)) =>
+        {
             return (
-                format!("pg_array_to_json({{0}}, {})", element.get_code()),
+                format!("pg_container_to_json({{0}}, {})", argument_type.get_code()),
                 Volatility::Stable,
             );
         }

@@ -16,6 +16,7 @@ mod search;
 mod sequences;
 pub(crate) mod stored_catalog;
 mod stored_name;
+mod user_types;
 
 use std::cell::{OnceCell, RefCell};
 use std::collections::HashMap;
@@ -37,6 +38,7 @@ pub use self::stored_catalog::update_stored_catalog;
 pub(crate) use self::stored_name::{
     format_stored_name, join_stored_name, join_table_schema, split_stored_name,
 };
+pub use self::user_types::load_user_type;
 use crate::environment::SystemCatalog;
 pub(crate) use crate::identifier::MAX_NAME_LENGTH;
 use crate::identifier::{Identifier, LookupName};
@@ -96,8 +98,15 @@ pub trait SchemaSource {
     }
 }
 
-/// Holds the result of [`load_catalog`](crate::load_catalog).
-pub type CatalogCache = Arc<OnceLock<Arc<dyn SystemCatalog>>>;
+/// The part of a [`SchemaCache`] that running statements read.
+pub type CatalogCache = Arc<LoadedObjects>;
+
+#[derive(Default)]
+pub struct LoadedObjects {
+    /// The result of [`load_catalog`](crate::load_catalog).
+    pub(crate) system_catalog: OnceLock<Arc<dyn SystemCatalog>>,
+    user_types: user_types::UserTypeCache,
+}
 
 /// What was read since the schema last changed. The keys are lowercase names of relations.
 #[derive(Default)]

@@ -7,6 +7,7 @@ use super::definition::{
     TableDefinition,
 };
 use super::{Namespace, StoredColumn, matches_name, split_stored_name};
+use crate::codec::{FieldNames, format_header};
 use crate::identifier::{Identifier, LookupName};
 use crate::portable::list_readable_names;
 use crate::quoting::quote_name;
@@ -188,6 +189,18 @@ impl Column {
 }
 
 impl Relation {
+    /// Returns the header of the stored form of a whole row.
+    pub(crate) fn format_row_header(&self) -> String {
+        let columns = self.columns.iter().filter(|column| !column.is_hidden);
+        let names = columns
+            .clone()
+            .map(|it| it.stored_name.as_deref().unwrap_or(&it.name));
+        format_header(
+            columns.map(|it| it.data_type),
+            FieldNames::Listed(names.collect()),
+        )
+    }
+
     /// Returns a relation without keys, rowid or triggers.
     pub fn new(namespace: Namespace, name: &str, kind: RelationKind, columns: Vec<Column>) -> Self {
         Self {

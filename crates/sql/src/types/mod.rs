@@ -6,29 +6,39 @@
 mod names;
 mod oids;
 mod registry;
+mod user;
 
 use std::fmt;
+use std::sync::Arc;
 
+use tenure_protocol::SqlError;
 use tenure_protocol::statement::TypeOid;
 
 pub(crate) use self::oids::*;
 pub use self::oids::{VOID, oid};
 use self::registry::find_registered_type;
 pub(crate) use self::registry::{
-    BUILTIN_TYPES, TypeDefinition, find_array_type, find_element_type, find_type_definition,
-    get_type_name,
+    BUILTIN_TYPES, TypeDefinition, UNNAMED_TYPE_PREFIX, find_array_type, find_element_type,
+    find_type_definition, get_type_name,
 };
 pub use self::registry::{RegisteredType, Representation, get_type_size};
+pub(crate) use self::user::create_missing_oid_error;
+pub use self::user::{Domain, DomainCheck, EnumLabel, Field, TypeBody, UserType};
 
 /// The collation of `numeric`. The `sqlite3` shell has one with this name and order.
 pub const NUMERIC_COLLATION: &str = "decimal";
 pub const JSONB_COLLATION: &str = "jsonb";
 pub const INTERVAL_COLLATION: &str = "interval";
-/// The collation of an array whose elements have none.
-pub(crate) const ARRAY_COLLATION: &str = "pg_elements";
+/// Starts the name of each collation of arrays and records.
+pub(crate) const CONTAINER_COLLATION_PREFIX: &str = "pg_";
+pub(crate) const RECORD_COLLATION: &str = "pg_fields";
 
 const ANY_CODE: i64 = 1;
 const LEGACY_NUMERIC_CODE: i64 = 2;
+/// The code of a user's type is its OID plus one of these. For an array, it is that of the elements plus the third.
+const ENUM_CODE: i64 = 10_000_000_000;
+const COMPOSITE_CODE: i64 = 2 * ENUM_CODE;
+const USER_ARRAY_CODE: i64 = 10 * ENUM_CODE;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub struct NumericModifier {
@@ -72,12 +82,13 @@ pub enum Type {
     Json,
     /// Text as PostgreSQL prints it.
     Jsonb,
-    /// A JSON array of stored forms, with blobs in hexadecimal. A lower bound other than 1 precedes it in a
-    /// comment, which SQLite's JSON functions skip. No column has this type.
+    /// A JSON array of stored forms, with blobs in hexadecimal. See `codec::array`.
     Array(ElementType),
     Registered(RegisteredType),
-    /// A JSON array of the fields' stored forms. The number names their list in the statement's resolver.
-    Record(u32),
+    /// The real that is the label's [`EnumLabel::key`].
+    Enum(TypeOid),
+    /// A JSON array of a header and the fields' stored forms. See `codec::record`.
+    Record(RecordType),
     /// A `numeric` column of an unmarked table: an integer or a real.
     LegacyNumeric,
     /// SQLite's dynamic type: a value of any storage class.
@@ -90,12 +101,38 @@ pub enum Type {
 
 /// The type of an array's elements, which is no array itself.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
-pub struct ElementType(TypeOid);
+pub struct ElementType {
+    oid: TypeOid,
+    modifier: i32,
+    /// A user's type is otherwise a composite one.
+    is_enum: bool,
+}
 
 impl ElementType {
-    pub fn get_type(self) -> Type {
-        Type::from_oid(self.0).expect("an array has elements of a supported type")
+    const fn from_builtin(oid: TypeOid) -> Self {
+        Self {
+            oid,
+            modifier: -1,
+            is_enum: false,
+        }
     }
+
+    pub fn get_type(self) -> Type {
+        match self.oid {
+            _ if self.is_enum => Type::Enum(self.oid),
+            TypeOid(FIRST_USER_OID..) => Type::Record(RecordType::Named(self.oid)),
+            _ => (Type::from_oid(self.oid).expect("an array has elements of a supported type"))
+                .with_modifier(self.modifier),
+        }
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub enum RecordType {
+    /// The number, from 1, of the list of its fields in the statement's resolver. With 0, only a value knows them.
+    Anonymous(u32),
+    /// A composite type, or the row type of a relation.
+    Named(TypeOid),
 }
 
 /// The types that have an OID of their own, without modifiers.
@@ -135,13 +172,14 @@ static BASE_TYPE_INDEXES: [u8; oid::JSONB.0 as usize + 1] = {
 
 impl Type {
     pub const NUMERIC: Self = Self::Numeric(None);
+    pub const RECORD: Self = Self::Record(RecordType::Anonymous(0));
     pub const TIME: Self = Self::Time(None);
     pub const TIMESTAMP: Self = Self::Timestamp(None);
     pub const TIMESTAMPTZ: Self = Self::Timestamptz(None);
-    pub(crate) const INT4_ARRAY: Self = Self::Array(ElementType(oid::INT4));
-    pub(crate) const ACLITEM_ARRAY: Self = Self::Array(ElementType(TypeOid(1033)));
-    pub(crate) const NAME_ARRAY: Self = Self::Array(ElementType(oid::NAME));
-    pub(crate) const TEXT_ARRAY: Self = Self::Array(ElementType(oid::TEXT));
+    pub(crate) const INT4_ARRAY: Self = Self::Array(ElementType::from_builtin(oid::INT4));
+    pub(crate) const ACLITEM_ARRAY: Self = Self::Array(ElementType::from_builtin(TypeOid(1033)));
+    pub(crate) const NAME_ARRAY: Self = Self::Array(ElementType::from_builtin(oid::NAME));
+    pub(crate) const TEXT_ARRAY: Self = Self::Array(ElementType::from_builtin(oid::TEXT));
     pub(crate) const BYTE: Self = Self::Registered(RegisteredType::new(18, Representation::Byte));
     pub(crate) const NODE_TREE: Self =
         Self::Registered(RegisteredType::new(194, Representation::Opaque));
@@ -153,7 +191,7 @@ impl Type {
         Self::Registered(RegisteredType::new(type_oid, Representation::ObjectId))
     }
 
-    /// Returns `None` for a type that Tenure lacks, and `Unknown` for an unspecified one.
+    /// Returns `None` for a user's type and for one that Tenure lacks, and `Unknown` for an unspecified one.
     #[inline]
     pub fn from_oid(type_oid: TypeOid) -> Option<Self> {
         let index = BASE_TYPE_INDEXES.get(type_oid.0 as usize);
@@ -165,6 +203,8 @@ impl Type {
     fn search_by_oid(type_oid: TypeOid) -> Option<Self> {
         match type_oid {
             TypeOid::UNSPECIFIED | UNKNOWN => Some(Self::Unknown),
+            RECORD => Some(Self::RECORD),
+            TypeOid(FIRST_USER_OID..) => None,
             _ if let Some(registered) = find_registered_type(type_oid) => {
                 Some(Self::Registered(registered))
             }
@@ -172,16 +212,36 @@ impl Type {
         }
     }
 
+    /// Like [`Self::from_oid`], but finds a user's type, or the elements of an array of one, with `get_user_type`.
+    #[inline]
+    pub(crate) fn from_any_oid(
+        type_oid: TypeOid,
+        get_user_type: impl Fn(TypeOid) -> Result<Arc<UserType>, SqlError>,
+    ) -> Result<Option<Self>, SqlError> {
+        Ok(match type_oid.0.checked_sub(FIRST_USER_OID) {
+            None => Self::from_oid(type_oid),
+            Some(offset) if offset % (ROW_TYPE_OFFSET + 1) == ARRAY_TYPE_OFFSET => get_user_type(
+                TypeOid(type_oid.0.wrapping_add(ROW_TYPE_OFFSET - ARRAY_TYPE_OFFSET)),
+            )?
+            .get_type()
+            .to_array(),
+            Some(_) => Some(get_user_type(type_oid)?.get_type()),
+        })
+    }
+
     /// Returns the type that clients see.
     pub fn get_oid(self) -> TypeOid {
         match self {
+            Self::Array(element) if element.oid.0 >= FIRST_USER_OID => {
+                TypeOid(element.oid.0 - ROW_TYPE_OFFSET + ARRAY_TYPE_OFFSET)
+            }
             Self::Array(_) => find_array_type(self.get_element_oid()).unwrap_or(oid::TEXT),
             _ => self.get_element_oid(),
         }
     }
 
     /// Like [`Self::get_oid`], but returns the elements' type for an array.
-    const fn get_element_oid(self) -> TypeOid {
+    pub(crate) const fn get_element_oid(self) -> TypeOid {
         match self {
             Self::Bool => oid::BOOL,
             Self::Int2 => oid::INT2,
@@ -205,8 +265,9 @@ impl Type {
             Self::Json | Self::SqliteJson => oid::JSON,
             Self::Jsonb => oid::JSONB,
             Self::Registered(registered) => registered.oid,
+            Self::Enum(type_oid) | Self::Record(RecordType::Named(type_oid)) => type_oid,
             Self::Record(_) => RECORD,
-            Self::Array(element) => element.0,
+            Self::Array(element) => element.oid,
         }
     }
 
@@ -214,7 +275,12 @@ impl Type {
     /// function. Stored schemas contain these numbers, so they cannot change.
     pub(crate) fn get_code(self) -> i64 {
         match self {
-            Self::Any | Self::Record(_) => ANY_CODE,
+            Self::Any => ANY_CODE,
+            Self::Enum(type_oid) => ENUM_CODE + i64::from(type_oid.0),
+            Self::Record(RecordType::Named(type_oid)) => COMPOSITE_CODE + i64::from(type_oid.0),
+            Self::Array(element) if element.oid.0 >= FIRST_USER_OID => {
+                USER_ARRAY_CODE + element.get_type().get_code()
+            }
             Self::LegacyNumeric => LEGACY_NUMERIC_CODE,
             _ => self.get_oid().0.into(),
         }
@@ -225,8 +291,32 @@ impl Type {
         match code {
             ANY_CODE => Some(Self::Any),
             LEGACY_NUMERIC_CODE => Some(Self::LegacyNumeric),
+            ENUM_CODE.. => Self::from_user_code(code),
             _ => Self::from_oid(TypeOid(code.try_into().ok()?)),
         }
+    }
+
+    fn from_user_code(code: i64) -> Option<Self> {
+        let type_oid = TypeOid(
+            u32::try_from(code % ENUM_CODE)
+                .ok()
+                .filter(|it| *it >= FIRST_USER_OID)?,
+        );
+        let element = match code % USER_ARRAY_CODE - code % ENUM_CODE {
+            ENUM_CODE => Self::Enum(type_oid),
+            COMPOSITE_CODE => Self::Record(RecordType::Named(type_oid)),
+            _ => return None,
+        };
+        if code < USER_ARRAY_CODE {
+            Some(element)
+        } else {
+            element.to_array()
+        }
+    }
+
+    /// Returns whether a stored form, read as a dynamic value, would not convert back to this type.
+    pub(crate) fn has_internal_form(self) -> bool {
+        matches!(self, Self::Array(_) | Self::Enum(_) | Self::Record(_))
     }
 
     /// Returns the type by which an operand selects an overload or a cast.
@@ -239,8 +329,15 @@ impl Type {
 
     /// Returns the array type with these elements, or `None` if this is an array.
     pub fn to_array(self) -> Option<Self> {
-        find_array_type(self.get_oid()).filter(|_| !matches!(self, Self::Record(_)))?;
-        Some(Self::Array(ElementType(self.get_oid())))
+        let oid = self.get_element_oid();
+        let element = ElementType {
+            oid,
+            modifier: self.get_modifier(),
+            is_enum: matches!(self, Self::Enum(_)),
+        };
+        (!matches!(self, Self::Array(_))
+            && (oid.0 >= FIRST_USER_OID || find_array_type(oid).is_some()))
+        .then_some(Self::Array(element))
     }
 
     /// Returns `None` unless this is an array or a vector.
@@ -280,6 +377,7 @@ impl Type {
             Self::Time(Some(precision))
             | Self::Timestamp(Some(precision))
             | Self::Timestamptz(Some(precision)) => precision.into(),
+            Self::Array(element) => element.modifier,
             _ => -1,
         }
     }
@@ -300,6 +398,10 @@ impl Type {
             Self::Time(_) => Self::Time(precision),
             Self::Timestamp(_) => Self::Timestamp(precision),
             Self::Timestamptz(_) => Self::Timestamptz(precision),
+            Self::Array(element) => Self::Array(ElementType {
+                modifier,
+                ..element
+            }),
             other => other,
         }
     }
@@ -348,8 +450,8 @@ impl Type {
     /// Returns whether values can be compared, sorted and grouped.
     pub fn is_comparable(self) -> bool {
         match self {
-            Self::Json | Self::Record(_) => false,
-            Self::Array(_) => self.get_collation().is_some(),
+            Self::Json => false,
+            Self::Array(element) => element.get_type().is_comparable(),
             _ => true,
         }
     }
@@ -358,7 +460,7 @@ impl Type {
     pub fn get_affinity(self) -> &'static str {
         match self {
             Self::Bool | Self::Int2 | Self::Int4 | Self::Int8 | Self::Oid => "INTEGER",
-            Self::Float4 | Self::Float8 => "REAL",
+            Self::Float4 | Self::Float8 | Self::Enum(_) => "REAL",
             Self::Bytea => "BLOB",
             Self::LegacyNumeric => "NUMERIC",
             Self::Any => "",
@@ -373,12 +475,23 @@ impl Type {
             Self::Char(_) => Some("RTRIM"),
             Self::Jsonb => Some(JSONB_COLLATION),
             Self::Interval => Some(INTERVAL_COLLATION),
-            Self::Array(element) => {
-                let element = element.get_type();
-                (element.is_comparable() && element.get_collation().is_none())
-                    .then_some(ARRAY_COLLATION)
+            Self::Record(_) => Some(RECORD_COLLATION),
+            Self::Array(element) if self.is_comparable() => {
+                Some(element.get_type().get_array_collation())
             }
             _ => None,
+        }
+    }
+
+    /// Returns the collation of an array with these elements.
+    pub(crate) const fn get_array_collation(self) -> &'static str {
+        match self {
+            Self::Numeric(_) => "pg_decimal_elements",
+            Self::Char(_) => "pg_padded_elements",
+            Self::Jsonb => "pg_jsonb_elements",
+            Self::Interval => "pg_interval_elements",
+            Self::Record(_) => "pg_record_elements",
+            _ => "pg_elements",
         }
     }
 
@@ -391,7 +504,7 @@ impl Type {
                 "RTRIM",
                 JSONB_COLLATION,
                 INTERVAL_COLLATION,
-                ARRAY_COLLATION,
+                CONTAINER_COLLATION_PREFIX,
             ];
             names.iter().any(|name| rest.starts_with(name))
         };
@@ -428,6 +541,7 @@ impl fmt::Display for Type {
             | Self::Timestamptz(Some(precision)) => {
                 formatter.write_str(&name.replacen(' ', &format!("({precision}) "), 1))
             }
+            Self::Array(element) => write!(formatter, "{}[]", element.get_type()),
             Self::Any => formatter.write_str("any"),
             Self::Unknown => formatter.write_str("unknown"),
             _ => formatter.write_str(&name),

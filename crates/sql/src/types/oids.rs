@@ -47,6 +47,12 @@ pub const VOID: TypeOid = TypeOid(2278);
 
 pub(crate) const RECORD: TypeOid = TypeOid(2249);
 
+/// As in PostgreSQL, whose clients take a smaller OID for a built-in object.
+pub(crate) const FIRST_USER_OID: u32 = 16384;
+/// From the OID of a table, a view or a type's catalog entry, which is a multiple of 3 above [`FIRST_USER_OID`].
+pub(crate) const ARRAY_TYPE_OFFSET: u32 = 1;
+pub(crate) const ROW_TYPE_OFFSET: u32 = 2;
+
 pub(crate) fn find_type(name: &str) -> Option<TypeOid> {
     let is_match = |names: &[&str]| names.iter().any(|known| known.eq_ignore_ascii_case(name));
     SPELLINGS

@@ -117,11 +117,14 @@ pub(crate) fn find_element_type(array_type: TypeOid) -> Option<TypeOid> {
         .map(|it| it.oid)
 }
 
+/// Precedes the OID that stands for the name of a type that is not built in.
+pub(crate) const UNNAMED_TYPE_PREFIX: &str = "with OID ";
+
 pub(crate) fn get_type_name(type_oid: TypeOid) -> String {
     match find_type_definition(type_oid) {
         Some(definition) => definition.display_name.to_owned(),
         None if let Some(element) = find_element_type(type_oid) => get_type_name(element) + "[]",
-        None => format!("with OID {}", type_oid.0),
+        None => format!("{UNNAMED_TYPE_PREFIX}{}", type_oid.0),
     }
 }
 

@@ -264,7 +264,6 @@ fn refuses_with_a_hint() {
             "CREATE TABLE excluded (n int UNIQUE); INSERT INTO excluded AS e VALUES (1) ON CONFLICT (n) DO UPDATE SET n = 1",
             "Rename",
         ),
-        ("SELECT t FROM t", "List its fields"),
         ("SELECT 1 FROM t GROUP BY random()", "subquery"),
         ("SELECT 1 FROM t GROUP BY ROLLUP (id)", "UNION ALL"),
         ("SELECT 1 EXCEPT ALL SELECT 1", "row_number"),

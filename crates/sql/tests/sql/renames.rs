@@ -59,14 +59,33 @@ fn known_issue_a_rename_reaches_a_correlated_common_table() {
 }
 
 #[test]
-#[should_panic(expected = "actual:   {\"id\":1}")]
-fn known_issue_a_whole_row_in_a_view_follows_its_table() {
+fn a_whole_row_in_a_view_follows_its_table() {
     let sql = "CREATE TABLE t (id int); INSERT INTO t VALUES (1); CREATE VIEW v AS SELECT to_json(t) FROM t";
     check_steps(
         "",
         &[
             (sql, ""),
             ("ALTER TABLE t RENAME id TO pk; TABLE v", r#"{"pk":1}"#),
+            (
+                "ALTER TABLE t RENAME TO u; ALTER TABLE u ADD n numeric DEFAULT 1.50, ADD s text; TABLE v",
+                r#"{"pk":1,"n":1.50,"s":null}"#,
+            ),
+            (
+                "CREATE VIEW w AS SELECT pk FROM u; CREATE VIEW x AS SELECT w::text || (w IS NOT NULL) || (w).pk FROM w; TABLE x",
+                "(1)true1",
+            ),
+            (
+                "CREATE OR REPLACE VIEW w AS SELECT pk, s FROM u; TABLE x",
+                "(1,)false1",
+            ),
+            (
+                "CREATE TABLE log (j json); CREATE TRIGGER g AFTER UPDATE ON u BEGIN INSERT INTO log VALUES (to_json(new)); END",
+                "",
+            ),
+            (
+                "ALTER TABLE u RENAME n TO m; UPDATE u SET s = ''; TABLE log",
+                r#"{"pk":1,"m":1.50,"s":""}"#,
+            ),
         ],
     );
 }

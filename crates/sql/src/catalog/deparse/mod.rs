@@ -12,7 +12,7 @@ use sqlparser::ast::{self, Expr, UnaryOperator};
 use self::term::{Context, Shape, Term};
 use super::objects::ColumnEntry;
 use crate::environment::{Environment, NoEnvironment};
-use crate::parse::{fold_identifier, parse_expression, resolve_type, strip_parentheses};
+use crate::parse::{fold_identifier, parse_expression, resolve_builtin_type, strip_parentheses};
 use crate::routines::parse_number_literal;
 use crate::schema::definition::KeyOperand;
 use crate::schema::definition::{Expression, format_name};
@@ -135,14 +135,17 @@ impl Deparser<'_> {
             }
             Expr::TypedString(typed) => self.cast_term(
                 self.deparse_literal(&typed.value.value, "")?,
-                resolve_type(&typed.data_type).ok()?,
+                resolve_builtin_type(&typed.data_type).ok()?,
             ),
             Expr::Interval(literal) if literal.leading_field.is_none() => {
                 self.cast_term(self.deparse_term(&literal.value)?, Type::Interval)
             }
             Expr::Cast {
                 expr, data_type, ..
-            } => match (strip_parentheses(expr), resolve_type(data_type).ok()?) {
+            } => match (
+                strip_parentheses(expr),
+                resolve_builtin_type(data_type).ok()?,
+            ) {
                 (Expr::Array(array), Type::Array(element)) => {
                     self.create_array(self.deparse_each(&array.elem)?, Some(element.get_type()))
                 }

@@ -34,6 +34,7 @@ use super::names::{
 use super::reference_graph::ReferenceGraph;
 use super::script::{Script, render_error};
 use super::trigger::refresh_triggers;
+use super::whole_rows::update_whole_rows;
 use crate::identifier::LookupName;
 use crate::schema::definition::{
     ColumnDefinition, Constraint, Expression, IndexDefinition, QualifiedName, TableDefinition,
@@ -175,6 +176,9 @@ impl<'a, 'schema> TableEditor<'a, 'schema> {
         let (old, new) = (self.initial_relation.as_ref(), self.build_relation());
         if old.is_none_or(|old| old.columns != new.columns || old.unique_keys != new.unique_keys) {
             refresh_triggers(self.script, &self.object, old, &new)?;
+        }
+        if old.is_some_and(|old| old.columns.len() < new.columns.len()) {
+            update_whole_rows(self.script, &self.object, &new)?;
         }
         self.validate_legacy_keys(&new)?;
         (self.validations.into_iter()).try_for_each(|query| self.script.add_statement(query))

@@ -7,6 +7,7 @@ use crate::ddl::dependencies::list_dependents;
 use crate::ddl::names::{NewName, qualify_name};
 use crate::ddl::script::Script;
 use crate::ddl::trigger::{record_rename, refresh_triggers, replace_conflicting_aliases};
+use crate::ddl::whole_rows::update_whole_rows;
 use crate::identifier::Identifier;
 use crate::lexer::Lexer;
 use crate::quoting::{quote_name, unquote_text};
@@ -174,6 +175,11 @@ impl TableEditor<'_, '_> {
                 .replace_definitions(namespace, [definition.clone()])?;
             self.script.verify_edited_tables()?;
         }
+        let mut relation = Relation::from_table(namespace, &definition, &self.current.indexes);
+        relation.columns[column_index]
+            .name
+            .clone_from(&new_name.text);
+        update_whole_rows(self.script, &self.object, &relation)?;
         self.script.add_statement(format!(
             "ALTER TABLE {table} RENAME COLUMN {} TO {}",
             quote_name(&name),
@@ -181,10 +187,6 @@ impl TableEditor<'_, '_> {
         ))?;
         self.script
             .rename_member(&self.object, EntryKind::Column, &name, new_name);
-        let mut relation = Relation::from_table(namespace, &definition, &self.current.indexes);
-        relation.columns[column_index]
-            .name
-            .clone_from(&new_name.text);
         record_rename(
             self.script,
             &self.object,

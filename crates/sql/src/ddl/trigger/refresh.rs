@@ -9,6 +9,7 @@ use super::source::{has_star, translate_stored_source};
 use crate::ddl::dependencies::list_dependents;
 use crate::ddl::script::Script;
 use crate::ddl::table::add_null_orders;
+use crate::functions::WHOLE_ROW_FUNCTION;
 use crate::lexer::Lexer;
 use crate::quoting::{quote_name, quote_string};
 use crate::schema::definition::{MARKER_PREFIX, TriggerDefinition};
@@ -34,7 +35,7 @@ pub(in crate::ddl) fn refresh_triggers(
             if retranslate_trigger(script, &trigger, &old, new, new_relation)? {
                 continue;
             }
-            if has_star(&old.source)
+            if (has_star(&old.source) || trigger.sql.contains(WHOLE_ROW_FUNCTION))
                 && old_relation.is_some_and(|it| {
                     pair_columns(it, new_relation).count() < new_relation.columns.len()
                 })
@@ -132,7 +133,7 @@ fn find_outdated_part(trigger: &StoredObject, old: &Relation, new: &Relation) ->
         && TriggerDefinition::parse_stored(sql).is_none()
         && (trigger.table_name == old.name
             || sql.contains(&format!("{} AS ", quote_name(&old.name))))
-        && may_have_star(sql, &old.columns)
+        && (may_have_star(sql, &old.columns) || sql.contains(WHOLE_ROW_FUNCTION))
     {
         return Some("the columns".to_owned());
     }

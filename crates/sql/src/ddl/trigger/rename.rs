@@ -8,6 +8,7 @@ use crate::ddl::dependencies::list_dependents;
 use crate::ddl::outline::Outline;
 use crate::ddl::script::Script;
 use crate::errors::create_unsupported_error;
+use crate::functions::WHOLE_ROW_FUNCTION;
 use crate::quoting::quote_name;
 use crate::schema::definition::TriggerDefinition;
 use crate::schema::{ObjectKind, Relation, StoredObject};
@@ -106,7 +107,9 @@ pub(in crate::ddl) fn record_rename(
             }
         }
         // Without a translation the trigger loses its source, and `*` could follow no later change.
-        if !retranslate_trigger(script, &trigger, &old, new, relation)? && has_star(&old.source) {
+        if !retranslate_trigger(script, &trigger, &old, new, relation)?
+            && (has_star(&old.source) || trigger.sql.contains(WHOLE_ROW_FUNCTION))
+        {
             return Err(create_dependency_error("a name", table, &trigger));
         }
     }

@@ -96,11 +96,9 @@ pub(crate) fn parse_text(type_oid: TypeOid, text: &str) -> Result<Value<'_>, Sql
         Type::Numeric(_) if let Ok(real) = real => parse_numeric(text.trim_ascii(), real),
         Type::Uuid if let Ok(uuid) = uuid::Uuid::try_parse(text) => Ok(uuid.to_string().into()),
         Type::Jsonb => parse_text(oid::JSON, text),
-        Type::Array(element_type) => {
-            array::parse_text(data_type, text, &NoEnvironment, |element| {
-                parse_text(element_type.get_type().get_oid(), element)
-            })
-        }
+        Type::Array(element_type) => array::parse_text(text, &NoEnvironment, |element| {
+            parse_text(element_type.get_type().get_oid(), element)
+        }),
         _ if data_type.is_temporal()
             && let Some(micros) = datetime::parse_text(type_oid, text) =>
         {

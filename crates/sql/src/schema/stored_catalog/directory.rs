@@ -7,7 +7,7 @@ use tenure_protocol::SqlError;
 
 use super::TABLE_NAME;
 use super::members::{EntryKey, EntryKind};
-use super::oids::{OidAllocator, Series};
+use super::oids::{FIRST_TEMP_OID, OidAllocator, Series};
 use crate::schema::{Namespace, Schema, get_text};
 use crate::value::Value;
 
@@ -21,12 +21,34 @@ impl Schema<'_> {
         namespace: Namespace,
         stored_name: &str,
     ) -> Result<Option<u32>, SqlError> {
+        Ok(self.get_relation_oids(namespace)?.get(stored_name).copied())
+    }
+
+    /// The inverse of [`Self::find_relation_oid`].
+    pub(crate) fn find_relation_name(
+        &self,
+        oid: u32,
+    ) -> Result<Option<(Namespace, &str)>, SqlError> {
+        let namespace = if oid >= FIRST_TEMP_OID && self.source.has_temp_database() {
+            Namespace::Temp
+        } else {
+            Namespace::Main
+        };
+        let entry = self
+            .get_relation_oids(namespace)?
+            .iter()
+            .find(|entry| *entry.1 == oid);
+        Ok(entry.map(|(name, _)| (namespace, &**name)))
+    }
+
+    fn get_relation_oids(&self, namespace: Namespace) -> Result<&HashMap<String, u32>, SqlError> {
         let oids = &self.cache.directory.0[namespace as usize];
-        if oids.get().is_none() {
-            // Another request may load them while this one is suspended.
-            let _ = oids.set(self.load_relation_oids(namespace)?);
+        if let Some(oids) = oids.get() {
+            return Ok(oids);
         }
-        Ok(oids.get().and_then(|oids| oids.get(stored_name).copied()))
+        // Another request may load them while this one is suspended.
+        let loaded = self.load_relation_oids(namespace)?;
+        Ok(oids.get_or_init(|| loaded))
     }
 
     fn load_relation_oids(&self, namespace: Namespace) -> Result<HashMap<String, u32>, SqlError> {

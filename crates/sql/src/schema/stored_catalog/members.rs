@@ -20,10 +20,12 @@ pub(crate) enum EntryKind {
     /// Holds only the comment of an object with a fixed OID, such as the schema `public`.
     Builtin,
     Extension,
+    /// An enum, a composite type or a domain.
+    Type,
 }
 
 /// The names are a stored format.
-const KIND_NAMES: [(EntryKind, &str); 9] = [
+const KIND_NAMES: [(EntryKind, &str); 10] = [
     (EntryKind::Counter, "counter"),
     (EntryKind::Relation, "relation"),
     (EntryKind::Column, "column"),
@@ -33,10 +35,11 @@ const KIND_NAMES: [(EntryKind, &str); 9] = [
     (EntryKind::Trigger, "trigger"),
     (EntryKind::Builtin, "builtin"),
     (EntryKind::Extension, "extension"),
+    (EntryKind::Type, "type"),
 ];
 
 impl EntryKind {
-    pub(super) fn get_name(self) -> &'static str {
+    pub(crate) fn get_name(self) -> &'static str {
         KIND_NAMES[self as usize].1
     }
 

@@ -13,10 +13,11 @@ use tenure_protocol::SqlError;
 
 pub(super) use self::directory::Directory;
 pub(crate) use self::members::{EntryKey, EntryKind, ParsedObject};
-pub(crate) use self::oids::{ARRAY_TYPE_OFFSET, FIRST_USER_OID, OidAllocator, ROW_TYPE_OFFSET};
+pub(crate) use self::oids::OidAllocator;
 pub use self::update::update_stored_catalog;
 use super::{Namespace, Schema, get_text};
 use crate::quoting::quote_string;
+pub(crate) use crate::types::{ARRAY_TYPE_OFFSET, FIRST_USER_OID, ROW_TYPE_OFFSET};
 use crate::value::Value;
 
 /// The start of the names that a client cannot use. Earlier releases hide them as SQLite's own.

@@ -5,17 +5,13 @@ use std::collections::HashMap;
 use super::Entry;
 use super::members::{EntryKey, EntryKind, ParsedObject};
 use crate::schema::{Namespace, StoredObject};
+use crate::types::FIRST_USER_OID;
 
-/// As in PostgreSQL, whose clients take a smaller OID for a built-in object.
-pub(crate) const FIRST_USER_OID: u32 = 16384;
 /// Beyond this, all objects are numbered again. Some drivers read an OID as a signed integer.
 pub(super) const MAX_STORED_OID: u32 = 1_900_000_000;
-const FIRST_TEMP_OID: u32 = 2_000_000_000;
+pub(super) const FIRST_TEMP_OID: u32 = FIRST_USER_OID + BLOCK_SIZE * 222_222_222;
 /// A block has the next OID of each [`Series`].
 pub(super) const BLOCK_SIZE: u32 = 9;
-/// From the OID of a table or view.
-pub(crate) const ARRAY_TYPE_OFFSET: u32 = 1;
-pub(crate) const ROW_TYPE_OFFSET: u32 = 2;
 
 /// `VACUUM` sorts `sqlite_schema` into tables, indexes and the rest, so each of those is numbered by itself. So
 /// are relations, whose OIDs then need no definition parsed. The value is the offset in a block.

@@ -1,0 +1,79 @@
+//! Keeps the whole rows in a view, as in `to_json(t)`, up to date with the columns of their relation.
+
+use tenure_protocol::SqlError;
+
+use super::dependencies::list_dependents;
+use super::outline::Outline;
+use super::script::Script;
+use crate::cursor::Cursor;
+use crate::errors::create_unsupported_error;
+use crate::functions::WHOLE_ROW_FUNCTION;
+use crate::quoting::{quote_name, quote_string};
+use crate::resolve::MAX_FIELD_COUNT;
+use crate::schema::{ObjectKind, Relation, StoredObject};
+
+/// `relation` is `object` after columns were renamed or appended.
+pub(super) fn update_whole_rows(
+    script: &mut Script<'_>,
+    object: &StoredObject,
+    relation: &Relation,
+) -> Result<(), SqlError> {
+    for view in list_dependents(script.schema, ObjectKind::View, object)? {
+        let outline = Outline::parse(&view);
+        let sources = outline.sources.iter().filter(|it| {
+            outline.is_relation(it, &object.name)
+                && it.namespace.is_none_or(|it| it == object.namespace)
+        });
+        // In a generated view, every table has an alias of its own.
+        let aliases =
+            Vec::from_iter(sources.filter_map(|it| Some(outline.get_name(it.alias_index?))));
+        for (index, token) in outline.tokens.iter().enumerate() {
+            if token.text == WHOLE_ROW_FUNCTION
+                && let Some(alias_index) =
+                    (index..outline.tokens.len()).find(|it| outline.is_at(it + 1, &["."]))
+                && aliases.contains(&outline.get_name(alias_index))
+            {
+                let texts = replace_arguments(
+                    &view.sql[token.get_end_offset()..],
+                    outline.tokens[alias_index].text,
+                    relation,
+                )?;
+                let [old_text, new_text, name] = [texts.0, &texts.1, &view.name].map(quote_string);
+                script.edit_schema(view.namespace, &format!("sql = replace(sql, {old_text}, {new_text}) WHERE type = 'view' AND name = {name}"))?;
+                script.request_reload(view.namespace);
+            }
+        }
+    }
+    Ok(())
+}
+
+/// Returns the parenthesized arguments at the start of `sql`, and those for the columns that `relation` has now.
+fn replace_arguments<'a>(
+    sql: &'a str,
+    alias: &str,
+    relation: &Relation,
+) -> Result<(&'a str, String), SqlError> {
+    if relation.columns.len() > MAX_FIELD_COUNT {
+        let feature = format!(
+            "more than {MAX_FIELD_COUNT} columns in a relation whose whole row a view uses"
+        );
+        return Err(create_unsupported_error(
+            &feature,
+            "List the columns in the view.",
+        ));
+    }
+    let mut cursor = Cursor::for_stored(sql);
+    let old_arguments = cursor.take_optional_list(|it| it.take_until(&[",", ")"]))?;
+    let mut arguments = vec![quote_string(&relation.format_row_header())];
+    arguments.extend(old_arguments.into_iter().skip(1).map(str::to_owned));
+    let added_columns = relation
+        .columns
+        .iter()
+        .filter(|it| !it.is_hidden)
+        .skip(arguments.len() - 1);
+    arguments.extend(added_columns.map(|column| format!("{alias}.{}", quote_name(&column.name))));
+    Ok((
+        &sql[..cursor.get_consumed_end()],
+        format!("({})", arguments.join(", ")),
+    ))
+}

@@ -1,0 +1,257 @@
+//! Finds the types that a database defines, by name or by OID.
+
+use std::collections::HashMap;
+use std::sync::{Arc, Mutex, OnceLock, PoisonError};
+
+use sqlparser::ast;
+use tenure_protocol::statement::TypeOid;
+use tenure_protocol::{SqlError, SqlState};
+
+use super::stored_catalog::{Entry, EntryKind, ROW_TYPE_OFFSET};
+use super::{
+    CatalogCache, Relation, Schema, SchemaCache, SchemaSource, format_stored_name,
+    join_stored_name, split_stored_name, truncate_name,
+};
+use crate::errors::create_unsupported_error;
+use crate::identifier::Identifier;
+use crate::parse::{parse_custom_type, resolve_builtin_type};
+use crate::search_path::PUBLIC_SCHEMA;
+use crate::type_syntax::TypeSyntax;
+use crate::types::{
+    BUILTIN_TYPES, Field, Type, TypeBody, UNNAMED_TYPE_PREFIX, UserType, create_missing_oid_error,
+};
+
+#[derive(Default)]
+pub(super) struct UserTypeCache {
+    declared: OnceLock<DeclaredTypes>,
+    row_types: Mutex<HashMap<TypeOid, Arc<UserType>>>,
+}
+
+/// The results of `CREATE TYPE` and `CREATE DOMAIN`.
+struct DeclaredTypes {
+    /// Sorted by OID.
+    types: Vec<Arc<UserType>>,
+    /// The indexes in `types`, by stored name.
+    indexes: HashMap<String, usize>,
+}
+
+impl UserTypeCache {
+    fn find_type(&self, type_oid: TypeOid) -> Option<Arc<UserType>> {
+        let types = &self.declared.get()?.types;
+        match types.binary_search_by_key(&type_oid.0, |it| it.oid.0) {
+            Ok(index) => Some(types[index].clone()),
+            Err(_) => self
+                .row_types
+                .lock()
+                .unwrap_or_else(PoisonError::into_inner)
+                .get(&type_oid)
+                .cloned(),
+        }
+    }
+}
+
+/// Returns a type of the schema that `source` has and that `cache` belongs to.
+pub fn load_user_type(
+    source: &dyn SchemaSource,
+    cache: &CatalogCache,
+    type_oid: TypeOid,
+) -> Result<Arc<UserType>, SqlError> {
+    if let Some(user_type) = cache.user_types.find_type(type_oid) {
+        return Ok(user_type);
+    }
+    let cache = SchemaCache {
+        catalog: cache.clone(),
+        ..SchemaCache::default()
+    };
+    Schema::new(source, &cache).get_user_type(type_oid)
+}
+
+impl UserType {
+    pub(crate) fn from_entry(entry: &Entry) -> Result<Self, SqlError> {
+        let (schema, name) = split_stored_name(&entry.key.name);
+        let body = serde_json::from_str(entry.definition.as_deref().unwrap_or_default()).map_err(
+            |error| {
+                SqlError::new(
+                    SqlState::DATA_CORRUPTED,
+                    format!("invalid definition of type \"{name}\": {error}"),
+                )
+            },
+        )?;
+        Ok(Self {
+            oid: TypeOid(entry.oid + ROW_TYPE_OFFSET),
+            schema: schema.map(str::to_owned),
+            name: name.to_owned(),
+            body,
+        })
+    }
+
+    pub(crate) fn get_stored_name(&self) -> String {
+        join_stored_name(self.schema.as_deref(), &self.name)
+    }
+
+    /// Returns the type that `syntax`, which names this one, denotes.
+    pub(crate) fn apply_syntax(&self, syntax: &TypeSyntax) -> Result<Type, SqlError> {
+        if !syntax.modifiers.is_empty() {
+            let message = format!("type modifier is not allowed for type \"{}\"", self.name);
+            return Err(SqlError::new(SqlState::SYNTAX_ERROR, message));
+        } else if !syntax.is_array {
+            return Ok(self.get_type());
+        }
+        (self
+            .get_type()
+            .to_array()
+            .filter(|_| self.as_domain().is_none()))
+        .ok_or_else(|| {
+            create_unsupported_error("an array of a domain", "Use an array of its base type.")
+        })
+    }
+}
+
+impl<'a> Schema<'a> {
+    fn get_declared_types(&self) -> Result<&'a DeclaredTypes, SqlError> {
+        let declared = &self.cache.catalog.user_types.declared;
+        if let Some(types) = declared.get() {
+            return Ok(types);
+        }
+        let entries = self.list_entries("kind = ?1 ORDER BY oid", &[EntryKind::Type.get_name()])?;
+        let types: Vec<_> = entries
+            .iter()
+            .map(|it| UserType::from_entry(it).map(Arc::new))
+            .collect::<Result<_, _>>()?;
+        let indexes = entries
+            .into_iter()
+            .map(|entry| entry.key.name)
+            .zip(0..)
+            .collect();
+        // Another request may have loaded them while this one was suspended.
+        Ok(declared.get_or_init(|| DeclaredTypes { types, indexes }))
+    }
+
+    /// Returns the enums, composite types and domains.
+    pub fn list_declared_types(&self) -> Result<&'a [Arc<UserType>], SqlError> {
+        Ok(&self.get_declared_types()?.types)
+    }
+
+    pub(crate) fn find_declared_type(
+        &self,
+        stored_name: &str,
+    ) -> Result<Option<Arc<UserType>>, SqlError> {
+        let declared = self.get_declared_types()?;
+        Ok(declared
+            .indexes
+            .get(truncate_name(stored_name))
+            .map(|index| declared.types[*index].clone()))
+    }
+
+    pub fn get_user_type(&self, type_oid: TypeOid) -> Result<Arc<UserType>, SqlError> {
+        self.get_declared_types()?;
+        if let Some(user_type) = self.cache.catalog.user_types.find_type(type_oid) {
+            return Ok(user_type);
+        }
+        if let Some((namespace, name)) =
+            self.find_relation_name(type_oid.0.wrapping_sub(ROW_TYPE_OFFSET))?
+            && let Some(relation) = self.find_relation(Some(namespace), name)?
+            && let Some(row_type) = self.find_row_type(&relation)?
+        {
+            return Ok(row_type);
+        }
+        Err(create_missing_oid_error(type_oid))
+    }
+
+    /// Returns `None` unless `relation` is stored in the schema.
+    pub fn find_row_type(&self, relation: &Relation) -> Result<Option<Arc<UserType>>, SqlError> {
+        let Some(relation_oid) = self.find_relation_oid(relation.namespace, &relation.name)? else {
+            return Ok(None);
+        };
+        let (oid, (schema, name)) = (
+            TypeOid(relation_oid + ROW_TYPE_OFFSET),
+            split_stored_name(&relation.name),
+        );
+        let create_type = || {
+            let columns = relation.columns.iter().filter(|column| !column.is_hidden);
+            let fields = columns.map(|it| Field {
+                name: it.name.clone(),
+                data_type: it.data_type,
+            });
+            Arc::new(UserType {
+                oid,
+                schema: schema.map(str::to_owned),
+                name: name.to_owned(),
+                body: TypeBody::Row(fields.collect()),
+            })
+        };
+        let mut row_types = self
+            .cache
+            .catalog
+            .user_types
+            .row_types
+            .lock()
+            .unwrap_or_else(PoisonError::into_inner);
+        Ok(Some(
+            row_types.entry(oid).or_insert_with(create_type).clone(),
+        ))
+    }
+
+    /// `path` is `name` or `schema.name`. A built-in type hides any other without a schema.
+    pub(crate) fn find_user_type(
+        &self,
+        path: &[String],
+    ) -> Result<Option<Arc<UserType>>, SqlError> {
+        let (schemas, name) = match path {
+            [name] if BUILTIN_TYPES.iter().all(|it| it.name != name) => {
+                (self.list_path_schemas()?, name)
+            }
+            [schema, name] if schema != "pg_catalog" => (vec![schema.as_str()], name),
+            _ => return Ok(None),
+        };
+        let relation = self
+            .find_relation_by_path(&Vec::from_iter(path.iter().cloned().map(Identifier::from)))?;
+        for schema in schemas
+            .into_iter()
+            .map(|it| Some(it).filter(|it| *it != PUBLIC_SCHEMA))
+        {
+            if let Some(user_type) = self.find_declared_type(&join_stored_name(schema, name))? {
+                return Ok(Some(user_type));
+            } else if relation
+                .as_ref()
+                .is_some_and(|it| split_stored_name(&it.name).0 == schema)
+            {
+                break;
+            }
+        }
+        relation.map_or(Ok(None), |relation| self.find_row_type(&relation))
+    }
+
+    /// A domain resolves to its base type.
+    pub(crate) fn resolve_type(&self, data_type: &ast::DataType) -> Result<Type, SqlError> {
+        match parse_custom_type(data_type) {
+            Some(syntax) if let Some(user_type) = self.find_user_type(&syntax.path)? => {
+                user_type.apply_syntax(&syntax)
+            }
+            _ => resolve_builtin_type(data_type),
+        }
+    }
+
+    /// Like [`Type::from_oid`], but also finds the database's own types.
+    pub fn find_type_by_oid(&self, type_oid: TypeOid) -> Result<Option<Type>, SqlError> {
+        Type::from_any_oid(type_oid, |it| self.get_user_type(it))
+    }
+
+    /// A [`Type`] has only the OID of a user's type. This replaces each in the message with its name.
+    pub fn insert_type_names(&self, mut error: SqlError) -> SqlError {
+        let mut parts = error.message.split(UNNAMED_TYPE_PREFIX);
+        let mut message = parts.next().unwrap_or_default().to_owned();
+        for part in parts {
+            let rest = part.trim_start_matches(|it: char| it.is_ascii_digit());
+            let type_oid = part[..part.len() - rest.len()].parse().map(TypeOid);
+            match type_oid.map(|it| self.get_user_type(it)) {
+                Ok(Ok(user_type)) => {
+                    message.extend([&format_stored_name(&user_type.get_stored_name()), rest])
+                }
+                _ => message.extend([UNNAMED_TYPE_PREFIX, part]),
+            }
+        }
+        error.message = message;
+        error
+    }
+}

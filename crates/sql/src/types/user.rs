@@ -1,0 +1,145 @@
+//! The types that a database defines: enums, composite types, domains and the row types of its relations.
+
+use serde::{Deserialize, Serialize};
+use tenure_protocol::statement::TypeOid;
+use tenure_protocol::{SqlError, SqlState};
+
+use super::{RecordType, Type};
+use crate::errors::abbreviate_text;
+use crate::value::Value;
+
+#[derive(Clone, Debug, PartialEq)]
+pub struct UserType {
+    pub oid: TypeOid,
+    /// `None` for `public`.
+    pub schema: Option<String>,
+    pub name: String,
+    pub body: TypeBody,
+}
+
+/// Its JSON is a stored format.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum TypeBody {
+    /// In ascending order.
+    Enum(Vec<EnumLabel>),
+    Composite(Vec<Field>),
+    Domain(Domain),
+    /// The columns of a table or view.
+    #[serde(skip)]
+    Row(Vec<Field>),
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct EnumLabel {
+    pub name: String,
+    /// The stored form, which never changes.
+    pub key: f64,
+    /// `pg_enum.enumsortorder`.
+    pub sort_order: f32,
+    /// The number of labels that were created before it.
+    pub creation_index: u32,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Field {
+    pub name: String,
+    #[serde(rename = "type")]
+    pub data_type: Type,
+}
+
+/// An expression has the base type. The constraints apply where a value is cast or stored.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Domain {
+    pub base_type: Type,
+    pub is_not_null: bool,
+    /// As the client wrote it.
+    pub default: Option<String>,
+    /// Sorted by name, which is the order of their evaluation.
+    pub checks: Vec<DomainCheck>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct DomainCheck {
+    pub name: String,
+    /// As the client wrote it.
+    pub source: String,
+    /// In SQLite's dialect, on the column `"value"`.
+    pub sql: String,
+}
+
+impl UserType {
+    /// Returns the type of its values, which for a domain is the base type.
+    pub fn get_type(&self) -> Type {
+        match &self.body {
+            TypeBody::Enum(_) => Type::Enum(self.oid),
+            TypeBody::Composite(_) | TypeBody::Row(_) => Type::Record(RecordType::Named(self.oid)),
+            TypeBody::Domain(domain) => domain.base_type,
+        }
+    }
+
+    /// Empty unless this is an enum.
+    pub fn get_labels(&self) -> &[EnumLabel] {
+        match &self.body {
+            TypeBody::Enum(labels) => labels,
+            _ => &[],
+        }
+    }
+
+    /// Empty unless this is a composite or row type.
+    pub fn get_fields(&self) -> &[Field] {
+        match &self.body {
+            TypeBody::Composite(fields) | TypeBody::Row(fields) => fields,
+            _ => &[],
+        }
+    }
+
+    pub fn as_domain(&self) -> Option<&Domain> {
+        match &self.body {
+            TypeBody::Domain(domain) => Some(domain),
+            _ => None,
+        }
+    }
+
+    /// Returns the stored form of the label `name`.
+    pub(crate) fn parse_label(&self, name: &str) -> Result<Value<'static>, SqlError> {
+        let label = self.get_labels().iter().find(|label| label.name == name);
+        label.map(|label| Value::Real(label.key)).ok_or_else(|| {
+            let message = format!(
+                "invalid input value for enum {}: \"{}\"",
+                self.name,
+                abbreviate_text(name)
+            );
+            SqlError::new(SqlState::INVALID_TEXT_REPRESENTATION, message)
+        })
+    }
+
+    /// The inverse of [`Self::parse_label`].
+    pub(crate) fn format_label(&self, value: &Value<'_>) -> Result<&str, SqlError> {
+        let (labels, key) = (self.get_labels(), value.get_real()?);
+        match labels.binary_search_by(|label| label.key.total_cmp(&key)) {
+            Ok(index) => Ok(&labels[index].name),
+            Err(_) => Err(value.create_mismatch_error(self.get_type())),
+        }
+    }
+}
+
+pub(crate) fn create_missing_oid_error(type_oid: TypeOid) -> SqlError {
+    let message = format!("type with OID {} does not exist", type_oid.0);
+    SqlError::new(SqlState::UNDEFINED_OBJECT, message)
+}
+
+/// A type is stored as its code and its modifier.
+impl Serialize for Type {
+    fn serialize<S: serde::Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        (self.get_code(), self.get_modifier()).serialize(serializer)
+    }
+}
+
+impl<'de> Deserialize<'de> for Type {
+    fn deserialize<D: serde::Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        let (code, modifier) = <(i64, i32)>::deserialize(deserializer)?;
+        let data_type = Self::from_code(code).map(|it| it.with_modifier(modifier));
+        data_type.ok_or_else(|| serde::de::Error::custom(format!("unknown type code {code}")))
+    }
+}
