@@ -33,7 +33,7 @@ const CASES: &[(&str, &str, &str)] = &[
     ("FETCH missing", "34000", "missing"),
     ("CREATE TABLE keyless (id serial)", "0A000", "serial PRIMARY KEY"),
     ("COPY items FROM 'items.csv'", "0A000", "STDIN"),
-    ("LISTEN changes", "0A000", "Poll"),
+    ("CHECKPOINT", "0A000", "Remove"),
     ("ATTACH ':memory:' AS other", "0A000", "its own database"),
     ("VACUUM INTO ':memory:'", "0A000", "COPY"),
     ("SELECT load_extension('missing')", "42501", "load_extension"),

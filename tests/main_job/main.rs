@@ -6,6 +6,7 @@ mod failover;
 mod handoff;
 mod isolation_settings;
 mod lifecycle;
+mod notifications;
 mod transactions;
 
 use serde_json::json;

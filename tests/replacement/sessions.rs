@@ -302,3 +302,22 @@ async fn cursor_outside_a_block_is_remembered() {
     frontend::sync(&mut messages);
     assert_eq!(exchange_messages(messages, 'Z').await, "NZ");
 }
+
+#[tokio::test]
+async fn listener_receives_each_notification_once() {
+    let (cluster, database) = start_shop().await;
+    let (mut listener, sender) = tokio::join!(
+        cluster.connect_listener(&database),
+        cluster.connect(&database)
+    );
+    for payload in ["a", "b"] {
+        listener.client.batch_execute("BEGIN").await.unwrap();
+        sender
+            .batch_execute(&format!("NOTIFY events, '{payload}'; NOTIFY events, 'end'"))
+            .await
+            .unwrap();
+        replace_gateway(&cluster).await;
+        listener.client.batch_execute("COMMIT").await.unwrap();
+        assert_eq!(listener.receive_until_end().await.unwrap(), [payload]);
+    }
+}

@@ -118,6 +118,9 @@ impl HostedWriter {
             }),
             Action::Continue(session) => self.credits.grant(session),
             Action::Cancel(session) => self.with_engine(|engine| engine.cancel(session)),
+            Action::ReadNotifications(session, read) => {
+                self.with_engine(|engine| engine.read_notifications(session, read))
+            }
             Action::AbortTransaction(session) => {
                 self.with_engine(|engine| engine.abort_transaction(session))
             }

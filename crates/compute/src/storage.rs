@@ -12,8 +12,9 @@ use tenure_consensus::writer::Timestamp;
 use tenure_engine::{Database, DatabaseConfig, EngineError, Storage};
 use tenure_node::{FailureTracker, wait_at_failpoint};
 use tenure_protocol::messages::page_server::{PageServerRequest, PageServerResponse};
+use tenure_protocol::notification::NotificationBatch;
 use tenure_protocol::page::{PageNumber, StartupImage};
-use tenure_protocol::{ClusterVersion, Lsn, Peer, Revision, SqlError};
+use tenure_protocol::{ClusterVersion, Lsn, Peer, Revision, SessionId, SqlError};
 use tokio::task::spawn_local;
 
 use crate::context::ShardContext;
@@ -176,6 +177,10 @@ impl Storage for WriterStorage {
 
     fn get_cluster_version(&self) -> ClusterVersion {
         self.context.node.get_secret().get_cluster_version()
+    }
+
+    fn send_notifications(&self, session: SessionId, batch: NotificationBatch, gate_lsn: Lsn) {
+        (self.writer).update(|machine, _| machine.handle_notifications(session, batch, gate_lsn));
     }
 
     fn confirm_sessions(&self) -> bool {

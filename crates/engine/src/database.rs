@@ -5,6 +5,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use bytes::Bytes;
+use tenure_protocol::notification::NotificationRead;
 use tenure_protocol::page::StartupImage;
 use tenure_protocol::statement::Request;
 use tenure_protocol::{ConcurrencyControl, Lsn, SessionId, SqlError};
@@ -103,6 +104,29 @@ impl Database {
         self.shared.get_sequences().remove_session(session);
         self.shared.get_locks().remove_session(session);
         self.shared.end_transit(session);
+        self.shared
+            .notifications
+            .borrow_mut()
+            .remove_listener(session);
+        self.shared.send_notifications();
+    }
+
+    /// The answer goes to [`Storage::send_notifications`], now or after a later commit.
+    pub fn read_notifications(&self, session: SessionId, read: NotificationRead) {
+        let refusal = self
+            .shared
+            .notifications
+            .borrow_mut()
+            .start_read(session, read);
+        match refusal {
+            Some(batch) => {
+                self.shared
+                    .store
+                    .storage
+                    .send_notifications(session, batch, self.get_head_lsn())
+            }
+            None => self.shared.send_notifications(),
+        }
     }
 
     /// Also rolls back the session's transaction. It must have no running request.

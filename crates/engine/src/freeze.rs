@@ -19,7 +19,7 @@ const MAX_REOPEN_TIME: Duration = Duration::from_secs(1);
 const MAX_TOTAL_REOPEN_TIME: Duration = Duration::from_secs(2);
 /// The final part names every private page.
 const MAX_PRIVATE_PAGE_COUNT: usize = 16 << 10;
-/// Deferred checks and the statements of cursors are not sent ahead.
+/// Deferred checks, notifications and the statements of cursors are not sent ahead.
 const MAX_UNSTAGED_SIZE: usize = 4 << 20;
 
 /// A step that has waited more often is too long to run again.
@@ -59,7 +59,8 @@ impl Transaction {
         let query_size: usize = queries.map(|query| query.get_size()).sum();
         let is_large = reopen_time > MAX_REOPEN_TIME
             || self.count_private_pages() > MAX_PRIVATE_PAGE_COUNT
-            || self.deferred_checks.get_size() + query_size > MAX_UNSTAGED_SIZE;
+            || self.deferred_checks.get_size() + self.channel_actions.get_size() + query_size
+                > MAX_UNSTAGED_SIZE;
         Mobility {
             block_reason: is_large.then_some(BlockReason::LargeTransaction),
             transaction: Some(self.id),

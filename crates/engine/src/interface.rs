@@ -4,10 +4,11 @@ use std::task::{Context, Poll};
 
 use bytes::Bytes;
 use futures::future::LocalBoxFuture;
+use tenure_protocol::notification::NotificationBatch;
 use tenure_protocol::page::PageNumber;
 use tenure_protocol::record::RecordError;
 use tenure_protocol::statement::{Output, Reply};
-use tenure_protocol::{ClusterVersion, Lsn, SqlError};
+use tenure_protocol::{ClusterVersion, Lsn, SessionId, SqlError};
 
 /// The log and the pages of one database. No method may call back into the [`Database`](crate::Database).
 pub trait Storage {
@@ -32,6 +33,9 @@ pub trait Storage {
     fn confirm_sessions(&self) -> bool {
         true
     }
+
+    /// Answers [`Database::read_notifications`](crate::Database::read_notifications). The batch may reach the client once `gate_lsn` is durable.
+    fn send_notifications(&self, _session: SessionId, _batch: NotificationBatch, _gate_lsn: Lsn) {}
 
     /// Returns the version whose formats every other writer can read. It never falls.
     fn get_cluster_version(&self) -> ClusterVersion {

@@ -6,11 +6,12 @@ use std::rc::Rc;
 use rustc_hash::FxHashMap;
 use tenure_protocol::statement::StateId;
 use tenure_protocol::{ConcurrencyControl, IsolationLevel, Lsn, SessionId};
-use tenure_transaction::{Key, LockMode, RemovedRow, RowWrite, TreeId};
+use tenure_transaction::{Key, LockMode, NotificationQueue, RemovedRow, RowWrite, TreeId};
 
 use crate::DatabaseConfig;
 use crate::connection::{Connection, ConnectionPool};
 use crate::locks::Locks;
+use crate::memory::Reservation;
 use crate::pages::{PageStore, Version};
 use crate::sequences::{Marks, Sequences};
 use crate::session::{Session, SessionSlot, SessionTable};
@@ -35,6 +36,8 @@ pub struct Shared {
     pub task_context: Rc<TaskContext>,
     pub is_closed: Cell<bool>,
     pub has_failed_exact_marks: Cell<bool>,
+    pub notifications: RefCell<NotificationQueue>,
+    notification_reservation: Cell<Option<Reservation>>,
     last_state_sequence: Cell<u64>,
 }
 
@@ -54,6 +57,8 @@ impl Shared {
             task_context: Rc::new(TaskContext::new(&config)),
             is_closed: Cell::new(false),
             has_failed_exact_marks: Cell::new(false),
+            notifications: RefCell::default(),
+            notification_reservation: Cell::new(None),
             last_state_sequence: Cell::new(0),
         }
     }
@@ -152,6 +157,19 @@ impl Shared {
             .chain(oldest_lsn)
             .min();
         (self.get_locks().commits.borrow_mut()).remove_before(oldest_lsn.unwrap_or(base.lsn));
+    }
+
+    /// Follows each change of `notifications`.
+    pub fn send_notifications(&self) {
+        let mut queue = self.notifications.borrow_mut();
+        for (session, batch) in queue.take_batches() {
+            self.store
+                .storage
+                .send_notifications(session, batch, self.store.get_head().lsn);
+        }
+        let reserve = || Reservation::new(&self.task_context.memory_account, queue.get_size());
+        self.notification_reservation
+            .set((queue.get_size() > 0).then(reserve));
     }
 
     pub fn end_transit(&self, session: SessionId) {

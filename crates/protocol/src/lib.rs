@@ -9,6 +9,7 @@ mod diff;
 mod ids;
 mod isolation;
 pub mod messages;
+pub mod notification;
 pub mod page;
 pub mod record;
 pub mod schema_pages;

@@ -135,6 +135,9 @@ pub struct SessionState {
     /// How many statements have changed a `currval`. A writer that has counted another number discards those values.
     #[serde(default, with = "FieldSince::<5>")]
     pub sequence_use_count: u32,
+    /// The channels that the session listens to.
+    #[serde(default, with = "FieldSince::<5>")]
+    pub listener: Option<StateId>,
 }
 
 /// The session parameters that the writer enforces. Zero disables a timeout.

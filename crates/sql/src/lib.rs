@@ -10,6 +10,7 @@
 mod advisory;
 mod bound_names;
 mod catalog;
+pub mod channel_calls;
 mod classify;
 mod codec;
 mod compile;

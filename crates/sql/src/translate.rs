@@ -8,6 +8,7 @@ use tenure_protocol::statement::{Column, TypeOid};
 use tenure_protocol::{SqlError, SqlState};
 
 use crate::advisory::AdvisoryCall;
+use crate::channel_calls::translate_channel_command;
 use crate::copy::{CopyTarget, build_statement};
 use crate::cursor::Cursor;
 use crate::datetime::ClockLiteral;
@@ -178,6 +179,7 @@ fn translate_command(
                     ..Translation::default()
                 });
             }
+            b"listen" | b"unlisten" | b"notify" => return translate_channel_command(sql, schema),
             b"pragma" => (vec![sql.to_string()], ResultShape::Pragma),
             _ => (translate_definition(sql, schema)?, ResultShape::default()),
         },

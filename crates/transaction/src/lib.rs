@@ -12,6 +12,7 @@ mod key_encoding;
 mod locks;
 mod log_suffix;
 mod merge;
+mod notifications;
 mod read_index;
 mod read_set;
 mod record;
@@ -21,6 +22,9 @@ mod row_write;
 mod scan;
 mod tree_schema;
 
+pub use self::notifications::{
+    ChannelAction, ChannelActions, MAX_CHANNEL_ACTIONS_SIZE, MAX_CHANNEL_COUNT, NotificationQueue,
+};
 pub use buffer::{BufferMark, TreeWrites, WriteBuffer, measure_write};
 pub use commit_index::{CommitDelta, CommitIndex};
 pub use key::{Key, KeyRange, TreeId};

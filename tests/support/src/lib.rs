@@ -15,6 +15,7 @@ mod cluster;
 mod external_clients;
 mod failpoints;
 mod faults;
+mod listener;
 mod ports;
 mod postgres_server;
 mod sql;
@@ -30,6 +31,7 @@ pub use self::cluster::{Manifest, NodeManifest, RELEASED_TENURE, TENURE, TestClu
 pub use self::external_clients::{run_client, run_command};
 pub use self::failpoints::Failpoint;
 pub use self::faults::{is_process_alive, send_signal};
+pub use self::listener::Listener;
 pub use self::ports::PortRange;
 pub use self::postgres_server::PostgresServer;
 pub use self::sql::{get_sqlstate, query_integer};

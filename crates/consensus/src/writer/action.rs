@@ -5,6 +5,7 @@ use tenure_protocol::messages::append::ProposerMessage;
 use tenure_protocol::messages::controller::WriterRequest;
 use tenure_protocol::messages::handoff::FinalState;
 use tenure_protocol::messages::session::{Notice, RequestId, SessionResponse, WriterMessage};
+use tenure_protocol::notification::NotificationRead;
 use tenure_protocol::statement::Request;
 use tenure_protocol::{Lsn, Membership, NodeId, Route, SessionId, WriterLocation};
 
@@ -31,6 +32,8 @@ pub enum Action {
     /// Let the session's request produce one more partial result.
     Continue(SessionId),
     Cancel(SessionId),
+    /// Pass the answer to `Writer::handle_notifications`.
+    ReadNotifications(SessionId, NotificationRead),
     /// Roll back. The session's running request must commit nothing from now on.
     AbortTransaction(SessionId),
     /// Abort the session's transaction and drop its temp objects.

@@ -28,6 +28,7 @@ mod freeze;
 mod gate;
 mod handoff;
 mod lock_timers;
+mod notifications;
 mod output;
 mod quiescence;
 mod requests;

@@ -204,7 +204,10 @@ impl Writer {
                     .and_then(|it| it.release_refusal(session_id));
                 self.actions.extend(refusal);
             }
-            SessionCommand::Continue(_) => {}
+            SessionCommand::ReadNotifications(read) if self.is_admitting() => self
+                .actions
+                .push_back(Action::ReadNotifications(session_id, read)),
+            SessionCommand::Continue(_) | SessionCommand::ReadNotifications(_) => {}
             SessionCommand::ExpectTransaction(expected) => {
                 self.abort_unexpected_work(session_id, expected)
             }

@@ -172,6 +172,7 @@ impl Plan {
             && self.translation.locks.tables.is_none()
             && !self.can_redefine_sequences()
             && !self.effects.uses_sequence
+            && !self.effects.sends_notification
             && !self.effects.has_pragma
             && (self.is_read_only || self.is_row_change() && self.effects.writes_main_database)
     }

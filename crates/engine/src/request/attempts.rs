@@ -36,6 +36,7 @@ impl From<SqlError> for Stop {
 pub struct Attempts {
     state: SessionState,
     buffer_length: usize,
+    channel_action_count: usize,
     deferred_position: DeferredPosition,
     sequence_position: SequencePosition,
     lock_position: LockPosition,
@@ -51,6 +52,7 @@ impl Attempts {
         Self {
             state: scope.context.task.environment.state.get(),
             buffer_length: scope.transaction.buffer.len(),
+            channel_action_count: scope.transaction.channel_actions.len(),
             deferred_position: scope.transaction.deferred_checks.get_position(),
             sequence_position: scope.save_sequence_position(),
             had_snapshot: scope.transaction.snapshot.is_some(),
@@ -76,6 +78,10 @@ impl Attempts {
 
     pub fn undo_writes(&self, scope: &mut TransactionScope<'_>) {
         scope.transaction.buffer.truncate(self.buffer_length);
+        scope
+            .transaction
+            .channel_actions
+            .truncate(self.channel_action_count);
         (scope.context.get_sequences()).roll_back_to(scope.context.session, self.sequence_position);
         (scope.transaction.deferred_checks).roll_back_to(&self.deferred_position);
     }

@@ -10,6 +10,7 @@ use tenure_sql::schema::Namespace;
 use tenure_transaction::{LockRequest, RowWrite};
 
 use super::marks::write_private_marks;
+use super::notifications::{check_channel_actions, publish_channel_actions};
 use super::scope::{RequestContext, TransactionScope};
 use super::snapshots::are_reads_current;
 use super::statement::run_command;
@@ -42,6 +43,18 @@ pub async fn commit_transaction(
         }))
         .await?;
     }
+    let has_channel_action = !scope.transaction.channel_actions.is_empty();
+    if has_channel_action {
+        check_channel_actions(scope)?;
+        if scope.transaction.page_writes.is_none()
+            && scope.transaction.buffer.iter_changes().next().is_none()
+        {
+            wait_for_log_capacity(context).await?;
+            context.suspend_if_frozen()?;
+            context.task.begin_commit()?;
+        }
+    }
+    let base_lsn = context.shared.store.get_head().lsn;
     let changes = Vec::from_iter(scope.transaction.buffer.iter_changes());
     let mut outcome = CommitOutcome::Committed;
     if let Some(page_changes) =
@@ -57,6 +70,9 @@ pub async fn commit_transaction(
         context
             .shared
             .confirm_sequences(&[context.session], Marks::default());
+    }
+    if outcome == CommitOutcome::Committed && has_channel_action {
+        publish_channel_actions(scope, base_lsn);
     }
     let change_count = changes.len();
     free_memory(changes, change_count);

@@ -89,6 +89,7 @@ fn find_changes(
         && session.advisory_locks.id == state.advisory_locks
         && transaction.page_writes.is_none()
         && transaction.deferred_checks.is_empty()
+        && transaction.channel_actions.is_empty()
         && (1..=MAX_BATCH_BUFFER_SIZE).contains(&size)
         && !locks.has_suspended_step(*id)
         && !locks.has_suspended_writers(*id)

@@ -18,6 +18,7 @@ mod commit;
 mod commit_batch;
 mod exclusive;
 mod marks;
+mod notifications;
 mod output;
 mod portal;
 mod read_locks;

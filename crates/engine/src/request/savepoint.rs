@@ -27,6 +27,7 @@ pub fn create_savepoint(scope: &mut TransactionScope<'_>, name: &str) -> Result<
     transaction.savepoints.push(Savepoint {
         name: name.to_owned(),
         buffer_length: transaction.buffer.len(),
+        channel_action_count: transaction.channel_actions.len(),
         lock_position: context.get_locks().get_position(context.session),
         deferred_position: transaction.deferred_checks.get_position(),
         page_position: private_snapshot.map(|snapshot| snapshot.create_savepoint()),
@@ -86,6 +87,9 @@ pub fn roll_back_to_savepoint(
     }
     let transaction = &mut *scope.transaction;
     transaction.buffer.truncate(savepoint.buffer_length);
+    transaction
+        .channel_actions
+        .truncate(savepoint.channel_action_count);
     scope
         .context
         .get_sequences()

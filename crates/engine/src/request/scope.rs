@@ -288,6 +288,10 @@ impl TransactionScope<'_> {
         ) = (self.context, &mut *self.transaction);
         let connection = (connection.or(self.connection.as_deref_mut()))
             .expect("the step has opened a connection");
+        let channel_actions = &task.environment.channel_actions;
+        if !options.is_query {
+            channel_actions.replace(Some(std::mem::take(&mut transaction.channel_actions)));
+        }
         let access = StatementAccess::new(
             task,
             waiter,
@@ -302,6 +306,9 @@ impl TransactionScope<'_> {
             })
         };
         let result = connection.run(task, run_function).await;
+        if let Some(actions) = channel_actions.take() {
+            transaction.channel_actions = actions;
+        }
         let outcome;
         (transaction.buffer, outcome) = access.finish();
         (result, outcome)

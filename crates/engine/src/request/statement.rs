@@ -210,7 +210,11 @@ async fn run_plan(
         admit_statement(scope, &plan)?;
         if translation.is_definition && translation.statements.is_empty() {
             Portal::with_rows(Default::default(), Some(CommandTag::SKIPPED_ROW_COUNT))
-        } else if plan.is_read_only && !plan.is_script() && !plan.effects.uses_sequence {
+        } else if plan.is_read_only
+            && !plan.is_script()
+            && !plan.effects.uses_sequence
+            && !plan.effects.sends_notification
+        {
             return attempt.start_query(scope, first_part_size).await;
         } else {
             return attempt.run_write(scope).await;

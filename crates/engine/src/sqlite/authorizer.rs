@@ -5,6 +5,7 @@ use std::collections::BTreeSet;
 
 use rusqlite::ffi;
 use tenure_protocol::{SqlError, SqlState};
+use tenure_sql::channel_calls::NOTIFY_FUNCTION;
 use tenure_sql::sequence_calls::{CURRENT_VALUE_FUNCTION, NEXT_VALUE_FUNCTION, SET_VALUE_FUNCTION};
 
 use super::pragma::{PragmaAssignment, check_pragma};
@@ -42,6 +43,7 @@ pub struct Effects {
     pub changes_sequence: bool,
     /// It calls one of those, `currval` or `lastval`, and so must run exactly once, like a write.
     pub uses_sequence: bool,
+    pub sends_notification: bool,
     pub changes_schema: bool,
     pub has_pragma: bool,
     /// It runs `integrity_check` or `quick_check`, as a PRAGMA or as a table.
@@ -124,6 +126,9 @@ impl Authorizer {
             }
             ffi::SQLITE_FUNCTION if is_listed(DENIED_FUNCTIONS) => {
                 return deny(format!("function {second} is not allowed"));
+            }
+            ffi::SQLITE_FUNCTION if is_listed(&[NOTIFY_FUNCTION]) => {
+                effects.sends_notification = true
             }
             ffi::SQLITE_FUNCTION if is_listed(&[NEXT_VALUE_FUNCTION, SET_VALUE_FUNCTION]) => {
                 (effects.changes_sequence, effects.uses_sequence) = (true, true);

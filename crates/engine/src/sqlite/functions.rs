@@ -9,6 +9,7 @@ use tenure_sql::{COLLATIONS, Environment, FUNCTIONS, Function, Value, encode_fun
 
 use super::aggregates::register_aggregates;
 use super::allocator::load_arguments;
+use super::channel_functions::register_channel_functions;
 use super::environment::{CollationEnvironment, SystemEnvironment};
 use super::scalar_calls::register_function;
 use super::sequence_functions::register_sequence_functions;
@@ -51,6 +52,7 @@ pub(super) fn register_functions(
 ) -> rusqlite::Result<()> {
     register_dialect_functions(connection)?;
     register_sequence_functions(connection)?;
+    register_channel_functions(connection)?;
     register_random_functions(connection, max_value_size_bytes)?;
     for name in SLOW_BUILT_INS {
         let flags = FunctionFlags::SQLITE_UTF8

@@ -6,6 +6,7 @@
 mod aggregates;
 mod allocator;
 mod authorizer;
+mod channel_functions;
 mod environment;
 mod functions;
 mod handle;

@@ -5,6 +5,7 @@ use std::rc::Weak;
 use std::time::SystemTime;
 
 use tenure_protocol::statement::{SessionState, Settings};
+use tenure_transaction::ChannelActions;
 
 use crate::sequences::StatementSequences;
 use crate::sqlite::Handle;
@@ -23,6 +24,8 @@ pub struct StatementEnvironment {
     pub handle: RefCell<Weak<Handle>>,
     /// Present from the first attempt of a write until its statement ends.
     pub sequences: RefCell<Option<StatementSequences>>,
+    /// The transaction's, while a write runs.
+    pub channel_actions: RefCell<Option<ChannelActions>>,
     /// The transaction's `PRAGMA defer_foreign_keys`, for a statement that reads it.
     pub defers_foreign_keys: Cell<bool>,
     /// FTS5 has stored an option. It keeps that in the connection even after a rollback.

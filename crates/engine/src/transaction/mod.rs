@@ -14,7 +14,7 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 use tenure_protocol::statement::{CursorId, StateId};
 use tenure_protocol::{ConcurrencyControl, IsolationLevel, SqlError, SqlState};
-use tenure_transaction::{LockPosition, ReadSet, RemovedRow, WriteBuffer};
+use tenure_transaction::{ChannelActions, LockPosition, ReadSet, RemovedRow, WriteBuffer};
 
 pub use self::access::{
     AccessOptions, AccessOutcome, Restart, StatementAccess, WriteTarget, get_write_mode,
@@ -31,6 +31,7 @@ use crate::sequences::SequencePosition;
 pub struct Savepoint {
     pub name: String,
     pub buffer_length: usize,
+    pub channel_action_count: usize,
     pub lock_position: LockPosition,
     pub deferred_position: DeferredPosition,
     pub sequence_position: SequencePosition,
@@ -57,6 +58,7 @@ pub struct Transaction {
     /// No commit up to `snapshot` has changed it since it was read.
     pub read_set: ReadSet,
     pub deferred_checks: DeferredChecks,
+    pub channel_actions: ChannelActions,
     /// Present once it writes to the private pages of `snapshot`, which then include `buffer`.
     pub page_writes: Option<PageWrites>,
     pub savepoints: Vec<Savepoint>,
@@ -77,6 +79,7 @@ impl Transaction {
             buffer: WriteBuffer::default(),
             read_set: ReadSet::default(),
             deferred_checks: DeferredChecks::default(),
+            channel_actions: ChannelActions::default(),
             page_writes: None,
             savepoints: Vec::new(),
             reservation: None,
@@ -122,6 +125,7 @@ impl Transaction {
         let queries = self.portals.iter().flat_map(|portal| &portal.query);
         self.buffer.get_size()
             + self.read_set.get_size()
+            + self.channel_actions.get_size()
             + (self.snapshot.as_ref()).map_or(0, |snapshot| snapshot.get_private_size())
             + queries.map(|query| query.get_size()).sum::<usize>()
     }

@@ -160,6 +160,7 @@ impl TransactionExporter {
             advisory_locks,
             late_readers,
             sequences: shared.get_sequences().export_state(),
+            notifications: shared.notifications.borrow().clone(),
             transit_snapshots: shared
                 .transit_snapshots
                 .borrow()

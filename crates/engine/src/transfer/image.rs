@@ -5,6 +5,7 @@ use std::rc::Rc;
 use serde::{Deserialize, Serialize};
 use tenure_protocol::statement::{CursorId, StateId};
 use tenure_protocol::{ConcurrencyControl, IsolationLevel, SessionId};
+use tenure_transaction::ChannelActions;
 
 use super::delta::{SentTransaction, StagedTransaction, TransactionDelta};
 use super::page_delta::list_stamps;
@@ -27,6 +28,7 @@ pub(super) struct TransactionImage {
     snapshot: Option<Version>,
     delta: TransactionDelta,
     deferred_checks: DeferredChecks,
+    channel_actions: ChannelActions,
     /// With the stamps of the private pages.
     page_writes: Option<(PageChanges, PrivatePages<u64>)>,
     savepoints: Vec<Savepoint>,
@@ -64,6 +66,7 @@ impl TransactionImage {
             buffer: _,
             read_set: _,
             ref deferred_checks,
+            ref channel_actions,
             ref page_writes,
             ref savepoints,
             reservation: _,
@@ -92,6 +95,7 @@ impl TransactionImage {
             snapshot: snapshot.as_ref().map(|snapshot| snapshot.get_version()),
             delta,
             deferred_checks: deferred_checks.clone(),
+            channel_actions: channel_actions.clone(),
             page_writes: (page_writes.as_ref().zip(snapshot.as_ref())).map(|(writes, snapshot)| {
                 (
                     writes.changes.clone(),
@@ -180,6 +184,7 @@ impl TransactionImage {
             buffer: staged.buffer,
             read_set: staged.read_set,
             deferred_checks: self.deferred_checks,
+            channel_actions: self.channel_actions,
             page_writes,
             savepoints: self.savepoints,
             ..Transaction::new(self.id, self.isolation, self.mode)

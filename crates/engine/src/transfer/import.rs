@@ -60,6 +60,8 @@ impl Database {
             shared.get_locks().release_transaction_locks(session);
         }
         *shared.get_sequences() = part.sequences;
+        shared.notifications.replace(part.notifications);
+        shared.send_notifications();
         for image in part.transactions {
             let transaction = staged.transactions.remove(&image.session);
             self.install_image(image, part.head, transaction.unwrap_or_default())?;

@@ -5,7 +5,7 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use tenure_protocol::version::with_message_version;
 use tenure_protocol::{ClusterVersion, Lsn, SessionId};
-use tenure_transaction::{CommitDelta, LockDelta, LockTableImage};
+use tenure_transaction::{CommitDelta, LockDelta, LockTableImage, NotificationQueue};
 
 use super::delta::TransactionDelta;
 use super::image::TransactionImage;
@@ -53,6 +53,7 @@ pub(super) struct FinalPart {
     /// See [`Shared::transit_snapshots`].
     pub transit_snapshots: Vec<(SessionId, Lsn)>,
     pub sequences: Sequences,
+    pub notifications: NotificationQueue,
 }
 
 /// A transaction whose read outlasted the freeze.

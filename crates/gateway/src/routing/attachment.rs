@@ -202,6 +202,9 @@ impl Router {
         self.unanswered_since = None;
         let previous_phase = std::mem::replace(&mut attachment.phase, phase);
         self.release_held_commands(now);
+        if phase == Phase::Serving {
+            self.repeat_notification_reads();
+        }
         if matches!(previous_phase, Phase::Attaching { .. }) {
             self.attach_backoff = Backoff::ATTACH;
             self.lookup_backoff = Backoff::LOOKUP;

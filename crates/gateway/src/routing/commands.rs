@@ -6,6 +6,7 @@ use std::time::Duration;
 use tenure_protocol::messages::session::{
     GatewayMessage, Pins, RequestId, SessionCommand, SessionResponse, TransactionVersion,
 };
+use tenure_protocol::notification::NotificationRead;
 use tenure_protocol::statement::{PragmaSet, Reply, Request};
 use tenure_protocol::{SessionId, SqlError, SqlState, WriterId};
 
@@ -24,6 +25,7 @@ pub(super) struct Session {
     /// The id of the latest transmission. A response with any other is outdated.
     request_id: RequestId,
     pub command: Option<Command>,
+    pub notification_read: Option<NotificationRead>,
 }
 
 /// An `Open` until the session has its lease, and an `Execute` afterwards.
@@ -88,6 +90,7 @@ impl Router {
             transaction: None,
             request_id: RequestId(0),
             command: Some(command),
+            notification_read: None,
         };
         self.sessions.insert(id, session);
         self.dispatch_command(id, now);
@@ -109,6 +112,7 @@ impl Router {
             transaction,
             request_id: RequestId(0),
             command: None,
+            notification_read: None,
         };
         self.sessions.insert(id, session);
     }

@@ -20,6 +20,7 @@ mod attachment;
 mod commands;
 mod failures;
 mod interrupts;
+mod notifications;
 mod partial_results;
 mod quiescence;
 mod resumption;
@@ -31,6 +32,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tenure_protocol::messages::session::{GatewayMessage, LeaseHolder, Pins, WriterMessage};
+use tenure_protocol::notification::NotificationBatch;
 use tenure_protocol::statement::{Output, Reply};
 use tenure_protocol::{Route, SessionId, SqlError, SqlState, Term, WriterId, WriterLocation};
 use tenure_rpc::Endpoint;
@@ -56,6 +58,8 @@ pub enum Action {
         unreachable_term: Option<Term>,
     },
     Deliver(SessionId, Delivery),
+    /// Answers [`Router::read_notifications`].
+    DeliverNotifications(SessionId, NotificationBatch),
 }
 
 /// What a session learns from its router.
@@ -123,6 +127,9 @@ impl Router {
             WriterMessage::Notice(notice) => self.handle_notice(writer, notice, now),
             WriterMessage::Response(session, id, response) => {
                 self.handle_response(writer, session, id, response, now);
+            }
+            WriterMessage::Notifications((session, batch)) => {
+                self.handle_notifications(session, batch)
             }
             WriterMessage::Terminated(..) if self.get_writer() != Some(writer) => {}
             WriterMessage::Terminated(session, error)

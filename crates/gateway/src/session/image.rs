@@ -9,7 +9,9 @@ use bytes::Bytes;
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 use smol_str::SmolStr;
+use tenure_protocol::notification::NotificationRead;
 use tenure_protocol::statement::{CursorId, Format, IntervalStyle, SessionState, TimeZoneId};
+use tenure_protocol::version::FieldSince;
 use tenure_protocol::{IsolationName, SqlError};
 
 use super::Session;
@@ -32,6 +34,8 @@ pub(super) struct SessionImage {
     handle: HandleImage,
     parameters: ParametersImage,
     state: SessionState,
+    #[serde(default, with = "FieldSince::<5>")]
+    notification_read: Option<NotificationRead>,
     /// `Failed` for a lost block, so that a build that ignores `lost_block` runs none of its statements.
     transaction: Transaction,
     lost_block: Option<(Transaction, SqlError)>,
@@ -106,6 +110,7 @@ impl Session {
             handle,
             parameters,
             state,
+            notification_read,
             batch: _,
             transaction,
             transaction_number,
@@ -171,6 +176,7 @@ impl Session {
             handle: handle.create_image(),
             parameters: parameters.create_image(),
             state: *state,
+            notification_read: *notification_read,
             transaction: (transaction_loss.as_ref()).map_or(*transaction, |_| Transaction::Failed),
             lost_block: transaction_loss.clone().map(|loss| (*transaction, loss)),
             savepoints: savepoints.names.clone(),
@@ -258,6 +264,7 @@ impl SessionImage {
             handle,
             parameters,
             state: self.state,
+            notification_read: self.notification_read,
             batch: Batch::default(),
             transaction: lost_transaction.unwrap_or(self.transaction),
             savepoints,

@@ -288,6 +288,7 @@ impl Session {
         self.state = SessionState {
             temp_objects: previous_state.temp_objects,
             advisory_locks: previous_state.advisory_locks,
+            listener: previous_state.listener,
             ..Default::default()
         };
         self.statements.clear_named();
@@ -298,6 +299,12 @@ impl Session {
         if previous_state.advisory_locks.is_some() {
             let execution = Execution::new(UNLOCK_ALL_QUERY.into());
             self.push_step(Step::Execute(execution), StepOutput::Discard);
+        }
+        if previous_state.listener.is_some() {
+            self.push_step(
+                Step::Execute(Execution::new("UNLISTEN *".into())),
+                StepOutput::Discard,
+            );
         }
         // The request also tells the writer that no PRAGMA pins the session any more.
         if previous_state.temp_objects.is_some() || previous_state.pragmas != PragmaSet::default() {

@@ -17,6 +17,7 @@ mod held_cursors;
 mod image;
 mod isolation;
 mod local;
+mod notifications;
 mod parameters;
 mod pool_reset;
 mod portals;
@@ -31,6 +32,7 @@ use std::task::{Context, Poll, ready};
 
 use rustc_hash::FxHashMap;
 use smol_str::SmolStr;
+use tenure_protocol::notification::NotificationRead;
 use tenure_protocol::statement::{CursorId, SessionState};
 use tenure_protocol::{IsolationName, SqlError, SqlState};
 
@@ -53,6 +55,8 @@ pub(crate) struct Session {
     parameters: Parameters,
     /// The state that the writer last reported.
     state: SessionState,
+    /// The client has the notifications before its position.
+    notification_read: Option<NotificationRead>,
     batch: Batch,
     transaction: Transaction,
     /// Changes whenever a transaction ends.
@@ -95,6 +99,13 @@ pub(crate) struct Session {
     is_awaiting_sync: bool,
 }
 
+enum Event {
+    Message(Message),
+    Notifications,
+    /// The session should move to another process.
+    Export,
+}
+
 impl Session {
     pub fn new(client: Client, handle: SessionHandle, parameters: Parameters) -> Self {
         let limits = handle.get_limits();
@@ -106,6 +117,7 @@ impl Session {
             handle,
             parameters,
             state: SessionState::default(),
+            notification_read: None,
             batch: Batch::default(),
             transaction: Transaction::Idle,
             transaction_number: 0,
@@ -142,9 +154,13 @@ impl Session {
             if let Err(reason) = outcome {
                 break reason;
             }
-            outcome = match self.wait_for_message().await {
-                Ok(Some(message)) => self.serve_messages(message).await,
-                Ok(None) => match Box::pin(self.export()).await {
+            outcome = match self.wait_for_event().await {
+                Ok(Event::Notifications) => match self.write_notifications() {
+                    Ok(()) => self.flush_output().await,
+                    error => error,
+                },
+                Ok(Event::Message(message)) => self.serve_messages(message).await,
+                Ok(Event::Export) => match Box::pin(self.export()).await {
                     Some(session) => {
                         self = session;
                         Ok(())
@@ -162,26 +178,35 @@ impl Session {
         Box::pin(self.client.close(reason)).await;
     }
 
-    /// Returns the next message, or `None` if the session should first move to another process.
-    async fn wait_for_message(&mut self) -> Outcome<Option<Message>> {
+    async fn wait_for_event(&mut self) -> Outcome<Event> {
+        let is_between_transactions =
+            self.transaction == Transaction::Idle && !self.is_awaiting_sync;
         let poll_message = |context: &mut Context<'_>| {
             let mut closing_outcome = Ok(());
             if self.batch.responses.is_empty() {
                 if self.handle.take_export_request() {
-                    return Poll::Ready(Ok(None));
+                    return Poll::Ready(Ok(Event::Export));
                 }
-                if self.transaction == Transaction::Idle && !self.is_awaiting_sync {
+                if is_between_transactions {
                     closing_outcome = self.handle.check_not_closing();
                 }
             }
-            if closing_outcome.is_err() && !self.pool_reset.poll_is_expected(context) {
-                return Poll::Ready(closing_outcome.map(|()| None));
+            if closing_outcome.is_err()
+                && !self.pool_reset.poll_is_expected(context)
+                && let Err(reason) = closing_outcome
+            {
+                return Poll::Ready(Err(reason));
             }
-            let message = ready!(self.client.poll_message(context))?;
+            let message = match self.client.poll_message(context) {
+                Poll::Pending if is_between_transactions && self.handle.has_notifications() => {
+                    return Poll::Ready(Ok(Event::Notifications));
+                }
+                poll => ready!(poll)?,
+            };
             if !self.pool_reset.record_message(&message) {
                 closing_outcome?;
             }
-            Poll::Ready(Ok(Some(message)))
+            Poll::Ready(Ok(Event::Message(message)))
         };
         self.handle.guard_io(poll_message).await
     }
@@ -308,10 +333,13 @@ impl Session {
     }
 
     async fn report_ready(&mut self) -> Outcome {
+        // The client learns the outcome of its transaction before it is closed for a lost notification.
+        let mut notification_outcome = Ok(());
         if self.transaction == Transaction::Idle {
             self.transaction_isolation = None;
             self.parameters.commit_changes();
             self.drop_portals();
+            notification_outcome = self.write_notifications();
         }
         if self.parameters.report_changes(&mut self.client.output) {
             (self.handle).set_application_name(self.parameters.get_application_name());
@@ -328,6 +356,7 @@ impl Session {
         if std::mem::take(&mut self.has_unreported_commit) {
             self.pool_reset.record_commit();
         }
+        notification_outcome?;
         self.flush_output().await
     }
 

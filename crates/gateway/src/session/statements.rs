@@ -198,6 +198,15 @@ impl Session {
                 (self.run_savepoint_step(Step::RollbackToSavepoint(name))).await?;
                 CommandTag("ROLLBACK")
             }
+            Statement::Unlisten if self.may_be_listening() => {
+                let statement = EngineStatement {
+                    tag: CommandTag::UNLISTEN,
+                    can_write: true,
+                };
+                self.push_execution(Execution::new(sql.clone()), statement, options);
+                return Ok(());
+            }
+            Statement::Unlisten => CommandTag::UNLISTEN,
             Statement::NoOp(tag) => tag,
             statement => {
                 // These change or read state for which the batch has no undo.

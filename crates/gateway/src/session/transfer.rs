@@ -61,6 +61,7 @@ impl Session {
             Err(error) => return responder.refuse(error).await,
         };
         let outcome = session.take_lease().await;
+        session.handle.read_notifications(session.notification_read);
         tenure_node::wait_at_failpoint("gateway-adopt-session").await;
         responder.respond(&Response::Done).await;
         // A separate task does not keep the memory of this one.
@@ -70,11 +71,13 @@ impl Session {
     /// Any request moves the lease to the shard that sends it, so this sends an empty one. After an
     /// error that is not fatal the state stays as it was, and the client's next request gets that error.
     ///
-    /// The predecessor then closes the session, which drops its temp objects and advisory locks if the
+    /// The predecessor then closes the session, which drops its temp objects, advisory locks and channels if the
     /// lease has not moved. So a session with those continues only after a writer's reply.
     async fn take_lease(&mut self) -> Outcome {
         let deadline = Instant::now() + HOLD_TIMEOUT;
-        let has_state = self.state.temp_objects.is_some() || self.state.advisory_locks.is_some();
+        let has_state = self.state.temp_objects.is_some()
+            || self.state.advisory_locks.is_some()
+            || self.state.listener.is_some();
         while Instant::now() < deadline {
             self.submit_request();
             match self.handle.receive_delivery().await {
@@ -93,7 +96,7 @@ impl Session {
             return Ok(());
         }
         let message = "the gateway's new process cannot reach the writer that holds this session's \
-            temp objects or advisory locks";
+            temp objects, advisory locks or notifications";
         Err(SqlError::new(SqlState::CRASH_SHUTDOWN, message).into())
     }
 }

@@ -16,6 +16,7 @@ use smol_str::SmolStr;
 use tenure_protocol::messages::controller::Credentials;
 use tenure_protocol::messages::gateway_control::CancelKey;
 use tenure_protocol::messages::session::{LeaseHolder, Pins, TransactionVersion};
+use tenure_protocol::notification::{NotificationBatch, NotificationRead};
 use tenure_protocol::statement::{Output, Request, SessionState};
 use tenure_protocol::version::ClusterVersion;
 use tenure_protocol::{DatabaseId, Route, SessionId, SqlError, SqlState};
@@ -41,6 +42,8 @@ pub(super) struct SessionEntry {
     limits: Arc<DatabaseLimits>,
     /// Bounded by the writer's window of partial results.
     mailbox: RefCell<VecDeque<(Delivery, Option<MemoryCharge>)>>,
+    /// Waits here while the session is in a transaction.
+    notifications: RefCell<Option<Box<NotificationBatch>>>,
     waker: Cell<Option<Waker>>,
     may_commit: Cell<bool>,
     is_cancel_requested: Cell<bool>,
@@ -61,6 +64,11 @@ impl SessionEntry {
                 }
             }
         }
+        self.wake_session();
+    }
+
+    pub fn deliver_notifications(&self, batch: NotificationBatch) {
+        self.notifications.replace(Some(batch.into()));
         self.wake_session();
     }
 
@@ -192,6 +200,7 @@ impl SessionHandle {
                 application_name: RefCell::default(),
                 limits: limits.clone(),
                 mailbox: RefCell::new(VecDeque::with_capacity(1)),
+                notifications: RefCell::default(),
                 waker: Cell::new(None),
                 may_commit: Cell::new(false),
                 is_cancel_requested: Cell::new(false),
@@ -293,6 +302,20 @@ impl SessionHandle {
         (self.shard).update_router(self.database, |router, now| {
             router.continue_request(self.id, now)
         });
+    }
+
+    pub fn read_notifications(&self, read: Option<NotificationRead>) {
+        (self.shard).update_router(self.database, |router, _| {
+            router.read_notifications(self.id, read)
+        });
+    }
+
+    pub fn has_notifications(&self) -> bool {
+        self.entry.notifications.borrow().is_some()
+    }
+
+    pub fn take_notifications(&self) -> Option<Box<NotificationBatch>> {
+        self.entry.notifications.take()
     }
 
     pub fn abandon_transaction(&self) {

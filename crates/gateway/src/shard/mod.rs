@@ -205,6 +205,11 @@ impl Shard {
                 Action::GetRoute { unreachable_term } => {
                     spawn_local(self.clone().look_up_route(id, unreachable_term));
                 }
+                Action::DeliverNotifications(session, batch) => {
+                    if let Some(entry) = state.sessions.get(&session) {
+                        entry.deliver_notifications(batch);
+                    }
+                }
                 Action::Deliver(session, delivery) => {
                     if let Some(entry) = state.sessions.get(&session) {
                         entry.deliver(delivery);

@@ -5,6 +5,7 @@ use std::io::Write;
 
 use bytes::BufMut;
 use tenure_protocol::SqlError;
+use tenure_protocol::notification::Notification;
 use tenure_protocol::statement::{Column, Format, TypeOid};
 
 /// The messages that have no body, by their type byte.
@@ -198,6 +199,14 @@ fn write_string(body: &mut Vec<u8>, text: &str) {
     text.split('\0')
         .for_each(|part| body.put_slice(part.as_bytes()));
     body.put_u8(0);
+}
+
+pub(crate) fn write_notification(output: &mut Vec<u8>, notification: &Notification) {
+    write_message(output, b'A', |body| {
+        body.put_i32(notification.process_id);
+        write_string(body, &notification.channel);
+        write_string(body, &notification.payload);
+    });
 }
 
 fn write_message(output: &mut Vec<u8>, tag: u8, write_body: impl FnOnce(&mut Vec<u8>)) {

@@ -290,6 +290,7 @@ impl World {
 
     fn perform_action(&mut self, action: Action) {
         let (session, delivery) = match action {
+            Action::DeliverNotifications(..) => unreachable!("no session listens"),
             Action::Send(_, envelope) => {
                 let (WriterId(index), message) = (*envelope).clone();
                 return self.writers[index as usize].to_writer.push_back(message);

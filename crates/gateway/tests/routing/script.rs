@@ -253,6 +253,7 @@ impl Script {
         let mut lines = Vec::new();
         while let Some(action) = self.router.poll_action() {
             lines.push(match action {
+                Action::DeliverNotifications(..) => unreachable!("no session listens"),
                 Action::Send(endpoint, envelope) => {
                     let (WriterId(writer), message) = &*envelope;
                     assert_eq!(endpoint.address, create_location(*writer).node.address);

@@ -13,8 +13,10 @@ use std::time::Duration;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
+use crate::notification::{NotificationBatch, NotificationRead};
 use crate::service::define_service;
 use crate::statement::{Output, Reply, Request, SessionState, StateId};
+use crate::version::VariantSince;
 use crate::{Revision, Route, SessionId, SqlError, WriterId, WriterLocation};
 
 define_service! {
@@ -151,6 +153,9 @@ pub enum SessionCommand {
     /// The session's request has ended without a reply from this writer, which rolls back any other
     /// transaction of the session.
     ExpectTransaction(Option<TransactionVersion>),
+    /// Independent of the session's requests. Only a serving writer takes it.
+    #[serde(with = "VariantSince::<5>")]
+    ReadNotifications(NotificationRead),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -159,6 +164,8 @@ pub enum WriterMessage {
     Response(SessionId, RequestId, SessionResponse),
     /// The writer ended the session, which the gateway closes with this fatal error.
     Terminated(SessionId, SqlError),
+    #[serde(with = "VariantSince::<5>")]
+    Notifications((SessionId, NotificationBatch)),
 }
 
 /// A change in a writer's state, sent to each attached or watching holder.

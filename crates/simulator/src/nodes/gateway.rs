@@ -131,6 +131,7 @@ impl Gateway {
         update(router, get_local_time());
         while let Some(action) = router.poll_action() {
             match action {
+                Action::DeliverNotifications(..) => unreachable!("no session listens"),
                 Action::Send(endpoint, envelope) => {
                     self.send_envelope(id, router, endpoint, envelope)
                 }

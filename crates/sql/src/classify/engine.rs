@@ -8,7 +8,7 @@ use crate::errors::{create_syntax_error, create_unsupported_error};
 use crate::lexer::Token;
 
 /// The keyword, the tag and whether the command can write. The most frequent commands come first.
-const COMMANDS: [(&str, CommandTag, bool); 16] = [
+const COMMANDS: [(&str, CommandTag, bool); 18] = [
     ("SELECT", CommandTag::SELECT, false),
     ("INSERT", CommandTag::INSERT, true),
     ("UPDATE", CommandTag::UPDATE, true),
@@ -25,6 +25,8 @@ const COMMANDS: [(&str, CommandTag, bool); 16] = [
     ("LOCK", CommandTag("LOCK TABLE"), false),
     ("COMMENT", CommandTag("COMMENT"), true),
     ("TRUNCATE", CommandTag("TRUNCATE TABLE"), true),
+    ("LISTEN", CommandTag("LISTEN"), true),
+    ("NOTIFY", CommandTag("NOTIFY"), true),
 ];
 
 const SCHEMA_COMMANDS: [&str; 18] = [
@@ -49,8 +51,7 @@ const SCHEMA_COMMANDS: [&str; 18] = [
 ];
 
 /// Commands that PostgreSQL or SQLite has, each group with its alternative.
-const UNSUPPORTED_COMMANDS: [(&[&str], &str); 6] = [
-    (&["LISTEN", "NOTIFY"], "Poll a table instead."),
+const UNSUPPORTED_COMMANDS: [(&[&str], &str); 5] = [
     (&["MERGE"], "Use INSERT ... ON CONFLICT DO UPDATE."),
     (&["DO", "CALL"], "Send the statements in one transaction."),
     (
@@ -73,7 +74,8 @@ pub(super) fn classify_command(
     cursor: &mut Cursor<'_>,
 ) -> Result<Option<EngineStatement>, SqlError> {
     if let Some(mut statement) = find_command(command) {
-        statement.can_write = statement.can_write || cursor.accept_call("setval");
+        statement.can_write =
+            statement.can_write || cursor.accept_call("setval") || cursor.accept_call("pg_notify");
         return Ok(Some(statement));
     }
     if command.matches_text("SET") && cursor.is_at("CONSTRAINTS") {

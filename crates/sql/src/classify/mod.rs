@@ -77,6 +77,8 @@ pub enum Statement<'a> {
     Fetch(Fetch),
     Close(String),
     CloseAll,
+    /// The engine runs its text, if the session may be listening.
+    Unlisten,
     /// Resets state that Tenure does not have, as connection pools ask.
     NoOp(CommandTag),
     /// The engine runs this statement's text as an INSERT of one row.
@@ -134,6 +136,7 @@ impl CommandTag {
     pub const FETCH: Self = Self("FETCH");
     pub const MOVE: Self = Self("MOVE");
     pub const PRAGMA: Self = Self("PRAGMA");
+    pub const UNLISTEN: Self = Self("UNLISTEN");
     pub const VACUUM: Self = Self("VACUUM");
 
     /// The row count of DDL that had nothing to do.

@@ -76,7 +76,7 @@ pub(super) fn parse_command<'a>(command: Token<'a>, cursor: &mut Cursor<'a>) -> 
         }
         _ if command.matches_text("UNLISTEN") => {
             cursor.take_if(|token| token.matches_text("*") || token.is_name())?;
-            Statement::NoOp(CommandTag("UNLISTEN"))
+            Statement::Unlisten
         }
         _ => return Err(create_syntax_error(Some(command.text))),
     })

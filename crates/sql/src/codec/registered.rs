@@ -102,6 +102,7 @@ pub(super) fn write_binary(
         Representation::Vector => {
             array::write_binary(value, get_element_type(registered), environment, output)?
         }
+        Representation::Opaque if Type::Registered(registered) == Type::VOID => {}
         Representation::Opaque => {
             let feature = format!("the binary format of type {}", Type::Registered(registered));
             return Err(create_unsupported_error(

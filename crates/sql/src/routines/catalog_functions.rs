@@ -61,6 +61,7 @@ pub(super) static CATALOG_FUNCTIONS: &[Signature] = &[
     define_lookup("pg_get_userbyid", &[OID], NAME),
     define_lookup("pg_get_serial_sequence", &[TEXT, TEXT], TEXT),
     define("nextval currval", &[REGCLASS], INT8, "tenure_{name}(tenure_catalog('sequence_target', {0}))").volatile(),
+    define("pg_notify", &[TEXT, TEXT], Exact(Type::VOID), "tenure_notify({0}, {1})").volatile(),
     define("lastval", &[], INT8, "tenure_currval()").volatile(),
     define("setval", &[REGCLASS, INT8], INT8, "tenure_setval(tenure_catalog('sequence_target', {0}), {1}, 1)").volatile(),
     define("setval", &[REGCLASS, INT8, BOOL], INT8, "tenure_setval(tenure_catalog('sequence_target', {0}), {1}, {2})").volatile(),

@@ -181,6 +181,8 @@ impl Type {
     pub(crate) const NAME_ARRAY: Self = Self::Array(ElementType::from_builtin(oid::NAME));
     pub(crate) const TEXT_ARRAY: Self = Self::Array(ElementType::from_builtin(oid::TEXT));
     pub(crate) const BYTE: Self = Self::Registered(RegisteredType::new(18, Representation::Byte));
+    pub(crate) const VOID: Self =
+        Self::Registered(RegisteredType::new(VOID.0, Representation::Opaque));
     pub(crate) const NODE_TREE: Self =
         Self::Registered(RegisteredType::new(194, Representation::Opaque));
     pub(crate) const REGCLASS: Self = Self::create_object_id(2205);

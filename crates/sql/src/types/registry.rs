@@ -90,7 +90,7 @@ const REGISTERED_TYPES: [(Representation, &[&str]); 4] = [
     ]),
     (Representation::Vector, &["int2vector", "oidvector"]),
     (Representation::Opaque, &[
-        "aclitem", "anyarray", "pg_dependencies", "pg_lsn", "pg_mcv_list", "pg_ndistinct", "pg_node_tree", "xid",
+        "aclitem", "anyarray", "pg_dependencies", "pg_lsn", "pg_mcv_list", "pg_ndistinct", "pg_node_tree", "void", "xid",
     ]),
 ];
 

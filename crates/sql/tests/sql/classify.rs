@@ -141,7 +141,7 @@ fn classifies_session_statements() {
         ("DEALLOCATE _pg3_0", "Deallocate(_pg3_0)"),
         ("DISCARD ALL", "DiscardAll"),
         ("CLOSE ALL", "CloseAll"),
-        ("UNLISTEN *", "NoOp(CommandTag(UNLISTEN))"),
+        ("UNLISTEN *", "Unlisten"),
     ];
     check_cases(&cases, |sql| {
         classify_statement(sql).map_or_else(
@@ -154,7 +154,7 @@ fn classifies_session_statements() {
 #[test]
 fn refuses_unsupported_and_malformed_statements() {
     let cases = [
-        ("LISTEN channel", "0A000"),
+        ("CHECKPOINT", "0A000"),
         ("DECLARE c SCROLL CURSOR FOR SELECT 1", "0A000"),
         ("DECLARE c CURSOR FOR SELECT setval(1)", "42601"),
         (

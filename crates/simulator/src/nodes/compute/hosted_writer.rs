@@ -138,6 +138,7 @@ impl HostedWriter {
     fn perform_action(self: &Rc<Self>, compute: &Rc<Compute>, action: Action) {
         let interrupt = |id, kind| self.update_engine(|it| it.interrupt_session(id, kind));
         match action {
+            Action::ReadNotifications(..) => unreachable!("no session listens"),
             Action::ConnectAcceptors(membership) => {
                 (self.acceptors).replace(membership.iter_peers().cloned().collect());
                 for peer in membership.iter_peers() {

@@ -1,0 +1,45 @@
+//! Applies the `LISTEN`, `UNLISTEN` and `NOTIFY` of a transaction at its commit.
+
+use tenure_protocol::notification::NOTIFICATION_VERSION;
+use tenure_protocol::statement::SessionState;
+use tenure_protocol::{Lsn, SqlError, SqlState};
+use tenure_transaction::MAX_CHANNEL_COUNT;
+
+use super::scope::TransactionScope;
+
+pub fn check_channel_actions(scope: &TransactionScope<'_>) -> Result<(), SqlError> {
+    let (shared, actions) = (scope.context.shared, &scope.transaction.channel_actions);
+    if shared.store.storage.get_cluster_version() < NOTIFICATION_VERSION {
+        let message = format!(
+            "LISTEN and NOTIFY are not supported before cluster version {NOTIFICATION_VERSION}"
+        );
+        return Err(SqlError::new(SqlState::FEATURE_NOT_SUPPORTED, message)
+            .with_hint("Finish the cluster's upgrade."));
+    } else if shared
+        .notifications
+        .borrow()
+        .count_channels(scope.context.session, actions)
+        > MAX_CHANNEL_COUNT
+    {
+        let message = format!("a session may listen to at most {MAX_CHANNEL_COUNT} channels");
+        return Err(SqlError::new(SqlState::PROGRAM_LIMIT_EXCEEDED, message));
+    }
+    Ok(())
+}
+
+/// Directly follows the commit, which started at `base_lsn`.
+pub fn publish_channel_actions(scope: &mut TransactionScope<'_>, base_lsn: Lsn) {
+    let (shared, state) = (scope.context.shared, &scope.context.task.environment.state);
+    // After a failed handoff, a record of the successor keeps the predecessor from resuming with its outdated queue.
+    if shared.store.get_head().lsn == base_lsn {
+        shared.store.append_empty_record();
+    }
+    let listener = shared.notifications.borrow_mut().commit_actions(
+        scope.context.session,
+        std::mem::take(&mut scope.transaction.channel_actions),
+        state.get().listener,
+        || shared.create_state_id(),
+    );
+    state.update(|state| SessionState { listener, ..state });
+    shared.send_notifications();
+}

@@ -1,0 +1,251 @@
+//! `LISTEN`, `UNLISTEN` and `NOTIFY`: what a transaction has requested, and the queue that its commit extends.
+
+use std::collections::{BTreeMap, HashSet, VecDeque};
+
+use serde::{Deserialize, Serialize};
+use tenure_protocol::SessionId;
+use tenure_protocol::notification::{Notification, NotificationBatch, NotificationRead};
+use tenure_protocol::statement::StateId;
+
+/// Bounds the [`ChannelActions`] of one transaction.
+pub const MAX_CHANNEL_ACTIONS_SIZE: usize = 16 << 20;
+/// Beyond this, the queue removes the listeners that are furthest behind.
+const MAX_QUEUE_SIZE: usize = 2 * MAX_CHANNEL_ACTIONS_SIZE;
+pub const MAX_CHANNEL_COUNT: usize = 10_000;
+const MAX_BATCH_SIZE: usize = 64 << 10;
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum ChannelAction {
+    Listen(String),
+    /// `None` stands for all channels.
+    Unlisten(Option<String>),
+    Notify(Notification),
+}
+
+impl ChannelAction {
+    fn get_size(&self) -> usize {
+        match self {
+            Self::Notify(notification) => notification.get_size(),
+            Self::Listen(channel) | Self::Unlisten(Some(channel)) => {
+                size_of::<Self>() + channel.len()
+            }
+            Self::Unlisten(None) => size_of::<Self>(),
+        }
+    }
+}
+
+/// The actions of an open transaction, in order.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct ChannelActions {
+    actions: Vec<ChannelAction>,
+    size: usize,
+}
+
+impl ChannelActions {
+    pub fn push(&mut self, action: ChannelAction) {
+        self.size += action.get_size();
+        self.actions.push(action);
+    }
+
+    pub fn truncate(&mut self, length: usize) {
+        let removed = self.actions.drain(length.min(self.actions.len())..);
+        self.size -= removed.map(|action| action.get_size()).sum::<usize>();
+    }
+
+    pub fn len(&self) -> usize {
+        self.actions.len()
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.actions.is_empty()
+    }
+
+    pub fn get_size(&self) -> usize {
+        self.size
+    }
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+struct Listener {
+    id: StateId,
+    /// The position from which it receives each channel.
+    channels: BTreeMap<String, u64>,
+    /// It needs no earlier notification.
+    position: u64,
+    /// The gateway repeats it after a handoff.
+    #[serde(skip)]
+    waiting_read: Option<NotificationRead>,
+}
+
+/// The committed notifications that a listener has not acknowledged, in commit order.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct NotificationQueue {
+    notifications: VecDeque<Notification>,
+    first_position: u64,
+    size: usize,
+    listeners: BTreeMap<SessionId, Listener>,
+}
+
+impl NotificationQueue {
+    pub fn get_size(&self) -> usize {
+        self.size
+    }
+
+    /// Returns an upper bound on the channels of `session` after the commit of `actions`.
+    pub fn count_channels(&self, session: SessionId, actions: &ChannelActions) -> usize {
+        let channels = self.listeners.get(&session).map(|it| &it.channels);
+        let new_channels: HashSet<_> = (actions.actions.iter())
+            .filter_map(|action| match action {
+                ChannelAction::Listen(channel) => Some(channel),
+                _ => None,
+            })
+            .filter(|channel| channels.is_none_or(|it| !it.contains_key(*channel)))
+            .collect();
+        channels.map_or(0, BTreeMap::len) + new_channels.len()
+    }
+
+    /// Applies the `actions` of a commit. `listener_id` is the session's, and the result is its next one.
+    pub fn commit_actions(
+        &mut self,
+        session: SessionId,
+        actions: ChannelActions,
+        mut listener_id: Option<StateId>,
+        create_id: impl Fn() -> StateId,
+    ) -> Option<StateId> {
+        let (position, mut sent) = (self.get_end_position(), HashSet::new());
+        for action in actions.actions {
+            match action {
+                ChannelAction::Notify(notification) => {
+                    if sent.insert(notification.clone()) {
+                        self.size += notification.get_size();
+                        self.notifications.push_back(notification);
+                    }
+                }
+                ChannelAction::Listen(channel) => {
+                    if listener_id.is_none() {
+                        let id = *listener_id.insert(create_id());
+                        let listener = Listener {
+                            id,
+                            channels: BTreeMap::new(),
+                            position,
+                            waiting_read: None,
+                        };
+                        self.listeners.insert(session, listener);
+                    }
+                    if let Some(listener) = self.find_listener(session, listener_id) {
+                        listener.channels.entry(channel).or_insert(position);
+                    }
+                }
+                ChannelAction::Unlisten(channel) => {
+                    let is_last = match (channel, self.find_listener(session, listener_id)) {
+                        (None, _) => true,
+                        (Some(_), None) => false,
+                        (Some(channel), Some(listener)) => {
+                            listener.channels.remove(&channel);
+                            listener.channels.is_empty()
+                        }
+                    };
+                    if is_last {
+                        self.remove_listener(session);
+                        listener_id = None;
+                    }
+                }
+            }
+        }
+        listener_id
+    }
+
+    /// Returns the answer if the listener is unknown. Otherwise [`Self::take_batches`] yields it.
+    pub fn start_read(
+        &mut self,
+        session: SessionId,
+        read: NotificationRead,
+    ) -> Option<NotificationBatch> {
+        let end_position = self.get_end_position();
+        match self.find_listener(session, Some(read.listener)) {
+            Some(listener) if read.position <= end_position => {
+                listener.position = listener.position.max(read.position);
+                listener.waiting_read = Some(read);
+                None
+            }
+            _ => Some(NotificationBatch {
+                read,
+                notifications: None,
+                end_position,
+            }),
+        }
+    }
+
+    pub fn remove_listener(&mut self, session: SessionId) {
+        self.listeners.remove(&session);
+    }
+
+    /// Answers the waiting reads that can be, and frees what no listener needs. Call it after any change.
+    pub fn take_batches(&mut self) -> Vec<(SessionId, NotificationBatch)> {
+        let (mut batches, queue_end) = (Vec::new(), self.get_end_position());
+        for (&session, listener) in &mut self.listeners {
+            let start_index = (listener.position - self.first_position) as usize;
+            let mut unread = (self
+                .notifications
+                .range(start_index..)
+                .zip(listener.position..))
+            .filter(|(it, position)| {
+                listener
+                    .channels
+                    .get(&*it.channel)
+                    .is_some_and(|since| since <= position)
+            })
+            .peekable();
+            listener.position = unread.peek().map_or(queue_end, |(_, position)| *position);
+            let Some(read) = listener
+                .waiting_read
+                .take_if(|_| listener.position < queue_end)
+            else {
+                continue;
+            };
+            let (mut notifications, mut size) = (Vec::new(), 0);
+            while let Some((notification, _)) = unread.next_if(|_| size < MAX_BATCH_SIZE) {
+                size += notification.get_size();
+                notifications.push(notification.clone());
+            }
+            let end_position = unread.peek().map_or(queue_end, |(_, position)| *position);
+            batches.push((
+                session,
+                NotificationBatch {
+                    read,
+                    notifications: Some(notifications),
+                    end_position,
+                },
+            ));
+        }
+        self.trim_notifications();
+        batches
+    }
+
+    fn trim_notifications(&mut self) {
+        loop {
+            let oldest_position = self.listeners.values().map(|it| it.position).min();
+            let position = oldest_position.unwrap_or(self.get_end_position());
+            let removed = self
+                .notifications
+                .drain(..(position - self.first_position) as usize);
+            self.size -= removed.map(|it| it.get_size()).sum::<usize>();
+            self.first_position = position;
+            if self.size <= MAX_QUEUE_SIZE {
+                return self.notifications.shrink_to(4 * self.notifications.len());
+            }
+            self.listeners
+                .retain(|_, listener| listener.position > position);
+        }
+    }
+
+    fn find_listener(&mut self, session: SessionId, id: Option<StateId>) -> Option<&mut Listener> {
+        self.listeners
+            .get_mut(&session)
+            .filter(|it| Some(it.id) == id)
+    }
+
+    fn get_end_position(&self) -> u64 {
+        self.first_position + self.notifications.len() as u64
+    }
+}
