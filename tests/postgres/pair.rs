@@ -153,6 +153,11 @@ impl Session {
                 self.run_command(&format!("DROP {kind} {names}"));
             }
         }
+        let sql = "SELECT string_agg(t.oid::regtype::text, ', ') FROM pg_type t LEFT JOIN pg_class c ON c.oid = typrelid
+            WHERE t.oid >= 16384 AND (typtype IN ('d', 'e') OR relkind = 'c')";
+        if let Some(names) = self.run_command(sql).rows[0][0].clone() {
+            self.run_command(&format!("DROP TYPE {}", String::from_utf8_lossy(&names)));
+        }
         self.run_command("DISCARD ALL");
         self.prepared_statements.clear();
     }

@@ -11,7 +11,7 @@ use crate::parse::{parse_data_statement, parse_expression, parse_query};
 use crate::resolve::Resolver;
 use crate::routines::Volatility;
 use crate::schema::{Namespace, Relation, Schema};
-use crate::types::Type;
+use crate::types::{FIRST_USER_OID, RecordType, Type, TypeBody};
 
 pub(crate) struct CompiledExpression {
     /// One operand in SQLite's dialect.
@@ -83,7 +83,17 @@ pub(crate) fn compile_stored_query(
     for data_type in query.list_types() {
         if [Some(data_type), data_type.get_element_type()]
             .iter()
-            .any(|it| matches!(it, Some(Type::Registered(_) | Type::Record(_))))
+            .any(|it| {
+                matches!(
+                    it,
+                    Some(Type::Registered(_) | Type::Record(RecordType::Anonymous(_)))
+                )
+            })
+            || data_type.get_element_oid().0 >= FIRST_USER_OID
+                && matches!(
+                    schema.get_user_type(data_type.get_element_oid())?.body,
+                    TypeBody::Row(_)
+                )
         {
             let feature = format!("a column of type {data_type}");
             return Err(create_unsupported_error(&feature, "Cast it to text."));

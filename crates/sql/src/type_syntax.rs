@@ -58,18 +58,28 @@ impl Cursor<'_> {
         {
             path[0] += "tz";
         }
-        let mut is_array = self.accept("ARRAY");
-        while self
-            .take_if(|token| token.kind == Kind::QuotedName && token.text.starts_with('['))
-            .is_ok()
-        {
-            is_array = true;
-        }
+        let is_array = self.accept_array_suffix()?;
         Ok(TypeSyntax {
             path,
             modifiers,
             is_array,
         })
+    }
+
+    /// Consumes `ARRAY` or bounds such as `[3][]`, which PostgreSQL ignores.
+    pub fn accept_array_suffix(&mut self) -> Result<bool, SqlError> {
+        if self.accept("ARRAY[") {
+            self.take_if(|token| token.kind == Kind::Number)?;
+            return self.expect("]").map(|()| true);
+        }
+        let mut is_array = self.accept("ARRAY");
+        while self
+            .peek()
+            .is_some_and(|token| token.kind == Kind::QuotedName && token.text.starts_with('['))
+        {
+            is_array = self.advance().is_some();
+        }
+        Ok(is_array)
     }
 
     /// Like [`Self::take_type_syntax`], for a type whose values Tenure supports.

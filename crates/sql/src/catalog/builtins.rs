@@ -107,7 +107,12 @@ pub(crate) fn find_operator_class(
     } else {
         type_oid
     };
-    let name = name.or(matches!(data_type, Type::Array(_)).then_some("array_ops"));
+    let name = name.or(match data_type {
+        Type::Array(_) => Some("array_ops"),
+        Type::Enum(_) => Some("enum_ops"),
+        Type::Record(_) => Some("record_ops"),
+        _ => None,
+    });
     OPERATOR_CLASSES.iter().find(|class| {
         class.method_oid == method_oid
             && name.map_or(class.is_default && class.type_oid == type_oid.0, |it| {

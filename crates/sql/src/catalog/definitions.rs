@@ -1,14 +1,15 @@
 //! The text that `pg_get_indexdef`, `pg_get_constraintdef` and `pg_get_expr` return.
 
-use tenure_protocol::statement::TypeOid;
-
 use super::builtins::find_operator_class;
 use super::deparse::{deparse_expression, describe_index_column};
 use super::names::Names;
+use super::objects::FIRST_TYPE_MEMBER_OID;
 use super::objects::{ColumnEntry, ConstraintBody, ConstraintEntry, IndexEntry, RelationEntry};
 use super::view_text::ViewText;
 use crate::environment::Environment;
+use crate::lexer::Lexer;
 use crate::quoting::quote_name;
+use crate::schema::definition::DOMAIN_VALUE_NAME;
 use crate::schema::definition::{
     Expression, IndexDefinition, KeyOperand, TableDefinition, format_name, join_items,
 };
@@ -18,7 +19,7 @@ use crate::value::Value;
 
 /// A `pg_node_tree` is the JSON of this: each expression's text and whether that is a client's source, and the
 /// type that they are assigned to.
-type NodeTree = (Vec<(String, bool)>, Option<u32>);
+type NodeTree = (Vec<(String, bool)>, Option<Type>);
 
 /// Returns NULL if there are no `expressions`.
 pub(super) fn encode_node_tree<'e>(
@@ -28,7 +29,7 @@ pub(super) fn encode_node_tree<'e>(
     let texts = expressions
         .into_iter()
         .map(|it| (it.get_display_text().to_owned(), it.source.is_some()));
-    let tree: NodeTree = (texts.collect(), target.map(|it| it.get_oid().0));
+    let tree: NodeTree = (texts.collect(), target.map(Type::without_modifier));
     serde_json::to_string(&tree)
         .ok()
         .filter(|_| !tree.0.is_empty())
@@ -48,7 +49,8 @@ impl Names<'_> {
         } else {
             &self.catalog.relations.find(relation_oid)?.columns
         };
-        let target = target.and_then(|oid| Type::from_oid(TypeOid(oid)));
+        // A legacy or dynamic type is shown as the one that clients see.
+        let target = target.map(|it| Type::from_oid(it.get_oid()).unwrap_or(it));
         Some(join_items(texts.into_iter().map(|(sql, is_source)| {
             let expression = Expression {
                 source: is_source.then(|| sql.clone()),
@@ -56,6 +58,24 @@ impl Names<'_> {
             };
             deparse_expression(&expression, columns, target, is_pretty, self.environment).text
         })))
+    }
+
+    pub fn format_domain_check(&self, oid: u32, is_pretty: bool) -> Option<String> {
+        let (type_index, index) = *self
+            .catalog
+            .type_members
+            .get(oid.checked_sub(FIRST_TYPE_MEMBER_OID)? as usize)?;
+        let domain = self.catalog.declared_types[type_index].as_domain()?;
+        let condition = Expression::from_source(domain.checks[index].source.clone());
+        let mut text = self.format_condition(
+            &condition,
+            &[ColumnEntry::new(DOMAIN_VALUE_NAME, domain.base_type)],
+            is_pretty,
+        );
+        for token in Lexer::new(&text.clone()).filter(|token| token.text == DOMAIN_VALUE_NAME) {
+            text[token.start..token.get_end_offset()].make_ascii_uppercase();
+        }
+        Some(format!("CHECK ({text})"))
     }
 
     fn format_condition(

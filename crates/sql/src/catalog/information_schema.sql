@@ -25,22 +25,22 @@ FROM pg_collation JOIN pg_namespace n ON n.oid = collnamespace;
 CREATE VIEW columns AS
 SELECT current_database() AS table_catalog, n.nspname AS table_schema, relname AS table_name, attname AS column_name,
   attnum::int AS ordinal_position, (CASE attgenerated WHEN '' THEN pg_get_expr(adbin, adrelid) END)::varchar AS column_default,
-  iif(attnotnull, 'NO', 'YES')::varchar AS is_nullable,
-  (CASE WHEN typcategory = 'A' THEN 'ARRAY' WHEN tn.nspname <> 'pg_catalog' THEN 'USER-DEFINED'
-    ELSE format_type(atttypid, NULL) END)::varchar AS data_type,
-  information_schema._pg_char_max_length(atttypid, atttypmod) AS character_maximum_length,
-  information_schema._pg_char_octet_length(atttypid, atttypmod) AS character_octet_length,
-  information_schema._pg_numeric_precision(atttypid, atttypmod) AS numeric_precision,
-  information_schema._pg_numeric_precision_radix(atttypid, atttypmod) AS numeric_precision_radix,
-  information_schema._pg_numeric_scale(atttypid, atttypmod) AS numeric_scale,
-  information_schema._pg_datetime_precision(atttypid, atttypmod) AS datetime_precision,
+  iif(attnotnull OR d.typnotnull, 'NO', 'YES')::varchar AS is_nullable,
+  (CASE WHEN t.typcategory = 'A' THEN 'ARRAY' WHEN tn.nspname <> 'pg_catalog' THEN 'USER-DEFINED'
+    ELSE format_type(t.oid, NULL) END)::varchar AS data_type,
+  information_schema._pg_char_max_length(t.oid, coalesce(d.typtypmod, atttypmod)) AS character_maximum_length,
+  information_schema._pg_char_octet_length(t.oid, coalesce(d.typtypmod, atttypmod)) AS character_octet_length,
+  information_schema._pg_numeric_precision(t.oid, coalesce(d.typtypmod, atttypmod)) AS numeric_precision,
+  information_schema._pg_numeric_precision_radix(t.oid, coalesce(d.typtypmod, atttypmod)) AS numeric_precision_radix,
+  information_schema._pg_numeric_scale(t.oid, coalesce(d.typtypmod, atttypmod)) AS numeric_scale,
+  information_schema._pg_datetime_precision(t.oid, coalesce(d.typtypmod, atttypmod)) AS datetime_precision,
   NULL::varchar AS interval_type, NULL::int AS interval_precision,
   NULL::name AS character_set_catalog, NULL::name AS character_set_schema, NULL::name AS character_set_name,
   CASE WHEN collname <> 'default' THEN current_database() END AS collation_catalog,
   CASE WHEN collname <> 'default' THEN 'pg_catalog'::name END AS collation_schema,
   CASE WHEN collname <> 'default' THEN collname END AS collation_name,
-  NULL::name AS domain_catalog, NULL::name AS domain_schema, NULL::name AS domain_name,
-  current_database() AS udt_catalog, tn.nspname AS udt_schema, typname AS udt_name,
+  CASE WHEN d.oid IS NOT NULL THEN current_database() END AS domain_catalog, dn.nspname AS domain_schema, d.typname AS domain_name,
+  current_database() AS udt_catalog, tn.nspname AS udt_schema, t.typname AS udt_name,
   NULL::name AS scope_catalog, NULL::name AS scope_schema, NULL::name AS scope_name, NULL::int AS maximum_cardinality,
   attnum::name AS dtd_identifier, 'NO'::varchar AS is_self_referencing, iif(attidentity = '', 'NO', 'YES')::varchar AS is_identity,
   (CASE attidentity WHEN 'a' THEN 'ALWAYS' WHEN 'd' THEN 'BY DEFAULT' END)::varchar AS identity_generation,
@@ -50,7 +50,8 @@ SELECT current_database() AS table_catalog, n.nspname AS table_schema, relname A
   (CASE attgenerated WHEN 's' THEN pg_get_expr(adbin, adrelid) END)::varchar AS generation_expression,
   iif(relkind = 'r', 'YES', 'NO')::varchar AS is_updatable
 FROM pg_attribute JOIN pg_class c ON c.oid = attrelid JOIN pg_namespace n ON n.oid = relnamespace
-  LEFT JOIN pg_type t ON t.oid = atttypid LEFT JOIN pg_namespace tn ON tn.oid = typnamespace
+  LEFT JOIN pg_type d ON d.oid = atttypid AND d.typtype = 'd' LEFT JOIN pg_namespace dn ON dn.oid = d.typnamespace
+  LEFT JOIN pg_type t ON t.oid = coalesce(d.typbasetype, atttypid) LEFT JOIN pg_namespace tn ON tn.oid = t.typnamespace
   LEFT JOIN pg_collation o ON o.oid = attcollation
   LEFT JOIN pg_attrdef ON adrelid = attrelid AND adnum = attnum
   LEFT JOIN pg_depend ON refobjid = (CASE WHEN attidentity <> '' THEN attrelid END) AND refobjsubid = attnum AND deptype = 'i'
@@ -69,6 +70,25 @@ SELECT k.table_catalog, nspname AS table_schema, relname AS table_name, constrai
 FROM information_schema._pg_constraints k JOIN pg_class t ON t.oid = coalesce(nullif(confrelid, 0), conrelid)
   JOIN pg_namespace n ON n.oid = relnamespace
 WHERE contype <> 'c';
+
+CREATE VIEW domains AS
+SELECT current_database() AS domain_catalog, n.nspname AS domain_schema, d.typname AS domain_name,
+  (CASE WHEN t.typcategory = 'A' THEN 'ARRAY' WHEN tn.nspname <> 'pg_catalog' THEN 'USER-DEFINED'
+    ELSE format_type(t.oid, NULL) END)::varchar AS data_type,
+  information_schema._pg_char_max_length(t.oid, d.typtypmod) AS character_maximum_length,
+  information_schema._pg_char_octet_length(t.oid, d.typtypmod) AS character_octet_length,
+  NULL::name AS character_set_catalog, NULL::name AS character_set_schema, NULL::name AS character_set_name,
+  NULL::name AS collation_catalog, NULL::name AS collation_schema, NULL::name AS collation_name,
+  information_schema._pg_numeric_precision(t.oid, d.typtypmod) AS numeric_precision,
+  information_schema._pg_numeric_precision_radix(t.oid, d.typtypmod) AS numeric_precision_radix,
+  information_schema._pg_numeric_scale(t.oid, d.typtypmod) AS numeric_scale,
+  information_schema._pg_datetime_precision(t.oid, d.typtypmod) AS datetime_precision,
+  NULL::varchar AS interval_type, NULL::int AS interval_precision, d.typdefault::varchar AS domain_default,
+  current_database() AS udt_catalog, tn.nspname AS udt_schema, t.typname AS udt_name,
+  NULL::name AS scope_catalog, NULL::name AS scope_schema, NULL::name AS scope_name, NULL::int AS maximum_cardinality,
+  '1'::name AS dtd_identifier
+FROM pg_type d JOIN pg_namespace n ON n.oid = d.typnamespace
+  JOIN pg_type t ON t.oid = d.typbasetype JOIN pg_namespace tn ON tn.oid = t.typnamespace;
 
 CREATE VIEW key_column_usage AS
 SELECT constraint_catalog, constraint_schema, constraint_name, table_catalog, table_schema, table_name,

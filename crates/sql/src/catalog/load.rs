@@ -1,5 +1,7 @@
 //! Builds a [`Catalog`] from the definitions in `sqlite_schema` and the stored catalog.
 
+mod user_types;
+
 use std::collections::{BTreeSet, HashMap};
 
 use tenure_protocol::SqlError;
@@ -24,7 +26,7 @@ use crate::schema::stored_catalog::{
 use crate::schema::{Namespace, ObjectKind, Schema, StoredObject, split_stored_name};
 use crate::search_path::PUBLIC_SCHEMA;
 use crate::sequence_calls::SequenceTarget;
-use crate::types::{BUILTIN_TYPES, Type};
+use crate::types::{BUILTIN_TYPES, FIRST_USER_OID, Type};
 
 /// Parsing a byte costs about as much as scanning this many.
 const PARSING_COST: usize = 16;
@@ -49,6 +51,7 @@ pub(super) fn load_objects(schema: Schema<'_>) -> Result<Catalog, SqlError> {
     loader.add_builtins();
     loader.add_extensions();
     loader.add_database(Namespace::Main)?;
+    loader.add_declared_types()?;
     loader.oids = OidAllocator::new(Namespace::Temp, Vec::new());
     loader.add_database(Namespace::Temp)?;
     loader.resolve_foreign_keys();
@@ -416,6 +419,13 @@ impl Loader<'_> {
             kind: TypeKind::Row { relation_oid: oid },
         });
         self.add_dependency(("pg_class", oid), ("pg_namespace", schema_oid), 0, "n");
+        let type_oids = self.catalog.relations[index]
+            .columns
+            .iter()
+            .map(|it| it.domain_oid.unwrap_or(it.data_type.get_oid().0));
+        for type_oid in BTreeSet::from_iter(type_oids.filter(|it| *it >= FIRST_USER_OID)) {
+            self.add_dependency(("pg_class", oid), ("pg_type", type_oid), 0, "n");
+        }
         index
     }
 
@@ -476,7 +486,9 @@ impl Loader<'_> {
             columns.push(ColumnEntry {
                 is_not_null: column.not_null.is_some() || rowid_index == Some(index),
                 has_ascii_collation: column.has_ascii_collation,
-                default: describe_default(column, sequence_oid),
+                domain_oid: column.domain.as_ref().map(|it| it.get_oid().0),
+                default: describe_default(column, sequence_oid)
+                    .filter(|_| column.domain.as_ref().is_none_or(|it| !it.provides_default)),
                 is_generated: column.generated.is_some(),
                 identity: column.identity.filter(|it| {
                     *it != Identity::Rowid || table.is_autoincrement() || !is_referencing(index)

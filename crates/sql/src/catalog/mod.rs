@@ -83,11 +83,13 @@ impl SystemCatalog for LoadedCatalog {
         arguments: &[Value<'_>],
         environment: &dyn Environment,
     ) -> Result<Value<'static>, SqlError> {
-        functions::call_function(
-            &names::Names::new(&self.catalog, environment),
-            name,
-            arguments,
-        )
+        let names = names::Names::new(&self.catalog, environment);
+        Ok(match functions::call_function(&names, name, arguments)? {
+            Value::Text(definition) if name.starts_with("pg_get_") => {
+                names.replace_bound_names(&definition).into()
+            }
+            value => value,
+        })
     }
 
     fn find_rows(

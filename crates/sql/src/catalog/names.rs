@@ -11,11 +11,12 @@ use super::objects::{Catalog, RelationEntry, TypeKind};
 use crate::cursor::Cursor;
 use crate::environment::Environment;
 use crate::errors::{abbreviate_text, create_unsupported_error};
+use crate::lexer::Lexer;
 use crate::schema::definition::format_name;
 use crate::schema::stored_catalog::{ARRAY_TYPE_OFFSET, FIRST_USER_OID, ROW_TYPE_OFFSET};
 use crate::search_path::{SearchPath, parse_names};
 use crate::type_syntax::TypeSyntax;
-use crate::types::{BUILTIN_TYPES, Type, oid};
+use crate::types::{BUILTIN_TYPES, Type, oid, parse_bound_qualifier};
 
 pub(super) struct Names<'a> {
     pub catalog: &'a Catalog,
@@ -197,6 +198,20 @@ impl<'a> Names<'a> {
         let find = |name: &str, is_array: bool| match schema_oid {
             CATALOG_SCHEMA_OID => (BUILTIN_TYPES.iter().find(|it| it.name == name))
                 .map(|it| if is_array { it.array_oid.0 } else { it.oid.0 }),
+            _ if let Some(entry) = (self
+                .catalog
+                .declared_types
+                .iter()
+                .filter(|it| it.name == name))
+            .find_map(|it| {
+                self.catalog
+                    .types
+                    .find(it.oid.0)
+                    .filter(|it| it.schema_oid == schema_oid)
+            }) =>
+            {
+                Some(if is_array { entry.array_oid } else { entry.oid })
+            }
             _ => (self.catalog.find_relation(schema_oid, name))
                 .filter(|it| matches!(it.kind, "r" | "v") && it.oid >= FIRST_USER_OID)
                 .map(|it| {
@@ -308,13 +323,43 @@ impl<'a> Names<'a> {
         }
     }
 
+    /// Replaces each type name that a stored definition has bound with the type's present name.
+    pub fn replace_bound_names(&self, text: &str) -> String {
+        let (mut output, mut copied_end) = (String::new(), 0);
+        for [qualifier, dot, name] in Vec::from_iter(Lexer::new(text)).array_windows() {
+            if dot.text == "."
+                && qualifier.start >= copied_end
+                && let Some(type_name) = parse_bound_qualifier(qualifier.text)
+                    .and_then(|it| self.format_type(it.0, None))
+            {
+                output.extend([&text[copied_end..qualifier.start], &type_name]);
+                copied_end = name.get_end_offset();
+            }
+        }
+        output + &text[copied_end..]
+    }
+
     pub fn format_types(&self, oids: &[u32], separator: &str) -> String {
         Vec::from_iter(oids.iter().filter_map(|oid| self.format_type(*oid, None))).join(separator)
     }
 
     /// With a `modifier` of -1, the result denotes the type without a length even where one is the default.
     pub fn format_type(&self, oid: u32, modifier: Option<i32>) -> Option<String> {
-        let definition = match self.catalog.types.find(oid)?.kind {
+        let entry = self.catalog.types.find(oid)?;
+        let definition = match entry.kind {
+            TypeKind::Declared { .. } if self.is_type_visible(oid)? => {
+                return Some(format_name(&entry.name));
+            }
+            TypeKind::Declared { .. } => {
+                return Some(
+                    [
+                        self.catalog.find_schema_name(entry.schema_oid)?,
+                        &entry.name,
+                    ]
+                    .map(format_name)
+                    .join("."),
+                );
+            }
             TypeKind::Array { element_oid } => {
                 return Some(self.format_type(element_oid, modifier)? + "[]");
             }

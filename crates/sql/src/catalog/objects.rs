@@ -1,12 +1,16 @@
 //! The objects of one version of a schema.
 
 use std::collections::HashMap;
+use std::sync::Arc;
 
 use super::view_text::ViewText;
 use crate::schema::Namespace;
 use crate::schema::definition::{Expression, ForeignKey, Identity, IndexDefinition};
 use crate::sequence_calls::SequenceTarget;
-use crate::types::{Type, TypeDefinition};
+use crate::types::{Type, TypeDefinition, UserType};
+
+/// The OID of the first of [`Catalog::type_members`], which is above every stored one.
+pub(super) const FIRST_TYPE_MEMBER_OID: u32 = 1_950_000_000;
 
 #[derive(Default)]
 pub(super) struct Catalog {
@@ -19,6 +23,9 @@ pub(super) struct Catalog {
     pub constraints: ObjectList<ConstraintEntry>,
     pub triggers: ObjectList<TriggerEntry>,
     pub types: ObjectList<TypeEntry>,
+    pub declared_types: Vec<Arc<UserType>>,
+    /// For each label of an enum and check of a domain, the indexes of its type in `declared_types` and of itself in that.
+    pub type_members: Vec<(usize, usize)>,
     pub extensions: Vec<ExtensionEntry>,
     /// Sorted.
     pub comments: Vec<(CommentTarget, String)>,
@@ -92,6 +99,8 @@ pub(super) struct ColumnEntry {
     pub oid: u32,
     pub name: String,
     pub data_type: Type,
+    /// `data_type` is then the base type.
+    pub domain_oid: Option<u32>,
     pub is_not_null: bool,
     pub has_ascii_collation: bool,
     /// Also the expression of a generated column.
@@ -107,6 +116,7 @@ impl ColumnEntry {
             oid: 0,
             name: name.to_owned(),
             data_type,
+            domain_oid: None,
             is_not_null: false,
             has_ascii_collation: false,
             default: None,
@@ -190,8 +200,16 @@ pub(super) struct TypeEntry {
 #[derive(Clone, Copy)]
 pub(super) enum TypeKind {
     Builtin(&'static TypeDefinition),
-    Array { element_oid: u32 },
-    Row { relation_oid: u32 },
+    Array {
+        element_oid: u32,
+    },
+    Row {
+        relation_oid: u32,
+    },
+    /// An enum or a domain in [`Catalog::declared_types`].
+    Declared {
+        index: usize,
+    },
 }
 
 pub(super) struct ExtensionEntry {

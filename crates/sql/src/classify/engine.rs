@@ -29,7 +29,13 @@ const COMMANDS: [(&str, CommandTag, bool); 18] = [
     ("NOTIFY", CommandTag("NOTIFY"), true),
 ];
 
-const SCHEMA_COMMANDS: [&str; 18] = [
+const SCHEMA_COMMANDS: [&str; 24] = [
+    "CREATE TYPE",
+    "ALTER TYPE",
+    "DROP TYPE",
+    "CREATE DOMAIN",
+    "ALTER DOMAIN",
+    "DROP DOMAIN",
     "CREATE TABLE",
     "CREATE INDEX",
     "CREATE VIEW",
@@ -170,7 +176,7 @@ fn classify_schema_command(
         {
             Err(create_unsupported_error(
                 &command,
-                "The schema objects are SQLite's: tables, indexes, views and triggers.",
+                "docs/schema.md lists the schema objects.",
             ))
         }
         None => Err(create_syntax_error(Some(object.text))),
@@ -189,12 +195,11 @@ fn find_table_creation_tag(cursor: &mut Cursor<'_>) -> CommandTag {
     CommandTag::SELECT
 }
 
-const POSTGRESQL_OBJECTS: [&str; 21] = [
+const POSTGRESQL_OBJECTS: [&str; 19] = [
     "AGGREGATE",
     "CAST",
     "COLLATION",
     "DATABASE",
-    "DOMAIN",
     "EXTENSION",
     "FOREIGN",
     "FUNCTION",
@@ -208,7 +213,6 @@ const POSTGRESQL_OBJECTS: [&str; 21] = [
     "SYSTEM",
     "TABLESPACE",
     "TRIGGER",
-    "TYPE",
     "USER",
     "VIEW",
 ];

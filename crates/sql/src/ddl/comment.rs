@@ -5,6 +5,7 @@ use tenure_protocol::{SqlError, SqlState};
 use super::extension::get_extension_key;
 use super::names::{create_missing_error, find_key_table, find_object, get_relation};
 use super::script::Script;
+use super::types::get_type;
 use crate::errors::create_unsupported_error;
 use crate::identifier::Identifier;
 use crate::quoting::decode_string;
@@ -14,7 +15,9 @@ use crate::schema::{Namespace, ObjectKind, Schema, join_stored_name, split_store
 use crate::search_path::PUBLIC_SCHEMA;
 use crate::value::Value;
 
-const OBJECT_KINDS: [&str; 10] = [
+const OBJECT_KINDS: [&str; 12] = [
+    "TYPE",
+    "DOMAIN",
     "TABLE",
     "VIEW",
     "COLUMN",
@@ -64,6 +67,12 @@ pub(super) fn set_comment(
         }
     };
     let key = match kind {
+        "TYPE" | "DOMAIN" => get_type(
+            script.session_schema,
+            &Vec::from_iter(path.into_iter().map(|it| it.text)),
+            kind == "DOMAIN",
+        )?
+        .get_entry_key(),
         "SCHEMA" | "DATABASE" | "EXTENSION" => get_unqualified_key(script.schema, kind, &path[0])?,
         _ => match get_key(script.schema, kind, &name, &member)? {
             (Namespace::Main, key) => key,

@@ -21,6 +21,7 @@ mod script;
 mod sequence;
 mod table;
 mod trigger;
+mod types;
 mod verification;
 mod view;
 mod whole_rows;
@@ -62,6 +63,14 @@ fn build_script(parser: &mut Parser<'_>, mut script: Script<'_>) -> Result<Vec<S
         "DROP" if parser.accept("SEQUENCE") => sequence::drop_sequences(parser, &mut script),
         "CREATE" if parser.accept("EXTENSION") => extension::create_extension(parser, &mut script),
         "DROP" if parser.accept("EXTENSION") => extension::drop_extensions(parser, &mut script),
+        "CREATE" if parser.accept("TYPE") => types::create_type(parser, &mut script),
+        "CREATE" if parser.accept("DOMAIN") => types::create_domain(parser, &mut script),
+        "ALTER" if let Ok(kind) = parser.take_phrase(&["TYPE", "DOMAIN"]) => {
+            types::alter_type(parser, &mut script, kind == "DOMAIN")
+        }
+        "DROP" if let Ok(kind) = parser.take_phrase(&["TYPE", "DOMAIN"]) => {
+            types::drop_types(parser, &mut script, kind == "DOMAIN")
+        }
         "COMMENT" => comment::set_comment(parser, &mut script),
         "CREATE" => create_object(parser, &mut script),
         "ALTER" if parser.accept("INDEX") => index::rename_index(parser, &mut script),

@@ -6,6 +6,7 @@ use super::dependencies::create_dependency_error;
 use super::drop::{accept_cascade, add_dependent_views, drop_object, remove_references};
 use super::names::skip_owner;
 use super::script::Script;
+use super::types::drop_with_dependents;
 use crate::errors::create_unsupported_error;
 use crate::schema::definition::{Parser, Placeholder};
 use crate::schema::{Namespace, ObjectKind, join_stored_name};
@@ -53,15 +54,25 @@ pub(super) fn drop_schemas(
     let names = parser.take_list(Parser::take_name)?;
     let cascades = accept_cascade(parser);
     parser.expect_end()?;
-    let mut relations = Vec::new();
+    let (mut relations, mut types) = (Vec::new(), Vec::new());
     for name in names {
         check_not_reserved(&name)?;
         (script.schema).check_schema_exists((!is_optional).then_some(&name))?;
         let objects = script.schema.list_schema_objects(&name)?;
-        if let (false, Some(object)) = (cascades, objects.get(1)) {
+        types.extend(
+            script
+                .schema
+                .list_declared_types()?
+                .iter()
+                .filter(|it| it.schema.as_deref() == Some(&*name))
+                .cloned(),
+        );
+        let dependent = (objects.get(1).map(|it| it.to_string()))
+            .or_else(|| types.first().map(|it| format!("type \"{}\"", it.name)));
+        if let (false, Some(dependent)) = (cascades, dependent) {
             return Err(create_dependency_error(
                 &format!("schema \"{name}\""),
-                &object.to_string(),
+                &dependent,
             ));
         }
         relations.extend(objects);
@@ -71,7 +82,8 @@ pub(super) fn drop_schemas(
     add_dependent_views(script.schema, &mut relations, true)?;
     relations
         .iter()
-        .try_for_each(|object| drop_object(script, object))
+        .try_for_each(|object| drop_object(script, object))?;
+    drop_with_dependents(script, types, true, &relations)
 }
 
 /// A quote could be taken for the end of the schema's part of a stored name.

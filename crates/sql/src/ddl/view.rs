@@ -8,6 +8,7 @@ use super::expressions::translate_named_query;
 use super::names::{NewName, find_object, get_qualifier, get_relation};
 use super::script::Script;
 use super::trigger::refresh_triggers;
+use super::types::check_row_type_name;
 use super::whole_rows::update_whole_rows;
 use crate::identifier::Identifier;
 use crate::schema::definition::{Expression, Parser, QualifiedName, ViewDefinition};
@@ -23,7 +24,9 @@ pub(super) fn create_view(
     let (mut new_name, schema) = (NewName::parse(parser, is_temp)?, script.schema);
     let column_names = parser.take_optional_names()?;
     parser.expect("AS")?;
-    let source = parser.take_until(&[";"])?;
+    let source = &script
+        .session_schema
+        .bind_type_names(parser.take_until(&[";"])?)?;
     let translate_for = |namespace| {
         translate_named_query(
             source,
@@ -57,6 +60,14 @@ pub(super) fn create_view(
         drop_object(script, &old_view)?;
     } else if !new_name.check_available(schema)? {
         return Ok(());
+    }
+    check_row_type_name(schema, namespace, &new_name.name)?;
+    if query
+        .columns
+        .iter()
+        .any(|(_, it)| matches!(it, Type::Array(_)) && it.get_modifier() >= 0)
+    {
+        script.require_stored_catalog("an array whose elements have a length or precision")?;
     }
     let columns = Column::list_for_view(query.columns.iter().cloned(), &query.ascii_columns);
     let kind = RelationKind::View {

@@ -311,6 +311,7 @@ impl Accumulator for JsonContainer {
         let parts = match self.1 {
             _ if arguments[0] == Value::Null => return Ok(()),
             JsonLayout::Array => [&*text, ", "],
+            JsonLayout::MultilineArray if text == "null" => [&*text, ", "],
             JsonLayout::MultilineArray => [&*text, ", \n "],
             JsonLayout::Object | JsonLayout::JsonbObject => [
                 text.get(1..text.len().saturating_sub(1))

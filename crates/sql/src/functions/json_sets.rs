@@ -4,12 +4,12 @@ use tenure_protocol::SqlError;
 
 use super::sets::{RowsResult, create_rows};
 use super::{FunctionResult, cast_value, get_type_argument};
-use crate::codec::array::list_elements;
-use crate::codec::format_value;
+use crate::codec::array::{ArrayBuilder, check_dimensions, list_elements};
+use crate::codec::{Record, format_value};
 use crate::environment::Environment;
-use crate::errors::create_argument_error;
+use crate::errors::{create_argument_error, create_input_error, create_unsupported_error};
 use crate::json;
-use crate::types::Type;
+use crate::types::{RecordType, Type};
 use crate::value::{Row, Value};
 
 fn get_type_name(document: &str) -> &'static str {
@@ -102,18 +102,123 @@ pub(super) fn generate_records(
             let target = get_type_argument(code)?.with_modifier(modifier.get_integer()? as i32);
             let member =
                 json::find_member(&object, &format_value(name), environment)?.unwrap_or("null");
-            let is_text = member == "null" || !matches!(target, Type::Json | Type::Jsonb);
-            let value = cast_value(
-                &convert_child(member, is_text)?,
-                Type::Text,
-                target,
-                false,
-                environment,
-            )?;
+            let value = convert_member(member, &Value::Null, target, environment)?;
             size += size_of::<usize>() + value.get_size();
             environment.check_value_size(size).map(|()| value)
         });
         rows.push(row.collect::<Result<Row, SqlError>>()?);
     }
     Ok(Box::new(rows.into_iter()))
+}
+
+/// `pg_populate_record(record, object, type code)` replaces the fields that the object has.
+pub(super) fn populate_record(
+    arguments: &[Value<'_>],
+    environment: &dyn Environment,
+) -> FunctionResult {
+    match &arguments[1] {
+        Value::Null => Ok(arguments[0].clone().into_owned()),
+        object => convert_object(
+            &format_value(object),
+            &arguments[0],
+            get_type_argument(&arguments[2])?,
+            environment,
+        ),
+    }
+}
+
+/// Like [`populate_record`], but returns an array with a record for each element of a JSON array.
+pub(super) fn populate_records(
+    arguments: &[Value<'_>],
+    environment: &dyn Environment,
+) -> FunctionResult {
+    let (mut records, target) = (
+        ArrayBuilder::new(environment),
+        get_type_argument(&arguments[2])?,
+    );
+    if let Value::Text(document) = &arguments[1] {
+        for object in list_children(document, "array", environment)? {
+            records.push(&convert_object(
+                &object,
+                &arguments[0],
+                target,
+                environment,
+            )?)?;
+        }
+    }
+    Ok(records.finish())
+}
+
+/// `base` has the values of the fields that `object` lacks.
+fn convert_object(
+    object: &str,
+    base: &Value<'_>,
+    target: Type,
+    environment: &dyn Environment,
+) -> FunctionResult {
+    let Type::Record(RecordType::Named(type_oid)) = target else {
+        return Err(create_unsupported_error(
+            &format!("populating a value of type {target}"),
+            "Pass a named composite type.",
+        ));
+    };
+    list_children(object, "object", environment)?;
+    let (user_type, mut values) = (environment.get_user_type(type_oid)?, Vec::new());
+    let mut defaults = (*base != Value::Null)
+        .then(|| Record::decode(base, environment))
+        .transpose()?
+        .into_iter()
+        .flat_map(|it| it.fields);
+    for field in user_type.get_fields() {
+        let default = defaults.next().map_or(Value::Null, |(value, _)| value);
+        values.push(match json::find_member(object, &field.name, environment)? {
+            Some(member) => convert_member(member, &default, field.data_type, environment)?,
+            None => default,
+        });
+    }
+    Record::new(&user_type, values).encode(environment)
+}
+
+fn convert_member(
+    member: &str,
+    base: &Value<'_>,
+    target: Type,
+    environment: &dyn Environment,
+) -> FunctionResult {
+    match (get_type_name(member), target) {
+        ("object", Type::Record(_)) => convert_object(member, base, target, environment),
+        ("array", Type::Array(element)) => {
+            let (mut items, mut dimensions) = (vec![member.to_owned()], Vec::new());
+            while items
+                .first()
+                .is_some_and(|item| get_type_name(item) == "array")
+            {
+                let lists: Vec<_> = items
+                    .iter()
+                    .map(|item| list_children(item, "array", environment))
+                    .collect::<Result<_, _>>()?;
+                if lists.iter().any(|list| list.len() != lists[0].len()) {
+                    return Err(create_input_error(member, target));
+                }
+                dimensions.push(1..lists[0].len() as i64 + 1);
+                check_dimensions(&dimensions)?;
+                items = lists.concat();
+            }
+            let elements = items
+                .iter()
+                .map(|item| convert_member(item, &Value::Null, element.get_type(), environment));
+            ArrayBuilder::with_dimensions(&dimensions, environment)?
+                .finish_with(elements.collect::<Result<Vec<_>, _>>()?)
+        }
+        (kind, _) => {
+            let is_text = kind == "null" || !matches!(target, Type::Json | Type::Jsonb);
+            cast_value(
+                &convert_child(member, is_text)?,
+                Type::Text,
+                target,
+                false,
+                environment,
+            )
+        }
+    }
 }

@@ -3,6 +3,7 @@
 use tenure_protocol::SqlError;
 
 use super::{get_type_argument, json_sets, regexp_matches, settings};
+use crate::codec::Record;
 use crate::codec::array::{list_dimensions, list_elements};
 use crate::environment::Environment;
 use crate::errors::create_argument_error;
@@ -35,6 +36,7 @@ const fn define_set(
 pub(crate) static SET_FUNCTIONS: &[SetFunction] = &[
     define_set("value", 1, |arguments, _| Ok(create_rows([arguments[0].clone().into_owned()]))),
     define_set("unnest", 2, |arguments, environment| Ok(create_rows(read_elements(arguments, environment)?))),
+    define_set("unnest_fields", 2, expand_records),
     define_set("expand_array", 2, expand_array),
     define_set("generate_series", 3, generate_integers),
     define_set("generate_subscripts", 3, generate_subscripts),
@@ -68,6 +70,23 @@ fn expand_array(arguments: &[Value<'_>], environment: &dyn Environment) -> RowsR
     Ok(Box::new(elements.map(|(element, number)| {
         vec![element, Value::Integer(number)]
     })))
+}
+
+/// A NULL element has NULL in each column.
+fn expand_records(arguments: &[Value<'_>], environment: &dyn Environment) -> RowsResult {
+    let rows = read_elements(arguments, environment)?
+        .into_iter()
+        .map(|element| match element {
+            Value::Null => Ok(Vec::new()),
+            record => Ok(Record::decode(&record, environment)?
+                .fields
+                .into_iter()
+                .map(|(value, _)| value)
+                .collect()),
+        });
+    Ok(Box::new(
+        rows.collect::<Result<Vec<_>, SqlError>>()?.into_iter(),
+    ))
 }
 
 fn split_options(arguments: &[Value<'_>], environment: &dyn Environment) -> RowsResult {

@@ -8,6 +8,8 @@ use sqlparser::tokenizer::{Token, TokenWithSpan};
 const EXCLUSION_SEPARATOR: char = '\0';
 /// The first name after `OF` in a clause that was `FOR NO KEY UPDATE` or `FOR KEY SHARE`.
 pub(crate) const KEY_STRENGTH_MARKER: &str = "\0";
+/// The field that stands for the `*` in `(record).*`.
+pub(crate) const ALL_FIELDS_MARKER: &str = "\0";
 /// Bounds the search for the start of a clause.
 const MAX_CLAUSE_TOKEN_COUNT: usize = 1000;
 
@@ -32,6 +34,13 @@ pub(super) fn normalize_suffix(tokens: &mut Vec<TokenWithSpan>) {
                 end - 4,
                 TokenWithSpan::new(Token::DoubleColon, tokens[end - 5].span),
             );
+        }
+        (Token::Mul, _)
+            if end >= 3
+                && tokens[end - 2].token == Token::Period
+                && matches!(tokens[end - 3].token, Token::RParen | Token::RBracket) =>
+        {
+            tokens[end - 1].token = Token::make_word(ALL_FIELDS_MARKER, Some('"'));
         }
         (Token::RParen, _) => move_frame_exclusion(tokens),
         (_, [_, _, ROW | ROWS, ONLY]) => replace_fetch_clause(tokens),

@@ -6,6 +6,7 @@
 mod depth;
 mod dialect;
 mod gaps;
+mod partial_targets;
 mod tokens;
 mod type_names;
 mod upsert;
@@ -19,7 +20,8 @@ use tenure_protocol::SqlError;
 pub(crate) use self::depth::create_depth_error;
 use self::depth::{MAX_NESTING_DEPTH, create_nesting_error};
 use self::dialect::UnionDialect;
-pub(crate) use self::gaps::{KEY_STRENGTH_MARKER, split_window_name};
+pub(crate) use self::gaps::{ALL_FIELDS_MARKER, KEY_STRENGTH_MARKER, split_window_name};
+pub(crate) use self::partial_targets::PART_VALUE_MARKER;
 use self::tokens::tokenize;
 pub(crate) use self::type_names::{get_cast_name, parse_custom_type, resolve_builtin_type};
 pub(crate) use self::upsert::{ConflictTarget, Upsert};
@@ -42,6 +44,7 @@ pub(crate) struct DataStatement {
 
 pub(crate) fn parse_data_statement(sql: &str) -> Result<DataStatement, SqlError> {
     let mut tokens = tokenize(sql)?;
+    partial_targets::split_partial_assignments(&mut tokens);
     upsert::detach_upserts(&mut tokens);
     let parse = |parser: &mut Parser<'_>| {
         let statement = match parser.peek_keyword(Keyword::TABLE) {

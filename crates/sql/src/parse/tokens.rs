@@ -43,7 +43,10 @@ pub(super) fn tokenize(sql: &str) -> Result<Vec<TokenWithSpan>, SqlError> {
     let mut depth = DepthEstimator::default();
     let (mut lexer, mut bracket_depth) = (Lexer::new(sql), 0);
     while let Some(mut token) = lexer.next() {
-        if token.kind == Kind::QuotedName && tokenizer.is_subscript(&token) {
+        if token.kind == Kind::QuotedName
+            && (tokenizer.is_subscript(&token)
+                || bracket_depth > 0 && token.text.starts_with('[') && tokenizer.is_at_subarray())
+        {
             token = lexer.enter_brackets(&token);
         } else if token.kind == Kind::NamedParameter
             && token.text.starts_with(':')
@@ -135,9 +138,19 @@ impl Tokenizer<'_> {
             && (is_value || self.find_adjacent_token(source).is_some())
     }
 
+    /// Returns whether a bracket would start a row of `ARRAY[[1], [2]]`.
+    fn is_at_subarray(&self) -> bool {
+        match &self.tokens[..] {
+            [.., first, last] if last.token == Token::Comma => first.token == Token::RBracket,
+            tokens => tokens
+                .last()
+                .is_some_and(|last| last.token == Token::LBracket),
+        }
+    }
+
     fn convert_brackets(&mut self, source: &lexer::Token<'_>) -> Token {
         let name = unquote_text(source.text);
-        if name.is_empty() && self.previous.is_none_or(|token| token.text != "[]") {
+        if name.is_empty() {
             self.push_token(Token::LBracket, source);
             return Token::RBracket;
         }

@@ -20,7 +20,10 @@ fn format_type_name(data_type: &ast::DataType) -> String {
                 .strip_prefix('n')
                 .filter(|rest| rest.starts_with("char")))
             .unwrap_or(name);
-            let element = name.split_once(" array").map(|(element, _)| element);
+            let element = name
+                .split_once(" array")
+                .or(name.split_once('['))
+                .map(|(element, _)| element);
             element.map_or_else(|| name.to_owned(), |element| format!("{element}[]"))
         }
     }

@@ -15,7 +15,9 @@ use crate::lexer::{Kind, Lexer, Token};
 use crate::quoting::{quote_name, unquote_text};
 use crate::schema::definition::{MARKER_PREFIX, Marker, TableDefinition};
 use crate::schema::split_stored_name;
-use crate::types::{INTERVAL_COLLATION, JSONB_COLLATION, NUMERIC_COLLATION};
+use crate::types::{
+    CONTAINER_COLLATION_PREFIX, INTERVAL_COLLATION, JSONB_COLLATION, NUMERIC_COLLATION,
+};
 
 /// A JSON array with the checksum and the original text follows. This is a stored format.
 const COMMENT_PREFIX: &str = "/*tenure:exported ";
@@ -61,6 +63,11 @@ pub fn convert_to_portable_sql(sql: &str) -> PortableSql {
             name: NUMERIC_COLLATION | JSONB_COLLATION | INTERVAL_COLLATION,
             operand,
         } => Some(operand.unwrap_or_default().to_owned()),
+        // Arrays and records are then compared by their text.
+        Node::Collate { name, operand } if name.starts_with(CONTAINER_COLLATION_PREFIX) => {
+            has_substitutes |= operand.is_some();
+            Some(operand.unwrap_or_default().to_owned())
+        }
         // Before 3.47, the message must be a literal.
         Node::Call {
             name: "raise",

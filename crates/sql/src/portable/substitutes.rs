@@ -281,6 +281,7 @@ fn find_check_template(data_type: Type) -> String {
 
 fn find_cast_template(source: Type, target: Type) -> Option<String> {
     let template = match target {
+        _ if source.has_internal_form() || target.has_internal_form() => return None,
         Type::Int2 | Type::Int4 | Type::Int8 | Type::Oid => {
             "CAST(iif($0 + 0 = CAST($0 AS INTEGER), $0, round($0)) AS INTEGER)"
         }
@@ -321,7 +322,6 @@ fn find_cast_template(source: Type, target: Type) -> Option<String> {
         Type::Timestamp(_) | Type::Timestamptz(_) => {
             "rtrim(rtrim(strftime('%Y-%m-%d %H:%M:%f', $0), '0'), '.')"
         }
-        Type::Array(_) => return None,
         _ => "CAST($0 AS TEXT)",
     };
     Some(template.to_owned())

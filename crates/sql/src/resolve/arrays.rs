@@ -165,21 +165,8 @@ impl Resolver<'_> {
         element_type: Type,
         subscripts: &[&Subscript],
     ) -> Result<Expression> {
-        let (mut operands, is_slice) = self.resolve_bounds(subscripts)?;
-        let (name, data_type) = match is_slice {
-            true => (
-                "pg_array_slice",
-                element_type.to_array().unwrap_or(array.data_type),
-            ),
-            false => ("pg_array_subscript", element_type),
-        };
-        operands.extend(
-            (!is_slice)
-                .then(|| Expression::from_constant(element_type.get_code().into(), Type::Int8)),
-        );
-        // The last operand gives the result column its name.
-        operands.push(array);
-        Ok(create_native_call(name, operands, data_type))
+        let (bounds, is_slice) = self.resolve_bounds(subscripts)?;
+        Ok(read_part(array, element_type, bounds, is_slice))
     }
 
     /// Resolves `subject symbol ANY (collection)`, or `ALL` if `needs_all`.
@@ -266,4 +253,26 @@ fn get_column_type(query: &Query) -> Result<Type> {
             "subquery must return only one column",
         ),
     }
+}
+
+/// `operands` and `is_slice` are the result of [`Resolver::resolve_bounds`].
+pub(super) fn read_part(
+    array: Expression,
+    element_type: Type,
+    mut operands: Vec<Expression>,
+    is_slice: bool,
+) -> Expression {
+    let (name, data_type) = match is_slice {
+        true => (
+            "pg_array_slice",
+            element_type.to_array().unwrap_or(array.data_type),
+        ),
+        false => ("pg_array_subscript", element_type),
+    };
+    operands.extend(
+        (!is_slice).then(|| Expression::from_constant(element_type.get_code().into(), Type::Int8)),
+    );
+    // The last operand gives the result column its name.
+    operands.push(array);
+    create_native_call(name, operands, data_type)
 }

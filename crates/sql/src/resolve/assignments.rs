@@ -14,7 +14,7 @@ use super::scope::{Clause, find_rowid_index, is_rowid_name};
 use super::{Resolver, Result, fail, refuse};
 use crate::errors::abbreviate_text;
 use crate::identifier::join_path;
-use crate::parse::strip_parentheses;
+use crate::parse::{PART_VALUE_MARKER, strip_parentheses};
 use crate::routines::CastContext;
 use crate::schema::split_stored_name;
 use crate::schema::{Column, Generation, Relation};
@@ -33,8 +33,10 @@ impl Resolver<'_> {
     ) -> Result<Vec<Assignment>> {
         self.set_clause(Clause::Scalar("UPDATE"));
         let relation = self.sources[target].relation.clone();
-        let (mut assignments, mut assigned_indexes) = (Vec::new(), HashSet::new());
-        for source in sources {
+        let (mut assignments, mut assigned_indexes) = (Vec::<Assignment>::new(), HashSet::new());
+        let (mut sources, mut partly_assigned_indexes) =
+            (sources.iter().peekable(), HashSet::new());
+        while let Some(source) = sources.next() {
             let (names, values) = match &source.target {
                 AssignmentTarget::ColumnName(name) => {
                     (std::slice::from_ref(name), vec![&source.value])
@@ -42,16 +44,41 @@ impl Resolver<'_> {
                 AssignmentTarget::Tuple(names) => (&names[..], list_row_fields(&source.value)?),
             };
             let column_indexes = self.find_target_columns(&relation, names)?;
-            if !column_indexes
-                .iter()
-                .all(|index| assigned_indexes.insert(*index))
+            let part_value = sources.next_if(|it| matches!(&it.target, AssignmentTarget::ColumnName(name) if name.0[0].as_ident().is_some_and(|it| it.value == PART_VALUE_MARKER)));
+            let continues_parts =
+                part_value.is_some() && !partly_assigned_indexes.insert(column_indexes[0]);
+            if !continues_parts
+                && !column_indexes
+                    .iter()
+                    .all(|index| assigned_indexes.insert(*index))
             {
                 return fail(
                     SqlState::SYNTAX_ERROR,
                     "multiple assignments to the same column",
                 );
             }
-            if let ([_, _, ..], Expr::Subquery(query)) = (names, strip_parentheses(&source.value)) {
+            if let Some(part_value) = part_value {
+                relation
+                    .columns
+                    .get(column_indexes[0])
+                    .map(|it| check_writable(it, false))
+                    .transpose()?;
+                let earlier = assignments
+                    .extract_if(.., |it| it.column_indexes == column_indexes)
+                    .next();
+                let container = earlier.map_or_else(
+                    || self.create_reference(target, column_indexes[0]),
+                    |it| it.value,
+                );
+                let value = self.replace_target(container, &source.value, &part_value.value)?;
+                assignments.push(Assignment {
+                    column_indexes,
+                    value,
+                });
+                continue;
+            } else if let ([_, _, ..], Expr::Subquery(query)) =
+                (names, strip_parentheses(&source.value))
+            {
                 let query = self.resolve_query(query)?;
                 let query =
                     self.convert_query_for_columns(query, &relation, &column_indexes, false)?;

@@ -71,10 +71,14 @@ impl Resolver<'_> {
         }
         let mut arguments = match &*name {
             _ if let Some(table) = whole_row => vec![self.resolve_whole_row(&fold_path(table))?],
-            "jsonb_set" => self.resolve_operands(sources)?,
-            _ => self.resolve_each(sources)?,
+            "jsonb_set" => self.resolve_operands(sources.iter().copied())?,
+            _ => self.resolve_each(sources.iter().copied())?,
         };
-        if name == "row" {
+        if let ("pg_typeof", [source], [value]) = (&*name, &sources[..], &arguments[..])
+            && let Some(type_oid) = self.find_domain_oid(source, value)?
+        {
+            return Ok(Expression::from_constant(type_oid.0.into(), Type::REGTYPE));
+        } else if name == "row" {
             if whole_row.is_some() {
                 arguments = split_outputs(self.expand_record(&arguments[0])?).1;
             }

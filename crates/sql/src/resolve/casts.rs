@@ -1,5 +1,7 @@
 //! Explicit casts, type names and `COLLATE`.
 
+use std::sync::Arc;
+
 use sqlparser::ast::{self, Expr};
 use tenure_protocol::SqlState;
 
@@ -7,9 +9,10 @@ use super::ascii_collation::{ASCII_COLLATION, UNICODE_COLLATION};
 use super::names::fold_builtin_name;
 use super::{Resolver, Result, fail, refuse};
 use crate::errors::abbreviate_text;
+use crate::parse::parse_custom_type;
 use crate::routines::CastContext;
 use crate::tree::Expression;
-use crate::types::{Type, is_ascii_collation};
+use crate::types::{Type, TypeBody, UserType, is_ascii_collation};
 
 impl Resolver<'_> {
     pub(super) fn resolve_cast(
@@ -24,11 +27,37 @@ impl Resolver<'_> {
             let syntax = &["CAST(", " AS BLOB)"];
             return Ok(Expression::from_syntax(syntax, [operand], Type::Bytea));
         }
-        self.cast_expression(
+        let value = self.cast_expression(
             operand,
             self.schema.resolve_type(data_type)?,
             CastContext::Explicit,
-        )
+        )?;
+        match self.find_named_type(data_type)? {
+            Some(user_type) => self.check_domain(value, &user_type),
+            None => Ok(value),
+        }
+    }
+
+    /// Returns the user's type that `data_type` names, or whose array it names.
+    pub(super) fn find_named_type(
+        &self,
+        data_type: &ast::DataType,
+    ) -> Result<Option<Arc<UserType>>> {
+        let user_type = parse_custom_type(data_type)
+            .map(|it| self.schema.find_user_type(&it.path))
+            .transpose()?
+            .flatten();
+        if self.stored_in.is_some()
+            && user_type
+                .as_ref()
+                .is_some_and(|it| matches!(it.body, TypeBody::Row(_)))
+        {
+            return refuse(
+                "a cast to a relation's row type in a definition",
+                "Use a composite type.",
+            );
+        }
+        Ok(user_type)
     }
 
     pub(super) fn resolve_collation(

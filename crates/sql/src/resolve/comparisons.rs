@@ -82,6 +82,13 @@ impl Resolver<'_> {
         operator: &'static str,
         right: Vec<Expression>,
     ) -> Result<Expression> {
+        // A row constructor beside a composite value is one too.
+        let is_record = |row: &[Expression]| matches!(row, [value] if matches!(value.data_type, Type::Record(_)));
+        let (left, right) = match (is_record(&left), is_record(&right)) {
+            (true, false) if right.len() > 1 => (left, vec![self.create_anonymous_record(right)?]),
+            (false, true) if left.len() > 1 => (vec![self.create_anonymous_record(left)?], right),
+            _ => (left, right),
+        };
         check_field_counts(left.len(), right.len())?;
         let is_ordering = left.len() > 1 && matches!(operator, "<" | "<=" | ">" | ">=");
         let pairs = left.into_iter().zip(right);

@@ -245,7 +245,11 @@ impl Resolver<'_> {
             }
             Expr::Cast {
                 expr, data_type, ..
-            } if let Ok(Type::Array(element)) = self.schema.resolve_type(data_type) => {
+            } if let Ok(Type::Array(element)) = self.schema.resolve_type(data_type)
+                && self
+                    .find_named_type(data_type)?
+                    .is_none_or(|it| it.as_domain().is_none()) =>
+            {
                 match self
                     .descend(|resolver| resolver.resolve_elements(expr, Some(element.get_type())))?
                 {

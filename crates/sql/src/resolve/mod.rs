@@ -15,6 +15,7 @@ mod coercion;
 mod common_tables;
 mod comparisons;
 mod distinct_on;
+mod domains;
 mod expressions;
 mod from;
 mod grouping;
@@ -31,6 +32,7 @@ mod ordered_scans;
 mod ordered_sets;
 mod ordering;
 mod origins;
+mod partial_assignments;
 mod queries;
 mod records;
 mod scope;
@@ -45,6 +47,7 @@ use std::collections::HashSet;
 use std::sync::Arc;
 
 use sqlparser::ast;
+use tenure_protocol::statement::TypeOid;
 use tenure_protocol::{SqlError, SqlState};
 
 use self::common_tables::CommonTableEntry;
@@ -108,8 +111,12 @@ pub(crate) struct Resolver<'a> {
     pub read_relations: Vec<Arc<Relation>>,
     /// The fields of each anonymous [`Type::Record`].
     record_types: Vec<Vec<Column>>,
+    /// What `VALUE` denotes in the check of a domain.
+    domain_value: Option<Expression>,
     /// The functions in `FROM` whose whole row is their only column.
     scalar_sources: Vec<crate::tree::SourceId>,
+    /// The functions in `FROM` that return a named composite type.
+    record_sources: Vec<(crate::tree::SourceId, TypeOid)>,
     pub sources: Vec<Source>,
     /// The qualifiers of `sources`, in lower case.
     qualifiers: HashSet<String>,
@@ -141,7 +148,9 @@ impl<'a> Resolver<'a> {
             foldable_branch_types: None,
             read_relations: Vec::new(),
             record_types: Vec::new(),
+            domain_value: None,
             scalar_sources: Vec::new(),
+            record_sources: Vec::new(),
             sources: Vec::new(),
             qualifiers: HashSet::new(),
             scopes: vec![Scope::default()],

@@ -96,6 +96,8 @@ fn find_own_name(source: &Expr) -> Option<String> {
         Expr::Function(function) => return fold_path(&function.name).pop().map(|name| name.text),
         Expr::Exists { negated: false, .. } => "exists",
         Expr::Array(_) => "array",
+        Expr::Tuple(_) => "row",
+        Expr::QualifiedWildcard(table, _) => return fold_path(table).pop().map(|name| name.text),
         Expr::Extract { .. } => "extract",
         Expr::Position { .. } => "position",
         Expr::Overlay { .. } => "overlay",

@@ -32,7 +32,7 @@ impl Resolver<'_> {
     }
 
     /// Returns the fields of `record_type`. It has none if only its values know them.
-    fn list_record_columns(&mut self, record_type: RecordType) -> Result<Vec<Column>> {
+    pub(super) fn list_record_columns(&mut self, record_type: RecordType) -> Result<Vec<Column>> {
         let columns = match record_type {
             RecordType::Anonymous(0) => Vec::new(),
             RecordType::Anonymous(number) => self.record_types[number as usize - 1].clone(),
@@ -144,7 +144,9 @@ impl Resolver<'_> {
         mut fields: Vec<Expression>,
     ) -> Result<Expression> {
         let relation = self.sources[source].relation.clone();
-        if self.sources[source].is_derived {
+        if let Some((_, type_oid)) = self.record_sources.iter().find(|it| it.0 == source) {
+            return create_named_record(&*self.schema.get_user_type(*type_oid)?, fields);
+        } else if self.sources[source].is_derived {
             return self.create_record(columns, fields);
         } else if self.stored_in.is_none() {
             return match self.schema.find_row_type(&relation)? {

@@ -13,6 +13,7 @@ use super::ordered_scans::mark_filtered_keys;
 use super::scope::{Clause, Output};
 use super::{Resolver, Result, fail, refuse};
 use crate::errors::create_syntax_error;
+use crate::parse::ALL_FIELDS_MARKER;
 use crate::schema::Column;
 use crate::tree::{Expression, ExpressionKind, FromItem, Origin, Query, Select, SortKey};
 use crate::types::Type;
@@ -166,6 +167,15 @@ impl Resolver<'_> {
         let mut outputs = Vec::new();
         for item in items {
             match item {
+                SelectItem::UnnamedExpr(
+                    source @ Expr::CompoundFieldAccess { root, access_chain },
+                ) if let [accesses @ .., ast::AccessExpr::Dot(Expr::Identifier(name))] =
+                    &access_chain[..]
+                    && name.value == ALL_FIELDS_MARKER =>
+                {
+                    let record = self.resolve_subscripts(source, root, accesses)?;
+                    outputs.append(&mut self.expand_record(&record)?);
+                }
                 SelectItem::UnnamedExpr(source) => outputs.push(self.resolve_output(source)?),
                 SelectItem::ExprWithAlias { expr, alias } => {
                     let value = self.resolve_expression(expr)?;
@@ -187,11 +197,8 @@ impl Resolver<'_> {
                 ) => {
                     outputs.append(&mut self.expand_star(&fold_path(name))?);
                 }
-                SelectItem::QualifiedWildcard(SelectItemQualifiedWildcardKind::Expr(source), _) => {
-                    let record = self.resolve_expression(source)?;
-                    outputs.append(&mut self.expand_record(&record)?);
-                }
-                _ => return refuse("several aliases for one value", "List the columns."),
+
+                _ => return refuse("this item of a select list", "List the columns."),
             }
             if outputs.len() > MAX_COLUMN_COUNT {
                 let message = format!("the result exceeds the limit of {MAX_COLUMN_COUNT} columns");

@@ -5,6 +5,7 @@ use std::sync::Arc;
 use serde_json::json;
 use sqlparser::ast::TableAlias;
 use tenure_protocol::SqlState;
+use tenure_protocol::statement::TypeOid;
 
 use super::joins::create_cross_join;
 use super::names::fold_alias;
@@ -13,7 +14,7 @@ use crate::routines::{CastContext, Routine, RoutineKind, resolve_function};
 use crate::row_source::{ROW_SOURCE_ARGUMENT_COUNT, ROW_SOURCE_COLUMN_COUNT};
 use crate::schema::Column;
 use crate::tree::{Expression, ExpressionKind, FromItem, Origin, Query, Select, SortKey, SourceId};
-use crate::types::Type;
+use crate::types::{RecordType, Type};
 
 /// A call passes at most this many arguments besides its own.
 const MAX_ADDED_ARGUMENT_COUNT: usize = 3;
@@ -127,22 +128,64 @@ impl Resolver<'_> {
                 }
                 routine if routine.kind == RoutineKind::Scalar => {
                     let value = self.call_function(name, arguments)?;
-                    let (data_type, syntax) =
-                        (value.data_type, &["'unnest', 1, pg_array(", "), ", ""]);
-                    let code = Expression::from_constant(data_type.get_code().into(), Type::Int8);
-                    Expression::from_syntax(syntax, [value, code], data_type)
+                    let template = format!(
+                        "'unnest', 1, pg_array({{0}}), {}",
+                        value.data_type.get_code()
+                    );
+                    self.create_call(
+                        Routine::new(vec![value.data_type], value.data_type, template),
+                        vec![value],
+                    )?
                 }
                 _ => return refuse("an aggregate or window function in FROM", "Use a subquery."),
             };
             calls.push(call);
         }
-        let mut columns = Vec::from_iter(
-            calls
-                .iter()
-                .flat_map(|call| list_columns(call, &column_name)),
-        );
+        let mut columns = Vec::new();
+        for call in &mut calls {
+            columns.append(&mut self.expand_result(call, &column_name)?);
+        }
         columns.extend(has_ordinality.then(|| Column::new("ordinality", Type::Int8)));
+        if columns.len() + 1 >= ROW_SOURCE_COLUMN_COUNT {
+            return refuse(
+                "a function with this many result columns in FROM",
+                "Call it in the select list of a subquery.",
+            );
+        }
+        if let ([call], false) = (&calls[..], has_ordinality)
+            && let Type::Record(RecordType::Named(type_oid)) = call.data_type
+        {
+            return self.add_record_source(create_origin(calls)?, type_oid, columns, name, alias);
+        }
         self.add_function_source(create_origin(calls)?, columns, name, alias)
+    }
+
+    /// Returns the columns of `call` in `FROM`, where a result of a named composite type becomes its fields.
+    fn expand_result(&mut self, call: &mut Expression, column_name: &str) -> Result<Vec<Column>> {
+        let (ExpressionKind::Call(routine), Type::Record(record_type @ RecordType::Named(_))) =
+            (&mut call.kind, call.data_type)
+        else {
+            return Ok(list_columns(call, column_name));
+        };
+        let columns = self.list_record_columns(record_type)?;
+        routine.expand_fields(columns.len());
+        Ok(columns)
+    }
+
+    /// Like [`Self::add_function_source`], if the whole row has the composite type `type_oid`.
+    pub(super) fn add_record_source(
+        &mut self,
+        origin: Origin,
+        type_oid: TypeOid,
+        columns: Vec<Column>,
+        name: &str,
+        alias: Option<&TableAlias>,
+    ) -> Result<FromItem> {
+        let item = self.add_derived_item(origin, columns, Some(name.to_owned().into()), alias)?;
+        if let FromItem::Source(source, _) = &item {
+            self.record_sources.push((*source, type_oid));
+        }
+        Ok(item)
     }
 
     /// Adds the `FROM` item of the function `name`. With one visible column, its whole row is that column's value.

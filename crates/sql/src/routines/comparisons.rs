@@ -6,7 +6,7 @@ use super::casts::{CastContext, find_cast, is_implicit_cast};
 use super::refusals::create_operator_error;
 use super::{Routine, expand_template};
 use crate::errors::create_unsupported_error;
-use crate::types::Type;
+use crate::types::{RecordType, Type};
 
 /// The longest operand that an [`IndexRange`] repeats.
 const MAX_REPEATED_SIZE: usize = 200;
@@ -33,6 +33,15 @@ fn find_operand_types(left: Type, right: Type) -> Option<[Type; 2]> {
         [Unknown, known] | [known, Unknown] if known.is_object_name() => [Oid; 2],
         [Unknown, known] | [known, Unknown] => [known; 2],
         [left, right] if left == right => types,
+        [
+            named @ Record(RecordType::Named(_)),
+            Record(RecordType::Anonymous(_)),
+        ]
+        | [
+            Record(RecordType::Anonymous(_)),
+            named @ Record(RecordType::Named(_)),
+        ] => [named; 2],
+        [Record(_), Record(_)] => [Type::RECORD; 2],
         [Char(_), Varchar(_)] | [Varchar(_), Char(_)] => [Char(None); 2],
         [Time(_), Interval] | [Interval, Time(_)] => [Interval; 2],
         _ if are_all(Type::is_string) => [Text; 2],

@@ -103,6 +103,15 @@ impl Routine {
         self.template == IDENTITY_TEMPLATE
     }
 
+    /// Makes a call of `unnest` on records return a column for each of their `field_count` fields.
+    pub(crate) fn expand_fields(&mut self, field_count: usize) {
+        self.template = self.template.replacen(
+            "'unnest', 1,",
+            &format!("'unnest_fields', {field_count},"),
+            1,
+        );
+    }
+
     /// Replaces each case conversion with SQLite's, which changes only ASCII letters.
     pub fn use_ascii_case(&mut self) {
         self.template =

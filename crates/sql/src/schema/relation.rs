@@ -2,6 +2,8 @@
 
 use std::sync::Arc;
 
+use tenure_protocol::statement::TypeOid;
+
 use super::definition::{
     ConstraintKind, Identity, IndexDefinition, IndexKey, KeyKind, PROVISIONAL_KEY_NAME, Rename,
     TableDefinition,
@@ -54,6 +56,8 @@ pub struct Column {
     /// Present if `name` is the one in the source of a trigger, and the column was renamed since.
     pub stored_name: Option<String>,
     pub data_type: Type,
+    /// `data_type` is then the base type.
+    pub domain_oid: Option<TypeOid>,
     /// A column that is added to a legacy table is not legacy itself.
     pub is_legacy: bool,
     /// `ADD COLUMN` added it, and the table has not been copied since or is legacy.
@@ -124,6 +128,7 @@ impl Column {
             name: name.into(),
             stored_name: None,
             data_type,
+            domain_oid: None,
             is_legacy: false,
             ignores_case: false,
             is_added: false,
@@ -353,6 +358,7 @@ fn list_columns(table: &TableDefinition) -> Vec<Column> {
         let is_rowid = rowid_index == Some(index);
         Column {
             is_legacy: column.is_legacy,
+            domain_oid: column.domain.as_ref().map(|it| it.get_oid()),
             is_added: column.is_added || table.is_legacy && !column.is_legacy,
             declared_numeric: column
                 .type_name

@@ -7,18 +7,21 @@ use sqlparser::ast;
 use tenure_protocol::statement::TypeOid;
 use tenure_protocol::{SqlError, SqlState};
 
-use super::stored_catalog::{Entry, EntryKind, ROW_TYPE_OFFSET};
+use super::stored_catalog::{Entry, EntryKey, EntryKind, ROW_TYPE_OFFSET};
 use super::{
     CatalogCache, Relation, Schema, SchemaCache, SchemaSource, format_stored_name,
     join_stored_name, split_stored_name, truncate_name,
 };
+use crate::cursor::Cursor;
 use crate::errors::create_unsupported_error;
 use crate::identifier::Identifier;
 use crate::parse::{parse_custom_type, resolve_builtin_type};
+use crate::quoting::quote_name;
 use crate::search_path::PUBLIC_SCHEMA;
 use crate::type_syntax::TypeSyntax;
 use crate::types::{
     BUILTIN_TYPES, Field, Type, TypeBody, UNNAMED_TYPE_PREFIX, UserType, create_missing_oid_error,
+    format_bound_qualifier, parse_bound_qualifier,
 };
 
 #[derive(Default)]
@@ -87,6 +90,10 @@ impl UserType {
 
     pub(crate) fn get_stored_name(&self) -> String {
         join_stored_name(self.schema.as_deref(), &self.name)
+    }
+
+    pub(crate) fn get_entry_key(&self) -> EntryKey {
+        EntryKey::new(EntryKind::Type, "", &self.get_stored_name())
     }
 
     /// Returns the type that `syntax`, which names this one, denotes.
@@ -198,6 +205,9 @@ impl<'a> Schema<'a> {
         path: &[String],
     ) -> Result<Option<Arc<UserType>>, SqlError> {
         let (schemas, name) = match path {
+            [qualifier, _] if let Some(type_oid) = parse_bound_qualifier(qualifier) => {
+                return self.get_user_type(type_oid).map(Some);
+            }
             [name] if BUILTIN_TYPES.iter().all(|it| it.name != name) => {
                 (self.list_path_schemas()?, name)
             }
@@ -235,6 +245,37 @@ impl<'a> Schema<'a> {
     /// Like [`Type::from_oid`], but also finds the database's own types.
     pub fn find_type_by_oid(&self, type_oid: TypeOid) -> Result<Option<Type>, SqlError> {
         Type::from_any_oid(type_oid, |it| self.get_user_type(it))
+    }
+
+    /// Gives each declared type to which `source` casts a value the spelling that a stored definition needs.
+    pub(crate) fn bind_type_names(&self, source: &str) -> Result<String, SqlError> {
+        let (mut cursor, mut output, mut copied_end) = (Cursor::new(source), String::new(), 0);
+        // Whether each open parenthesis follows `CAST`.
+        let (mut are_casts, mut follows_cast) = (Vec::new(), false);
+        while let Some(token) = cursor.advance() {
+            match token.text {
+                "(" => are_casts.push(follows_cast),
+                ")" => _ = are_casts.pop(),
+                _ => {}
+            }
+            follows_cast = token.matches_text("CAST");
+            if (token.text == "::" || token.matches_text("AS") && are_casts.last() == Some(&true))
+                && let (Some(first), Ok(syntax)) =
+                    (cursor.peek(), cursor.clone().take_type_syntax())
+                && let Some(user_type) = self
+                    .find_user_type(&syntax.path)?
+                    .filter(|it| !matches!(it.body, TypeBody::Row(_)))
+            {
+                cursor.take_qualified_name()?;
+                output.extend([
+                    &source[copied_end..first.start],
+                    &format_bound_qualifier(user_type.oid),
+                    &quote_name(&user_type.name),
+                ]);
+                copied_end = cursor.get_consumed_end();
+            }
+        }
+        Ok(output + &source[copied_end..])
     }
 
     /// A [`Type`] has only the OID of a user's type. This replaces each in the message with its name.

@@ -3,6 +3,7 @@
 //! Each type has one stored form. Under the type's collation, SQLite compares and sorts stored forms
 //! as PostgreSQL does the values, so indexes and unique constraints need nothing else.
 
+mod bound_name;
 mod names;
 mod oids;
 mod registry;
@@ -14,6 +15,7 @@ use std::sync::Arc;
 use tenure_protocol::SqlError;
 use tenure_protocol::statement::TypeOid;
 
+pub(crate) use self::bound_name::{format_bound_qualifier, parse_bound_qualifier};
 pub(crate) use self::oids::*;
 pub use self::oids::{VOID, oid};
 use self::registry::find_registered_type;
@@ -270,6 +272,15 @@ impl Type {
             Self::Enum(type_oid) | Self::Record(RecordType::Named(type_oid)) => type_oid,
             Self::Record(_) => RECORD,
             Self::Array(element) => element.oid,
+        }
+    }
+
+    /// Returns a built-in type whose size and alignment PostgreSQL also gives this one.
+    pub(crate) fn get_storage_oid(self) -> TypeOid {
+        match self {
+            Self::Enum(_) => oid::OID,
+            Self::Array(element) if element.is_enum => Self::INT4_ARRAY.get_oid(),
+            _ => self.get_oid(),
         }
     }
 

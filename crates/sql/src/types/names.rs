@@ -74,11 +74,8 @@ impl Type {
     pub fn from_name(name: &str, modifiers: &[i64]) -> Result<Self, SqlError> {
         if let Some(element_name) = name.strip_suffix("[]") {
             let element = Self::from_name(element_name, modifiers)?;
-            let array = element.to_array().filter(|_| element.get_modifier() < 0);
-            return array.ok_or_else(|| {
-                let hint = "Use a one-dimensional array of a type without a length or precision.";
-                create_unsupported_error(&format!("an array of {element}"), hint)
-            });
+            // As in PostgreSQL, the type does not limit the dimensions.
+            return Ok(element.to_array().unwrap_or(element));
         }
         if name.starts_with("interval ") || (name == "interval" && !modifiers.is_empty()) {
             let feature = "an interval type with fields or a precision";

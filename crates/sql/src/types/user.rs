@@ -68,6 +68,32 @@ pub struct DomainCheck {
     pub sql: String,
 }
 
+impl Domain {
+    /// Returns each constraint of the domain `name`, with `None` for `NOT NULL`, and the error of its violation.
+    pub(crate) fn list_violations(&self, name: &str) -> Vec<(Option<&DomainCheck>, SqlError)> {
+        let not_null = self.is_not_null.then(|| {
+            (
+                None,
+                SqlError::new(
+                    SqlState::NOT_NULL_VIOLATION,
+                    format!("domain {name} does not allow null values"),
+                ),
+            )
+        });
+        let checks = self.checks.iter().map(|check| {
+            let message = format!(
+                "value for domain {name} violates check constraint \"{}\"",
+                check.name
+            );
+            (
+                Some(check),
+                SqlError::new(SqlState::CHECK_VIOLATION, message),
+            )
+        });
+        not_null.into_iter().chain(checks).collect()
+    }
+}
+
 impl UserType {
     /// Returns the type of its values, which for a domain is the base type.
     pub fn get_type(&self) -> Type {

@@ -248,7 +248,6 @@ fn refuses_with_a_hint() {
             "CREATE TABLE s (id int DEFAULT nextval('s'))",
             "serial PRIMARY KEY",
         ),
-        ("CREATE TABLE s (tags text[])", "JSON"),
         ("SELECT tags[1] FROM t", "JSON"),
         ("SELECT * FROM t, LATERAL (SELECT datetime(t.at)) s", "Cast"),
         ("SELECT 'é' ~* 'e' COLLATE \"C\"", "default"),

@@ -9,14 +9,16 @@ mod term;
 
 use sqlparser::ast::{self, Expr, UnaryOperator};
 
-use self::term::{Context, Shape, Term};
+use self::term::{Context, Shape, Term, format_type};
 use super::objects::ColumnEntry;
 use crate::environment::{Environment, NoEnvironment};
-use crate::parse::{fold_identifier, parse_expression, resolve_builtin_type, strip_parentheses};
+use crate::parse::{
+    fold_identifier, parse_custom_type, parse_expression, resolve_builtin_type, strip_parentheses,
+};
 use crate::routines::parse_number_literal;
 use crate::schema::definition::KeyOperand;
 use crate::schema::definition::{Expression, format_name};
-use crate::types::Type;
+use crate::types::{Type, parse_bound_qualifier};
 
 struct Deparser<'a> {
     columns: &'a [ColumnEntry],
@@ -135,17 +137,14 @@ impl Deparser<'_> {
             }
             Expr::TypedString(typed) => self.cast_term(
                 self.deparse_literal(&typed.value.value, "")?,
-                resolve_builtin_type(&typed.data_type).ok()?,
+                self.resolve_type(&typed.data_type)?,
             ),
             Expr::Interval(literal) if literal.leading_field.is_none() => {
                 self.cast_term(self.deparse_term(&literal.value)?, Type::Interval)
             }
             Expr::Cast {
                 expr, data_type, ..
-            } => match (
-                strip_parentheses(expr),
-                resolve_builtin_type(data_type).ok()?,
-            ) {
+            } => match (strip_parentheses(expr), self.resolve_type(data_type)?) {
                 (Expr::Array(array), Type::Array(element)) => {
                     self.create_array(self.deparse_each(&array.elem)?, Some(element.get_type()))
                 }
@@ -161,6 +160,20 @@ impl Deparser<'_> {
             _ => self
                 .deparse_operator(source)
                 .or_else(|| self.deparse_call(source)),
+        }
+    }
+
+    /// Returns `None` for a domain, whose name the result would lose.
+    fn resolve_type(&self, data_type: &ast::DataType) -> Option<Type> {
+        match parse_custom_type(data_type) {
+            Some(syntax) if let Some(type_oid) = parse_bound_qualifier(&syntax.path[0]) => {
+                let user_type = self.environment.get_user_type(type_oid).ok()?;
+                user_type
+                    .apply_syntax(&syntax)
+                    .ok()
+                    .filter(|_| user_type.as_domain().is_none())
+            }
+            _ => resolve_builtin_type(data_type).ok(),
         }
     }
 
@@ -196,7 +209,7 @@ impl Deparser<'_> {
         let (elements, element_type) = self.unify_terms(elements, element_type)?;
         let array_type = element_type.to_array()?;
         let suffix = if elements.is_empty() {
-            format!("::{array_type}")
+            format!("::{}", format_type(array_type))
         } else {
             String::new()
         };

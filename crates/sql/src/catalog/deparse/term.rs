@@ -46,12 +46,14 @@ impl Term {
     }
 }
 
-fn format_type(data_type: Type) -> String {
+pub(super) fn format_type(data_type: Type) -> String {
     match data_type {
         Type::Char(None) => "bpchar".to_owned(),
         Type::Any => Type::Text.to_string(),
         Type::Array(element) => format_type(element.get_type()) + "[]",
-        _ => data_type.to_string(),
+        _ => data_type
+            .format_bound_name()
+            .unwrap_or_else(|| data_type.to_string()),
     }
 }
 

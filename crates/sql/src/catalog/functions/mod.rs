@@ -227,7 +227,8 @@ fn format_definition(
         "pg_get_constraintdef" => catalog
             .constraints
             .find(oid)
-            .map(|it| names.format_constraint(it, get_flag(1))),
+            .map(|it| names.format_constraint(it, get_flag(1)))
+            .or_else(|| names.format_domain_check(oid, get_flag(1))),
         "pg_get_indexdef" => {
             catalog
                 .indexes

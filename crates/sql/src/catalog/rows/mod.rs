@@ -8,6 +8,7 @@ mod indexes;
 mod relations;
 mod system;
 mod types;
+mod user_types;
 
 use super::builtins::{
     ACCESS_METHODS, COLLATIONS, FUNCTIONS, LANGUAGES, OPERATOR_CLASSES, TABLESPACES,
@@ -42,10 +43,14 @@ pub(super) fn find_reader(table_name: &str) -> TableReader {
         "pg_authid" => define_reader(|_| list_all(&[()]), |_, _, name, environment| system::read_role(name, environment)),
         "pg_class" => define_reader(|it| list_all(&it.relations), |it, row, name, _| relations::read_class(it, &it.relations[row.0], name)),
         "pg_collation" => define_reader(|_| list_all(&COLLATIONS), |_, row, name, _| system::read_collation(row.0, name)),
-        "pg_constraint" => define_reader(|it| list_all(&it.constraints), |it, row, name, _| constraints::read_constraint(it, &it.constraints[row.0], name)),
+        "pg_constraint" => define_reader(|it| [list_all(&it.constraints), user_types::list_members(it, true)].concat(), |it, row, name, _| match row {
+            (index, 0) => constraints::read_constraint(it, &it.constraints[index], name),
+            (index, _) => user_types::read_member(it, index, name),
+        }),
         "pg_database" => define_reader(|_| list_all(&[()]), |_, _, name, environment| system::read_database(name, environment)),
         "pg_depend" => define_reader(|it| list_all(&it.dependencies), |it, row, name, _| constraints::read_dependency(&it.dependencies[row.0], name)),
         "pg_description" => define_reader(|it| system::list_comments(it, false), |it, row, name, _| system::read_comment(&it.comments[row.0], name)),
+        "pg_enum" => define_reader(|it| user_types::list_members(it, false), |it, row, name, _| user_types::read_member(it, row.0, name)),
         "pg_extension" => define_reader(|it| list_all(&it.extensions), |it, row, name, _| system::read_extension(&it.extensions[row.0], name)),
         "pg_index" => define_reader(|it| list_all(&it.indexes), |it, row, name, _| indexes::read_index(it, &it.indexes[row.0], name)),
         "pg_language" => define_reader(|_| list_all(&LANGUAGES), |_, row, name, _| system::read_named_object(LANGUAGES[row.0], name)),
@@ -56,7 +61,7 @@ pub(super) fn find_reader(table_name: &str) -> TableReader {
         "pg_shdescription" => define_reader(|it| system::list_comments(it, true), |it, row, name, _| system::read_comment(&it.comments[row.0], name)),
         "pg_tablespace" => define_reader(|_| list_all(&TABLESPACES), |_, row, name, _| system::read_named_object(TABLESPACES[row.0], name)),
         "pg_trigger" => define_reader(|it| list_all(&it.triggers), |it, row, name, _| constraints::read_trigger(&it.triggers[row.0], name)),
-        "pg_type" => define_reader(|it| list_all(&it.types), |it, row, name, _| types::read_type(&it.types[row.0], name)),
+        "pg_type" => define_reader(|it| list_all(&it.types), |it, row, name, environment| types::read_type(it, &it.types[row.0], name, environment)),
         _ => define_reader(|_| Vec::new(), |_, _, _, _| None),
     }
 }

@@ -20,7 +20,7 @@ pub(super) fn read_class<'a>(
         "relname" => relation.name.as_str().into(),
         "relnamespace" => relation.schema_oid.into(),
         "relkind" => relation.kind.into(),
-        "reltype" if is_user_relation && matches!(relation.kind, "r" | "v") => {
+        "reltype" if is_user_relation && matches!(relation.kind, "r" | "v" | "c") => {
             (relation.oid + ROW_TYPE_OFFSET).into()
         }
         "relowner" => OWNER_OID.into(),
@@ -34,7 +34,7 @@ pub(super) fn read_class<'a>(
                 .get_method(),
         )?
         .into(),
-        "relfilenode" if relation.kind != "v" => relation.oid.into(),
+        "relfilenode" if !matches!(relation.kind, "v" | "c") => relation.oid.into(),
         "reltuples" => Value::Real(-1.0),
         "relhasindex" => (!relation.index_oids.is_empty()).into(),
         "relpersistence" => if relation.schema_oid == TEMP_SCHEMA_OID {
@@ -69,7 +69,11 @@ pub(super) fn read_column<'a>(
         "attrelid" | "adrelid" => relation.oid.into(),
         "attname" => column.name.as_str().into(),
         "attnum" | "adnum" => (index + 1).into(),
-        "atttypid" => column.data_type.get_oid().0.into(),
+        "atttypid" => column
+            .domain_oid
+            .unwrap_or(column.data_type.get_oid().0)
+            .into(),
+        "atttypmod" if column.domain_oid.is_some() => Value::Integer(-1),
         "atttypmod" => Value::Integer(column.data_type.get_modifier().into()),
         "attnotnull" => column.is_not_null.into(),
         "atthasdef" => column.default.is_some().into(),
@@ -85,7 +89,12 @@ pub(super) fn read_column<'a>(
         "attislocal" => true.into(),
         "oid" => column.oid.into(),
         "adbin" => encode_node_tree(&column.default, Some(column.data_type)),
-        _ => return read_storage_property(column.data_type.get_oid(), name.strip_prefix("att")?),
+        _ => {
+            return read_storage_property(
+                column.data_type.get_storage_oid(),
+                name.strip_prefix("att")?,
+            );
+        }
     })
 }
 

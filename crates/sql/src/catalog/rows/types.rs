@@ -3,10 +3,14 @@
 use tenure_protocol::statement::TypeOid;
 
 use super::create_array;
+use super::user_types::read_declared_type;
 use crate::catalog::builtins::{
     ASCII_COLLATION_OID, BuiltinFunction, CATALOG_SCHEMA_OID, LANGUAGES, OWNER_OID,
 };
-use crate::catalog::objects::{TypeEntry, TypeKind};
+use crate::catalog::names::Names;
+use crate::catalog::objects::{Catalog, TypeEntry, TypeKind};
+use crate::environment::Environment;
+use crate::schema::get_text;
 use crate::types::{RECORD, Type, find_element_type, find_type_definition};
 use crate::value::Value;
 
@@ -15,7 +19,12 @@ const ARRAY_FUNCTION_OIDS: [u32; 4] = [750, 751, 2400, 2401];
 /// `array_subscript_handler`.
 const ARRAY_SUBSCRIPT_OID: u32 = 6179;
 
-pub(super) fn read_type<'a>(entry: &'a TypeEntry, name: &str) -> Option<Value<'a>> {
+pub(super) fn read_type<'a>(
+    catalog: &'a Catalog,
+    entry: &'a TypeEntry,
+    name: &str,
+    environment: &dyn Environment,
+) -> Option<Value<'a>> {
     use TypeKind::*;
     let function_index = ["typinput", "typoutput", "typreceive", "typsend"]
         .iter()
@@ -27,6 +36,22 @@ pub(super) fn read_type<'a>(entry: &'a TypeEntry, name: &str) -> Option<Value<'a
         ("typowner", _) => OWNER_OID.into(),
         ("typarray", _) => entry.array_oid.into(),
         ("typisdefined", _) => true.into(),
+        ("typdelim", Declared { .. }) => ",".into(),
+        ("typdefault", Declared { .. }) => {
+            let tree = read_type(catalog, entry, "typdefaultbin", environment)?;
+            let names = Names::new(catalog, environment);
+            names
+                .replace_bound_names(&names.format_node_tree(get_text(&tree), 0, false)?)
+                .into()
+        }
+        (_, Declared { index }) => {
+            return read_declared_type(
+                catalog,
+                &catalog.declared_types[index],
+                name,
+                function_index,
+            );
+        }
         ("typtypmod", _) => Value::Integer(-1),
         ("typtype", Builtin(definition)) => definition.kind.into(),
         ("typcategory", Builtin(definition)) => definition.category.into(),

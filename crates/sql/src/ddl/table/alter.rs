@@ -42,7 +42,7 @@ enum Action {
     },
     ChangeType(TypeChange),
     AddColumn {
-        column: ColumnDefinition,
+        column: Box<ColumnDefinition>,
         constraints: Vec<Constraint>,
         is_optional: bool,
     },
@@ -232,7 +232,7 @@ impl TableEditor<'_, '_> {
                     ignores_case: column.ignores_case,
                 };
                 if !is_optional || self.get_column_index(&name).is_err() {
-                    self.add_columns(vec![column])?;
+                    self.add_columns(vec![*column])?;
                     deferred.column_constraints.push(constraints);
                 }
             }
@@ -371,7 +371,7 @@ fn take_addition(parser: &mut Parser<'_>) -> Result<Action, SqlError> {
     parser.accept("COLUMN");
     Ok(Action::AddColumn {
         is_optional: parser.accept("IF NOT EXISTS"),
-        column: parser.take_column(&mut constraints)?,
+        column: parser.take_column(&mut constraints)?.into(),
         constraints,
     })
 }

@@ -5,9 +5,8 @@ use tenure_protocol::{SqlError, SqlState};
 use super::TableEditor;
 use crate::ddl::expressions::{translate_immutable_source, translate_source};
 use crate::ddl::names::check_column_name;
-use crate::errors::create_unsupported_error;
 use crate::quoting::quote_name;
-use crate::schema::definition::{ColumnDefinition, Expression, Identity, TypeName};
+use crate::schema::definition::{ColumnDefinition, Expression, Identity};
 use crate::types::Type;
 
 impl TableEditor<'_, '_> {
@@ -15,7 +14,6 @@ impl TableEditor<'_, '_> {
         let first_index = self.current.table.columns.len();
         for column in columns {
             self.check_new_column_name(&column.name)?;
-            self.refuse_row_type(&column.type_name)?;
             if column.collation.is_some()
                 && !(column.data_type.is_string() || column.data_type == Type::Any)
             {
@@ -35,6 +33,11 @@ impl TableEditor<'_, '_> {
                 let name = std::mem::take(&mut sequence.name);
                 self.set_sequence_name(index, name)?;
             }
+            let domain_oid = self.current.table.columns[index]
+                .type_name
+                .domain_oid
+                .take();
+            self.set_domain(index, domain_oid)?;
             let has_constant_default = self.translate_default(index)?;
             self.translate_generation(index)?;
             let column = &self.current.table.columns[index];
@@ -50,20 +53,6 @@ impl TableEditor<'_, '_> {
             }
         }
         Ok(())
-    }
-
-    /// In PostgreSQL the name of a relation is also the type of its rows.
-    pub(super) fn refuse_row_type(&self, type_name: &TypeName) -> Result<(), SqlError> {
-        match type_name.find_custom_name() {
-            Some(name) if self.script.schema.find_relation(None, &name)?.is_some() => {
-                let feature = format!("a column with the row type of \"{}\"", name.text);
-                Err(create_unsupported_error(
-                    &feature,
-                    "Use a foreign key, or jsonb.",
-                ))
-            }
-            _ => Ok(()),
-        }
     }
 
     pub(super) fn check_new_column_name(&self, name: &str) -> Result<(), SqlError> {
@@ -143,6 +132,8 @@ impl TableEditor<'_, '_> {
             (column.identity, column.sequence) = (None, None);
         }
         column.default = default;
+        let domain_oid = column.domain.take().map(|it| it.get_oid());
+        self.set_domain(index, domain_oid)?;
         self.translate_default(index).map(drop)
     }
 

@@ -330,11 +330,12 @@ pub(super) fn create_missing_constraint_error(name: &str) -> SqlError {
 /// Text compares by byte, so every class of a type finds the same values equal.
 fn check_operator_class(method: &str, name: Option<&str>, data_type: Type) -> Result<(), SqlError> {
     let (state, message) = match (name, find_operator_class(method, name, data_type)) {
-        _ if data_type.get_element_type().is_some() => {
-            return Err(create_unsupported_error(
-                "an index on an array",
-                "Index its elements.",
-            ));
+        (_, Some(class))
+            if find_operator_class(method, None, data_type)
+                .is_some_and(|it| it.oid == class.oid)
+                && data_type.is_comparable() =>
+        {
+            return Ok(());
         }
         (None, _) if matches!(method, "btree" | "hash") && data_type.is_comparable() => {
             return Ok(());

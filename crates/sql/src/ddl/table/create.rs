@@ -9,6 +9,7 @@ use crate::ddl::expressions::{render_conversion, translate_named_query};
 use crate::ddl::names::{NewName, qualify_name};
 use crate::ddl::script::Script;
 use crate::ddl::take_change;
+use crate::ddl::types::check_row_type_name;
 use crate::errors::create_unsupported_error;
 use crate::identifier::Identifier;
 use crate::parse::parse_query;
@@ -36,6 +37,7 @@ pub(in crate::ddl) fn create_table(
     if !new_name.check_available(script.schema)? {
         return Ok(());
     }
+    check_row_type_name(script.schema, new_name.get_namespace(), &new_name.name)?;
     let mut table = match body? {
         TableBody::Columns(table) => table,
         TableBody::Query(query) => return create_table_from_query(script, new_name, &query),

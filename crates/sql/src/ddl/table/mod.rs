@@ -20,6 +20,7 @@ mod retype;
 mod retyped_default;
 mod rowids;
 mod sequence;
+mod user_types;
 
 use std::collections::HashMap;
 
@@ -166,6 +167,15 @@ impl<'a, 'schema> TableEditor<'a, 'schema> {
     }
 
     pub fn finish(mut self) -> Result<(), SqlError> {
+        if self
+            .current
+            .table
+            .columns
+            .iter()
+            .any(|it| it.data_type.has_internal_form())
+        {
+            self.script.require_stored_catalog("an array column")?;
+        }
         self.write_changes()?;
         if let Some(next_id) = self.take_next_id()? {
             self.script.restart_sequence(&self.object, next_id)?;

@@ -7,6 +7,7 @@ use crate::ddl::dependencies::list_dependents;
 use crate::ddl::names::{NewName, qualify_name};
 use crate::ddl::script::Script;
 use crate::ddl::trigger::{record_rename, refresh_triggers, replace_conflicting_aliases};
+use crate::ddl::types::check_row_type_name;
 use crate::ddl::whole_rows::update_whole_rows;
 use crate::identifier::Identifier;
 use crate::lexer::Lexer;
@@ -59,6 +60,7 @@ pub(super) fn rename_table(
         is_optional: false,
     };
     new_name.check_available(script.schema)?;
+    check_row_type_name(script.schema, table.namespace, &new_name.name)?;
     remove_view_sources(
         script,
         list_dependents(script.schema, ObjectKind::View, table)?,
@@ -212,7 +214,9 @@ pub(super) fn replace_column(source: &str, name: &str, replacement: &str) -> Str
             || token.matches_text("TIME") && follows(1, &["AT", "WITH", "WITHOUT"]);
         let is_column = token.is_name()
             && !is_keyword
-            && !(follows(1, &["::", "AS", "COLLATE"]) || follows(2, &["EXTRACT"]))
+            && !(follows(1, &["::", "AS", "COLLATE"])
+                || follows(1, &["."]) && follows(3, &["::", "AS"])
+                || follows(2, &["EXTRACT"]))
             && tokens
                 .get(index + 1)
                 .is_none_or(|next| !next.is_any(&["(", "."]) && !next.is_string());

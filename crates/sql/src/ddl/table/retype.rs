@@ -83,7 +83,7 @@ impl TableEditor<'_, '_> {
             let message = format!("type \"{}\" does not exist", change.type_name);
             return Err(SqlError::new(SqlState::UNDEFINED_OBJECT, message));
         }
-        self.refuse_row_type(&change.type_name)?;
+        self.set_domain(index, None)?;
         let data_type = change.type_name.resolve_type()?;
         let column = &mut self.current.table.columns[index];
         if column
@@ -135,6 +135,8 @@ impl TableEditor<'_, '_> {
         column.has_ascii_collation = change.has_ascii_collation;
         column.type_name = change.type_name;
         column.type_name.adjust_affinity(data_type);
+        let domain_oid = column.type_name.domain_oid.take();
+        self.set_domain(index, domain_oid)?;
         Ok(index)
     }
 

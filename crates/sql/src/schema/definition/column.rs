@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 use tenure_protocol::{SqlError, SqlState};
 
 use super::type_name::{COLUMN_CLAUSE_KEYWORDS, decode_type, encode_type};
-use super::{Constraint, Expression, Marker, Parser, Sequence, TypeName};
+use super::{ColumnDomain, Constraint, Expression, Marker, Parser, Sequence, TypeName};
 use crate::identifier::Identifier;
 use crate::lexer::{Kind, Token};
 use crate::parse::parse_expression;
@@ -23,6 +23,7 @@ pub(crate) struct ColumnDefinition {
     pub ignores_case: bool,
     pub type_name: TypeName,
     pub data_type: Type,
+    pub domain: Option<ColumnDomain>,
     pub is_legacy: bool,
     /// SQLite reads `default` for the rows that were stored before the column was added.
     pub is_added: bool,
@@ -58,6 +59,7 @@ impl ColumnDefinition {
             ignores_case: name.ignores_case,
             type_name,
             data_type,
+            domain: None,
             is_legacy: false,
             is_added: false,
             not_null: None,
@@ -105,6 +107,7 @@ impl fmt::Display for ColumnDefinition {
         if !self.is_legacy {
             let marker = Marker {
                 type_name: Some(encode_type(self.data_type)),
+                domain: self.domain.clone(),
                 identity: self.identity,
                 sequence: self.sequence.clone(),
                 is_added: self.is_added,
@@ -132,10 +135,13 @@ impl fmt::Display for ColumnDefinition {
             let storage = if self.is_stored { "STORED" } else { "VIRTUAL" };
             write!(formatter, " GENERATED ALWAYS AS ({expression}) {storage}")?;
         }
-        match self.render_type_check() {
-            Some(check) => write!(formatter, " CONSTRAINT {TYPE_CHECK_NAME} CHECK ({check})"),
-            None => Ok(()),
-        }
+        let domain_check = self
+            .domain
+            .as_ref()
+            .and_then(|it| it.render_check(&self.name));
+        (self.render_type_check().into_iter().chain(domain_check)).try_for_each(|check| {
+            write!(formatter, " CONSTRAINT {TYPE_CHECK_NAME} CHECK ({check})")
+        })
     }
 }
 
@@ -184,6 +190,7 @@ impl Parser<'_> {
             ignores_case: is_legacy || marker.ignores_case || name.ignores_case,
             is_added: marker.is_added,
             has_ascii_collation: marker.has_ascii_collation,
+            domain: marker.domain,
             sequence: marker.sequence,
             identity: marker.identity.or(is_serial.then_some(Identity::Serial)),
             ..ColumnDefinition::new(name, type_name, data_type)

@@ -7,7 +7,7 @@ use std::fmt;
 
 use serde::{Deserialize, Serialize};
 
-use super::{Identity, IndexOptions, KeyKind, Rename, Sequence};
+use super::{ColumnDomain, Identity, IndexOptions, KeyKind, Rename, Sequence};
 use crate::identifier::Identifier;
 
 pub(crate) const MARKER_PREFIX: &str = "/*tenure ";
@@ -31,6 +31,9 @@ pub(crate) struct Marker {
     pub type_name: Option<String>,
     #[serde(skip_serializing_if = "Option::is_none")]
     pub identity: Option<Identity>,
+    /// After a column's name. `type_name` is then the base type.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub domain: Option<ColumnDomain>,
     /// After a column's name: the sequence that it owns.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub sequence: Option<Sequence>,

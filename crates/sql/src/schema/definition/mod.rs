@@ -6,6 +6,7 @@
 
 mod column;
 mod constraint;
+mod domain;
 mod index;
 mod index_options;
 mod marker;
@@ -23,6 +24,7 @@ pub(crate) use self::column::{ColumnDefinition, Identity};
 pub(crate) use self::constraint::{
     Constraint, ConstraintKind, ForeignKey, Key, KeyKind, PROVISIONAL_KEY_NAME, generate_names,
 };
+pub(crate) use self::domain::{ColumnDomain, DOMAIN_VALUE_NAME};
 pub(crate) use self::index::{IndexDefinition, IndexKey, KeyOperand};
 pub(crate) use self::index_options::{IndexOptions, KeyOptions};
 pub(crate) use self::marker::{MARKER_PREFIX, Marker, Placeholder};
@@ -46,6 +48,14 @@ pub(crate) struct Expression {
 }
 
 impl Expression {
+    /// Returns an expression that is not translated yet.
+    pub fn from_source(source: String) -> Self {
+        Self {
+            sql: source.clone(),
+            source: Some(source),
+        }
+    }
+
     /// Returns whether it calls one of Tenure's functions that read the clock or the session.
     pub fn is_volatile(&self) -> bool {
         Lexer::for_stored(&self.sql).any(|token| {

@@ -203,7 +203,10 @@ impl<'a> Parser<'a> {
         let marker = self.peek_marker();
         let start = self.peek().ok_or_else(|| self.create_error())?.start;
         consume(self)?;
-        let sql = self.sql[start..self.get_consumed_end()].to_owned();
+        let sql = &self.sql[start..self.get_consumed_end()];
+        let sql = self
+            .session_schema
+            .map_or_else(|| Ok(sql.to_owned()), |schema| schema.bind_type_names(sql))?;
         let source = match self.is_stored {
             true => marker.and_then(|marker| marker.source),
             false => Some(sql.clone()),

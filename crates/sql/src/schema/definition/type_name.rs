@@ -2,14 +2,14 @@
 
 use std::fmt;
 
+use tenure_protocol::statement::TypeOid;
 use tenure_protocol::{SqlError, SqlState};
 
 use super::{Parser, join_items};
-use crate::errors::{abbreviate_text, create_unsupported_error};
-use crate::identifier::Identifier;
+use crate::errors::{abbreviate_text, create_type_error, create_unsupported_error};
 use crate::lexer::{Kind, Token};
 use crate::quoting::unquote_text;
-use crate::types::{Type, find_type};
+use crate::types::{Type, TypeBody, find_type};
 
 /// The keywords that end a column's type or its default.
 pub(super) const COLUMN_CLAUSE_KEYWORDS: [&str; 12] = [
@@ -32,13 +32,16 @@ pub(crate) struct TypeName {
     /// With their case and quotes. Empty for a column without a type.
     words: Vec<String>,
     modifiers: Vec<String>,
+    /// Present in a client's statement for an array or a user's type, which SQLite's declaration cannot name.
+    resolved_type: Option<Type>,
+    pub domain_oid: Option<TypeOid>,
 }
 
 impl TypeName {
     pub fn from_word(word: &str) -> Self {
         Self {
             words: vec![word.to_owned()],
-            modifiers: Vec::new(),
+            ..Self::default()
         }
     }
 
@@ -47,6 +50,10 @@ impl TypeName {
             Type::Any => Ok(Self::default()),
             // `character` means `character(1)`.
             Type::Char(None) => Ok(Self::from_word("bpchar")),
+            _ if data_type.has_internal_form() => Ok(Self {
+                resolved_type: Some(data_type),
+                ..Self::from_word(data_type.get_affinity())
+            }),
             _ => Parser::for_client(&data_type.to_string()).take_type_name(),
         }
     }
@@ -72,7 +79,7 @@ impl TypeName {
 
     /// Returns the type of a new column. A name that PostgreSQL lacks has SQLite's meaning.
     pub fn resolve_type(&self) -> Result<Type, SqlError> {
-        if let Some(data_type) = self.find_serial_type() {
+        if let Some(data_type) = self.resolved_type.or_else(|| self.find_serial_type()) {
             return Ok(data_type);
         }
         if self.words == ["\"char\""] {
@@ -109,12 +116,6 @@ impl TypeName {
         }
     }
 
-    /// Returns the first word, unless that names one of PostgreSQL's types.
-    pub fn find_custom_name(&self) -> Option<Identifier> {
-        let name = Parser::for_client(self.words.first()?).take_name().ok()?;
-        (find_type(&name).is_none() && !name.contains("serial")).then_some(name)
-    }
-
     /// Returns the `numeric(p, s)` of a legacy declaration. 0.1.0 stored it as `numeric REAL(p, s)`.
     pub fn find_declared_numeric(&self) -> Option<Type> {
         let name = Self {
@@ -132,6 +133,7 @@ impl TypeName {
     /// Makes SQLite leave the stored form of `data_type` unchanged.
     pub fn adjust_affinity(&mut self, data_type: Type) {
         let affinity = data_type.get_affinity();
+        self.resolved_type = None;
         let is_compatible = |name: &Self| match name.get_affinity() {
             "NUMERIC" => affinity == "INTEGER",
             actual => affinity == actual,
@@ -179,7 +181,74 @@ impl fmt::Display for TypeName {
 }
 
 impl Parser<'_> {
+    /// Consumes the type of a composite type's attribute, or a domain's base type.
+    pub fn take_component_type(&mut self) -> Result<Type, SqlError> {
+        let name = self.take_type_name()?;
+        if name.domain_oid.is_some() {
+            return Err(create_unsupported_error(
+                "a domain inside another type",
+                "Use its base type.",
+            ));
+        } else if name.words.is_empty() {
+            return Err(self.create_error());
+        } else if self.accept("COLLATE")
+            && (self.is_at_ascii_collation() || self.take_collation()?.is_some())
+        {
+            return Err(create_unsupported_error(
+                "a collation in a type's definition",
+                "Declare it on the columns.",
+            ));
+        }
+        // Unlike a column, these have no types of SQLite's.
+        name.resolved_type.map_or_else(
+            || Type::from_name(&name.get_folded_name(), &[]).and_then(|_| name.resolve_type()),
+            Ok,
+        )
+    }
+
+    fn take_user_type(&mut self) -> Result<Option<TypeName>, SqlError> {
+        let mut lookahead = self.clone();
+        let is_name = self
+            .peek()
+            .is_some_and(|token| !token.is_any(&COLUMN_CLAUSE_KEYWORDS));
+        let Some(syntax) = lookahead.take_type_syntax().ok().filter(|_| is_name) else {
+            return Ok(None);
+        };
+        let user_type = self
+            .session_schema
+            .map(|it| it.find_user_type(&syntax.path))
+            .transpose()?
+            .flatten();
+        let name = match (user_type, &syntax.path[..]) {
+            (Some(it), _) if !matches!(it.body, TypeBody::Row(_)) => TypeName {
+                domain_oid: it.as_domain().map(|_| it.oid),
+                ..TypeName::from_type(it.apply_syntax(&syntax)?)?
+            },
+            (Some(it), _) if find_type(&it.name).is_none() && !it.name.contains("serial") => {
+                let feature = format!("a column with the row type of \"{}\"", it.name);
+                return Err(create_unsupported_error(
+                    &feature,
+                    "Use a foreign key, a composite type or jsonb.",
+                ));
+            }
+            (_, [schema, _]) if schema != "pg_catalog" && self.is_syntax_check => {
+                TypeName::from_word("text")
+            }
+            (_, [schema, _]) if schema != "pg_catalog" => {
+                return Err(create_type_error(&syntax.path.join(".")));
+            }
+            _ => return Ok(None),
+        };
+        *self = lookahead;
+        Ok(Some(name))
+    }
+
     pub fn take_type_name(&mut self) -> Result<TypeName, SqlError> {
+        if (self.session_schema.is_some() || self.is_syntax_check)
+            && let Some(name) = self.take_user_type()?
+        {
+            return Ok(name);
+        }
         let mut name = TypeName::default();
         self.accept_any(&["pg_catalog .", "\"pg_catalog\" ."]);
         let is_word = |token: &Token<'_>| {
@@ -188,10 +257,16 @@ impl Parser<'_> {
                 && !token.matches_text("USING")
         };
         while let Some(token) = self.peek() {
-            let is_array = token.text.starts_with('[') || token.is_any(&["ARRAY", "ARRAY["]);
-            if is_array && !self.is_stored && !name.words.is_empty() {
-                let hint = "Store a JSON array, and read it with json_each.";
-                return Err(create_unsupported_error("an array column", hint));
+            if !self.is_stored && !name.words.is_empty() && self.accept_array_suffix()? {
+                if self.is_syntax_check {
+                    break;
+                }
+                Type::from_name(&name.get_folded_name(), &[])?;
+                return TypeName::from_type(
+                    name.resolve_type()?
+                        .to_array()
+                        .ok_or_else(|| self.create_error())?,
+                );
             } else if token.matches_text("(") && !name.words.is_empty() && name.modifiers.is_empty()
             {
                 let take_modifier =
@@ -217,14 +292,19 @@ pub(crate) fn encode_type(data_type: Type) -> String {
         Type::Char(None) => "bpchar".to_owned(),
         Type::LegacyNumeric => LEGACY_NUMERIC_NAME.to_owned(),
         Type::Unknown => Type::Text.to_string(),
-        _ => data_type.to_string(),
+        _ => data_type
+            .format_bound_name()
+            .unwrap_or_else(|| data_type.to_string()),
     }
 }
 
 pub(super) fn decode_type(name: &str) -> Result<Type, SqlError> {
     match name {
         LEGACY_NUMERIC_NAME => Ok(Type::LegacyNumeric),
-        _ if name.matches("[]").count() == 1 => Type::from_name(name, &[]),
+        _ if let Some((element, "")) = name.split_once("[]") => decode_type(element)?
+            .to_array()
+            .ok_or_else(|| create_type_error(name)),
+        _ if let Some(data_type) = Type::from_bound_name(name) => Ok(data_type),
         _ => Parser::for_client(name).take_type_name()?.resolve_type(),
     }
 }

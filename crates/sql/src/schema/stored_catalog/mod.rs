@@ -133,6 +133,14 @@ impl EntryKey {
         ]
     }
 
+    pub fn render_definition_change(&self, definition: &str) -> String {
+        format!(
+            "UPDATE main.{TABLE_NAME} SET definition = {} WHERE {}",
+            quote_string(definition),
+            self.render_condition()
+        )
+    }
+
     pub fn render_deletion(&self) -> String {
         format!(
             "DELETE FROM main.{TABLE_NAME} WHERE {}",

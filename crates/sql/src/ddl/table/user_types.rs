@@ -1,0 +1,116 @@
+//! The columns and expressions of a table that use a domain or another of the database's own types.
+
+use tenure_protocol::statement::TypeOid;
+use tenure_protocol::{SqlError, SqlState};
+
+use super::TableEditor;
+use crate::ddl::types::describe_domain;
+use crate::schema::definition::{ColumnDefinition, ConstraintKind, Expression};
+use crate::types::{Domain, UserType};
+
+impl TableEditor<'_, '_> {
+    /// Gives the column the constraints of the domain `type_oid`, and an untranslated default unless it has its own.
+    pub(super) fn set_domain(
+        &mut self,
+        index: usize,
+        type_oid: Option<TypeOid>,
+    ) -> Result<(), SqlError> {
+        let user_type = type_oid
+            .map(|it| self.script.schema.get_user_type(it))
+            .transpose()?;
+        self.replace_domain(
+            index,
+            user_type
+                .as_deref()
+                .and_then(|it| Some((it, it.as_domain()?))),
+        );
+        Ok(())
+    }
+
+    fn replace_domain(&mut self, index: usize, domain: Option<(&UserType, &Domain)>) {
+        let column = &mut self.current.table.columns[index];
+        if column.domain.take().is_some_and(|it| it.provides_default) {
+            column.default = None;
+        }
+        let Some((user_type, domain)) = domain else {
+            return;
+        };
+        let copy = column.domain.insert(describe_domain(user_type, domain));
+        copy.provides_default = column.default.is_none() && column.generated.is_none();
+        if copy.provides_default {
+            column.default = domain.default.clone().map(Expression::from_source);
+        }
+        if let Some(check) = copy.render_check(&column.name) {
+            self.validate_rows(
+                &check,
+                SqlState::CHECK_VIOLATION,
+                "a value violates its domain's constraints",
+            );
+        }
+    }
+
+    /// Applies `domain`, the new definition of `user_type`, and returns the number of its columns.
+    pub(in crate::ddl) fn update_domain_columns(
+        &mut self,
+        user_type: &UserType,
+        domain: &Domain,
+    ) -> Result<usize, SqlError> {
+        let has_domain = |index: &usize| {
+            self.current.table.columns[*index]
+                .domain
+                .as_ref()
+                .is_some_and(|it| it.get_oid() == user_type.oid)
+        };
+        let indexes = Vec::from_iter((0..self.current.table.columns.len()).filter(has_domain));
+        for &index in &indexes {
+            self.replace_domain(index, Some((user_type, domain)));
+            if self.current.table.columns[index]
+                .domain
+                .as_ref()
+                .is_some_and(|it| it.provides_default)
+            {
+                self.translate_default(index)?;
+            }
+        }
+        Ok(indexes.len())
+    }
+
+    /// Drops each default, check, index and column whose stored text satisfies `is_dependent`.
+    pub(in crate::ddl) fn drop_parts(
+        &mut self,
+        is_dependent: impl Fn(&str) -> bool,
+    ) -> Result<(), SqlError> {
+        self.remove_keys("a dependent index", true, |definitions| {
+            definitions.indexes.retain(|index| !is_dependent(&index.render_statement("")));
+            definitions.table.constraints.retain(|it| !matches!(&it.kind, ConstraintKind::Check { condition, .. } if is_dependent(&condition.to_string())));
+        })?;
+        let is_dependent_column = |column: &ColumnDefinition| {
+            is_dependent(
+                &ColumnDefinition {
+                    default: None,
+                    ..column.clone()
+                }
+                .to_string(),
+            )
+        };
+        while let Some(index) = self
+            .current
+            .table
+            .columns
+            .iter()
+            .position(is_dependent_column)
+        {
+            self.drop_column(index, true)?;
+        }
+        for index in 0..self.current.table.columns.len() {
+            if self.current.table.columns[index]
+                .default
+                .as_ref()
+                .is_some_and(|it| is_dependent(&it.to_string()))
+            {
+                self.set_default(index, None)?;
+            }
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,216 @@
+//! `CREATE DOMAIN` and `ALTER DOMAIN`. Each column of a domain has a copy of its constraints and its default.
+
+use tenure_protocol::{SqlError, SqlState};
+
+use super::drop::Dependents;
+use super::{add_type, take_new_name};
+use crate::compile::compile_table_expression;
+use crate::ddl::drop::accept_cascade;
+use crate::ddl::names::create_missing_error;
+use crate::ddl::script::{Script, render_error};
+use crate::ddl::table::TableEditor;
+use crate::errors::create_unsupported_error;
+use crate::quoting::quote_name;
+use crate::schema::definition::{ColumnDomain, DOMAIN_VALUE_NAME, Parser, generate_names};
+use crate::schema::{
+    Column, Namespace, ObjectKind, Relation, RelationKind, Schema, split_stored_name,
+};
+use crate::types::{Domain, DomainCheck, Type, TypeBody, UserType, format_bound_qualifier};
+
+pub(in crate::ddl) fn create_domain(
+    parser: &mut Parser<'_>,
+    script: &mut Script<'_>,
+) -> Result<(), SqlError> {
+    let name = take_new_name(parser, script)?;
+    parser.accept("AS");
+    let mut domain = Domain {
+        base_type: parser.take_component_type()?,
+        is_not_null: false,
+        default: None,
+        checks: Vec::new(),
+    };
+    while parser.peek().is_some_and(|token| !token.matches_text(";")) {
+        let constraint_name = take_constraint_name(parser)?;
+        match parser.take_phrase(&["DEFAULT", "NOT NULL", "NULL", "CHECK"])? {
+            "DEFAULT" => set_default(parser, script.schema, &mut domain)?,
+            "CHECK" => add_check(
+                parser,
+                script.schema,
+                split_stored_name(&name).1,
+                constraint_name,
+                &mut domain,
+            )?,
+            clause => domain.is_not_null = clause == "NOT NULL",
+        }
+    }
+    add_type(script, &name, &TypeBody::Domain(domain))
+}
+
+fn take_constraint_name(parser: &mut Parser<'_>) -> Result<Option<String>, SqlError> {
+    parser
+        .accept("CONSTRAINT")
+        .then(|| Ok(parser.take_new_name()?.text))
+        .transpose()
+}
+
+fn set_default(
+    parser: &mut Parser<'_>,
+    schema: Schema<'_>,
+    domain: &mut Domain,
+) -> Result<(), SqlError> {
+    let source = domain.default.insert(parser.take_default()?.sql);
+    compile_table_expression(source, None, Some(domain.base_type), schema).map(drop)
+}
+
+/// Returns a table whose one column is the `VALUE` of a domain.
+pub(super) fn create_value_relation(base_type: Type) -> Relation {
+    Relation::new(
+        Namespace::Main,
+        DOMAIN_VALUE_NAME,
+        RelationKind::Table,
+        vec![Column::new(DOMAIN_VALUE_NAME, base_type)],
+    )
+}
+
+fn add_check(
+    parser: &mut Parser<'_>,
+    schema: Schema<'_>,
+    domain_name: &str,
+    name: Option<String>,
+    domain: &mut Domain,
+) -> Result<(), SqlError> {
+    let source = parser.take_parenthesized_expression()?.sql;
+    let sql = compile_table_expression(
+        &source,
+        Some(&create_value_relation(domain.base_type)),
+        Some(Type::Bool),
+        schema,
+    )?
+    .sql;
+    let is_unused = |name: &String| domain.checks.iter().all(|check| check.name != *name);
+    let name = name
+        .or_else(|| generate_names(domain_name, &[] as &[String], "check").find(is_unused))
+        .unwrap_or_default();
+    insert_check(domain, DomainCheck { name, source, sql })
+}
+
+fn insert_check(domain: &mut Domain, check: DomainCheck) -> Result<(), SqlError> {
+    let Err(index) = domain
+        .checks
+        .binary_search_by(|other| other.name.cmp(&check.name))
+    else {
+        return Err(SqlError::new(
+            SqlState::DUPLICATE_OBJECT,
+            format!("the domain already has the constraint \"{}\"", check.name),
+        ));
+    };
+    domain.checks.insert(index, check);
+    Ok(())
+}
+
+/// Consumes the name of a constraint, and removes that from `domain`.
+fn remove_check(parser: &mut Parser<'_>, domain: &mut Domain) -> Result<DomainCheck, SqlError> {
+    let name = parser.take_new_name()?;
+    let check = domain
+        .checks
+        .extract_if(.., |check| check.name == name.text)
+        .next();
+    check.ok_or_else(|| create_missing_error(SqlState::UNDEFINED_OBJECT, "constraint", &name))
+}
+
+pub(super) fn alter_domain(
+    parser: &mut Parser<'_>,
+    script: &mut Script<'_>,
+    user_type: &UserType,
+    domain: &mut Domain,
+) -> Result<(), SqlError> {
+    const ACTIONS: [&str; 9] = [
+        "SET DEFAULT",
+        "DROP DEFAULT",
+        "SET NOT NULL",
+        "DROP NOT NULL",
+        "ADD",
+        "DROP CONSTRAINT IF EXISTS",
+        "DROP CONSTRAINT",
+        "RENAME CONSTRAINT",
+        "VALIDATE CONSTRAINT",
+    ];
+    let old_check = describe_domain(user_type, domain).check;
+    match parser.take_phrase(&ACTIONS)? {
+        "SET DEFAULT" => set_default(parser, script.schema, domain)?,
+        "DROP DEFAULT" => domain.default = None,
+        action @ ("SET NOT NULL" | "DROP NOT NULL") => {
+            domain.is_not_null = action == "SET NOT NULL"
+        }
+        "ADD" => {
+            let name = take_constraint_name(parser)?;
+            parser.expect("CHECK")?;
+            add_check(parser, script.schema, &user_type.name, name, domain)?;
+            if parser.accept("NOT VALID") {
+                return Err(create_unsupported_error(
+                    "NOT VALID for a domain's constraint",
+                    "Correct the rows first.",
+                ));
+            }
+        }
+        action => match (action, remove_check(parser, domain)) {
+            ("VALIDATE CONSTRAINT", check) => insert_check(domain, check?)?,
+            ("RENAME CONSTRAINT", check) => {
+                parser.expect("TO")?;
+                insert_check(
+                    domain,
+                    DomainCheck {
+                        name: parser.take_new_name()?.text,
+                        ..check?
+                    },
+                )?;
+            }
+            (_, Err(error))
+                if action == "DROP CONSTRAINT" || error.state != SqlState::UNDEFINED_OBJECT =>
+            {
+                return Err(error);
+            }
+            _ => _ = accept_cascade(parser),
+        },
+    }
+    let changes_check = describe_domain(user_type, domain).check != old_check;
+    for object in Dependents::find(script.schema, &[user_type.oid])?.objects {
+        let mut has_cast = true;
+        if object.kind == ObjectKind::Table {
+            let mut editor = TableEditor::open(script, &object)?;
+            let column_count = editor.update_domain_columns(user_type, domain)?;
+            has_cast = column_count
+                < object
+                    .sql
+                    .matches(&format_bound_qualifier(user_type.oid))
+                    .count();
+            editor.finish()?;
+        }
+        if has_cast && changes_check {
+            let feature =
+                format!("changing the constraints of a domain to which {object} casts a value");
+            return Err(create_unsupported_error(&feature, "Remove the cast first."));
+        }
+    }
+    Ok(())
+}
+
+/// Returns what a column without a default copies from `domain`, which is the definition of `user_type`.
+pub(in crate::ddl) fn describe_domain(user_type: &UserType, domain: &Domain) -> ColumnDomain {
+    let mut branches = String::new();
+    for (check, error) in domain.list_violations(&user_type.name) {
+        let test = check.map_or_else(
+            || format!("{} IS NULL", quote_name(DOMAIN_VALUE_NAME)),
+            |it| format!("NOT {}", it.sql),
+        );
+        branches += &format!(
+            "WHEN {test} THEN {} ",
+            render_error(error.state, &error.message)
+        );
+    }
+    ColumnDomain {
+        qualifier: format_bound_qualifier(user_type.oid),
+        check: (!branches.is_empty()).then(|| format!("CASE {branches}END")),
+        provides_default: true,
+    }
+}

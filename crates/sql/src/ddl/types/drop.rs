@@ -1,0 +1,171 @@
+//! `DROP TYPE` and `DROP DOMAIN`, and the objects that depend on a type.
+
+use std::sync::Arc;
+
+use tenure_protocol::SqlError;
+use tenure_protocol::statement::TypeOid;
+
+use super::{find_type, get_type, take_path};
+use crate::ddl::dependencies::create_dependency_error;
+use crate::ddl::drop::{accept_cascade, add_dependent_views, drop_object};
+use crate::ddl::script::Script;
+use crate::ddl::table::TableEditor;
+use crate::errors::create_unsupported_error;
+use crate::schema::definition::{Parser, QualifiedName};
+use crate::schema::{Namespace, ObjectKind, Schema, StoredObject};
+use crate::types::{UserType, format_bound_qualifier};
+
+/// The definitions that use any of a set of types.
+pub(super) struct Dependents {
+    /// The bound qualifier of each type in the set.
+    qualifiers: Vec<String>,
+    /// The codes of those types and of their arrays.
+    codes: Vec<String>,
+    pub objects: Vec<StoredObject>,
+    /// Other than those in the set.
+    types: Vec<Arc<UserType>>,
+}
+
+impl Dependents {
+    pub fn find(schema: Schema<'_>, type_oids: &[TypeOid]) -> Result<Self, SqlError> {
+        let (targets, mut types): (Vec<_>, Vec<_>) = schema
+            .list_declared_types()?
+            .iter()
+            .cloned()
+            .partition(|it| type_oids.contains(&it.oid));
+        let value_types = targets
+            .iter()
+            .filter(|it| it.as_domain().is_none())
+            .map(|it| it.get_type());
+        let dependents = Self {
+            qualifiers: type_oids
+                .iter()
+                .copied()
+                .map(format_bound_qualifier)
+                .collect(),
+            codes: value_types
+                .flat_map(|it| it.to_array().into_iter().chain([it]))
+                .map(|it| it.get_code().to_string())
+                .collect(),
+            objects: Vec::new(),
+            types: Vec::new(),
+        };
+        let oids = serde_json::json!(Vec::from_iter(type_oids.iter().map(|it| it.0))).to_string();
+        let mut objects = schema.list_objects(
+            "EXISTS (SELECT 1 FROM json_each(?1) AS o WHERE instr(sql, o.value))",
+            &[&oids],
+        )?;
+        objects.retain(|object| dependents.has_type(&object.sql));
+        types.retain(|it| dependents.has_type(&serde_json::json!(it.body).to_string()));
+        Ok(Self {
+            objects,
+            types,
+            ..dependents
+        })
+    }
+
+    /// Returns whether the stored `text` uses one of the types.
+    fn has_type(&self, text: &str) -> bool {
+        self.qualifiers
+            .iter()
+            .any(|qualifier| text.contains(qualifier))
+            || text
+                .split(|it: char| !it.is_ascii_digit())
+                .any(|number| self.codes.iter().any(|code| code == number))
+    }
+
+    pub fn describe_first(&self) -> Option<String> {
+        (self.objects.first().map(StoredObject::to_string))
+            .or_else(|| self.types.first().map(|it| format!("type \"{}\"", it.name)))
+    }
+}
+
+pub(in crate::ddl) fn drop_types(
+    parser: &mut Parser<'_>,
+    script: &mut Script<'_>,
+    is_domain: bool,
+) -> Result<(), SqlError> {
+    let is_optional = parser.accept("IF EXISTS");
+    let paths = parser.take_list(take_path)?;
+    let cascades = accept_cascade(parser);
+    parser.expect_end()?;
+    let mut types = Vec::new();
+    for path in paths {
+        types.extend(match is_optional {
+            true => find_type(script.session_schema, &path, is_domain)?,
+            false => Some(get_type(script.session_schema, &path, is_domain)?),
+        });
+    }
+    drop_with_dependents(script, types, cascades, &[])
+}
+
+/// The script has dropped `dropped_relations` already.
+pub(in crate::ddl) fn drop_with_dependents(
+    script: &mut Script<'_>,
+    mut types: Vec<Arc<UserType>>,
+    cascades: bool,
+    dropped_relations: &[StoredObject],
+) -> Result<(), SqlError> {
+    let Some(first) = types.first() else {
+        return Ok(());
+    };
+    let mut dependents = Dependents::find(
+        script.schema,
+        &Vec::from_iter(types.iter().map(|it| it.oid)),
+    )?;
+    dependents.objects.retain(|object| {
+        !dropped_relations
+            .iter()
+            .any(|it| it.namespace == object.namespace && it.name == object.table_name)
+    });
+    if let (false, Some(dependent)) = (cascades, dependents.describe_first()) {
+        return Err(create_dependency_error(
+            &format!("type \"{}\"", first.name),
+            &dependent,
+        ));
+    }
+    let is_over_dropped_type = |other: &UserType| {
+        other.as_domain().is_some_and(|domain| {
+            types
+                .iter()
+                .any(|it| it.oid == domain.base_type.get_element_oid())
+        })
+    };
+    if let Some(other) = dependents.types.iter().find(|it| !is_over_dropped_type(it)) {
+        let feature = format!("dropping a part of type \"{}\" with CASCADE", other.name);
+        return Err(create_unsupported_error(
+            &feature,
+            "Drop or alter that type first.",
+        ));
+    } else if !dependents.types.is_empty() {
+        types.append(&mut dependents.types);
+        return drop_with_dependents(script, types, cascades, dropped_relations);
+    }
+    let (mut queries, mut tables) = (Vec::new(), Vec::new());
+    for object in &dependents.objects {
+        let table = QualifiedName {
+            namespace: Some(object.namespace),
+            name: object.table_name.clone().into(),
+        };
+        match object.kind {
+            ObjectKind::View | ObjectKind::Trigger => queries.push(object.clone()),
+            ObjectKind::Table | ObjectKind::Index => {
+                tables.extend((!tables.contains(&table)).then_some(table))
+            }
+        }
+    }
+    add_dependent_views(script.schema, &mut queries, true)?;
+    queries
+        .iter()
+        .try_for_each(|object| drop_object(script, object))?;
+    for table in tables {
+        let mut editor = TableEditor::open_by_name(script, &table)?;
+        editor.drop_parts(|text| dependents.has_type(text))?;
+        editor.finish()?;
+    }
+    for user_type in types {
+        script.edit_catalog(Namespace::Main, user_type.get_entry_key().render_deletion());
+    }
+    // The other statements may change only the temp database.
+    script.change_schema_version()
+}

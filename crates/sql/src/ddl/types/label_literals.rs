@@ -1,0 +1,160 @@
+//! Renames an enum's label in the sources of definitions, which the catalog shows and `ALTER TABLE` translates again.
+
+use tenure_protocol::SqlError;
+
+use super::domains::create_value_relation;
+use super::store_definition;
+use crate::compile::{compile_stored_query, compile_table_expression};
+use crate::ddl::script::Script;
+use crate::lexer::Lexer;
+use crate::quoting::{decode_string, quote_string};
+use crate::schema::stored_catalog::ParsedObject;
+use crate::schema::{Namespace, Relation, Schema, StoredObject};
+use crate::types::{Type, TypeBody, UserType};
+
+struct LabelRename<'a> {
+    schema: Schema<'a>,
+    user_type: &'a UserType,
+    name: &'a str,
+    new_name: &'a str,
+}
+
+pub(super) fn rename_literals(
+    script: &mut Script<'_>,
+    user_type: &UserType,
+    name: &str,
+    new_name: &str,
+) -> Result<(), SqlError> {
+    let schema = script.session_schema;
+    let rename = LabelRename {
+        schema,
+        user_type,
+        name,
+        new_name,
+    };
+    // A marker may have escaped the other characters.
+    let fragment = name
+        .split(|it: char| !it.is_alphanumeric())
+        .max_by_key(|it| it.len())
+        .unwrap_or_default();
+    for object in schema.list_objects("instr(sql, ?1)", &[fragment])? {
+        if let Some(sql) = rename
+            .update_object(&object)?
+            .filter(|sql| *sql != object.sql)
+        {
+            script.edit_definition(object.namespace, object.kind, &object.name, &sql)?;
+            script.request_reload(Namespace::Main);
+        }
+    }
+    for original in schema.list_declared_types()? {
+        let mut altered = UserType::clone(original);
+        if let TypeBody::Domain(domain) = &mut altered.body {
+            let relation = create_value_relation(domain.base_type);
+            rename.update_expression(domain.default.as_mut(), None, Some(domain.base_type));
+            for check in &mut domain.checks {
+                rename.update_expression(Some(&mut check.source), Some(&relation), None);
+            }
+        }
+        if altered != **original {
+            store_definition(script, &altered);
+        }
+    }
+    Ok(())
+}
+
+impl LabelRename<'_> {
+    fn update_object(&self, object: &StoredObject) -> Result<Option<String>, SqlError> {
+        let find_table = || {
+            self.schema
+                .find_relation(Some(object.namespace), &object.table_name)
+        };
+        Ok(match ParsedObject::parse(object) {
+            Some(ParsedObject::Table(original)) => {
+                let (mut table, relation) = (original.clone(), find_table()?);
+                table.iter_expressions_mut().for_each(|it| {
+                    self.update_expression(it.source.as_mut(), relation.as_deref(), None)
+                });
+                for column in &mut table.columns {
+                    self.update_expression(
+                        column.default.as_mut().and_then(|it| it.source.as_mut()),
+                        None,
+                        Some(column.data_type),
+                    );
+                }
+                (table != original).then(|| table.render_statement(""))
+            }
+            Some(ParsedObject::Index(mut index)) if !index.is_legacy => {
+                let relation = find_table()?;
+                index.iter_expressions_mut().for_each(|it| {
+                    self.update_expression(it.source.as_mut(), relation.as_deref(), None)
+                });
+                Some(index.render_statement(""))
+            }
+            Some(ParsedObject::View(mut view)) if view.query.source.is_some() => {
+                self.update_source(view.query.source.as_mut(), |it| {
+                    compile_stored_query(it, Some(object.namespace), self.schema).err()
+                });
+                Some(view.render_statement(""))
+            }
+            _ => None,
+        })
+    }
+
+    fn update_expression(
+        &self,
+        source: Option<&mut String>,
+        table: Option<&Relation>,
+        target: Option<Type>,
+    ) {
+        self.update_source(source, |it| {
+            compile_table_expression(it, table, target, self.schema).err()
+        });
+    }
+
+    /// A string is a value of the enum if `find_error` reports that the enum lacks the new label once the string has it.
+    fn update_source(
+        &self,
+        source: Option<&mut String>,
+        find_error: impl Fn(&str) -> Option<SqlError>,
+    ) {
+        let Some(source) = source else { return };
+        let (original, expected) = (
+            source.clone(),
+            self.user_type
+                .parse_label(self.new_name)
+                .err()
+                .map(|it| it.message.clone()),
+        );
+        for token in Vec::from_iter(Lexer::new(&original).filter(|token| token.is_string()))
+            .into_iter()
+            .rev()
+        {
+            let Ok(text) = decode_string(&token) else {
+                continue;
+            };
+            let mut renamed = text.to_string();
+            for (offset, _) in text.rmatch_indices(self.name) {
+                let literal = quote_string(
+                    &[
+                        &text[..offset],
+                        self.new_name,
+                        &text[offset + self.name.len()..],
+                    ]
+                    .concat(),
+                );
+                let probe = [
+                    &original[..token.start],
+                    &literal,
+                    &original[token.get_end_offset()..],
+                ]
+                .concat();
+                if find_error(&probe).map(|error| error.message.clone()) == expected {
+                    renamed.replace_range(offset..offset + self.name.len(), self.new_name);
+                }
+            }
+            if renamed != text {
+                source.replace_range(token.start..token.get_end_offset(), &quote_string(&renamed));
+            }
+        }
+    }
+}

@@ -1,0 +1,37 @@
+//! What a column's definition copies from its domain.
+
+use serde::{Deserialize, Serialize};
+use tenure_protocol::statement::TypeOid;
+
+use crate::lexer::Lexer;
+use crate::quoting::quote_name;
+use crate::types::parse_bound_qualifier;
+
+/// The column that stands for `VALUE` in the text of a domain's check.
+pub(crate) const DOMAIN_VALUE_NAME: &str = "value";
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct ColumnDomain {
+    /// The result of [`format_bound_qualifier`](crate::types::format_bound_qualifier).
+    pub qualifier: String,
+    /// In SQLite's dialect. It fails if the value violates a constraint.
+    pub check: Option<String>,
+    /// The column has no default of its own, so it has a copy of the domain's.
+    pub provides_default: bool,
+}
+
+impl ColumnDomain {
+    pub fn get_oid(&self) -> TypeOid {
+        parse_bound_qualifier(self.qualifier.trim_end_matches('.')).unwrap_or(TypeOid::UNSPECIFIED)
+    }
+
+    pub fn render_check(&self, column_name: &str) -> Option<String> {
+        let (check, value) = (self.check.as_ref()?, quote_name(DOMAIN_VALUE_NAME));
+        let (mut output, mut copied_end) = (String::new(), 0);
+        for token in Lexer::for_stored(check).filter(|token| token.text == value) {
+            output.extend([&check[copied_end..token.start], &quote_name(column_name)]);
+            copied_end = token.get_end_offset();
+        }
+        Some(output + &check[copied_end..])
+    }
+}
