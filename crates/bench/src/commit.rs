@@ -7,7 +7,7 @@ use std::time::Duration;
 use serde::Serialize;
 
 use crate::cpu::{self, CpuSample};
-use crate::{Error, Load, Percentiles, Process, Wait, Waits};
+use crate::{Error, Load, LoadResult, Percentiles, Process, Wait};
 
 pub struct CommitMeasurement {
     window_ns: Range<u64>,
@@ -22,6 +22,8 @@ pub struct CommitReport {
     pub commits_per_second: f64,
     /// Of the transactions that arrived in the window and committed.
     pub latency: Option<Percentiles>,
+    /// See [`LoadResult::compute_abort_fraction`].
+    pub abort_fraction: f64,
     /// Of all server processes. `None` when none is known, or nothing committed.
     pub cpu_us_per_commit: Option<f64>,
     pub cpu_us_per_commit_by_role: BTreeMap<String, f64>,
@@ -52,7 +54,7 @@ pub async fn measure_commits(
 }
 
 impl CommitMeasurement {
-    pub fn create_report(self, waits: &Waits) -> CommitReport {
+    pub fn create_report(self, result: &LoadResult) -> CommitReport {
         let Self {
             window_ns,
             commit_count,
@@ -66,7 +68,8 @@ impl CommitMeasurement {
             .into_iter()
             .filter_map(|(role, time)| Some((role, get_us_per_commit(time)?)))
             .collect();
-        let committed = waits
+        let committed = result
+            .waits
             .get_scheduled_in(window_ns.clone())
             .iter()
             .filter(|wait| wait.is_committed);
@@ -75,6 +78,7 @@ impl CommitMeasurement {
             commits_per_second: commit_count as f64 * 1e9
                 / (window_ns.end - window_ns.start) as f64,
             latency: Percentiles::from_samples(committed.map(Wait::get_duration)),
+            abort_fraction: result.compute_abort_fraction(),
             cpu_us_per_commit: by_role.values().copied().reduce(|sum, time| sum + time),
             cpu_us_per_commit_by_role: by_role,
             client_cpu_us_per_commit: get_us_per_commit(client_usage),

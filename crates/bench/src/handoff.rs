@@ -56,7 +56,7 @@ pub struct HandoffReport {
     /// The same two for the other databases on the compute nodes.
     pub neighbour_longest_wait: Option<Percentiles>,
     pub neighbour_control_longest_wait: Option<Percentiles>,
-    /// The share of the whole run's writing transactions that got `40001` or `40P01`.
+    /// See [`LoadResult::compute_abort_fraction`].
     pub abort_fraction: f64,
     /// From the request until the admin API showed `completed`.
     pub completion_time: Option<Percentiles>,
@@ -215,14 +215,6 @@ fn list_longest_waits(measurements: &[HandoffMeasurement], waits: &Waits) -> [Ve
     ]
 }
 
-fn compute_abort_fraction(result: &LoadResult) -> f64 {
-    let abort_count: u64 = ["40001", "40P01"]
-        .iter()
-        .filter_map(|state| result.error_counts.get(*state))
-        .sum();
-    abort_count as f64 / (abort_count + result.commit_count).max(1) as f64
-}
-
 pub fn create_report(
     measurements: &[HandoffMeasurement],
     result: &LoadResult,
@@ -257,7 +249,7 @@ pub fn create_report(
         probe_control_longest_wait: Percentiles::from_samples(probe_control_waits),
         neighbour_longest_wait: Percentiles::from_samples(neighbour_waits),
         neighbour_control_longest_wait: Percentiles::from_samples(neighbour_control_waits),
-        abort_fraction: compute_abort_fraction(result),
+        abort_fraction: result.compute_abort_fraction(),
         completion_time: Percentiles::from_samples(
             completed
                 .iter()

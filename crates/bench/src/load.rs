@@ -120,6 +120,17 @@ pub struct LoadResult {
     pub errors: Vec<ClientError>,
 }
 
+impl LoadResult {
+    /// Returns the share of the whole run's writing transactions that got `40001` or `40P01`.
+    pub fn compute_abort_fraction(&self) -> f64 {
+        let abort_count: u64 = ["40001", "40P01"]
+            .iter()
+            .filter_map(|state| self.error_counts.get(*state))
+            .sum();
+        abort_count as f64 / (abort_count + self.commit_count).max(1) as f64
+    }
+}
+
 impl Load {
     /// Creates and loads the databases, and returns once every session is connected.
     pub async fn start(target: &Target, options: LoadOptions) -> Result<Self, Error> {

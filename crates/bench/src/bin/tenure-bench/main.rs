@@ -83,7 +83,7 @@ async fn run_command(Arguments { command, json }: Arguments) -> Result<bool> {
             CpuSample::read_processes(&processes)?;
             let measure = async |load: &Load| {
                 let measurement = commit::measure_commits(load, &processes, duration).await?;
-                Ok(|result: &LoadResult| Figures::Commit(measurement.create_report(&result.waits)))
+                Ok(|result: &LoadResult| Figures::Commit(measurement.create_report(result)))
             };
             run_measurement(&target, &run, json, measure).await
         }

@@ -80,11 +80,7 @@ impl Display for InteractiveTable<'_> {
             format_args!("{:.0}/s", report.commits_per_second),
         )?;
         write_percentiles(formatter, "latency", report.latency)?;
-        write_row(
-            formatter,
-            "aborts",
-            format_args!("{:.2}%", 100.0 * report.abort_fraction),
-        )?;
+        write_abort_row(formatter, report.abort_fraction)?;
         for (role, time) in &report.cpu_us_per_commit_by_role {
             write_row(
                 formatter,
@@ -99,6 +95,14 @@ impl Display for InteractiveTable<'_> {
     }
 }
 
+fn write_abort_row(formatter: &mut Formatter<'_>, fraction: f64) -> fmt::Result {
+    write_row(
+        formatter,
+        "aborts",
+        format_args!("{:.3}%", 100.0 * fraction),
+    )
+}
+
 fn write_commit_rows(formatter: &mut Formatter<'_>, report: &CommitReport) -> fmt::Result {
     let format_time =
         |time: Option<f64>| time.map_or("not measured".into(), |time| format!("{time:.1} µs"));
@@ -108,6 +112,7 @@ fn write_commit_rows(formatter: &mut Formatter<'_>, report: &CommitReport) -> fm
         format_args!("{:.0}/s", report.commits_per_second),
     )?;
     write_percentiles(formatter, "latency", report.latency)?;
+    write_abort_row(formatter, report.abort_fraction)?;
     write_row(
         formatter,
         "CPU per commit",
@@ -153,11 +158,7 @@ fn write_handoff_rows(formatter: &mut Formatter<'_>, report: &HandoffReport) -> 
         write_percentiles(formatter, label, wait)?;
         write_percentiles(formatter, "  without a handoff", control_wait)?;
     }
-    write_row(
-        formatter,
-        "aborts",
-        format_args!("{:.3}%", 100.0 * report.abort_fraction),
-    )?;
+    write_abort_row(formatter, report.abort_fraction)?;
     write_percentiles(formatter, "request to completion", report.completion_time)?;
     write_percentiles(formatter, "freeze", report.freeze_time)
 }
