@@ -10,6 +10,7 @@
 //! Preempting a request that is about to end costs more than finishing it, so within its first
 //! [`GRACE_TIME`] it may extend the slice, up to a limit for all requests together. A request with
 //! priority, whose locks other sessions wait for, has [`PRIORITY_GRACE_TIME`] and twice that limit.
+//! A commit always gets one extension.
 //!
 //! Work on a large value cannot be divided, and overruns its slice. If other databases are using
 //! the thread, the database then pauses for as long as it ran, so that they can catch up. The
@@ -104,6 +105,10 @@ impl CpuShare {
         }
     }
 
+    pub fn get_max_extension(&self) -> Duration {
+        (self.time_slice.saturating_mul(MAX_EXTENSION_SLICE_COUNT)).min(MAX_EXTENSION)
+    }
+
     /// Returns whether a request that has used `request_time` may run without [`Self::wait_for_slice`].
     /// A database that used at most half of the time that its slice lasted gets the next one at once.
     pub fn can_continue(&self, request_time: Duration, has_priority: bool) -> bool {
@@ -116,7 +121,7 @@ impl CpuShare {
         if is_light_user {
             self.start_slice();
         }
-        let extension = (self.time_slice * MAX_EXTENSION_SLICE_COUNT).min(MAX_EXTENSION);
+        let extension = self.get_max_extension();
         let (grace_time, extension) = match has_priority {
             true => (PRIORITY_GRACE_TIME, 2 * extension),
             false => (GRACE_TIME, extension),

@@ -145,9 +145,16 @@ impl Locks {
         } else {
             LockKind::Predicted
         };
-        let observed =
+        let mut observed =
             (statement.is_query || !locks_all_reads).then(|| ObservedStatement::new(statement));
         self.update_state(|state| {
+            // A query of the transaction's own rows needs no lock, and shows nothing about one that does.
+            observed.take_if(|observed| {
+                if observed.is_query {
+                    (observed.reads).retain(|read| !state.table.has_locked_key(session, read));
+                }
+                observed.reads.is_empty()
+            });
             let mut queue_mode = locks_all_reads.then_some(LockMode::Share);
             if let Some(observed) = &observed {
                 let (predictions, fingerprint) = (self.predictions.borrow(), observed.fingerprint);

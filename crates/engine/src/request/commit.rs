@@ -142,6 +142,7 @@ async fn commit_buffer(
             miss_count < MAX_DEFERRED_MISS_COUNT && !connection.has_private_state(),
         );
         let marks = context.get_sequences().list_commit_marks(&[*session]);
+        task.defer_preemption();
         let result = connection
             .run(task, |it| it.commit_changes(changes, &marks))
             .await;

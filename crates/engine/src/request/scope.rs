@@ -71,6 +71,7 @@ impl<'a> RequestContext<'a> {
         // which spends the slice and so preempts the next request.
         if cpu_share.has_unfinished_short_request()
             && !task.usage.has_priority.get()
+            && self.get_locks().write_lock.get_holder() != Some(self.session)
             && pool.has_many_statements()
         {
             Box::pin(task.control.wait(cpu_share.wait_for_short_requests())).await?;

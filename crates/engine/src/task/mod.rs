@@ -102,9 +102,16 @@ impl Task {
         self.is_committing.get()
     }
 
+    /// Precedes a commit under the write lock. Preempting that would stop every other commit, and restart
+    /// every statement that locks its reads.
+    pub fn defer_preemption(&self) {
+        let duration = self.context.cpu_share.get_max_extension();
+        (self.usage.min_preemption_time).set(self.usage.cpu_time.get() + duration);
+    }
+
     pub fn must_wait_for_slice(&self) -> bool {
         self.usage.can_yield
-            && self.usage.cpu_time.get() > EXEMPT_TIME
+            && self.usage.cpu_time.get() > EXEMPT_TIME.max(self.usage.min_preemption_time.get())
             && !(self.context.cpu_share)
                 .can_continue(self.usage.cpu_time.get(), self.usage.has_priority.get())
     }

@@ -21,6 +21,8 @@ pub struct ResourceUsage {
     pub speculation_limit: Option<Duration>,
     /// Other sessions wait for its session's row locks, so any delay of it delays them too.
     pub has_priority: Cell<bool>,
+    /// It is not preempted before `cpu_time` exceeds this.
+    pub min_preemption_time: Cell<Duration>,
 }
 
 impl ResourceUsage {

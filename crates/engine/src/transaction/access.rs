@@ -473,6 +473,12 @@ impl TreeAccess for StatementAccess<'_> {
                 Some(_) => self.keep_lookups(),
             }
             self.lock_key(tree, key, mode)?;
+        } else if write.new_record.is_none() {
+            // SQLite seeks a row's index entry to delete it, before it writes the row. A lock on that read
+            // would stop the row's next writer outside the row's queue.
+            self.lookups
+                .borrow_mut()
+                .pop_if(|read| read.tree == tree.id && read.range.get_prefix() == Some(&write.key));
         }
         if let Some(request) =
             (self.task.context.locks).find_read_lock_conflict(self.session, &write)

@@ -5,6 +5,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use futures::future::join_all;
+use tenure_engine::DatabaseConfig;
 use tenure_protocol::ConcurrencyControl;
 use tokio::time::{Instant, sleep};
 
@@ -74,6 +75,39 @@ async fn promoted_waiters_alternate_with_the_others() {
         &[third],
     ];
     assert_eq!(list_grant_times(&transactions).await, [0, 2, 4, 1, 3, 2, 4]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn waiter_is_not_promoted_for_a_lock_that_delays_nobody() {
+    let [first, second] = ["1 FOR UPDATE", "2 FOR NO KEY UPDATE"];
+    let child: &[_] = &["2 FOR KEY SHARE", first];
+    let transactions: [&[_]; _] = [&[first], &[first], &[first], child, &[second], &[second]];
+    assert_eq!(list_grant_times(&transactions).await, [0, 1, 2, 3, 0, 1]);
+    let transactions: [&[_]; _] = [&[second], &[second], &[first], &[first], &[first], child];
+    assert_eq!(list_grant_times(&transactions).await, [0, 1, 0, 1, 2, 3]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn updates_of_an_indexed_column_restart_once_in_order_of_arrival() {
+    let config = DatabaseConfig {
+        time_slice: Duration::MAX,
+        ..DatabaseConfig::default()
+    };
+    let schema = "CREATE TABLE item(id INTEGER PRIMARY KEY, version int);; \
+                  CREATE INDEX item_version ON item(version);; INSERT INTO item VALUES (1, 0)";
+    let fixture = Fixture::create_with_config(config, schema).await;
+    let count_restarts = || fixture.database.get_statistics().restart_count;
+    let initial_count = count_restarts();
+    join_all((1..=20).map(async |index| {
+        let mut client = Client::new(&fixture.database, index);
+        sleep(Duration::from_millis(index)).await;
+        let sql = "BEGIN;; UPDATE item SET version = version + 1 WHERE id = 1 RETURNING version";
+        assert_eq!(client.query(sql).await, [index.to_string()]);
+        sleep(HOLD_TIME).await;
+        client.query("COMMIT").await;
+    }))
+    .await;
+    assert_eq!(count_restarts() - initial_count, 19);
 }
 
 /// The first query holds `m` and waits for `z` when `a` is inserted, which the second then locks.

@@ -38,6 +38,26 @@ async fn hot_row_that_is_read_and_then_updated_causes_no_abort() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn reads_of_own_rows_do_not_make_lookups_exclusive() {
+    let fixture = create_fixture(ConcurrencyControl::Hybrid).await;
+    let [mut first, mut second] = fixture.connect();
+    let format_update = |id| format!("UPDATE account SET value = value + 1 WHERE id = {id}");
+    let format_lookup = |id| format!("BEGIN;; {};; {SELECT_FIRST}", format_update(id));
+    first
+        .query("REPLACE INTO account(id, value) VALUES (3, 0)")
+        .await;
+    for _ in 0..10 {
+        first.query(&format!("{};; COMMIT", format_lookup(2))).await;
+    }
+    first
+        .query(&format!("{};; {INCREMENT};; COMMIT", format_lookup(1)))
+        .await;
+    first.query(&format_lookup(2)).await;
+    second.timeouts.lock_ms = 1000;
+    assert!(measure_wait(&mut second, &format_lookup(3)).await.is_zero());
+}
+
+#[tokio::test(start_paused = true)]
 async fn predicted_lock_expires_and_its_reader_goes_on() {
     let fixture = create_fixture(ConcurrencyControl::Hybrid).await;
     let [mut reader, mut other] = fixture.connect();

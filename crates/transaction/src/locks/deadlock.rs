@@ -3,7 +3,7 @@
 //! A session that is granted a lock is running, so only a new wait can close a cycle. An earlier waiter in
 //! the same queue leads only to that lock's holders, so every edge goes directly to a holder.
 
-use rustc_hash::FxHashMap;
+use rustc_hash::{FxHashMap, FxHashSet};
 use tenure_protocol::SessionId;
 
 use super::lock::{Holder, Lock, Waiter};
@@ -79,14 +79,22 @@ impl LockTable {
         // The edge through which the search first reached each waiting holder.
         let mut incoming_edges = FxHashMap::<SessionId, Edge<'_>>::default();
         let mut pending_sessions = vec![start];
+        // The search has reached every holder of these, so their other waiters lead to no further session.
+        let mut exhausted_locks = FxHashSet::<*const Lock>::default();
         while let Some(session) = pending_sessions.pop() {
-            let edges = self
-                .find_awaited_lock(session)
-                .and_then(|(target, lock)| iter_edges(target, lock, session));
-            for edge in edges
-                .into_iter()
-                .flatten()
-                .filter(|edge| self.is_waiting(edge.holder.session))
+            let Some((target, lock)) = (self.find_awaited_lock(session))
+                .filter(|(_, lock)| !exhausted_locks.contains(&std::ptr::from_ref(*lock)))
+            else {
+                continue;
+            };
+            let Some(waiter) = lock.find_waiter_index(session).map(|it| &lock.waiters[it]) else {
+                continue;
+            };
+            if !waiter.bypasses_queue && lock.find_holder(session).is_none() {
+                exhausted_locks.insert(lock);
+            }
+            for edge in
+                iter_edges(target, lock, waiter).filter(|edge| self.is_waiting(edge.holder.session))
             {
                 if edge.holder.session == start {
                     let get_previous =
@@ -162,19 +170,18 @@ impl LockTable {
     }
 }
 
-/// Includes the holders that only other waiters conflict with, unless `session` bypasses the queue.
+/// Includes the holders that only other waiters conflict with, unless `waiter` bypasses the queue.
 fn iter_edges<'a>(
     target: &'a LockTarget,
     lock: &'a Lock,
-    session: SessionId,
-) -> Option<impl Iterator<Item = Edge<'a>>> {
-    let waiter = &lock.waiters[lock.find_waiter_index(session)?];
+    waiter: &'a Waiter,
+) -> impl Iterator<Item = Edge<'a>> {
     let holders = lock.holders.iter().filter(move |holder| {
-        holder.session != session && (!waiter.bypasses_queue || waiter.waits_for(holder))
+        holder.session != waiter.session && (!waiter.bypasses_queue || waiter.waits_for(holder))
     });
-    Some(holders.map(move |holder| Edge {
+    holders.map(move |holder| Edge {
         target,
         waiter,
         holder,
-    }))
+    })
 }

@@ -148,6 +148,14 @@ impl Lock {
             .filter(|it| !waiter.overtakes(it))
     }
 
+    /// Returns whether another session waits for a mode that conflicts with those of `session`.
+    pub fn has_waiter_for(&self, session: SessionId) -> bool {
+        self.find_holder(session).is_some_and(|holder| {
+            let modes = holder.get_all_modes();
+            (self.waiters.iter()).any(|it| modes.conflicts_with(it.mode) && it.session != session)
+        })
+    }
+
     fn delays_later_requests(&self, waiter: &Waiter) -> bool {
         (self.iter_awaited_holders(waiter)).all(|holder| !waiter.has_met(holder))
     }
@@ -208,12 +216,24 @@ impl Lock {
     ) {
         let (mut index, mut awaited_modes, mut shared_modes) =
             (0, ModeSet::default(), ModeSet::default());
+        // The holder that delays one waiter usually delays the next, which spares a search among the others.
+        let mut blocker: Option<Holder> = None;
         while let Some(waiter) = self.waiters.get(index) {
             let is_next = waiter.bypasses_queue
                 || shared_modes.contains(waiter.mode)
                 || !awaited_modes.conflicts_with(waiter.mode);
-            if !is_next || self.iter_awaited_holders(waiter).next().is_some() {
-                if !awaited_modes.contains(waiter.mode) && self.delays_later_requests(waiter) {
+            if !is_next && awaited_modes.contains(waiter.mode) {
+                index += 1;
+                continue;
+            }
+            blocker = blocker
+                .filter(|it| it.session != waiter.session && waiter.waits_for(it))
+                .or_else(|| self.iter_awaited_holders(waiter).next().cloned());
+            if !is_next || blocker.is_some() {
+                if !awaited_modes.contains(waiter.mode)
+                    && blocker.as_ref().is_none_or(|it| !waiter.has_met(it))
+                    && self.delays_later_requests(waiter)
+                {
                     awaited_modes = awaited_modes | waiter.mode.into();
                 }
                 index += 1;

@@ -13,15 +13,17 @@ const MAX_LOCK_COUNT: usize = 20_000;
 const MAX_DELAYED_WRITE_COUNT: usize = 16;
 
 impl LockTable {
+    /// Returns whether `read` covers only one key, of which a required lock of `session` excludes all writes.
+    pub fn has_locked_key(&self, session: SessionId, read: &Read) -> bool {
+        read.range.get_prefix().is_some_and(|key| {
+            let target = LockTarget::Key(read.tree, key.clone());
+            self.excludes_mode(session, &target, LockMode::Write)
+        })
+    }
+
     /// `kind` is `Optional` or `Predicted`. It never waits.
     pub fn lock_read(&mut self, session: SessionId, read: &Read, kind: LockKind) {
-        if let Some(key) = read.range.get_prefix()
-            && self.excludes_mode(
-                session,
-                &LockTarget::Key(read.tree, key.clone()),
-                LockMode::Write,
-            )
-        {
+        if self.has_locked_key(session, read) {
             return;
         }
         let lock_count = self.count_locks_of(session);

@@ -82,7 +82,7 @@ impl LockTable {
             is_statement_undone,
         });
         self.resolve_deadlocks(session);
-        self.promote_awaited_sessions(session);
+        self.promote_awaited_sessions(session, mode);
     }
 
     /// Ends the wait of `session` for those of `holders` that only share the lock on the database.
@@ -107,11 +107,12 @@ impl LockTable {
     }
 
     /// A session that waits in a long queue would stop the queues of all the keys that it holds.
-    fn promote_awaited_sessions(&mut self, new_waiter: SessionId) {
+    fn promote_awaited_sessions(&mut self, new_waiter: SessionId, mode: LockMode) {
         let Some((LockTarget::Key(..), lock)) = self.find_awaited_lock(new_waiter) else {
             return;
         };
-        let mut sessions = Vec::from_iter(lock.holders.iter().map(|holder| holder.session));
+        let holders = lock.iter_conflicting_holders(new_waiter, mode);
+        let mut sessions = Vec::from_iter(holders.map(|holder| holder.session));
         sessions.extend(self.is_awaited(new_waiter).then_some(new_waiter));
         for session in sessions {
             if let Some((target @ LockTarget::Key(..), lock)) = self.find_awaited_lock(session)
@@ -253,8 +254,7 @@ impl LockTable {
     /// Returns whether another session waits for a read lock of `session`, or for one of its first keys.
     pub fn is_awaited(&self, session: SessionId) -> bool {
         let has_waiter = |target: &LockTarget| {
-            (self.locks.get(target))
-                .is_some_and(|it| !it.waiters.is_empty() && it.find_holder(session).is_some())
+            (self.locks.get(target)).is_some_and(|it| it.has_waiter_for(session))
         };
         self.owners.get(&session).is_some_and(|owner| {
             has_waiter(&LockTarget::Release(session))
