@@ -11,7 +11,7 @@ use super::exclusive::{become_exclusive, release_locks_after, start_page_writes}
 use super::scope::TransactionScope;
 use super::snapshots::{refresh_stale_snapshot, try_advance_reader};
 use crate::foreign_keys::DeferredPosition;
-use crate::pages::PageMiss;
+use crate::pages::{PageMiss, UndoPosition};
 use crate::sequences::SequencePosition;
 use crate::transaction::Restart;
 
@@ -130,6 +130,8 @@ impl Attempts {
                     .take_if(|_| !self.had_page_writes)
                     .is_some()
                 {
+                    // The buffer still has the writes that were applied to the private pages.
+                    scope.get_snapshot().roll_back_to(UndoPosition::default());
                     release_locks_after(scope, self.lock_position);
                     self.drop_own_snapshot(scope);
                 }

@@ -157,3 +157,20 @@ async fn interrupted_write_keeps_the_pages_and_temp_rows_before_its_savepoint() 
         assert_eq!(client.query(sql).await, ["7|8|0", "ok"]);
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn schema_change_that_fails_in_a_wait_leaves_no_private_pages() {
+    run_schedule(
+        TABLES,
+        "
+        a: BEGIN;; INSERT INTO parent VALUES (3);; SAVEPOINT s;; INSERT INTO log VALUES (1)
+        b: BEGIN;; INSERT INTO file(id) VALUES (1)
+        b: INSERT INTO parent VALUES (3) -> waits
+        a: CREATE INDEX file_parent ON file(parent) -> 40P01
+        a: ROLLBACK TO s;; SELECT id FROM log -> 0
+        a: ROLLBACK
+        b:
+        b: COMMIT",
+    )
+    .await;
+}
