@@ -51,11 +51,6 @@ async fn size_limits_refuse_the_statement_and_lose_nothing() {
             "1000000 tokens",
         ),
         (
-            insert(format_rows(250, MIB)),
-            "54000",
-            "pages that the transaction changed",
-        ),
-        (
             insert(format_rows(70, MIB)) + " RETURNING body",
             "54000",
             "rows that the write returns",

@@ -98,12 +98,20 @@ async fn values_temp_tables_and_transactions_stay_within_the_limit() {
     for sql in [
         "SELECT length(upper(hex(zeroblob(15000000))) || random())".to_owned(),
         format!("CREATE TEMP TABLE drafts AS {rows}"),
-        format!("INSERT INTO items (body) {rows}"),
     ] {
         scenario
             .exhaust_memory(async |session| session.batch_execute(&sql).await)
             .await;
     }
+    // These exceed the limit too, and spill instead of failing.
+    let insert_rows = async |_| {
+        let session = scenario.cluster.connect(&scenario.tenant.database).await;
+        let sql = format!("INSERT INTO items (body) {rows}");
+        session.execute(&sql, &[]).await.unwrap() as i64
+    };
+    let row_counts = join_all((0..3).map(insert_rows)).await;
+    scenario.tenant.item_count += row_counts.iter().sum::<i64>();
+    scenario.check_recovery().await;
 }
 
 #[tokio::test]

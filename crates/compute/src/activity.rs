@@ -25,7 +25,12 @@ pub async fn poll_page_servers(shard: Rc<Shard>) {
 pub async fn sweep_idle_writers(shard: Rc<Shard>) {
     loop {
         tokio::time::sleep(IDLE_INTERVAL).await;
-        if shard.context.memory.is_cache_budget_exceeded() {
+        if shard
+            .context
+            .engine_config
+            .node_memory
+            .is_cache_budget_exceeded()
+        {
             let writers = shard.context.directory.list_writers();
             let engines = writers.iter().filter_map(|writer| writer.get_engine());
             engines.for_each(|engine| engine.trim_cache());

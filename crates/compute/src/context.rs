@@ -4,7 +4,7 @@ use std::cell::{Cell, RefCell};
 use std::rc::Rc;
 
 use tenure_consensus::writer::Timestamp;
-use tenure_engine::NodeMemory;
+use tenure_engine::DatabaseConfig;
 use tenure_node::{ControllerClient, Node};
 use tokio::runtime::Handle;
 
@@ -20,7 +20,8 @@ use crate::writer_handle::WriterDirectory;
 pub struct ShardContext {
     pub node: Node,
     pub resources: Resources,
-    pub memory: &'static NodeMemory,
+    /// The part that all writers of the node share.
+    pub engine_config: DatabaseConfig,
     pub scheduler: Rc<Scheduler>,
     pub directory: Rc<WriterDirectory>,
     pub controller: ControllerClient,
@@ -41,7 +42,7 @@ impl ShardContext {
     pub fn new(
         node: Node,
         resources: Resources,
-        memory: &'static NodeMemory,
+        engine_config: DatabaseConfig,
         feed_runtime: Handle,
     ) -> Self {
         let scheduler = Rc::new(Scheduler::new());
@@ -66,7 +67,7 @@ impl ShardContext {
             record_counter: metrics::counter!("tenure_compute_records_total"),
             node,
             resources,
-            memory,
+            engine_config,
             scheduler,
             directory,
         }

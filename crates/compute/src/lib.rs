@@ -4,7 +4,7 @@
 //! acceptors and page servers, so a request never crosses threads. A writer is the
 //! [`Writer`](tenure_consensus::writer::Writer) state machine, which makes every decision, joined
 //! to a [`Database`](tenure_engine::Database), which runs the SQL. This crate is the I/O between
-//! them and the network. It keeps nothing on disk.
+//! them and the network. It keeps nothing durable.
 //!
 //! Each layer imports only those below it:
 //!
@@ -36,6 +36,7 @@ mod scheduler;
 mod server;
 mod shard;
 mod size;
+mod spill_options;
 mod storage;
 mod uploader_progress;
 mod usage;
@@ -45,7 +46,7 @@ mod writer_handle;
 use std::num::{NonZeroU16, NonZeroU32};
 use std::time::Duration;
 
-use tenure_engine::NodeMemory;
+use tenure_engine::{DatabaseConfig, NodeMemory};
 use tenure_node::{MemoryOptions, Node, NodeOptions, build_runtime, spawn_shard};
 use tenure_protocol::messages::controller::Registration;
 use tenure_protocol::{Role, Size};
@@ -54,6 +55,7 @@ use tokio::sync::mpsc;
 pub use tenure_node::NodeError as Error;
 
 use crate::size::Resources;
+use crate::spill_options::SpillOptions;
 use crate::watchdog::{CHECK_INTERVAL, Heartbeat};
 
 /// Connections beyond this many, waiting for one shard, are refused.
@@ -83,6 +85,8 @@ pub struct Options {
     pub wakeup_interval_us: u64,
     #[command(flatten)]
     pub memory: MemoryOptions,
+    #[command(flatten)]
+    pub spill: SpillOptions,
 }
 
 /// Runs a compute node until the process ends.
@@ -94,7 +98,13 @@ pub fn run(options: Options) -> Result<(), Error> {
     let wakeup_interval = Duration::from_micros(options.wakeup_interval_us);
     // The last quarter is for messages in transit, the log's tail and the allocator's overhead.
     let budget = options.memory.get_limit_bytes() / 8 * 3;
-    let memory: &NodeMemory = Box::leak(Box::new(NodeMemory::new(budget, budget)));
+    let mut engine_config = DatabaseConfig {
+        cache_size_bytes: resources.cache_size_bytes,
+        node_memory: Box::leak(Box::new(NodeMemory::new(budget, budget))),
+        time_slice: resources.time_slice,
+        ..DatabaseConfig::default()
+    };
+    options.spill.apply_to(&mut engine_config);
     let feed_runtime = (tokio::runtime::Builder::new_multi_thread())
         .worker_threads(shard_count.into())
         .thread_name("feeds")
@@ -111,7 +121,7 @@ pub fn run(options: Options) -> Result<(), Error> {
             heartbeats.push(heartbeat.clone());
             spawn_shard(format!("shard-{index}"), move || {
                 tokio::task::spawn_local(heartbeat.run(CHECK_INTERVAL));
-                server::run_shard(node, resources, memory, feed_runtime, wakeup_interval, connections)
+                server::run_shard(node, resources, engine_config, feed_runtime, wakeup_interval, connections)
             })?;
             shards.push(sender);
         }

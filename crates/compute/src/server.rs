@@ -3,7 +3,7 @@
 use std::rc::Rc;
 use std::time::Duration;
 
-use tenure_engine::NodeMemory;
+use tenure_engine::DatabaseConfig;
 use tenure_node::Node;
 use tenure_protocol::ServiceKind;
 use tenure_rpc::Incoming;
@@ -21,7 +21,7 @@ use crate::size::Resources;
 pub async fn run_shard(
     node: Node,
     resources: Resources,
-    memory: &'static NodeMemory,
+    engine_config: DatabaseConfig,
     feed_runtime: Handle,
     wakeup_interval: Duration,
     mut connections: mpsc::Receiver<Incoming>,
@@ -33,7 +33,7 @@ pub async fn run_shard(
     let shard = Rc::new(Shard::new(ShardContext::new(
         node,
         resources,
-        memory,
+        engine_config,
         feed_runtime,
     )));
     spawn_local(run_turns(Rc::clone(&shard), wakeup_interval));

@@ -2,6 +2,7 @@
 
 use std::cell::{Cell, RefCell, RefMut};
 use std::collections::BTreeMap;
+use std::future::poll_fn;
 use std::rc::Rc;
 use std::task::{Context, Poll, Waker};
 use std::time::Duration;
@@ -14,6 +15,7 @@ use tenure_node::{FailureTracker, wait_at_failpoint};
 use tenure_protocol::messages::page_server::{PageServerRequest, PageServerResponse};
 use tenure_protocol::notification::NotificationBatch;
 use tenure_protocol::page::{PageNumber, StartupImage};
+use tenure_protocol::staging::RecordKind;
 use tenure_protocol::{ClusterVersion, Lsn, Peer, Revision, SessionId, SqlError};
 use tokio::task::spawn_local;
 
@@ -26,6 +28,8 @@ use crate::writer_handle::WriterHandle;
 
 /// Writes wait while a majority of acceptors lacks this much of the log.
 const MAX_UNCOMMITTED_SIZE: usize = 16 << 20;
+/// The same for staged records. A commit of another database waits behind about this much of them.
+const MAX_UNCOMMITTED_STAGED_SIZE: usize = 384 << 10;
 const PROGRESS_POLL_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// Receives each record as the engine commits it. It must not call the engine.
@@ -67,12 +71,9 @@ impl WriterStorage {
         self.writer.open_engine(|| {
             let resources = self.context.resources;
             let config = DatabaseConfig {
-                cache_size_bytes: resources.cache_size_bytes,
-                node_memory: self.context.memory,
-                time_slice: resources.time_slice,
                 writer: self.writer.id,
                 concurrency_control: self.writer.get_concurrency_control(),
-                ..DatabaseConfig::default()
+                ..self.context.engine_config
             };
             (self.prefetcher).set_candidates(&image, resources.cache_size_bytes);
             Database::open(config, image, Rc::clone(self) as Rc<dyn Storage>)
@@ -185,6 +186,26 @@ impl Storage for WriterStorage {
 
     fn confirm_sessions(&self) -> bool {
         (self.writer).update(|machine, now| machine.confirm_sessions(now))
+    }
+
+    fn wait_for_staging_capacity(self: Rc<Self>, kind: RecordKind) -> LocalBoxFuture<'static, ()> {
+        let poll_capacity = move |context: &mut Context<'_>| {
+            if self.writer.get_machine().get_uncommitted_size() >= MAX_UNCOMMITTED_STAGED_SIZE {
+                self.capacity_waiter.set(Some(context.waker().clone()));
+                return Poll::Pending;
+            }
+            self.poll_write_capacity(context)
+        };
+        let failpoint = match kind {
+            RecordKind::Staged { preceding_count } => {
+                format!("before-staged-record-{preceding_count}")
+            }
+            _ => "before-commit-record".to_owned(),
+        };
+        Box::pin(async move {
+            wait_at_failpoint(&failpoint).await;
+            poll_fn(poll_capacity).await
+        })
     }
 
     /// Holds back the next write while the acceptors or the page servers are behind.

@@ -1,5 +1,6 @@
 //! The settings and limits of one database.
 
+use std::path::Path;
 use std::time::Duration;
 
 use tenure_protocol::{ConcurrencyControl, SqlError, SqlState, WriterId};
@@ -19,6 +20,8 @@ pub struct DatabaseConfig {
     pub cache_size_bytes: usize,
     /// What the databases of one node may use together.
     pub node_memory: &'static NodeMemory,
+    /// Holds the unnamed files of large transactions.
+    pub spill_directory: &'static Path,
     /// How long the database's requests run before they let other work on the thread run.
     pub time_slice: Duration,
     /// A freeze does not undo a step that has run for longer.
@@ -33,6 +36,7 @@ impl Default for DatabaseConfig {
             writer: WriterId::ZERO,
             cache_size_bytes: 64 << 20,
             node_memory: &UNLIMITED_MEMORY,
+            spill_directory: Path::new("/tmp"),
             time_slice: Duration::from_micros(500),
             max_repeated_cpu_time: Duration::from_millis(20),
             concurrency_control: ConcurrencyControl::default(),
@@ -44,9 +48,13 @@ impl Default for DatabaseConfig {
 #[derive(Clone, Copy, Debug)]
 pub struct Limits {
     pub max_database_size_bytes: u64,
-    /// The pages that one transaction changes. The default keeps its record below
-    /// [`MAX_RECORD_SIZE`](tenure_protocol::record::MAX_RECORD_SIZE).
+    /// The pages that one transaction changes.
     pub max_transaction_size_bytes: usize,
+    /// A transaction's changed pages go to disk beyond this size, and each intermediate result of a write
+    /// beyond a quarter of it. A commit whose record would exceed an eighth is staged.
+    pub spill_threshold_bytes: usize,
+    /// All that is on disk.
+    pub max_spill_size_bytes: u64,
     /// The temp tables, sorts and other intermediate results of all sessions together.
     pub max_temp_size_bytes: usize,
     /// What SQLite allocates for all sessions together: plans, values and rollback journals.
@@ -65,7 +73,9 @@ impl Default for Limits {
     fn default() -> Self {
         Self {
             max_database_size_bytes: 64 << 30,
-            max_transaction_size_bytes: 240 << 20,
+            max_transaction_size_bytes: usize::MAX,
+            spill_threshold_bytes: 64 << 20,
+            max_spill_size_bytes: 256 << 30,
             max_temp_size_bytes: 512 << 20,
             max_memory_bytes: 1 << 30,
             max_buffered_rows_size_bytes: 64 << 20,

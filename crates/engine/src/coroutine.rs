@@ -11,12 +11,12 @@
 #![allow(unsafe_code)]
 
 use std::cell::{Cell, RefCell};
-use std::ptr;
 use std::rc::Rc;
-use std::sync::Arc;
+use std::sync::{Arc, mpsc};
 use std::task::{Context, Poll, Wake};
 use std::thread::LocalKey;
 use std::time::Instant;
+use std::{io, ptr};
 
 use corosensei::stack::Stack;
 use corosensei::{Coroutine, CoroutineResult, Yielder};
@@ -24,6 +24,7 @@ use futures::FutureExt;
 use futures::future::LocalBoxFuture;
 use tenure_protocol::{SqlError, SqlState};
 use tokio::sync::Notify;
+use tokio::task::{JoinHandle, spawn_blocking};
 
 use crate::coroutine_stack::{CoroutineStack, release_pages};
 use crate::memory::Reservation;
@@ -50,6 +51,8 @@ enum Wait {
     /// No interrupt ends this wait, or an interrupted call would finish without yielding again.
     TimeSlice,
     StallBudget,
+    /// No interrupt ends this wait either.
+    Thread(JoinHandle<()>),
 }
 
 /// What a callback needs to find the coroutine that it runs on.
@@ -160,6 +163,7 @@ pub async fn run<T>(
                 }
             }
             Wait::TimeSlice => Box::pin(cpu_share.wait_for_slice(task.usage.cpu_time.get())).await,
+            Wait::Thread(job) => drop(job.await),
             Wait::StallBudget => {
                 let pause = (task.context.stall_budget).wait_for_credit(cpu_share);
                 // The next progress check reports an interrupt.
@@ -300,6 +304,22 @@ pub fn block_on<T>(future: impl Future<Output = T>) -> Result<T, SqlError> {
         let signal = signal.clone();
         wait_result = suspend_until(async move { signal.0.notified().await });
     }
+}
+
+/// Runs `function`, which may wait for a disk, on another thread if the coroutine can be suspended.
+pub fn run_blocking<T: Send + 'static>(
+    function: impl FnOnce() -> T + Send + 'static,
+) -> io::Result<T> {
+    if with_current_task(|task| task.usage.can_yield && !task.is_committing()) != Some(true)
+        || tokio::runtime::Handle::try_current().is_err()
+    {
+        return Ok(function());
+    }
+    let (sender, receiver) = mpsc::sync_channel(1);
+    let job = spawn_blocking(move || drop(sender.send(function())));
+    with_current_frame(|frame| frame.suspend(Wait::Thread(job)));
+    // This blocks only if the request is being dropped.
+    receiver.recv().map_err(io::Error::other)
 }
 
 /// Lets other work run if the time slice has expired, and fails if the task is interrupted.

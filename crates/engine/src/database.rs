@@ -37,6 +37,7 @@ pub struct Statistics {
     pub idle_connection_count: usize,
     pub lock_count: usize,
     pub temp_size_bytes: usize,
+    pub spill_size_bytes: u64,
     /// What SQLite holds for connections, plans and transactions.
     pub memory_bytes: usize,
     /// How often a statement has been undone and run again.
@@ -52,7 +53,7 @@ impl Database {
     ) -> Result<Self, EngineError> {
         initialize_sqlite()?;
         let cache = PageCache::new(image.lsn, image.page_count, &config);
-        let store = Rc::new(PageStore::new(cache, storage));
+        let store = Rc::new(PageStore::new(cache, storage, &config.limits));
         let database = Self {
             shared: Rc::new(Shared::new(config, store)),
             staged_transactions: Rc::default(),
@@ -248,6 +249,7 @@ impl Database {
             lock_count: task_context.locks.count_locks(),
             restart_count: self.shared.restart_count.get(),
             temp_size_bytes: task_context.temp_space.get_used_bytes(),
+            spill_size_bytes: task_context.spill_space.get_used_bytes(),
             memory_bytes: task_context.memory_account.get_sqlite_bytes(),
         }
     }

@@ -48,9 +48,9 @@ impl Transaction {
     }
 
     fn count_private_pages(&self) -> usize {
-        self.snapshot
-            .as_ref()
-            .map_or(0, |snapshot| snapshot.get_private_page_count())
+        self.snapshot.as_ref().map_or(0, |snapshot| {
+            snapshot.get_private_pages().count_resident_versions()
+        })
     }
 
     fn get_mobility(&self) -> Mobility {
@@ -59,6 +59,7 @@ impl Transaction {
         let query_size: usize = queries.map(|query| query.get_size()).sum();
         let is_large = reopen_time > MAX_REOPEN_TIME
             || self.count_private_pages() > MAX_PRIVATE_PAGE_COUNT
+            || (self.snapshot.as_ref()).is_some_and(|it| it.get_private_pages().is_spilled())
             || self.deferred_checks.get_size() + self.channel_actions.get_size() + query_size
                 > MAX_UNSTAGED_SIZE;
         Mobility {
@@ -179,6 +180,12 @@ impl Database {
         match slot {
             SessionSlot::Idle(_) => (slot.get_mobility().block_reason)
                 .map_or(FreezeAction::Move, FreezeAction::Postpone),
+            SessionSlot::Running(_)
+                if self.shared.store.is_staging.get()
+                    && self.shared.get_locks().write_lock.get_holder() == Some(session) =>
+            {
+                FreezeAction::Postpone(BlockReason::LargeTransaction)
+            }
             SessionSlot::Running(task) => choose_request_action(
                 task,
                 (self

@@ -1,5 +1,7 @@
 //! What the engine needs from its host, and what it returns.
 
+use std::future::poll_fn;
+use std::rc::Rc;
 use std::task::{Context, Poll};
 
 use bytes::Bytes;
@@ -7,11 +9,12 @@ use futures::future::LocalBoxFuture;
 use tenure_protocol::notification::NotificationBatch;
 use tenure_protocol::page::PageNumber;
 use tenure_protocol::record::RecordError;
+use tenure_protocol::staging::RecordKind;
 use tenure_protocol::statement::{Output, Reply};
 use tenure_protocol::{ClusterVersion, Lsn, SessionId, SqlError};
 
 /// The log and the pages of one database. No method may call back into the [`Database`](crate::Database).
-pub trait Storage {
+pub trait Storage: 'static {
     /// Returns the pages as of `lsn`, in the order of `page_numbers`, which has at most
     /// [`MAX_PAGES_PER_REQUEST`](tenure_protocol::messages::page_server::MAX_PAGES_PER_REQUEST)
     /// entries. None of them changed after `last_written_lsn`, which may not be durable yet.
@@ -22,11 +25,16 @@ pub trait Storage {
         last_written_lsn: Lsn,
     ) -> LocalBoxFuture<'static, Result<Vec<Bytes>, SqlError>>;
 
-    /// Appends the record at the next LSN. It is called at each local commit.
+    /// Appends the record at the next LSN. It is called at each local commit, and for each staged record.
     fn append_record(&self, record: Bytes);
 
     /// Polled by the holder of the write lock before it starts writing.
     fn poll_write_capacity(&self, context: &mut Context<'_>) -> Poll<()>;
+
+    /// Precedes each record of a staged commit.
+    fn wait_for_staging_capacity(self: Rc<Self>, _kind: RecordKind) -> LocalBoxFuture<'static, ()> {
+        Box::pin(poll_fn(move |context| self.poll_write_capacity(context)))
+    }
 
     /// Returns whether every gateway has closed the sessions whose advisory locks a lost writer held.
     /// Otherwise it starts to find out.

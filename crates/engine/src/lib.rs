@@ -1,7 +1,7 @@
 //! SQLite over a versioned page cache that commits page deltas.
 //!
 //! A [`Database`] runs the requests of many sessions on one thread. It holds no durable data: a page
-//! miss becomes a fetch from [`Storage`], and a commit becomes one log record appended to it. Readers
+//! miss becomes a fetch from [`Storage`], and a commit becomes a log record appended to it. Readers
 //! see a snapshot and wait for nobody. A transaction locks the rows that it writes and keeps them in a
 //! buffer, which its commit applies to the pages. It releases its locks at that local commit, so the
 //! caller must hold each reply until its [`Completion::gate_lsn`] is durable.
@@ -17,7 +17,7 @@
 //! - `sqlite` wraps the C interface, and `coroutine` lets a call into it wait, on a `coroutine_stack`.
 //!   Only these and `caching_allocator`, the process's allocator, use `unsafe`.
 //! - `foreign_keys` orders the actions and checks of foreign keys.
-//! - `pages` is the file that SQLite sees.
+//! - `pages` is the file that SQLite sees. A `spill_file` takes what a large transaction cannot keep in memory.
 //! - `cpu_share`, `memory` and `release` divide the thread and the node between databases.
 
 mod caching_allocator;
@@ -41,6 +41,7 @@ mod request;
 mod sequences;
 mod session;
 mod shared;
+mod spill_file;
 mod sqlite;
 mod stall_budget;
 mod step_inputs;

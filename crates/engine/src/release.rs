@@ -42,6 +42,7 @@ impl Database {
     /// Closes every session. No request commits afterwards, and new ones are refused with `57P03`.
     pub fn close(&self) -> ReleasedMemory {
         self.shared.is_closed.set(true);
+        self.shared.store.is_staging.set(false);
         self.shared.store.cache.borrow_mut().discard_history();
         let mut sessions = Vec::new();
         (self.shared.sessions.borrow_mut()).retain(|_, slot| {

@@ -5,6 +5,8 @@
 //! older LSNs until the retention period passes them. An index lists the newest stack and a bounded
 //! number of superseded layers. The others are in its [`Archive`], which only historical reads and
 //! garbage collection load, so the index stays small whatever the database's size and age.
+//!
+//! Staged layers at the top of a stack are *pending*: they are not part of the state at its LSN.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -18,7 +20,7 @@ use tenure_protocol::{DatabaseId, Lsn, Revision};
 use tokio::sync::OnceCell;
 
 use crate::StorageError;
-use crate::layer::Layer;
+use crate::layer::{Layer, LayerKind};
 use crate::storage::{BlockPointer, ObjectId, ObjectWriter, Storage};
 
 const MAX_HOT_PAGE_COUNT: usize = 2048;
@@ -85,6 +87,15 @@ impl Index {
             .0
             .last()
             .map_or(Lsn::ZERO, |layer| layer.end_lsn)
+    }
+
+    pub fn get_pending_layers(&self) -> &[Layer] {
+        split_pending_layers(&self.layers.0).1
+    }
+
+    /// Returns the end LSN without the pending layers.
+    pub fn get_visible_lsn(&self) -> Lsn {
+        (self.get_pending_layers().first()).map_or(self.get_end_lsn(), |layer| layer.start_lsn)
     }
 
     /// Returns the stack at the end LSN.
@@ -173,7 +184,7 @@ impl LayerSet {
         let later = &self.0[self.0.partition_point(|layer| layer.end_lsn < lsn)..];
         let layer = later
             .iter()
-            .find(|layer| layer.end_lsn == lsn || layer.is_history());
+            .find(|layer| layer.end_lsn == lsn || layer.kind != LayerKind::Summary);
         layer.filter(|layer| layer.start_lsn < lsn)
     }
 }
@@ -189,6 +200,12 @@ pub fn find_stack(sets: &[&LayerSet], mut lsn: Lsn) -> Option<Vec<Layer>> {
     }
     stack.reverse();
     Some(stack)
+}
+
+/// Splits `stack` before its pending layers.
+pub fn split_pending_layers(stack: &[Layer]) -> (&[Layer], &[Layer]) {
+    let last_visible_index = stack.iter().rposition(|layer| !layer.is_staged());
+    stack.split_at(last_visible_index.map_or(0, |index| index + 1))
 }
 
 #[cfg(test)]
@@ -228,7 +245,9 @@ mod tests {
             },
             net_size: 22,
             page_tree: Some(build_tree(23)),
-            commit_tree: Some(build_tree(27)),
+            kind: LayerKind::History {
+                commit_tree: build_tree(27),
+            },
         };
         let index = Index {
             version: build_version(10),

@@ -25,6 +25,7 @@ mod feed;
 pub mod fuzz;
 mod handler;
 mod index;
+mod index_extension;
 mod ingested_commits;
 mod layer;
 mod log_tail;

@@ -13,6 +13,7 @@ use tenure_protocol::messages::log_feed::{FeedMessage, FeedRequest, LogFeedServi
 use tenure_protocol::messages::page_server::LogSource;
 use tenure_protocol::page::{PAGE_SIZE, PageNumber};
 use tenure_protocol::record::Record;
+use tenure_protocol::staging::StagedRuns;
 use tenure_protocol::{Epoch, Lsn, Peer};
 use tenure_rpc::ClusterSecret;
 use tokio::time::timeout;
@@ -34,6 +35,7 @@ pub struct LogTail {
     end_commit: Commit,
     /// The first and the last record that changes each page.
     page_ranges: FxHashMap<PageNumber, RangeInclusive<Lsn>>,
+    staged_runs: StagedRuns,
 }
 
 impl LogTail {
@@ -50,6 +52,7 @@ impl LogTail {
             end_lsn: start_lsn,
             end_commit: Commit::default(),
             page_ranges: FxHashMap::default(),
+            staged_runs: StagedRuns::default(),
         }
     }
 
@@ -60,6 +63,10 @@ impl LogTail {
 
     pub fn get_end_lsn(&self) -> Lsn {
         self.end_lsn
+    }
+
+    pub fn get_staged_runs(&self) -> &StagedRuns {
+        &self.staged_runs
     }
 
     /// A cancellation keeps the progress.
@@ -73,6 +80,7 @@ impl LogTail {
                     .or_insert(lsn..=lsn);
                 *range = *range.start()..=lsn;
             }
+            self.staged_runs.add_record(lsn, record.kind);
             (self.end_lsn, self.end_commit) = (lsn, Commit::from(&record));
             Ok(())
         };
@@ -91,8 +99,9 @@ impl LogTail {
         Ok(commit)
     }
 
-    pub fn find_first_change(&self, page_number: PageNumber) -> Option<Lsn> {
-        Some(*self.page_ranges.get(&page_number)?.start())
+    pub fn may_change_page(&self, page_number: PageNumber, lsns: &RangeInclusive<Lsn>) -> bool {
+        (self.page_ranges.get(&page_number))
+            .is_some_and(|range| range.start() <= lsns.end() && lsns.start() <= range.end())
     }
 
     /// Applies the records of `lsns` to `pages`, which have the ascending `page_numbers`.
@@ -110,7 +119,11 @@ impl LogTail {
         else {
             return Ok(());
         };
-        let apply_record = |_, record: Record<'_>| {
+        let read_lsn = *lsns.end();
+        let apply_record = |lsn, record: Record<'_>| {
+            if record.kind.is_staged() && !self.staged_runs.is_committed(lsn, read_lsn) {
+                return Ok(());
+            }
             for delta in record.iter_deltas() {
                 let delta = delta?;
                 if let Ok(index) = page_numbers.binary_search(&delta.page_number) {

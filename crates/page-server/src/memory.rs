@@ -12,6 +12,7 @@ use bytes::{Buf, BufMut};
 use tenure_protocol::Lsn;
 use tenure_protocol::page::PageNumber;
 use tenure_protocol::record::{PageDelta, Record, RecordError};
+use tenure_protocol::staging::StagedRuns;
 
 use crate::layer::Commit;
 
@@ -124,6 +125,7 @@ pub struct MemoryLayer {
     end_lsn: Lsn,
     /// The first may also hold records before `start_lsn`.
     segments: VecDeque<Arc<Segment>>,
+    staged_runs: StagedRuns,
     size: usize,
 }
 
@@ -140,6 +142,10 @@ impl MemoryLayer {
         self.size
     }
 
+    pub fn get_staged_runs(&self) -> &StagedRuns {
+        &self.staged_runs
+    }
+
     /// Returns when the oldest segment was created, or `None` without records.
     pub fn get_oldest_time(&self) -> Option<Instant> {
         self.segments.front().map(|segment| segment.created_at)
@@ -153,7 +159,8 @@ impl MemoryLayer {
 
     pub fn append(&mut self, record: &[u8], now: Instant) -> Result<(), RecordError> {
         let mut size = LENGTH_SIZE + record.len();
-        for delta in Record::decode(record)?.iter_deltas() {
+        let decoded = Record::decode(record)?;
+        for delta in decoded.iter_deltas() {
             delta?;
             size += size_of::<DeltaLocation>();
         }
@@ -172,6 +179,7 @@ impl MemoryLayer {
         self.size += size;
         self.end_lsn = self.end_lsn.next();
         segment.end_lsn = self.end_lsn;
+        self.staged_runs.add_record(self.end_lsn, decoded.kind);
         Ok(())
     }
 
@@ -184,6 +192,7 @@ impl MemoryLayer {
             };
         }
         self.start_lsn = lsn;
+        self.staged_runs.remove_through(lsn);
         while let Some(segment) = self.segments.pop_front_if(|segment| segment.end_lsn <= lsn) {
             self.size -= segment.size;
         }
@@ -195,6 +204,7 @@ impl MemoryLayer {
         let mut prefix = Self {
             start_lsn: self.start_lsn,
             end_lsn: self.start_lsn,
+            staged_runs: self.staged_runs.clone(),
             ..Self::default()
         };
         for segment in &self.segments {
@@ -232,11 +242,13 @@ impl MemoryLayer {
         deltas.map(|(_, delta)| delta.page_number)
     }
 
-    /// Returns the deltas through `lsn` of each of the ascending, distinct `page_numbers`.
+    /// Returns the deltas through `lsn` of each of the ascending, distinct `page_numbers`. It omits
+    /// those of the staged records for whose LSN `is_committed` is false.
     pub fn find_chains(
         &self,
         page_numbers: &[PageNumber],
         lsn: Lsn,
+        is_committed: impl Fn(Lsn) -> bool,
     ) -> Result<Vec<Vec<PageDelta<'_>>>, RecordError> {
         let mut chains = vec![Vec::new(); page_numbers.len()];
         for segment in self
@@ -245,7 +257,10 @@ impl MemoryLayer {
             .take_while(|segment| segment.start_lsn < lsn)
         {
             segment.visit_deltas(page_numbers, |index, delta_lsn, delta| {
-                if self.start_lsn < delta_lsn && delta_lsn <= lsn {
+                if self.start_lsn < delta_lsn
+                    && delta_lsn <= lsn
+                    && (!self.staged_runs.is_staged(delta_lsn) || is_committed(delta_lsn))
+                {
                     chains[index].push(delta);
                 }
             })?;

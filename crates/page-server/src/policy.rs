@@ -2,7 +2,7 @@
 
 use tenure_protocol::Lsn;
 
-use crate::index::{LayerSet, find_stack};
+use crate::index::{LayerSet, find_stack, split_pending_layers};
 use crate::layer::Layer;
 
 const MIN_MERGE_COUNT: usize = 4;
@@ -15,18 +15,28 @@ const DEEP_STACK_DEPTH: usize = 16;
 
 /// Returns the newest layers of `stack` that should be merged, if any. Layers that start before
 /// `min_start_lsn` are left alone, because a merge in progress covers them.
+///
+/// The staged layers of a run count as one with the layer that commits them, since only one of them has any page.
 pub fn plan_compaction(stack: &[Layer], min_start_lsn: Lsn) -> Option<&[Layer]> {
-    let get_weight = |layer: &Layer| layer.net_size.max(MIN_LAYER_WEIGHT);
-    let is_deep = stack.len() >= DEEP_STACK_DEPTH;
-    let mut candidates = (0..stack.len()).map(|index| &stack[index..]);
-    candidates.find(|inputs| {
+    let (stack, _) = split_pending_layers(stack);
+    let levels = Vec::from_iter(stack.chunk_by(|lower, _| lower.is_staged()));
+    let get_weight =
+        |level: &&[Layer]| MIN_LAYER_WEIGHT.max(level.iter().map(|it| it.net_size).sum());
+    let is_deep = levels.len() >= DEEP_STACK_DEPTH;
+    let mut candidates = (0..levels.len()).map(|index| &levels[index..]);
+    let inputs = candidates.find(|inputs| {
         // The bottom layer is the size of the database, and a low ratio for it bounds the space.
-        let is_bottom = inputs[0].start_lsn == Lsn::ZERO;
-        let ratio = if is_bottom || is_deep { 1 } else { SIZE_RATIO };
+        let start_lsn = inputs[0][0].start_lsn;
+        let ratio = if start_lsn == Lsn::ZERO || is_deep {
+            1
+        } else {
+            SIZE_RATIO
+        };
         inputs.len() >= MIN_MERGE_COUNT
-            && inputs[0].start_lsn >= min_start_lsn
+            && start_lsn >= min_start_lsn
             && get_weight(&inputs[0]) * ratio <= inputs[1..].iter().map(get_weight).sum()
-    })
+    })?;
+    Some(&stack[stack.partition_point(|layer| layer.start_lsn < inputs[0][0].start_lsn)..])
 }
 
 /// The oldest state that must stay readable is the one at `time_us`, or at `pinned_lsn` if that is older.
@@ -53,7 +63,7 @@ pub async fn find_oldest_lsn<E, F: Future<Output = Result<u64, E>>>(
     let mut expired_lsn = oldest_lsn;
     for layer in layers.as_slice() {
         // Stopping at the first recent layer keeps a writer with a slow clock from expiring history.
-        if layer.end_lsn > expired_lsn {
+        if layer.end_lsn > expired_lsn && !layer.is_staged() {
             let is_pinned = cutoff.pinned_lsn.is_some_and(|lsn| layer.end_lsn > lsn);
             if is_pinned || fetch_time_us(*layer).await? > cutoff.time_us {
                 break;

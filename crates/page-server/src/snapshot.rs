@@ -9,7 +9,7 @@ use tenure_protocol::page::{PAGE_SIZE, PageNumber, ZERO_PAGE};
 use tenure_protocol::record::{Base, PageDelta};
 
 use crate::StorageError;
-use crate::index::Index;
+use crate::index::{Index, split_pending_layers};
 use crate::layer::{Commit, iter_deltas};
 use crate::log_tail::LogTail;
 use crate::memory::MemoryLayer;
@@ -40,6 +40,13 @@ impl Snapshot {
             .filter(|_| lsn > self.memory.get_end_lsn())
     }
 
+    /// Returns whether a commit record after the index and through `read_lsn` covers `staged_lsn`.
+    fn is_committed(&self, staged_lsn: Lsn, read_lsn: Lsn) -> bool {
+        let tail_runs = self.get_tail(read_lsn).map(LogTail::get_staged_runs);
+        (tail_runs.into_iter().chain([self.memory.get_staged_runs()]))
+            .any(|runs| runs.is_committed(staged_lsn, read_lsn))
+    }
+
     pub async fn read_commit(&self, storage: &Storage, lsn: Lsn) -> Result<Commit, StorageError> {
         if let Some(tail) = self.get_tail(lsn) {
             return tail.read_commit(lsn).await;
@@ -63,16 +70,21 @@ impl Snapshot {
         let mut distinct_numbers = page_numbers.to_vec();
         distinct_numbers.sort_unstable();
         distinct_numbers.dedup();
-        let stack = self
-            .index
-            .load_stack(storage, lsn.min(self.index.get_end_lsn()))
-            .await?;
+        let is_committed = |staged_lsn| self.is_committed(staged_lsn, lsn);
+        let stack_lsn = lsn.min(self.index.get_end_lsn());
+        let mut stack = self.index.load_stack(storage, stack_lsn).await?;
+        if !is_committed(stack_lsn) {
+            stack.truncate(split_pending_layers(&stack).0.len());
+        }
+        stack.retain(|layer| layer.may_have_pages(&distinct_numbers));
         // Reading all layers at once costs the latency of one, at the price of some unused blocks.
         let reads = stack
             .iter()
             .map(|layer| layer.read_chains(storage, &distinct_numbers, lsn));
         let layer_chains = try_join_all(reads).await?;
-        let memory_chains = self.memory.find_chains(&distinct_numbers, lsn)?;
+        let memory_chains = self
+            .memory
+            .find_chains(&distinct_numbers, lsn, is_committed)?;
 
         let (tail, tail_lsns) = (self.get_tail(lsn), self.memory.get_end_lsn().next()..=lsn);
         let mut pages = Vec::with_capacity(distinct_numbers.len());
@@ -86,9 +98,8 @@ impl Snapshot {
                 chain.push(delta?);
             }
             chain.extend(&memory_chains[index]);
-            let first_change = tail.and_then(|tail| tail.find_first_change(page_number));
-            let is_new =
-                chain.is_empty() && first_change.is_some_and(|lsn| tail_lsns.contains(&lsn));
+            let is_new = chain.is_empty()
+                && tail.is_some_and(|it| it.may_change_page(page_number, &tail_lsns));
             pages.push(match is_new {
                 true => Box::new(ZERO_PAGE),
                 false => rebuild_page(page_number, &chain)?,

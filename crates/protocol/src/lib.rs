@@ -15,6 +15,7 @@ pub mod record;
 pub mod schema_pages;
 mod service;
 mod sql_error;
+pub mod staging;
 pub mod statement;
 mod store_owner;
 pub mod version;

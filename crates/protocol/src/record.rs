@@ -1,7 +1,8 @@
 //! The log record: the byte ranges that one commit changed in each page.
 //!
 //! ```text
-//! record    = version:u8 timestamp_us:u64 page_count:u32 delta*
+//! record    = version:u8 timestamp_us:u64 page_count:u32 staging? delta*
+//! staging   = is_commit:u8 preceding_count:u32 length:u32 bitmap:byte{length}
 //! delta     = page_number:u32 base:u8 checksum:u32 length:u16 operation*
 //! operation = offset:u16 length:u16 byte{length}
 //!           | offset:u16 (0x8000 + length):u16 source_offset:u16
@@ -12,6 +13,9 @@
 //! the delta's base. A delta depends on at most the previous version of its own page. A commit that
 //! grows the database has a [`Base::Zero`] delta for every new page, so a reader needs no rule for
 //! truncation.
+//!
+//! Only the records of a [staged commit](crate::staging) have `staging`, and version 2. A staged record
+//! has the `page_count` before its transaction. The commit record's `bitmap` lists the staged pages.
 
 use std::ops::Range;
 
@@ -19,17 +23,18 @@ use bytes::{Buf, BufMut, Bytes};
 
 use crate::diff::diff_pages;
 use crate::page::{PAGE_SIZE, Page, PageNumber, ZERO_PAGE, compute_checksum};
+use crate::staging::{PageBitmap, RecordKind};
 
-const FORMAT_VERSION: u8 = 1;
+const COMPLETE_VERSION: u8 = 1;
+const STAGING_VERSION: u8 = 2;
 /// In the length of an operation.
 const COPY_FLAG: u16 = 0x8000;
 
-/// The largest record, and therefore the limit on the changes of one transaction.
 pub const MAX_RECORD_SIZE: usize = 256 << 20;
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum RecordError {
-    #[error("log record has format version {0}; this build reads version {FORMAT_VERSION}")]
+    #[error("log record has format version {0}; this build reads versions up to {STAGING_VERSION}")]
     UnknownVersion(u8),
     #[error("log record is truncated or malformed")]
     Malformed,
@@ -114,9 +119,29 @@ impl RecordBuilder {
     /// `timestamp_us` is the commit's Unix time. It only serves to look up a position by time.
     pub fn new(timestamp_us: u64, page_count: u32) -> Self {
         let mut buffer = Vec::with_capacity(256);
-        buffer.put_u8(FORMAT_VERSION);
+        buffer.put_u8(COMPLETE_VERSION);
         buffer.put_u64_le(timestamp_us);
         buffer.put_u32_le(page_count);
+        Self { buffer }
+    }
+
+    /// `staged_pages` is empty unless `kind` is [`RecordKind::Commit`].
+    pub fn with_kind(
+        timestamp_us: u64,
+        page_count: u32,
+        kind: RecordKind,
+        staged_pages: PageBitmap<&[u8]>,
+    ) -> Self {
+        let Self { mut buffer } = Self::new(timestamp_us, page_count);
+        if let RecordKind::Staged { preceding_count } | RecordKind::Commit { preceding_count } =
+            kind
+        {
+            buffer[0] = STAGING_VERSION;
+            buffer.put_u8((!kind.is_staged()).into());
+            buffer.put_u32_le(preceding_count);
+            buffer.put_u32_le(staged_pages.0.len() as u32);
+            buffer.put_slice(staged_pages.0);
+        }
         Self { buffer }
     }
 
@@ -172,19 +197,36 @@ impl RecordBuilder {
 pub struct Record<'a> {
     pub timestamp_us: u64,
     pub page_count: u32,
+    pub kind: RecordKind,
+    /// The pages of the staged records that this one commits.
+    pub staged_pages: PageBitmap<&'a [u8]>,
     deltas: &'a [u8],
 }
 
 impl<'a> Record<'a> {
     pub fn decode(mut bytes: &'a [u8]) -> Result<Self, RecordError> {
-        match bytes.try_get_u8()? {
-            FORMAT_VERSION => Ok(Self {
-                timestamp_us: bytes.try_get_u64_le()?,
-                page_count: bytes.try_get_u32_le()?,
-                deltas: bytes,
-            }),
-            version => Err(RecordError::UnknownVersion(version)),
+        let version = bytes.try_get_u8()?;
+        if !(COMPLETE_VERSION..=STAGING_VERSION).contains(&version) {
+            return Err(RecordError::UnknownVersion(version));
         }
+        let (timestamp_us, page_count) = (bytes.try_get_u64_le()?, bytes.try_get_u32_le()?);
+        let (mut kind, mut bitmap) = (RecordKind::Complete, &[][..]);
+        if version == STAGING_VERSION {
+            kind = match (bytes.try_get_u8()?, bytes.try_get_u32_le()?) {
+                (0, preceding_count) => RecordKind::Staged { preceding_count },
+                (1, preceding_count) => RecordKind::Commit { preceding_count },
+                _ => return Err(RecordError::Malformed),
+            };
+            let length = bytes.try_get_u32_le()? as usize;
+            bitmap = bytes.split_off(..length).ok_or(RecordError::Malformed)?;
+        }
+        Ok(Self {
+            timestamp_us,
+            page_count,
+            kind,
+            staged_pages: PageBitmap(bitmap),
+            deltas: bytes,
+        })
     }
 
     /// Returns the deltas, at most one for each page. An error is the last item.

@@ -10,7 +10,7 @@
 //! | 2 | Version ranges, and transactions that move in a handoff |
 //! | 3 | Suspended databases |
 //! | 4 | Connections and calls that name the process which they are for |
-//! | 5 | Peer directories in probes. Placements that the leader proposes. Page servers' last writes in the catalog. The stored SQL catalog, settings in statements, error diagnostics and column origins |
+//! | 5 | Staged records. Peer directories in probes. Placements that the leader proposes. Page servers' last writes in the catalog. The stored SQL catalog, settings in statements, error diagnostics and column origins |
 
 use std::cell::Cell;
 use std::fmt;
@@ -26,6 +26,7 @@ impl ClusterVersion {
     pub const FIRST_NEGOTIATED: Self = Self(2);
     /// Builds that support this version move transactions to each other, whichever one is committed.
     pub const FIRST_WITH_WRITE_BUFFERS: Self = Self(5);
+    pub const FIRST_WITH_STAGED_RECORDS: Self = Self(5);
     /// Earlier versions remain only in stored catalogs, which the leader upgrades.
     pub const OLDEST_SUPPORTED: Self = Self(4);
     pub const NEWEST: Self = Self(5);

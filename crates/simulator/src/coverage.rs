@@ -65,6 +65,9 @@ define_events! {
     FinalStateSent,
     FinalStateReceived,
     TempObjectsMigrated,
+    StagedRecordCommitted,
+    StagedRunRolledBack,
+    StagedRecordDiscardedByNewTerm,
     TransactionSentAhead,
     /// A transaction committed on the old writer after the candidate had been sent its writes.
     SentTransactionCommitted,

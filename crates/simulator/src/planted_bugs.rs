@@ -30,6 +30,15 @@ fn empty_result_that_skips_the_output_gate_is_reported() {
 }
 
 #[test]
+fn staged_record_that_takes_effect_without_its_commit_is_reported() {
+    let violation = find_violation(|| Scenario {
+        keeps_inherited_staged_records: true,
+        ..Scenario::draw()
+    });
+    assert!(violation.starts_with("atomicity:"));
+}
+
+#[test]
 fn spare_acceptor_in_a_used_zone_is_reported() {
     let violation = find_violation(|| Scenario {
         cluster_version: ClusterVersion(4),

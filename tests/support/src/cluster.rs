@@ -198,7 +198,10 @@ impl TestCluster {
         command.env("TENURE_SUPERVISOR_PID", std::process::id().to_string());
         // Without its endpoint and credentials, a restarted node's S3 client would search beyond loopback.
         let variables = self.environment.iter().cloned();
-        command.envs(variables.filter(|(name, _)| name.starts_with("AWS_")));
+        command.envs(
+            variables
+                .filter(|(name, _)| name.starts_with("AWS_") || name.starts_with("TENURE_SPILL_")),
+        );
         command.env("TENURE_FAILPOINT_DIR", self.get_data_path());
         command
             .stdout(log.try_clone().unwrap())

@@ -6,7 +6,8 @@ use bytes::Bytes;
 use tenure_protocol::Lsn;
 use tenure_protocol::messages::handoff::PredecessorMessage;
 use tenure_protocol::page::PageNumber;
-use tenure_protocol::record::Record;
+use tenure_protocol::record::{Record, RecordBuilder};
+use tenure_protocol::staging::RecordKind;
 
 const MAX_RECORDS_SIZE: usize = 1 << 20;
 
@@ -21,15 +22,34 @@ pub struct Backlog {
 
 impl Backlog {
     pub fn push(&mut self, record: &Bytes) {
-        self.records.push(record.clone());
-        self.records_size += record.len();
+        let (record, size) = match Record::decode(record) {
+            // A candidate only drops the staged pages, which the commit record lists.
+            Ok(it) if it.kind.is_staged() => {
+                let header = RecordBuilder::with_kind(
+                    it.timestamp_us,
+                    it.page_count,
+                    it.kind,
+                    it.staged_pages,
+                );
+                let size = header.get_size();
+                (header.finish(), size)
+            }
+            // Its page numbers would take more space than its bitmap.
+            Ok(it) if it.kind != RecordKind::Complete => {
+                (record.clone(), record.len().min(MAX_RECORDS_SIZE / 4))
+            }
+            _ => (record.clone(), record.len()),
+        };
+        self.records.push(record);
+        self.records_size += size;
         if self.records_size > MAX_RECORDS_SIZE {
             let changed_pages = self.changed_pages.get_or_insert_default();
             for record in self.records.drain(..) {
-                let deltas = Record::decode(&record)
-                    .into_iter()
-                    .flat_map(|record| record.iter_deltas());
-                changed_pages.extend(deltas.flatten().map(|delta| delta.page_number));
+                if let Ok(record) = Record::decode(&record) {
+                    let deltas = record.iter_deltas().flatten();
+                    changed_pages.extend(deltas.map(|delta| delta.page_number));
+                    changed_pages.extend(record.staged_pages.iter_pages());
+                }
             }
         }
     }
@@ -64,7 +84,7 @@ impl Backlog {
 #[cfg(test)]
 mod tests {
     use tenure_protocol::page::PAGE_SIZE;
-    use tenure_protocol::record::RecordBuilder;
+    use tenure_protocol::staging::PageBitmap;
 
     use super::*;
 
@@ -72,6 +92,30 @@ mod tests {
         let mut builder = RecordBuilder::new(0, 9);
         builder.add_page(page_number, None, &[1; PAGE_SIZE]);
         builder.finish()
+    }
+
+    #[test]
+    fn staged_pages_count_as_changed_only_from_their_commit_record() {
+        let push_staged_records = |backlog: &mut Backlog| {
+            for preceding_count in 0..1000 {
+                let kind = RecordKind::Staged { preceding_count };
+                let mut builder = RecordBuilder::with_kind(0, 9, kind, PageBitmap::default());
+                builder.add_page(5, None, &[1; PAGE_SIZE]);
+                backlog.push(&builder.finish());
+            }
+        };
+        let mut backlog = Backlog::default();
+        push_staged_records(&mut backlog);
+        assert!(!backlog.is_filling());
+        let (kind, pages) = (
+            RecordKind::Commit {
+                preceding_count: 1000,
+            },
+            PageBitmap::from_iter([4, 8]),
+        );
+        backlog.push(&RecordBuilder::with_kind(0, 9, kind, pages.as_borrowed()).finish());
+        (0..MAX_RECORDS_SIZE / PAGE_SIZE).for_each(|_| backlog.push(&build_record(2)));
+        assert_eq!(backlog.changed_pages, Some([2, 4, 8].into()));
     }
 
     #[test]

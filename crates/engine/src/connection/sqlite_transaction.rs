@@ -28,11 +28,13 @@ impl Connection {
     /// Precedes a statement that writes.
     pub fn begin_statement(&mut self) -> Result<(), SqlError> {
         if self.handle.is_autocommit() {
-            return self.handle.execute_cached("BEGIN");
+            self.handle.execute_cached("BEGIN")?;
+        } else {
+            self.handle.execute_cached("SAVEPOINT statement")?;
+            self.savepoints.has_statement = true;
         }
-        self.handle.execute_cached("SAVEPOINT statement")?;
-        self.savepoints.has_statement = true;
-        Ok(())
+        // A small statement writes its pages only in SQLite's commit, which cannot spill.
+        self.view.spill_excess_pages()
     }
 
     /// Makes virtual tables write what they have postponed, and ends SQLite's transaction on the main

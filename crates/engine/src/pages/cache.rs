@@ -11,6 +11,7 @@ use rustc_hash::FxBuildHasher;
 use serde::{Deserialize, Serialize};
 use tenure_protocol::page::{PAGE_SIZE, Page, PageNumber, ZERO_PAGE};
 use tenure_protocol::record::{Base, Record, RecordError};
+use tenure_protocol::staging::{PageBitmap, RecordKind};
 use tenure_protocol::{Lsn, SqlError, SqlState};
 
 use super::header::{HEADER_PAGE, has_schema_change};
@@ -291,10 +292,38 @@ impl PageCache {
         self.evict_excess_pages();
     }
 
+    /// Drops `staged_pages`, which change at `lsn`. [`Self::advance`] must then make that the head.
+    pub fn remove_staged_pages(&mut self, lsn: Lsn, staged_pages: PageBitmap<&[u8]>) {
+        let numbers: Vec<_> = match staged_pages.count_pages() < self.pages.len() {
+            true => staged_pages.iter_pages().collect(),
+            false => (self
+                .pages
+                .keys()
+                .copied()
+                .filter(|it| staged_pages.contains(*it)))
+            .collect(),
+        };
+        let removed_pages = Vec::from_iter(numbers.iter().filter_map(|it| self.pages.remove(it)));
+        let removed_count = removed_pages.len();
+        free_memory(removed_pages, removed_count);
+        self.last_written_lsns.reset(lsn);
+        self.recent_writes.reset(lsn);
+        self.head.content_lsn = lsn;
+    }
+
+    pub fn evict_page(&mut self, number: PageNumber) {
+        if let Some(page) = self.pages.remove(&number) {
+            self.last_written_lsns.insert(number, page.first_lsn);
+        }
+    }
+
     /// Applies the record that follows the head. An error leaves the cache unchanged.
     pub fn apply_record(&mut self, record: &Record<'_>) -> Result<(), RecordError> {
         let mut changes = Vec::new();
-        for delta in record.iter_deltas() {
+        for delta in record
+            .iter_deltas()
+            .take_while(|_| !record.kind.is_staged())
+        {
             let delta = delta?;
             let base = match delta.base {
                 Base::Zero => Some(&ZERO_PAGE),
@@ -308,6 +337,9 @@ impl PageCache {
             changes.push((delta.page_number, data.map(StampedPage::new)));
         }
         self.history.is_following = true;
+        if let RecordKind::Commit { .. } = record.kind {
+            self.remove_staged_pages(self.head.lsn.next(), record.staged_pages);
+        }
         self.advance(self.head.lsn.next(), record.page_count, changes);
         Ok(())
     }

@@ -11,6 +11,8 @@ mod last_written;
 mod private_pages;
 mod read_ahead;
 mod snapshot;
+mod spilled_pages;
+mod staging;
 mod stamped_page;
 mod store;
 mod view;

@@ -1,10 +1,15 @@
 //! The pages that an open transaction has changed, with an undo log for its savepoints.
+//!
+//! A spill moves all that is in memory to disk. Later versions are *resident* again, and hide the spilled ones.
 
 use std::collections::BTreeMap;
+use std::rc::Rc;
 
 use serde::{Deserialize, Serialize};
 use tenure_protocol::page::{PAGE_SIZE, PageNumber};
+use tenure_protocol::staging::PageBitmap;
 
+use super::spilled_pages::{PageLocation, SlotFile, SpilledPage, SpilledPages};
 use super::stamped_page::StampedPage;
 
 /// A commit copies each page into its record, and that into a buffer for each of three acceptors.
@@ -35,6 +40,12 @@ pub struct PrivatePages<T = StampedPage> {
     /// Changes at each savepoint and each rollback to one.
     epoch: u32,
     has_savepoint: bool,
+    /// A transaction with any does not move.
+    #[serde(skip)]
+    spilled: Option<SpilledPages>,
+    /// The entries that precede those of `undo_log`.
+    #[serde(skip)]
+    spilled_undo_log: Vec<(PageNumber, Option<SpilledPage>)>,
 }
 
 impl Default for PrivatePages {
@@ -45,6 +56,8 @@ impl Default for PrivatePages {
             undo_log: Vec::new(),
             epoch: 0,
             has_savepoint: false,
+            spilled: None,
+            spilled_undo_log: Vec::new(),
         }
     }
 }
@@ -59,11 +72,14 @@ impl<T> PrivatePages<T> {
             .map(|page| &page.data)
     }
 
-    /// Returns `None` if `convert` does for any version.
+    /// Returns `None` if `convert` does for any version, or if any is spilled.
     pub fn try_map_pages<U>(
         &self,
         mut convert: impl FnMut(&T) -> Option<U>,
     ) -> Option<PrivatePages<U>> {
+        if self.spilled.is_some() {
+            return None;
+        }
         let mut convert_page = |PrivatePage { data, epoch }: &PrivatePage<T>| {
             convert(data).map(|data| PrivatePage {
                 data,
@@ -86,11 +102,14 @@ impl<T> PrivatePages<T> {
             undo_log,
             epoch: self.epoch,
             has_savepoint: self.has_savepoint,
+            spilled: None,
+            spilled_undo_log: Vec::new(),
         })
     }
 }
 
 impl PrivatePages {
+    /// Returns `None` for a spilled page.
     pub fn get_page(&self, number: PageNumber) -> Option<&StampedPage> {
         Some(&self.pages.get(&number)?.data)
     }
@@ -99,46 +118,126 @@ impl PrivatePages {
         self.page_count
     }
 
-    pub fn get_version_count(&self) -> usize {
+    pub fn is_spilled(&self) -> bool {
+        self.spilled.is_some()
+    }
+
+    pub fn has_page(&self, number: PageNumber) -> bool {
+        self.pages.contains_key(&number) || self.get_spilled_page(number).is_some()
+    }
+
+    fn get_spilled_page(&self, number: PageNumber) -> Option<SpilledPage> {
+        self.spilled.as_ref()?.get_page(number)
+    }
+
+    /// Returns `None` for a resident page.
+    pub(super) fn locate_spilled_page(&self, number: PageNumber) -> Option<PageLocation> {
+        (self.spilled.as_ref()?.locate_page(number)).filter(|_| !self.pages.contains_key(&number))
+    }
+
+    pub(super) fn get_slot_file(&self) -> Option<Rc<SlotFile>> {
+        Some(self.spilled.as_ref()?.file.clone())
+    }
+
+    /// Includes the versions that are kept for savepoints.
+    pub fn count_resident_versions(&self) -> usize {
         self.pages.len() + self.undo_log.len()
     }
 
+    /// A page that has changed since it was spilled counts twice.
     pub fn count_pages(&self) -> usize {
-        self.pages.len()
+        self.pages.len() + self.spilled.as_ref().map_or(0, SpilledPages::count_pages)
     }
 
     /// Returns the memory that the pages and their commit need.
     pub fn get_size(&self) -> usize {
-        self.pages.len() * COMMIT_BYTES_PER_PAGE + self.undo_log.len() * PAGE_SIZE
+        self.pages.len() * COMMIT_BYTES_PER_PAGE
+            + self.undo_log.len() * PAGE_SIZE
+            + self.spilled.as_ref().map_or(0, SpilledPages::get_size)
+            + size_of_val(&self.spilled_undo_log[..])
     }
 
+    /// Omits the spilled ones.
     pub fn iter_pages(&self) -> impl ExactSizeIterator<Item = (&PageNumber, &StampedPage)> {
         self.pages.iter().map(|(number, page)| (number, &page.data))
     }
 
-    pub fn add_pages(&mut self, pages: BTreeMap<PageNumber, StampedPage>, page_count: u32) {
+    pub(super) fn list_page_numbers(&self) -> PageBitmap {
+        let spilled_pages = self.spilled.iter().flat_map(SpilledPages::iter_pages);
+        spilled_pages
+            .map(|(number, _)| number)
+            .chain(self.pages.keys().copied())
+            .collect()
+    }
+
+    /// `pages` are later than `spilled_pages`.
+    pub(super) fn add_pages(
+        &mut self,
+        spilled_pages: Option<SpilledPages>,
+        pages: BTreeMap<PageNumber, StampedPage>,
+        page_count: u32,
+    ) {
+        if let Some(spilled_pages) = spilled_pages {
+            self.add_spilled_pages(spilled_pages);
+        }
         let epoch = self.epoch;
         for (number, data) in pages {
             let previous = self.pages.insert(number, PrivatePage { data, epoch });
-            if self.has_savepoint && previous.as_ref().is_none_or(|page| page.epoch != epoch) {
+            let previous_epoch = (previous.as_ref().map(|page| page.epoch))
+                .or_else(|| Some(self.get_spilled_page(number)?.epoch));
+            if self.has_savepoint && previous_epoch != Some(epoch) {
                 self.undo_log.push((number, previous));
             }
         }
         // Without pages, the snapshot can still move to a version of another size.
-        self.page_count = (!self.pages.is_empty()).then_some(page_count);
+        self.page_count = (!self.pages.is_empty() || self.is_spilled()).then_some(page_count);
+    }
+
+    fn add_spilled_pages(&mut self, pages: SpilledPages) {
+        self.spill_pages(&pages.file);
+        let spilled = (self.spilled).get_or_insert_with(|| SpilledPages::new(&pages.file));
+        for (number, mut page) in pages.iter_pages() {
+            page.epoch = self.epoch;
+            let previous = spilled.replace_page(number, Some(page));
+            match self.has_savepoint && previous.is_none_or(|it| it.epoch != page.epoch) {
+                true => self.spilled_undo_log.push((number, previous)),
+                false => spilled.file.free_page(previous),
+            }
+        }
+    }
+
+    /// Moves every resident version to `file`, which must be that of any earlier call.
+    pub(super) fn spill_pages(&mut self, file: &Rc<SlotFile>) {
+        if self.pages.is_empty() {
+            return;
+        }
+        let spilled = self.spilled.get_or_insert_with(|| SpilledPages::new(file));
+        let store_page =
+            |page: PrivatePage<StampedPage>| Some(file.store_page(page.data, page.epoch));
+        for (number, previous) in std::mem::take(&mut self.undo_log) {
+            let previous = previous.map_or_else(|| spilled.replace_page(number, None), store_page);
+            self.spilled_undo_log.push((number, previous));
+        }
+        for (number, page) in std::mem::take(&mut self.pages) {
+            spilled.set_page(number, store_page(page));
+        }
     }
 
     pub fn create_savepoint(&mut self) -> UndoPosition {
         self.epoch += 1;
         self.has_savepoint = self.page_count.is_some();
         UndoPosition {
-            undo_length: self.undo_log.len(),
+            undo_length: self.get_undo_length(),
             page_count: self.page_count,
         }
     }
 
     pub fn has_position(&self, position: UndoPosition) -> bool {
-        position.undo_length <= self.undo_log.len()
+        position.undo_length <= self.get_undo_length()
+    }
+
+    fn get_undo_length(&self) -> usize {
+        self.spilled_undo_log.len() + self.undo_log.len()
     }
 
     pub fn roll_back_to(&mut self, position: UndoPosition) {
@@ -146,11 +245,22 @@ impl PrivatePages {
             *self = Self::default();
             return;
         }
-        for (number, previous) in self.undo_log.drain(position.undo_length..).rev() {
+        let spilled_length = position.undo_length.min(self.spilled_undo_log.len());
+        for (number, previous) in self
+            .undo_log
+            .drain(position.undo_length - spilled_length..)
+            .rev()
+        {
             match previous {
                 Some(page) => self.pages.insert(number, page),
                 None => self.pages.remove(&number),
             };
+        }
+        if let Some(spilled) = &mut self.spilled {
+            for (number, previous) in self.spilled_undo_log.drain(spilled_length..).rev() {
+                self.pages.remove(&number);
+                spilled.set_page(number, previous);
+            }
         }
         self.page_count = position.page_count;
         self.epoch += 1;
@@ -159,8 +269,14 @@ impl PrivatePages {
     pub fn release_savepoints(&mut self) {
         self.undo_log = Vec::new();
         self.has_savepoint = false;
+        if let Some(spilled) = &self.spilled {
+            for (_, page) in std::mem::take(&mut self.spilled_undo_log) {
+                spilled.file.free_page(page);
+            }
+        }
     }
 
+    /// Omits the spilled ones.
     pub fn into_pages(self) -> impl Iterator<Item = (PageNumber, StampedPage)> {
         let pages = self.pages.into_iter();
         pages.map(|(number, page)| (number, page.data))

@@ -12,6 +12,7 @@ use tenure_protocol::page::PageNumber;
 
 use super::cache::Version;
 use super::private_pages::{PrivatePages, UndoPosition};
+use super::spilled_pages::{SlotFile, SpilledPages};
 use super::stamped_page::StampedPage;
 use super::store::{PageStore, PreparedCommit};
 
@@ -40,9 +41,8 @@ impl Snapshot {
         self.version
     }
 
-    /// Includes the versions that are kept for savepoints.
-    pub fn get_private_page_count(&self) -> usize {
-        self.private_pages.borrow().get_version_count()
+    pub fn has_private_pages(&self) -> bool {
+        self.private_pages.borrow().get_page_count().is_some()
     }
 
     /// Returns the memory that the private pages and their commit need.
@@ -75,7 +75,7 @@ impl Snapshot {
     pub fn prepare_commit(&self) -> Result<PreparedCommit, SqlError> {
         let pages = self.private_pages.borrow();
         self.store
-            .prepare_commit(self.version.lsn, pages.iter_pages(), self.get_page_count())
+            .prepare_private_commit(self.version.lsn, &pages, self.get_page_count())
     }
 
     /// Like [`Self::prepare_commit`], but also undoes the commits after its version. `own_pages` must have its
@@ -84,13 +84,10 @@ impl Snapshot {
         &self,
         own_pages: BTreeMap<PageNumber, StampedPage>,
     ) -> Result<PreparedCommit, SqlError> {
-        self.add_private_pages(own_pages, self.get_page_count());
+        self.add_private_pages(None, own_pages, self.get_page_count());
         let pages = self.private_pages.borrow();
-        self.store.prepare_commit(
-            self.store.get_head().lsn,
-            pages.iter_pages(),
-            self.get_page_count(),
-        )
+        self.store
+            .prepare_private_commit(self.store.get_head().lsn, &pages, self.get_page_count())
     }
 
     /// Makes the private pages the new head.
@@ -108,13 +105,20 @@ impl Snapshot {
         Ref::filter_map(self.private_pages.borrow(), |it| it.get_page(number)).ok()
     }
 
+    pub(super) fn spill_private_pages(&self, file: &Rc<SlotFile>) {
+        self.private_pages.borrow_mut().spill_pages(file);
+    }
+
     /// Takes the pages that a statement has changed.
     pub(super) fn add_private_pages(
         &self,
+        spilled_pages: Option<SpilledPages>,
         pages: BTreeMap<PageNumber, StampedPage>,
         page_count: u32,
     ) {
-        self.private_pages.borrow_mut().add_pages(pages, page_count);
+        self.private_pages
+            .borrow_mut()
+            .add_pages(spilled_pages, pages, page_count);
     }
 }
 

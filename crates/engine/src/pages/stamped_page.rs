@@ -30,6 +30,10 @@ impl StampedPage {
         Self::new(copy_page(page))
     }
 
+    pub fn into_data(self) -> Box<Page> {
+        self.data
+    }
+
     pub fn get_stamp(&self) -> PageStamp {
         self.stamp
     }

@@ -14,22 +14,24 @@ use tokio::task::yield_now;
 use super::cache::{PageCache, Version};
 use super::fetch::{FetchTable, PageMiss, PageRequest};
 use super::header::{HEADER_PAGE, read_form_record, write_form_record};
+use super::staging::StagedRun;
 use super::stamped_page::{StampedPage, copy_page};
-use crate::Storage;
 use crate::coroutine::{record_work, with_current_task};
 use crate::memory::free_memory;
 use crate::task::{Task, get_unix_time_us};
+use crate::{Limits, Storage};
 
 /// The record of a smaller commit grows as needed, and is built without yielding.
 const MIN_LARGE_COMMIT_PAGE_COUNT: usize = 128;
 
 pub struct PreparedCommit {
     /// The version that the changed pages were derived from.
-    base_lsn: Lsn,
-    builder: RecordBuilder,
-    /// In ascending order.
-    changed_pages: Vec<PageNumber>,
-    page_count: u32,
+    pub(super) base_lsn: Lsn,
+    pub(super) builder: RecordBuilder,
+    /// In ascending order. It omits the staged pages that are not in memory.
+    pub(super) changed_pages: Vec<PageNumber>,
+    pub(super) page_count: u32,
+    pub(super) staged_run: Option<Box<StagedRun>>,
 }
 
 pub struct PageStore {
@@ -37,16 +39,22 @@ pub struct PageStore {
     pub storage: Rc<dyn Storage>,
     pub hit_count: Cell<u64>,
     pub miss_count: Cell<u64>,
+    /// The holder of the write lock is appending staged records. Closing the database clears it.
+    pub is_staging: Cell<bool>,
+    /// A larger commit is staged.
+    pub(super) max_record_size: usize,
     fetches: FetchTable,
 }
 
 impl PageStore {
-    pub fn new(cache: PageCache, storage: Rc<dyn Storage>) -> Self {
+    pub fn new(cache: PageCache, storage: Rc<dyn Storage>, limits: &Limits) -> Self {
         Self {
             cache: RefCell::new(cache),
             storage,
             hit_count: Cell::new(0),
             miss_count: Cell::new(0),
+            is_staging: Cell::new(false),
+            max_record_size: limits.spill_threshold_bytes / 8,
             fetches: FetchTable::default(),
         }
     }
@@ -141,9 +149,21 @@ impl PageStore {
         pages: impl ExactSizeIterator<Item = (&'a PageNumber, &'a StampedPage)>,
         page_count: u32,
     ) -> Result<PreparedCommit, SqlError> {
+        let commit = self.try_prepare_commit(base_lsn, pages, page_count, usize::MAX)?;
+        Ok(commit.expect("the record has no size limit"))
+    }
+
+    /// Returns `None` if the record would exceed `max_size`.
+    pub(super) fn try_prepare_commit<'a>(
+        &self,
+        base_lsn: Lsn,
+        pages: impl ExactSizeIterator<Item = (&'a PageNumber, &'a StampedPage)>,
+        page_count: u32,
+        max_size: usize,
+    ) -> Result<Option<PreparedCommit>, SqlError> {
         let mut builder = RecordBuilder::new(get_unix_time_us(), page_count);
         if pages.len() >= MIN_LARGE_COMMIT_PAGE_COUNT {
-            builder.reserve_pages(pages.len());
+            builder.reserve_pages(pages.len().min(max_size / PAGE_SIZE + 1));
         }
         let mut changed_pages = Vec::with_capacity(pages.len());
         for (&number, page) in pages {
@@ -152,24 +172,31 @@ impl PageStore {
             if builder.add_page(number, self.cache.borrow().get_head_page(number), page) {
                 changed_pages.push(number);
             }
+            if builder.get_size() > max_size {
+                return Ok(None);
+            }
         }
-        Ok(PreparedCommit {
+        Ok(Some(PreparedCommit {
             base_lsn,
             builder,
             changed_pages,
             page_count,
-        })
+            staged_run: None,
+        }))
     }
 
     /// Makes `commit` the new head and appends its record, unless it changes nothing. Fails if any
     /// page has changed since its base, which it would undo. `pages` are those from which it was prepared.
     pub fn publish_commit(
         &self,
-        commit: PreparedCommit,
+        mut commit: PreparedCommit,
         pages: impl IntoIterator<Item = (PageNumber, StampedPage)>,
     ) -> Result<(), SqlError> {
         let head = self.get_head();
         head.check_base(commit.base_lsn)?;
+        if let Some(run) = commit.staged_run.take() {
+            return self.publish_staged_commit(commit, *run, pages);
+        }
         if commit.changed_pages.is_empty() && commit.page_count == head.page_count {
             return Ok(());
         }
@@ -216,12 +243,19 @@ impl PageStore {
     }
 
     pub fn append_empty_record(&self) {
+        self.append_unchanged_state(RecordBuilder::new(
+            get_unix_time_us(),
+            self.get_head().page_count,
+        ));
+    }
+
+    /// Appends a record after which every page is as before.
+    pub(super) fn append_unchanged_state(&self, builder: RecordBuilder) {
         let head = self.get_head();
         self.cache
             .borrow_mut()
             .advance(head.lsn.next(), head.page_count, []);
-        self.storage
-            .append_record(RecordBuilder::new(get_unix_time_us(), head.page_count).finish());
+        self.storage.append_record(builder.finish());
     }
 }
 

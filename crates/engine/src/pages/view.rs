@@ -7,12 +7,14 @@
 //! SQLite keeps pages for as long as it holds its shared lock. The view records their version, and
 //! refuses every read, write and commit at another one.
 
+mod spill;
+
 use std::cell::{Cell, RefCell};
 use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
 
 use tenure_protocol::page::{PAGE_SIZE, Page, PageNumber, ZERO_PAGE};
-use tenure_protocol::{Lsn, SqlError, SqlState};
+use tenure_protocol::{ClusterVersion, Lsn, SqlError, SqlState};
 use tenure_sql::schema::FormRecord;
 
 use super::cache::Version;
@@ -24,6 +26,7 @@ use super::header::{
 use super::private_pages::COMMIT_BYTES_PER_PAGE;
 use super::read_ahead::ReadAhead;
 use super::snapshot::Snapshot;
+use super::spilled_pages::SpilledPages;
 use super::stamped_page::{StampedPage, copy_page};
 use super::store::PageStore;
 use crate::Limits;
@@ -38,6 +41,8 @@ const STALE_COUNTERS: [u8; 16] = [0xFE; 16];
 const READS_PER_PROGRESS_CHECK: u64 = 64;
 /// A smaller overlay is not counted, which keeps small commits cheap.
 const MIN_RESERVED_PAGE_COUNT: usize = 16;
+/// Keeps a commit that cannot be staged below [`MAX_RECORD_SIZE`](tenure_protocol::record::MAX_RECORD_SIZE).
+const MAX_UNSTAGED_SIZE: usize = 240 << 20;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 enum Access {
@@ -59,6 +64,7 @@ pub struct PageView {
     /// The snapshot, with the page count that the overlay gives it.
     version: Cell<Version>,
     overlay: RefCell<BTreeMap<PageNumber, StampedPage>>,
+    spilled_overlay: RefCell<Option<SpilledPages>>,
     /// How many pages of the overlay are not among the private pages.
     added_page_count: Cell<usize>,
     overlay_reservation: RefCell<Option<Reservation>>,
@@ -81,6 +87,7 @@ impl PageView {
             access: Cell::new(Access::Closed),
             version: Cell::default(),
             overlay: RefCell::default(),
+            spilled_overlay: RefCell::default(),
             added_page_count: Cell::new(0),
             overlay_reservation: RefCell::default(),
             snapshot: RefCell::default(),
@@ -91,7 +98,7 @@ impl PageView {
         }
     }
 
-    pub fn get_cluster_version(&self) -> tenure_protocol::ClusterVersion {
+    pub fn get_cluster_version(&self) -> ClusterVersion {
         self.store.storage.get_cluster_version()
     }
 
@@ -250,6 +257,10 @@ impl PageView {
             copy_if_changed(page);
             return Ok(());
         }
+        if let Some(location) = self.locate_spilled_page(number) {
+            target.copy_from_slice(&location.read_page()?[range]);
+            return Ok(());
+        }
         if let Some(snapshot) = self.snapshot.borrow().as_ref()
             && let Some(page) = snapshot.get_private_page(number)
         {
@@ -318,14 +329,22 @@ impl PageView {
 
     /// Returns `None` if only the change counter of page 1 differs. SQLite's buffer then counts as a
     /// copy of the current version.
-    fn copy_changed_header(&self, header: &Page, stamp: &BufferStamp) -> Option<StampedPage> {
+    fn copy_changed_header(
+        &self,
+        header: &Page,
+        spilled_header: Option<StampedPage>,
+        stamp: &BufferStamp,
+    ) -> Option<StampedPage> {
         let (overlay, snapshot) = (self.overlay.borrow(), self.snapshot.borrow());
         let private_header = snapshot
             .as_ref()
             .and_then(|it| it.get_private_page(HEADER_PAGE));
         let mut cache = self.store.cache.borrow_mut();
-        let previous = (overlay.get(&HEADER_PAGE).or(private_header.as_deref()))
-            .or_else(|| cache.read_page(HEADER_PAGE, self.get_lsn()));
+        let previous = (overlay
+            .get(&HEADER_PAGE)
+            .or(spilled_header.as_ref())
+            .or(private_header.as_deref()))
+        .or_else(|| cache.read_page(HEADER_PAGE, self.get_lsn()));
         let Some(previous) = previous else {
             return Some(StampedPage::copy_from(header));
         };
@@ -341,19 +360,27 @@ impl PageView {
     fn check_write(&self, number: PageNumber) -> Result<(), SqlError> {
         let Limits {
             max_database_size_bytes,
-            max_transaction_size_bytes,
+            mut max_transaction_size_bytes,
             max_memory_bytes,
             ..
         } = self.limits;
         let snapshot = self.snapshot.borrow();
         let is_new = !self.overlay.borrow().contains_key(&number);
-        let is_added =
-            is_new && (snapshot.as_ref()).is_none_or(|it| it.get_private_page(number).is_none());
+        let is_added = is_new
+            && !self.is_in_spilled_overlay(number)
+            && (snapshot.as_ref()).is_none_or(|it| !it.get_private_pages().has_page(number));
         let private_count =
             (snapshot.as_ref()).map_or(0, |it| it.get_private_pages().count_pages());
         let overlay_count = self.overlay.borrow().len();
         self.added_page_count
             .update(|count| count + usize::from(is_added));
+        let changed_size = (private_count + self.added_page_count.get()) * PAGE_SIZE;
+        if changed_size > MAX_UNSTAGED_SIZE
+            && self.get_cluster_version() < ClusterVersion::FIRST_WITH_STAGED_RECORDS
+            || overlay_count * PAGE_SIZE >= MAX_UNSTAGED_SIZE
+        {
+            max_transaction_size_bytes = max_transaction_size_bytes.min(MAX_UNSTAGED_SIZE);
+        }
         if number > self.version.get().page_count
             && u64::from(number) * PAGE_SIZE as u64 > max_database_size_bytes
         {
@@ -362,9 +389,7 @@ impl PageView {
                 "the database",
                 max_database_size_bytes,
             ))
-        } else if is_added
-            && private_count + self.added_page_count.get() > max_transaction_size_bytes / PAGE_SIZE
-        {
+        } else if is_added && changed_size > max_transaction_size_bytes {
             let subject = "the set of pages that the transaction changed";
             Err(create_limit_error(
                 SqlState::PROGRAM_LIMIT_EXCEEDED,
@@ -424,7 +449,7 @@ impl File for PageView {
         if number == HEADER_PAGE && (offset..offset + target.len()) == COUNTERS {
             // No private page may stay in SQLite's cache.
             let is_committed =
-                (self.snapshot.borrow().as_ref()).is_none_or(|it| it.get_private_page_count() == 0);
+                (self.snapshot.borrow().as_ref()).is_none_or(|it| !it.has_private_pages());
             let cache_lsn = is_committed.then(|| self.get_lsn());
             let is_current =
                 self.sqlite_cache_lsn.replace(cache_lsn) == cache_lsn && cache_lsn.is_some();
@@ -449,10 +474,13 @@ impl File for PageView {
             return Err(create_access_error("write", number));
         };
         self.check_base()?;
+        self.spill_excess_pages()?;
         self.check_write(number)?;
         let page = if number == HEADER_PAGE {
             self.observe_header(data);
-            let Some(page) = self.copy_changed_header(page, stamp) else {
+            let location = self.locate_spilled_page(HEADER_PAGE);
+            let spilled_header = location.map(|it| it.read_page()).transpose()?;
+            let Some(page) = self.copy_changed_header(page, spilled_header, stamp) else {
                 return Ok(());
             };
             page
@@ -468,6 +496,9 @@ impl File for PageView {
     fn truncate(&self, size: u64) {
         let page_count = (size / PAGE_SIZE as u64) as u32;
         self.overlay.borrow_mut().split_off(&(page_count + 1));
+        if let Some(spilled) = self.spilled_overlay.borrow_mut().as_mut() {
+            spilled.truncate(page_count);
+        }
         self.set_page_count(page_count);
     }
 
@@ -501,17 +532,25 @@ impl File for PageView {
         let old_page_count =
             (snapshot.as_ref()).map_or(self.store.get_head().page_count, |it| it.get_page_count());
         // SQLite never writes its lock page, nor a page that it adds and frees in one transaction.
-        for number in old_page_count + 1..=page_count {
+        for number in
+            (old_page_count + 1..=page_count).filter(|it| !self.is_in_spilled_overlay(*it))
+        {
             pages
                 .entry(number)
                 .or_insert_with(|| StampedPage::copy_from(&ZERO_PAGE));
         }
         if let Some(snapshot) = snapshot {
             snapshot.get_version().check_base(base_lsn)?;
-            snapshot.add_private_pages(pages, page_count);
+            snapshot.add_private_pages(self.spilled_overlay.take(), pages, page_count);
             return Ok(());
         }
-        self.store.commit_pages(base_lsn, pages, page_count)?;
+        if self.spilled_overlay.borrow().is_some()
+            || pages.len() * PAGE_SIZE > self.store.max_record_size
+        {
+            self.commit_large_overlay(base_lsn, pages, page_count)?;
+        } else {
+            self.store.commit_pages(base_lsn, pages, page_count)?;
+        }
         self.version.set(self.store.get_head());
         self.base_lsn.set(Some(self.get_lsn()));
         self.sqlite_cache_lsn.set(Some(self.version.get().lsn));
@@ -522,6 +561,9 @@ impl File for PageView {
         self.added_page_count.set(0);
         self.overlay_reservation.take();
         self.overlay.take();
+        if let Some(spilled) = self.spilled_overlay.take() {
+            spilled.free_pages();
+        }
         if let Some(snapshot) = self.snapshot.borrow().as_ref() {
             self.set_page_count(snapshot.get_page_count());
         } else if self.access.get() == Access::Write {

@@ -426,6 +426,7 @@ impl Attempt<'_> {
         enable_sequences(task, context.session, current_lsn);
         if let (Some(page_writes), true) = (&mut scope.transaction.page_writes, plan.is_vacuum()) {
             page_writes.changes.has_rewritten_database = true;
+            task.progress.is_vacuum.set(true);
         }
         let (mut conflict_action, mut awaited_lock) = (ConflictAction::Abort, None);
         let (locks, session) = (scope.context.get_locks(), scope.context.session);

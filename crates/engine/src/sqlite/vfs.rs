@@ -1,4 +1,4 @@
-//! A SQLite VFS that touches no file system.
+//! A SQLite VFS that opens no file by name.
 //!
 //! Every file starts as a [`TempFile`]. A connection then replaces its main file with
 //! [`attach_main_file`].
@@ -16,7 +16,7 @@ use super::pager_cache::PagerCache;
 use super::temp_file::TempFile;
 use crate::coroutine::{report_failure, with_current_task};
 use crate::pages::PageStamp;
-use crate::task::get_unix_time_us;
+use crate::task::{Task, get_unix_time_us};
 
 pub const VFS_NAME: &CStr = c"tenure";
 const UNIX_EPOCH_JULIAN_MS: i64 = 210_866_760_000_000;
@@ -31,6 +31,10 @@ pub trait File {
     fn write(&self, offset: u64, data: &[u8]) -> Result<(), SqlError>;
     fn truncate(&self, size: u64);
     fn get_size(&self) -> u64;
+
+    fn is_spilled(&self) -> bool {
+        false
+    }
 
     /// Like [`Self::read`]. It may leave `target` as it is if `stamp` is current, and updates `stamp`.
     fn read_stamped(
@@ -77,6 +81,7 @@ struct OpenFile {
     file: Rc<dyn File>,
     /// Present for a main file.
     cache: Option<Rc<PagerCache>>,
+    is_main_journal: bool,
 }
 
 /// Registers the VFS. The default VFS supplies random numbers.
@@ -178,11 +183,17 @@ unsafe extern "C" fn open_file(
     output_flags: *mut c_int,
 ) -> c_int {
     let base = ffi::sqlite3_file { pMethods: &METHODS };
+    // Temp objects move in a handoff, and so stay in memory.
+    let can_spill = |task: &Task| match flags & ffi::SQLITE_OPEN_TEMP_DB {
+        0 => task.progress.is_writing.get(),
+        _ => task.progress.is_vacuum.get(),
+    };
     unsafe {
         file.cast::<OpenFile>().write(OpenFile {
             base,
-            file: Rc::new(TempFile::new()),
+            file: Rc::new(TempFile::open(can_spill)),
             cache: None,
+            is_main_journal: flags & ffi::SQLITE_OPEN_MAIN_JOURNAL != 0,
         });
         if !output_flags.is_null() {
             output_flags.write(flags);
@@ -239,6 +250,13 @@ unsafe extern "C" fn read_file(
     size: c_int,
     offset: i64,
 ) -> c_int {
+    // Only the rollback of a whole transaction reads the journal's first header. The main file drops its
+    // writes by itself then, and an error makes SQLite drop its cache instead of restoring every page.
+    if offset < SECTOR_SIZE.into()
+        && unsafe { (*file.cast::<OpenFile>()).is_main_journal && get_file(file).is_spilled() }
+    {
+        return ffi::SQLITE_IOERR_READ;
+    }
     let no_stamp = BufferStamp::default();
     let stamp = unsafe { find_stamp(file, buffer, offset, false) }.unwrap_or(&no_stamp);
     let (file, target) = unsafe {

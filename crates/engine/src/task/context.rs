@@ -11,6 +11,7 @@ use crate::cpu_share::CpuShare;
 use crate::locks::Locks;
 use crate::memory::{MemoryAccount, SqliteAccount};
 use crate::sequences::Sequences;
+use crate::spill_file::SpillSpace;
 use crate::sqlite::TempSpace;
 use crate::stall_budget::StallBudget;
 
@@ -26,6 +27,7 @@ pub struct TaskContext {
     pub memory_account: Arc<MemoryAccount>,
     pub sqlite_account: Rc<SqliteAccount>,
     pub temp_space: Rc<TempSpace>,
+    pub spill_space: Rc<SpillSpace>,
     pub max_value_size_bytes: usize,
     pub database_name: RefCell<String>,
 }
@@ -45,7 +47,8 @@ impl TaskContext {
             stall_budget: StallBudget::default(),
             translation_queue: Arc::new(Semaphore::new(1)),
             function_queue: Arc::new(Semaphore::new(1)),
-            temp_space: Rc::new(TempSpace::new(&memory_account, limits.max_temp_size_bytes)),
+            temp_space: Rc::new(TempSpace::new(&memory_account, limits)),
+            spill_space: Rc::new(SpillSpace::new(config)),
             sqlite_account: SqliteAccount::new(&memory_account),
             memory_account,
             max_value_size_bytes: limits.max_value_size_bytes,

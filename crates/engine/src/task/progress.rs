@@ -50,6 +50,8 @@ pub struct StepProgress {
     pub is_late: Cell<bool>,
     /// It has started to change anything but its outputs.
     pub is_writing: Cell<bool>,
+    /// Its temp database is a copy of the main one.
+    pub is_vacuum: Cell<bool>,
     pub is_waiting_for_lock: Cell<bool>,
     pub has_sent_partial: Cell<bool>,
     /// Mostly for pages.
@@ -64,11 +66,20 @@ pub struct StepProgress {
 impl StepProgress {
     pub fn restart(&self) {
         self.is_writing.set(false);
+        self.is_vacuum.set(false);
         self.has_sent_partial.set(false);
         self.wait_count.set(0);
         self.check_count.set(0);
         self.work_time.take();
         self.page_wait_time.take();
+    }
+
+    /// Postpones a freeze until the session's mobility is next computed.
+    pub fn forbid_move(&self) {
+        self.mobility.update(|mobility| Mobility {
+            block_reason: Some(BlockReason::LargeTransaction),
+            ..mobility
+        });
     }
 
     pub fn record_page_wait(&self, started_at: Instant) {

@@ -22,6 +22,7 @@ mod interrupts;
 mod isolation;
 mod large_moves;
 mod large_statements;
+mod large_transactions;
 mod legacy_scans;
 mod limits;
 mod literals;

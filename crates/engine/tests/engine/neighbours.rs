@@ -120,7 +120,6 @@ async fn node_memory_refuses_large_users_and_serves_small_ones() {
 
     for sql in [
         &hold_memory,
-        &format!("INSERT INTO t {rows}"),
         &format!("SELECT count(*) FROM ({rows} ORDER BY 1 LIMIT 2999)"),
         "SELECT length(randomblob(30000000))",
         "SELECT zeroblob(9000000)",
@@ -130,6 +129,10 @@ async fn node_memory_refuses_large_users_and_serves_small_ones() {
         let small_write = "INSERT INTO t VALUES (randomblob(100000));; DELETE FROM t RETURNING 1";
         assert_eq!(client.query(small_write).await, ["1"]);
     }
+    client.query(&format!("BEGIN;; INSERT INTO t {rows}")).await;
+    assert!(other.database.get_statistics().spill_size_bytes > 20 << 20);
+    assert!(MEMORY.get_working_bytes() < 48 << 20);
+    client.query("COMMIT").await;
 
     holder.database.close_session(holding_client.id);
     client.query(&hold_memory).await;

@@ -7,7 +7,7 @@ use tenure_protocol::Epoch;
 
 use crate::StorageError;
 use crate::index::IndexVersion;
-use crate::layer::history::write_history_layer;
+use crate::index_extension::add_records;
 use crate::memory::iter_encoded_records;
 use crate::storage::{BundleEntry, BundleId, LogRange, Storage};
 
@@ -57,16 +57,16 @@ async fn extend_index(
         return Ok(());
     }
     index.version.sequence += 1;
-    let writer = storage.create_writer(database, index.version);
-    let write_layer = move || {
-        let records = iter_encoded_records(&entry.records);
-        write_history_layer(
-            writer,
-            uploaded_lsn,
-            records.skip((uploaded_lsn.0 - start_lsn.0) as usize),
-        )
+    let (writer_storage, version) = (Arc::clone(storage), index.version);
+    // The next uploader deletes the layers of a discarded run as orphans.
+    let write_layers = move || {
+        let records =
+            iter_encoded_records(&entry.records).skip((uploaded_lsn.0 - start_lsn.0) as usize);
+        add_records(&mut index, records, || {
+            writer_storage.create_writer(database, version)
+        })
+        .map(|_| index)
     };
-    let (layer, hot_pages) = tokio::task::spawn_blocking(write_layer).await??;
-    index.add_history_layer(layer, hot_pages);
+    let index = tokio::task::spawn_blocking(write_layers).await??;
     storage.write_index(database, &index).await
 }

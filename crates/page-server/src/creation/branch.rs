@@ -6,7 +6,7 @@ use tenure_protocol::{DatabaseId, Lsn};
 use super::FIRST_INDEX_VERSION;
 use crate::StorageError;
 use crate::context::Context;
-use crate::index::Index;
+use crate::index::{Index, split_pending_layers};
 use crate::storage::Storage;
 
 /// How often the search starts over because the ancestor replaced the index that it had found.
@@ -69,6 +69,13 @@ async fn build_branch_index(
     if let Some(newest) = stack.last_mut() {
         newest.end_commit = newest.read_commit(storage, lsn).await?;
         newest.end_lsn = lsn;
+    }
+    if let (visible_layers, pending_layers @ [.., newest]) = split_pending_layers(&stack) {
+        stack = [
+            visible_layers,
+            &[newest.to_discarded(pending_layers[0].start_lsn)],
+        ]
+        .concat();
     }
     Ok(Ok(Index {
         version: FIRST_INDEX_VERSION,

@@ -218,7 +218,7 @@ impl Shared {
         Ok(CollectionReport {
             borrowed_objects: layers.list_borrowed_objects(self.database.id),
             is_complete: !pins.is_branch_pending
-                && index.oldest_lsn == index.get_end_lsn()
+                && index.oldest_lsn == index.get_visible_lsn()
                 && layers.as_slice() == stack
                 && plan_compaction(&stack, Lsn::ZERO).is_none(),
         })

@@ -19,7 +19,7 @@ use crate::StorageError;
 use crate::commit_times::fetch_latest_commit_time_us;
 use crate::context::Context;
 use crate::index::{Archive, Index, IndexVersion, find_stack};
-use crate::layer::history::write_history_layer;
+use crate::index_extension::add_records;
 use crate::memory::MemoryLayer;
 use crate::policy::{Cutoff, find_oldest_lsn, plan_collection};
 use crate::startup_image::read_startup_pages;
@@ -218,7 +218,7 @@ impl Uploader {
                 records = None;
             }
             if let Some(records) = records.filter(|it| !draft.has_records && it.get_size() > 0) {
-                self.upload_records(records, &mut draft.index).await?;
+                self.upload_records(records, draft).await?;
                 draft.has_records = true;
             }
             if !draft.is_collected {
@@ -340,22 +340,24 @@ impl Uploader {
     async fn upload_records(
         &self,
         records: MemoryLayer,
-        index: &mut Index,
+        draft: &mut Draft,
     ) -> Result<(), StorageError> {
         let _permit = self.context.permits.uploads.acquire().await;
-        let writer = self
-            .context
-            .storage
-            .create_writer(self.database.id, index.version)
-            .with_caching(self.database.is_flushed_through(records.get_end_lsn()));
+        let (storage, id) = (Arc::clone(&self.context.storage), self.database.id);
+        let (mut index, version) = (draft.index.clone(), draft.index.version);
+        let is_flushed = self.database.is_flushed_through(records.get_end_lsn());
         let log_size: usize = records.iter_records().map(<[u8]>::len).sum();
-        let write_layer =
-            move || write_history_layer(writer, records.get_start_lsn(), records.iter_records());
-        let (layer, hot_pages) = tokio::task::spawn_blocking(write_layer).await??;
+        let write_layers = move || {
+            let create_writer = || storage.create_writer(id, version).with_caching(is_flushed);
+            add_records(&mut index, records.iter_records(), create_writer)
+                .map(|garbage| (index, garbage))
+        };
+        let (index, garbage) = tokio::task::spawn_blocking(write_layers).await??;
         self.context.storage.client.usage.lock().log_size += log_size as u64;
-        index.add_history_layer(layer, hot_pages);
+        draft.index = index;
+        draft.garbage.extend(garbage);
         if let Some(hints) = &self.database.state.lock().writer_hints {
-            index.writer_hints = hints.clone();
+            draft.index.writer_hints = hints.clone();
         }
         Ok(())
     }

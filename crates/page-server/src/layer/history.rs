@@ -1,4 +1,4 @@
-//! Writes consecutive log records as a history layer.
+//! Writes consecutive log records as a history layer, or as a staged one if they are staged.
 
 use std::cmp::Reverse;
 
@@ -9,12 +9,13 @@ use tenure_protocol::record::{PageDelta, Record};
 
 use super::compose::Composer;
 use super::tree::{Key, TreeBuilder};
-use super::{COMMITS_PER_LEAF, Commit, LEAF_SIZE, Layer};
+use super::{COMMITS_PER_LEAF, Commit, LEAF_SIZE, Layer, LayerKind};
 use crate::StorageError;
 use crate::storage::ObjectWriter;
 
 /// Writes `records`, which follow `start_lsn`, and blocks until the layer is durable. Also returns
-/// the pages that changed more than once, the most often changed first.
+/// the pages that changed more than once, the most often changed first. Either none of the records is
+/// staged, or all are in one run.
 pub fn write_history_layer<'a>(
     mut writer: ObjectWriter,
     start_lsn: Lsn,
@@ -42,6 +43,9 @@ pub fn write_history_layer<'a>(
             ));
         }
         end_commit = Commit::from(&record);
+        if record.kind.is_staged() {
+            continue;
+        }
         let leaf = commit_tree.start_entry(Key {
             page_number: 0,
             lsn_offset,
@@ -56,6 +60,14 @@ pub fn write_history_layer<'a>(
 
     // The sort is stable, so each page's deltas stay in log order.
     entries.sort_by_key(|(key, _)| key.page_number);
+    let get_page_number = |entry: Option<&(Key, _)>| entry.map_or(0, |(key, _)| key.page_number);
+    let kind = match commit_tree {
+        Some(commit_tree) => LayerKind::History { commit_tree },
+        None => LayerKind::Staged {
+            first_page: get_page_number(entries.first()),
+            last_page: get_page_number(entries.last()),
+        },
+    };
     let mut page_tree = TreeBuilder::default();
     let mut composer = Composer::default();
     let mut net_size = 0;
@@ -80,7 +92,7 @@ pub fn write_history_layer<'a>(
         end_commit,
         net_size,
         page_tree,
-        commit_tree,
+        kind,
     };
     Ok((
         layer,

@@ -6,7 +6,7 @@ use tenure_protocol::page::Page;
 use tenure_protocol::record::{Record, RecordBuilder};
 
 use super::tree::{Key, TreeBuilder};
-use super::{Commit, LEAF_SIZE, Layer};
+use super::{Commit, LEAF_SIZE, Layer, LayerKind};
 use crate::StorageError;
 use crate::storage::ObjectWriter;
 
@@ -58,7 +58,7 @@ impl ImageLayerWriter {
                 page_count: self.page_count,
             },
             page_tree,
-            commit_tree: None,
+            kind: LayerKind::Summary,
         })
     }
 }

@@ -10,7 +10,7 @@ use tokio::runtime::Handle;
 
 use super::compose::Composer;
 use super::tree::{Key, TreeBuilder, TreeRoot, iter_children};
-use super::{LEAF_SIZE, Layer, iter_deltas, take_entry};
+use super::{LEAF_SIZE, Layer, LayerKind, iter_deltas, take_entry};
 use crate::StorageError;
 use crate::storage::{ObjectWriter, Storage};
 
@@ -23,7 +23,8 @@ pub fn write_summary_layer(
     is_cancelled: &AtomicBool,
 ) -> Result<Layer, StorageError> {
     let newest = &inputs[inputs.len() - 1];
-    let cursors = inputs.iter().map(|layer| Cursor::open(storage, layer));
+    let runs = inputs.chunk_by(|lower, upper| lower.is_staged() && upper.is_staged());
+    let cursors = runs.map(|layers| Cursor::open(storage, layers));
     let mut cursors = cursors.collect::<Result<Vec<_>, _>>()?;
     let mut tree = TreeBuilder::default();
     let mut composer = Composer::default();
@@ -69,15 +70,17 @@ pub fn write_summary_layer(
         object: writer.finish()?,
         start_lsn: inputs[0].start_lsn,
         page_tree,
-        commit_tree: None,
+        kind: LayerKind::Summary,
         ..*newest
     })
 }
 
-/// Scans a layer in key order. It bypasses the caches and fetches sibling leaves in one request.
+/// Scans a layer, or the staged layers of one run, in key order.
+/// It bypasses the caches and fetches sibling leaves in one request.
 struct Cursor<'a> {
     storage: &'a Storage,
     layer: &'a Layer,
+    later_layers: &'a [Layer],
     /// The subtrees that are not fetched yet, the next one last.
     pending_subtrees: Vec<TreeRoot>,
     /// The unread entries.
@@ -87,12 +90,12 @@ struct Cursor<'a> {
 }
 
 impl<'a> Cursor<'a> {
-    fn open(storage: &'a Storage, layer: &'a Layer) -> Result<Self, StorageError> {
-        let pending_subtrees = layer.page_tree.into_iter().collect();
+    fn open(storage: &'a Storage, layers: &'a [Layer]) -> Result<Self, StorageError> {
         let mut cursor = Self {
             storage,
-            layer,
-            pending_subtrees,
+            layer: &layers[0],
+            later_layers: layers,
+            pending_subtrees: Vec::new(),
             leaves: VecDeque::new(),
             page_number: None,
         };
@@ -129,10 +132,15 @@ impl<'a> Cursor<'a> {
 
     fn find_next_page(&mut self) -> Result<(), StorageError> {
         self.leaves.pop_front_if(|leaf| leaf.is_empty());
-        while self.leaves.is_empty()
-            && let Some(subtree) = self.pending_subtrees.pop()
-        {
-            self.fetch_subtree(subtree)?;
+        while self.leaves.is_empty() {
+            if let Some(subtree) = self.pending_subtrees.pop() {
+                self.fetch_subtree(subtree)?;
+            } else if let Some(layer) = self.later_layers.split_off_first() {
+                self.layer = layer;
+                self.pending_subtrees.extend(layer.page_tree);
+            } else {
+                break;
+            }
         }
         let entry = self
             .leaves

@@ -5,7 +5,10 @@
 //! only at its end. Net deltas are [composed](compose) without the pages that they apply to, so
 //! writing a layer reads no older one. A summary that starts at LSN 0 holds only page images.
 //!
-//! Either kind is a [B-tree](tree) whose leaves hold entries, `lsn_offset:u32 delta`. When the
+//! A *staged* layer has records of one [run](tenure_protocol::staging). It is part of a state only below
+//! a layer of another kind, which has the run's commit record.
+//!
+//! Every kind is a [B-tree](tree) whose leaves hold entries, `lsn_offset:u32 delta`. When the
 //! entries of a page continue in another leaf, that leaf starts with the net delta since the
 //! layer's start. One leaf therefore has all that a layer contributes to a page at any LSN.
 
@@ -16,9 +19,12 @@ pub mod merge;
 pub mod reader;
 pub mod tree;
 
+use std::ops::RangeInclusive;
+
 use bytes::Buf;
 use serde::{Deserialize, Serialize};
 use tenure_protocol::Lsn;
+use tenure_protocol::page::PageNumber;
 use tenure_protocol::record::{PageDelta, RecordError};
 
 use crate::storage::ObjectId;
@@ -52,13 +58,70 @@ pub struct Layer {
     pub net_size: u64,
     /// `None` if no page changed.
     pub page_tree: Option<TreeRoot>,
-    /// The commit of each LSN. Only a history layer has it.
-    pub commit_tree: Option<TreeRoot>,
+    pub kind: LayerKind,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum LayerKind {
+    Summary,
+    /// `commit_tree` has the commit of each LSN.
+    History {
+        commit_tree: TreeRoot,
+    },
+    /// The layers of one run have disjoint, ascending ranges of pages.
+    Staged {
+        first_page: PageNumber,
+        last_page: PageNumber,
+    },
+    /// Covers the LSNs of a run that was not committed, and has no page.
+    Discarded,
 }
 
 impl Layer {
     pub fn is_history(&self) -> bool {
-        self.commit_tree.is_some()
+        self.get_commit_tree().is_some()
+    }
+
+    pub fn is_staged(&self) -> bool {
+        self.get_staged_pages().is_some()
+    }
+
+    pub fn get_staged_pages(&self) -> Option<RangeInclusive<PageNumber>> {
+        match self.kind {
+            LayerKind::Staged {
+                first_page,
+                last_page,
+            } => Some(first_page..=last_page),
+            _ => None,
+        }
+    }
+
+    /// Returns what replaces the staged layers from `start_lsn` through this one.
+    pub fn to_discarded(self, start_lsn: Lsn) -> Self {
+        Self {
+            start_lsn,
+            net_size: 0,
+            page_tree: None,
+            kind: LayerKind::Discarded,
+            ..self
+        }
+    }
+
+    /// Returns false if it has none of the ascending `page_numbers`, as far as that is known without a read.
+    pub fn may_have_pages(&self, page_numbers: &[PageNumber]) -> bool {
+        self.get_staged_pages().is_none_or(|range| {
+            let index = page_numbers.partition_point(|number| number < range.start());
+            page_numbers
+                .get(index)
+                .is_some_and(|number| range.contains(number))
+        })
+    }
+
+    fn get_commit_tree(&self) -> Option<TreeRoot> {
+        match self.kind {
+            LayerKind::History { commit_tree } => Some(commit_tree),
+            _ => None,
+        }
     }
 
     /// Returns the highest offset that is visible at `lsn`. A summary's entries have offset 0.

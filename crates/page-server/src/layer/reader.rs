@@ -53,7 +53,7 @@ impl Layer {
 
     /// Returns the commit at `lsn`, at which this layer must be readable.
     pub async fn read_commit(&self, storage: &Storage, lsn: Lsn) -> Result<Commit, StorageError> {
-        let Some(root) = self.commit_tree.filter(|_| lsn < self.end_lsn) else {
+        let Some(root) = self.get_commit_tree().filter(|_| lsn < self.end_lsn) else {
             return Ok(self.end_commit);
         };
         let key = Key {
@@ -69,7 +69,7 @@ impl Layer {
     /// Returns the timestamp of each commit of a history layer.
     pub async fn read_timestamps_us(&self, storage: &Storage) -> Result<Vec<u64>, StorageError> {
         let mut timestamps_us = Vec::new();
-        if let Some(root) = self.commit_tree {
+        if let Some(root) = self.get_commit_tree() {
             let commit_count = self.get_lsn_offset(self.end_lsn);
             let offsets = (1..=commit_count).step_by(COMMITS_PER_LEAF);
             let keys = Vec::from_iter(offsets.map(|lsn_offset| Key {

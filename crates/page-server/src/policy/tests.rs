@@ -1,7 +1,7 @@
 use tenure_protocol::DatabaseId;
 
 use super::*;
-use crate::layer::Commit;
+use crate::layer::{Commit, LayerKind};
 use crate::storage::ObjectId;
 
 const MIB: u64 = 1 << 20;
@@ -18,7 +18,7 @@ fn create_layer(start_lsn: Lsn, end_lsn: Lsn, net_size: u64) -> Layer {
         end_commit: Commit::default(),
         net_size,
         page_tree: None,
-        commit_tree: None,
+        kind: LayerKind::Summary,
     }
 }
 
@@ -76,6 +76,21 @@ fn shrinking_uploads_do_not_deepen_the_stack_without_bound() {
     let sizes = (0..5000).map(|index| (1024.0 * MIB as f64 * 0.7f64.powi(index % 60)) as u64);
     let (depth, _) = simulate_uploads(1 << 40, sizes);
     assert!(depth <= 26, "{depth}");
+}
+
+#[test]
+fn staged_layers_are_merged_only_with_their_commit_and_count_as_one() {
+    let mut stack: Vec<_> = (0..12)
+        .map(|lsn| create_layer(Lsn(lsn), Lsn(lsn + 1), MIB))
+        .collect();
+    for index in (1..5).chain(8..12) {
+        stack[index as usize].kind = LayerKind::Staged {
+            first_page: index,
+            last_page: index,
+        };
+    }
+    assert_eq!(plan_compaction(&stack[..7], Lsn::ZERO), None);
+    assert_eq!(plan_compaction(&stack, Lsn::ZERO), Some(&stack[..8]));
 }
 
 #[test]

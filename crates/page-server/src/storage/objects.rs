@@ -25,10 +25,13 @@ use super::recent_writes::describe_index_write;
 use super::restore_records::list_record_paths;
 use crate::StorageError;
 use crate::index::{Index, IndexVersion};
+use crate::layer::LayerKind;
 
 const INDEX_MAGIC: &[u8; 4] = b"TNIX";
 /// It also covers the layers that the index refers to, since readers skip a layer's header.
-const FORMAT_VERSION: u16 = 2;
+const FORMAT_VERSION: u16 = 3;
+/// An index without staged or discarded layers keeps the version that cluster version 4 reads.
+const UNSTAGED_FORMAT_VERSION: u16 = 2;
 
 /// One request to S3, or one read of a directory, returns at least this many names of indexes.
 const MAX_ATOMIC_LISTING_SIZE: usize = 500;
@@ -327,7 +330,12 @@ impl Storage {
 
 fn encode_index(index: &Index) -> Vec<u8> {
     let body = (index, &index.startup_pages, &index.writer_hints);
-    encode_envelope(INDEX_MAGIC, FORMAT_VERSION, &body)
+    let mut layers = index.layers.as_slice().iter();
+    let version = match layers.all(|layer| layer.is_history() || layer.kind == LayerKind::Summary) {
+        true => UNSTAGED_FORMAT_VERSION,
+        false => FORMAT_VERSION,
+    };
+    encode_envelope(INDEX_MAGIC, version, &body)
 }
 
 fn list_paths(database: DatabaseId, indexes: &[IndexVersion], parts: &[PartId]) -> Vec<Path> {

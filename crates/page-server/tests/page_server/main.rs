@@ -10,6 +10,7 @@ mod random_branches;
 mod random_faults;
 mod reads;
 mod retries;
+mod staged_records;
 mod startup_image;
 mod store_faults;
 mod support;

@@ -231,7 +231,7 @@ impl Scenario {
 
 proptest! {
     #![proptest_config(ProptestConfig {
-        cases: std::env::var("PROPTEST_CASES").map_or(8, |count| count.parse().unwrap()),
+        cases: std::env::var("PROPTEST_CASES").map_or(16, |count| count.parse().unwrap()),
         max_shrink_iters: 0,
         failure_persistence: None,
         ..ProptestConfig::default()
@@ -240,6 +240,7 @@ proptest! {
     #[test]
     fn every_page_of_every_branch_equals_its_reference(
         seed: u64,
+        staged_percent in prop::sample::select(&[0, 0, 5, 60][..]),
         operations in prop::collection::vec((any::<Index>(), generate_operation()), 40..100),
         max_inline_history_count in 0..8usize,
     ) {
@@ -252,6 +253,7 @@ proptest! {
         };
         tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap().block_on(async {
             let mut scenario = Scenario::start(seed, config).await;
+            scenario.branches[0].reference.staged_percent = staged_percent;
             for (branch, operation) in operations {
                 let index = branch.index(scenario.branches.len());
                 scenario.apply_operation(index, operation).await;

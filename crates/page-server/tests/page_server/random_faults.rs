@@ -220,7 +220,7 @@ impl Scenario {
 
 proptest! {
     #![proptest_config(ProptestConfig {
-        cases: std::env::var("PROPTEST_CASES").map_or(16, |count| count.parse().unwrap()),
+        cases: std::env::var("PROPTEST_CASES").map_or(32, |count| count.parse().unwrap()),
         max_shrink_iters: 0,
         failure_persistence: None,
         ..ProptestConfig::default()
@@ -229,6 +229,7 @@ proptest! {
     #[test]
     fn every_page_equals_the_reference(
         seed: u64,
+        staged_percent in prop::sample::select(&[0, 0, 5, 60][..]),
         operations in prop::collection::vec(generate_operation(), 50..200),
         upload_size in prop::sample::select(&[10_000, 8 << 20][..]),
         block_cache_size in prop::sample::select(&[0, 8 << 20][..]),
@@ -244,6 +245,7 @@ proptest! {
         };
         tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap().block_on(async {
             let mut scenario = Scenario::start(seed, config).await;
+            scenario.reference.staged_percent = staged_percent;
             for operation in operations {
                 scenario.apply_operation(operation).await;
             }

@@ -30,7 +30,11 @@ impl Storage for NullStorage {
 
 fn create_store() -> Rc<PageStore> {
     let cache = PageCache::new(Lsn::ZERO, 0, &DatabaseConfig::default());
-    let store = Rc::new(PageStore::new(cache, Rc::new(NullStorage)));
+    let store = Rc::new(PageStore::new(
+        cache,
+        Rc::new(NullStorage),
+        &Limits::default(),
+    ));
     commit_page(&store, Lsn::ZERO, 1).unwrap();
     store
 }

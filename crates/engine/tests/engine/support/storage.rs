@@ -13,6 +13,7 @@ use tenure_engine::{Database, Storage};
 use tenure_protocol::messages::page_server::MAX_PAGES_PER_REQUEST;
 use tenure_protocol::page::{Page, PageNumber, StartupImage, ZERO_PAGE};
 use tenure_protocol::record::{Base, Record};
+use tenure_protocol::staging::RecordKind;
 use tenure_protocol::{ClusterVersion, Lsn, SqlError, SqlState};
 use tokio::sync::watch;
 
@@ -27,6 +28,8 @@ pub struct MemoryStorage {
     pub fetch_delay: Cell<Option<Duration>>,
     pub do_fetches_fail: Cell<bool>,
     pub is_log_full: Cell<bool>,
+    /// A staged commit waits while the log has at least this many records.
+    pub max_staging_lsn: Cell<Option<Lsn>>,
     pub writer_count: Cell<u64>,
     /// `None` is the newest.
     pub cluster_version: Cell<Option<ClusterVersion>>,
@@ -117,8 +120,27 @@ impl Storage for MemoryStorage {
 
     fn append_record(&self, bytes: Bytes) {
         let (record, head_lsn) = (Record::decode(&bytes).unwrap(), self.get_head_lsn());
+        if record.kind.is_staged() {
+            assert_eq!(record.page_count, self.page_count.get());
+            return self.records.borrow_mut().push(bytes);
+        }
+        let first_index = record.kind.get_first_lsn(head_lsn.next()).0 as usize - 1;
+        let staged_records = self.records.borrow()[first_index..].to_vec();
+        let mut deltas = Vec::new();
+        for (preceding_count, bytes) in (0..).zip(&staged_records) {
+            let staged_record = Record::decode(bytes).unwrap();
+            assert_eq!(staged_record.kind, RecordKind::Staged { preceding_count });
+            deltas.extend(staged_record.iter_deltas().map(Result::unwrap));
+        }
+        assert!(
+            record
+                .staged_pages
+                .iter_pages()
+                .eq(deltas.iter().map(|it| it.page_number))
+        );
+        deltas.extend(record.iter_deltas().map(Result::unwrap));
         let mut new_page_count = 0;
-        for delta in record.iter_deltas().map(Result::unwrap) {
+        for delta in deltas {
             assert!(delta.page_number <= record.page_count);
             if delta.page_number > self.page_count.get() {
                 assert_eq!(delta.base, Base::Zero);
@@ -140,6 +162,18 @@ impl Storage for MemoryStorage {
         );
         self.page_count.set(record.page_count);
         self.records.borrow_mut().push(bytes);
+    }
+
+    fn wait_for_staging_capacity(self: Rc<Self>, _: RecordKind) -> LocalBoxFuture<'static, ()> {
+        Box::pin(async move {
+            while self
+                .max_staging_lsn
+                .get()
+                .is_some_and(|lsn| self.get_head_lsn() >= lsn)
+            {
+                tokio::task::yield_now().await;
+            }
+        })
     }
 
     fn get_cluster_version(&self) -> ClusterVersion {

@@ -1,5 +1,6 @@
 //! Generates a random log, and keeps every page at every LSN as the expected result.
 
+use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
@@ -9,6 +10,7 @@ use rand::rngs::StdRng;
 use tenure_protocol::Lsn;
 use tenure_protocol::page::{PAGE_SIZE, Page, PageNumber, ZERO_PAGE};
 use tenure_protocol::record::RecordBuilder;
+use tenure_protocol::staging::{PageBitmap, RecordKind};
 
 const MAX_PAGE_COUNT: usize = 48;
 
@@ -18,6 +20,15 @@ pub struct Reference {
     states: Vec<(u64, Vec<Arc<Page>>)>,
     /// How far in the past new records are dated.
     pub record_age: Duration,
+    /// The share of transactions that are staged. About half of those are discarded.
+    pub staged_percent: u32,
+    run: Option<StagedRun>,
+}
+
+struct StagedRun {
+    pages: Vec<Arc<Page>>,
+    remaining_indexes: VecDeque<usize>,
+    record_count: u32,
 }
 
 impl Reference {
@@ -26,6 +37,8 @@ impl Reference {
             rng: StdRng::seed_from_u64(seed),
             states: vec![(0, Vec::new())],
             record_age: Duration::ZERO,
+            staged_percent: 0,
+            run: None,
         }
     }
 
@@ -35,6 +48,8 @@ impl Reference {
             rng: StdRng::seed_from_u64(self.rng.random()),
             states: self.states[..=lsn.0 as usize].to_vec(),
             record_age: self.record_age,
+            staged_percent: self.staged_percent,
+            run: None,
         }
     }
 
@@ -55,7 +70,10 @@ impl Reference {
     }
 
     fn generate_record(&mut self) -> Bytes {
-        let (previous_timestamp_us, previous_pages) = self.states.last().unwrap().clone();
+        let previous_pages = self.get_pages(self.get_end_lsn()).to_vec();
+        if let Some(run) = self.choose_run(&previous_pages) {
+            return self.continue_run(run, previous_pages);
+        }
         let previous_count = previous_pages.len();
         let page_count = match self.rng.random_range(0..100) {
             0 => self.rng.random_range(previous_count / 2..=previous_count),
@@ -70,15 +88,71 @@ impl Reference {
             let index = self.rng.random_range(0..bound) * self.rng.random_range(0..2);
             self.modify_page(Arc::make_mut(&mut pages[index]));
         }
-        let now_us =
-            (SystemTime::UNIX_EPOCH.elapsed().unwrap() - self.record_age).as_micros() as u64;
-        let timestamp_us = now_us.max(previous_timestamp_us + 1);
+        let timestamp_us = self.create_timestamp_us();
         let mut builder = RecordBuilder::new(timestamp_us, pages.len() as u32);
         for (index, page) in pages.iter().enumerate() {
             let previous = previous_pages
                 .get(index)
                 .filter(|_| self.rng.random_ratio(1999, 2000));
             builder.add_page(index as PageNumber + 1, previous.map(|page| &**page), page);
+        }
+        self.states.push((timestamp_us, pages));
+        builder.finish()
+    }
+
+    fn create_timestamp_us(&self) -> u64 {
+        let now = SystemTime::UNIX_EPOCH.elapsed().unwrap() - self.record_age;
+        (now.as_micros() as u64).max(self.get_timestamp_us(self.get_end_lsn()) + 1)
+    }
+
+    fn choose_run(&mut self, previous_pages: &[Arc<Page>]) -> Option<StagedRun> {
+        let run = self.run.take().filter(|_| self.rng.random_ratio(24, 25));
+        if run.is_some()
+            || self.staged_percent == 0
+            || !self.rng.random_ratio(self.staged_percent, 100)
+        {
+            return run;
+        }
+        let mut pages = previous_pages.to_vec();
+        pages.resize(
+            self.rng.random_range(1..=MAX_PAGE_COUNT),
+            Arc::new(ZERO_PAGE),
+        );
+        let is_changed =
+            |index: &usize| *index >= previous_pages.len() || self.rng.random_ratio(2, 3);
+        let remaining_indexes = VecDeque::from_iter((0..pages.len()).filter(is_changed));
+        for &index in &remaining_indexes {
+            self.modify_page(Arc::make_mut(&mut pages[index]));
+        }
+        Some(StagedRun {
+            pages,
+            remaining_indexes,
+            record_count: 0,
+        })
+    }
+
+    /// Stages one page, or commits. Page servers do not read the commit record's bitmap.
+    fn continue_run(&mut self, mut run: StagedRun, previous_pages: Vec<Arc<Page>>) -> Bytes {
+        let (timestamp_us, preceding_count) = (self.create_timestamp_us(), run.record_count);
+        let index = run.remaining_indexes.pop_front();
+        let (kind, pages) = match index {
+            Some(_) => (RecordKind::Staged { preceding_count }, previous_pages),
+            None => (RecordKind::Commit { preceding_count }, run.pages.clone()),
+        };
+        let mut builder = RecordBuilder::with_kind(
+            timestamp_us,
+            pages.len() as u32,
+            kind,
+            PageBitmap::default(),
+        );
+        if let Some(index) = index {
+            builder.add_page(
+                index as PageNumber + 1,
+                pages.get(index).map(|page| &**page),
+                &run.pages[index],
+            );
+            run.record_count += 1;
+            self.run = Some(run);
         }
         self.states.push((timestamp_us, pages));
         builder.finish()

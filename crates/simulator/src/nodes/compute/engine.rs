@@ -7,6 +7,7 @@ use std::collections::{BTreeMap, BTreeSet, HashMap, VecDeque};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tenure_checker::{Key, Value};
+use tenure_protocol::staging::{RecordKind, StagedRuns};
 use tenure_protocol::statement::{PragmaSet, SessionState, StateId, Step, TransactionMode};
 use tenure_protocol::{Lsn, SessionId, SqlError, SqlState, WriterId};
 
@@ -18,7 +19,14 @@ use crate::statement::{
 };
 
 /// A log record. The writer's id makes the empty records of different writers differ.
-type Record = (WriterId, Vec<Write>);
+#[derive(Serialize, Deserialize)]
+pub(super) struct Record {
+    pub writer: WriterId,
+    pub kind: RecordKind,
+    pub writes: Vec<Write>,
+    /// Includes those of the staged records. Only a check reads it.
+    pub committed_write_count: usize,
+}
 
 #[derive(Clone, Copy, Serialize, Deserialize)]
 pub struct Write {
@@ -49,6 +57,9 @@ pub struct Engine {
     pub(super) last_row_id: u64,
     /// The writes that the predecessor has sent ahead. No request uses them.
     pub(super) staged_writes: HashMap<StateId, Vec<Write>>,
+    pub(super) staged_runs: StagedRuns,
+    /// The records that the holder of the write lock has staged.
+    pub(super) staged_record_count: u32,
     state_count: u64,
 }
 
@@ -93,6 +104,8 @@ impl Engine {
             committed_row_ids: BTreeSet::new(),
             last_row_id: 0,
             staged_writes: HashMap::new(),
+            staged_runs: StagedRuns::default(),
+            staged_record_count: 0,
             state_count: 0,
         }
     }
@@ -116,7 +129,7 @@ impl Engine {
     }
 
     pub fn apply_record(&mut self, record: Bytes) {
-        for Write { key, value, row_id } in decode_value::<Record>(&record).1 {
+        for Write { key, value, row_id } in self.collect_visible_writes(decode_value(&record)) {
             check!(
                 self.committed_row_ids.insert(row_id),
                 "generated id: two committed rows have the id {row_id}"
@@ -127,8 +140,18 @@ impl Engine {
         self.log.push(record);
     }
 
-    pub fn commit_writes(&mut self, writes: Vec<Write>) {
-        self.apply_record(encode_value(&(self.writer, writes)));
+    pub(super) fn append_record(
+        &mut self,
+        kind: RecordKind,
+        writes: Vec<Write>,
+        committed_write_count: usize,
+    ) {
+        self.apply_record(encode_value(&Record {
+            writer: self.writer,
+            kind,
+            writes,
+            committed_write_count,
+        }));
     }
 
     pub fn export_temp_objects(&self, id: SessionId) -> Option<Bytes> {
@@ -372,6 +395,9 @@ impl Engine {
     }
 
     fn end_transaction(&mut self, id: SessionId) {
+        if self.holds_write_lock(id) {
+            self.discard_staged_records();
+        }
         self.get_session(id).transaction = None;
         self.lock_queue.retain(|other| *other != id);
     }

@@ -13,8 +13,11 @@ use super::hosted_writer::HostedWriter;
 use crate::cluster::get_cluster;
 use crate::coverage::{Event, record_event};
 use crate::runtime::random::{draw_bool, draw_duration};
-use crate::runtime::{run_with_timeout, spawn};
+use crate::runtime::{run_with_timeout, sleep, spawn};
 use crate::statement::{Row, encode_value, get_run_time, is_append};
+
+/// These commits stand for those that are too large for one record.
+const STAGED_COMMIT_PERCENT: u64 = 30;
 
 impl HostedWriter {
     /// Runs `request` until it first waits, so that the engine knows it before any later action.
@@ -87,6 +90,9 @@ impl HostedWriter {
                 self.update_engine(|engine| engine.suspend_step(session));
                 return Ok(Some(index));
             }
+            if *step == Step::Commit && draw_bool(STAGED_COMMIT_PERCENT) {
+                self.stage_writes(session).await;
+            }
             rows.extend(self.update_engine(|engine| engine.run_step(session, step, state))?);
             if let Some(run_time) = get_run_time(step) {
                 self.run_long_read(session, run_time).await?;
@@ -110,6 +116,16 @@ impl HostedWriter {
             run_with_timeout(fetch_time, self.engine_changed.wait_until(is_frozen)).await;
         }
         !is_frozen()
+    }
+
+    async fn stage_writes(&self, session: SessionId) {
+        while self.update_engine(|engine| engine.stage_write(session)) {
+            sleep(draw_duration(
+                100,
+                get_cluster().scenario.max_execution_time_us,
+            ))
+            .await;
+        }
     }
 
     async fn run_long_read(&self, id: SessionId, run_time: Duration) -> Result<(), SqlError> {

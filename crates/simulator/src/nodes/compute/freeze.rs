@@ -16,6 +16,9 @@ impl Engine {
             let reason = match &session.transaction {
                 Some(it) if !it.temp_writes.is_empty() => PinReason::TempObject,
                 Some(it) if it.writes.len() > MAX_MOVABLE_WRITE_COUNT => PinReason::OpenTransaction,
+                _ if self.staged_record_count > 0 && self.holds_write_lock(id) => {
+                    PinReason::OpenTransaction
+                }
                 _ if !session.is_in_long_read => return None,
                 _ if self.is_writing(id) || session.temp_id.is_some() => PinReason::OpenTransaction,
                 _ => return None,

@@ -5,6 +5,7 @@ mod execution;
 mod freeze;
 mod handoff;
 mod hosted_writer;
+mod staging;
 mod transfer;
 
 use std::cell::{Cell, RefCell};

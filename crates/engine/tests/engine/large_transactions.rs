@@ -1,0 +1,327 @@
+//! Transactions that spill to disk and commit in staged records.
+
+use std::path::Path;
+use std::pin::{Pin, pin};
+
+use rand::prelude::*;
+use rand::rngs::StdRng;
+use tenure_engine::{BlockReason, DatabaseConfig, Limits};
+use tenure_protocol::record::Record;
+use tenure_protocol::staging::RecordKind;
+use tenure_protocol::{ClusterVersion, Lsn, SqlState};
+
+use crate::support::*;
+
+const ROW_COUNT: u64 = 2000;
+const UPDATE: &str = "UPDATE t SET value = value + 1, padding = randomblob(900)";
+const SUM: &str = "SELECT sum(value) FROM t";
+/// Makes its transaction write pages.
+const SCHEMA_CHANGE: &str = "DROP TABLE IF EXISTS other;; CREATE TABLE other(x INT)";
+
+fn create_limits() -> Limits {
+    Limits {
+        spill_threshold_bytes: 128 << 10,
+        ..Limits::default()
+    }
+}
+
+async fn create_fixture() -> Fixture {
+    Fixture::create_with_limits(create_limits(), &format_filled_table("t", ROW_COUNT)).await
+}
+
+fn get_last_kind(fixture: &Fixture) -> RecordKind {
+    Record::decode(fixture.storage.records.borrow().last().unwrap())
+        .unwrap()
+        .kind
+}
+
+/// Checks the writer, and a new one on its log.
+async fn assert_sum(fixture: &Fixture, expected: u64) {
+    assert_eq!(fixture.database.get_statistics().spill_size_bytes, 0);
+    for [mut client] in [fixture.connect(), fixture.reopen(100).connect()] {
+        let rows = client
+            .query(&format!("{SUM};; PRAGMA integrity_check"))
+            .await;
+        assert_eq!(rows, [&expected.to_string(), "ok"]);
+    }
+}
+
+/// Polls `request` until it has staged `record_count` records, and keeps it from staging more.
+async fn stage_records(fixture: &Fixture, mut request: Pin<&mut impl Future>, record_count: u64) {
+    let lsn = Lsn(fixture.storage.get_head_lsn().0 + record_count);
+    fixture.storage.max_staging_lsn.set(Some(lsn));
+    while fixture.storage.get_head_lsn() < lsn {
+        assert_blocked(request.as_mut()).await;
+    }
+}
+
+#[tokio::test]
+async fn every_kind_of_large_statement_commits() {
+    let fixture = create_fixture().await;
+    let [mut client] = fixture.connect();
+    for sql in [
+        UPDATE,
+        "CREATE INDEX t_padding ON t(padding)",
+        "ALTER TABLE t ADD COLUMN noise TEXT DEFAULT (hex(randomblob(200)))",
+        "ALTER TABLE t ADD UNIQUE (noise, id)",
+        "DROP INDEX t_padding;; ALTER TABLE t DROP COLUMN padding",
+        "VACUUM",
+    ] {
+        client.query(sql).await;
+        assert!(
+            matches!(
+                get_last_kind(&fixture),
+                RecordKind::Commit {
+                    preceding_count: 2..
+                }
+            ),
+            "{sql}"
+        );
+        assert_sum(&fixture, ROW_COUNT).await;
+    }
+    assert!(
+        fixture
+            .storage
+            .records
+            .borrow()
+            .iter()
+            .all(|record| record.len() < 32 << 10)
+    );
+}
+
+#[tokio::test]
+async fn queries_and_a_candidate_see_staged_pages_only_from_the_commit() {
+    for prefix in ["SELECT 1", SCHEMA_CHANGE] {
+        let fixture = create_fixture().await;
+        let [mut writer, mut early_reader, mut late_reader] = fixture.connect();
+        early_reader
+            .query("BEGIN READ ONLY;; SELECT value FROM t WHERE id = 1")
+            .await;
+        let sql = format!("BEGIN;; {prefix};; {UPDATE};; COMMIT");
+        let mut request = pin!(writer.query(&sql));
+        stage_records(&fixture, request.as_mut(), 20).await;
+        assert_eq!(
+            late_reader.query(&format!("BEGIN READ ONLY;; {SUM}")).await,
+            ["0"]
+        );
+        assert_eq!(
+            fixture.database.try_freeze().unwrap_err()[0].reason,
+            BlockReason::LargeTransaction
+        );
+        assert_sum(&fixture.reopen(100), 0).await;
+        let candidate = Fixture::open(fixture.storage.clone(), DatabaseConfig::default());
+        let hot_pages = fixture.database.list_hot_pages(usize::MAX);
+        assert!(hot_pages.len() > 400);
+        candidate
+            .database
+            .install_pages(fixture.database.copy_cached_pages(&hot_pages))
+            .unwrap();
+
+        fixture.storage.max_staging_lsn.set(None);
+        request.await;
+        for mut reader in [early_reader, late_reader] {
+            assert_eq!(reader.query(&format!("{SUM};; COMMIT")).await, ["0"]);
+        }
+        assert_sum(&fixture, ROW_COUNT).await;
+        fixture.storage.apply_new_records(&candidate.database);
+        assert_sum(&candidate, ROW_COUNT).await;
+    }
+}
+
+#[tokio::test]
+async fn cancel_discards_the_staged_records() {
+    for prefix in ["SELECT 1", SCHEMA_CHANGE] {
+        let fixture = create_fixture().await;
+        let [mut client] = fixture.connect();
+        let (session, sql) = (client.id, format!("BEGIN;; {prefix};; {UPDATE};; COMMIT"));
+        {
+            let mut request = pin!(client.expect_error(&sql, SqlState::QUERY_CANCELED));
+            stage_records(&fixture, request.as_mut(), 20).await;
+            fixture.database.cancel(session);
+            request.await;
+        }
+        assert_eq!(get_last_kind(&fixture), RecordKind::Complete);
+        assert_sum(&fixture, 0).await;
+        fixture.storage.max_staging_lsn.set(None);
+        client.query(&sql).await;
+        assert_sum(&fixture, ROW_COUNT).await;
+    }
+}
+
+#[tokio::test]
+async fn closed_database_appends_nothing_after_its_staged_records() {
+    let fixture = create_fixture().await;
+    let [mut client] = fixture.connect();
+    let mut request = pin!(client.try_query(UPDATE));
+    stage_records(&fixture, request.as_mut(), 20).await;
+    fixture.database.close();
+    request.await.unwrap_err();
+    assert_eq!(
+        get_last_kind(&fixture),
+        RecordKind::Staged {
+            preceding_count: 19
+        }
+    );
+}
+
+#[tokio::test]
+async fn failed_spill_rolls_back_to_the_savepoint_and_frees_its_space() {
+    let storage = create_fixture().await.storage;
+    let default_config = DatabaseConfig {
+        limits: create_limits(),
+        ..DatabaseConfig::default()
+    };
+    let mut cases = Vec::from_iter([1 << 19, 1 << 20, 1 << 21].map(|max_spill_size_bytes| {
+        let limits = Limits {
+            max_spill_size_bytes,
+            ..create_limits()
+        };
+        (
+            DatabaseConfig {
+                limits,
+                ..default_config
+            },
+            SqlState::DISK_FULL,
+        )
+    }));
+    cases.push((
+        DatabaseConfig {
+            spill_directory: Path::new("/dev/null"),
+            ..default_config
+        },
+        SqlState::IO_ERROR,
+    ));
+    for (config, expected_state) in cases {
+        for kind in ["", "TEMP"] {
+            let fixture = Fixture::open(storage.replay(), config);
+            let [_, mut client] = fixture.connect();
+            let setup = format!(
+                "BEGIN;; {SCHEMA_CHANGE};; CREATE {kind} TABLE log(x INT);; INSERT INTO log VALUES (7);; SAVEPOINT s"
+            );
+            client.query(&setup).await;
+            client
+                .expect_error(
+                    "UPDATE t SET value = 1, padding = randomblob(3000)",
+                    expected_state,
+                )
+                .await;
+            let sql =
+                "ROLLBACK TO s;; UPDATE t SET value = (SELECT x FROM log) WHERE id = 1;; COMMIT";
+            match client.try_query(sql).await {
+                Ok(_) => assert_sum(&fixture, 7).await,
+                // SQLite may have had to drop the writes to temp objects, which ends the transaction.
+                Err(error) => {
+                    assert_eq!(
+                        (kind, error.state),
+                        ("TEMP", SqlState::NO_ACTIVE_SQL_TRANSACTION)
+                    );
+                    assert_sum(&fixture, 0).await;
+                }
+            }
+        }
+    }
+}
+
+#[tokio::test]
+async fn spilled_transaction_postpones_a_freeze() {
+    let fixture = create_fixture().await;
+    let [mut client] = fixture.connect();
+    client.query(&format!("BEGIN;; {SCHEMA_CHANGE}")).await;
+    for id in (1..=ROW_COUNT).step_by(10) {
+        client.query(&format!("{UPDATE} WHERE id = {id}")).await;
+    }
+    assert!(fixture.database.get_statistics().spill_size_bytes > 0);
+    assert_eq!(
+        fixture.database.try_freeze().unwrap_err()[0].reason,
+        BlockReason::LargeTransaction
+    );
+    client.query("ROLLBACK").await;
+    assert_sum(&fixture, 0).await;
+    fixture.database.try_freeze().unwrap();
+}
+
+#[tokio::test]
+async fn cluster_version_4_gets_one_record() {
+    let fixture = create_fixture().await;
+    fixture.storage.cluster_version.set(Some(ClusterVersion(4)));
+    let ([mut client], lsn) = (fixture.connect(), fixture.storage.get_head_lsn());
+    client
+        .query(&format!("BEGIN;; {SCHEMA_CHANGE};; {UPDATE};; COMMIT"))
+        .await;
+    assert_eq!(
+        (fixture.storage.get_head_lsn(), get_last_kind(&fixture)),
+        (lsn.next(), RecordKind::Complete)
+    );
+    let sql = format!(
+        "INSERT INTO t SELECT -i, 0, zeroblob(1000000) FROM {}",
+        format_series(260)
+    );
+    client
+        .expect_error(&sql, SqlState::PROGRAM_LIMIT_EXCEEDED)
+        .await;
+    assert_sum(&fixture, ROW_COUNT).await;
+}
+
+fn generate_statement(rng: &mut StdRng) -> String {
+    let first_id = rng.random_range(1..ROW_COUNT);
+    let last_id = first_id + [3, 60, 200, 1500].choose(rng).unwrap();
+    let (rows, name) = (
+        format!("id BETWEEN {first_id} AND {last_id}"),
+        rng.random_range(0..3),
+    );
+    let padding = format!("zeroblob({})", rng.random_range(0..3000));
+    match rng.random_range(0..20) {
+        0..6 => format!("UPDATE t SET value = value + id, padding = {padding} WHERE {rows}"),
+        6 => format!("DELETE FROM t WHERE {rows}"),
+        7..9 => format!("INSERT OR IGNORE INTO t SELECT i, 1, {padding} FROM {}", format_series(last_id)),
+        9 => format!("SAVEPOINT s{name};; UPDATE t SET value = CASE WHEN id < {last_id} THEN 5 ELSE -1 END, padding = {padding}"),
+        10..14 => format!("SAVEPOINT s{name}"),
+        14..17 => format!("ROLLBACK TO s{name}"),
+        17 => format!("RELEASE s{name};; SAVEPOINT s{name}"),
+        18 => "CREATE TEMP TABLE IF NOT EXISTS log(x INT);; INSERT INTO log VALUES (1);; SELECT count(*) FROM log".into(),
+        _ => "PRAGMA integrity_check".into(),
+    }
+}
+
+#[tokio::test]
+async fn random_savepoints_and_failures_match_a_transaction_in_memory() {
+    const DIGEST: &str = "SELECT count(*), sum(value * id), sum(length(padding) * id) FROM t";
+    let setup = format_filled_table("t", ROW_COUNT)
+        + ";; CREATE INDEX t_value ON t(value);; ALTER TABLE t ADD CHECK (value >= 0)";
+    for seed in 0..6 {
+        let mut rng = StdRng::seed_from_u64(seed);
+        let spilling = Fixture::create_with_limits(create_limits(), &setup).await;
+        let ([mut client], [mut reference]) =
+            (spilling.connect(), Fixture::create(&setup).await.connect());
+        for end in ["COMMIT", "ROLLBACK", "COMMIT"] {
+            let start = format!(
+                "BEGIN;; {SCHEMA_CHANGE};; SAVEPOINT base;; SAVEPOINT s0;; SAVEPOINT s1;; SAVEPOINT s2"
+            );
+            let statements = std::iter::repeat_with(|| generate_statement(&mut rng)).take(60);
+            for sql in [start].into_iter().chain(statements).chain([end.into()]) {
+                let recoveries =
+                    ["s2", "s1", "s0", "base"].map(|name| format!("ROLLBACK TO {name}"));
+                for sql in [sql]
+                    .into_iter()
+                    .chain(recoveries)
+                    .map(|sql| format!("{sql};; {DIGEST}"))
+                {
+                    let expected = reference.try_query(&sql).await;
+                    assert_eq!(client.try_query(&sql).await, expected, "seed {seed}: {sql}");
+                    if expected.is_ok() {
+                        break;
+                    }
+                }
+            }
+            let ([mut reader], sql) = (
+                spilling.reopen(100).connect(),
+                format!("{DIGEST};; PRAGMA integrity_check"),
+            );
+            assert_eq!(
+                reader.query(&sql).await,
+                reference.query(&sql).await,
+                "seed {seed}"
+            );
+        }
+    }
+}
