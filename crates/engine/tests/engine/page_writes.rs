@@ -174,3 +174,24 @@ async fn schema_change_that_fails_in_a_wait_leaves_no_private_pages() {
     )
     .await;
 }
+
+/// Only a deadlock lets `a` pass `c` in the queue of the database, and then overtake `b`.
+#[tokio::test(start_paused = true)]
+async fn schema_change_that_passes_the_database_queue_still_waits_for_its_table() {
+    run_schedule(
+        TABLES,
+        "
+        a: BEGIN;; SELECT pg_try_advisory_xact_lock(1) -> t
+        d: BEGIN;; INSERT INTO log VALUES (1)
+        c: BEGIN IMMEDIATE -> waits
+        b: BEGIN;; INSERT INTO file(id) VALUES (1)
+        d: COMMIT
+        b: SELECT pg_advisory_xact_lock(1) -> waits
+        a: CREATE INDEX file_parent ON file(parent) -> 40P01
+        b: ->
+        b: COMMIT
+        c:
+        c: COMMIT",
+    )
+    .await;
+}

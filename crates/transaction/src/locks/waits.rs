@@ -28,6 +28,7 @@ impl LockTable {
         };
         let owner = self.owners.entry(session).or_default();
         owner.outcome = None;
+        let is_parent = conflict.target != request.target;
         match &mut owner.wait {
             Some(wait) if wait.request == conflict => {
                 wait.is_statement_undone = is_statement_undone;
@@ -36,9 +37,15 @@ impl LockTable {
             }
             Some(_) => {
                 self.cancel_wait(session);
-                self.start_wait(session, request, is_statement_undone);
+                return self.start_wait(session, request, is_statement_undone);
             }
             None => self.join_queue(session, conflict, is_statement_undone),
+        }
+        // The end of a deadlock has granted the parent at once. A statement that restarted now could
+        // release that parent again, and so never reach the queue of `request`.
+        let outcome = self.owners.get(&session).and_then(|owner| owner.outcome);
+        if is_parent && outcome == Some(WaitOutcome::Granted) {
+            self.start_wait(session, request, is_statement_undone);
         }
     }
 
