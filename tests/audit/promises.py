@@ -84,6 +84,8 @@ def list_permitted_errors(request: Request, faults: list[Fault]) -> list[str]:
             permitted.append("40001")
         if request.may_deadlock:
             permitted.append("40P01")
+            if request.may_deadlock_on_read and "after a deadlock" in request.message:
+                permitted.append("40001")
     if faults:
         permitted += [REFUSED] if isinstance(request, Connect | Copy) else ["40001", "57P03"]
         # A transaction has failed for certain if it is interrupted before its commit is sent.

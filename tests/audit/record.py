@@ -52,6 +52,8 @@ class Transaction(Request):
     may_conflict: bool = False
     # Whether it locks rows in a random order.
     may_deadlock: bool = False
+    # A deadlock on a read lock ends with a 40001 that names it.
+    may_deadlock_on_read: bool = False
     # The SQLSTATEs that it provokes, with a timeout, a cancel or an invalid row.
     expected_errors: list[str] = field(default_factory=list)
     longest_wait: float = 0

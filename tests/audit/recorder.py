@@ -76,8 +76,8 @@ class Recorder:
         self.execute("INSERT INTO first_writes VALUES (%s)", self.transaction.id)
 
     def roll_back_to(self, savepoint: str) -> None:
-        """Releases the locks of the reads since `savepoint`, which the commit still validates."""
-        self.transaction.may_conflict = True
+        """Turns the row locks since `savepoint` into read locks."""
+        self.transaction.may_deadlock_on_read = True
         self.execute(f"ROLLBACK TO {savepoint}")
 
     def begin_transaction(self, begin: str = "BEGIN") -> None:

@@ -244,6 +244,12 @@ PLANTED_VIOLATIONS: list[tuple[str, Change]] = [
     ("lock_without_holder", lambda r: update_event(r.waiter, start=70, end=71, is_abandoned=True)),
     ("error_without_fault", lambda r: update_event(r.holder, error="40P01", may_conflict=True)),
     ("error_without_fault", lambda r: update_event(r.holder, error="40001", may_deadlock=True)),
+    (
+        "error_without_fault",
+        lambda r: update_event(
+            r.holder, error="40001", may_deadlock=True, may_deadlock_on_read=True
+        ),
+    ),
     ("error_without_fault", lambda r: update_event(r.duplicate, error="23503")),
     ("conflict_without_commit", lambda r: update_event(r.duplicate, token_name="b")),
     ("conflict_without_commit", lambda r: update_event(r.duplicate, end=4.9)),

@@ -69,9 +69,8 @@ def run_guarded_transfer(recorder: Recorder) -> None:
 
 
 def run_read_modify_write(recorder: Recorder) -> None:
-    recorder.transaction.may_deadlock = True
     begin = random.choice(["BEGIN", "BEGIN", "BEGIN", "BEGIN IMMEDIATE"])
-    recorder.transaction.may_conflict = begin == "BEGIN"
+    recorder.transaction.may_conflict = recorder.transaction.may_deadlock = begin == "BEGIN"
     with recorder.open_transaction(begin):
         if random.random() < 0.3:
             recorder.execute("SELECT count(*) FROM accounts WHERE balance < %s", 50)
@@ -109,7 +108,11 @@ def run_savepoints(recorder: Recorder) -> None:
         recorder.pause_randomly()
         recorder.roll_back_to("inner_scope")
         recorder.execute(ADD_BALANCE, -2, choose_account())
-        recorder.execute(random.choice(["RELEASE outer_scope", "ROLLBACK TO outer_scope"]))
+        end = random.choice(["RELEASE outer_scope", "ROLLBACK TO outer_scope"])
+        # Without any of its writes, it is a transaction that has only read.
+        starts_with_savepoint = recorder.transaction.statements[0][0] == "SAVEPOINT outer_scope"
+        recorder.transaction.may_conflict = starts_with_savepoint and end.startswith("ROLLBACK")
+        recorder.execute(end)
 
 
 def run_cursor(recorder: Recorder) -> None:

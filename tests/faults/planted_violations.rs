@@ -30,10 +30,7 @@ fn create_valid_record() -> Record {
     Record {
         history: History::default(),
         verdict: check_history(&History::default()),
-        errors: vec![
-            create_error("40001", CONFLICT_MESSAGE),
-            create_error("40P01", DEADLOCK_MESSAGE),
-        ],
+        errors: vec![create_error("40001", CONFLICT_MESSAGE)],
         epoch,
         transactions: vec![Request {
             client_index: 0,
@@ -111,6 +108,40 @@ fn error_that_the_faults_do_not_permit_is_found() {
                     .push(create_error(label, "the writer was lost"));
             });
         }
+    }
+}
+
+#[test]
+fn deadlock_without_a_cycle_of_concurrent_writes_is_found() {
+    for (key_orders, other_start_ns, is_permitted) in [
+        ([&[1, 2][..], &[2, 1], &[]], 0, true),
+        ([&[1, 2], &[2, 3], &[3, 1]], 0, true),
+        ([&[1, 2], &[2, 1], &[]], 1, false),
+        ([&[1, 2], &[1, 2], &[2, 3]], 0, false),
+        ([&[2], &[2, 1], &[1, 2]], 0, false),
+        ([&[2, 2], &[2, 1], &[1, 2]], 0, false),
+    ] {
+        let mut record = create_valid_record();
+        record
+            .errors
+            .push(create_error("40P01", "deadlock detected"));
+        for (keys, session) in key_orders.into_iter().zip(0..) {
+            let create_append = |&key| Operation::Append {
+                key,
+                value: 1,
+                position: None,
+            };
+            let time_ns = u64::from(session) * other_start_ns;
+            record.history.transactions.push(Transaction {
+                session,
+                invoke_ns: time_ns,
+                complete_ns: time_ns,
+                outcome: Outcome::Aborted,
+                operations: keys.iter().map(create_append).collect(),
+            });
+        }
+        let broken_promises = list_broken_promises(&record, &Faults::default());
+        assert_eq!(broken_promises.is_empty(), is_permitted, "{key_orders:?}");
     }
 }
 

@@ -8,13 +8,12 @@ use tenure_checker::{History, Outcome, Verdict};
 
 use crate::cluster::GATEWAY_COUNT;
 use crate::fault_intervals::{Outage, Request};
+use crate::support::is_real_deadlock;
 
 pub const MAX_CONNECT_TIME: Duration = Duration::from_secs(15);
 pub const MAX_HANDOFF_DELAY: Duration = Duration::from_secs(10);
 /// Begins the one `40001` that needs no fault: a conflict with another transaction.
 pub const CONFLICT_MESSAGE: &str = "could not serialize access";
-/// The load writes rows in any order, so its transactions can deadlock without a fault.
-pub const DEADLOCK_MESSAGE: &str = "deadlock detected";
 const PRINTED_VIOLATION_COUNT: usize = 10;
 
 /// The faults that excuse something. The default excuses nothing, which is right for a handoff and
@@ -280,7 +279,7 @@ fn is_error_permitted(error: &ClientError, record: &Record, faults: &Faults) -> 
     };
     let mut outages = record.list_covering_outages(&request, &record.transactions);
     error.label == "40001" && error.message.contains(CONFLICT_MESSAGE)
-        || error.label == "40P01" && error.message.contains(DEADLOCK_MESSAGE)
+        || is_real_deadlock(error, &record.history)
         || outages.any(|outage| faults.permits_error(outage, error.endpoint_index, &error.label))
 }
 

@@ -11,7 +11,9 @@ use tenure_bench::{Load, LoadOptions, Rate, Statements, Target, Workload};
 use tenure_protocol::Size;
 use tokio::time::timeout;
 
-use crate::support::{TestCluster, get_sqlstate, read_peak_memory_mib, wait_until};
+use crate::support::{
+    TestCluster, assert_only_conflicts, get_sqlstate, read_peak_memory_mib, wait_until,
+};
 use crate::{count_items, insert_item, start_shop};
 
 #[tokio::test]
@@ -41,11 +43,7 @@ async fn histories_stay_serializable_while_the_mode_and_the_writer_change() {
     }
     let result = load.stop().await.unwrap();
     assert!(result.verdict.is_valid(), "{}", result.verdict);
-    let has_only_conflicts = result
-        .error_counts
-        .keys()
-        .all(|label| label == "40001" || label == "40P01");
-    assert!(has_only_conflicts, "{:?}", result.error_examples);
+    assert_only_conflicts(&result);
 }
 
 #[tokio::test]

@@ -19,8 +19,8 @@ use tokio_postgres::NoTls;
 use crate::ledger::Ledger;
 use crate::operator::*;
 use crate::support::{
-    TIMEOUT, TestCluster, get_sqlstate, is_process_alive, stop_error_free_load, wait_for_value,
-    wait_until,
+    TIMEOUT, TestCluster, assert_only_conflicts, get_sqlstate, is_process_alive,
+    stop_error_free_load, wait_for_value, wait_until,
 };
 
 /// A build's name, oldest version and newest version.
@@ -106,6 +106,7 @@ async fn upgrade_cluster(cluster: &TestCluster, load: &Load) {
     // After this restart, the old controller follows a new leader.
     switch_builds(&["controller-3"], OLD_BUILD).await;
     expect_failure(cluster, UPGRADE, "gateway-1 (version 4)").await;
+    assert_new_setting_refused(cluster).await;
     tenant.assert_complete(cluster).await;
     switch_builds(&first_ids, OLD_BUILD).await;
 
@@ -120,6 +121,7 @@ async fn upgrade_cluster(cluster: &TestCluster, load: &Load) {
     switch_builds(&all_ids, NEW_BUILD).await;
     let status = cluster.get("/v1/cluster").await.expect_status(200);
     assert_eq!([&status["version"], &status["available_version"]], [4, 5]);
+    assert_new_setting_refused(cluster).await;
     tenant.insert_rows(&tenant_session, 1).await;
     for id in &all_ids {
         assert!(
@@ -177,12 +179,14 @@ async fn every_role_is_upgraded_rolled_back_and_upgraded_under_load_without_a_cl
     // This load has the strictest check, but its transactions conflict even without an upgrade.
     let result = list_load.stop().await.unwrap();
     assert!(result.verdict.is_valid(), "{}", result.verdict);
-    let is_conflict = |sqlstate: &String| sqlstate == "40001" || sqlstate == "40P01";
-    assert!(
-        result.error_counts.keys().all(is_conflict),
-        "{:?}",
-        result.error_examples
-    );
+    assert_only_conflicts(&result);
+}
+
+async fn assert_new_setting_refused(cluster: &TestCluster) {
+    let settings = serde_json::json!({"default_isolation": "read_committed"});
+    let response = cluster.patch("/v1/databases/tenant", settings).await;
+    let body = response.expect_status(409).to_string();
+    assert!(body.contains("needs cluster version 5"), "{body}");
 }
 
 async fn expect_refused_start(cluster: &TestCluster, id: &str, build: Build, expected: &str) {

@@ -5,8 +5,10 @@
 //! agrees once the waiting statements arrive later. The servers can then hold different locks, which
 //! ends the comparison.
 
+use std::collections::BTreeSet;
+
 use crate::generator::{Step, Transcript};
-use crate::server::{Outcomes, Server, Status};
+use crate::server::{KEY_REUSE_FAILURE, Outcomes, Server, Status};
 
 /// Returns the number of steps that were equal.
 pub async fn compare_steps(
@@ -20,15 +22,22 @@ pub async fn compare_steps(
             continue;
         }
         // PostgreSQL's victim is the session whose `deadlock_timeout` expires first.
-        let has_deadlock = |outcomes: &Outcomes| {
+        let has_failure = |outcomes: &Outcomes, label: &str| {
             outcomes
                 .values()
-                .any(|status| *status == Status::Failed("40P01".into()))
+                .any(|status| *status == Status::Failed(label.into()))
         };
-        if has_deadlock(&expected) && has_deadlock(actual) {
+        if has_failure(&expected, "40P01") && has_failure(actual, "40P01")
+            || has_failure(actual, KEY_REUSE_FAILURE)
+        {
             return Ok(index);
         }
-        for (prefix, suffix) in list_delayed_schedules(&transcript.0[..=index]) {
+        let steps = &transcript.0[..=index];
+        let pairs = actual
+            .keys()
+            .map(|&session| BTreeSet::from([step.session, session]));
+        let session_sets = [actual.keys().copied().collect()].into_iter().chain(pairs);
+        for (prefix, suffix) in session_sets.flat_map(|it| list_delayed_schedules(steps, it)) {
             if run_schedule(reference, &prefix, &suffix).await.as_ref() == Some(actual) {
                 return Ok(index);
             }
@@ -40,11 +49,14 @@ pub async fn compare_steps(
     Ok(transcript.0.len())
 }
 
-/// Splits off the statements that took part in the last step, and returns each order of them.
-fn list_delayed_schedules(steps: &[(Step, Outcomes)]) -> Vec<(Vec<&Step>, Vec<&Step>)> {
+/// Splits off the last statement of each of `sessions`, and returns each order of them.
+fn list_delayed_schedules(
+    steps: &[(Step, Outcomes)],
+    sessions: BTreeSet<usize>,
+) -> Vec<(Vec<&Step>, Vec<&Step>)> {
     let mut prefix = Vec::from_iter(steps.iter().map(|(step, _)| step));
     let mut suffixes = vec![Vec::new()];
-    for &session in steps.last().unwrap().1.keys() {
+    for session in sessions {
         let step = prefix.remove(
             prefix
                 .iter()

@@ -14,6 +14,8 @@ use crate::statements::{READ_ALL, RESET, SCHEMA};
 use crate::support::{TIMEOUT, query_integer};
 
 pub const SESSION_COUNT: usize = 3;
+/// Part of the message of a `40001` that follows a statement after which PostgreSQL shows two rows with one key.
+pub const KEY_REUSE_FAILURE: &str = "after reusing a key";
 const POLL_INTERVAL: Duration = Duration::from_millis(2);
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -21,7 +23,7 @@ pub enum Status {
     Waiting,
     /// The sorted rows, and the count of the last command tag.
     Done(Vec<String>, u64),
-    /// A SQLSTATE.
+    /// A SQLSTATE, or [`KEY_REUSE_FAILURE`].
     Failed(String),
 }
 
@@ -40,6 +42,13 @@ pub struct Server {
 async fn run_sql(client: &Client, sql: &str) -> Status {
     let messages = match client.simple_query(sql).await {
         Ok(messages) => messages,
+        Err(error)
+            if error
+                .as_db_error()
+                .is_some_and(|it| it.message().contains(KEY_REUSE_FAILURE)) =>
+        {
+            return Status::Failed(KEY_REUSE_FAILURE.into());
+        }
         Err(error) => return Status::Failed(error.code().expect(sql).code().into()),
     };
     let (mut rows, mut tag_count) = (Vec::new(), 0);

@@ -12,6 +12,7 @@
 
 mod admin;
 mod cluster;
+mod deadlocks;
 mod external_clients;
 mod failpoints;
 mod faults;
@@ -28,6 +29,7 @@ use tenure_bench::{Load, LoadResult};
 
 pub use self::admin::{AdminResponse, TestDatabase};
 pub use self::cluster::{Manifest, NodeManifest, RELEASED_TENURE, TENURE, TestCluster};
+pub use self::deadlocks::{assert_only_conflicts, is_real_deadlock};
 pub use self::external_clients::{run_client, run_command};
 pub use self::failpoints::Failpoint;
 pub use self::faults::{is_process_alive, send_signal};

@@ -219,6 +219,13 @@ impl Locks {
         (!table.is_available(session, &request)).then_some(request)
     }
 
+    /// For `reads` that the locks of `session` have protected until now.
+    pub fn restore_read_locks(&self, session: SessionId, reads: &[Read]) {
+        self.update_state(|state| {
+            (reads.iter()).for_each(|read| state.table.lock_read(session, read, LockKind::Optional))
+        });
+    }
+
     pub fn release_predicted_locks(&self, session: SessionId) {
         self.update_state(|state| state.table.release_predicted_locks(session));
     }

@@ -8,6 +8,7 @@ use tenure_protocol::statement::SessionState;
 use tenure_transaction::{LockPosition, LockTarget, ReadSet};
 
 use super::exclusive::{become_exclusive, release_locks_after, start_page_writes};
+use super::head_attempts::{restore_original_snapshot, start_head_attempts};
 use super::scope::TransactionScope;
 use super::snapshots::{refresh_stale_snapshot, try_advance_reader};
 use crate::foreign_keys::DeferredPosition;
@@ -35,7 +36,7 @@ impl From<SqlError> for Stop {
 /// The state before a statement's first attempt.
 pub struct Attempts {
     state: SessionState,
-    buffer_length: usize,
+    pub buffer_length: usize,
     channel_action_count: usize,
     deferred_position: DeferredPosition,
     sequence_position: SequencePosition,
@@ -45,6 +46,8 @@ pub struct Attempts {
     miss_count: usize,
     /// How often the reads of an autocommit statement have changed before its commit.
     pub conflict_count: usize,
+    /// That of a [`Restart::RunAtHead`].
+    pub is_constraint_check: bool,
 }
 
 impl Attempts {
@@ -63,6 +66,7 @@ impl Attempts {
                 .get_position(scope.context.session),
             miss_count: 0,
             conflict_count: 0,
+            is_constraint_check: false,
         }
     }
 
@@ -77,7 +81,7 @@ impl Attempts {
     }
 
     pub fn undo_writes(&self, scope: &mut TransactionScope<'_>) {
-        scope.transaction.buffer.truncate(self.buffer_length);
+        scope.transaction.truncate_buffer(self.buffer_length);
         scope
             .transaction
             .channel_actions
@@ -144,12 +148,20 @@ impl Attempts {
                 try_advance_reader(scope);
                 Ok(())
             }
-            Stop::Restart(Restart::Stale | Restart::Recheck(_)) => refresh_stale_snapshot(scope),
+            Stop::Restart(Restart::Stale) => refresh_stale_snapshot(scope),
+            Stop::Restart(Restart::RunAtHead {
+                is_constraint_check,
+            }) => {
+                self.is_constraint_check = is_constraint_check;
+                start_head_attempts(scope);
+                Ok(())
+            }
             Stop::Restart(Restart::Exclusive) => {
                 self.drop_own_snapshot(scope);
                 become_exclusive(scope, None).await
             }
             Stop::Restart(Restart::PageWrites { is_oversized }) => {
+                restore_original_snapshot(scope);
                 self.drop_own_snapshot(scope);
                 start_page_writes(scope, is_oversized).await
             }

@@ -17,6 +17,7 @@ mod batch;
 mod commit;
 mod commit_batch;
 mod exclusive;
+mod head_attempts;
 mod marks;
 mod notifications;
 mod output;

@@ -10,16 +10,19 @@ use tenure_protocol::statement::{CursorId, Output, RowLimit};
 use tenure_protocol::{IsolationLevel, SqlError, SqlState};
 use tenure_sql::LockingClause;
 
+use super::head_attempts::validate_newer_reads;
 use super::output::OutputBuffer;
 use super::read_locks::lock_fetched_reads;
 use super::recheck::recheck_changed_rows;
 use super::scope::TransactionScope;
-use super::snapshots::{abort_for_conflict, create_update_conflict_error, refresh_stale_snapshot};
+use super::snapshots::{abort_for_conflict, refresh_stale_snapshot};
 use crate::OutputSink;
 use crate::clause_state::ClauseState;
 use crate::config::create_limit_error;
 use crate::connection::{Connection, Progress, RunningPlan};
-use crate::transaction::{AccessOptions, Portal, PortalQuery, Stream, WriteTarget};
+use crate::transaction::{
+    AccessOptions, Portal, PortalQuery, Stream, WriteTarget, create_update_conflict_error,
+};
 
 /// Holds a typical row without growing.
 pub const INITIAL_ROWS_CAPACITY: usize = 256;
@@ -380,8 +383,10 @@ async fn continue_query<T>(
 ) -> Result<T, SqlError> {
     let (context, definition) = (scope.context, &mut query.definition);
     let current = scope.create_access_options(true);
+    let snapshot_lsn = query.snapshot.get_version().lsn;
     let options = AccessOptions {
-        snapshot_lsn: query.snapshot.get_version().lsn,
+        snapshot_lsn,
+        original_lsn: Some(current.snapshot_lsn).filter(|lsn| *lsn < snapshot_lsn),
         write_target: match definition.is_private {
             true => current.write_target,
             false => WriteTarget::Buffer { max_size: 0 },
@@ -404,6 +409,8 @@ async fn continue_query<T>(
     );
     if outcome.restart.is_some() {
         return Err(create_update_conflict_error());
+    } else if let Some(lsn) = options.original_lsn {
+        validate_newer_reads(scope, &outcome.reads, lsn)?;
     } else if scope.transaction.is_serializable() {
         if options.snapshot_lsn < current.snapshot_lsn
             && (context.get_locks().commits.borrow())

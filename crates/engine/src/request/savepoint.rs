@@ -1,11 +1,12 @@
 //! Savepoints: positions in a transaction's buffer, locks, deferred checks and private pages.
 
-use tenure_protocol::{SqlError, SqlState};
+use tenure_protocol::{ConcurrencyControl, SqlError, SqlState};
 use tenure_sql::truncate_savepoint_name;
-use tenure_transaction::{KeyRange, LockMode, LockPosition, LockTarget};
+use tenure_transaction::{KeyRange, LockMode, LockPosition, LockTarget, Read, RowWrite};
 
 use super::exclusive::release_locks_after;
 use super::portal::close_queries;
+use super::read_locks::can_lock_reads;
 use super::scope::TransactionScope;
 use crate::connection::Connection;
 use crate::transaction::Savepoint;
@@ -86,7 +87,7 @@ pub fn roll_back_to_savepoint(
         update_connection(scope, |it| it.roll_back_to_savepoint(index))?;
     }
     let transaction = &mut *scope.transaction;
-    transaction.buffer.truncate(savepoint.buffer_length);
+    transaction.truncate_buffer(savepoint.buffer_length);
     transaction
         .channel_actions
         .truncate(savepoint.channel_action_count);
@@ -109,8 +110,46 @@ pub fn roll_back_to_savepoint(
     if scope.transaction.is_serializable() {
         record_undone_inserts(scope, savepoint.lock_position);
     }
+    let reads = list_protected_reads(scope, savepoint.lock_position);
     release_locks_after(scope, savepoint.lock_position);
+    // The transaction still writes, so a change of these reads would certainly fail its commit.
+    if !reads.is_empty() && scope.context.has_started_locking() {
+        let (locks, session) = (scope.context.get_locks(), scope.context.session);
+        locks.restore_read_locks(session, &reads);
+        scope.transaction.savepoints[index].lock_position = locks.get_position(session);
+    }
     Ok(())
+}
+
+/// Returns the reads that `hybrid` must keep locked, and that the locks after `position` protect.
+fn list_protected_reads(scope: &TransactionScope<'_>, position: LockPosition) -> Vec<Read> {
+    if scope.transaction.mode != ConcurrencyControl::Hybrid || !can_lock_reads(scope) {
+        return Vec::new();
+    }
+    let (table, session) = (scope.context.get_locks().get_table(), scope.context.session);
+    let key_reads = table
+        .iter_locks_after(session, position)
+        .filter_map(|lock| {
+            let (&LockTarget::Key(tree, ref key), mode) = lock else {
+                return None;
+            };
+            // An empty record passes every filter.
+            let delete = RowWrite {
+                tree,
+                key: key.clone(),
+                old_record: Some(Default::default()),
+                new_record: None,
+                removal: None,
+            };
+            (mode.conflicts_with(LockMode::Write)
+                && scope.transaction.read_set.is_affected_by(&delete))
+            .then(|| Read::new(tree, KeyRange::with_prefix(key)))
+        });
+    (table
+        .iter_read_locks_after(session, position)
+        .cloned()
+        .chain(key_reads))
+    .collect()
 }
 
 /// After a failure, it is unknown which savepoints SQLite has.

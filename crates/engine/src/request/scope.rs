@@ -16,7 +16,9 @@ use crate::sequences::{SequencePosition, Sequences};
 use crate::shared::Shared;
 use crate::sqlite::SCHEMA_TREE;
 use crate::task::{Interrupt, Task, create_stop_error};
-use crate::transaction::{AccessOptions, AccessOutcome, StatementAccess, Transaction, WriteTarget};
+use crate::transaction::{
+    AccessOptions, AccessOutcome, Restart, StatementAccess, Transaction, WriteTarget,
+};
 
 /// The limit on a write buffer while its database or node is short of memory.
 const MAX_SMALL_BUFFER_SIZE: usize = 256 << 10;
@@ -230,6 +232,7 @@ impl TransactionScope<'_> {
         }
         AccessOptions {
             snapshot_lsn,
+            original_lsn: transaction.get_original_lsn(),
             write_target: match transaction.page_writes {
                 Some(_) => WriteTarget::Pages,
                 None => WriteTarget::Buffer { max_size },
@@ -247,16 +250,19 @@ impl TransactionScope<'_> {
         }
     }
 
-    /// Keeps what the last attempt of a statement has read and written. Even an error shows data, unless it
-    /// is an interrupt, a restart or that of a lock.
-    pub fn record_outcome<T>(&mut self, outcome: AccessOutcome, result: &Result<T, SqlError>) {
-        let is_shown = |error: &SqlError| {
+    /// Even an error shows data, unless it is an interrupt, a restart or that of a lock.
+    pub fn shows_data<T>(&self, result: &Result<T, SqlError>) -> bool {
+        result.as_ref().err().is_none_or(|error| {
             *error != create_stop_error()
                 && ![SqlState::LOCK_NOT_AVAILABLE, SqlState::DEADLOCK_DETECTED]
                     .contains(&error.state)
                 && self.context.task.check_interrupt().is_ok()
-        };
-        if result.as_ref().err().is_none_or(is_shown) {
+        })
+    }
+
+    /// Keeps what the last attempt of a statement has read and written.
+    pub fn record_outcome<T>(&mut self, outcome: AccessOutcome, result: &Result<T, SqlError>) {
+        if self.shows_data(result) {
             self.transaction.read_set.append(outcome.reads);
         }
         if let Some(page_writes) = &mut self.transaction.page_writes {
@@ -310,8 +316,16 @@ impl TransactionScope<'_> {
         if let Some(actions) = channel_actions.take() {
             transaction.channel_actions = actions;
         }
-        let outcome;
+        let mut outcome;
         (transaction.buffer, outcome) = access.finish();
+        // The child may have left its parent.
+        if outcome.has_found_outdated_row
+            && (result.as_ref()).is_err_and(|error| error.state == SqlState::FOREIGN_KEY_VIOLATION)
+        {
+            outcome.restart.get_or_insert(Restart::RunAtHead {
+                is_constraint_check: true,
+            });
+        }
         (result, outcome)
     }
 }

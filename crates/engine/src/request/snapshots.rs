@@ -7,7 +7,7 @@
 use tenure_protocol::{SqlError, SqlState};
 
 use super::scope::TransactionScope;
-use crate::transaction::create_conflict_error;
+use crate::transaction::{create_conflict_error, create_update_conflict_error};
 
 /// Returns whether every read of the transaction would have the same result at the head.
 pub fn are_reads_current(scope: &TransactionScope<'_>) -> bool {
@@ -61,7 +61,11 @@ pub fn abort_for_conflict(scope: &mut TransactionScope<'_>) -> SqlError {
 /// Precedes each attempt of a statement.
 pub fn choose_snapshot(scope: &mut TransactionScope<'_>) -> Result<(), SqlError> {
     let transaction = &*scope.transaction;
-    if transaction.has_statement_snapshots() {
+    if let Some(original) = &transaction.original_snapshot
+        && original.get_version().schema_lsn != scope.context.shared.store.get_head().schema_lsn
+    {
+        return Err(create_update_conflict_error());
+    } else if transaction.has_statement_snapshots() {
         try_advance_snapshot(scope);
     } else if transaction.is_serializable() && !transaction.buffer.is_empty() {
         // It could not commit otherwise.
@@ -86,9 +90,4 @@ pub fn refresh_stale_snapshot(scope: &mut TransactionScope<'_>) -> Result<(), Sq
         return advance_snapshot(scope);
     }
     Err(create_update_conflict_error())
-}
-
-pub fn create_update_conflict_error() -> SqlError {
-    let message = "could not serialize access due to concurrent update";
-    SqlError::new(SqlState::SERIALIZATION_FAILURE, message).with_hint("Retry the transaction.")
 }

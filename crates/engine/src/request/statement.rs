@@ -5,13 +5,16 @@ use std::rc::Rc;
 use tenure_protocol::statement::{
     Column, Execution, Output, SessionState, Settings, Step, TypeOid,
 };
-use tenure_protocol::{ConcurrencyControl, IsolationLevel, Lsn, SqlError, SqlState};
+use tenure_protocol::{ConcurrencyControl, IsolationLevel, Lsn, SqlError};
 use tenure_sql::{CommandTag, ParameterSource};
 use tenure_transaction::{KeyRange, LockRequest, TableMode};
 
 use super::advisory::run_advisory_call;
 use super::attempts::{Attempts, Stop};
 use super::exclusive::check_writable;
+use super::head_attempts::{
+    restore_original_snapshot, start_at_head_after_key_reuse, validate_head_attempt,
+};
 use super::output::describe_plan;
 use super::portal::{
     INITIAL_ROWS_CAPACITY, close_outdated_streams, create_row_limit_error, finish_private_queries,
@@ -20,7 +23,7 @@ use super::portal::{
 use super::read_locks::{StatementKind, can_lock_reads, lock_attempt_reads, read_ahead};
 use super::scope::TransactionScope;
 use super::sequences::{Redefinition, enable_sequences};
-use super::snapshots::{advance_snapshot, choose_snapshot, create_update_conflict_error};
+use super::snapshots::{advance_snapshot, choose_snapshot};
 use super::table_locks::lock_tables;
 use super::write::run_write;
 use crate::connection::{Connection, Plan, Progress, RunningPlan};
@@ -98,46 +101,19 @@ pub async fn start_statement(
     execution: &Execution,
     first_part_size: usize,
 ) -> Result<StartedStatement, SqlError> {
-    loop {
-        match run_attempt(scope, attempts, execution, first_part_size).await {
-            Ok(statement) => return Ok(statement),
-            // The boxes keep the future of an ordinary request small.
-            Err(Stop::Restart(Restart::Recheck(state))) => {
-                return Err(
-                    Box::pin(choose_conflict_error(scope, attempts, execution, state)).await,
-                );
-            }
-            Err(stop) => Box::pin(attempts.handle_stop(scope, stop)).await?,
+    start_at_head_after_key_reuse(scope);
+    let result = loop {
+        let stop = match run_attempt(scope, attempts, execution, first_part_size).await {
+            Ok(statement) => break Ok(statement),
+            Err(stop) => stop,
+        };
+        // The box keeps the future of an ordinary request small.
+        if let Err(error) = Box::pin(attempts.handle_stop(scope, stop)).await {
+            break Err(error);
         }
-    }
-}
-
-/// For a statement whose snapshot cannot advance. As in PostgreSQL, a constraint sees every commit, so a
-/// violation with `state` or of a foreign key at the head takes the place of the serialization failure.
-async fn choose_conflict_error(
-    scope: &mut TransactionScope<'_>,
-    attempts: &Attempts,
-    execution: &Execution,
-    state: SqlState,
-) -> SqlError {
-    attempts.undo_writes(scope);
-    let snapshot = scope.transaction.snapshot.take();
-    let result = run_attempt(scope, attempts, execution, 0).await;
-    attempts.undo_writes(scope);
-    scope.transaction.snapshot = snapshot;
-    match result {
-        Err(Stop::Error(error))
-            if [
-                state,
-                SqlState::FOREIGN_KEY_VIOLATION,
-                SqlState::QUERY_CANCELED,
-            ]
-            .contains(&error.state) =>
-        {
-            error
-        }
-        _ => create_update_conflict_error(),
-    }
+    };
+    restore_original_snapshot(scope);
+    result
 }
 
 async fn run_attempt(
@@ -301,8 +277,15 @@ impl Attempt<'_> {
         let (result, mut outcome) = scope.run_with_access(None, options, function).await;
         task.set_miss_deferral(false);
         let miss = task.take_deferred_miss().filter(|_| result.is_err());
+        validate_head_attempt(
+            scope,
+            &outcome,
+            result.as_ref().err(),
+            self.attempts.is_constraint_check,
+        )?;
         // An autocommit statement usually commits before any other request runs.
         let locks_reads = miss.is_none()
+            && scope.shows_data(&result)
             && task.control.get_interrupt().is_none()
             && (!is_autocommit || self.attempts.conflict_count > 0);
         if outcome.restart.is_none() && locks_reads {
@@ -317,6 +300,9 @@ impl Attempt<'_> {
             (Some(restart), _) => Err(Stop::Restart(restart)),
             (None, Some(miss)) => Err(Stop::Miss(miss)),
             (None, None) => {
+                if outcome.has_reused_key {
+                    (scope.transaction.key_reuse_index).get_or_insert(self.attempts.buffer_length);
+                }
                 scope.record_outcome(outcome, &result);
                 Ok(result?)
             }
@@ -544,14 +530,20 @@ pub async fn run_command(
     command: impl Fn(&mut Connection, &mut DeferredChecks) -> Result<(), SqlError>,
 ) -> Result<(), SqlError> {
     let mut attempts = Attempts::start(scope);
-    while let Err(stop) = attempt_command(scope, &command).await {
-        attempts.handle_stop(scope, stop).await?;
+    let mut result = Ok(());
+    start_at_head_after_key_reuse(scope);
+    while result.is_ok()
+        && let Err(stop) = attempt_command(scope, &attempts, &command).await
+    {
+        result = attempts.handle_stop(scope, stop).await;
     }
-    Ok(())
+    restore_original_snapshot(scope);
+    result
 }
 
 async fn attempt_command(
     scope: &mut TransactionScope<'_>,
+    attempts: &Attempts,
     command: impl FnOnce(&mut Connection, &mut DeferredChecks) -> Result<(), SqlError>,
 ) -> Result<(), Stop> {
     prepare_plan(scope, b"", &[], &Default::default()).await?;
@@ -563,7 +555,14 @@ async fn attempt_command(
         flush_write(connection, task)
     };
     let (result, mut outcome) = scope.run_with_access(None, options, run).await;
-    if let Some(restart) = outcome.restart.take() {
+    if let Err(error) = validate_head_attempt(
+        scope,
+        &outcome,
+        result.as_ref().err(),
+        attempts.is_constraint_check,
+    ) {
+        return end_write(scope, Err(error.into()));
+    } else if let Some(restart) = outcome.restart.take() {
         return end_write(scope, Err(Stop::Restart(restart)));
     }
     scope.record_outcome(outcome, &result);

@@ -11,7 +11,7 @@ use tenure_transaction::{
     TableMode, TreeId, TreeSchema, WriteBuffer,
 };
 
-use super::PageRemovals;
+use super::{PageRemovals, create_update_conflict_error};
 use crate::coroutine::{block_on, record_work};
 use crate::locks::LockWaiter;
 use crate::memory::{MIN_RESERVED_SIZE, Reservation};
@@ -27,8 +27,11 @@ pub enum Restart {
     Wait(LockRequest),
     /// A commit after its snapshot has changed a key that it has locked.
     Stale,
-    /// Like `Stale`, for a snapshot that cannot advance. At the head it may fail with this state.
-    Recheck(SqlState),
+    /// Like `Stale`, for a snapshot that cannot advance. See `request/head_attempts.rs`.
+    RunAtHead {
+        /// It has met a changed unique key or a new child, and not a change of a row that it writes.
+        is_constraint_check: bool,
+    },
     /// It needs the exclusive lock on the database.
     Exclusive,
     /// It must write pages, because its buffer is full or else cannot hold its kind of change.
@@ -49,6 +52,8 @@ pub enum WriteTarget {
 #[derive(Clone, Copy)]
 pub struct AccessOptions {
     pub snapshot_lsn: Lsn,
+    /// That of a `REPEATABLE READ` transaction whose statement runs at a newer snapshot.
+    pub original_lsn: Option<Lsn>,
     pub write_target: WriteTarget,
     /// How many writes of the buffer the statement sees.
     pub visible_length: usize,
@@ -66,6 +71,12 @@ pub struct AccessOptions {
 pub struct AccessOutcome {
     pub restart: Option<Restart>,
     pub reads: ReadSet,
+    /// A foreign key check has found a row that has changed since a snapshot which cannot advance.
+    pub has_found_outdated_row: bool,
+    /// A constraint check has found a row that is newer than [`AccessOptions::original_lsn`].
+    pub has_found_newer_row: bool,
+    /// It has inserted a key that a commit after [`AccessOptions::original_lsn`] has freed.
+    pub has_reused_key: bool,
     /// Empty unless the statement writes pages.
     pub written_trees: BTreeSet<TreeId>,
     pub page_removals: PageRemovals,
@@ -167,16 +178,11 @@ impl<'a> StatementAccess<'a> {
             LockMode::Delete => LockMode::Write,
             _ => mode,
         };
+        // A handoff must not end a wait.
         self.options.isolation == IsolationLevel::RepeatableRead
             && !self.options.can_refresh
-// A handoff must not end a wait.
-&& !self.task.context.locks.is_waiting(self.session)
-            && self.task.context.locks.commits.borrow().is_stale(
-                tree,
-                key,
-                mode,
-                self.options.snapshot_lsn,
-            )
+            && !self.task.context.locks.is_waiting(self.session)
+            && self.is_stale(tree, key, mode, self.options.snapshot_lsn)
     }
 
     /// Returns whether a commit after the snapshot conflicts with the lock.
@@ -201,29 +207,70 @@ impl<'a> StatementAccess<'a> {
             LockMode::DuplicateCheck => LockMode::Write,
             _ => mode,
         };
-        Ok((locks.commits.borrow()).is_stale(tree.id, &key, mode, self.options.snapshot_lsn))
+        Ok(self.is_stale(tree.id, &key, mode, self.options.snapshot_lsn))
     }
 
     fn lock_key(&self, tree: &TreeSchema, key: Key, mode: LockMode) -> Result<(), SqlError> {
+        self.check_original_snapshot(tree.id, &key, mode)?;
         if !self.acquire_key_lock(tree, key.clone(), mode)? {
             return Ok(());
         }
-        let commits = self.task.context.locks.commits.borrow();
-        let violation_state = match mode {
-            _ if self.options.can_refresh => None,
-            LockMode::Insert | LockMode::DuplicateCheck => Some(SqlState::UNIQUE_VIOLATION),
-            // The row itself is unchanged, so it has a new child.
-            LockMode::Delete
-                if !commits.is_stale(tree.id, &key, LockMode::Write, self.options.snapshot_lsn) =>
-            {
-                Some(SqlState::FOREIGN_KEY_VIOLATION)
+        let is_constraint_check = match mode {
+            LockMode::Insert | LockMode::DuplicateCheck => true,
+            // If the row itself is unchanged, it has a new child.
+            LockMode::Delete => {
+                !self.is_stale(tree.id, &key, LockMode::Write, self.options.snapshot_lsn)
             }
-            _ => None,
+            _ => false,
         };
-        violation_state.map_or_else(
-            || self.mark_stale(),
-            |state| Err(self.stop_for(Restart::Recheck(state))),
-        )
+        self.handle_changed_key(is_constraint_check)
+    }
+
+    fn handle_changed_key(&self, is_constraint_check: bool) -> Result<(), SqlError> {
+        match self.options.can_refresh {
+            true => self.mark_stale(),
+            false => Err(self.stop_for(Restart::RunAtHead {
+                is_constraint_check,
+            })),
+        }
+    }
+
+    fn is_stale(&self, tree: TreeId, key: &Key, mode: LockMode, since: Lsn) -> bool {
+        (self.task.context.locks.commits.borrow()).is_stale(tree, key, mode, since)
+    }
+
+    /// Precedes a lock on `key`. Fails if that is for a row which differs at the original snapshot.
+    fn check_original_snapshot(
+        &self,
+        tree: TreeId,
+        key: &Key,
+        mode: LockMode,
+    ) -> Result<(), SqlError> {
+        let checked_mode = match mode {
+            LockMode::KeyShare => mode,
+            _ => LockMode::Write,
+        };
+        if let Some(lsn) = self.options.original_lsn
+            && self.is_stale(tree, key, checked_mode, lsn)
+            && (self
+                .buffer
+                .borrow()
+                .view_tree(tree, usize::MAX)
+                .find_write(key))
+            .is_none()
+        {
+            match mode {
+                _ if (self.task.context.locks.commits.borrow()).has_tree_changed(tree, lsn) => {
+                    return Err(create_update_conflict_error());
+                }
+                LockMode::Insert => self.outcome.borrow_mut().has_reused_key = true,
+                LockMode::DuplicateCheck | LockMode::KeyShare => {
+                    self.outcome.borrow_mut().has_found_newer_row = true
+                }
+                _ => return Err(create_update_conflict_error()),
+            }
+        }
+        Ok(())
     }
 
     fn keep_lookups(&self) {
@@ -283,6 +330,7 @@ impl<'a> StatementAccess<'a> {
             LockStrength::Update => LockMode::Exclusive,
         };
         record_work(WRITE_COST)?;
+        self.check_original_snapshot(tree, key, mode)?;
         let request = LockRequest::for_key(tree, tree, key.clone(), mode);
         match row.lock.wait_policy {
             _ if self.has_later_write(tree, key) => return Ok(ClauseOutcome::Skipped),
@@ -316,11 +364,7 @@ impl<'a> StatementAccess<'a> {
         if !self.options.can_restart {
             locks.check_memory(session)?;
         }
-        if !locks
-            .commits
-            .borrow()
-            .is_stale(tree, key, mode, self.options.snapshot_lsn)
-        {
+        if !self.is_stale(tree, key, mode, self.options.snapshot_lsn) {
             if row.lock.wait_policy == WaitPolicy::SkipLocked {
                 // A rollback to a savepoint ends the lock, but not what the client knows.
                 self.record_read(Read::new(tree, KeyRange::with_prefix(key)));
@@ -412,14 +456,30 @@ impl TreeAccess for StatementAccess<'_> {
             if !self.task.context.locks.is_available(self.session, &request) {
                 self.wait_for_lock(request)?;
             }
+            if !self.options.can_refresh
+                && self.is_stale(
+                    table,
+                    &Key::from_rowid(rowid),
+                    LockMode::Write,
+                    self.options.snapshot_lsn,
+                )
+            {
+                return self.handle_changed_key(true);
+            }
+        }
+        if lookup == KeyLookup::ForeignKeyParent
+            && !self.options.can_refresh
+            && self.is_stale(tree.id, &key, LockMode::Write, self.options.snapshot_lsn)
+        {
+            self.outcome.borrow_mut().has_found_outdated_row = true;
         }
         self.lock_key(tree, key, lookup.get_lock_mode())
     }
 
     fn check_parent_key(&self, tree: TreeId, key: &Key) -> Result<(), SqlError> {
-        let commits = self.task.context.locks.commits.borrow();
-        match commits.is_stale(tree, key, LockMode::KeyShare, self.options.snapshot_lsn) {
-            true => self.mark_stale(),
+        self.check_original_snapshot(tree, key, LockMode::KeyShare)?;
+        match self.is_stale(tree, key, LockMode::KeyShare, self.options.snapshot_lsn) {
+            true => self.handle_changed_key(false),
             false => Ok(()),
         }
     }
@@ -469,6 +529,13 @@ impl TreeAccess for StatementAccess<'_> {
                 mode => mode,
             };
             match write.old_record {
+                // Only the last lookup is that of the constraint. The others must hold at the original snapshot.
+                None if self.options.original_lsn.is_some() => {
+                    let mut lookups = self.lookups.borrow_mut();
+                    if let Some(index) = lookups.iter().rposition(is_own_key) {
+                        lookups.remove(index);
+                    }
+                }
                 None => self.lookups.borrow_mut().retain(|read| !is_own_key(read)),
                 Some(_) => self.keep_lookups(),
             }

@@ -4,6 +4,7 @@
 //! database's lock table, under its session's id.
 
 mod access;
+mod errors;
 mod page_removals;
 mod page_writes;
 mod portal;
@@ -13,12 +14,13 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 use tenure_protocol::statement::{CursorId, StateId};
-use tenure_protocol::{ConcurrencyControl, IsolationLevel, SqlError, SqlState};
+use tenure_protocol::{ConcurrencyControl, IsolationLevel, Lsn};
 use tenure_transaction::{ChannelActions, LockPosition, ReadSet, RemovedRow, WriteBuffer};
 
 pub use self::access::{
     AccessOptions, AccessOutcome, Restart, StatementAccess, WriteTarget, get_write_mode,
 };
+pub use self::errors::{create_conflict_error, create_update_conflict_error};
 pub use self::page_removals::PageRemovals;
 pub use self::page_writes::{PageChanges, PageWrites};
 pub use self::portal::{Portal, PortalQuery, QueryDefinition, Stream};
@@ -54,6 +56,10 @@ pub struct Transaction {
     pub portals: Vec<Portal>,
     /// `None` before the first statement, and between those of `READ COMMITTED`.
     pub snapshot: Option<Rc<Snapshot>>,
+    /// The transaction's own, while `snapshot` is that of a statement which runs at the head.
+    pub original_snapshot: Option<Rc<Snapshot>>,
+    /// The length of `buffer` before the first statement that inserted a key which `snapshot` may still have.
+    pub key_reuse_index: Option<usize>,
     pub buffer: WriteBuffer,
     /// No commit up to `snapshot` has changed it since it was read.
     pub read_set: ReadSet,
@@ -76,6 +82,8 @@ impl Transaction {
             step_count: 0,
             portals: Vec::new(),
             snapshot: None,
+            original_snapshot: None,
+            key_reuse_index: None,
             buffer: WriteBuffer::default(),
             read_set: ReadSet::default(),
             deferred_checks: DeferredChecks::default(),
@@ -88,7 +96,18 @@ impl Transaction {
 
     /// Returns whether a statement can take the newest snapshot whatever has been read before.
     pub fn has_statement_snapshots(&self) -> bool {
-        self.is_autocommit || self.isolation == IsolationLevel::ReadCommitted
+        self.is_autocommit
+            || self.isolation == IsolationLevel::ReadCommitted
+            || self.original_snapshot.is_some()
+    }
+
+    pub fn get_original_lsn(&self) -> Option<Lsn> {
+        Some(self.original_snapshot.as_ref()?.get_version().lsn)
+    }
+
+    pub fn truncate_buffer(&mut self, length: usize) {
+        self.buffer.truncate(length);
+        self.key_reuse_index.take_if(|index| *index >= length);
     }
 
     pub fn is_serializable(&self) -> bool {
@@ -144,11 +163,4 @@ impl Transaction {
         let block_count = self.buffer.len();
         free_memory(std::mem::take(&mut self.buffer), block_count);
     }
-}
-
-pub fn create_conflict_error() -> SqlError {
-    let message = "could not serialize access: another transaction changed data that this one read";
-    SqlError::new(SqlState::SERIALIZATION_FAILURE, message).with_hint(
-        "Retry the transaction, or start it with BEGIN IMMEDIATE or SELECT ... FOR UPDATE.",
-    )
 }

@@ -98,7 +98,6 @@ fn commit_in_batch(clients: &mut [Client]) -> BTreeMap<usize, Reply> {
 async fn compare_with_single_commits(seed: u64, mode: ConcurrencyControl) -> [usize; 2] {
     let config = DatabaseConfig {
         time_slice: Duration::MAX,
-        // Under `Hybrid`, locks prevent most conflicts.
         concurrency_control: mode,
         ..DatabaseConfig::default()
     };
@@ -171,17 +170,22 @@ async fn compare_with_single_commits(seed: u64, mode: ConcurrencyControl) -> [us
 
 #[tokio::test(start_paused = true)]
 async fn random_batches_equal_single_commits() {
-    let (mut shared_count, mut conflict_count) = (0, 0);
-    let modes = [ConcurrencyControl::Hybrid, ConcurrencyControl::Optimistic];
-    for (seed, mode) in list_seeds(8).flat_map(|seed| modes.map(|mode| (seed, mode))) {
-        let counts = compare_with_single_commits(seed, mode).await;
-        shared_count += counts[0];
-        conflict_count += counts[1];
+    // Under `Hybrid`, locks prevent most conflicts.
+    for (mode, min_conflict_count) in [
+        (ConcurrencyControl::Optimistic, 80),
+        (ConcurrencyControl::Hybrid, 20),
+    ] {
+        let (mut shared_count, mut conflict_count) = (0, 0);
+        for seed in list_seeds(12) {
+            let counts = compare_with_single_commits(seed, mode).await;
+            shared_count += counts[0];
+            conflict_count += counts[1];
+        }
+        assert!(
+            shared_count > 400 && conflict_count > min_conflict_count,
+            "{mode:?}: {shared_count} shared, {conflict_count} conflicts"
+        );
     }
-    assert!(
-        shared_count > 400 && conflict_count > 80,
-        "{shared_count} shared, {conflict_count} conflicts"
-    );
 }
 
 #[tokio::test]

@@ -201,7 +201,19 @@ async fn a_check_waits_for_the_deletion_of_the_last_child() {
             a: BEGIN;; DELETE FROM c
             b: BEGIN;; DELETE FROM p;; COMMIT -> waits
             a: COMMIT
-            b: -> ok / 40001 / ok";
+            b:";
+        run_schedule(&setup, script).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_child_that_has_left_since_the_snapshot_protects_no_parent() {
+    for setup in list_setups("") {
+        let script = "
+            a: BEGIN;; SELECT count(*) FROM c -> 1
+            b: UPDATE c SET k = 2
+            a: DELETE FROM p WHERE k = 3
+            a: DELETE FROM p WHERE k = 2 -> 23503";
         run_schedule(&setup, script).await;
     }
 }
@@ -233,11 +245,7 @@ async fn a_deferred_check_sees_what_others_have_committed() {
                 "INSERT INTO p VALUES (4, 4)",
                 "ok / 23503 / ok",
             ),
-            (
-                "DELETE FROM p WHERE k = 3",
-                "DELETE FROM c",
-                "ok / 40001 / ok",
-            ),
+            ("DELETE FROM p WHERE k = 3", "DELETE FROM c", "ok"),
             (INSERT_CHILD, REMOVALS[0], "23503 / 40001 / 23503"),
         ] {
             let script = format!(
@@ -285,12 +293,17 @@ async fn a_conflict_under_a_cascade_repeats_none_of_its_effects() {
         ("UPDATE counter SET note = 'a'", 2),
         ("INSERT INTO words VALUES ('other')", 2),
     ] {
+        // A child that has left its parent conflicts with nothing.
+        let (outcome, counts) = match count {
+            1 => ("ok", "1|1"),
+            _ => ("40001", "0|0"),
+        };
         let script = format!(
             "a: BEGIN;; {write}
              b: BEGIN;; DELETE FROM p;; COMMIT -> waits
              a: COMMIT
-             b: -> ok / 40001 / ok
-             a: SELECT n, (SELECT count(*) FROM words('deleted')) FROM counter -> {count}|{count} / 0|0 / {count}|{count}"
+             b: -> ok / {outcome} / ok
+             a: SELECT n, (SELECT count(*) FROM words('deleted')) FROM counter -> {count}|{count} / {counts} / {count}|{count}"
         );
         run_schedule(setup, &script).await;
     }

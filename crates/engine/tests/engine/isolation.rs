@@ -226,8 +226,8 @@ async fn insert_waits_for_an_uncommitted_change_of_its_key() {
             b: BEGIN;; DELETE FROM u
             a: BEGIN;; INSERT INTO u VALUES ({first}) -> waits
             b: COMMIT
-            a: -> ok / 40001 / ok
-            a: COMMIT;; SELECT count(*) FROM u -> 1 / 0 / 1"
+            a:
+            a: COMMIT;; SELECT count(*) FROM u -> 1"
             ),
         )
         .await;

@@ -2,6 +2,7 @@
 
 use std::pin::pin;
 
+use tenure_protocol::IsolationLevel::{ReadCommitted, Serializable};
 use tenure_protocol::statement::{Execution, Step};
 use tenure_protocol::{ConcurrencyControl, SqlState};
 
@@ -568,24 +569,29 @@ async fn optimistic_mode_locks_no_row_that_it_only_reads() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn rollback_to_a_savepoint_releases_every_kind_of_lock() {
+async fn rollback_to_a_savepoint_releases_every_lock_except_those_of_serializable_reads() {
     let update = "UPDATE job SET state = 'done' WHERE id = 1";
     let insert = "INSERT INTO job(name) VALUES ('e')";
     let advisory = "SELECT pg_advisory_xact_lock(1)";
-    for (lock, conflict) in [
-        (update, update),
-        (insert, insert),
-        (advisory, advisory),
-        ("SELECT id FROM job FOR SHARE", update),
-        ("SELECT count(*) FROM open_job", update),
-        ("LOCK TABLE job", update),
+    for (lock, conflict, has_read) in [
+        (update, update, true),
+        (insert, insert, true),
+        (advisory, advisory, false),
+        ("SELECT id FROM job FOR SHARE", update, false),
+        ("SELECT count(*) FROM open_job", update, true),
+        ("LOCK TABLE job", update, false),
     ] {
-        for (end, is_released) in [
-            ("ROLLBACK TO a", true),
-            ("SELECT 1 / 0", true),
-            ("RELEASE a", false),
+        let is_plain_read = lock.contains("count");
+        for (level, end, is_released) in [
+            (ReadCommitted, "ROLLBACK TO a", true),
+            (ReadCommitted, "SELECT 1 / 0", true),
+            (ReadCommitted, "RELEASE a", is_plain_read),
+            (Serializable, "ROLLBACK TO a", !has_read),
+            (Serializable, "SELECT 1 / 0", !has_read),
+            (Serializable, "RELEASE a", false),
         ] {
             let [mut holder, mut other] = Fixture::create(SCHEMA).await.connect();
+            holder.state.isolation.database = level;
             holder
                 .query(&format!(
                     "BEGIN;; {UNRELATED_WRITE};; SAVEPOINT a;; SAVEPOINT b;; {lock};; RELEASE b"
@@ -596,11 +602,17 @@ async fn rollback_to_a_savepoint_releases_every_kind_of_lock() {
             assert_eq!(
                 other.try_query(conflict).await.is_ok(),
                 is_released,
-                "{lock}, {end}"
+                "{level:?}, {lock}, {end}"
             );
             other
                 .expect_error(UNRELATED_WRITE, SqlState::LOCK_NOT_AVAILABLE)
                 .await;
+            if end != "RELEASE a" {
+                other
+                    .query("SELECT id FROM job WHERE id = 1 FOR UPDATE NOWAIT")
+                    .await;
+                holder.query("ROLLBACK TO a;; COMMIT").await;
+            }
         }
     }
 }

@@ -379,3 +379,29 @@ async fn suspended_first_statement_leaves_no_snapshot() {
     client.query(INCREMENT).await;
     assert_eq!(client.query(SELECT_FIRST).await, ["12"]);
 }
+
+#[tokio::test(start_paused = true)]
+async fn moved_transaction_that_has_reused_a_key_sees_no_later_commit() {
+    let (fixture, [mut client, mut other]) = start_schedule(RepeatableRead).await;
+    let select_value = |id| format!("SELECT value FROM account WHERE id = {id}");
+    client
+        .query("BEGIN;; SELECT * FROM account;; SAVEPOINT before_reuse")
+        .await;
+    other
+        .query(&format!("DELETE FROM account WHERE id = 3;; {INCREMENT}"))
+        .await;
+    let insert = "INSERT INTO account VALUES (3, 7)";
+    client
+        .query(&format!("{insert};; SAVEPOINT after_reuse"))
+        .await;
+    hand_off(&fixture, [&mut client, &mut other]);
+    assert_eq!(client.query(&select_value(2)).await, ["20"]);
+    for sql in [SELECT_FIRST, INCREMENT, "SELECT count(*) FROM account"] {
+        client.expect_error(sql, CONFLICT).await;
+        client.query("ROLLBACK TO after_reuse").await;
+    }
+    client.query("ROLLBACK TO before_reuse").await;
+    assert_eq!(client.query(&select_value(3)).await, ["30"]);
+    client.query(&format!("{insert};; COMMIT")).await;
+    assert_eq!(other.query(&select_value(3)).await, ["7"]);
+}

@@ -360,14 +360,10 @@ async fn query_by_key_does_not_move_the_snapshot_of_a_declared_cursor() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn cursor_after_a_write_locks_the_rows_that_it_has_returned() {
+async fn declaration_after_a_write_locks_its_rows() {
     let [mut client, mut other] = create_fixture(ConcurrencyControl::Hybrid).await.connect();
     client.query("BEGIN;; DELETE FROM file WHERE id = 1").await;
     declare_cursor(&mut client, "SELECT value FROM account").await;
-    assert_eq!(
-        open_cursor(&mut client, "SELECT value FROM account").await,
-        ["10"]
-    );
     other.timeouts.lock_ms = 1000;
     other
         .expect_error(INCREMENT, SqlState::LOCK_NOT_AVAILABLE)

@@ -437,7 +437,7 @@ async fn random_transactions_never_see_one_id_on_two_rows() {
             clients[0].query(CREATE_TRIGGER).await;
         }
         let (mut random, mut tags) = (SmallRng::seed_from_u64(seed as u64), BTreeMap::new());
-        let mut readers = HashSet::new();
+        let (mut readers, mut view_creators) = (HashSet::new(), HashSet::new());
         for index in 0..300 {
             let client = &mut clients[random.random_range(0..3)];
             client.timeouts.lock_ms = 1;
@@ -453,7 +453,13 @@ async fn random_transactions_never_see_one_id_on_two_rows() {
                 (_, 8 | 9) => "ROLLBACK".into(),
                 _ => "COMMIT".into(),
             };
-            if sql.contains("SELECT") {
+            if sql.starts_with("CREATE VIEW") {
+                view_creators.insert(client.state.transaction);
+            }
+            // An undone schema change is only a read of the schema.
+            if sql.starts_with("SELECT")
+                || sql == "ROLLBACK TO s" && view_creators.contains(&client.state.transaction)
+            {
                 readers.insert(client.state.transaction);
             }
             let has_read =

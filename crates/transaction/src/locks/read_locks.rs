@@ -3,7 +3,7 @@
 use tenure_protocol::SessionId;
 
 use super::owner::Acquisition;
-use super::{LockKind, LockMode, LockRequest, LockTable, LockTarget};
+use super::{LockKind, LockMode, LockPosition, LockRequest, LockTable, LockTarget};
 use crate::read_set::MAX_COLLISION_COUNT;
 use crate::{KeyRange, Read, ReadSet, RowWrite};
 
@@ -36,6 +36,19 @@ impl LockTable {
         if self.read_locks.insert(read.clone(), (session, kind)) {
             self.record_acquisition(session, Acquisition::Read(read.into(), kind));
         }
+    }
+
+    pub fn iter_read_locks_after(
+        &self,
+        session: SessionId,
+        position: LockPosition,
+    ) -> impl Iterator<Item = &Read> {
+        let acquisitions =
+            (self.owners.get(&session)).and_then(|it| it.acquisitions.get(position.0..));
+        (acquisitions.into_iter().flatten()).filter_map(|acquisition| match acquisition {
+            Acquisition::Read(read, _) => Some(&**read),
+            Acquisition::Lock(..) => None,
+        })
     }
 
     /// Returns another session whose read lock covers `write`.

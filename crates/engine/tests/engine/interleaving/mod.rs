@@ -361,8 +361,7 @@ impl Run {
                 && attempts.iter().filter(is_concurrent).any(|other| {
                     transaction.starts_with_read
                         || aborted.was_in_cycle && other.footprint.changes_schema()
-                        || (aborted.is_deadlocked
-                            || (0..aborted.outcomes.len()).any(|it| aborted.is_rolled_back(it)))
+                        || aborted.is_deadlocked
                             && aborted.footprint.is_changed_by(&other.footprint)
                         || transaction
                             .keys

@@ -1,0 +1,39 @@
+# Serialization failures that PostgreSQL or 48f26e56 do not have
+
+## Constraints at `REPEATABLE READ`
+
+PostgreSQL's constraints see every commit, and ours saw the snapshot. Seeds 158, 180, 230, 246 and 282 of `tests/schedules` got `40001` for a
+freed key or a deleted child.
+
+| Option | Outcome |
+| --- | --- |
+| Advance the snapshot if no read has changed | Not built. Later reads would show newer commits |
+| Keep both rows of a reused key visible, as PostgreSQL does | Not built. A B-tree has one entry for a rowid, and SQLite's plans rely on unique indexes |
+| Run the statement again at the head, validate its reads, and return to the snapshot | Chosen. After a reused key, all later statements run that way, and can get `40001` |
+
+The first version checked the schema after the attempt, so a statement could report a type error from a newer schema. An existing test found that.
+
+Seeds 0 to 999 then showed three other differences:
+
+- `ON CONFLICT DO NOTHING` met a visible duplicate before a newer one of its primary key, and did nothing. It now gets PostgreSQL's `40001`.
+- An insert of one row without a parent gets `23503` at once, where PostgreSQL first waits for another insert of its key and then fails too (587, 924, 986). Not changed.
+- After a reused key, `SKIP LOCKED` omits a row that a later commit has deleted, where PostgreSQL gives `40001` (654). Not changed.
+
+Seeds 1000 to 1499 at `READ COMMITTED` and at mixed levels showed these:
+
+- A child that a later commit had given another parent still caused `23503` (1087). That statement now runs at the head too.
+- A statement that waited for a row keeps its write lock although it then skips the row, so a duplicate insert waits for its `23505` (1120, 1476). Not changed.
+- One server gives `40001` where the other waits or succeeds (1063, 1275, 1455), or PostgreSQL waits despite `NOWAIT` (1464). Not changed.
+
+## `ROLLBACK TO` under `hybrid`
+
+The client has seen the results of the undone statements, so the commit validates their reads. Releasing their locks let another write fail that commit.
+
+| Option | Outcome |
+| --- | --- |
+| Forget the reads of an undone write | Not built. Its row count, and the absence of an error, are results |
+| Keep every lock, as 48f26e56 did | `SKIP LOCKED` [omits free rows](../../bugs/replay-and-locks/rollback-to-kept-locks.md) |
+| Release row locks, and keep read locks if the transaction wrote before the savepoint | Chosen. Locking clauses get the rows at once. A write waits, which it would not in PostgreSQL, instead of failing the holder |
+
+A transaction without an earlier write releases everything, since it can commit as a reader. Unlike in 48f26e56, it can get `40001` if it writes again.
+The first version also kept the read locks of a statement that had failed with `55P03`, which made the holder of that row wait.
