@@ -139,6 +139,16 @@ impl Session {
             .collect()
     }
 
+    /// `query` returns the list of their names.
+    fn drop_objects(&mut self, kind: &str, query: &str) {
+        if let Some(names) = self.run_command(query).rows[0][0].clone() {
+            self.run_command(&format!(
+                "DROP {kind} {} CASCADE",
+                String::from_utf8_lossy(&names)
+            ));
+        }
+    }
+
     fn reset(&mut self) {
         let sql = "SELECT quote_ident(nspname) FROM pg_namespace WHERE oid >= 16384 AND nspname !~ '^pg_'";
         for name in self.run_command(sql).rows.concat().into_iter().flatten() {
@@ -147,6 +157,9 @@ impl Session {
                 String::from_utf8_lossy(&name)
             ));
         }
+        let sql = "SELECT string_agg(oid::regclass::text, ', ') FROM pg_class
+            WHERE relkind = 'S' AND oid NOT IN (SELECT objid FROM pg_depend WHERE deptype IN ('a', 'i'))";
+        self.drop_objects("SEQUENCE", sql);
         for kind in ["view", "table"] {
             let names = self.list_relations(kind).join(", ");
             if !names.is_empty() {
@@ -155,9 +168,7 @@ impl Session {
         }
         let sql = "SELECT string_agg(t.oid::regtype::text, ', ') FROM pg_type t LEFT JOIN pg_class c ON c.oid = typrelid
             WHERE t.oid >= 16384 AND (typtype IN ('d', 'e') OR relkind = 'c')";
-        if let Some(names) = self.run_command(sql).rows[0][0].clone() {
-            self.run_command(&format!("DROP TYPE {}", String::from_utf8_lossy(&names)));
-        }
+        self.drop_objects("TYPE", sql);
         self.run_command("DISCARD ALL");
         self.prepared_statements.clear();
     }

@@ -43,6 +43,7 @@ pub(crate) fn compile_table_expression(
     schema: Schema<'_>,
 ) -> Result<CompiledExpression, SqlError> {
     let mut resolver = Resolver::new(schema, Some(Namespace::Main), source.len());
+    resolver.is_default = table.is_none();
     if let Some(table) = table {
         resolver.enter_table(table.clone().into())?;
     }

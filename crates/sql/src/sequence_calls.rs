@@ -3,6 +3,9 @@
 use serde::{Deserialize, Serialize};
 use tenure_protocol::{SqlError, SqlState};
 
+use crate::errors::create_unsupported_error;
+use crate::quoting::quote_string;
+
 /// Takes a [`SequenceTarget`].
 pub const NEXT_VALUE_FUNCTION: &str = "tenure_nextval";
 /// Takes a [`SequenceTarget`], the value and `is_called`.
@@ -10,16 +13,97 @@ pub const SET_VALUE_FUNCTION: &str = "tenure_setval";
 /// Takes a [`SequenceTarget`], or for `lastval` nothing.
 pub const CURRENT_VALUE_FUNCTION: &str = "tenure_currval";
 
-#[derive(Debug, Serialize, Deserialize)]
+/// Starts the name of a counter that belongs to no table. In a default's source, that name stands for the sequence's.
+pub(crate) const COUNTER_NAME_PREFIX: &str = "sqlite_tenure_sequence_";
+/// Precedes such a name in the marker that defines the counter.
+pub const COUNTER_DEFINITION_PREFIX: &str = r#""counter":{"name":""#;
+
+/// Returns the counters that the stored definition `sql` defines.
+pub fn iter_counter_names(sql: &str) -> impl Iterator<Item = &str> {
+    let names = sql
+        .split(COUNTER_DEFINITION_PREFIX)
+        .skip(1)
+        .filter_map(|rest| rest.split('"').next());
+    names.filter(|name| name.starts_with(COUNTER_NAME_PREFIX))
+}
+
+/// Defaults contain its JSON, which is therefore a stored format.
+#[derive(Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct SequenceTarget {
     pub name: String,
     pub is_temp: bool,
-    /// The stored name of the table whose ids it generates.
+    /// The name of its counter, which for rowids is the stored name of their table.
     pub table: String,
+    pub min_value: i64,
     pub max_value: i64,
+    pub increment: i64,
+    pub cycles: bool,
+    /// A counter holds a *count*: the distance of the last value from this one. The count 0 is followed by 1.
+    pub origin: i64,
 }
 
 impl SequenceTarget {
+    /// Returns the difference between two consecutive counts.
+    pub fn get_step(&self) -> i64 {
+        self.increment.saturating_abs().max(1)
+    }
+
+    /// Returns the first and the last value of a cycle.
+    pub fn get_limits(&self) -> (i64, i64) {
+        match self.increment > 0 {
+            true => (self.min_value, self.max_value),
+            false => (self.max_value, self.min_value),
+        }
+    }
+
+    pub fn get_max_count(&self) -> i64 {
+        self.measure_distance(self.get_limits().1)
+            .unwrap_or(i64::MAX)
+    }
+
+    fn measure_distance(&self, value: i64) -> Option<i64> {
+        value
+            .checked_sub(self.origin)?
+            .checked_mul(self.increment.signum())
+    }
+
+    pub fn convert_to_value(&self, count: i64) -> i64 {
+        self.origin
+            .wrapping_add(count.wrapping_mul(self.increment.signum()))
+    }
+
+    /// Returns the count whose last value is `value` if `is_called`, and otherwise the one whose next value is.
+    pub fn convert_to_count(&self, value: i64, is_called: bool) -> Result<i64, SqlError> {
+        match self.measure_distance(value) {
+            Some(count @ 1..) if is_called => Ok(count),
+            Some(1) => Ok(0),
+            Some(count) if count > self.get_step() => Ok(count - self.get_step()),
+            _ => Err(self.create_restart_error(&format!("continuing at {value}"))),
+        }
+    }
+
+    /// Fails unless the counter of `old` can go on with these options.
+    pub(crate) fn check_continues(&self, old: &Self) -> Result<(), SqlError> {
+        match self.increment.signum() == old.increment.signum() {
+            true => Ok(()),
+            false => Err(self.create_restart_error("reversing the direction")),
+        }
+    }
+
+    fn create_restart_error(&self, action: &str) -> SqlError {
+        create_unsupported_error(
+            &format!("{action} in sequence \"{}\"", self.name),
+            "Use ALTER SEQUENCE with RESTART.",
+        )
+    }
+
+    pub(crate) fn render_next_value(&self) -> String {
+        format!(
+            "{NEXT_VALUE_FUNCTION}({})",
+            quote_string(&self.encode_argument())
+        )
+    }
+
     pub(crate) fn encode_argument(&self) -> String {
         serde_json::json!(self).to_string()
     }

@@ -15,6 +15,7 @@ pub type StoredTables = BTreeMap<String, StoredTable>;
 
 #[derive(Clone, Default, PartialEq, Eq)]
 pub struct StoredTable {
+    /// 0 for the counter of a sequence that generates no rowids.
     pub root_page: u32,
     pub sql: String,
     /// The rowid of its row of `sqlite_sequence`, which a restart changes.
@@ -23,6 +24,11 @@ pub struct StoredTable {
 }
 
 impl StoredTable {
+    /// A sequence keeps its row when it starts or stops generating a table's rowids.
+    fn has_taken_row_of(&self, old: &Self) -> bool {
+        (self.root_page == 0) != (old.root_page == 0) && self.sequence_rowid == old.sequence_rowid
+    }
+
     fn continues_sequence_of(&self, old: &Self) -> bool {
         match self.root_page == old.root_page {
             true => (self.sequence_rowid, self.value) == (old.sequence_rowid, old.value),
@@ -53,8 +59,16 @@ impl SequenceChanges {
             .iter()
             .filter(|(name, table)| old_tables.get(*name) != Some(table))
         {
-            match (old_tables.get_key_value(name)).or(removed_pages.get(&table.root_page).copied())
-            {
+            match (old_tables.get_key_value(name))
+                .or(removed_pages
+                    .get(&table.root_page)
+                    .copied()
+                    .filter(|_| table.root_page != 0))
+                .or_else(|| {
+                    removed_tables
+                        .clone()
+                        .find(|(_, old)| table.has_taken_row_of(old))
+                }) {
                 Some(old_entry) if table.continues_sequence_of(old_entry.1) => {
                     self.continue_sequence(counters, old_entry, (name, table))
                 }

@@ -85,6 +85,18 @@ impl StatementSequences {
         (largest_id, max_value): (i64, i64),
         is_taken: impl Fn(i64) -> bool,
     ) -> Option<i64> {
+        self.take_value_with_step(sequences, row, (largest_id, max_value), 1, is_taken)
+    }
+
+    /// Like [`Self::take_value`], but the value is `step` above the last one, unless that is 0.
+    pub fn take_value_with_step(
+        &mut self,
+        sequences: &mut Sequences,
+        row: SequenceRow<'_>,
+        (largest_id, max_value): (i64, i64),
+        step: i64,
+        is_taken: impl Fn(i64) -> bool,
+    ) -> Option<i64> {
         let (changes, counters) = sequences.get_changes(self.session, row.namespace);
         let mut counter = changes.load_counter(counters, row.table, row.stored_value);
         let sequence_use = self.get_use(row, &counter);
@@ -99,13 +111,21 @@ impl StatementSequences {
                 let last_id = ids
                     .filter(|id| !is_sentinel_id(*id, counter.value))
                     .fold(counter.value, i64::max);
-                let value = Some(find_free_rowid(last_id.checked_add(1)?, is_taken))
-                    .filter(|it| *it <= max_value)?;
+                let value = Some(find_free_rowid(
+                    last_id.checked_add(if last_id == 0 { 1 } else { step })?,
+                    is_taken,
+                ))
+                .filter(|it| *it <= max_value)?;
                 counter.advance_to(value);
+                // A writer that continued at a mark between two steps would give other values.
+                if step > 1 {
+                    counter.discard_mark();
+                }
                 changes.update_counter(counters, row.table, counter);
                 value
             }
         };
+        sequence_use.usage.skipped_count = step - 1;
         sequence_use.usage.record_value(value);
         sequence_use.current_value = Some(value);
         self.last_sequence = Some(sequence_use.id);
@@ -142,7 +162,7 @@ impl StatementSequences {
         changes.find_counter(counters, row.table).is_some()
     }
 
-    /// Implements `setval`.
+    /// Implements `setval`. Without `is_called`, the counter becomes `value - 1`.
     pub fn assign_value(
         &mut self,
         sequences: &mut Sequences,
@@ -163,6 +183,18 @@ impl StatementSequences {
             changes.update_counter(counters, row.table, counter);
             self.has_unlogged_value |= row.namespace == Namespace::Main;
         }
+    }
+
+    /// Replaces the `currval` of a sequence whose values differ from its counter's.
+    pub fn set_current_value(
+        &mut self,
+        sequences: &mut Sequences,
+        row: SequenceRow<'_>,
+        value: i64,
+    ) {
+        let (changes, counters) = sequences.get_changes(self.session, row.namespace);
+        let counter = changes.load_counter(counters, row.table, row.stored_value);
+        self.get_use(row, &counter).current_value = Some(value);
     }
 
     /// Follows the insert of a row with `id`, whether or not that was generated.

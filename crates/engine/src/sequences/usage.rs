@@ -17,6 +17,8 @@ enum Operation {
 pub struct Usage {
     /// The version of the counter after the last of them.
     pub counter_version: u64,
+    /// The values that the sequence omits between two consecutive ones.
+    pub skipped_count: i64,
     completed: VecDeque<Operation>,
     /// Those of earlier attempts that this one has not repeated.
     undone: VecDeque<Operation>,
@@ -75,7 +77,9 @@ impl Usage {
     /// Returns the value before the statement's last consecutive ones, if those end at `counter_value`.
     pub fn find_previous_value(&self, counter_value: i64) -> Option<i64> {
         match self.undone.back().or(self.completed.back())? {
-            &Operation::Take { first, last } if last == counter_value => Some(first - 1),
+            &Operation::Take { first, last } if last == counter_value => {
+                Some((first - 1 - self.skipped_count).max(0))
+            }
             _ => None,
         }
     }

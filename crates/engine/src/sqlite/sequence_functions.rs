@@ -18,7 +18,8 @@ use crate::sequences::{SequenceRow, Sequences, StatementSequences};
 type Function = fn(&Context<'_>, &SequenceTarget, SequenceRow<'_>) -> rusqlite::Result<i64>;
 
 pub(super) fn register_sequence_functions(connection: &Connection) -> rusqlite::Result<()> {
-    let flags = FunctionFlags::SQLITE_UTF8 | FunctionFlags::SQLITE_DIRECTONLY;
+    // A default can call `nextval`.
+    let flags = FunctionFlags::SQLITE_UTF8 | FunctionFlags::SQLITE_INNOCUOUS;
     for (name, argument_count, function) in [
         (NEXT_VALUE_FUNCTION, 1, take_next_value as Function),
         (SET_VALUE_FUNCTION, 3, set_value),
@@ -110,17 +111,45 @@ fn take_next_value(
     target: &SequenceTarget,
     row: SequenceRow<'_>,
 ) -> rusqlite::Result<i64> {
-    let SequenceTarget {
-        name, max_value, ..
-    } = target;
+    let (first_value, last_value) = target.get_limits();
     let value = with_sequences(|statement, sequences| {
-        statement.take_value(sequences, row, (0, *max_value), |_| false)
+        let take_count = |statement: &mut StatementSequences, sequences: &mut Sequences| {
+            statement.take_value_with_step(
+                sequences,
+                row,
+                (0, target.get_max_count()),
+                target.get_step(),
+                |_| false,
+            )
+        };
+        let count = take_count(statement, sequences).or_else(|| {
+            let count = target
+                .convert_to_count(first_value, false)
+                .ok()
+                .filter(|_| target.cycles)?;
+            statement.assign_value(sequences, row, count + 1, false);
+            take_count(statement, sequences)
+        })?;
+        let value = target.convert_to_value(count);
+        if value != count {
+            statement.set_current_value(sequences, row, value);
+        }
+        Some(value)
     })?;
-    value.ok_or_else(|| {
-        let message =
-            format!("nextval: reached maximum value of sequence \"{name}\" ({max_value})");
-        create_error(SqlState::SEQUENCE_GENERATOR_LIMIT_EXCEEDED, message)
-    })
+    value
+        .filter(|it| (target.min_value..=target.max_value).contains(it))
+        .ok_or_else(|| {
+            let limit = if target.increment > 0 {
+                "maximum"
+            } else {
+                "minimum"
+            };
+            let message = format!(
+                "nextval: reached {limit} value of sequence \"{}\" ({last_value})",
+                target.name
+            );
+            create_error(SqlState::SEQUENCE_GENERATOR_LIMIT_EXCEEDED, message)
+        })
 }
 
 fn set_value(
@@ -129,17 +158,26 @@ fn set_value(
     row: SequenceRow<'_>,
 ) -> rusqlite::Result<i64> {
     let SequenceTarget {
-        name, max_value, ..
+        name,
+        min_value,
+        max_value,
+        ..
     } = target;
     let (value, is_called) = (context.get(1)?, context.get(2)?);
-    if !(1..=*max_value).contains(&value) {
+    if !(*min_value..=*max_value).contains(&value) {
         let message = format!(
-            "setval: value {value} is out of bounds for sequence \"{name}\" (1..{max_value})"
+            "setval: value {value} is out of bounds for sequence \"{name}\" ({min_value}..{max_value})"
         );
         return Err(create_error(SqlState::NUMERIC_VALUE_OUT_OF_RANGE, message));
     }
+    let count = target
+        .convert_to_count(value, is_called)
+        .map_err(encode_error)?;
     with_sequences(|statement, sequences| {
-        statement.assign_value(sequences, row, value, is_called)
+        statement.assign_value(sequences, row, count + i64::from(!is_called), is_called);
+        if is_called {
+            statement.set_current_value(sequences, row, value);
+        }
     })?;
     Ok(value)
 }

@@ -6,6 +6,7 @@ use std::collections::BTreeSet;
 use rusqlite::{Connection, Row};
 use tenure_protocol::SqlError;
 use tenure_sql::schema::Namespace;
+use tenure_sql::sequence_calls::{COUNTER_DEFINITION_PREFIX, iter_counter_names};
 
 use super::Handle;
 use crate::sequences::{StoredTable, StoredTables, Values};
@@ -74,6 +75,17 @@ pub(super) fn read_sequence_tables(
     };
     let mut tables: StoredTables =
         (connection.prepare_cached(&sql)?.query_map([], read_table)?).collect::<Result<_, _>>()?;
+    let sql = format!("SELECT sql FROM {schema}.sqlite_schema WHERE instr(sql, ?1)");
+    for definition in connection
+        .prepare_cached(&sql)?
+        .query_map([COUNTER_DEFINITION_PREFIX], |row| {
+            read_text(row, 0).map(Cow::into_owned)
+        })?
+    {
+        tables.extend(
+            iter_counter_names(&definition?).map(|name| (name.to_owned(), StoredTable::default())),
+        );
+    }
     scan_sequence_rows(connection, schema, |rowid, name, value| {
         if let Some(table) = tables
             .get_mut(name)

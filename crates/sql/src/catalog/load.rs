@@ -23,9 +23,11 @@ use crate::schema::definition::{
 use crate::schema::stored_catalog::{
     ARRAY_TYPE_OFFSET, EntryKey, EntryKind, OidAllocator, ParsedObject, ROW_TYPE_OFFSET,
 };
-use crate::schema::{Namespace, ObjectKind, Schema, StoredObject, split_stored_name};
+use crate::schema::{
+    Namespace, ObjectKind, Schema, StoredObject, find_sequence_target, split_stored_name,
+};
 use crate::search_path::PUBLIC_SCHEMA;
-use crate::sequence_calls::SequenceTarget;
+use crate::sequence_calls::COUNTER_NAME_PREFIX;
 use crate::types::{BUILTIN_TYPES, FIRST_USER_OID, Type};
 
 /// Parsing a byte costs about as much as scanning this many.
@@ -55,6 +57,7 @@ pub(super) fn load_objects(schema: Schema<'_>) -> Result<Catalog, SqlError> {
     loader.oids = OidAllocator::new(Namespace::Temp, Vec::new());
     loader.add_database(Namespace::Temp)?;
     loader.resolve_foreign_keys();
+    loader.resolve_sequence_uses();
     loader.resolve_view_references();
     loader.catalog.comments.sort();
     Ok(loader.catalog)
@@ -175,6 +178,37 @@ impl Loader<'_> {
             .or_default()
             .push(index);
         index
+    }
+
+    fn resolve_sequence_uses(&mut self) {
+        let counters = HashMap::<_, _>::from_iter(
+            self.catalog
+                .sequences
+                .iter()
+                .filter_map(|it| Some((&*it.target.as_ref()?.table, it.oid))),
+        );
+        let mut uses = Vec::new();
+        for column in self
+            .catalog
+            .relations
+            .iter()
+            .flat_map(|relation| &relation.columns)
+        {
+            let strings = column
+                .default
+                .iter()
+                .flat_map(|it| it.get_display_text().split('\''));
+            let oids = strings
+                .filter(|it| it.starts_with(COUNTER_NAME_PREFIX))
+                .filter_map(|it| counters.get(it).copied());
+            let serial_oid = column
+                .sequence_oid
+                .filter(|_| column.identity == Some(Identity::Serial));
+            uses.extend(oids.chain(serial_oid).map(|oid| (column.oid, oid)));
+        }
+        for (default_oid, oid) in uses {
+            self.add_dependency(("pg_attrdef", default_oid), ("pg_class", oid), 0, "n");
+        }
     }
 
     /// A view has no rule, so it depends on its relations itself.
@@ -448,22 +482,17 @@ impl Loader<'_> {
                 ..ColumnEntry::new(name, data_type)
             })
             .into();
+        let column_type = owner.map_or(Type::Int8, |column| column.data_type);
+        let options = sequence.create_target(column_type);
         let entry = SequenceEntry {
             oid,
-            data_type: owner.map_or(Type::Int8, |column| column.data_type),
+            data_type: sequence.data_type.unwrap_or(column_type),
             start: sequence.get_start(),
-            increment: 1,
-            range: 1..=owner.map_or(i64::MAX, ColumnDefinition::get_max_id),
-            cache_size: 1,
-            cycles: false,
-            target: owner
-                .filter(|it| it.uses_sequence())
-                .map(|column| SequenceTarget {
-                    name: sequence.name.clone(),
-                    is_temp: object.namespace == Namespace::Temp,
-                    table: object.name.clone(),
-                    max_value: column.get_max_id(),
-                }),
+            increment: options.increment,
+            range: options.min_value..=options.max_value,
+            cache_size: sequence.cache_size.unwrap_or(1),
+            cycles: options.cycles,
+            target: find_sequence_target(object, owner, sequence),
         };
         self.catalog.sequences.insert(oid, entry);
         oid
@@ -509,8 +538,6 @@ impl Loader<'_> {
             let kind = if matches!(identity, Some(Identity::Always | Identity::ByDefault)) {
                 "i"
             } else {
-                let default_oid = self.catalog.relations[table_index].columns[number - 1].oid;
-                self.add_dependency(("pg_attrdef", default_oid), ("pg_class", oid), 0, "n");
                 "a"
             };
             self.add_dependency(("pg_class", oid), ("pg_class", table_oid), number, kind);

@@ -12,9 +12,11 @@ use crate::cursor::Cursor;
 use crate::environment::Environment;
 use crate::errors::{abbreviate_text, create_unsupported_error};
 use crate::lexer::Lexer;
+use crate::quoting::quote_string;
 use crate::schema::definition::format_name;
 use crate::schema::stored_catalog::{ARRAY_TYPE_OFFSET, FIRST_USER_OID, ROW_TYPE_OFFSET};
 use crate::search_path::{SearchPath, parse_names};
+use crate::sequence_calls::COUNTER_NAME_PREFIX;
 use crate::type_syntax::TypeSyntax;
 use crate::types::{BUILTIN_TYPES, Type, oid, parse_bound_qualifier};
 
@@ -115,6 +117,7 @@ impl<'a> Names<'a> {
         let parse_single_name =
             || <[_; 1]>::try_from(parse_path(text)?).map_err(|_| create_name_error(text));
         match data_type.get_catalog_name() {
+            "regclass" if let Some(sequence) = self.find_by_counter(text) => Ok(sequence.oid),
             "regclass" => {
                 let path = parse_path(text)?;
                 let relation = self.search_schemas(&path, |schema_oid, name| {
@@ -166,6 +169,18 @@ impl<'a> Names<'a> {
             }
             other => Err(create_unsupported_type_error(other)),
         }
+    }
+
+    /// Returns the sequence for which a default's source has the name of its counter.
+    fn find_by_counter(&self, name: &str) -> Option<&RelationEntry> {
+        let mut sequences = name
+            .starts_with(COUNTER_NAME_PREFIX)
+            .then(|| self.catalog.sequences.iter())?;
+        self.catalog.relations.find(
+            sequences
+                .find(|it| it.target.as_ref().is_some_and(|it| it.table == name))?
+                .oid,
+        )
     }
 
     fn resolve_function(
@@ -323,7 +338,7 @@ impl<'a> Names<'a> {
         }
     }
 
-    /// Replaces each type name that a stored definition has bound with the type's present name.
+    /// Replaces each name of a type or sequence that a stored definition has bound with the present one.
     pub fn replace_bound_names(&self, text: &str) -> String {
         let (mut output, mut copied_end) = (String::new(), 0);
         for [qualifier, dot, name] in Vec::from_iter(Lexer::new(text)).array_windows() {
@@ -333,6 +348,14 @@ impl<'a> Names<'a> {
                     .and_then(|it| self.format_type(it.0, None))
             {
                 output.extend([&text[copied_end..qualifier.start], &type_name]);
+                copied_end = name.get_end_offset();
+            } else if name.is_string()
+                && let Some(sequence) = self.find_by_counter(name.text.trim_matches('\''))
+            {
+                output.extend([
+                    &text[copied_end..name.start],
+                    &quote_string(&self.format_relation(sequence)),
+                ]);
                 copied_end = name.get_end_offset();
             }
         }

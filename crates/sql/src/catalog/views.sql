@@ -39,7 +39,7 @@ FROM pg_seclabel;
 CREATE VIEW pg_sequences AS
 SELECT nspname AS schemaname, relname AS sequencename, pg_get_userbyid(relowner) AS sequenceowner,
   seqtypid::regtype AS data_type, seqstart AS start_value, seqmin AS min_value, seqmax AS max_value,
-  seqincrement AS increment_by, seqcycle AS cycle, seqcache AS cache_size
+  seqincrement AS increment_by, seqcycle AS cycle, seqcache AS cache_size, pg_sequence_last_value(seqrelid) AS last_value
 FROM pg_sequence JOIN pg_class c ON c.oid = seqrelid JOIN pg_namespace n ON n.oid = relnamespace;
 
 CREATE VIEW pg_settings AS SELECT * FROM pg_show_all_settings();

@@ -18,6 +18,7 @@ use super::script::Script;
 use crate::errors::create_unsupported_error;
 use crate::schema::definition::{Constraint, Parser, QualifiedName, TableDefinition};
 use crate::schema::{Namespace, ObjectKind, Schema, StoredObject};
+use crate::sequence_calls::iter_counter_names;
 
 pub(super) fn drop_objects(
     parser: &mut Parser<'_>,
@@ -88,6 +89,9 @@ pub(super) fn drop_object(script: &mut Script<'_>, object: &StoredObject) -> Res
     if object.kind == ObjectKind::Table {
         script.record_dropped_table(object);
     }
+    script
+        .dropped_counters
+        .extend(iter_counter_names(&object.sql).map(str::to_owned));
     script.record_change(object.namespace);
     script.add_statement(format!("DROP {kind} IF EXISTS {name}"))
 }
@@ -169,10 +173,20 @@ pub(super) fn truncate_tables(
             .iter()
             .try_for_each(|trigger| script.restore_trigger(trigger))?;
         let definition = TableDefinition::parse_stored(&table.sql)?;
+        for column in definition
+            .iter()
+            .filter(|_| restarts_identity)
+            .flat_map(|it| &it.columns)
+        {
+            if let (Some(sequence), Some(target)) = (&column.sequence, column.find_counter_target())
+            {
+                script.restart_target(&target, sequence.get_start())?;
+            }
+        }
         if let Some(definition) = definition.filter(|it| restarts_identity && it.is_autoincrement())
         {
             let start = definition
-                .find_sequence()
+                .find_rowid_sequence()
                 .map_or(1, |(_, it)| it.get_start());
             script.restart_sequence(table, start)?;
         }

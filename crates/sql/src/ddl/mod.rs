@@ -7,6 +7,7 @@
 //! A syntax check can run before the objects exist, so it parses a whole statement before any lookup fails.
 
 mod comment;
+mod counters;
 mod dependencies;
 mod drop;
 mod expressions;
@@ -33,7 +34,6 @@ pub(crate) use self::names::get_relation;
 use self::script::Script;
 pub(crate) use self::script::render_error;
 pub use self::script::{is_catalog_update, is_schema_edit};
-pub(crate) use self::sequence::create_sequence_error;
 pub(crate) use self::trigger::check_temp_triggers;
 use crate::directives::check_grammar;
 use crate::schema::Schema;

@@ -62,6 +62,10 @@ pub(super) struct Script<'a> {
     pub keeps_objects: bool,
     /// Statements on the stored catalog, which run after the others.
     catalog_edits: Vec<String>,
+    /// In the name of the last counter that the script has created.
+    pub last_counter_number: u64,
+    /// Includes every counter whose sequence the script drops.
+    pub dropped_counters: Vec<String>,
 }
 
 impl<'a> Script<'a> {
@@ -76,6 +80,8 @@ impl<'a> Script<'a> {
             changes_main_objects: false,
             keeps_objects: false,
             catalog_edits: Vec::new(),
+            last_counter_number: 0,
+            dropped_counters: Vec::new(),
         }
     }
 
@@ -89,7 +95,10 @@ impl<'a> Script<'a> {
             self.add_statement(format!("DROP TABLE {table}"))?;
         }
         self.verify_edited_tables()?;
-        match self.schema.get_source().get_cluster_version() >= CATALOG_VERSION {
+        if !self.dropped_counters.is_empty() {
+            self.verify_sequence_uses()?;
+        }
+        match self.has_stored_catalog() {
             true => self.add_catalog_updates()?,
             false => self.check_older_writers()?,
         }
@@ -168,8 +177,12 @@ impl<'a> Script<'a> {
         }
     }
 
+    pub fn has_stored_catalog(&self) -> bool {
+        self.schema.get_source().get_cluster_version() >= CATALOG_VERSION
+    }
+
     pub fn require_stored_catalog(&self, feature: &str) -> Result<(), SqlError> {
-        match self.schema.get_source().get_cluster_version() >= CATALOG_VERSION {
+        match self.has_stored_catalog() {
             true => Ok(()),
             false => Err(create_unsupported_error(
                 &format!("{feature} before cluster version {CATALOG_VERSION}"),
@@ -396,14 +409,11 @@ impl<'a> Script<'a> {
     }
 
     pub fn restart_sequence(&mut self, table: &StoredObject, next_id: i64) -> Result<(), SqlError> {
-        let sequences = qualify_name(table.namespace, "sqlite_sequence");
-        let name = quote_string(&table.name);
-        let last_id = next_id - 1;
-        // The new rowid shows the engine a restart, also if the value stays the same.
-        self.add_statement(format!(
-            "INSERT INTO {sequences} VALUES ({name}, {last_id})"
-        ))?;
-        self.add_statement(format!("DELETE FROM {sequences} WHERE name = {name} AND rowid < (SELECT max(rowid) FROM {sequences})"))
+        self.restart_counter(
+            table.namespace,
+            &table.name,
+            &format!("SELECT {}", next_id - 1),
+        )
     }
 
     pub fn is_pragma_enabled(&self, name: &str) -> Result<bool, SqlError> {

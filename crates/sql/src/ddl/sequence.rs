@@ -1,26 +1,31 @@
-//! `CREATE SEQUENCE`, `ALTER SEQUENCE` and `DROP SEQUENCE`, as far as they describe a serial column.
+//! `CREATE SEQUENCE`, `ALTER SEQUENCE` and `DROP SEQUENCE`.
 //!
-//! `pg_dump` creates a sequence, gives it to a column, and then makes it that column's default. Until the
-//! second step the sequence is a placeholder, and after it a part of the column's definition.
+//! A sequence is a part of the definition of the column that owns it. One without an owner is a placeholder.
 
 use tenure_protocol::{SqlError, SqlState};
 
+use super::dependencies::create_dependency_error;
 use super::drop::{accept_cascade, drop_object};
 use super::names::{NewName, skip_owner};
 use super::script::Script;
 use super::table::TableEditor;
 use super::take_change;
 use crate::errors::create_unsupported_error;
-use crate::schema::definition::{Parser, Placeholder, QualifiedName, SequenceOptions};
-use crate::schema::{Namespace, StoredObject, StoredSequence, split_stored_name};
+use crate::quoting::quote_string;
+use crate::schema::definition::{
+    Identity, Parser, Placeholder, QualifiedName, Sequence, SequenceOptions,
+};
+use crate::schema::stored_catalog::EntryKind;
+use crate::schema::{Namespace, StoredSequence, join_table_schema, split_stored_name};
+use crate::types::Type;
 
-const OTHER_CHANGE: &str = "this form of ALTER SEQUENCE";
+/// A table and its column, or `None` for `OWNED BY NONE`.
+type OwnerColumn = Option<(QualifiedName, String)>;
 
 enum SequenceChange {
     Owner,
     Name(String),
-    OwnerColumn(QualifiedName, String),
-    Options(SequenceOptions),
+    Options(SequenceOptions, Option<OwnerColumn>),
 }
 
 pub(super) fn create_sequence(
@@ -29,19 +34,40 @@ pub(super) fn create_sequence(
     is_temp: bool,
 ) -> Result<(), SqlError> {
     let new_name = NewName::parse(parser, is_temp)?;
-    let mut sequence = parser.take_sequence_options(false)?.sequence;
-    sequence.name = split_stored_name(&new_name.name).1.to_owned();
-    let owner = take_owner_column(parser, &new_name.name)?;
+    let (options, owner) = take_options(parser, &new_name.name, false)?;
     parser.expect_end()?;
     if new_name.get_namespace() == Namespace::Temp {
-        return Err(create_sequence_error("a temp sequence"));
+        return Err(create_unsupported_error(
+            "a temp sequence",
+            "Use a serial column of a temp table.",
+        ));
+    } else if !new_name.check_available(script.schema)? {
+        return Ok(());
     }
-    match owner {
-        _ if !new_name.check_available(script.schema)? => Ok(()),
-        Some((table, column)) => {
-            TableEditor::open_by_name(script, &table)?.attach_sequence(&column, sequence)
-        }
-        None => script.create_placeholder(&new_name.name, Placeholder::Sequence(sequence)),
+    let mut sequence = options.create_sequence(Type::Int8)?;
+    sequence.name = split_stored_name(&new_name.name).1.to_owned();
+    sequence.data_type.get_or_insert(Type::Int8);
+    if script.has_stored_catalog() || !sequence.is_plain() {
+        let origin = sequence.choose_origin(Type::Int8, sequence.get_start());
+        sequence.counter = Some(script.create_counter(Namespace::Main, origin)?);
+        script.restart_target(&sequence.create_target(Type::Int8), sequence.get_start())?;
+    }
+    store_sequence(script, &new_name.name, sequence, owner.flatten())
+}
+
+fn store_sequence(
+    script: &mut Script<'_>,
+    stored_name: &str,
+    sequence: Sequence,
+    owner: OwnerColumn,
+) -> Result<(), SqlError> {
+    let Some((table, column)) = owner else {
+        return script.create_placeholder(stored_name, Placeholder::Sequence(sequence));
+    };
+    let editor = TableEditor::open_by_name(script, &table)?;
+    match editor.get_namespace() {
+        Namespace::Main => editor.attach_sequence(&column, sequence),
+        Namespace::Temp => Err(create_schema_error()),
     }
 }
 
@@ -55,38 +81,82 @@ pub(super) fn alter_sequence(
     if is_optional && script.schema.find_sequence(&name)?.is_none() {
         return Ok(());
     }
+    let stored = script.schema.get_sequence(&name)?;
+    let (options, owner) = match change? {
+        SequenceChange::Owner => return Ok(()),
+        SequenceChange::Name(new_name) => return rename_sequence(script, stored, new_name),
+        SequenceChange::Options(options, owner) => (options, owner),
+    };
     let StoredSequence {
         object,
         column,
-        sequence,
-    } = script.schema.get_sequence(&name)?;
-    match (change?, column) {
-        (SequenceChange::Owner, _) => Ok(()),
-        (SequenceChange::Name(new_name), Some(column)) => {
-            rename_sequence(script, &object, &column.name, new_name)
+        sequence: old,
+    } = stored;
+    let stored_name = join_table_schema(&object.name, &old.name);
+    let Some(column) = column else {
+        let mut sequence = old.clone();
+        let next_value = sequence.change_options(&options, Type::Int8)?;
+        if sequence.counter.is_none() && !options.is_empty() {
+            return Err(create_unsupported_error(
+                "altering a sequence that was created before cluster version 5",
+                "Drop it and create it again.",
+            ));
         }
-        (SequenceChange::Options(options), Some(column)) => {
-            let mut editor = TableEditor::open(script, &object)?;
-            editor.change_sequence(editor.get_column_index(&column.name)?, options)?;
+        next_value
+            .map(|value| script.restart_target(&sequence.create_target(Type::Int8), value))
+            .transpose()?;
+        drop_object(script, &object)?;
+        store_sequence(script, &stored_name, sequence.clone(), owner.flatten())?;
+        return script.update_sequence_uses(&old, &sequence, Type::Int8, next_value.is_some());
+    };
+    let mut editor = TableEditor::open(script, &object)?;
+    match owner {
+        None => {
+            editor.change_sequence(editor.get_column_index(&column.name)?, &options)?;
             editor.finish()
         }
-        (SequenceChange::OwnerColumn(table, column), None) => {
-            drop_object(script, &object)?;
-            TableEditor::open_by_name(script, &table)?.attach_sequence(&column, sequence)
+        Some(_) if !options.is_empty() => Err(create_unsupported_error(
+            "changing a sequence's owner and its options at once",
+            "Use two statements.",
+        )),
+        Some(Some((table, name))) if object.matches_name(&table.name) && name == column.name => {
+            Ok(())
         }
-        _ => Err(create_sequence_error(OTHER_CHANGE)),
+        Some(owner) => {
+            let sequence = editor.detach_sequence(&column.name)?;
+            store_sequence(script, &stored_name, sequence, owner)
+        }
     }
 }
 
 pub(super) fn rename_sequence(
     script: &mut Script<'_>,
-    table: &StoredObject,
-    column_name: &str,
+    stored: StoredSequence,
     new_name: String,
 ) -> Result<(), SqlError> {
-    let mut editor = TableEditor::open(script, table)?;
-    editor.set_sequence_name(editor.get_column_index(column_name)?, new_name)?;
-    editor.finish()
+    let StoredSequence {
+        object,
+        column,
+        sequence: old,
+    } = stored;
+    if let Some(column) = column {
+        let mut editor = TableEditor::open(script, &object)?;
+        editor.set_sequence_name(editor.get_column_index(&column.name)?, new_name)?;
+        return editor.finish();
+    }
+    let stored_name = join_table_schema(&object.name, &new_name);
+    (NewName {
+        namespace: Some(object.namespace),
+        name: stored_name.clone().into(),
+        is_optional: false,
+    })
+    .check_available(script.schema)?;
+    script.rename_member(&object, EntryKind::Sequence, &old.name, &new_name);
+    drop_object(script, &object)?;
+    let mut sequence = old.clone();
+    sequence.name = new_name;
+    store_sequence(script, &stored_name, sequence.clone(), None)?;
+    script.update_sequence_uses(&old, &sequence, Type::Int8, false)
 }
 
 fn take_sequence_change(
@@ -97,16 +167,29 @@ fn take_sequence_change(
         return Ok(SequenceChange::Owner);
     } else if parser.accept("RENAME TO") {
         return Ok(SequenceChange::Name(parser.take_new_name()?.text));
-    } else if parser.is_at_phrase("OWNED BY NONE") {
-        return Err(create_sequence_error(OTHER_CHANGE));
-    } else if let Some((table, column)) = take_owner_column(parser, sequence_name)? {
-        return Ok(SequenceChange::OwnerColumn(table, column));
+    } else if parser.is_at("SET") {
+        return Err(create_unsupported_error(
+            "ALTER SEQUENCE ... SET",
+            "Create another sequence.",
+        ));
     }
-    let options = parser.take_sequence_options(true)?;
-    match parser.is_at("OWNED") {
-        true => Err(create_sequence_error(OTHER_CHANGE)),
-        false => Ok(SequenceChange::Options(options)),
-    }
+    take_options(parser, sequence_name, true)
+        .map(|(options, owner)| SequenceChange::Options(options, owner))
+}
+
+fn take_options(
+    parser: &mut Parser<'_>,
+    sequence_name: &str,
+    can_restart: bool,
+) -> Result<(SequenceOptions, Option<OwnerColumn>), SqlError> {
+    let mut options = SequenceOptions::default();
+    parser.take_sequence_options(&mut options, can_restart)?;
+    let owner = parser
+        .is_at("OWNED")
+        .then(|| take_owner_column(parser, sequence_name))
+        .transpose()?;
+    parser.take_sequence_options(&mut options, can_restart)?;
+    Ok((options, owner))
 }
 
 pub(super) fn drop_sequences(
@@ -115,19 +198,40 @@ pub(super) fn drop_sequences(
 ) -> Result<(), SqlError> {
     let is_optional = parser.accept("IF EXISTS");
     let names = parser.take_list(Parser::take_qualified_name)?;
-    accept_cascade(parser);
+    let cascades = accept_cascade(parser);
     parser.expect_end()?;
     for name in names {
-        if !is_optional || script.schema.find_sequence(&name)?.is_some() {
-            let stored = script.schema.get_sequence(&name)?;
-            if stored.column.is_some() {
-                let hint = "Drop the column's default or identity, which also drops the sequence.";
-                return Err(create_unsupported_error(
-                    "dropping a column's sequence",
-                    hint,
+        if is_optional && script.schema.find_sequence(&name)?.is_none() {
+            continue;
+        }
+        let StoredSequence {
+            object,
+            column,
+            sequence,
+        } = script.schema.get_sequence(&name)?;
+        if let (true, Some(counter)) = (cascades, &sequence.counter) {
+            let usage = quote_string(&counter.name);
+            for table in script
+                .schema
+                .list_objects("type = 'table' AND instr(sql, ?1)", &[&usage])?
+            {
+                let mut editor = TableEditor::open(script, &table)?;
+                editor.drop_parts(|text| text.contains(&usage))?;
+                editor.finish()?;
+            }
+        }
+        match column {
+            None => drop_object(script, &object)?,
+            Some(column)
+                if column.uses_sequence()
+                    && !(cascades && column.identity == Some(Identity::Serial)) =>
+            {
+                return Err(create_dependency_error(
+                    &format!("sequence \"{}\"", sequence.name),
+                    &format!("column \"{}\"", column.name),
                 ));
             }
-            drop_object(script, &stored.object)?;
+            Some(column) => TableEditor::open(script, &object)?.drop_sequence(&column.name)?,
         }
     }
     Ok(())
@@ -155,16 +259,14 @@ fn take_owner_column(
         ),
     };
     if split_stored_name(&table.name).0 != split_stored_name(sequence_name).0 {
-        let message = "a sequence must be in the schema of the table that owns it";
-        return Err(SqlError::new(
-            SqlState::OBJECT_NOT_IN_PREREQUISITE_STATE,
-            message,
-        ));
+        return Err(create_schema_error());
     }
     Ok(Some((table, column.text)))
 }
 
-pub(crate) fn create_sequence_error(feature: &str) -> SqlError {
-    let hint = "A sequence can only be the default of the primary key that it is OWNED BY.";
-    create_unsupported_error(feature, hint)
+fn create_schema_error() -> SqlError {
+    SqlError::new(
+        SqlState::OBJECT_NOT_IN_PREREQUISITE_STATE,
+        "a sequence must be in the schema of the table that owns it",
+    )
 }

@@ -26,7 +26,7 @@ pub(super) fn create_view(
     parser.expect("AS")?;
     let source = &script
         .session_schema
-        .bind_type_names(parser.take_until(&[";"])?)?;
+        .bind_names(parser.take_until(&[";"])?)?;
     let translate_for = |namespace| {
         translate_named_query(
             source,

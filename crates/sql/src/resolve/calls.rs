@@ -61,6 +61,8 @@ impl Resolver<'_> {
         };
         if name == "raise" {
             return self.resolve_raise(&sources);
+        } else if let ("nextval", [source], true) = (&*name, &sources[..], self.is_default) {
+            return self.resolve_default_next_value(source);
         }
         // PostgreSQL has this cast only in quotes or with its schema. The bare name is SQLite's function.
         if let ("time", [source]) = (&*name, &sources[..])
@@ -287,7 +289,7 @@ impl Resolver<'_> {
         self.sequence_change_count += usize::from(matches!(name, "nextval" | "setval"));
         match (name, &arguments[..]) {
             ("nextval" | "setval" | "currval" | "lastval", _) if self.stored_in.is_some() => {
-                let hint = "Declare the column as serial PRIMARY KEY, or call the function in a statement.";
+                let hint = "Call the function in a statement, or nextval in a default.";
                 return refuse(&format!("{name} in a definition"), hint);
             }
             (ARGUMENT_FUNCTION, [_]) => {

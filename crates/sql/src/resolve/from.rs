@@ -122,11 +122,9 @@ impl Resolver<'_> {
             let columns = query.columns.clone();
             return self.add_derived_item(Origin::Subquery(query.into()), columns, None, alias);
         }
-        if let Some(relation) = self.find_relation(&path)? {
-            // A stored definition would outlast the view that stands for the sequence.
-            if self.stored_in.is_some() && self.schema.is_sequence(&relation)? {
-                return refuse("reading a sequence", "Read the largest id of its table.");
-            }
+        if let Some(relation) = self.find_relation(&path)?
+            && !self.schema.is_sequence(&relation)?
+        {
             self.read_relations.push(relation.clone());
             if let Some(item) = self.expand_outdated_view(&relation, alias)? {
                 return Ok(item);

@@ -37,6 +37,7 @@ mod queries;
 mod records;
 mod scope;
 mod select;
+mod sequences;
 mod set_functions;
 mod system_relations;
 mod table_functions;
@@ -102,6 +103,8 @@ pub(crate) struct Resolver<'a> {
     is_at_result_query: bool,
     pub advisory_call: Option<AdvisoryCall>,
     allows_advisory_call: bool,
+    /// The expression is a default.
+    pub is_default: bool,
     /// The calls of `nextval` and `setval` so far.
     sequence_change_count: usize,
     /// If present, collects the types of the branches to which PostgreSQL's planner may reduce a `CASE`
@@ -144,6 +147,7 @@ impl<'a> Resolver<'a> {
             is_at_result_query: false,
             advisory_call: None,
             allows_advisory_call: false,
+            is_default: false,
             sequence_change_count: 0,
             foldable_branch_types: None,
             read_relations: Vec::new(),

@@ -5,13 +5,11 @@ use std::sync::Arc;
 use sqlparser::ast::TableAlias;
 
 use super::names::fold_alias;
-use super::{Resolver, Result, refuse};
+use super::{Resolver, Result};
 use crate::catalog::{find_system_table, find_system_view};
 use crate::identifier::Identifier;
 use crate::parse::parse_query;
-use crate::quoting::{quote_name, quote_string};
-use crate::schema::definition::Parser;
-use crate::schema::{Column, Namespace, Relation, RelationKind, Schema, StoredSequence};
+use crate::schema::{Column, Relation, RelationKind, Schema};
 use crate::search_path::SearchPath;
 use crate::tree::{Expression, FromItem, Origin, Query};
 
@@ -55,35 +53,6 @@ impl<'a> Resolver<'a> {
             .map(Some)
     }
 
-    /// Returns the query for the one row of a column's sequence. The value includes the ids that the writer has reserved.
-    fn find_sequence_relation(&mut self, path: &[Identifier]) -> Result<Option<Query>> {
-        let text = Vec::from_iter(path.iter().map(|part| quote_name(part))).join(".");
-        let Ok(name) = Parser::for_session(&text, self.schema).take_qualified_name() else {
-            return Ok(None);
-        };
-        let Some(StoredSequence {
-            object,
-            column: Some(column),
-            sequence,
-        }) = self.schema.find_sequence(&name)?
-        else {
-            return Ok(None);
-        };
-        if self.stored_in.is_some()
-            || object.namespace == Namespace::Temp
-            || !column.uses_sequence()
-        {
-            return refuse("reading this sequence here", "Select the largest id.");
-        }
-        let (table, start) = (quote_string(&object.name), sequence.get_start());
-        let sql = format!(
-            "SELECT CASE WHEN id IN (0, {start} - 1) THEN id + 1 ELSE id END AS last_value, 0::bigint AS log_cnt, \
-             id NOT IN (0, {start} - 1) AS is_called \
-             FROM (SELECT greatest(0, max(seq::bigint)) AS id FROM main.sqlite_sequence WHERE name = {table}) AS counter"
-        );
-        self.resolve_view_query(&sql, self.schema).map(Some)
-    }
-
     /// The stored query of a view on the catalog that an earlier release created contains that release's catalog.
     /// This translates the view's source in its place.
     pub(super) fn expand_outdated_view(
@@ -117,7 +86,7 @@ impl<'a> Resolver<'a> {
     }
 
     /// The query sees none of the statement's common tables.
-    fn resolve_view_query(&mut self, sql: &str, schema: Schema<'a>) -> Result<Query> {
+    pub(super) fn resolve_view_query(&mut self, sql: &str, schema: Schema<'a>) -> Result<Query> {
         self.charge_work(super::NODE_WORK * sql.len())?;
         let outer = (
             std::mem::replace(&mut self.schema, schema),

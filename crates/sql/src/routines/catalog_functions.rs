@@ -60,6 +60,7 @@ pub(super) static CATALOG_FUNCTIONS: &[Signature] = &[
     define_lookup("format_type", &[OID, INT4], TEXT),
     define_lookup("pg_get_userbyid", &[OID], NAME),
     define_lookup("pg_get_serial_sequence", &[TEXT, TEXT], TEXT),
+    define_lookup("pg_sequence_last_value", &[REGCLASS], INT8),
     define("nextval currval", &[REGCLASS], INT8, "tenure_{name}(tenure_catalog('sequence_target', {0}))").volatile(),
     define("pg_notify", &[TEXT, TEXT], Exact(Type::VOID), "tenure_notify({0}, {1})").volatile(),
     define("lastval", &[], INT8, "tenure_currval()").volatile(),

@@ -31,9 +31,9 @@ pub(crate) use self::forms::render_assumption;
 pub use self::forms::{FormRecord, STORED_FORMS_STAMP, ScanResult, StoredColumn};
 pub(crate) use self::outdated::may_have_star;
 pub use self::relation::{Column, Generation, IndexColumn, Relation, RelationKind, UniqueKey};
-pub(crate) use self::sequences::StoredSequence;
 pub use self::sequences::parse_max_id;
-use self::stored_catalog::TABLE_NAME;
+pub(crate) use self::sequences::{StoredSequence, find_sequence_target};
+use self::stored_catalog::INTERNAL_NAME_PREFIX;
 pub use self::stored_catalog::update_stored_catalog;
 pub(crate) use self::stored_name::{
     format_stored_name, join_stored_name, join_table_schema, split_stored_name,
@@ -345,7 +345,7 @@ impl<'a> Schema<'a> {
         if namespace == Namespace::Main || self.source.has_temp_database() {
             let sql = format!(
                 "SELECT type, name, tbl_name, sql FROM {}.sqlite_schema \
-                 WHERE ({condition}) AND sql IS NOT NULL AND name <> '{TABLE_NAME}' ORDER BY rowid",
+                 WHERE ({condition}) AND sql IS NOT NULL AND name NOT GLOB '{INTERNAL_NAME_PREFIX}*' ORDER BY rowid",
                 namespace.get_sqlite_name()
             );
             for row in self.query_rows(&sql, parameters)? {

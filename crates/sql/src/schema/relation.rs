@@ -368,7 +368,8 @@ fn list_columns(table: &TableDefinition) -> Vec<Column> {
             is_not_null: is_rowid || column.not_null.is_some(),
             default_sql: (column.default.as_ref())
                 .filter(|_| !is_rowid)
-                .map(|default| default.sql.clone()),
+                .map(|default| default.sql.clone())
+                .or_else(|| column.render_sequence_default()),
             generation: match column.identity {
                 _ if column.generated.is_some() => Generation::Computed,
                 Some(Identity::Always) => Generation::Always,

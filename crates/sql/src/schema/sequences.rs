@@ -4,10 +4,12 @@ use tenure_protocol::{SqlError, SqlState};
 
 use super::definition::{ColumnDefinition, Placeholder, QualifiedName, Sequence, TableDefinition};
 use super::{
-    ObjectKind, Relation, RelationKind, Schema, StoredObject, join_table_schema, split_stored_name,
-    truncate_name,
+    Namespace, ObjectKind, Relation, RelationKind, Schema, StoredObject, join_table_schema,
+    split_stored_name, truncate_name,
 };
 use crate::errors::abbreviate_text;
+use crate::sequence_calls::{COUNTER_DEFINITION_PREFIX, COUNTER_NAME_PREFIX, SequenceTarget};
+use crate::types::Type;
 
 pub(crate) struct StoredSequence {
     /// The table of `column`, or else the sequence's placeholder.
@@ -18,22 +20,53 @@ pub(crate) struct StoredSequence {
 }
 
 impl StoredSequence {
-    pub fn from_object(object: StoredObject) -> Option<Self> {
-        let (column, sequence) = match (object.kind, object.find_marker()?.placeholder) {
-            (_, Some(Placeholder::Sequence(sequence))) => (None, sequence),
-            (ObjectKind::Table, _) => {
-                let table = TableDefinition::parse_stored(&object.sql).ok()??;
-                let (index, sequence) = table.find_sequence()?;
-                (Some(table.columns[index].clone()), sequence.clone())
-            }
-            _ => return None,
-        };
-        Some(Self {
-            object,
-            column,
-            sequence,
-        })
+    fn list_in(object: StoredObject) -> Vec<Self> {
+        if let Some(Placeholder::Sequence(sequence)) =
+            object.find_marker().and_then(|it| it.placeholder)
+        {
+            return vec![Self {
+                object,
+                column: None,
+                sequence,
+            }];
+        }
+        let table = (object.kind == ObjectKind::Table)
+            .then(|| TableDefinition::parse_stored(&object.sql).ok()?)
+            .flatten();
+        let columns = table.into_iter().flat_map(|table| table.columns);
+        columns
+            .filter_map(|column| {
+                Some(Self {
+                    sequence: column.sequence.clone()?,
+                    object: object.clone(),
+                    column: Some(column),
+                })
+            })
+            .collect()
     }
+
+    /// Returns `None` if the sequence has no counter yet.
+    pub fn find_target(&self) -> Option<SequenceTarget> {
+        find_sequence_target(&self.object, self.column.as_ref(), &self.sequence)
+    }
+}
+
+/// The arguments are the fields of a [`StoredSequence`].
+pub(crate) fn find_sequence_target(
+    object: &StoredObject,
+    column: Option<&ColumnDefinition>,
+    sequence: &Sequence,
+) -> Option<SequenceTarget> {
+    let target = sequence.create_target(column.map_or(Type::Int8, |it| it.data_type));
+    if sequence.counter.is_some() {
+        return Some(target);
+    }
+    Some(SequenceTarget {
+        is_temp: object.namespace == Namespace::Temp,
+        table: object.name.clone(),
+        max_value: column.filter(|it| it.uses_sequence())?.get_max_id(),
+        ..target
+    })
 }
 
 impl Schema<'_> {
@@ -49,14 +82,23 @@ impl Schema<'_> {
             r#""sequence":{{"name":"{}"#,
             parts.next().unwrap_or_default()
         );
+        let is_counter = stored_name.starts_with(COUNTER_NAME_PREFIX);
+        let fragment = if is_counter {
+            format!("{COUNTER_DEFINITION_PREFIX}{stored_name}\"")
+        } else {
+            fragment
+        };
         let objects = self.list_objects("instr(sql, ?1)", &[&fragment])?;
         Ok(objects
             .into_iter()
-            .filter_map(StoredSequence::from_object)
-            .find(|it| {
-                name.namespace
-                    .is_none_or(|namespace| namespace == it.object.namespace)
-                    && join_table_schema(&it.object.name, &it.sequence.name) == stored_name
+            .flat_map(StoredSequence::list_in)
+            .find(|it| match &it.sequence.counter {
+                Some(counter) if is_counter => counter.name == stored_name,
+                _ => {
+                    name.namespace
+                        .is_none_or(|namespace| namespace == it.object.namespace)
+                        && join_table_schema(&it.object.name, &it.sequence.name) == stored_name
+                }
             }))
     }
 

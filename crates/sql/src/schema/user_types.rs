@@ -7,6 +7,7 @@ use sqlparser::ast;
 use tenure_protocol::statement::TypeOid;
 use tenure_protocol::{SqlError, SqlState};
 
+use super::definition::Parser;
 use super::stored_catalog::{Entry, EntryKey, EntryKind, ROW_TYPE_OFFSET};
 use super::{
     CatalogCache, Relation, Schema, SchemaCache, SchemaSource, format_stored_name,
@@ -16,7 +17,7 @@ use crate::cursor::Cursor;
 use crate::errors::create_unsupported_error;
 use crate::identifier::Identifier;
 use crate::parse::{parse_custom_type, resolve_builtin_type};
-use crate::quoting::quote_name;
+use crate::quoting::{quote_name, quote_string};
 use crate::search_path::PUBLIC_SCHEMA;
 use crate::type_syntax::TypeSyntax;
 use crate::types::{
@@ -247,11 +248,12 @@ impl<'a> Schema<'a> {
         Type::from_any_oid(type_oid, |it| self.get_user_type(it))
     }
 
-    /// Gives each declared type to which `source` casts a value the spelling that a stored definition needs.
-    pub(crate) fn bind_type_names(&self, source: &str) -> Result<String, SqlError> {
+    /// Gives each declared type to which `source` casts a value, and the sequence in each `nextval`, the spelling
+    /// that a stored definition needs.
+    pub(crate) fn bind_names(&self, source: &str) -> Result<String, SqlError> {
         let (mut cursor, mut output, mut copied_end) = (Cursor::new(source), String::new(), 0);
         // Whether each open parenthesis follows `CAST`.
-        let (mut are_casts, mut follows_cast) = (Vec::new(), false);
+        let (mut are_casts, mut follows_cast, mut follows_next_value) = (Vec::new(), false, false);
         while let Some(token) = cursor.advance() {
             match token.text {
                 "(" => are_casts.push(follows_cast),
@@ -259,6 +261,21 @@ impl<'a> Schema<'a> {
                 _ => {}
             }
             follows_cast = token.matches_text("CAST");
+            if follows_next_value
+                && token.is_string()
+                && let Ok(name) = Parser::for_session(token.text, *self).take_relation_literal()
+                && let Some(counter) = self
+                    .find_sequence(&name)?
+                    .and_then(|it| it.sequence.counter)
+            {
+                output.extend([
+                    &source[copied_end..token.start],
+                    &quote_string(&counter.name),
+                ]);
+                copied_end = token.get_end_offset();
+            }
+            follows_next_value =
+                token.matches_text("nextval") || follows_next_value && token.text == "(";
             if (token.text == "::" || token.matches_text("AS") && are_casts.last() == Some(&true))
                 && let (Some(first), Ok(syntax)) =
                     (cursor.peek(), cursor.clone().take_type_syntax())

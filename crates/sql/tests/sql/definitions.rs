@@ -132,7 +132,6 @@ fn sqlite_syntax_keeps_its_meaning() {
             ("CREATE TABLE c (k text PRIMARY KEY AUTOINCREMENT)", "42000"),
             ("CREATE TABLE c (a int, \"A\" int)", "0A000"),
             ("CREATE TABLE \"A\" (a int)", "0A000"),
-            ("CREATE TABLE c (a serial)", "0A000"),
             ("CREATE TABLE c (a int UNIQUE DEFERRABLE)", "0A000"),
             (
                 "CREATE VIRTUAL TABLE Docs USING fts5(Body); INSERT INTO docs VALUES ('a b'); SELECT body FROM docs WHERE docs MATCH 'b'",

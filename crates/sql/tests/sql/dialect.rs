@@ -238,16 +238,6 @@ fn refuses_with_a_hint() {
     let database =
         Database::new("CREATE TABLE t (id int, at timestamp, tags text, d date, j jsonb)");
     for (sql, hint) in [
-        ("CREATE TABLE s (id serial, v int)", "serial PRIMARY KEY"),
-        (
-            "CREATE TABLE s (id serial, v int, PRIMARY KEY (id, v))",
-            "serial PRIMARY KEY",
-        ),
-        ("ALTER TABLE t ADD n serial", "serial PRIMARY KEY"),
-        (
-            "CREATE TABLE s (id int DEFAULT nextval('s'))",
-            "serial PRIMARY KEY",
-        ),
         ("SELECT tags[1] FROM t", "JSON"),
         ("SELECT * FROM t, LATERAL (SELECT datetime(t.at)) s", "Cast"),
         ("SELECT 'é' ~* 'e' COLLATE \"C\"", "default"),

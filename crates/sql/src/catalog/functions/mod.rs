@@ -9,7 +9,7 @@ use super::builtins::{COLLATIONS, OPERATOR_CLASSES, OWNER_OID, TEMP_SCHEMA_OID, 
 use super::names::{Names, create_missing_error};
 use super::tables::get_class_oid;
 use crate::codec::array::build_array;
-use crate::ddl::create_sequence_error;
+use crate::errors::create_unsupported_error;
 use crate::errors::{abbreviate_text, create_argument_error};
 use crate::functions::FunctionResult;
 use crate::schema::get_text;
@@ -132,6 +132,7 @@ pub(super) fn call_function(names: &Names<'_>, name: &str, values: &[Value<'_>])
             comment.map(str::to_owned).into()
         }
         "sequence_target" => find_sequence_target(names, oid)?.into(),
+        "pg_sequence_last_value" => read_last_value(names, oid)?.into(),
         "pg_get_serial_sequence" => find_serial_sequence(names, arguments)?.into(),
         _ if name.starts_with("pg_get_") => format_definition(names, name, arguments)?.into(),
         _ if name.ends_with("_size") => sizes::measure_object(names, name, arguments)?.into(),
@@ -171,7 +172,7 @@ fn find_sequence_target(names: &Names<'_>, oid: u32) -> Result<String, SqlError>
         (Some(sequence), _) => {
             let argument = sequence.target.as_ref().map(|it| it.encode_argument());
             return argument.ok_or_else(|| {
-                create_sequence_error("a value of a sequence that is no column's default")
+                create_unsupported_error("using a sequence that was created before cluster version 5 and is no column's default", "Drop it and create it again.")
             });
         }
         (None, Some(relation)) => (
@@ -184,6 +185,31 @@ fn find_sequence_target(names: &Names<'_>, oid: u32) -> Result<String, SqlError>
         ),
     };
     Err(SqlError::new(state, message))
+}
+
+/// The value includes those that the writer has reserved.
+fn read_last_value(names: &Names<'_>, oid: u32) -> Result<Option<i64>, SqlError> {
+    find_sequence_target(names, oid)?;
+    let Some((start, target)) = names
+        .catalog
+        .sequences
+        .find(oid)
+        .and_then(|it| Some((it.start, it.target.as_ref()?)))
+    else {
+        return Ok(None);
+    };
+    let sql = format!(
+        "SELECT seq FROM {}.sqlite_sequence WHERE name = ?1",
+        if target.is_temp { "temp" } else { "main" }
+    );
+    let count = names
+        .environment
+        .query_rows(&sql, &[&target.table])?
+        .first()
+        .and_then(|row| row[0].to_exact_integer());
+    let count =
+        count.filter(|count| *count > 0 && target.convert_to_count(start, false) != Ok(*count));
+    Ok(count.map(|count| target.convert_to_value(count.min(target.get_max_count()))))
 }
 
 fn find_serial_sequence(

@@ -19,8 +19,7 @@ use crate::identifier::Identifier;
 use crate::lexer::{Lexer, Token};
 use crate::quoting::unquote_text;
 use crate::schema::definition::{
-    ColumnDefinition, Constraint, ConstraintKind, Expression, Identity, Parser, Sequence,
-    SequenceOptions,
+    ColumnDefinition, Constraint, ConstraintKind, Expression, Identity, Parser, SequenceOptions,
 };
 use crate::schema::stored_catalog::EntryKind;
 use crate::schema::{Namespace, ObjectKind};
@@ -60,7 +59,7 @@ enum ColumnChange {
     Default(Option<Expression>),
     SetNotNull,
     DropNotNull,
-    AddIdentity(Identity, Sequence),
+    AddIdentity(Identity, SequenceOptions),
     Sequence(SequenceOptions),
     SetIdentity(Identity),
     DropIdentity { is_optional: bool },
@@ -108,16 +107,10 @@ pub(in crate::ddl) fn alter_table(
     // ActiveRecord renames a sequence with this statement.
     if let Ok(TableChange::Name(new_name)) = &change
         && let Some(sequence) = script.schema.find_sequence(&name)?
-        && let Some(column) = &sequence.column
         && (script.schema.find_relation(name.namespace, &name.name)?)
             .is_none_or(|it| it.namespace != Namespace::Temp)
     {
-        return rename_sequence(
-            script,
-            &sequence.object,
-            &column.name,
-            new_name.text.clone(),
-        );
+        return rename_sequence(script, sequence, new_name.text.clone());
     }
     let Some(table) = find_object(script.schema, ObjectKind::Table, &name, is_optional)? else {
         return Ok(());
@@ -280,14 +273,15 @@ impl TableEditor<'_, '_> {
                 Ok(())
             }
             ColumnChange::DropNotNull => self.drop_not_null(index),
-            ColumnChange::AddIdentity(identity, mut sequence) => {
+            ColumnChange::AddIdentity(identity, options) => {
+                let mut sequence =
+                    options.create_sequence(self.current.table.columns[index].data_type)?;
                 self.set_identity(index, false, Some(identity))?;
                 let name = std::mem::take(&mut sequence.name);
-                self.next_id = sequence.start;
-                self.generate_values(index, identity, sequence);
+                self.generate_values(index, identity, sequence)?;
                 self.set_sequence_name(index, name)
             }
-            ColumnChange::Sequence(options) => self.change_sequence(index, options),
+            ColumnChange::Sequence(options) => self.change_sequence(index, &options),
             ColumnChange::SetIdentity(identity) => self.set_identity(index, true, Some(identity)),
             ColumnChange::DropIdentity { is_optional } => {
                 match self.set_identity(index, true, None) {
@@ -420,12 +414,23 @@ fn take_column_action(parser: &mut Parser<'_>) -> Result<Action, SqlError> {
             is_optional: parser.accept("IF EXISTS"),
         }
     } else if parser.accept("ADD") {
-        let (identity, sequence) = parser
+        let (identity, options) = parser
             .take_identity()?
             .ok_or_else(|| parser.create_error())?;
-        ColumnChange::AddIdentity(identity, sequence)
-    } else if parser.is_at("RESTART") || parser.is_at_phrase("SET START") {
-        ColumnChange::Sequence(parser.take_sequence_options(true)?)
+        ColumnChange::AddIdentity(identity, options)
+    } else if parser.clone().accept_any(&[
+        "RESTART",
+        "SET START",
+        "SET INCREMENT",
+        "SET MINVALUE",
+        "SET MAXVALUE",
+        "SET CACHE",
+        "SET CYCLE",
+        "SET NO",
+    ]) {
+        let mut options = SequenceOptions::default();
+        parser.take_sequence_options(&mut options, true)?;
+        ColumnChange::Sequence(options)
     } else {
         return Err(create_action_error(parser));
     };

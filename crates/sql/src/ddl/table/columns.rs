@@ -29,7 +29,8 @@ impl TableEditor<'_, '_> {
             let column = &mut self.current.table.columns[index];
             if column.uses_sequence() {
                 let sequence = column.sequence.get_or_insert_default();
-                self.next_id = sequence.start;
+                self.next_values
+                    .extend(sequence.start.map(|it| (column.name.clone(), it)));
                 let name = std::mem::take(&mut sequence.name);
                 self.set_sequence_name(index, name)?;
             }
@@ -129,7 +130,10 @@ impl TableEditor<'_, '_> {
         // Rows that store no value for the column must keep the old default.
         self.needs_rebuild |= (column.is_added || column.is_legacy) && column.default != default;
         if column.identity == Some(Identity::Serial) {
-            (column.identity, column.sequence) = (None, None);
+            column.identity = None;
+            column
+                .sequence
+                .take_if(|_| !self.script.has_stored_catalog());
         }
         column.default = default;
         let domain_oid = column.domain.take().map(|it| it.get_oid());

@@ -98,8 +98,8 @@ impl TableEditor<'_, '_> {
             && self
                 .current
                 .table
-                .find_sequence()
-                .is_none_or(|(_, it)| it.name != name)
+                .iter_sequences()
+                .all(|it| it.name != name)
     }
 
     pub(super) fn choose_name(

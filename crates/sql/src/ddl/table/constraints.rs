@@ -98,7 +98,7 @@ impl TableEditor<'_, '_> {
                 if index.constraint == Some(KeyKind::Primary)
                     && self.build_relation().has_provisional_key() =>
             {
-                self.replace_provisional_key(constraint)?;
+                self.replace_provisional_key(constraint);
             }
             Some(index)
                 if self.stored.is_some() && constraint.get_key().is_some_and(Key::is_plain) =>

@@ -57,6 +57,7 @@ impl TableEditor<'_, '_> {
             });
         })?;
         self.current.table.columns[index].identity = None;
+        self.current.table.columns[index].sequence = None;
         self.current.table.dropped_column = table.has_recheck().then(|| name.clone());
         self.write_changes()?;
         self.current.table.dropped_column = None;

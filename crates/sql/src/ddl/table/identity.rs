@@ -45,40 +45,59 @@ impl TableEditor<'_, '_> {
 
     /// Makes an existing column a serial or identity column.
     ///
-    /// Only the rowid can be one, but `pg_dump` adds the primary key after the rows. So a table without
-    /// one gets a provisional key, which [`Self::replace_provisional_key`] renames without a rebuild.
-    pub(super) fn generate_values(&mut self, index: usize, identity: Identity, sequence: Sequence) {
-        let has_primary_key = self.build_relation().get_primary_key().is_some();
-        let table = &mut self.current.table;
-        if !table.is_autoincrement() {
-            self.next_id = sequence.start;
+    /// `pg_dump` adds the primary key after the rows. So a table without one gets a provisional key, which
+    /// [`Self::replace_provisional_key`] renames without a rebuild.
+    pub(super) fn generate_values(
+        &mut self,
+        index: usize,
+        identity: Identity,
+        sequence: Sequence,
+    ) -> Result<(), SqlError> {
+        let is_autoincrement = self.current.table.is_autoincrement()
+            && self.current.table.find_rowid_column() == Some(index);
+        let is_not_null = self.build_relation().columns[index].is_not_null;
+        let column = &mut self.current.table.columns[index];
+        if !is_not_null {
+            let message = format!(
+                "column \"{}\" must be declared NOT NULL before an identity can be added",
+                column.name
+            );
+            return Err(SqlError::new(
+                SqlState::OBJECT_NOT_IN_PREREQUISITE_STATE,
+                message,
+            ));
+        } else if identity != Identity::Serial || !is_autoincrement && sequence.counter.is_none() {
+            self.next_values
+                .extend(sequence.start.map(|it| (column.name.clone(), it)));
         }
-        let column = &mut table.columns[index];
         (column.identity, column.sequence, column.default) = (Some(identity), Some(sequence), None);
-        if !has_primary_key && column.not_null.is_some() {
-            table.constraints.push(Constraint {
+        if self.build_relation().get_primary_key().is_none() && self.can_generate_rowids(index)? {
+            let kind = create_primary_key(vec![IndexKey::for_column(
+                &self.current.table.columns[index].name,
+            )]);
+            self.current.table.constraints.push(Constraint {
                 name: PROVISIONAL_KEY_NAME.to_owned(),
-                kind: create_primary_key(vec![IndexKey::for_column(&column.name)]),
+                kind,
             });
         }
+        Ok(())
     }
 
-    /// Gives the provisional key the name of `constraint`, which is a primary key.
-    pub(super) fn replace_provisional_key(
-        &mut self,
-        constraint: Constraint,
-    ) -> Result<(), SqlError> {
+    /// Replaces the provisional key with `constraint`, which is a primary key.
+    pub(super) fn replace_provisional_key(&mut self, constraint: Constraint) {
         let table = &mut self.current.table;
-        let index = table.find_rowid_candidate().unwrap_or_default();
-        if table.list_constraint_columns(&constraint.kind) != [index] {
-            return Err(create_identity_error(&table.columns[index].name));
-        }
-        let keys = table
+        let has_same_column = table.list_constraint_columns(&constraint.kind)
+            == Vec::from_iter(table.find_rowid_candidate());
+        if let Some(key) = table
             .constraints
             .iter_mut()
-            .filter(|it| it.name == PROVISIONAL_KEY_NAME);
-        keys.for_each(|key| key.name.clone_from(&constraint.name));
-        Ok(())
+            .find(|it| it.name == PROVISIONAL_KEY_NAME)
+        {
+            match has_same_column {
+                true => key.name = constraint.name,
+                false => *key = constraint,
+            }
+        }
     }
 
     fn drop_unused_provisional_key(&mut self) {
@@ -88,7 +107,11 @@ impl TableEditor<'_, '_> {
             .flat_map(|table| &table.constraints))
         .any(|it| it.get_reference_to(&self.object.name).is_some());
         let table = &mut self.current.table;
-        if !is_referenced && !table.columns.iter().any(|column| column.uses_sequence()) {
+        if !is_referenced
+            && !table
+                .find_key_column()
+                .is_some_and(|index| table.columns[index].uses_sequence())
+        {
             table
                 .constraints
                 .retain(|it| it.name != PROVISIONAL_KEY_NAME);
@@ -100,8 +123,17 @@ impl TableEditor<'_, '_> {
     pub(super) fn assign_rowid(&mut self) -> Result<(), SqlError> {
         self.drop_unused_provisional_key();
         let table = &mut self.current.table;
-        if table.columns.iter().any(|column| column.identity.is_some())
-            && table.get_primary_key().is_none()
+        let is_indexed_key = |name: &str| {
+            let mut indexes = self
+                .current
+                .indexes
+                .iter()
+                .filter(|it| it.constraint == Some(KeyKind::Primary));
+            indexes.any(|it| matches!(&it.keys[..], [key] if key.get_column_name().is_some_and(|it| it.eq_ignore_ascii_case(name))))
+        };
+        if table.columns.iter().any(|column| {
+            column.identity.is_some() && (!column.uses_sequence() || is_indexed_key(&column.name))
+        }) && table.get_primary_key().is_none()
         {
             let primary_indexes = self
                 .current
@@ -116,6 +148,13 @@ impl TableEditor<'_, '_> {
         }
         let (key_index, mut is_autoincrement) =
             (table.find_rowid_candidate(), table.is_autoincrement());
+        for index in 0..table.columns.len() {
+            self.assign_counter(
+                index,
+                key_index == Some(index) && self.can_generate_rowids(index)?,
+            )?;
+        }
+        let table = &mut self.current.table;
         for (index, column) in table
             .columns
             .iter_mut()
@@ -123,7 +162,11 @@ impl TableEditor<'_, '_> {
             .filter(|(_, column)| !column.is_legacy)
         {
             let is_key = key_index == Some(index);
-            if is_key && column.data_type.is_integer() && column.default.is_none() {
+            if is_key
+                && column.data_type.is_integer()
+                && column.default.is_none()
+                && column.render_sequence_default().is_none()
+            {
                 if self.stored.is_none() && (column.type_name.is_rowid_type() || is_autoincrement) {
                     column.identity.get_or_insert(Identity::Rowid);
                 }
@@ -131,12 +174,18 @@ impl TableEditor<'_, '_> {
                 is_autoincrement = column
                     .identity
                     .is_some_and(|it| it != Identity::Rowid || is_autoincrement);
-            } else if column
-                .identity
-                .take()
-                .is_some_and(|identity| identity != Identity::Rowid)
-            {
-                return Err(create_identity_error(&column.name));
+                continue;
+            }
+            column.identity.take_if(|it| *it == Identity::Rowid);
+            if column.uses_sequence() && !column.data_type.is_integer() {
+                let feature = format!(
+                    "a serial or identity column (\"{}\") of type {}",
+                    column.name, column.data_type
+                );
+                return Err(create_unsupported_error(
+                    &feature,
+                    "Drop its default or identity first.",
+                ));
             } else if is_key {
                 // In a new table, SQLite reports a misplaced `AUTOINCREMENT`.
                 is_autoincrement &= self.stored.is_none();
@@ -168,14 +217,4 @@ fn create_primary_key(columns: Vec<IndexKey>) -> ConstraintKind {
         is_autoincrement: false,
         conflict_clause: String::new(),
     })
-}
-
-fn create_identity_error(column_name: &str) -> SqlError {
-    let feature = format!(
-        "a serial or identity column (\"{column_name}\") that is not the table's whole integer primary key"
-    );
-    create_unsupported_error(
-        &feature,
-        "Declare it as serial PRIMARY KEY, or supply its values.",
-    )
 }

@@ -38,9 +38,11 @@ use super::trigger::refresh_triggers;
 use super::whole_rows::update_whole_rows;
 use crate::identifier::LookupName;
 use crate::schema::definition::{
-    ColumnDefinition, Constraint, Expression, IndexDefinition, QualifiedName, TableDefinition,
+    ColumnDefinition, Constraint, Expression, IndexDefinition, QualifiedName, Sequence,
+    TableDefinition,
 };
 use crate::schema::{Namespace, ObjectKind, Relation, StoredObject, matches_name};
+use crate::sequence_calls::iter_counter_names;
 
 #[derive(Clone)]
 struct Definitions {
@@ -62,8 +64,12 @@ pub(super) struct TableEditor<'a, 'schema> {
     column_values: HashMap<String, String>,
     needs_rebuild: bool,
     has_dropped_not_null: bool,
-    /// The value at which the table's sequence must continue.
-    next_id: Option<i64>,
+    /// The value at which a sequence must continue, by the name of its column.
+    next_values: HashMap<String, i64>,
+    /// The columns whose sequences got a new counter with a new value.
+    restarted_columns: Vec<String>,
+    /// The sequences when the editor was opened, by the names of their columns.
+    initial_sequences: HashMap<String, Sequence>,
     /// The names of the keys, indexes and sequence that the table had when the editor was opened.
     initial_key_names: Vec<String>,
     /// The queries that fail if a row violates a new constraint.
@@ -95,7 +101,9 @@ impl<'a, 'schema> TableEditor<'a, 'schema> {
             column_values: HashMap::new(),
             needs_rebuild: false,
             has_dropped_not_null: false,
-            next_id: None,
+            next_values: HashMap::new(),
+            restarted_columns: Vec::new(),
+            initial_sequences: HashMap::new(),
             initial_key_names: Vec::new(),
             validations: Vec::new(),
         }
@@ -139,9 +147,22 @@ impl<'a, 'schema> TableEditor<'a, 'schema> {
             .iter()
             .chain(&editor.current.indexes)
             .map(|index| index.name.clone());
-        let sequence = editor.current.table.find_sequence();
+        let columns = editor.current.table.columns.iter();
+        editor.initial_sequences = columns
+            .filter_map(|it| Some((it.name.clone(), it.sequence.clone()?)))
+            .collect();
+        editor
+            .script
+            .dropped_counters
+            .extend(iter_counter_names(&object.sql).map(str::to_owned));
         editor.initial_key_names = names
-            .chain(sequence.map(|(_, it)| it.name.clone()))
+            .chain(
+                editor
+                    .current
+                    .table
+                    .iter_sequences()
+                    .map(|it| it.name.clone()),
+            )
             .collect();
         editor.stored = Some(editor.current.clone());
         editor.initial_relation = Some(editor.build_relation());
@@ -177,9 +198,7 @@ impl<'a, 'schema> TableEditor<'a, 'schema> {
             self.script.require_stored_catalog("an array column")?;
         }
         self.write_changes()?;
-        if let Some(next_id) = self.take_next_id()? {
-            self.script.restart_sequence(&self.object, next_id)?;
-        }
+        self.update_counters()?;
         if self.has_dropped_not_null {
             self.restore_null_orders()?;
         }

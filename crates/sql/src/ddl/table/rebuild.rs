@@ -134,10 +134,7 @@ impl TableEditor<'_, '_> {
         if !self.current.table.is_autoincrement() {
             return Ok(());
         }
-        let sequences = qualify_name(self.get_namespace(), "sqlite_sequence");
-        let [name, new_name] = [name, new_name].map(quote_string);
-        self.script.add_statement(format!(
-            "UPDATE {sequences} SET name = {new_name} WHERE name = {name}"
-        ))
+        self.script
+            .rename_counter(self.get_namespace(), name, new_name)
     }
 }

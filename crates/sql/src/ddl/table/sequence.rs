@@ -1,9 +1,10 @@
-//! Names, attaches and restarts the sequence of a table's serial or identity column.
+//! The sequences that a table's columns own.
 
 use tenure_protocol::{SqlError, SqlState};
 
 use super::TableEditor;
-use crate::ddl::create_sequence_error;
+use crate::errors::create_unsupported_error;
+use crate::quoting::quote_string;
 use crate::schema::definition::{
     Expression, Identity, Parser, Sequence, SequenceOptions, generate_names,
 };
@@ -17,43 +18,84 @@ impl TableEditor<'_, '_> {
         sequence: Sequence,
     ) -> Result<(), SqlError> {
         let index = self.get_column_index(column_name)?;
-        let table = &mut self.current.table;
-        if table.find_sequence().is_some() || table.columns[index].is_legacy {
-            return Err(create_sequence_error(
-                "a second sequence for a table, or one for a legacy column,",
+        let column = &mut self.current.table.columns[index];
+        if column.is_legacy || column.sequence.replace(sequence).is_some() {
+            return Err(create_unsupported_error(
+                "a second sequence for a column, or one for a legacy column,",
+                "Use OWNED BY NONE.",
             ));
         }
-        table.columns[index].sequence = Some(sequence);
         self.finish()
     }
 
-    /// Makes the column serial if `default` is a call of `nextval`, and returns whether it is.
+    /// Removes the sequence from its column, which keeps its default.
+    pub fn detach_sequence(mut self, column_name: &str) -> Result<Sequence, SqlError> {
+        let index = self.get_column_index(column_name)?;
+        let identity = self.current.table.columns[index]
+            .identity
+            .take_if(|it| *it != Identity::Rowid);
+        if identity.is_some_and(|it| it != Identity::Serial) {
+            return Err(create_unsupported_error(
+                "changing the owner of an identity's sequence",
+                "Drop the identity.",
+            ));
+        }
+        self.script
+            .require_stored_catalog("changing the owner of a sequence")?;
+        self.assign_counter(index, false)?;
+        let column = &mut self.current.table.columns[index];
+        if let (Some(_), Some(target)) = (identity, column.find_counter_target()) {
+            let source = Some(format!(
+                "nextval({}::regclass)",
+                quote_string(&target.table)
+            ));
+            column.default = Some(Expression {
+                sql: format!("({})", target.render_next_value()),
+                source,
+            });
+            column.not_null.get_or_insert_default();
+        }
+        let mut sequence = column.sequence.take().unwrap_or_default();
+        sequence.data_type.get_or_insert(column.data_type);
+        self.finish().map(|()| sequence)
+    }
+
+    /// Removes the sequence from its column, with the default of a serial column.
+    pub fn drop_sequence(mut self, column_name: &str) -> Result<(), SqlError> {
+        let index = self.get_column_index(column_name)?;
+        let column = &mut self.current.table.columns[index];
+        column.identity.take_if(|it| *it != Identity::Rowid);
+        column.sequence = None;
+        self.finish()
+    }
+
+    /// Makes the column serial if `default` is a call of `nextval` on its own sequence, and returns whether it is.
     pub(super) fn try_set_serial_default(
         &mut self,
         index: usize,
         default: &Expression,
     ) -> Result<bool, SqlError> {
         let mut parser = Parser::for_session(&default.sql, self.script.session_schema);
-        if !parser.accept_call("nextval") {
+        let Some(Ok(name)) = parser
+            .accept_call("nextval")
+            .then(|| parser.take_relation_literal())
+        else {
             return Ok(false);
-        }
-        let stored = self
-            .script
-            .schema
-            .get_sequence(&parser.take_relation_literal()?)?;
+        };
+        let stored = self.script.schema.get_sequence(&name)?;
         let column = &self.current.table.columns[index];
-        let is_owned = (stored.object.namespace, &stored.object.name)
+        let is_serial = (stored.object.namespace, &stored.object.name)
             == (self.get_namespace(), &self.object.name)
-            && stored.column.is_some_and(|it| it.name == column.name);
-        if !(is_owned
+            && stored.column.is_some_and(|it| it.name == column.name)
             && column.not_null.is_some()
+            && column.data_type.is_integer()
+            && column.domain.is_none()
             && parser.accept(")")
-            && parser.expect_end().is_ok())
-        {
-            return Err(create_sequence_error("this use of nextval"));
+            && parser.expect_end().is_ok();
+        if is_serial {
+            self.generate_values(index, Identity::Serial, stored.sequence)?;
         }
-        self.generate_values(index, Identity::Serial, stored.sequence);
-        Ok(true)
+        Ok(is_serial)
     }
 
     /// Checks the name of a new column's or identity's sequence, or chooses one if `name` is empty.
@@ -76,35 +118,143 @@ impl TableEditor<'_, '_> {
     pub fn change_sequence(
         &mut self,
         index: usize,
-        options: SequenceOptions,
+        options: &SequenceOptions,
     ) -> Result<(), SqlError> {
         let column = &mut self.current.table.columns[index];
-        let (true, Some(sequence)) = (column.uses_sequence(), &mut column.sequence) else {
+        let Some(sequence) = &mut column.sequence else {
             let message = format!("column \"{}\" is not an identity column", column.name);
             return Err(SqlError::new(
                 SqlState::OBJECT_NOT_IN_PREREQUISITE_STATE,
                 message,
             ));
         };
-        sequence.start = options.sequence.start.or(sequence.start);
-        if let Some(value) = options.restart {
-            self.next_id = Some(value.unwrap_or(sequence.get_start()));
+        let next_value = sequence.change_options(options, column.data_type)?;
+        self.next_values
+            .extend(next_value.map(|value| (column.name.clone(), value)));
+        Ok(())
+    }
+
+    /// Returns whether the sequence of the column at `index` can generate rowids, for which no default may use it.
+    pub(super) fn can_generate_rowids(&self, index: usize) -> Result<bool, SqlError> {
+        let column = &self.current.table.columns[index];
+        let Some(sequence) = column
+            .sequence
+            .as_ref()
+            .filter(|it| it.is_plain() && column.uses_sequence() && column.data_type.is_integer())
+        else {
+            return Ok(false);
+        };
+        let find_uses = |name| {
+            self.script
+                .schema
+                .list_objects("instr(sql, ?1)", &[&quote_string(name)])
+        };
+        Ok(sequence
+            .counter
+            .as_ref()
+            .map(|it| find_uses(&it.name))
+            .transpose()?
+            .is_none_or(|uses| uses.is_empty()))
+    }
+
+    /// Moves the sequence of the column at `index` to the table's counter if it `generates_rowids`, and else to its own.
+    pub(super) fn assign_counter(
+        &mut self,
+        index: usize,
+        generates_rowids: bool,
+    ) -> Result<(), SqlError> {
+        let (namespace, table) = (self.get_namespace(), self.get_qualified_name());
+        let column = &mut self.current.table.columns[index];
+        let stored_table = self.stored.as_ref().map(|it| &it.table);
+        let generated_rowids = stored_table.is_some_and(|it| {
+            it.find_rowid_sequence()
+                .is_some_and(|(index, _)| it.columns[index].name == column.name)
+        });
+        let (uses_sequence, Some(sequence)) = (column.uses_sequence(), &mut column.sequence) else {
+            return Ok(());
+        };
+        if generates_rowids {
+            return sequence.counter.take().map_or(Ok(()), |it| {
+                self.script
+                    .rename_counter(namespace, &it.name, &self.object.name)
+            });
+        } else if uses_sequence {
+            column.not_null.get_or_insert_default();
+        }
+        // Before version 5, the sequence of a dump has no counter until it becomes the default.
+        if sequence.counter.is_some() || !uses_sequence && !self.script.has_stored_catalog() {
+            return Ok(());
+        }
+        let next_value = self
+            .next_values
+            .remove(&column.name)
+            .or((!generated_rowids).then_some(sequence.get_start()));
+        let origin = next_value.map_or(0, |value| sequence.choose_origin(column.data_type, value));
+        sequence.counter = Some(self.script.create_counter(namespace, origin)?);
+        let target = sequence.create_target(column.data_type);
+        let Some(start) = next_value else {
+            return self
+                .script
+                .rename_counter(namespace, &self.object.name, &target.table);
+        };
+        self.script.restart_target(&target, start)?;
+        self.restarted_columns.push(column.name.clone());
+        if uses_sequence
+            && stored_table.is_some_and(|it| it.find_stored_column(&column.name).is_none())
+        {
+            // The engine has no counter for the sequence until the statement ends.
+            let (increment, count) = (target.increment, target.convert_to_count(start, true)?);
+            self.column_values.insert(
+                column.name.clone(),
+                format!("({start} + (row_number() OVER () - 1) * {increment})"),
+            );
+            self.needs_rebuild = true;
+            let query = format!(
+                "SELECT pg_int8({count} + (count(*) - 1) * abs({increment})) FROM {table} HAVING count(*)"
+            );
+            self.script
+                .restart_counter(namespace, &target.table, &query)?;
         }
         Ok(())
     }
 
+    /// Returns the value at which the rowids must continue.
     pub(super) fn take_next_id(&mut self) -> Result<Option<i64>, SqlError> {
-        let (Some(next_id), Some((index, _))) =
-            (self.next_id.take(), self.current.table.find_sequence())
-        else {
+        let Some((index, _)) = self.current.table.find_rowid_sequence() else {
             return Ok(None);
         };
-        let max_id = self.current.table.columns[index].get_max_id();
-        if next_id > max_id {
-            let message =
-                format!("the sequence's value ({next_id}) exceeds its maximum ({max_id})");
-            return Err(SqlError::new(SqlState::INVALID_PARAMETER_VALUE, message));
+        let column = &self.current.table.columns[index];
+        match (self.next_values.remove(&column.name), column.get_max_id()) {
+            (Some(next_id), max_id) if next_id > max_id => {
+                let message =
+                    format!("the sequence's value ({next_id}) exceeds its maximum ({max_id})");
+                Err(SqlError::new(SqlState::INVALID_PARAMETER_VALUE, message))
+            }
+            (next_id, _) => Ok(next_id),
         }
-        Ok(Some(next_id))
+    }
+
+    /// Follows the last change of the table's definition.
+    pub(super) fn update_counters(&mut self) -> Result<(), SqlError> {
+        if let Some(next_id) = self.take_next_id()? {
+            self.script.restart_sequence(&self.object, next_id)?;
+        }
+        for column in &self.current.table.columns {
+            let (Some(sequence), Some(target)) = (&column.sequence, column.find_counter_target())
+            else {
+                continue;
+            };
+            let next_value = self.next_values.remove(&column.name);
+            next_value
+                .map(|value| self.script.restart_target(&target, value))
+                .transpose()?;
+            if let Some(old) = self.initial_sequences.get(&column.name) {
+                let is_restarted =
+                    next_value.is_some() || self.restarted_columns.contains(&column.name);
+                self.script
+                    .update_sequence_uses(old, sequence, column.data_type, is_restarted)?;
+            }
+        }
+        Ok(())
     }
 }

@@ -5,6 +5,7 @@ use std::fmt;
 use serde::{Deserialize, Serialize};
 use tenure_protocol::{SqlError, SqlState};
 
+use super::sequence::get_maximum;
 use super::type_name::{COLUMN_CLAUSE_KEYWORDS, decode_type, encode_type};
 use super::{ColumnDomain, Constraint, Expression, Marker, Parser, Sequence, TypeName};
 use crate::identifier::Identifier;
@@ -80,11 +81,7 @@ impl ColumnDefinition {
     }
 
     pub fn get_max_id(&self) -> i64 {
-        match self.data_type {
-            Type::Int2 => i16::MAX.into(),
-            Type::Int4 => i32::MAX.into(),
-            _ => i64::MAX,
-        }
+        get_maximum(self.data_type)
     }
 
     /// Returns the condition that fails unless the column's value has the stored form of its type.
@@ -129,6 +126,8 @@ impl fmt::Display for ColumnDefinition {
             write!(formatter, " NOT NULL{conflict_clause}")?;
         }
         if let Some(default) = &self.default {
+            write!(formatter, " DEFAULT {default}")?;
+        } else if let Some(default) = self.render_sequence_default() {
             write!(formatter, " DEFAULT {default}")?;
         }
         if let Some(expression) = &self.generated {
@@ -214,7 +213,8 @@ impl Parser<'_> {
         } else if self.accept("NULL") {
             self.take_conflict_clause()?;
         } else if self.accept("DEFAULT") {
-            column.default = Some(self.take_default()?);
+            // That of a serial or identity column follows from its sequence.
+            column.default = Some(self.take_default()?).filter(|_| !column.uses_sequence());
         } else if self.accept("COLLATE") {
             let implied = column
                 .data_type
@@ -224,8 +224,11 @@ impl Parser<'_> {
             column.collation = self
                 .take_collation()?
                 .filter(|name| Some(&**name) != implied);
-        } else if let Some((identity, sequence)) = self.take_identity()? {
-            (column.identity, column.sequence) = (Some(identity), Some(sequence));
+        } else if let Some((identity, options)) = self.take_identity()? {
+            (column.identity, column.sequence) = (
+                Some(identity),
+                Some(options.create_sequence(column.data_type)?),
+            );
         } else if self.accept_any(&["GENERATED ALWAYS AS", "AS"]) {
             column.generated = Some(self.take_parenthesized_expression()?);
             column.is_stored = !self.accept("VIRTUAL") && self.accept("STORED");

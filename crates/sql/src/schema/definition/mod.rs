@@ -30,7 +30,7 @@ pub(crate) use self::index_options::{IndexOptions, KeyOptions};
 pub(crate) use self::marker::{MARKER_PREFIX, Marker, Placeholder};
 pub(crate) use self::operands::{has_operand, list_operand_indexes};
 pub(crate) use self::parser::{Parser, QualifiedName};
-pub(crate) use self::sequence::{Sequence, SequenceOptions};
+pub(crate) use self::sequence::{Counter, Sequence, SequenceOptions};
 pub(crate) use self::table::{RECHECK_PREFIX, TableDefinition};
 pub(crate) use self::trigger::{Rename, TriggerDefinition};
 pub(crate) use self::type_name::{TypeName, encode_type};

@@ -206,7 +206,7 @@ impl<'a> Parser<'a> {
         let sql = &self.sql[start..self.get_consumed_end()];
         let sql = self
             .session_schema
-            .map_or_else(|| Ok(sql.to_owned()), |schema| schema.bind_type_names(sql))?;
+            .map_or_else(|| Ok(sql.to_owned()), |schema| schema.bind_names(sql))?;
         let source = match self.is_stored {
             true => marker.and_then(|marker| marker.source),
             false => Some(sql.clone()),

@@ -1,0 +1,189 @@
+//! The statements that maintain the counters of sequences, which are rows of `sqlite_sequence`.
+
+use tenure_protocol::{SqlError, SqlState};
+
+use super::names::qualify_name;
+use super::script::{SCHEMA_EDIT_PREFIX, Script, render_error};
+use crate::quoting::quote_string;
+use crate::schema::Namespace;
+use crate::schema::definition::{Counter, Sequence};
+use crate::sequence_calls::{
+    COUNTER_DEFINITION_PREFIX, COUNTER_NAME_PREFIX, SequenceTarget, iter_counter_names,
+};
+use crate::types::Type;
+
+/// SQLite creates `sqlite_sequence`, and `VACUUM` keeps it, only for a table with `AUTOINCREMENT`.
+const ANCHOR_TABLE_NAME: &str = "sqlite_tenure_counters";
+
+fn get_namespace(target: &SequenceTarget) -> Namespace {
+    if target.is_temp {
+        Namespace::Temp
+    } else {
+        Namespace::Main
+    }
+}
+
+impl Script<'_> {
+    /// The caller must give it a value.
+    pub fn create_counter(
+        &mut self,
+        namespace: Namespace,
+        origin: i64,
+    ) -> Result<Counter, SqlError> {
+        self.require_stored_catalog(
+            "a sequence with options, or one that does not generate a primary key,",
+        )?;
+        let objects = self.schema.list_objects_in(
+            namespace,
+            "instr(sql, ?1)",
+            &[COUNTER_DEFINITION_PREFIX],
+        )?;
+        let numbers = objects
+            .iter()
+            .flat_map(|it| iter_counter_names(&it.sql))
+            .filter_map(|name| name.rsplit('_').next()?.parse().ok());
+        self.last_counter_number = numbers
+            .fold(self.last_counter_number, u64::max)
+            .saturating_add(1);
+        let anchor = qualify_name(namespace, ANCHOR_TABLE_NAME);
+        self.add_statement(format!("{SCHEMA_EDIT_PREFIX}CREATE TABLE IF NOT EXISTS {anchor} (id INTEGER PRIMARY KEY AUTOINCREMENT)"))?;
+        Ok(Counter {
+            name: format!(
+                "{COUNTER_NAME_PREFIX}{}_{}",
+                namespace.get_sqlite_name(),
+                self.last_counter_number
+            ),
+            is_temp: namespace == Namespace::Temp,
+            origin,
+        })
+    }
+
+    /// `query` has one row with the counter's value, or none if the counter keeps its value.
+    pub fn restart_counter(
+        &mut self,
+        namespace: Namespace,
+        name: &str,
+        query: &str,
+    ) -> Result<(), SqlError> {
+        let (sequences, name) = (
+            qualify_name(namespace, "sqlite_sequence"),
+            quote_string(name),
+        );
+        // The new rowid shows the engine a restart, also if the value stays the same.
+        self.add_statement(format!(
+            "INSERT INTO {sequences} SELECT {name}, * FROM ({query})"
+        ))?;
+        self.add_statement(format!("DELETE FROM {sequences} WHERE name = {name} AND rowid < (SELECT max(rowid) FROM {sequences} WHERE name = {name})"))
+    }
+
+    pub fn restart_target(
+        &mut self,
+        target: &SequenceTarget,
+        next_value: i64,
+    ) -> Result<(), SqlError> {
+        let query = format!("SELECT {}", target.convert_to_count(next_value, false)?);
+        self.restart_counter(get_namespace(target), &target.table, &query)
+    }
+
+    /// The engine follows the row, so no session gets a value twice.
+    pub fn rename_counter(
+        &mut self,
+        namespace: Namespace,
+        name: &str,
+        new_name: &str,
+    ) -> Result<(), SqlError> {
+        let (sequences, [name, new_name]) = (
+            qualify_name(namespace, "sqlite_sequence"),
+            [name, new_name].map(quote_string),
+        );
+        self.add_statement(format!("DELETE FROM {sequences} WHERE name = {new_name}"))?;
+        self.add_statement(format!(
+            "UPDATE {sequences} SET name = {new_name} WHERE name = {name}"
+        ))
+    }
+
+    /// Follows the edit that has turned the definition `old` into `new`. Each default has a copy of its sequence's options.
+    pub fn update_sequence_uses(
+        &mut self,
+        old: &Sequence,
+        new: &Sequence,
+        column_type: Type,
+        is_restarted: bool,
+    ) -> Result<(), SqlError> {
+        let [old_target, new_target] = [old, new].map(|it| it.create_target(column_type));
+        if new.counter.is_none() || old_target == new_target {
+            return Ok(());
+        }
+        if !is_restarted {
+            new_target.check_continues(&old_target)?;
+            // A sequence that has given no value yet still starts with its first one.
+            if let [Ok(old_count), new_count] =
+                [&old_target, &new_target].map(|it| it.convert_to_count(old.get_start(), false))
+                && new_count.as_ref() != Ok(&old_count)
+            {
+                let value = new_count.map_or_else(
+                    |error| render_error(error.state, &error.message),
+                    |count| count.to_string(),
+                );
+                let (namespace, name) =
+                    (get_namespace(&new_target), quote_string(&new_target.table));
+                let query = format!(
+                    "SELECT {value} FROM {} WHERE name = {name} AND seq = {old_count}",
+                    qualify_name(namespace, "sqlite_sequence")
+                );
+                self.restart_counter(namespace, &new_target.table, &query)?;
+            }
+        }
+        self.verify_edited_tables()?;
+        let [old_text, new_text] =
+            [old_target, new_target].map(|it| quote_string(&it.encode_argument()));
+        for namespace in [Namespace::Temp, Namespace::Main] {
+            if !self
+                .schema
+                .list_objects_in(namespace, "instr(sql, ?1)", &[&old_text])?
+                .is_empty()
+            {
+                let [old_text, new_text] = [&old_text, &new_text].map(|it| quote_string(it));
+                self.edit_schema(
+                    namespace,
+                    &format!(
+                        "sql = replace(sql, {old_text}, {new_text}) WHERE instr(sql, {old_text})"
+                    ),
+                )?;
+                self.request_reload(namespace);
+            }
+        }
+        Ok(())
+    }
+
+    /// Makes the script fail if it removes a sequence that a remaining default uses.
+    pub fn verify_sequence_uses(&mut self) -> Result<(), SqlError> {
+        let prefix = format!("'{COUNTER_NAME_PREFIX}");
+        for object in self.schema.list_objects("instr(sql, ?1)", &[&prefix])? {
+            for (offset, _) in object.sql.match_indices(&prefix) {
+                let name = object.sql[offset + 1..]
+                    .split('\'')
+                    .next()
+                    .unwrap_or_default();
+                if !self.dropped_counters.iter().any(|it| it == name) {
+                    continue;
+                }
+                let error = render_error(
+                    SqlState::DEPENDENT_OBJECTS_STILL_EXIST,
+                    &format!("cannot drop a sequence because a default of {object} depends on it"),
+                );
+                let [usage, definition] = [
+                    quote_string(name),
+                    format!("{COUNTER_DEFINITION_PREFIX}{name}\""),
+                ]
+                .map(|it| quote_string(&it));
+                let objects = qualify_name(object.namespace, "sqlite_master");
+                self.add_statement(format!(
+                    "SELECT {error} FROM {objects} WHERE instr(sql, {usage}) AND NOT EXISTS \
+                     (SELECT 1 FROM main.sqlite_master WHERE instr(sql, {definition}) UNION ALL SELECT 1 FROM {objects} WHERE instr(sql, {definition}))"
+                ))?;
+            }
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,89 @@
+//! Sequences in a column's default, and in a `FROM` clause.
+
+use sqlparser::ast::{self, Expr};
+
+use super::{Resolver, Result, refuse};
+use crate::identifier::Identifier;
+use crate::parse::strip_parentheses;
+use crate::quoting::{quote_name, quote_string};
+use crate::routines::{Routine, Volatility};
+use crate::schema::Namespace;
+use crate::schema::definition::Parser;
+use crate::sequence_calls::NEXT_VALUE_FUNCTION;
+use crate::tree::{Expression, Query};
+use crate::types::Type;
+
+impl Resolver<'_> {
+    /// The call has the sequence's options, so that it needs no catalog. `ALTER SEQUENCE` replaces them.
+    pub(super) fn resolve_default_next_value(&mut self, mut argument: &Expr) -> Result<Expression> {
+        while let Expr::Cast { expr, .. } = strip_parentheses(argument) {
+            argument = expr;
+        }
+        let Expr::Value(ast::ValueWithSpan {
+            value: ast::Value::SingleQuotedString(name),
+            ..
+        }) = strip_parentheses(argument)
+        else {
+            return refuse(
+                "a computed name of a sequence in a default",
+                "Use a string literal.",
+            );
+        };
+        let stored = self
+            .schema
+            .get_sequence(&Parser::for_session(name, self.schema).take_qualified_name()?)?;
+        let Some(target) = stored
+            .find_target()
+            .filter(|_| stored.sequence.counter.is_some())
+        else {
+            return refuse(
+                "a default that shares the sequence of a serial primary key",
+                "Run ALTER SEQUENCE ... OWNED BY NONE first.",
+            );
+        };
+        let mut routine = Routine::new(
+            vec![Type::Text],
+            Type::Int8,
+            format!("{NEXT_VALUE_FUNCTION}({{0}})"),
+        );
+        routine.volatility = Volatility::Volatile;
+        self.create_call(
+            routine,
+            vec![Expression::from_text(target.encode_argument())],
+        )
+    }
+
+    /// Returns the query for the one row of a sequence. The value includes those that the writer has reserved.
+    pub(super) fn find_sequence_relation(&mut self, path: &[Identifier]) -> Result<Option<Query>> {
+        let text = Vec::from_iter(path.iter().map(|part| quote_name(part))).join(".");
+        let name = Parser::for_session(&text, self.schema)
+            .take_qualified_name()
+            .ok();
+        let Some(stored) = name
+            .map(|it| self.schema.find_sequence(&it))
+            .transpose()?
+            .flatten()
+        else {
+            return Ok(None);
+        };
+        let is_readable = self.stored_in.is_none() && stored.object.namespace == Namespace::Main;
+        let Some(target) = stored.find_target().filter(|_| is_readable) else {
+            return refuse("reading this sequence here", "Select the largest id.");
+        };
+        let (name, start) = (quote_string(&target.table), stored.sequence.get_start());
+        let (initial_count, direction) = (
+            target.convert_to_count(start, false).unwrap_or(0),
+            target.increment.signum(),
+        );
+        let value = format!(
+            "least(greatest(({}) + ({direction}) * count::numeric, {}), {})",
+            target.origin, target.min_value, target.max_value
+        );
+        let sql = format!(
+            "SELECT (CASE count WHEN {initial_count} THEN {start} ELSE {value} END)::bigint AS last_value, 0::bigint AS log_cnt, \
+             count NOT IN (0, {initial_count}) AS is_called \
+             FROM (SELECT greatest(0, max(seq::bigint)) AS count FROM main.sqlite_sequence WHERE name = {name}) AS counter"
+        );
+        self.resolve_view_query(&sql, self.schema).map(Some)
+    }
+}
