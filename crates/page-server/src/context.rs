@@ -13,6 +13,7 @@ use crate::feed::Feed;
 use crate::read_ahead::ReadAhead;
 use crate::registry::Registry;
 use crate::storage::Storage;
+use crate::ticks::TickQueue;
 use crate::validator::Validator;
 use crate::verifier::Verifier;
 use crate::write_exchange::WriteExchange;
@@ -33,6 +34,7 @@ pub struct Context {
     pub verifier: Verifier,
     pub write_exchange: Arc<WriteExchange>,
     pub registry: Registry,
+    pub tick_queue: Arc<TickQueue>,
     pub permits: Permits,
     pub bundle_writer: BundleWriter,
     pub bundle_headers: HeaderCache,

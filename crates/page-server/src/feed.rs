@@ -14,7 +14,6 @@ use tenure_protocol::messages::log_feed::{FeedMessage, FeedRequest, LogFeedServi
 use tenure_protocol::{DatabaseId, Peer};
 use tenure_rpc::{Backoff, ClusterSecret, RpcError, Sender};
 use tokio::sync::Notify;
-use tokio::time::MissedTickBehavior;
 
 use crate::context::Context;
 
@@ -25,7 +24,6 @@ const IDLE_TIMEOUT: Duration = Duration::from_secs(2);
 /// A message of this size shows a bulk load or a catch-up, for [`BACKLOG_DURATION`].
 const MIN_BACKLOG_SIZE: usize = 128 << 10;
 const BACKLOG_DURATION: Duration = Duration::from_secs(2);
-const PROGRESS_CHECK_INTERVAL: Duration = Duration::from_millis(50);
 
 #[derive(Debug)]
 pub struct Feed {
@@ -103,6 +101,11 @@ impl Link {
         self.is_receiving.load(Ordering::Relaxed)
     }
 
+    fn mark_closed(&self, context: &Context) {
+        self.is_closed.store(true, Ordering::Relaxed);
+        context.tick_queue.request_all_ticks();
+    }
+
     pub fn is_closed(&self) -> bool {
         self.is_closed.load(Ordering::Relaxed)
     }
@@ -122,7 +125,7 @@ async fn run_link(context: Arc<Context>, mut link: Arc<Link>) {
         let Some(Err(error)) = context.shutdown.clone().run_until(connection).await else {
             break;
         };
-        link.is_closed.store(true, Ordering::Relaxed);
+        link.mark_closed(&context);
         failures.record_failure(format!("{}: {error}", peer.id));
         backoff.wait().await;
         link = Link::new(&peer);
@@ -133,7 +136,7 @@ async fn run_link(context: Arc<Context>, mut link: Arc<Link>) {
         }
     }
     links.lock().remove(&peer);
-    link.is_closed.store(true, Ordering::Relaxed);
+    link.mark_closed(&context);
 }
 
 async fn receive_messages(
@@ -152,14 +155,14 @@ async fn receive_messages(
         *outbox = Outbox::Open(sender);
     }
     let record_counter = metrics::counter!("tenure_page_server_received_records_total");
-    let mut progress_checks = tokio::time::interval(PROGRESS_CHECK_INTERVAL);
-    progress_checks.set_missed_tick_behavior(MissedTickBehavior::Delay);
+    // Only a database with demand reads `is_receiving`, and rounds do not pause while there is one.
+    let mut rounds = context.tick_queue.watch_rounds();
     let mut has_received = false;
     let (mut missing_size, mut progressed_at) = (0, Instant::now());
     loop {
         let mut received = tokio::select! {
             received = receiver.receive() => Some(received?),
-            _ = progress_checks.tick() => {
+            Ok(()) = rounds.changed() => {
                 if missing_size != receiver.get_missing_size() {
                     (missing_size, progressed_at) = (receiver.get_missing_size(), Instant::now());
                 }

@@ -21,11 +21,12 @@ use crate::ownership::OwnerObject;
 use crate::policy::Cutoff;
 use crate::read_ahead::ReadAhead;
 use crate::reads::ReadTarget;
-use crate::registry::{DatabaseGuard, Registry, open_database, run_ticks};
+use crate::registry::{DatabaseGuard, Registry, open_database};
 use crate::scheduler::Scheduler;
 use crate::snapshot::Snapshot;
 use crate::startup_image::build_startup_image;
 use crate::storage::BundleId;
+use crate::ticks::run_ticks;
 use crate::validator::Validator;
 use crate::verifier::Verifier;
 use crate::write_exchange::WriteExchange;
@@ -57,6 +58,7 @@ impl Handler {
             storage,
             shutdown,
             registry: Registry::default(),
+            tick_queue: Arc::default(),
             permits: Permits::default(),
             bundle_writer: BundleWriter::default(),
             bundle_headers: HeaderCache::default(),

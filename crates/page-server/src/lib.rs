@@ -45,6 +45,7 @@ mod startup_image;
 mod storage;
 mod store_client;
 mod store_copies;
+mod ticks;
 mod upload_check;
 mod validator;
 mod verifier;

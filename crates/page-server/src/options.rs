@@ -11,6 +11,9 @@ use tenure_protocol::Role;
 use crate::{Config, Error, PageServer, open_object_store};
 
 const MAX_DEFAULT_THREAD_COUNT: usize = 4;
+/// A thread that writes a layer waits for file operations on this pool. Uploads, merges, imports and the
+/// recovery of a bundle take at most 102 threads together, so they cannot exhaust it.
+const MAX_BLOCKING_THREAD_COUNT: usize = 128;
 
 #[derive(Clone, Debug, clap::Args)]
 pub struct Options {
@@ -86,6 +89,7 @@ pub fn run(options: Options) -> Result<(), Error> {
         .map_or(core_count.min(MAX_DEFAULT_THREAD_COUNT), NonZeroUsize::get);
     let runtime = tokio::runtime::Builder::new_multi_thread()
         .worker_threads(thread_count)
+        .max_blocking_threads(MAX_BLOCKING_THREAD_COUNT)
         .thread_name("page-server")
         .enable_all()
         .build()

@@ -1,21 +1,18 @@
-//! The loaded databases, and the one timer that drives them all.
+//! The loaded databases.
 
 use std::ops::Deref;
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
 use parking_lot::RwLock;
 use rustc_hash::FxHashMap;
 use tenure_protocol::messages::page_server::LogSource;
 use tenure_protocol::{DatabaseId, Lsn, Revision};
-use tokio::time::MissedTickBehavior;
 
 use crate::Config;
 use crate::context::Context;
-use crate::database::{Database, MemoryUsage};
+use crate::database::Database;
 use crate::index::IndexVersion;
-
-const TICK_INTERVAL: Duration = Duration::from_millis(50);
 
 /// Its lock is taken before any database's.
 #[derive(Debug, Default)]
@@ -80,7 +77,12 @@ impl Registry {
         }
     }
 
-    fn unload_if_unused(&self, database: &Arc<Database>, now: Instant, config: &Config) {
+    pub fn unload_all(&self) {
+        let entries = std::mem::take(&mut *self.0.write());
+        (entries.loaded.values()).for_each(|database| database.unload());
+    }
+
+    pub fn unload_if_unused(&self, database: &Arc<Database>, now: Instant, config: &Config) {
         let mut entries = self.0.write();
         // Requests begin under the registry's lock, so none can begin between the check and the
         // removal. The lock also orders this `Unsubscribe` before a successor's `Subscribe`.
@@ -131,39 +133,3 @@ pub fn open_database_at(
     )
 }
 
-/// Unloads every database once the context shuts down.
-pub async fn run_ticks(context: Arc<Context>) {
-    (context.shutdown.clone())
-        .run_until(tick_databases(Arc::clone(&context)))
-        .await;
-    let entries = std::mem::take(&mut *context.registry.0.write());
-    entries
-        .loaded
-        .values()
-        .for_each(|database| database.unload());
-}
-
-async fn tick_databases(context: Arc<Context>) {
-    let mut interval = tokio::time::interval(TICK_INTERVAL);
-    interval.set_missed_tick_behavior(MissedTickBehavior::Delay);
-    let mut total_size = 0;
-    loop {
-        interval.tick().await;
-        let databases = context.registry.list_databases();
-        let usage = MemoryUsage {
-            total_size,
-            database_count: databases.len(),
-        };
-        let now = Instant::now();
-        total_size = 0;
-        for database in databases {
-            let status = database.handle_tick(&context, usage, now);
-            total_size += status.memory_size;
-            if status.is_unused {
-                context
-                    .registry
-                    .unload_if_unused(&database, now, &context.config);
-            }
-        }
-    }
-}

@@ -14,7 +14,6 @@ mod uploader;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use parking_lot::Mutex;
 use tenure_protocol::messages::log_feed::FeedMessage;
 use tenure_protocol::messages::page_server::{
     CollectionReport, LogSource, PageServerError, Progress,
@@ -30,6 +29,7 @@ use crate::log_tail::LogTail;
 use crate::memory::MemoryLayer;
 use crate::policy::Cutoff;
 use crate::snapshot::Snapshot;
+use crate::ticks::TickingMutex;
 use crate::{Config, StorageError};
 pub use state::MemoryUsage;
 use state::{CollectionRequest, State, Work};
@@ -37,7 +37,7 @@ use state::{CollectionRequest, State, Work};
 #[derive(Debug)]
 pub struct Database {
     pub id: DatabaseId,
-    state: Mutex<State>,
+    state: TickingMutex<State>,
     /// Wakes the requests that wait for a change of `state`.
     state_changed: Notify,
     /// Wakes the uploader.
@@ -51,6 +51,8 @@ pub struct Database {
 pub struct TickStatus {
     pub memory_size: usize,
     pub is_unused: bool,
+    /// When the next tick is due, unless the state changes first.
+    pub deadline: Instant,
 }
 
 impl Database {
@@ -60,9 +62,10 @@ impl Database {
         generation: Option<Revision>,
         last_version: Option<IndexVersion>,
     ) -> Arc<Self> {
+        let state = State::new(source, generation, Instant::now());
         let database = Arc::new(Self {
             id: source.database,
-            state: Mutex::new(State::new(source, generation, Instant::now())),
+            state: TickingMutex::new(source.database, state, &context.tick_queue),
             state_changed: Notify::new(),
             work_ready: Notify::new(),
             refresh_requested: Notify::new(),
@@ -140,8 +143,7 @@ impl Database {
     }
 
     pub fn get_records_to_bundle(&self) -> Option<MemoryLayer> {
-        let state = self.state.lock();
-        state.is_bundled().then(|| state.memory.clone())
+        (self.state).read_value(|state| state.is_bundled().then(|| state.memory.clone()))
     }
 
     pub fn unload(&self) {
@@ -176,7 +178,7 @@ impl Database {
         usage: MemoryUsage,
         now: Instant,
     ) -> TickStatus {
-        let mut state = self.state.lock();
+        let mut state = self.state.lock_for_tick();
         match state.plan_maintenance(&context.config, usage, now) {
             Some(Work::Upload) => self.work_ready.notify_one(),
             Some(Work::Refresh) => self.refresh_requested.notify_one(),
@@ -200,6 +202,7 @@ impl Database {
         TickStatus {
             memory_size: state.memory.get_size(),
             is_unused: state.is_unused(now, &context.config),
+            deadline: state.find_tick_deadline(&context.config, now),
         }
     }
 

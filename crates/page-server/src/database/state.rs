@@ -26,6 +26,7 @@ const MAX_REFRESH_DOUBLING_COUNT: u32 = 3;
 const UNLISTED_REFRESH_COUNT: u32 = 2;
 /// A database with fewer bytes in memory is quiet. Each bundle repeats all of them.
 const MAX_BUNDLED_SIZE: usize = 1 << 20;
+const MAX_TICK_DELAY: Duration = Duration::from_hours(1);
 const QUIET_IDLE_TIMEOUT_FACTOR: u32 = 10;
 
 /// The records in memory across all databases, as of the previous tick.
@@ -33,6 +34,13 @@ const QUIET_IDLE_TIMEOUT_FACTOR: u32 = 10;
 pub struct MemoryUsage {
     pub total_size: usize,
     pub database_count: usize,
+}
+
+impl MemoryUsage {
+    /// Returns whether [`State::plan_maintenance`] can depend on the usage of other databases.
+    pub fn has_pressure(self, config: &Config) -> bool {
+        self.total_size >= config.memory_limit / 4 * 2
+    }
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -98,6 +106,8 @@ pub struct State {
     min_generation: Revision,
     /// When `index` last changed.
     installed_at: Instant,
+    /// Whether this is a follower, and the uploader should have published a newer index by now.
+    is_refresh_due: bool,
     next_refresh_at: Option<Instant>,
     /// The refreshes since `installed_at`.
     refresh_count: u32,
@@ -132,6 +142,7 @@ impl State {
             writer_hints: None,
             min_generation: generation.unwrap_or_default(),
             installed_at: now,
+            is_refresh_due: false,
             next_refresh_at: None,
             refresh_count: 0,
             is_listing_required: false,
@@ -214,12 +225,48 @@ impl State {
             .take_if(|attachment| attachment.generation < generation);
     }
 
-    pub fn is_unused(&self, now: Instant, config: &Config) -> bool {
-        // A follower would otherwise load the index again for each write of a quiet database.
-        let idle_timeout = match self.memory.get_size() {
+    /// A follower would otherwise load the index again for each write of a quiet database.
+    fn get_idle_timeout(&self, config: &Config) -> Duration {
+        match self.memory.get_size() {
             1..MAX_BUNDLED_SIZE => config.idle_timeout * QUIET_IDLE_TIMEOUT_FACTOR,
             _ => config.idle_timeout,
-        };
+        }
+    }
+
+    /// Returns when the passing of time alone next changes the result of the tick that ran at `now`.
+    pub fn find_tick_deadline(&self, config: &Config, now: Instant) -> Instant {
+        let attachment = self.attachment.as_ref();
+        if self.is_ingest_paused || attachment.is_some_and(|it| it.is_upload_due || it.is_trim_due) {
+            return now;
+        }
+        let oldest_time = self.get_oldest_unuploaded_time();
+        let thresholds = [
+            oldest_time.map(|time| time + config.upload_interval),
+            oldest_time.map(|time| time + config.get_layer_interval()),
+            attachment.map(|it| it.attached_at + get_trim_delay(config)),
+            self.used_at.map(|time| time + self.get_idle_timeout(config)),
+            self.next_refresh_at,
+        ];
+        // `poll_refresh` starts its next delay only at the tick after a refresh.
+        let is_refresh_unscheduled = self.is_refresh_due && self.next_refresh_at.is_none();
+        (thresholds.into_iter().flatten().filter(|time| *time > now))
+            .chain(self.find_backlog_delay(config).map(|delay| now + delay))
+            .chain(self.subscription.find_deadline(now))
+            .chain(is_refresh_unscheduled.then_some(now))
+            .fold(now + MAX_TICK_DELAY, Instant::min)
+    }
+
+    /// A follower's oldest segment also has records that its index covers.
+    fn get_oldest_unuploaded_time(&self) -> Option<Instant> {
+        let time = self.memory.get_oldest_time()?;
+        Some(match self.attachment {
+            Some(_) => time,
+            None => time.max(self.installed_at),
+        })
+    }
+
+    pub fn is_unused(&self, now: Instant, config: &Config) -> bool {
+        let idle_timeout = self.get_idle_timeout(config);
         let has_pending_work =
             |attachment: &Attachment| attachment.is_ending || self.memory.get_size() > 0;
         self.request_count == 0
@@ -316,10 +363,12 @@ impl State {
             let age = oldest_time.map(|time| now.duration_since(time));
             exceeds(2) || size >= config.upload_size || age >= Some(max_age)
         };
-        let (oldest_time, is_deferred) = (self.memory.get_oldest_time(), self.can_defer_layer());
+        let (oldest_time, is_deferred) = (self.get_oldest_unuploaded_time(), self.can_defer_layer());
         let is_boundary_passed = self.poll_upload_phase(config, now);
-        let is_backlog_due = self.is_backlog_due(config);
+        let is_backlog_due = self.find_backlog_delay(config) == Some(Duration::ZERO);
         let is_trim_due = self.is_trim_due(config, now);
+        self.is_refresh_due =
+ self.attachment.is_none() && is_upload_due(oldest_time, size < MAX_BUNDLED_SIZE);
         if let Some(attachment) = &mut self.attachment {
             self.is_ingest_paused = exceeds(3);
             attachment.is_upload_due =
@@ -328,10 +377,7 @@ impl State {
             return (attachment.is_upload_due || is_trim_due).then_some(Work::Upload);
         }
         self.is_ingest_paused = exceeds(2);
-        // A follower's oldest segment also has records that its index covers.
-        let oldest_time = oldest_time.map(|time| time.max(self.installed_at));
-        (is_upload_due(oldest_time, size < MAX_BUNDLED_SIZE)
-            && self.poll_refresh(config.upload_size, now))
+        (self.is_refresh_due && self.poll_refresh(config.upload_size, now))
         .then_some(Work::Refresh)
     }
 
@@ -341,22 +387,22 @@ impl State {
         let (Some(attachment), Some(index)) = (&self.attachment, &self.index) else {
             return false;
         };
-        let delay = config.upload_interval.min(config.idle_timeout / 2);
         index.version.generation < attachment.generation
             && index.get_end_lsn() > Lsn::ZERO
             && self.memory.get_size() == 0
-            && now.duration_since(attachment.attached_at) >= delay
+            && now.duration_since(attachment.attached_at) >= get_trim_delay(config)
     }
 
     /// The records that a new uploader finds are older than their ingest shows. A wrong clock of their
     /// writer costs at most one early upload in each generation.
-    fn is_backlog_due(&self, config: &Config) -> bool {
+    fn find_backlog_delay(&self, config: &Config) -> Option<Duration> {
         let index_generation = self.get_index_version().map(|version| version.generation);
-        self.get_generation() > index_generation
-            && (self.memory.find_commit(self.memory.get_start_lsn().next())).is_some_and(|commit| {
-                let age_us = get_unix_time_us().saturating_sub(commit.timestamp_us);
-                Duration::from_micros(age_us) >= config.upload_interval
-            })
+        if self.get_generation() <= index_generation {
+            return None;
+        }
+        let commit = self.memory.find_commit(self.memory.get_start_lsn().next())?;
+        let age = Duration::from_micros(get_unix_time_us().saturating_sub(commit.timestamp_us));
+        Some(config.upload_interval.saturating_sub(age))
     }
 
     /// Returns whether a boundary has passed since the last upload. Only a database that would reach
@@ -437,4 +483,8 @@ impl State {
         }
         is_ingested
     }
+}
+
+fn get_trim_delay(config: &Config) -> Duration {
+    config.upload_interval.min(config.idle_timeout / 2)
 }

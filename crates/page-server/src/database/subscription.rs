@@ -172,10 +172,22 @@ impl Subscription {
         });
     }
 
+    /// Returns when [`Self::check_health`] or [`Self::repeat_lost_trim`] next has work, if no link closes.
+    pub fn find_deadline(&self, now: Instant) -> Option<Instant> {
+        let is_closed = self.link.as_ref().is_some_and(|link| link.is_closed());
+        match is_closed || self.demanded_at.is_some() {
+            true => Some(now),
+            false => (self.find_lost_trim()).map(|trim| trim.sent_at + TRIM_RETRY_INTERVAL),
+        }
+    }
+
+    fn find_lost_trim(&self) -> Option<&Trim> {
+        (self.last_trim.as_ref()).filter(|trim| trim.links.iter().any(|link| link.is_closed()))
+    }
+
     /// Sends the last `Trim` again if one of its connections has closed since.
     pub fn repeat_lost_trim(&mut self, context: &Arc<Context>, now: Instant) {
-        if let Some(trim) = &self.last_trim
-            && trim.links.iter().any(|link| link.is_closed())
+        if let Some(trim) = self.find_lost_trim()
             && now.duration_since(trim.sent_at) >= TRIM_RETRY_INTERVAL
         {
             self.send_trim(context, trim.lsn, now);
