@@ -9,8 +9,8 @@
 //! silent for five seconds, or when the peer leaves too much unread.
 
 use std::marker::PhantomData;
-use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU32, Ordering};
+use std::sync::{Arc, LazyLock};
 use std::time::Duration;
 
 use bytes::{Buf, Bytes, BytesMut};
@@ -22,7 +22,7 @@ use tenure_protocol::version::with_message_version;
 use tenure_protocol::{ClusterVersion, VersionRange};
 use tokio::sync::Notify;
 use tokio::task::yield_now;
-use tokio::time::MissedTickBehavior;
+use tokio::time::Instant;
 
 use crate::frames::{Frames, LENGTH_SIZE, VERSION_FLAG};
 use crate::known_versions::CommittedVersion;
@@ -218,11 +218,8 @@ async fn write_frames(write_half: &mut WriteHalf, shared: &Shared) -> std::io::R
 }
 
 async fn run_keepalive(shared: Arc<Shared>) {
-    let mut interval = tokio::time::interval(KEEPALIVE_INTERVAL);
-    interval.set_missed_tick_behavior(MissedTickBehavior::Delay);
     let generation = shared.secret.get_connection_generation();
     loop {
-        interval.tick().await;
         if shared.secret.get_connection_generation() != generation {
             return shared.close();
         }
@@ -233,7 +230,16 @@ async fn run_keepalive(shared: Arc<Shared>) {
         {
             return shared.close();
         }
+        tokio::time::sleep(compute_keepalive_delay()).await;
     }
+}
+
+/// All connections of a process share one phase, so their keepalives cost each thread one wakeup.
+fn compute_keepalive_delay() -> Duration {
+    static ORIGIN: LazyLock<Instant> = LazyLock::new(Instant::now);
+    let phase =
+        (ORIGIN.elapsed() + KEEPALIVE_INTERVAL / 2).as_nanos() % KEEPALIVE_INTERVAL.as_nanos();
+    KEEPALIVE_INTERVAL * 3 / 2 - Duration::from_nanos(phase as u64)
 }
 
 /// The sending half of a connection. Clones share it, on any thread.
