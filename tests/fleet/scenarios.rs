@@ -72,3 +72,27 @@ async fn the_peak_combines_loads_handoffs_and_wakes() {
         "{report}"
     );
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn the_writes_of_a_soak_survive_a_restore() {
+    let cluster = TestCluster::start(&["--compute", "small=2"]).await;
+    run_command(&cluster, "create --databases 60 --filled 40").await;
+    let line = "soak --duration 2 --wakes-per-minute 900 --handoff-every 1 --sample-interval 1";
+    let report = run_command(&cluster, line).await;
+    for name in [
+        "handoffs",
+        "middle_gateway_descriptors",
+        "final_compute_mib",
+        "final_logs_disk_kib",
+        "final_object-store_disk_kib",
+    ] {
+        assert!(
+            report["figures"][name].as_f64() > Some(0.0),
+            "{name}: {report}"
+        );
+    }
+    let mut labels = report["error_counts"].as_object().unwrap().keys();
+    assert!(labels.all(|label| label == "not_sent"), "{report}");
+    let report = run_command(&cluster, "catalog --restore --checked 40").await;
+    assert_eq!(report["figures"]["served_databases"], 40.0, "{report}");
+}

@@ -14,6 +14,7 @@ use tokio::time::{Instant, sleep};
 use super::FleetReport;
 use super::nodes::LocalCluster;
 use super::population::Population;
+use super::role_usage::{RoleUsage, read_role_usage};
 use crate::Error;
 use crate::connection::Connection;
 
@@ -58,23 +59,32 @@ pub async fn measure_costs(
         "stopped_cpu_percent",
         cluster.measure_cpu_percent(CPU_WINDOW).await?,
     );
-    let stopped_memory = cluster.read_memory()?;
-    for (role, size) in &stopped_memory {
-        report.add_number(format!("stopped_{role}_mib"), size / 1048576.0);
+    let stopped_memory = read_role_usage(cluster)?;
+    for (role, usage) in &stopped_memory {
+        report.add_number(format!("stopped_{role}_mib"), usage.resident_mib);
+        report.add_number(
+            format!("stopped_{role}_descriptors"),
+            usage.descriptor_count as f64,
+        );
     }
 
-    let share = |start, end| Share {
+    let create_share = |start, end: usize| Share {
         awake_count,
         start,
-        end,
+        end: end.min(start + SESSIONS_PER_PROCESS),
     };
-    let _first_sessions = open_sessions(population, &share(0, awake_count)).await?;
+    let start_holders = |start, end| {
+        let starts = (start..end).step_by(SESSIONS_PER_PROCESS);
+        try_join_all(starts.map(|start| start_holder(cluster, create_share(start, end))))
+    };
+    let _first_sessions = open_sessions(population, &create_share(0, awake_count)).await?;
+    let mut holders = start_holders(SESSIONS_PER_PROCESS, awake_count).await?;
     sleep(SETTLE_TIME).await;
     report.add_number(
         "awake_cpu_percent",
         cluster.measure_cpu_percent(CPU_WINDOW).await?,
     );
-    let awake_memory = cluster.read_memory()?;
+    let awake_memory = read_role_usage(cluster)?;
     add_memory_growth(
         &mut report,
         "awake_database",
@@ -83,18 +93,11 @@ pub async fn measure_costs(
         awake_count,
     );
     if options.session_count <= awake_count {
-        return Ok(report);
+        return stop_holders(holders).await.map(|()| report);
     }
 
     let start = Instant::now();
-    let shares = (awake_count..options.session_count).step_by(SESSIONS_PER_PROCESS);
-    let shares = shares.map(|start| {
-        share(
-            start,
-            options.session_count.min(start + SESSIONS_PER_PROCESS),
-        )
-    });
-    let holders = try_join_all(shares.map(|share| start_holder(cluster, share))).await?;
+    holders.extend(start_holders(awake_count, options.session_count).await?);
     report.add_number("connect_s", start.elapsed().as_secs_f64());
     sleep(SETTLE_TIME).await;
     report.add_number(
@@ -106,9 +109,13 @@ pub async fn measure_costs(
         &mut report,
         "session",
         &awake_memory,
-        &cluster.read_memory()?,
+        &read_role_usage(cluster)?,
         added_count,
     );
+    stop_holders(holders).await.map(|()| report)
+}
+
+async fn stop_holders(holders: Vec<Child>) -> Result<(), Error> {
     for mut holder in holders {
         // Waiting closes the holder's standard input.
         if !holder.wait().await?.success() {
@@ -117,18 +124,18 @@ pub async fn measure_costs(
             ));
         }
     }
-    Ok(report)
+    Ok(())
 }
 
 fn add_memory_growth(
     report: &mut FleetReport,
     unit: &str,
-    before: &BTreeMap<String, f64>,
-    after: &BTreeMap<String, f64>,
+    before: &BTreeMap<String, RoleUsage>,
+    after: &BTreeMap<String, RoleUsage>,
     count: usize,
 ) {
     for ((role, after), before) in after.iter().zip(before.values()) {
-        let growth_kib = (after - before) / 1024.0 / count as f64;
+        let growth_kib = (after.resident_mib - before.resident_mib) * 1024.0 / count as f64;
         report.add_number(format!("{unit}_{role}_kib"), growth_kib);
     }
 }

@@ -4,6 +4,7 @@
 //! in the cluster's data directory. The other scenarios start from it and leave it stopped, so one
 //! population serves many runs. Its acknowledged writes are saved too, and checked by the next run.
 
+mod catalog;
 mod creation;
 mod evacuation;
 mod idle;
@@ -12,7 +13,9 @@ mod peak;
 mod periodic_writes;
 mod population;
 mod report;
+mod role_usage;
 mod scaling;
+mod soak;
 mod wake_burst;
 
 use std::path::Path;
@@ -31,6 +34,10 @@ pub enum Scenario {
     Idle(idle::Options),
     /// Wake many databases while others write
     Wake(wake_burst::Options),
+    /// Wake, write, move and stop databases at a steady rate, and sample memory, descriptors and disk space
+    Soak(soak::Options),
+    /// Time admin calls, a backup, the leader's loss and a restore
+    Catalog(catalog::Options),
     /// Run one machine's share of the peak: hot and quiet databases, handoffs and wakes
     Peak(peak::Options),
     /// Drain the busiest compute node
@@ -59,6 +66,8 @@ pub async fn run_scenario(data_dir: &Path, scenario: Scenario) -> Result<FleetRe
         Scenario::Hold(share) => return idle::hold_sessions(population, share).await,
         Scenario::Idle(options) => idle::measure_costs(cluster, population, options).await,
         Scenario::Wake(options) => wake_burst::run_wake_burst(cluster, population, options).await,
+        Scenario::Soak(options) => soak::run_soak(cluster, population, options).await,
+        Scenario::Catalog(options) => catalog::measure_catalog(cluster, population, options).await,
         Scenario::Peak(options) => peak::run_peak(cluster, population, options).await,
         Scenario::Drain(options) | Scenario::Kill(options) | Scenario::Restart(options) => {
             let fault = match scenario {

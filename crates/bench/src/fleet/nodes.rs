@@ -1,6 +1,5 @@
 //! Observes and kills the node processes of a local cluster.
 
-use std::collections::BTreeMap;
 use std::fs;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
@@ -38,7 +37,8 @@ pub struct NodeStatus {
 pub struct NodeProcess {
     pub id: String,
     pub role: String,
-    pid: u32,
+    pub pid: u32,
+    pub argv: Vec<String>,
     pub data_dir: Option<PathBuf>,
 }
 
@@ -75,9 +75,27 @@ impl LocalCluster {
     }
 
     pub fn kill_nodes(&self, is_selected: impl Fn(&NodeProcess) -> bool) -> Result<(), Error> {
+        self.signal_nodes(is_selected, Signal::SIGKILL)
+    }
+
+    pub fn erase_data_directories(&self, role: &str) -> Result<(), Error> {
+        let nodes = self
+            .list_processes()?
+            .into_iter()
+            .filter(|node| node.role == role);
+        (nodes.filter_map(|node| node.data_dir)).try_for_each(|path| {
+            fs::remove_dir_all(&path).map_err(|error| create_file_error(&path, error))
+        })
+    }
+
+    pub fn signal_nodes(
+        &self,
+        is_selected: impl Fn(&NodeProcess) -> bool,
+        signal: Signal,
+    ) -> Result<(), Error> {
         let mut nodes = LocalNodes::from_data_dir(&self.data_dir)?;
         let mut selected = self.list_processes()?.into_iter().filter(is_selected);
-        selected.try_for_each(|node| nodes.send_signal(&node.id, Signal::SIGKILL))
+        selected.try_for_each(|node| nodes.send_signal(&node.id, signal))
     }
 
     pub async fn list_nodes(&self) -> Result<Vec<NodeStatus>, Error> {
@@ -115,9 +133,13 @@ impl LocalCluster {
 
     /// Kills the nodes with one of `roles`, and waits for `tenure up` to start them again.
     pub async fn restart_roles(&self, roles: &[&str]) -> Result<(), Error> {
+        self.kill_nodes(|node| roles.contains(&node.role.as_str()))?;
+        self.wait_for_restarts().await
+    }
+
+    pub async fn wait_for_restarts(&self) -> Result<(), Error> {
         /// Longer than a restart, so that no node counts as up from before it.
         const RESTART_TIME: Duration = Duration::from_secs(2);
-        self.kill_nodes(|node| roles.contains(&node.role.as_str()))?;
         sleep(RESTART_TIME).await;
         let processes = self.list_processes()?;
         let is_started = |node: &NodeStatus| processes.iter().any(|process| process.id == node.id);
@@ -125,22 +147,6 @@ impl LocalCluster {
             node.state == "up" || !is_started(node)
         })
         .await
-    }
-
-    /// Returns the resident bytes of each role.
-    pub fn read_memory(&self) -> Result<BTreeMap<String, f64>, Error> {
-        let mut sizes = BTreeMap::<String, f64>::new();
-        for process in self.list_processes()? {
-            let path = PathBuf::from(format!("/proc/{}/status", process.pid));
-            let status =
-                fs::read_to_string(&path).map_err(|error| create_file_error(&path, error))?;
-            let field = status.lines().find_map(|line| line.strip_prefix("VmRSS:"));
-            let size_kib =
-                field.and_then(|field| field.split_whitespace().next()?.parse::<f64>().ok());
-            let size_kib = size_kib.ok_or_else(|| create_file_error(&path, "it has no VmRSS"))?;
-            *sizes.entry(process.role).or_default() += size_kib * 1024.0;
-        }
-        Ok(sizes)
     }
 
     /// Returns the percentage of one core that all nodes together use during `duration`.

@@ -8,7 +8,7 @@ use tokio::task::{JoinSet, spawn_blocking};
 use tokio::time::{Instant, sleep, sleep_until};
 
 use super::FleetReport;
-use super::nodes::{LocalCluster, create_file_error};
+use super::nodes::LocalCluster;
 use super::population::Population;
 use crate::connection::Connection;
 use crate::error::Failure;
@@ -53,17 +53,17 @@ impl StormOptions {
 #[derive(Default)]
 pub struct Visit {
     /// From its scheduled arrival, retries included.
-    first_row_wait: Option<Duration>,
+    pub first_row_wait: Option<Duration>,
     has_written: bool,
     /// The same, until its last statement has ended.
-    total_wait: Option<Duration>,
+    pub total_wait: Option<Duration>,
     /// From the last attempt until the session was open.
     connect_wait: Option<Duration>,
     /// The time from each attempt to its row or refusal.
     answer_waits: Vec<Duration>,
     refusal_waits: Vec<Duration>,
     /// Keeps the database awake until the burst ends.
-    _connection: Option<Connection>,
+    pub connection: Option<Connection>,
 }
 
 pub async fn run_wake_burst(
@@ -165,16 +165,12 @@ fn start_clients(
 }
 
 async fn clear_page_server_caches(cluster: &LocalCluster) -> Result<(), Error> {
-    let processes = cluster.list_processes()?;
-    let page_servers = processes.iter().filter(|node| node.role == "page-server");
-    for path in page_servers.filter_map(|node| node.data_dir.as_ref()) {
-        std::fs::remove_dir_all(path).map_err(|error| create_file_error(path, error))?;
-    }
+    cluster.erase_data_directories("page-server")?;
     cluster.restart_roles(&["page-server"]).await
 }
 
 /// Connects, reads and writes. Only `57P03` is retried.
-async fn visit_database(
+pub async fn visit_database(
     population: Arc<Population>,
     index: usize,
     arrival: Instant,
@@ -207,7 +203,7 @@ async fn visit_database(
                 if population.record_result(further_reads.await).is_ok() && visit.has_written {
                     visit.total_wait = Some(arrival.elapsed());
                 }
-                visit._connection = Some(connection);
+                visit.connection = Some(connection);
                 break;
             }
             Err(failure) if failure.get_label() == "57P03" => {
