@@ -81,8 +81,11 @@ pub async fn run_catalog_command(invocation: Invocation<CatalogCommand>) -> anyh
 /// started over or are those that a restore has replaced.
 fn check_replacement(file: &Path, backup: &Value) -> anyhow::Result<()> {
     let existing = read_json::<Backup>(file).ok().flatten();
-    let ids = [existing, Backup::deserialize(backup).ok()].map(|it| it?.get_catalog_id());
-    if let [Some(existing), Some(new)] = ids {
+    if let Some(existing) = existing.and_then(|it| it.get_catalog_id())
+        && let Some(new) = Backup::deserialize(backup)
+            .ok()
+            .and_then(|it| it.get_catalog_id())
+    {
         ensure!(
             existing.cluster_id == new.cluster_id && existing.epoch <= new.epoch,
             "{} is a backup of {existing}, and these controllers have {new}. If they have lost their \

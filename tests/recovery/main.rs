@@ -16,6 +16,7 @@ mod failed_restores;
 mod full_disks;
 mod idle_connections;
 mod interrupted_transfers;
+mod large_restores;
 mod late_calls;
 mod ledger;
 mod missing_files;

@@ -7,6 +7,7 @@
 
 mod admin;
 pub mod catalog;
+mod checksum_writer;
 mod driver;
 #[cfg(test)]
 mod golden;

@@ -267,12 +267,17 @@ impl Handler {
             }
             PageServerRequest::DescribeStoredDatabase(id) => {
                 return Ok(PageServerResponse::Stored(
-                    storage.describe_database(id).await?,
+                    storage.describe_database_for_restore(id).await?,
                 ));
             }
             PageServerRequest::FenceStoredDatabase { database, version } => {
                 let epoch = context.owner.catalog.epoch;
                 storage.fence_database(database, version, epoch).await?;
+            }
+            PageServerRequest::WriteFenceList(ids) => storage.write_fence_list(ids).await?,
+            PageServerRequest::ReadFenceList(epoch) => {
+                let ids = storage.read_fence_list(epoch).await?;
+                return Ok(PageServerResponse::StoredIds(ids.to_vec()));
             }
             PageServerRequest::GetStoreUsage => {
                 return Ok(PageServerResponse::StoreUsage(*storage.client.usage.lock()));

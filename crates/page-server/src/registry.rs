@@ -132,4 +132,3 @@ pub fn open_database_at(
             .or_insert_with(load_database),
     )
 }
-

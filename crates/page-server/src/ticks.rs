@@ -117,7 +117,8 @@ impl Schedule {
                 continue;
             };
             let status = database.handle_tick(context, usage, now);
-            self.entries.insert(id, (status.deadline, status.memory_size));
+            self.entries
+                .insert(id, (status.deadline, status.memory_size));
             self.deadlines.insert((status.deadline, id));
             self.total_size += status.memory_size;
             if status.is_unused {
@@ -133,7 +134,11 @@ impl Schedule {
 
 /// Unloads every database once the context shuts down.
 pub async fn run_ticks(context: Arc<Context>) {
-    context.shutdown.clone().run_until(run_rounds(&context)).await;
+    context
+        .shutdown
+        .clone()
+        .run_until(run_rounds(&context))
+        .await;
     context.registry.unload_all();
 }
 

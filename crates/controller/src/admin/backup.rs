@@ -1,23 +1,32 @@
 //! Backs up the catalog. A backup can be larger than a message between nodes, so neither this call
 //! nor a restore is forwarded: a follower answers 421, and the client tries another controller.
 
+use std::io::{self, BufWriter, Write};
 use std::sync::Arc;
+use std::time::Duration;
 
-use axum::Json;
+use axum::body::Body;
 use axum::extract::State;
-use axum::http::StatusCode;
+use axum::http::{StatusCode, header};
 use axum::response::{IntoResponse, Response};
 use base64::prelude::{BASE64_STANDARD, Engine};
+use base64::write::EncoderWriter;
+use futures::{StreamExt, stream};
 use serde::{Deserialize, Serialize};
 use tenure_node::get_build;
 use tenure_protocol::{CatalogId, ClusterVersion};
+use tokio::runtime::Handle;
+use tokio::sync::mpsc;
 
 use super::{ApiError, ApiResult};
 use crate::catalog::{Catalog, CatalogError, stored};
+use crate::checksum_writer::ChecksumWriter;
 use crate::driver::Controller;
 
-/// Enough for about 1.5 million databases.
-pub(super) const MAX_BACKUP_SIZE: usize = 512 << 20;
+/// Enough for about 14 million databases.
+pub(super) const MAX_BACKUP_SIZE: usize = 4 << 30;
+const CHUNK_SIZE: usize = 256 << 10;
+const CHUNK_TIMEOUT: Duration = Duration::from_secs(60);
 
 #[derive(Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -31,15 +40,19 @@ pub struct Backup {
 }
 
 impl Backup {
-    fn encode_catalog(source: &Catalog) -> Self {
-        let format_version = source.get_format_version();
-        let catalog = BASE64_STANDARD.encode(stored::encode_value(source, format_version));
-        Self {
-            format_version,
-            database_count: source.count_databases(),
-            checksum: crc32fast::hash(catalog.as_bytes()),
-            catalog,
-        }
+    /// Writes the JSON text of a backup of `catalog` in parts.
+    fn write_json(catalog: &Catalog, output: &mut impl Write) -> io::Result<()> {
+        let (version, count) = (catalog.get_format_version(), catalog.count_databases());
+        write!(
+            output,
+            r#"{{"format_version":{version},"database_count":{count},"catalog":""#
+        )?;
+        let mut encoder = EncoderWriter::new(ChecksumWriter::new(&mut *output), &BASE64_STANDARD);
+        stored::write_value(catalog, version, &mut encoder)?;
+        let checksum = encoder.finish()?.get_checksum();
+        drop(encoder);
+        write!(output, r#"","checksum":{checksum}}}"#)?;
+        output.flush()
     }
 
     /// Returns `None` if the backup is corrupt, or of a later version than this build reads.
@@ -88,10 +101,31 @@ pub(super) async fn create_backup(
                  the controllers have lost their disks, run `tenure catalog restore`",
             ));
         }
-Ok(catalog.clone())
-})?;
-    let encode = move || Json(Backup::encode_catalog(&catalog)).into_response();
-    tokio::task::spawn_blocking(encode)
-        .await
-        .map_err(ApiError::unavailable)
+        Ok(catalog.clone())
+    })?;
+    let (sender, mut receiver) = mpsc::channel(1);
+    // A write fails only once the client has disconnected or stalled. Its JSON is then incomplete.
+    tokio::task::spawn_blocking(move || {
+        Backup::write_json(
+            &catalog,
+            &mut BufWriter::with_capacity(CHUNK_SIZE, ChunkSender(sender)),
+        )
+    });
+    let chunks = stream::poll_fn(move |context| receiver.poll_recv(context));
+    let body = Body::from_stream(chunks.map(io::Result::Ok));
+    Ok(([(header::CONTENT_TYPE, "application/json")], body).into_response())
+}
+
+struct ChunkSender(mpsc::Sender<Vec<u8>>);
+
+impl Write for ChunkSender {
+    fn write(&mut self, chunk: &[u8]) -> io::Result<usize> {
+        let send = self.0.send_timeout(chunk.to_vec(), CHUNK_TIMEOUT);
+        Handle::current().block_on(send).map_err(io::Error::other)?;
+        Ok(chunk.len())
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        Ok(())
+    }
 }

@@ -122,7 +122,7 @@ pub(super) async fn list_databases(
 
 fn select_by_name(controller: &Controller, query: &ListQuery, max_count: usize) -> Page {
     let sample = controller.get_load_sample();
-    controller.read_catalog(|catalog| {
+    controller.scan_catalog(|catalog| {
         let build_item = |database: &Database| {
             let usage = UsageView::new(catalog, database, &sample);
             ((Reverse(0), database.name.clone()), (database.id, usage))

@@ -28,6 +28,7 @@ mod suspension;
 mod unknown_input;
 mod usage;
 
+use std::fmt::Display;
 use std::sync::Arc;
 
 use axum::Router;
@@ -134,7 +135,7 @@ pub(crate) fn protect_api(api: Router, controller: &Arc<Controller>, token: &str
         .route("/v1/catalog/backup", post(backup::create_backup))
         .route("/v1/catalog/restore", post(restore::restore_backup))
         .route_layer(middleware::from_fn(unknown_input::refuse_unknown_input))
-        .route_layer(DefaultBodyLimit::max(backup::MAX_BACKUP_SIZE))
+        .route_layer(DefaultBodyLimit::max(MAX_BODY_SIZE))
         .route_layer(middleware::map_response(error::convert_rejection))
         .with_state(Arc::clone(controller));
     let protected_api =
@@ -178,29 +179,26 @@ impl<T: DeserializeOwned, S: Send + Sync> FromRequest<S> for JsonBody<T> {
     async fn from_request(request: Request, state: &S) -> Result<Self, Response> {
         let body = Bytes::from_request(request, state).await;
         let body = body.map_err(IntoResponse::into_response)?;
-        let text = body.strip_prefix("\u{feff}".as_bytes()).unwrap_or(&body);
-        let text = match text.trim_ascii() {
-            b"" => b"{}",
-            // Serde would read an array as the fields in their order of declaration.
-            [b'[', ..] => {
-                let message = "invalid body: expected an object, found an array";
-                return Err(ApiError::invalid(message).into_response());
-            }
-            text => text,
-        };
-        let mut deserializer = serde_json::Deserializer::from_slice(text);
-        let value = serde_path_to_error::deserialize(&mut deserializer);
-        value
-            .map_err(|error| error.to_string())
-            .and_then(|value| {
-                deserializer
-                    .end()
-                    .map(|()| value)
-                    .map_err(|error| error.to_string())
-            })
+        parse_body(&body)
             .map(Self)
-            .map_err(|error| ApiError::invalid(format!("invalid body: {error}")).into_response())
+            .map_err(IntoResponse::into_response)
     }
+}
+
+fn parse_body<T: DeserializeOwned>(body: &[u8]) -> ApiResult<T> {
+    let reject = |reason: &dyn Display| ApiError::invalid(format!("invalid body: {reason}"));
+    let text = body.strip_prefix("\u{feff}".as_bytes()).unwrap_or(body);
+    let text = match text.trim_ascii() {
+        b"" => b"{}",
+        // Serde would read an array as the fields in their order of declaration.
+        [b'[', ..] => return Err(reject(&"expected an object, found an array")),
+        text => text,
+    };
+    let mut deserializer = serde_json::Deserializer::from_slice(text);
+    let value =
+        serde_path_to_error::deserialize(&mut deserializer).map_err(|error| reject(&error))?;
+    deserializer.end().map_err(|error| reject(&error))?;
+    Ok(value)
 }
 
 /// The database that the path names, looked up after a read barrier.

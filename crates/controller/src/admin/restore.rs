@@ -1,25 +1,34 @@
 //! Restores the catalog from a [backup](super::backup), the acceptors and the object store.
 
+use std::future::poll_fn;
+use std::pin::pin;
 use std::sync::Arc;
+use std::time::Duration;
 
 use axum::Json;
+use axum::body::Body;
 use axum::extract::State;
 use axum::http::StatusCode;
+use futures::StreamExt;
 use serde::Deserialize;
 use serde_json::{Value, json};
 use tenure_protocol::messages::controller::Registration;
-use tenure_protocol::{Build, ClusterVersion, NodeId, Peer, Revision, Role};
-use tokio::time::Instant;
+use tenure_protocol::{Build, ClusterVersion, Epoch, NodeId, Peer, Revision, Role};
+use tokio::task::block_in_place;
+use tokio::time::{Instant, timeout_at};
 
-use super::backup::{Backup, require_leadership};
+use super::backup::{Backup, MAX_BACKUP_SIZE, require_leadership};
 use super::databases::{RETENTION_RANGE_MS, build_new_database};
-use super::{ApiError, ApiResult, JsonBody};
+use super::error::build_body_size_error;
+use super::{ApiError, ApiResult, parse_body};
 use crate::catalog::{Catalog, CatalogError, Command, RestoreStep};
 use crate::driver::{Controller, InventoryError, StoreEndpoint};
 use crate::planner::{DamagedDatabase, Restoration, place_restored_databases, plan_restoration};
+use crate::requests::RequestError;
 
 /// A step ends at this many databases, or at one that refers to objects of another.
 const DATABASES_PER_STEP: usize = 1024;
+const OUTCOME_TIMEOUT: Duration = Duration::from_secs(30);
 const MAX_REPORTED_DAMAGE_COUNT: usize = 10;
 
 #[derive(Deserialize)]
@@ -39,25 +48,92 @@ pub(super) struct RestoreBody {
 /// A restore that fails leaves the catalog closed to everything but another restore.
 pub(super) async fn restore_backup(
     State(controller): State<Arc<Controller>>,
-    JsonBody(body): JsonBody<RestoreBody>,
+    body: Body,
 ) -> ApiResult<Json<Value>> {
+    let body = read_body(body).await?;
     require_leadership(&controller).await?;
     let Ok(_guard) = controller.restore_lock.try_lock() else {
         return Err(ApiError::unavailable("another restore is running"));
     };
-    let restore = async {
-        let result = run_restore(&controller, body).await;
-        if controller.read_catalog(Catalog::is_restoring) {
+    let prepare = async {
+        let result = prepare_restore(&controller, body).await;
+        if result.is_err() && controller.read_catalog(Catalog::is_restoring) {
             controller.require_running_acceptors().await?;
         }
         result
     };
-    controller.run_in_term(restore).await?
+    let prepared = poll_blocking(controller.run_in_term(prepare)).await??;
+    finish_restore(&controller, prepared.epoch, prepared.fenced_acceptors).await?;
+    tracing::warn!(epoch = %prepared.epoch, "restored the catalog");
+    Ok(Json(prepared.response))
 }
 
-async fn run_restore(controller: &Arc<Controller>, body: RestoreBody) -> ApiResult<Json<Value>> {
-    let decoding = tokio::task::spawn_blocking(move || body.backup.decode_catalog());
-    let (backup, backup_id) = decoding.await.map_err(ApiError::unavailable)??;
+/// Moves the runtime's other tasks, such as Raft's heartbeats, to another thread during each poll of `future`.
+async fn poll_blocking<T>(future: impl Future<Output = T>) -> T {
+    let mut future = pin!(future);
+    poll_fn(|context| block_in_place(|| future.as_mut().poll(context))).await
+}
+
+async fn read_body(body: Body) -> ApiResult<RestoreBody> {
+    let (mut stream, mut chunks, mut size) = (body.into_data_stream(), Vec::new(), 0);
+    while let Some(chunk) = stream.next().await {
+        let chunk =
+            chunk.map_err(|error| ApiError::invalid(format!("cannot read the body: {error}")))?;
+        size += chunk.len();
+        if size > MAX_BACKUP_SIZE {
+            return Err(build_body_size_error(MAX_BACKUP_SIZE));
+        }
+        chunks.push(chunk);
+    }
+    block_in_place(move || parse_body(&chunks.concat()))
+}
+
+/// A restore that lacks only its last step.
+struct PreparedRestore {
+    epoch: Epoch,
+    fenced_acceptors: Vec<NodeId>,
+    response: Value,
+}
+
+/// The last step can commit although its proposal fails in an election or times out. The local
+/// catalog shows that, on a follower too.
+async fn finish_restore(
+    controller: &Arc<Controller>,
+    epoch: Epoch,
+    fenced_acceptors: Vec<NodeId>,
+) -> ApiResult<()> {
+    tenure_node::wait_at_failpoint("before-restore-finish").await;
+    if let Err(error) = controller.check_no_late_acceptor(&fenced_acceptors) {
+        controller.require_running_acceptors().await?;
+        return Err(error.into());
+    }
+    let command = Command::Restore(epoch, RestoreStep::Finish { fenced_acceptors });
+    let error = match controller.propose_command(command).await {
+        Err(RequestError::Replica(error)) => error,
+        result => return Ok(result.map(drop)?),
+    };
+    let is_finished =
+        |catalog: &Catalog| catalog.get_revision().get_epoch() == epoch && !catalog.is_restoring();
+    let mut revisions = controller.replica.watch_revision();
+    let deadline = Instant::now() + OUTCOME_TIMEOUT;
+    while !controller.read_catalog(is_finished) {
+        if !matches!(timeout_at(deadline, revisions.changed()).await, Ok(Ok(()))) {
+            return Err(ApiError::unavailable(format!(
+                "the outcome of the restore's last step is unknown: {error}. Repeat the restore \
+                 unless `tenure db list` shows the databases"
+            )));
+        }
+    }
+    Ok(())
+}
+
+/// Between its calls it computes for a time that grows with the database count.
+async fn prepare_restore(
+    controller: &Arc<Controller>,
+    body: RestoreBody,
+) -> ApiResult<PreparedRestore> {
+    let (backup, backup_id) = body.backup.decode_catalog()?;
+    drop(body.backup);
     if !controller.read_catalog(Catalog::is_empty) {
         return Err(CatalogError::NotEmpty.into());
     }
@@ -157,9 +233,7 @@ async fn run_restore(controller: &Arc<Controller>, body: RestoreBody) -> ApiResu
     (controller.truncate_logs(epoch, &inventory, &databases)).await?;
     if controller.read_catalog(Catalog::requires_placements) {
         let nodes = controller.read_catalog(|catalog| catalog.get_nodes().clone());
-        let fenced_acceptors = fenced_acceptors.clone();
-        let place = move || place_restored_databases(nodes, &fenced_acceptors, databases);
-        databases = (tokio::task::spawn_blocking(place).await).map_err(ApiError::unavailable)??;
+        databases = place_restored_databases(nodes, &fenced_acceptors, databases)?;
     }
     let steps = databases.split_inclusive(|database| !database.borrowed_objects.is_empty());
     for step in Vec::from_iter(steps.flat_map(|step| step.chunks(DATABASES_PER_STEP))) {
@@ -186,12 +260,6 @@ async fn run_restore(controller: &Arc<Controller>, body: RestoreBody) -> ApiResu
     let ignores_nodes = body.ignore_backup_nodes;
     (controller.update_restore_test_records(&store, &inventory, &databases, epoch, ignores_nodes))
         .await?;
-    controller.check_no_late_acceptor(&fenced_acceptors)?;
-    apply_step(RestoreStep::Finish {
-        fenced_acceptors: fenced_acceptors.clone(),
-    })
-    .await?;
-    tracing::warn!(%epoch, "restored the catalog");
 
     let list_names = |is_deleted, is_in_backup| {
         let databases = databases.iter().filter(|database| {
@@ -200,7 +268,7 @@ async fn run_restore(controller: &Arc<Controller>, body: RestoreBody) -> ApiResu
         });
         Vec::from_iter(databases.map(|database| &database.definition.name))
     };
-    Ok(Json(json!({
+    let response = json!({
         "epoch": epoch,
         "acceptors": fenced_acceptors,
         "database_count": list_names(false, true).len(),
@@ -208,7 +276,12 @@ async fn run_restore(controller: &Arc<Controller>, body: RestoreBody) -> ApiResu
         "deleted_databases": list_names(true, true),
         "skipped_databases": Vec::from_iter(damaged_databases.iter().map(|damaged| &damaged.name)),
         "dependent_databases": dependent_names,
-    })))
+    });
+    Ok(PreparedRestore {
+        epoch,
+        fenced_acceptors,
+        response,
+    })
 }
 
 /// Returns the acceptors that a failed restore saw running, or left in `catalog` although `backup`

@@ -8,9 +8,11 @@ use tenure_protocol::{
     DatabaseId, DatabaseSettings, HandoffId, IsolationLevel, Lsn, NodeId, Revision, Route, Seal,
     SessionStatePolicy, Size, Term, TermGrant, WriterId, WriterLocation,
 };
+use thin_vec::ThinVec;
 
 use super::{History, Usage};
 
+/// The lists that are usually empty take one word each, so that an entry fits an allocation of 512 bytes.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Database {
     pub id: DatabaseId,
@@ -32,15 +34,15 @@ pub struct Database {
     /// Set while the membership is joint.
     pub next_acceptors: Option<Vec<NodeId>>,
     /// Former members that keep the log until a term without them has been won.
-    pub leaving_acceptors: Vec<NodeId>,
+    pub leaving_acceptors: ThinVec<NodeId>,
     pub page_servers: Vec<NodeId>,
     /// `None` until one of `page_servers` has been up since the last wake.
     pub uploader: Option<Uploader>,
     pub lifecycle: Lifecycle,
     pub history: History,
     /// The most recent handoffs, oldest first. Only the last can be in progress.
-    pub handoffs: Vec<Handoff>,
-    pub cleanups: Vec<Cleanup>,
+    pub handoffs: ThinVec<Handoff>,
+    pub cleanups: ThinVec<Cleanup>,
     /// As of the entry's last change. [`super::Catalog::get_usage`] returns the current value.
     pub usage: Usage,
 }

@@ -214,7 +214,9 @@ impl Catalog {
         database.usage = restored.usage;
         database.newest_term = self.revision.get_epoch().get_first_term();
         database.history.borrowed_objects = restored.borrowed_objects;
-        database.history.changed_at = Some(self.revision);
+        let may_have_garbage = self.get_version() < ClusterVersion(5)
+            || restored.log != RestoredLog::Uploaded(Lsn::ZERO);
+        database.history.changed_at = may_have_garbage.then_some(self.revision);
         if self.get_version() >= ClusterVersion(4)
             && matches!(restored.log, RestoredLog::Uploaded(lsn) if lsn > Lsn::ZERO)
         {

@@ -35,13 +35,13 @@ pub(super) fn place_database(
         newest_term: Term::ZERO,
         acceptors,
         next_acceptors: None,
-        leaving_acceptors: Vec::new(),
+        leaving_acceptors: Default::default(),
         page_servers,
         uploader: None,
         lifecycle: Lifecycle::Stopped { lsn: Lsn::ZERO },
         history: History::new(new_database.retention_ms),
-        handoffs: Vec::new(),
-        cleanups: Vec::new(),
+        handoffs: Default::default(),
+        cleanups: Default::default(),
     })
 }
 

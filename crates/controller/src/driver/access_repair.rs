@@ -40,7 +40,7 @@ impl Controller {
         }
         tracing::warn!("the object store lacks an access record; writing those of all databases");
         for is_last in [false, true] {
-            let requests = self.read_catalog(|catalog| {
+            let requests = self.scan_catalog(|catalog| {
                 let databases = catalog
                     .iter_by_name(None, |_| true)
                     .filter(|it| (it.id == last.database) == is_last);

@@ -114,11 +114,12 @@ impl Controller {
     }
 
     pub(super) fn schedule_all_collections(&self) {
-        let catalog = &self.read_catalog(Catalog::clone);
-        let creations = catalog.iter_creations().map(|creation| &creation.database);
-        for database in catalog.iter_entries().chain(creations) {
-            self.schedule_within(catalog, database.id, MAX_RETRY_DELAY);
-        }
+        self.scan_catalog(|catalog| {
+            let creations = catalog.iter_creations().map(|creation| &creation.database);
+            for database in catalog.iter_entries().chain(creations) {
+                self.schedule_within(catalog, database.id, MAX_RETRY_DELAY);
+            }
+        });
     }
 
     /// Restarts the timeout of creation `id`, which a call may work on for `call_timeout`.

@@ -14,7 +14,7 @@ use tenure_protocol::messages::acceptor_control::{
 use tenure_protocol::messages::page_server::{AccessRecord, PageServerRequest, PageServerResponse};
 use tenure_protocol::messages::probe::{Probe, ProbeResponse};
 use tenure_protocol::{
-    CatalogId, DatabaseId, Epoch, Lsn, NodeId, Peer, Revision, Role, StoreOwner,
+    CatalogId, ClusterVersion, DatabaseId, Epoch, Lsn, NodeId, Peer, Revision, Role, StoreOwner,
 };
 use tokio::time::{Instant, sleep};
 
@@ -345,7 +345,7 @@ impl Controller {
         let ids = list_ids(PageServerRequest::ListAccessRecords(())).await?;
         let before = inventory.get_record_limit();
         let build_request = |id| PageServerRequest::ReadAccessRecord((id, before));
-        let records =
+        let records: Vec<_> =
             (self.query_databases(store, ids, build_request, extract_access_record)).await?;
         for (id, record) in records {
             match record {
@@ -388,15 +388,26 @@ impl Controller {
         inventory: &Inventory,
         databases: &[RestoredDatabase],
     ) -> Result<(), InventoryError> {
-        let live = databases
-            .iter()
-            .filter(|database| !database.log.is_deleted());
-        let requests =
-            Vec::from_iter(live.map(|database| PageServerRequest::FenceStoredDatabase {
-                database: database.id,
-                version: inventory.get_index(database.id).map(|index| index.version),
-            }));
-        self.write_to_store(store, requests).await
+        let has_fence_lists = self.has_fence_lists();
+        let (indexed_ids, listed_ids): (Vec<_>, Vec<_>) = (databases.iter())
+            .filter(|database| !database.log.is_deleted())
+            .map(|database| database.id)
+            .partition(|id| !has_fence_lists || inventory.stored_databases.contains_key(id));
+        let build_request = |database| PageServerRequest::FenceStoredDatabase {
+            database,
+            version: inventory.get_index(database).map(|index| index.version),
+        };
+        let _: Vec<_> =
+            (self.query_databases(store, indexed_ids, build_request, |_| Some(()))).await?;
+        if listed_ids.is_empty() {
+            return Ok(());
+        }
+        let request = PageServerRequest::WriteFenceList(listed_ids);
+        self.query_store(store, request, |_| Some(())).await
+    }
+
+    pub(super) fn has_fence_lists(&self) -> bool {
+        self.read_catalog(Catalog::get_version) >= ClusterVersion(5)
     }
 
     pub(super) async fn write_to_store(

@@ -3,6 +3,8 @@
 //! An acceptor that missed an election may have records that it discarded. The object store's
 //! [record](super::term_records) of the election shows that, and so does a commit that a page server has ingested.
 
+use std::collections::{BTreeMap, BTreeSet};
+
 use futures::future::join_all;
 use futures::{StreamExt, TryStreamExt, stream};
 use tenure_protocol::messages::acceptor_control::{AcceptorRequest, AcceptorResponse};
@@ -32,9 +34,9 @@ impl Controller {
             _ => None,
         };
         let build_request = PageServerRequest::ReadTermRecord;
-        for (id, history) in
-            (self.query_databases(store, ids, build_request, extract_history)).await?
-        {
+        let histories: BTreeMap<_, _> =
+            (self.query_databases(store, ids, build_request, extract_history)).await?;
+        for (id, history) in histories {
             for acceptor in inventory.list_outdated_holders(id, &history) {
                 let Some(extent) = self.fetch_log_extent(&acceptor, id).await else {
                     return Err(InventoryError::SilentAcceptor(acceptor));
@@ -169,11 +171,10 @@ impl Controller {
         inventory: &Inventory,
         databases: &[RestoredDatabase],
     ) -> Result<(), InventoryError> {
+        let restored_ids = BTreeSet::from_iter(databases.iter().map(|it| it.id));
         for (acceptor, id, lsn) in &inventory.truncations {
             let request = AcceptorRequest::TruncateFencedLog((*id, epoch.get_first_term(), *lsn));
-            if databases.iter().any(|database| database.id == *id)
-                && self.call_acceptor(acceptor, request).await.is_none()
-            {
+            if restored_ids.contains(id) && self.call_acceptor(acceptor, request).await.is_none() {
                 return Err(InventoryError::SilentAcceptor(acceptor.clone()));
             }
         }

@@ -20,6 +20,7 @@ mod restore_records;
 mod restore_tests;
 mod scaling;
 mod state_machine;
+mod store_queries;
 mod store_takeover;
 mod term_records;
 mod usage;
@@ -59,6 +60,8 @@ pub(crate) use usage::LoadSample;
 const QUORUM_TIMEOUT: Duration = Duration::from_millis(500);
 /// The pause before the leader's own work is repeated after Raft has refused it.
 const PROPOSAL_RETRY_DELAY: Duration = Duration::from_millis(50);
+/// A scan of this many entries takes under a millisecond.
+const MAX_INLINE_SCAN_COUNT: usize = 256;
 
 pub(crate) struct Controller {
     pub replica: Replica<Catalog>,
@@ -201,6 +204,15 @@ impl Controller {
     /// Reads this replica's catalog, which may be outdated.
     pub fn read_catalog<T>(&self, reader: impl FnOnce(&Catalog) -> T) -> T {
         self.replica.read(reader).1
+    }
+
+    /// Like [`Self::read_catalog`], for a `reader` that may visit every entry. It delays no command and no other task.
+    pub fn scan_catalog<T>(&self, reader: impl FnOnce(&Catalog) -> T) -> T {
+        let catalog = self.read_catalog(Catalog::clone);
+        match catalog.count_databases() > MAX_INLINE_SCAN_COUNT {
+            true => tokio::task::block_in_place(move || reader(&catalog)),
+            false => reader(&catalog),
+        }
     }
 
     pub fn read_database<T>(

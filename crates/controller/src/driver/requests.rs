@@ -98,6 +98,10 @@ impl requests::Leader for Arc<Controller> {
         Controller::read_catalog(self, reader)
     }
 
+    fn scan_catalog<T>(&self, reader: impl FnOnce(&Catalog) -> T) -> T {
+        Controller::scan_catalog(self, reader)
+    }
+
     async fn confirm_leadership(&self) -> Result<(), RequestError> {
         Controller::confirm_leadership(self).await
     }

@@ -1,12 +1,8 @@
-//! Reads what the object store has recorded about branches, terms and deleted names for a restore.
+//! Reads what the object store has recorded about fences, branches, terms and deleted names for a restore.
 
-use std::collections::BTreeMap;
-
-use futures::{StreamExt, TryStreamExt, stream};
-use tenure_protocol::DatabaseId;
+use tenure_protocol::Epoch;
 use tenure_protocol::messages::page_server::{PageServerRequest, PageServerResponse};
 
-use super::inventory::MAX_CONCURRENT_CALL_COUNT;
 use super::{Controller, InventoryError, StoreEndpoint};
 use crate::planner::Inventory;
 
@@ -17,6 +13,13 @@ impl Controller {
         store: &StoreEndpoint,
         inventory: &mut Inventory,
     ) -> Result<(), InventoryError> {
+        if let Some(catalog) = store.catalog.filter(|_| self.has_fence_lists()) {
+            for epoch in (1..catalog.epoch.0).map(Epoch) {
+                let request = PageServerRequest::ReadFenceList(epoch);
+                let ids = self.list_stored_ids(store, request).await?.into_iter();
+                inventory.fence_epochs.extend(ids.map(|id| (id, epoch)));
+            }
+        }
         let request = PageServerRequest::ListBranchRecords(());
         let mut ids = self.list_stored_ids(store, request).await?;
         // An earlier release wrote no record for a branch.
@@ -44,24 +47,5 @@ impl Controller {
         let request = PageServerRequest::ListUndeletedNames(());
         (inventory.undeleted_names).extend(self.query_store(store, request, extract_names).await?);
         Ok(())
-    }
-
-    /// Sends one request for each of `ids`.
-    pub(super) async fn query_databases<T>(
-        &self,
-        store: &StoreEndpoint,
-        ids: Vec<DatabaseId>,
-        build_request: impl Fn(DatabaseId) -> PageServerRequest,
-        extract_result: fn(PageServerResponse) -> Option<T>,
-    ) -> Result<BTreeMap<DatabaseId, T>, InventoryError> {
-        let query_database = |id: DatabaseId| {
-            let extract_entry = move |response| Some((id, extract_result(response)?));
-            self.query_store(store, build_request(id), extract_entry)
-        };
-        stream::iter(ids)
-            .map(query_database)
-            .buffer_unordered(MAX_CONCURRENT_CALL_COUNT)
-            .try_collect()
-            .await
     }
 }

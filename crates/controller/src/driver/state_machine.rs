@@ -40,6 +40,10 @@ impl Payload for Catalog {
         stored::encode_value(self, self.get_format_version())
     }
 
+    fn write_encoding(&self, writer: &mut dyn io::Write) -> io::Result<()> {
+        stored::write_value(self, self.get_format_version(), writer)
+    }
+
     fn decode(bytes: &[u8]) -> io::Result<Self> {
         decode_stored(bytes)
     }
@@ -65,6 +69,10 @@ impl StateMachine for Catalog {
                 | Command::SetDefaultSessionState(_)
                 | Command::SetDefaultIsolation(_)
         )
+    }
+
+    fn count_items(&self) -> usize {
+        self.count_databases()
     }
 
     fn is_restored(&self) -> bool {

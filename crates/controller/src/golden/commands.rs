@@ -446,7 +446,7 @@ impl CommandGenerator {
             23..25 => DatabaseCommand::RepairStorage,
             25 => DatabaseCommand::RepairUploader,
             26 => DatabaseCommand::SwapSealedAcceptors(database.get_seal()?),
-            27..30 => DatabaseCommand::FinishCleanups(database.cleanups.clone()),
+            27..30 => DatabaseCommand::FinishCleanups(database.cleanups.to_vec()),
             _ => DatabaseCommand::Writer(writer?, self.generate_writer_request(database)?),
         })
     }

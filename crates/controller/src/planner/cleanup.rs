@@ -64,7 +64,7 @@ impl Pass<'_> {
 
     /// The first answer finishes the cleanups of all page servers.
     fn plan_single_write(&mut self, is_included: fn(&Cleanup) -> bool) {
-        let mut cleanups = self.database.cleanups.clone();
+        let mut cleanups = self.database.cleanups.to_vec();
         cleanups.retain(is_included);
         let call_count = match self.has_elapsed(Timer::TombstoneHedge, TOMBSTONE_HEDGE_DELAY) {
             true => cleanups.len(),

@@ -27,6 +27,8 @@ pub struct Inventory {
     pub logs: BTreeMap<DatabaseId, Vec<(NodeId, FencedLog)>>,
     /// Read after the acceptors were fenced, so it covers everything that they have trimmed.
     pub stored_databases: BTreeMap<DatabaseId, StoredDatabase>,
+    /// The newest epoch in which a restore kept each database although it had no object.
+    pub fence_epochs: BTreeMap<DatabaseId, Epoch>,
     pub tombstones: BTreeSet<DatabaseId>,
     pub access_records: BTreeMap<DatabaseId, AccessRecord>,
     /// The revision of each database's newest access record, if that is corrupt.
@@ -121,15 +123,15 @@ impl Inventory {
         id: DatabaseId,
         entry: Option<&Database>,
     ) -> Result<(), Damage> {
-        let (Some(epoch), Some(index)) = (self.abandoned_epoch, self.get_index(id)) else {
+        let Some(epoch) = self.abandoned_epoch else {
             return Ok(());
         };
         let is_changed = match self.tombstones.contains(&id) {
-            true => index.version.0.get_epoch() >= epoch,
-            false => {
+            true => self.get_index_epoch(id) >= epoch,
+            false => self.get_index(id).is_some_and(|index| {
                 index.end_epoch >= epoch
                     && index.end_lsn > entry.map_or(Lsn::ZERO, Database::get_last_sealed_lsn)
-            }
+            }),
         };
         match is_changed && id.get_epoch() < epoch {
             true => Err(Damage::ChangedByRestoreTest),
@@ -215,6 +217,12 @@ impl Inventory {
     fn iter_undeleted(&self) -> impl Iterator<Item = &AccessRecord> {
         let records = self.access_records.values();
         records.filter(|record| self.is_undeleted(record.database))
+    }
+
+    /// A restore gives each database that it keeps an index of its epoch, or an entry in its fence list.
+    fn get_index_epoch(&self, id: DatabaseId) -> Epoch {
+        let index_epoch = self.get_index(id).map(|index| index.version.0.get_epoch());
+        (index_epoch.max(self.fence_epochs.get(&id).copied())).unwrap_or_default()
     }
 
     pub fn get_index(&self, id: DatabaseId) -> Option<&StoredIndex> {
@@ -330,7 +338,7 @@ pub fn plan_restoration(
         let is_deleted = entry.is_some_and(|entry| entry.lifecycle == Lifecycle::Deleted);
         let result = match newest_log {
             _ if is_deleted || inventory.is_catching_up(id) => Ok(()),
-            Some(log) => epochs.check_same_history(log, index, inventory.tombstones.contains(&id)),
+            Some(log) => epochs.check_same_history(log, inventory),
             None => inventory.check_restore_test_changes(id, entry),
         };
         let result = result.and_then(|()| match evaluate_deletion(id, entry, inventory) {
@@ -469,6 +477,7 @@ fn list_databases(backup: &Catalog, inventory: &Inventory) -> BTreeSet<DatabaseI
         .chain(inventory.stored_databases.keys().filter(is_database))
         .chain(inventory.iter_undeleted().map(|record| &record.database))
         .chain(inventory.unindexed_branches.keys())
+        .chain((inventory.fence_epochs.keys()).filter(|id| !inventory.tombstones.contains(id)))
         .filter(is_unknown_to_backup)
         .chain(backup.iter_entries().map(|entry| &entry.id))
         .copied()
@@ -533,15 +542,11 @@ impl KnownEpochs {
     }
 
     /// `log` is the database's most advanced one.
-    fn check_same_history(
-        self,
-        log: &FencedLog,
-        index: Option<&StoredIndex>,
-        has_tombstone: bool,
-    ) -> Result<(), Damage> {
+    fn check_same_history(self, log: &FencedLog, inventory: &Inventory) -> Result<(), Damage> {
         let log_epoch = get_log_epoch(log);
-        // A restore gives the index of every database that it keeps a generation of its epoch.
-        let index_epoch = index.map_or(Epoch::ZERO, |index| index.version.0.get_epoch());
+        let index = inventory.get_index(log.database);
+        let index_epoch = inventory.get_index_epoch(log.database);
+        let has_tombstone = inventory.tombstones.contains(&log.database);
         let stored_epoch = match index {
             // The database was still alive in the epoch of its index.
             _ if has_tombstone => Some(index_epoch).filter(|epoch| *epoch > self.newest),

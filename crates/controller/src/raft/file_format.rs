@@ -5,11 +5,14 @@
 //! the previous one was synced, so a crash can tear only the last. Zeros may follow the frames.
 
 use std::fs::{self, File};
-use std::io::{self, Write};
+use std::io::{self, Seek, Write};
+use std::os::unix::fs::FileExt;
 use std::path::Path;
 
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
+
+use crate::checksum_writer::ChecksumWriter;
 
 /// Version 1 has the same frames. Its builds cannot decode a payload that has a version of its own.
 const FORMAT_VERSION: u16 = 2;
@@ -50,18 +53,52 @@ pub fn decode_value<T: DeserializeOwned>(bytes: &[u8]) -> io::Result<T> {
 }
 
 pub fn write_frame(file: &mut impl Write, payload: &[u8]) -> io::Result<()> {
-    let length = u32::try_from(payload.len()).map_err(io::Error::other)?;
+    file.write_all(&encode_prefix(
+        payload.len() as u64,
+        crc32fast::hash(payload),
+    )?)?;
+    file.write_all(payload)
+}
+
+/// Like [`write_frame`], for a payload that `write_payload` produces in parts.
+pub fn stream_frame(
+    file: &mut File,
+    write_payload: impl FnOnce(&mut dyn Write) -> io::Result<()>,
+) -> io::Result<()> {
+    let prefix_offset = file.stream_position()?;
+    file.write_all(&[0; PREFIX_LENGTH])?;
+    let mut writer = ChecksumWriter::new(&mut *file);
+    write_payload(&mut writer)?;
+    let checksum = writer.get_checksum();
+    let length = file.stream_position()? - prefix_offset - PREFIX_LENGTH as u64;
+    file.write_all_at(&encode_prefix(length, checksum)?, prefix_offset)
+}
+
+fn encode_prefix(length: u64, checksum: u32) -> io::Result<[u8; PREFIX_LENGTH]> {
+    let length = u32::try_from(length).map_err(io::Error::other)?;
     let mut prefix = [0; PREFIX_LENGTH];
     prefix[..4].copy_from_slice(&length.to_le_bytes());
-    prefix[4..8].copy_from_slice(&crc32fast::hash(payload).to_le_bytes());
+    prefix[4..8].copy_from_slice(&checksum.to_le_bytes());
     let prefix_checksum = crc32fast::hash(&prefix[..8]);
     prefix[8..].copy_from_slice(&prefix_checksum.to_le_bytes());
-    file.write_all(&prefix)?;
-    file.write_all(payload)
+    Ok(prefix)
 }
 
 /// Replaces the file at `path` atomically and durably, and returns it positioned at its end.
 pub fn replace_file(path: &Path, identity: MemberIdentity, payloads: &[&[u8]]) -> io::Result<File> {
+    replace_file_with(path, identity, |file| {
+        payloads
+            .iter()
+            .try_for_each(|payload| write_frame(file, payload))
+    })
+}
+
+/// Like [`replace_file`], but `write_frames` writes the frames after the header.
+pub fn replace_file_with(
+    path: &Path,
+    identity: MemberIdentity,
+    write_frames: impl FnOnce(&mut File) -> io::Result<()>,
+) -> io::Result<File> {
     let header = encode_value(&(
         FileHeader {
             version: FORMAT_VERSION,
@@ -71,9 +108,7 @@ pub fn replace_file(path: &Path, identity: MemberIdentity, payloads: &[&[u8]]) -
     ))?;
     tenure_node::replace_file(path, &path.with_extension("tmp"), |file| {
         write_frame(file, &header)?;
-        payloads
-            .iter()
-            .try_for_each(|payload| write_frame(file, payload))
+        write_frames(file)
     })
 }
 

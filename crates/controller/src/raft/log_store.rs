@@ -41,6 +41,14 @@ impl LogReader {
         }
     }
 
+    pub fn sum_command_sizes(&self, indexes: impl RangeBounds<u64>) -> usize {
+        let get_size = |(_, entry): (_, &Entry)| match &entry.payload {
+            EntryPayload::Normal(command) => command.0.len(),
+            _ => 0,
+        };
+        self.lock_log().entries.range(indexes).map(get_size).sum()
+    }
+
     fn lock_log(&self) -> MutexGuard<'_, Log> {
         self.0
             .lock()

@@ -7,6 +7,7 @@
 //! Plain Raft assumes that a disk never forgets. Tenure lets one controller's disk come back empty,
 //! outdated or corrupt, so every start goes through the rules in [`restart`].
 
+mod compaction;
 mod file_format;
 mod log_file;
 mod log_store;
@@ -40,6 +41,11 @@ pub use storage::OpenError;
 pub trait Payload: Sized {
     fn encode(&self) -> Vec<u8>;
 
+    /// Writes what [`Self::encode`] returns.
+    fn write_encoding(&self, writer: &mut dyn io::Write) -> io::Result<()> {
+        writer.write_all(&self.encode())
+    }
+
     fn decode(bytes: &[u8]) -> io::Result<Self>;
 }
 
@@ -58,6 +64,11 @@ pub trait StateMachine: Clone + Default + Payload + Send + Sync + 'static {
     /// Returns whether the time to apply `command` grows with the state. Readers then keep the previous state meanwhile.
     fn is_slow(_command: &Self::Command) -> bool {
         false
+    }
+
+    /// Returns the number of items that a snapshot has to encode.
+    fn count_items(&self) -> usize {
+        0
     }
 
     /// Returns whether this state was made to replace another log's, which a member may then discard.

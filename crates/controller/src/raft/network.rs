@@ -20,7 +20,7 @@ use super::file_format::MemberIdentity;
 use super::members::{Member, Members, ProcessId};
 use super::origin::{LogOrigin, OriginFile};
 use super::restart::{MemberState, MemberView};
-use super::types::{LogId, Snapshot, SnapshotMeta, Types, Vote};
+use super::types::{LogId, Snapshot, SnapshotData, SnapshotMeta, Types, Vote};
 
 /// Far above a heartbeat interval on purpose: a slow response is still progress, and elections are
 /// driven by the followers' timers, not by this one.
@@ -120,6 +120,8 @@ pub enum CallError {
     Refused(#[from] Refusal),
     #[error("the response does not match the request")]
     MismatchedResponse,
+    #[error("cannot encode the snapshot: {0}")]
+    Encoding(#[from] tokio::task::JoinError),
 }
 
 impl From<CallError> for RPCError<Types> {
@@ -189,10 +191,8 @@ impl PeerClient {
         vote: Vote,
         snapshot: Snapshot,
     ) -> Result<SnapshotResponse<Types>, CallError> {
-        let Snapshot {
-            meta,
-            snapshot: encoded,
-        } = snapshot;
+        let Snapshot { meta, snapshot } = snapshot;
+        let encoded = tokio::task::spawn_blocking(|| snapshot.into_bytes()).await?;
         let total_length = encoded.len();
         for offset in (0..=total_length).step_by(SNAPSHOT_CHUNK_BYTES) {
             let bytes = encoded.slice(offset..total_length.min(offset + SNAPSHOT_CHUNK_BYTES));
@@ -252,7 +252,7 @@ impl PeerClient {
 }
 
 impl RaftNetworkV2<Types> for PeerClient {
-    type SnapshotData = Bytes;
+    type SnapshotData = SnapshotData;
 
     async fn append_entries(
         &mut self,

@@ -44,7 +44,7 @@ fn assert_replay_matches_backup(
     let snapshot = snapshot_file.get_current();
     assert_eq!(snapshot.is_some(), has_snapshot);
     let mut actual = snapshot.map_or_else(Catalog::default, |snapshot| {
-        Catalog::decode(&snapshot.snapshot).unwrap()
+        Catalog::decode(&snapshot.snapshot.into_bytes()).unwrap()
     });
     let log = Log::read_file(&raft_path.join("log"), IDENTITY).unwrap();
     let indexes = actual.get_revision().get_index() + 1..=expected.get_revision().get_index();

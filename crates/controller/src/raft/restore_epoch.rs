@@ -26,7 +26,7 @@ impl RestoreEpoch {
     ) -> io::Result<Self> {
         let epoch = match file.get_current() {
             Some(current) if stored_origin == LogOrigin::default() => {
-                S::decode(&current.snapshot)?.get_epoch()
+                S::decode(&current.snapshot.into_bytes())?.get_epoch()
             }
             _ => Epoch::ZERO,
         };

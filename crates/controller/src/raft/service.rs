@@ -10,7 +10,7 @@ use super::members::Member;
 use super::network::{CallBinding, Claim, Envelope, Refusal, Request, Response, SnapshotChunk};
 use super::replica::Shared;
 use super::restart::MemberView;
-use super::types::{LogId, Snapshot, Types};
+use super::types::{LogId, Snapshot, SnapshotData, Types};
 
 /// Below the timeout of the probe that announces the replacement.
 const PREDECESSOR_TIMEOUT: Duration = Duration::from_secs(1);
@@ -40,7 +40,7 @@ impl PartialSnapshot {
         let is_complete = self.bytes.len() == chunk.total_length;
         Ok(is_complete.then(|| Snapshot {
             meta: chunk.meta,
-            snapshot: std::mem::take(&mut self.bytes).into(),
+            snapshot: SnapshotData::Encoded(std::mem::take(&mut self.bytes).into()),
         }))
     }
 }

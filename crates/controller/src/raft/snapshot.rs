@@ -1,6 +1,6 @@
 //! Snapshots, built without stopping the live state.
 //!
-//! A snapshot is a clone of the state, which a blocking thread encodes.
+//! A snapshot is a clone of the state, which a blocking thread encodes into the file in parts.
 
 use std::io;
 use std::path::PathBuf;
@@ -11,7 +11,7 @@ use openraft::storage::RaftSnapshotBuilder;
 
 use super::StateMachine;
 use super::file_format::{self, MemberIdentity, ReadError};
-use super::types::{LogId, Snapshot, SnapshotMeta, Types};
+use super::types::{LogId, Snapshot, SnapshotData, SnapshotMeta, Types};
 
 /// The newest snapshot, on disk and in memory.
 pub struct SnapshotFile {
@@ -32,7 +32,7 @@ impl SnapshotFile {
             let meta = file_format::decode_value(meta)?;
             current = Some(Snapshot {
                 meta,
-                snapshot: contents.slice_ref(state),
+                snapshot: SnapshotData::Encoded(contents.slice_ref(state)),
             });
         }
         Ok(Self {
@@ -57,27 +57,43 @@ impl SnapshotFile {
 
     /// The file's directory has been moved away.
     pub fn clear(&self) {
-        *self
-            .current
-            .lock()
-            .expect("no thread panics while it holds the snapshot") = None;
+        self.replace_current(None);
     }
 
-    /// Makes `snapshot` durable and current, unless the current one is at least as new. Blocks.
-    pub fn save_if_newer(&self, snapshot: &Snapshot) -> io::Result<()> {
+    /// Makes `state` durable and current, unless the current snapshot is newer. Blocks.
+    pub fn save_if_newer(
+        &self,
+        meta: SnapshotMeta,
+        state: impl StateMachine,
+    ) -> io::Result<Snapshot> {
         let _guard = self
             .write_lock
             .lock()
             .expect("no thread panics while it writes a snapshot");
-        if snapshot.meta.last_log_id > self.get_last_log_id() {
-            let meta = file_format::encode_value(&snapshot.meta)?;
-            file_format::replace_file(&self.path, self.identity, &[&meta, &snapshot.snapshot])?;
-            *self
-                .current
-                .lock()
-                .expect("no thread panics while it holds the snapshot") = Some(snapshot.clone());
+        let order = meta.last_log_id.cmp(&self.get_last_log_id());
+        if order.is_gt() {
+            file_format::replace_file_with(&self.path, self.identity, |file| {
+                file_format::write_frame(file, &file_format::encode_value(&meta)?)?;
+                file_format::stream_frame(file, |writer| state.write_encoding(writer))
+            })?;
         }
-        Ok(())
+        let snapshot = Snapshot {
+            meta,
+            snapshot: SnapshotData::State(Arc::new(move || state.encode())),
+        };
+        if order.is_ge() && snapshot.meta.last_log_id.is_some() {
+            self.replace_current(Some(snapshot.clone()));
+        }
+        Ok(snapshot)
+    }
+
+    /// Returns the previous snapshot, which may take long to drop.
+    fn replace_current(&self, snapshot: Option<Snapshot>) -> Option<Snapshot> {
+        let mut current = self
+            .current
+            .lock()
+            .expect("no thread panics while it holds the snapshot");
+        std::mem::replace(&mut current, snapshot)
     }
 }
 
@@ -88,19 +104,11 @@ pub struct SnapshotBuilder<S> {
 }
 
 impl<S: StateMachine> RaftSnapshotBuilder<Types> for SnapshotBuilder<S> {
-    type SnapshotData = Bytes;
+    type SnapshotData = SnapshotData;
 
     async fn build_snapshot(&mut self) -> io::Result<Snapshot> {
         let (file, meta) = (self.file.clone(), self.meta.clone());
         let state = self.state.clone();
-        let build = move || {
-            let snapshot = Snapshot {
-                meta,
-                snapshot: state.encode().into(),
-            };
-            file.save_if_newer(&snapshot)?;
-            Ok(snapshot)
-        };
-        tokio::task::spawn_blocking(build).await?
+        tokio::task::spawn_blocking(move || file.save_if_newer(meta, state)).await?
     }
 }

@@ -1,9 +1,10 @@
 //! Applies committed entries to the in-memory state that [`Replica`](super::Replica) reads.
 
 use std::io;
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, RwLock};
+use std::time::{Duration, Instant};
 
-use bytes::Bytes;
 use futures::{Stream, TryStreamExt};
 use openraft::storage::{EntryResponder, RaftStateMachine};
 use openraft::type_config::alias::StoredMembershipOf;
@@ -12,13 +13,17 @@ use tenure_protocol::Revision;
 use tokio::sync::watch;
 
 use super::snapshot::{SnapshotBuilder, SnapshotFile};
-use super::types::{Entry, LocalOutcome, LogId, Snapshot, SnapshotMeta, Types};
+use super::types::{Entry, LocalOutcome, LogId, Snapshot, SnapshotData, SnapshotMeta, Types};
 use super::{Payload, StateMachine};
+
+/// A command that waits for the lock or holds it for longer than this is logged.
+const MAX_EXPECTED_UPDATE_TIME: Duration = Duration::from_millis(50);
 
 #[derive(Default)]
 pub struct AppliedState<S> {
     state: RwLock<(Revision, S)>,
     revision: watch::Sender<Revision>,
+    last_slow_revision: AtomicU64,
 }
 
 impl<S> AppliedState<S> {
@@ -34,12 +39,18 @@ impl<S> AppliedState<S> {
         self.revision.subscribe()
     }
 
+    /// See [`StateMachine::is_slow`].
+    pub fn get_last_slow_revision(&self) -> Revision {
+        Revision(self.last_slow_revision.load(Ordering::Relaxed))
+    }
+
     fn replace_state(&self, revision: Revision, state: S) {
         // The previous state is dropped after the lock is released.
         drop(self.update(revision, |previous| std::mem::replace(previous, state)));
     }
 
     fn update<T>(&self, revision: Revision, updater: impl FnOnce(&mut S) -> T) -> T {
+        let started_at = Instant::now();
         let result = {
             let mut guard = self
                 .state
@@ -48,6 +59,10 @@ impl<S> AppliedState<S> {
             guard.0 = revision;
             updater(&mut guard.1)
         };
+        let duration = started_at.elapsed();
+        if duration > MAX_EXPECTED_UPDATE_TIME {
+            tracing::info!(%revision, ?duration, "the catalog was blocked");
+        }
         self.revision.send_replace(revision);
         result
     }
@@ -84,11 +99,15 @@ impl<S: StateMachine> StateStore<S> {
         }
         self.meta.last_log_id = Some(entry.log_id);
         if let Some(command) = command.take_if(|command| S::is_slow(command)) {
+            tenure_node::wait_at_failpoint("before-slow-command").await;
             let applied = self.applied.clone();
             let apply_to_clone = move || {
                 let (_, mut state) = applied.read(S::clone);
                 let outcome = state.apply(revision, command);
                 applied.replace_state(revision, state);
+                applied
+                    .last_slow_revision
+                    .store(revision.0, Ordering::Relaxed);
                 Some(outcome)
             };
             return Ok(tokio::task::spawn_blocking(apply_to_clone).await?);
@@ -105,7 +124,7 @@ pub fn get_revision(log_id: Option<LogId>) -> Revision {
 }
 
 impl<S: StateMachine> RaftStateMachine<Types> for StateStore<S> {
-    type SnapshotData = Bytes;
+    type SnapshotData = SnapshotData;
     type SnapshotBuilder = SnapshotBuilder<S>;
 
     async fn applied_state(&mut self) -> io::Result<(Option<LogId>, StoredMembershipOf<Types>)> {
@@ -137,16 +156,16 @@ impl<S: StateMachine> RaftStateMachine<Types> for StateStore<S> {
         }
     }
 
-    async fn install_snapshot(&mut self, meta: &SnapshotMeta, encoded: Bytes) -> io::Result<()> {
-        let snapshot = Snapshot {
-            meta: meta.clone(),
-            snapshot: encoded,
-        };
+    async fn install_snapshot(
+        &mut self,
+        meta: &SnapshotMeta,
+        data: SnapshotData,
+    ) -> io::Result<()> {
         let (applied, file) = (self.applied.clone(), self.snapshot_file.clone());
+        let (revision, snapshot_meta) = (get_revision(meta.last_log_id), meta.clone());
         let install = move || -> io::Result<()> {
-            let state = S::decode(&snapshot.snapshot)?;
-            file.save_if_newer(&snapshot)?;
-            let revision = get_revision(snapshot.meta.last_log_id);
+            let state = S::decode(&data.into_bytes())?;
+            file.save_if_newer(snapshot_meta, state.clone())?;
             applied.replace_state(revision, state);
             Ok(())
         };

@@ -8,9 +8,11 @@ use std::time::Duration;
 use openraft::async_runtime::WatchReceiver;
 use openraft::storage::RaftLogStorage;
 use openraft::{Config, RaftMetrics, SnapshotPolicy};
+use tenure_rpc::RpcError;
 use tokio::time::{Instant, sleep};
 
 use super::StateMachine;
+use super::compaction::compact_log;
 use super::log_store::LogStore;
 use super::members::Members;
 use super::network::{CallError, Claim};
@@ -37,7 +39,8 @@ fn create_raft_config() -> Config {
         enable_pre_vote: Some(true),
         backoff: Some("20ms ...200ms".into()),
         max_payload_entries: 4096,
-        snapshot_policy: SnapshotPolicy::LogsSinceLast(20_000),
+        // See `compact_log`.
+        snapshot_policy: SnapshotPolicy::Never,
         max_in_snapshot_log_to_keep: 5_000,
         // The restart rules: no campaign below the floor, and a follower's log may shrink.
         enable_elect: false,
@@ -64,7 +67,8 @@ pub async fn supervise_replica<S: StateMachine>(
         };
         let state_store = StateStore::new(shared.applied.clone(), snapshot_file);
         let raft = start_raft(shared, plan, log_store.clone(), state_store).await?;
-        let (_, failure) = tokio::try_join!(
+        let (_, _, failure) = tokio::try_join!(
+            async { Ok(compact_log(shared, raft).await?) },
             enable_campaigns(shared, raft, plan, log_store),
             publish_leadership(shared, raft)
         )?;
@@ -101,7 +105,10 @@ async fn probe_peer<S: StateMachine>(shared: &Shared<S>, peer_index: usize) {
             view.is_new_sender |= client.claim.take().is_some();
         }
         is_accepted |= result.is_ok();
-        if let Err(CallError::Refused(refusal)) = &result
+        if let Err(
+            refusal @ (CallError::Refused(_)
+            | CallError::Transport(RpcError::NoCommonVersion { .. })),
+        ) = &result
             && Instant::now() >= warning_time
         {
             warning_time = Instant::now() + WARNING_INTERVAL;

@@ -2,6 +2,7 @@
 
 use std::any::Any;
 use std::fmt;
+use std::sync::Arc;
 
 use bytes::Bytes;
 use openraft::type_config::alias;
@@ -20,7 +21,25 @@ pub type Entry = alias::EntryOf<Types>;
 pub type LogId = alias::LogIdOf<Types>;
 pub type Vote = alias::VoteOf<Types>;
 pub type SnapshotMeta = alias::SnapshotMetaOf<Types>;
-pub type Snapshot = alias::SnapshotOf<Types, Bytes>;
+pub type Snapshot = alias::SnapshotOf<Types, SnapshotData>;
+
+#[derive(Clone)]
+pub enum SnapshotData {
+    /// As read from the disk or received from the leader, until it is installed.
+    Encoded(Bytes),
+    /// Encodes a clone of the state, which shares most of its memory with the current one.
+    State(Arc<dyn Fn() -> Vec<u8> + Send + Sync>),
+}
+
+impl SnapshotData {
+    /// Blocks.
+    pub fn into_bytes(self) -> Bytes {
+        match self {
+            Self::Encoded(bytes) => bytes,
+            Self::State(encode_state) => encode_state().into(),
+        }
+    }
+}
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct EncodedCommand(pub Bytes);

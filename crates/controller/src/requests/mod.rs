@@ -41,6 +41,11 @@ pub trait Leader {
     /// Reads this controller's catalog, which may be outdated.
     fn read_catalog<T>(&self, reader: impl FnOnce(&Catalog) -> T) -> T;
 
+    /// Like [`Self::read_catalog`], for a `reader` that may visit every entry.
+    fn scan_catalog<T>(&self, reader: impl FnOnce(&Catalog) -> T) -> T {
+        self.read_catalog(reader)
+    }
+
     /// Returns once later reads see every command that had committed before this call.
     fn confirm_leadership(&self) -> impl Future<Output = Decision<()>>;
 
@@ -132,7 +137,7 @@ async fn decide_request(leader: &impl Leader, request: ControllerRequest) -> Dec
         _ if leader.read_catalog(Catalog::is_restoring) => Err(CatalogError::Restoring.into()),
         ControllerRequest::ListLogs { acceptor, after } => {
             leader.confirm_leadership().await?;
-            leader.read_catalog(|catalog| match catalog.get_nodes().get(&acceptor) {
+            leader.scan_catalog(|catalog| match catalog.get_nodes().get(&acceptor) {
                 _ if catalog.is_restoring() => Err(CatalogError::Restoring.into()),
                 None => Err(CatalogError::UnknownNode(acceptor.clone()).into()),
                 Some(_) => {

@@ -27,7 +27,7 @@ pub(super) async fn read_catalog_id(leader: &impl Leader) -> Decision<CatalogId>
 pub(super) async fn check_object_store(leader: &impl Leader, status: &StoreStatus) -> Decision {
     let id = read_catalog_id(leader).await?;
     let trimmed_ids = find_missing_trimmed_logs(leader, status).await?;
-    leader.read_catalog(|catalog| {
+    leader.scan_catalog(|catalog| {
         check_store(catalog, id, status, &trimmed_ids)?;
         check_commit_times(catalog, id, status, |revision| {
             leader.find_command(revision)
@@ -41,7 +41,7 @@ pub(super) async fn check_object_store(leader: &impl Leader, status: &StoreStatu
             .await?;
     }
     let recent_uploads = list_recent_uploads(leader).await?;
-    let evidence = leader.read_catalog(|catalog| {
+    let evidence = leader.scan_catalog(|catalog| {
         let iter_nodes = || catalog.get_nodes().iter_role(Role::PageServer);
         let up_nodes = iter_nodes().filter(|node| node.is_up());
         StoreEvidence {
@@ -93,7 +93,7 @@ fn list_recent_ids<T: Ord>(
 async fn list_recent_uploads(leader: &impl Leader) -> Decision<ReleasedLsns> {
     let has_sealed_data = |it: &Database| it.get_seal().is_some_and(|seal| seal.lsn > Lsn::ZERO);
     let get_generation = |it: &Database| it.uploader.as_ref().map(|uploader| uploader.generation);
-    let ids = leader.read_catalog(|catalog| {
+    let ids = leader.scan_catalog(|catalog| {
         [
             list_recent_ids(catalog, |it| {
                 catalog.get_database(it.id)?.history.advanced_at
@@ -128,7 +128,7 @@ pub(super) async fn list_released_lsns(
         database.get_last_sealed_lsn() > Lsn::ZERO
             && (database.history.advanced_at).is_none_or(|revision| revision > verified_revision)
     };
-    let ids = leader.read_catalog(|catalog| {
+    let ids = leader.scan_catalog(|catalog| {
         let databases = catalog.iter_entries_after(after);
         databases
             .filter(|database| database.get_assignment().is_some() || has_later_upload(database))
@@ -168,7 +168,7 @@ async fn find_missing_trimmed_logs(
     leader: &impl Leader,
     status: &StoreStatus,
 ) -> Decision<BTreeSet<DatabaseId>> {
-    let ids = leader.read_catalog(|catalog| match (status, catalog.get_store_id()) {
+    let ids = leader.scan_catalog(|catalog| match (status, catalog.get_store_id()) {
         (StoreStatus::Unowned(sample), None) => (catalog.iter_entries())
             .filter(|database| database.get_assignment().is_some())
             .map(|database| database.id)

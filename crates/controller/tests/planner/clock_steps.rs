@@ -120,7 +120,7 @@ fn small_clock_steps_and_reordered_proposals_do_not_shorten_a_grace_period() {
             .unwrap();
     };
     edit_entry(&mut catalog, DatabaseCommand::MarkDeleted(None));
-    let cleanups = catalog.get_entry(id).unwrap().cleanups.clone();
+    let cleanups = catalog.get_entry(id).unwrap().cleanups.to_vec();
     edit_entry(&mut catalog, DatabaseCommand::FinishCleanups(cleanups));
     for second in [1, 3, 2, 4] {
         catalog.set_time(START_US + second * 10 * SECOND_US, build_uptime(0, second));

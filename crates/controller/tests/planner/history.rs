@@ -113,7 +113,7 @@ fn a_deleted_branch_keeps_its_pins_during_the_grace_period() {
     let command = Command::Database(child, DatabaseCommand::MarkDeleted(None));
     apply_command(&mut catalog, command).unwrap();
     assert_eq!(catalog.get_pins(object.owner).nonces, [object.nonce]);
-    let cleanups = catalog.get_entry(child).unwrap().cleanups.clone();
+    let cleanups = catalog.get_entry(child).unwrap().cleanups.to_vec();
     for command in [
         DatabaseCommand::FinishCleanups(cleanups),
         DatabaseCommand::Delete,

@@ -103,7 +103,8 @@ async fn is_range_needed(
     };
     if index.version == IndexVersion::default() {
         // Missing objects alone never show a deletion.
-        return Ok(!storage.has_tombstone(range.database).await?);
+        let fence_epoch = storage.find_fence_epoch(range.database, epoch, storage.get_epoch());
+        return Ok(fence_epoch.await?.is_none() && !storage.has_tombstone(range.database).await?);
     }
     Ok(index.version.generation.get_epoch() <= epoch && index.get_end_lsn() < range.end_lsn)
 }

@@ -236,7 +236,8 @@ impl State {
     /// Returns when the passing of time alone next changes the result of the tick that ran at `now`.
     pub fn find_tick_deadline(&self, config: &Config, now: Instant) -> Instant {
         let attachment = self.attachment.as_ref();
-        if self.is_ingest_paused || attachment.is_some_and(|it| it.is_upload_due || it.is_trim_due) {
+        if self.is_ingest_paused || attachment.is_some_and(|it| it.is_upload_due || it.is_trim_due)
+        {
             return now;
         }
         let oldest_time = self.get_oldest_unuploaded_time();
@@ -244,7 +245,8 @@ impl State {
             oldest_time.map(|time| time + config.upload_interval),
             oldest_time.map(|time| time + config.get_layer_interval()),
             attachment.map(|it| it.attached_at + get_trim_delay(config)),
-            self.used_at.map(|time| time + self.get_idle_timeout(config)),
+            self.used_at
+                .map(|time| time + self.get_idle_timeout(config)),
             self.next_refresh_at,
         ];
         // `poll_refresh` starts its next delay only at the tick after a refresh.
@@ -363,12 +365,13 @@ impl State {
             let age = oldest_time.map(|time| now.duration_since(time));
             exceeds(2) || size >= config.upload_size || age >= Some(max_age)
         };
-        let (oldest_time, is_deferred) = (self.get_oldest_unuploaded_time(), self.can_defer_layer());
+        let (oldest_time, is_deferred) =
+            (self.get_oldest_unuploaded_time(), self.can_defer_layer());
         let is_boundary_passed = self.poll_upload_phase(config, now);
         let is_backlog_due = self.find_backlog_delay(config) == Some(Duration::ZERO);
         let is_trim_due = self.is_trim_due(config, now);
         self.is_refresh_due =
- self.attachment.is_none() && is_upload_due(oldest_time, size < MAX_BUNDLED_SIZE);
+            self.attachment.is_none() && is_upload_due(oldest_time, size < MAX_BUNDLED_SIZE);
         if let Some(attachment) = &mut self.attachment {
             self.is_ingest_paused = exceeds(3);
             attachment.is_upload_due =
@@ -377,8 +380,7 @@ impl State {
             return (attachment.is_upload_due || is_trim_due).then_some(Work::Upload);
         }
         self.is_ingest_paused = exceeds(2);
-        (self.is_refresh_due && self.poll_refresh(config.upload_size, now))
-        .then_some(Work::Refresh)
+        (self.is_refresh_due && self.poll_refresh(config.upload_size, now)).then_some(Work::Refresh)
     }
 
     /// The generation that wrote `index` may have ended before its trim. Only an index of the current
@@ -400,7 +402,9 @@ impl State {
         if self.get_generation() <= index_generation {
             return None;
         }
-        let commit = self.memory.find_commit(self.memory.get_start_lsn().next())?;
+        let commit = self
+            .memory
+            .find_commit(self.memory.get_start_lsn().next())?;
         let age = Duration::from_micros(get_unix_time_us().saturating_sub(commit.timestamp_us));
         Some(config.upload_interval.saturating_sub(age))
     }

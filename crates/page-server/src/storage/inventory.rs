@@ -80,11 +80,37 @@ impl Storage {
     }
 
     pub async fn describe_database(&self, id: DatabaseId) -> Result<StoredDatabase, StorageError> {
-        let Some(version) = self.list_indexes(id).await?.into_iter().max() else {
+        self.describe_fenced_database(id, self.get_epoch()).await
+    }
+
+    /// Saves the request for a fence list that the running restore has yet to write.
+    pub async fn describe_database_for_restore(
+        &self,
+        id: DatabaseId,
+    ) -> Result<StoredDatabase, StorageError> {
+        let previous_epoch = Epoch(self.get_epoch().0.saturating_sub(1));
+        self.describe_fenced_database(id, previous_epoch).await
+    }
+
+    /// Applies the fence lists through `max_epoch`.
+    async fn describe_fenced_database(
+        &self,
+        id: DatabaseId,
+        max_epoch: Epoch,
+    ) -> Result<StoredDatabase, StorageError> {
+        let Some(mut version) = self.list_stored_indexes(id).await?.into_iter().max() else {
             return Ok(StoredDatabase::NoIndex);
         };
+        let fence_epoch =
+            (self.find_fence_epoch(id, version.generation.get_epoch(), max_epoch)).await?;
         let describe_index = async {
-            let index = self.read_index(id, version).await?;
+            let index = match fence_epoch {
+                Some(epoch) => {
+                    (version.generation, version.sequence) = (epoch.build_revision(0), 0);
+                    Index::default()
+                }
+                None => self.read_index(id, version).await?,
+            };
             let (layers, end_lsn) = (index.load_all_layers(self).await?, index.get_end_lsn());
             let last_layers = layers.as_slice().iter().filter(|it| it.end_lsn == end_lsn);
             let end_generation = last_layers.map(|it| it.object.version.generation).min();
@@ -133,6 +159,14 @@ impl Storage {
         epoch: Epoch,
     ) -> Result<(), StorageError> {
         let mut index = match version {
+            // Only an empty index has this sequence, and that of a fence list has no object.
+            Some((generation, sequence @ 0)) => Index {
+                version: IndexVersion {
+                    generation,
+                    sequence,
+                },
+                ..Index::default()
+            },
             Some((generation, sequence)) => {
                 self.read_index(
                     id,

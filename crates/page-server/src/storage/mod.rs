@@ -9,6 +9,7 @@ mod bundles;
 mod directory;
 mod disk_cache;
 mod envelope;
+mod fence_lists;
 mod inventory;
 mod objects;
 mod recent_writes;
@@ -36,6 +37,7 @@ use crate::store_client::StoreClient;
 use crate::{Config, Error, StorageError};
 pub use bundles::{BundleEntry, BundleId, LogRange};
 use disk_cache::DiskCache;
+use fence_lists::FenceLists;
 pub use objects::ObjectId;
 use objects::PartId;
 use recent_writes::RecentWrites;
@@ -118,6 +120,7 @@ pub struct Storage {
     upload_window: Arc<UploadWindow>,
     write_health: Arc<WriteHealth>,
     recent_writes: Arc<RecentWrites>,
+    fence_lists: Arc<FenceLists>,
     /// Set from a lost write until the next verification, across owners.
     pub is_rollback_suspected: Arc<AtomicBool>,
 
@@ -154,6 +157,7 @@ impl Storage {
             upload_window: Arc::default(),
             write_health: Arc::default(),
             recent_writes: Arc::default(),
+            fence_lists: Arc::default(),
             is_rollback_suspected: Arc::default(),
 
             received_size: Arc::default(),
@@ -167,6 +171,7 @@ impl Storage {
             write_barrier: Arc::default(),
             write_health: Arc::default(),
             recent_writes: Arc::default(),
+            fence_lists: Arc::default(),
             ..self.clone()
         })
     }

@@ -105,7 +105,24 @@ impl fmt::Display for IndexVersion {
 }
 
 impl Storage {
+    /// Returns none if a [fence list](super::fence_lists) hides even the newest.
     pub async fn list_indexes(
+        &self,
+        database: DatabaseId,
+    ) -> Result<Vec<IndexVersion>, StorageError> {
+        let mut versions = self.list_stored_indexes(database).await?;
+        if let Some(epoch) = versions.iter().map(|it| it.generation.get_epoch()).max()
+            && (self
+                .find_fence_epoch(database, epoch, self.get_epoch())
+                .await?)
+                .is_some()
+        {
+            versions.clear();
+        }
+        Ok(versions)
+    }
+
+    pub(super) async fn list_stored_indexes(
         &self,
         database: DatabaseId,
     ) -> Result<Vec<IndexVersion>, StorageError> {
@@ -314,8 +331,10 @@ impl Storage {
         database: DatabaseId,
         pinned_nonces: &[u64],
     ) -> Result<(), StorageError> {
-        let (indexes, mut parts) =
-            tokio::try_join!(self.list_indexes(database), self.list_parts(database))?;
+        let (indexes, mut parts) = tokio::try_join!(
+            self.list_stored_indexes(database),
+            self.list_parts(database)
+        )?;
         parts.retain(|part| !self.is_pinned(&part.object, pinned_nonces));
         let mut paths = list_paths(database, &indexes, &parts);
         paths.push(get_creation_marker_path(database));

@@ -285,7 +285,7 @@ pub(super) fn describe_index_write(database: DatabaseId, version: IndexVersion) 
     StoreWrite::Index { database, version }
 }
 
-fn get_join_marker_path(nonce: u64) -> Path {
+pub(super) fn get_join_marker_path(nonce: u64) -> Path {
     format!("joins/{nonce:016x}").into()
 }
 

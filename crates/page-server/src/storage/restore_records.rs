@@ -62,7 +62,7 @@ impl Storage {
     }
 
     /// Returns once every later restore will find `record`.
-    async fn write_cluster_record(
+    pub(super) async fn write_cluster_record(
         &self,
         path: &Path,
         record: &impl Serialize,
@@ -140,14 +140,20 @@ impl Storage {
         Ok(names)
     }
 
+    pub(super) async fn decode_record<T: DeserializeOwned>(
+        &self,
+        path: &Path,
+    ) -> Result<T, StorageError> {
+        let bytes = self.client.read_object(path).await?;
+        Envelope::parse(path, &bytes, MAGIC, FORMAT_VERSION)?.decode_body()
+    }
+
     /// Returns the default for a missing or corrupt object, since an earlier release wrote none either.
     async fn read_record<T: DeserializeOwned + Default>(
         &self,
         path: &Path,
     ) -> Result<T, StorageError> {
-        let result = (self.client.read_object(path).await)
-            .and_then(|bytes| Envelope::parse(path, &bytes, MAGIC, FORMAT_VERSION)?.decode_body());
-        match result {
+        match self.decode_record(path).await {
             Err(error) if error.is_not_found() => Ok(T::default()),
             Err(error @ StorageError::Corrupt(_)) => {
                 tracing::error!(%error, "restoring without this object");

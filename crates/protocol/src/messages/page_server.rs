@@ -184,6 +184,12 @@ pub enum PageServerRequest {
     /// Asks for the last commit through the LSN that the page server had in memory when the epoch ended.
     #[serde(with = "VariantSince::<5>")]
     FindIngestedCommit((DatabaseId, Epoch, Lsn)),
+    /// Does what [`Self::FenceStoredDatabase`] does for all databases without objects, in one write.
+    #[serde(with = "VariantSince::<5>")]
+    WriteFenceList(Vec<DatabaseId>),
+    /// Asks for the databases of that request in the epoch.
+    #[serde(with = "VariantSince::<5>")]
+    ReadFenceList(Epoch),
 }
 
 /// The addresses and disks that an acceptor has had as of `revision`, the current ones last. The

@@ -10,6 +10,7 @@ use smol_str::SmolStr;
 use tenure_protocol::{
     ClusterVersion, DatabaseId, Epoch, HandoffId, Lsn, NodeId, Revision, Term, WriterId,
 };
+use thin_vec::ThinVec;
 
 use crate::catalog::DatabaseTable;
 
@@ -27,12 +28,30 @@ pub enum DecodeError {
     Malformed(#[from] postcard::DeserializerError<postcard::UnexpectedEnd, Infallible>),
 }
 
-pub struct Encoder {
+/// A collection passes its encoding to the sink in parts of about this size.
+const CHUNK_SIZE: usize = 256 << 10;
+
+pub(super) type Sink<'a> = &'a mut dyn FnMut(&[u8]);
+
+pub struct Encoder<'a> {
     /// The format version to write.
     pub version: u16,
     /// The newest version that added one of the variants in `output`.
     pub(super) required_version: u16,
     pub(super) output: Vec<u8>,
+    pub(super) sink: Option<Sink<'a>>,
+}
+
+impl Encoder<'_> {
+    fn encode_item(&mut self, item: &impl Stored) {
+        item.encode(self);
+        if self.output.len() >= CHUNK_SIZE
+            && let Some(sink) = &mut self.sink
+        {
+            sink(&self.output);
+            self.output.clear();
+        }
+    }
 }
 
 pub struct Decoder<'a> {
@@ -116,7 +135,7 @@ macro_rules! store_sequences {
         impl<T: Stored $(+ $bound)?> Stored for $type<T> {
             fn encode(&self, encoder: &mut Encoder) {
                 self.len().encode(encoder);
-                self.iter().for_each(|item| item.encode(encoder));
+                self.iter().for_each(|item| encoder.encode_item(item));
             }
 
             fn decode(decoder: &mut Decoder) -> Result<Self, DecodeError> {
@@ -126,7 +145,7 @@ macro_rules! store_sequences {
     )*};
 }
 
-store_sequences!(Vec<T>, Vector<T: Clone>, BTreeSet<T: Ord>);
+store_sequences!(Vec<T>, ThinVec<T>, Vector<T: Clone>, BTreeSet<T: Ord>);
 
 impl<K: Stored + Ord, V: Stored> Stored for BTreeMap<K, V> {
     fn encode(&self, encoder: &mut Encoder) {
@@ -169,7 +188,7 @@ fn encode_map<'a, K: Stored + 'a, V: Stored + 'a>(
     entry_count.encode(encoder);
     for (key, value) in entries {
         key.encode(encoder);
-        value.encode(encoder);
+        encoder.encode_item(value);
     }
 }
 

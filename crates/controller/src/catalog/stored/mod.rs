@@ -23,8 +23,11 @@ mod samples;
 #[cfg(test)]
 mod tests;
 
+use std::io::{self, Write};
+
 use tenure_protocol::ClusterVersion;
 
+use codec::Sink;
 pub use codec::{DecodeError, Decoder, Encoder, Stored};
 #[cfg(test)]
 pub(crate) use {layout::VARIANTS, tests::list_variants};
@@ -36,19 +39,41 @@ const VERSION_PREFIX: &[u8] = &[0x80, 0x00];
 /// Omits the fields that `version` lacks. The result decodes only if `version` is at least the
 /// [required one](get_required_version).
 pub fn encode_value(value: &impl Stored, version: ClusterVersion) -> Vec<u8> {
-    run_encoder(value, version).output
+    run_encoder(value, version, None).output
+}
+
+/// Writes what [`encode_value`] returns, without holding all of it in memory.
+pub fn write_value(
+    value: &impl Stored,
+    version: ClusterVersion,
+    writer: &mut dyn Write,
+) -> io::Result<()> {
+    let mut result = Ok(());
+    let mut write_chunk = |chunk: &[u8]| {
+        if result.is_ok() {
+            result = writer.write_all(chunk);
+        }
+    };
+    let last_chunk = run_encoder(value, version, Some(&mut write_chunk)).output;
+    write_chunk(&last_chunk);
+    result
 }
 
 /// Returns the oldest version that has every variant in `value`.
 pub fn get_required_version(value: &impl Stored) -> ClusterVersion {
-    ClusterVersion(run_encoder(value, ClusterVersion::NEWEST).required_version)
+    ClusterVersion(run_encoder(value, ClusterVersion::NEWEST, None).required_version)
 }
 
-fn run_encoder(value: &impl Stored, version: ClusterVersion) -> Encoder {
+fn run_encoder<'a>(
+    value: &impl Stored,
+    version: ClusterVersion,
+    sink: Option<Sink<'a>>,
+) -> Encoder<'a> {
     let mut encoder = Encoder {
         version: version.0,
         required_version: 1,
         output: VERSION_PREFIX.to_vec(),
+        sink,
     };
     version.encode(&mut encoder);
     value.encode(&mut encoder);

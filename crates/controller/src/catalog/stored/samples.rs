@@ -14,6 +14,7 @@ use tenure_protocol::messages::page_server::{
 };
 use tenure_protocol::messages::usage::{DataSize, UsageChange, UsageReport, UsageReportId};
 use tenure_protocol::*;
+use thin_vec::thin_vec;
 
 use super::layout::VERSION_1_BUILD;
 use crate::catalog::*;
@@ -204,7 +205,7 @@ fn build_suspended_catalog() -> Catalog {
 
 fn build_catalog_with_access_record() -> Catalog {
     let mut database = build_database(110, Lifecycle::Stopped { lsn: Lsn(111) });
-    database.cleanups = vec![Cleanup::RecordAccess {
+    database.cleanups = thin_vec![Cleanup::RecordAccess {
         page_server: "p1".into(),
         revision: Revision(112),
     }];
@@ -285,11 +286,11 @@ fn build_catalog() -> Catalog {
     let databases = [
         build_database(30, Lifecycle::Stopped { lsn: Lsn(31) }),
         Database {
-            handoffs: list_handoffs(),
+            handoffs: list_handoffs().into(),
             ..build_database(32, Lifecycle::Awake(build_assignment().into()))
         },
         Database {
-            cleanups: list_cleanups(),
+            cleanups: list_cleanups().into(),
             ..build_database(33, Lifecycle::Deleted)
         },
     ];
@@ -434,7 +435,7 @@ fn build_database(id: u64, lifecycle: Lifecycle) -> Database {
         newest_term: Term(55),
         acceptors: vec!["a1".into(), "a2".into()],
         next_acceptors: Some(vec!["a3".into()]),
-        leaving_acceptors: vec!["a4".into()],
+        leaving_acceptors: thin_vec!["a4".into()],
         page_servers: vec!["p1".into()],
         uploader: Some(Uploader {
             node: "p1".into(),
@@ -449,8 +450,8 @@ fn build_database(id: u64, lifecycle: Lifecycle) -> Database {
             advanced_at: None,
             deleted_at_us: None,
         },
-        handoffs: Vec::new(),
-        cleanups: Vec::new(),
+        handoffs: thin_vec![],
+        cleanups: thin_vec![],
         usage: Usage::default(),
     }
 }
