@@ -10,7 +10,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::future::LocalBoxFuture;
 use tenure_consensus::writer::Timestamp;
-use tenure_engine::{Database, DatabaseConfig, EngineError, Storage};
+use tenure_engine::{Database, DatabaseConfig, EngineError, Migration, Storage};
 use tenure_node::{FailureTracker, wait_at_failpoint};
 use tenure_protocol::messages::page_server::{PageServerRequest, PageServerResponse};
 use tenure_protocol::notification::NotificationBatch;
@@ -182,6 +182,18 @@ impl Storage for WriterStorage {
 
     fn send_notifications(&self, session: SessionId, batch: NotificationBatch, gate_lsn: Lsn) {
         (self.writer).update(|machine, _| machine.handle_notifications(session, batch, gate_lsn));
+    }
+
+    fn request_migration(&self, migration: Migration) {
+        let writer = Rc::clone(&self.writer);
+        spawn_local(async move {
+            let may_commit = || writer.get_machine().is_serving_without_handoff();
+            if let Some(engine) = writer.get_engine()
+                && let Err(error) = engine.migrate(migration.clone(), may_commit).await
+            {
+                tracing::info!(database = %writer.database, ?migration, %error, "cannot migrate an earlier release's data");
+            }
+        });
     }
 
     fn confirm_sessions(&self) -> bool {

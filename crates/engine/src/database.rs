@@ -11,6 +11,7 @@ use tenure_protocol::statement::Request;
 use tenure_protocol::{ConcurrencyControl, Lsn, SessionId, SqlError};
 
 use crate::locks::Predictions;
+use crate::migration::Migrator;
 use crate::pages::{PageCache, PageStore};
 use crate::request::{execute_batch, execute_request, log_exact_marks};
 use crate::session::SessionSlot;
@@ -24,6 +25,7 @@ use crate::{Completion, DatabaseConfig, EngineError, OutputSink, Storage, initia
 pub struct Database {
     pub(crate) shared: Rc<Shared>,
     pub(crate) staged_transactions: Rc<RefCell<StagedTransactions>>,
+    pub(crate) migrator: Rc<Migrator>,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -57,6 +59,7 @@ impl Database {
         let database = Self {
             shared: Rc::new(Shared::new(config, store)),
             staged_transactions: Rc::default(),
+            migrator: Rc::default(),
         };
         (database.shared.get_locks().predictions)
             .replace(Predictions::from_hints(&image.writer_hints));
@@ -76,6 +79,7 @@ impl Database {
         request: Request,
         sink: &mut impl OutputSink,
     ) -> Completion {
+        self.preempt_migration();
         self.shared.end_transit(session);
         execute_request(&self.shared, session, request, sink).await
     }
@@ -84,6 +88,7 @@ impl Database {
     /// transaction, at less cost than [`Self::execute`]. Their sessions must differ. A request without a
     /// completion has had no effect.
     pub fn execute_batch(&self, requests: &[(SessionId, Request)]) -> Vec<Option<Completion>> {
+        self.preempt_migration();
         (requests.iter()).for_each(|(session, _)| self.shared.end_transit(*session));
         execute_batch(&self.shared, requests)
     }
@@ -202,6 +207,7 @@ impl Database {
 
     /// Prevents that gap, unless a request is logging marks or a freeze intervenes.
     pub async fn log_exact_marks(&self) -> Result<(), SqlError> {
+        self.preempt_migration();
         log_exact_marks(&self.shared).await
     }
 

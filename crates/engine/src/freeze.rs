@@ -101,6 +101,7 @@ impl SessionSlot {
 
 impl Database {
     pub fn list_blockers(&self) -> Vec<Blocker> {
+        self.preempt_migration();
         let (mut blockers, mut reopen_times) = (Vec::new(), Vec::new());
         for (&session, slot) in self.shared.sessions.borrow().iter() {
             if let FreezeAction::Postpone(reason) = self.choose_freeze_action(session, slot) {

@@ -12,6 +12,7 @@ use tenure_protocol::record::RecordError;
 use tenure_protocol::staging::RecordKind;
 use tenure_protocol::statement::{Output, Reply};
 use tenure_protocol::{ClusterVersion, Lsn, SessionId, SqlError};
+use tenure_sql::schema::Migration;
 
 /// The log and the pages of one database. No method may call back into the [`Database`](crate::Database).
 pub trait Storage: 'static {
@@ -49,6 +50,9 @@ pub trait Storage: 'static {
     fn get_cluster_version(&self) -> ClusterVersion {
         ClusterVersion::NEWEST
     }
+
+    /// Asks the host to run [`Database::migrate`](crate::Database::migrate) in a task. It must not call the engine.
+    fn request_migration(&self, _migration: Migration) {}
 }
 
 /// Receives the parts of a large result.

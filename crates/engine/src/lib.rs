@@ -9,6 +9,7 @@
 //! From the top down:
 //!
 //! - `freeze`, `transfer` and `handoff` move a database's sessions and cache to another writer.
+//! - `migration` converts what earlier releases stored, between requests.
 //! - `request` runs the steps of one request.
 //! - `shared` is the state that the requests of one database share.
 //! - `session` and `transaction` are what is left between requests.
@@ -34,6 +35,7 @@ mod handoff;
 mod interface;
 mod locks;
 mod memory;
+mod migration;
 mod pages;
 mod prefetch;
 mod release;
@@ -66,4 +68,5 @@ pub use sqlite::{
     keeps_stored_forms, load_schema_with_limits, register_dialect_functions, register_row_source,
 };
 pub use task::BlockReason;
+pub use tenure_sql::schema::Migration;
 pub use transfer::{TempExporter, TempImporter, TempPart, TransactionExporter, TransferFormat};

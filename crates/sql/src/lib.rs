@@ -67,7 +67,10 @@ pub use copy::{
     CopyDecoder, CopyEncoder, CopyFormat, CopyOptions, CopyRow, build_copy_column_query, pack_row,
 };
 pub use datetime::{has_zone_history, load_time_zone, parse_time_zone};
-pub use ddl::{is_catalog_update, is_schema_edit};
+pub use ddl::{
+    MIGRATION_STATEMENT, MigrationCursor, MigrationOutcome, is_catalog_update, is_migration_step,
+    is_schema_edit, run_migration_step,
+};
 pub use directives::{EMPTY_PATH_DIRECTIVE, SYNTAX_CHECK_DIRECTIVE, is_grammar_error};
 pub use environment::{Environment, NoEnvironment, SystemCatalog};
 pub use error_position::{MAX_POSITION_TEXT_SIZE, find_error_position};

@@ -27,7 +27,6 @@ These were seen late, and have neither a confirmed cause nor a test:
 
 | Lead | What is known |
 | --- | --- |
-| A check of deaca46 with `AT TIME ZONE 'Europe/Oslo'` rejects its existing rows from before 1970 | A tester reported it without a script. [Indexes](../earlier-releases/earlier-zone-index.md) keep the earlier offsets, and checks do not |
 | No controller leads for minutes while one is cut off | It showed in 2 of 6 runs, whose proxy may have been saturated, and in neither of two later runs of 200 s |
 
 Testers of zones and of reads from acceptors confirmed these. None loses data, and none has a fix or a test:

@@ -1,4 +1,4 @@
-# Legacy values are converted once, and conversion at read time stays as the fallback
+# Legacy values are converted in preemptible steps, and conversion at read time stays
 
 **Problem.** 0.1.0 stored one value in [several forms](../../bugs/earlier-releases/legacy-stored-forms.md). Converting each read gives right answers,
 but loses partial indexes and sorted scans, fails a trigger's write of a child row, and takes about 2,400 lines.
@@ -7,34 +7,44 @@ but loses partial indexes and sorted scans, fails a trigger's write of a child r
 | --- | --- |
 | Convert at a wake, and delete the conversion of reads | Rejected. A commit has at most 240 MiB, a rolling upgrade serves unconverted databases, and reading alone takes about 1 s for 2.5 million rows |
 | Give an unconvertible column the type `Any` | Rejected. `at = '2024-05-06'` would compare text and miss rows that 48f26e56 finds, and drivers would get another type |
-| Convert every read of such a column, and delete the scans and the searches for listed forms | Rejected. Each lookup by a legacy `uuid` key would scan its table until the migration, and in a large table for good |
-| Convert in batches | Not built. A parent and its children must change in one commit, so batches would have to follow key values through all linked tables |
-| One background transaction, with the conversion of reads for whatever it skips | Chosen |
+| Convert every read of such a column, and delete the scans and the searches for listed forms | Rejected. Each lookup by a legacy `uuid` key would scan its table until the migration |
+| One background transaction for all rows and defaults (58df0f90 to 0cc05caa) | Reverted for the faults below |
+| Steps of 32 to 2,048 rows for one column, which any request rolls back | Chosen |
 
-**Start.** A translation requests it when it finds another form, or an [unmarked zone check](../../bugs/earlier-releases/earlier-zone-check.md). A wake does nothing for it.
-It waits for cluster version 5, so a rollback finds its data unchanged. Its lock timeout is 500 ms, and after that error the next writer tries again.
+## Faults of the single transaction
 
-**Record.** Each legacy table's definition gets the comment `/*migration N*/`. Stored and cached scan results are keyed by that text, so the same commit invalidates them.
-A format number in the header would have needed separate invalidation on the writer and on each candidate. Queries never rely on the comment: they scan the column
-once more, so a skipped column and an older snapshot stay correct.
+An independent tester (a model) found them.
 
-**What is converted.** The importer's function decides whether a value converts without loss. Its test of definitions is too weak here, because an import leaves its source
-file and can be refused. So any legacy view or trigger that may use the column prevents the conversion, as `length(at) = 10` has no literal to detect.
-
-**Wrong guesses.** That a freeze could suspend the migration like a client's request. The compute node waits only for its clients' requests, so it would have exported the migration's database lock. A handoff now waits.
-The first version also converted defaults before rows. A row from before `ADD COLUMN` then read the new default, and its index kept the old one.
-
-**Not converted.** An unmarked zone index still needs SQLite's patch, since `REINDEX` can violate a unique key. Triggers of deaca46 have no source to translate again, so their detection stays too.
-
-**To delete the fallback,** a release needs batches, and must refuse the remaining columns until their owner has removed the duplicate keys or the legacy definitions.
-
-## Reverted
-
-The commits 58df0f90, c726bf3e, 1f4d188a and 0cc05caa have this design. They are reverted, because an independent tester (a model) found these faults:
-
-| Fault | Direction |
+| Fault | Now |
 | --- | --- |
-| Rows older than `ADD COLUMN v timestamp DEFAULT (cast('2024-01-01 00:00:00' AS text))` read NULL afterwards, and were missing from an index. `convert_default` wrapped the default in a function call although its value was in the stored form | Convert no such default, and rewrite every older row first |
-| A converted default violated a legacy check on its column, such as `length(v) = 32` on a `uuid` | Skip the columns that a legacy check names |
-| `ifnull`, `json_array` and `json_valid` changed their results for text in a `blob` column | Convert no `bytea` |
-| 240,000 rows blocked other tables' writers for 3 s, on a loaded machine | Convert in steps |
+| Rows older than `ADD COLUMN ... DEFAULT (cast(...))` read NULL after the default was wrapped in a call, and were missing from an index | No default changes. The update ran with `writable_schema`, under which SQLite ignores a missing index entry, and now fails there |
+| A converted default violated a check such as `length(v) = 32` | Any check or unique index expression on the column prevents the conversion |
+| `ifnull`, `json_array` and `json_valid` changed their results for text in a `blob` column | No `bytea` and no binary value is converted. For other types these functions do get the new text. It is the stored form, which the manual promises them and which every row written by a statement has |
+| 240,000 rows blocked other tables' writers for 3 s | No request waits for a step |
+
+## Design
+
+**Steps.** Queries are correct on any mix of forms, so each step commits by itself and no progress is stored. Columns that foreign keys link are divided by value, which keeps a parent and its children in one step.
+A step reads its rows, computes their values with the importer's lossless conversion, updates them with the expression that queries use, and compares the rows that it reads back.
+The two conversions differ for a `timestamp` with an offset, which is the test that this check can fail.
+
+**Preemption.** A commit of pages conflicts with every open transaction on the table, and its lock would fail `NOWAIT`. So a step starts only while no transaction is open, and each request first drops it.
+A database that is never idle keeps the conversion of reads.
+
+**Start and end.** A translation requests the migration when it finds another form, or an [unmarked zone check](../../bugs/earlier-releases/earlier-zone-check.md). It waits for cluster version 5, so a rollback finds its data unchanged.
+The last step raises the comment `/*migration N*/` in the table's text, by which scan results are keyed. Queries never rely on it: they scan once more.
+
+**Wrong guesses.** That a default such as `strftime('%FT%TZ')` could be converted last. It broke another session's temp trigger, and an application that chose that form may pass it on with `json_object`.
+That the tester's literals gave 0.1.0 other forms: it converted literals, so half of those cases tested nothing until they used expressions.
+That SQLite evaluates a constant `NOT EXISTS` before its loop: the first step scanned each table, and so never fit between the writes of a client.
+
+**Cost.** About 10,000 rows/s at a quarter of a core, for 240,000 rows with a `uuid` key, in a test build on a loaded machine. Beside 45 writes/s it was about 600 rows/s, and the slowest write took 12 ms. Each branch converts its own copy.
+
+## What must stay
+
+| Code | Why |
+| --- | --- |
+| `schema/forms/`, `generate/legacy_*.rs`, `ddl/table/{legacy_keys,linked_forms}.rs`, `connection/table_scans.rs` | Cluster version 4, the time before and between steps, and the columns that cannot be converted without merging rows or changing a definition's result |
+| `schema/outdated.rs` | A trigger of deaca46 has no source to translate again |
+| `datetime/zone_history.rs`, its hook and its patch | `REINDEX` of an unmarked index can violate a unique key |
+| `functions/legacy/`, `schema/legacy_view/` | Imports create such objects |

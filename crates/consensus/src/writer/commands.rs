@@ -149,7 +149,11 @@ impl Writer {
 
     /// Returns whether the writer serves, without a session or a handoff. Its engine may then commit.
     pub fn is_unused(&self) -> bool {
-        self.phase == Phase::Serving && self.sessions.table.is_empty() && self.handoff.is_none()
+        self.is_serving_without_handoff() && self.sessions.table.is_empty()
+    }
+
+    pub fn is_serving_without_handoff(&self) -> bool {
+        self.phase == Phase::Serving && self.handoff.is_none()
     }
 
     /// Deciding to stop and granting a lease both happen here, so they cannot race.

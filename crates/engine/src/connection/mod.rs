@@ -4,6 +4,7 @@
 //! transaction. It keeps one only for temp objects, a streaming cursor or page writes. Before each
 //! statement, the connection catches up with the schema of its snapshot and with the session's PRAGMAs.
 
+mod migration_step;
 mod plan;
 mod pool;
 mod recheck;
@@ -20,8 +21,9 @@ use std::rc::Rc;
 
 use tenure_protocol::statement::{PragmaSet, Settings, TypeOid};
 use tenure_protocol::{Lsn, SqlError, SqlState};
-use tenure_sql::{SearchPath, Template, Translation, is_schema_edit};
+use tenure_sql::{SearchPath, Template, Translation, is_migration_step, is_schema_edit};
 
+pub use self::migration_step::MigrationStep;
 use self::plan::StatementCache;
 pub use self::plan::{HotStatement, Plan};
 pub use self::pool::ConnectionPool;
@@ -349,7 +351,10 @@ impl Connection {
         let mut sql = Some(translation.statements[index].as_str());
         if let Some(edit) = sql.take_if(|sql| is_schema_edit(sql)) {
             self.begin_schema_change();
-            self.handle.edit_schema(edit)?;
+            match is_migration_step(edit) {
+                true => self.run_migration_step()?,
+                false => self.handle.edit_schema(edit)?,
+            }
         }
         Plan::compile(self, translation.clone(), sql).map(Rc::new)
     }

@@ -14,6 +14,7 @@ use tenure_protocol::{Lsn, SqlError};
 use tokio::sync::{Mutex, Notify};
 use tokio::time::timeout;
 
+use super::migration_step::MigrationState;
 use super::schema::SharedRelationCache;
 use super::table_scans::ScanCache;
 use super::{Connection, HotStatement};
@@ -176,6 +177,10 @@ impl ConnectionPool {
         self.relations.get_newest_cache().is_some_and(|cache| {
             cache.translations.borrow().count_statements() > MAX_SMALL_STATEMENT_COUNT
         })
+    }
+
+    pub fn get_migration_state(&self) -> &MigrationState {
+        &self.relations.migrations
     }
 
     pub fn get_scan_cache(&self) -> &ScanCache {

@@ -8,6 +8,7 @@ use tenure_protocol::{Lsn, SqlError};
 use tenure_sql::Translation;
 use tenure_sql::schema::{Row, SchemaCache, SchemaSource};
 
+use super::migration_step::MigrationState;
 use super::plan::StatementCache;
 use super::table_scans::ScanCache;
 use crate::sqlite::{Handle, read_rows};
@@ -25,6 +26,7 @@ pub(super) struct RelationCache {
 pub(super) struct SharedRelationCache {
     newest: RefCell<(Lsn, Weak<RelationCache>)>,
     pub scans: ScanCache,
+    pub migrations: MigrationState,
 }
 
 impl SharedRelationCache {

@@ -11,7 +11,7 @@ use std::time::Duration;
 
 use hashlink::LinkedHashMap;
 use tenure_protocol::{Lsn, SqlError};
-use tenure_sql::schema::{FormRecord, Row, ScanResult, SchemaSource, StoredColumn};
+use tenure_sql::schema::{FormRecord, Migration, Row, ScanResult, SchemaSource, StoredColumn};
 use tokio::sync::{Mutex, OwnedMutexGuard};
 use tokio::time::Instant;
 
@@ -204,6 +204,14 @@ impl SchemaSource for Connection {
 
     fn has_temp_database(&self) -> bool {
         self.handle.has_temp_database()
+    }
+
+    fn request_migration(&self, migration: Migration) -> Result<(), SqlError> {
+        let requested = &self.shared_relations.migrations.requested;
+        if requested.borrow_mut().insert(migration.clone()) {
+            self.view.request_migration(migration);
+        }
+        Ok(())
     }
 
     fn read_form_record(&self) -> Result<FormRecord, SqlError> {

@@ -8,7 +8,7 @@ use std::sync::Arc;
 use tenure_protocol::statement::TypeOid;
 use tenure_protocol::{ClusterVersion, SqlError, SqlState};
 use tenure_sql::schema::{
-    FormRecord, Row, ScanResult, Schema, SchemaCache, SchemaSource, StoredColumn,
+    FormRecord, Migration, Row, ScanResult, Schema, SchemaCache, SchemaSource, StoredColumn,
 };
 use tenure_sql::{SearchPath, Translation, check_token_count, estimate_tree_size, translate};
 use tokio::sync::{Semaphore, mpsc, oneshot};
@@ -73,6 +73,10 @@ impl SchemaSource for RemoteSource {
     fn finish_scan(&self, column: &StoredColumn, results: Vec<ScanResult>) -> Result<(), SqlError> {
         let column = column.clone();
         self.run_lookup(move |source| source.finish_scan(&column, results))
+    }
+
+    fn request_migration(&self, migration: Migration) -> Result<(), SqlError> {
+        self.run_lookup(|source| source.request_migration(migration))
     }
 
     fn read_form_record(&self) -> Result<FormRecord, SqlError> {

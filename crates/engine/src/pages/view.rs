@@ -102,6 +102,10 @@ impl PageView {
         self.store.storage.get_cluster_version()
     }
 
+    pub fn request_migration(&self, migration: tenure_sql::schema::Migration) {
+        self.store.storage.request_migration(migration);
+    }
+
     pub fn get_schema_lsn(&self) -> Lsn {
         self.version.get().schema_lsn
     }

@@ -16,7 +16,7 @@ const SEARCH: &str = "SELECT count(*) FROM t WHERE n = 0 AND at = '2024-05-06'";
 const INSERT_DATE: &str = "INSERT INTO t VALUES (1000000, 0, '2024-05-06')";
 
 /// Runs `sql` on `file` with SQLite, which treats the header as deaca46 does.
-fn edit_file(file: &[u8], sql: &str) -> Vec<u8> {
+pub fn edit_file(file: &[u8], sql: &str) -> Vec<u8> {
     tenure_engine::initialize_sqlite().unwrap();
     let path = tempfile::NamedTempFile::new().unwrap().into_temp_path();
     std::fs::write(&path, file).unwrap();
@@ -33,7 +33,7 @@ fn create_file(sql: &str) -> Vec<u8> {
         INSERT INTO t SELECT i, i, datetime(i, 'unixepoch') FROM {}; {sql}", format_series(120_000)))
 }
 
-fn open_file(file: &[u8]) -> Fixture {
+pub fn open_file(file: &[u8]) -> Fixture {
     let (storage, pages) = (
         Rc::<MemoryStorage>::default(),
         file.as_chunks::<PAGE_SIZE>().0,

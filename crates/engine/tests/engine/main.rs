@@ -33,6 +33,7 @@ mod locks;
 mod long_loops;
 mod many_statements;
 mod memory_limits;
+mod migration;
 mod move_schedules;
 mod moves;
 mod neighbours;

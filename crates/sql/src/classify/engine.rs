@@ -170,6 +170,12 @@ fn classify_schema_command(
             },
             can_write: true,
         }),
+        None if command == "ALTER DATABASE" && cursor.accept("TENURE_MIGRATE") => {
+            Ok(EngineStatement {
+                tag: CommandTag("ALTER DATABASE"),
+                can_write: true,
+            })
+        }
         None if POSTGRESQL_OBJECTS
             .iter()
             .any(|name| object.matches_text(name)) =>

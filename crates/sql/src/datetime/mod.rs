@@ -28,7 +28,9 @@ pub(crate) use self::time_zone::{
 };
 pub use self::time_zone::{has_zone_history, load_time_zone, parse_time_zone};
 pub(crate) use self::unit::{MICROS_PER_MINUTE, Unit};
-pub(crate) use self::zone_history::mark_zone_calls;
+pub(crate) use self::zone_history::{
+    accept_earlier_offsets, has_unmarked_zone_call, mark_zone_calls,
+};
 use crate::types::Type;
 use crate::value::Value;
 

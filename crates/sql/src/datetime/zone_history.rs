@@ -14,7 +14,9 @@ use std::sync::LazyLock;
 use jiff::tz::TimeZone;
 
 use crate::lexer::Lexer;
+use crate::quoting::unquote_text;
 
+const UNMARKED_NAME: &str = "pg_at_time_zone";
 /// No history ends later than 1997.
 const MAX_END_SECONDS: i64 = 852_076_800;
 
@@ -66,11 +68,40 @@ pub(super) fn find_history(zone: &TimeZone, seconds: i64) -> Option<&'static Zon
 /// Marks each call of `pg_at_time_zone` in the generated text `sql` as using the histories. The mark is a name in upper
 /// case, which SQLite still matches with a query's call, and which the last release can evaluate. This is a stored format.
 pub(crate) fn mark_zone_calls(sql: &str) -> String {
-    let mut marked = sql.to_owned();
-    for token in Lexer::for_stored(sql).filter(|it| it.text == "pg_at_time_zone") {
-        marked[token.start..token.get_end_offset()].make_ascii_uppercase();
+    rename_zone_calls(sql, "PG_AT_TIME_ZONE")
+}
+
+/// Makes the generated condition `sql` also hold where it does if its unmarked calls ignore the histories.
+pub(crate) fn accept_earlier_offsets(sql: &str) -> String {
+    match has_unmarked_zone_call(sql) {
+        true => format!(
+            "({}) OR ({})",
+            mark_zone_calls(sql),
+            rename_zone_calls(sql, "pg_at_link_zone")
+        ),
+        false => sql.to_owned(),
     }
-    marked
+}
+
+/// Returns whether a history can change the result of an unmarked call in the generated text `sql`.
+pub(crate) fn has_unmarked_zone_call(sql: &str) -> bool {
+    sql.contains(UNMARKED_NAME)
+        && Vec::from_iter(Lexer::for_stored(sql))
+            .array_windows()
+            .any(|[name, _, zone, next]| {
+                let is_literal = zone.is_string() && next.text == ",";
+                name.text == UNMARKED_NAME
+                    && (!is_literal || super::has_zone_history(&unquote_text(zone.text)))
+            })
+}
+
+/// `new_name` must be as long as [`UNMARKED_NAME`].
+fn rename_zone_calls(sql: &str, new_name: &str) -> String {
+    let mut renamed = sql.to_owned();
+    for token in Lexer::for_stored(sql).filter(|it| it.text == UNMARKED_NAME) {
+        renamed.replace_range(token.start..token.get_end_offset(), new_name);
+    }
+    renamed
 }
 
 fn parse_line(line: &str) -> Option<(&str, ZoneHistory)> {

@@ -24,7 +24,7 @@ pub(super) fn translate_source(
         .source
         .get_or_insert_with(|| expression.sql.clone());
     let translation = compile_table_expression(source, table, target, schema)?;
-    expression.sql.clone_from(&translation.sql);
+    expression.sql = mark_zone_calls(&translation.sql);
     Ok(translation)
 }
 
@@ -40,7 +40,6 @@ pub(super) fn translate_immutable_source(
         let message = "functions in an index or a generated column must be immutable";
         return Err(SqlError::new(SqlState::INVALID_OBJECT_DEFINITION, message));
     }
-    expression.sql = mark_zone_calls(&expression.sql);
     Ok(translation.data_type)
 }
 

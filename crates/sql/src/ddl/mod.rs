@@ -14,6 +14,7 @@ mod expressions;
 mod extension;
 mod index;
 mod maintenance;
+mod migration;
 mod names;
 mod outline;
 mod reference_graph;
@@ -30,6 +31,9 @@ mod whole_rows;
 use tenure_protocol::SqlError;
 
 pub(crate) use self::expressions::render_conversion;
+pub use self::migration::{
+    MIGRATION_STATEMENT, MigrationCursor, MigrationOutcome, is_migration_step, run_migration_step,
+};
 pub(crate) use self::names::get_relation;
 use self::script::Script;
 pub(crate) use self::script::render_error;
@@ -73,6 +77,7 @@ fn build_script(parser: &mut Parser<'_>, mut script: Script<'_>) -> Result<Vec<S
         }
         "COMMENT" => comment::set_comment(parser, &mut script),
         "CREATE" => create_object(parser, &mut script),
+        "ALTER" if parser.accept("DATABASE TENURE_MIGRATE") => migration::add_step(&mut script),
         "ALTER" if parser.accept("INDEX") => index::rename_index(parser, &mut script),
         "ALTER" => table::alter_table(parser, &mut script),
         "DROP" => drop::drop_objects(parser, &mut script),

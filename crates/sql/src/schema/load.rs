@@ -9,8 +9,10 @@ use super::definition::{IndexDefinition, TableDefinition, ViewDefinition};
 use super::legacy_view::infer_view_types;
 use super::stored_catalog::INTERNAL_NAME_PREFIX;
 use super::{
-    Column, Namespace, ObjectKind, Relation, RelationKind, Row, Schema, StoredObject, get_text,
+    Column, Migration, Namespace, ObjectKind, Relation, RelationKind, Row, Schema, StoredObject,
+    get_text,
 };
+use crate::datetime::has_unmarked_zone_call;
 use crate::identifier::Identifier;
 use crate::types::Type;
 use crate::value::Value;
@@ -115,6 +117,13 @@ impl Schema<'_> {
             }
             Err(error) => return Err(error),
         };
+        if table
+            .iter_checks()
+            .any(|it| has_unmarked_zone_call(&it.sql))
+        {
+            self.source
+                .request_migration(Migration::ZoneChecks(table.name.clone()))?;
+        }
         let indexes: Vec<_> = (related_objects.iter())
             .filter(|index| index.kind == ObjectKind::Index && index.namespace == object.namespace)
             .filter_map(|index| IndexDefinition::parse_stored(&index.sql).ok())

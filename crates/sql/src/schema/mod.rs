@@ -49,10 +49,24 @@ use crate::value::Value;
 
 static DEFAULT_SEARCH_PATH: SearchPath = SearchPath::DEFAULT;
 
+/// Data of an earlier release that [`run_migration_step`](crate::run_migration_step) can update.
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub enum Migration {
+    /// The column's values in other forms.
+    Values(StoredColumn),
+    /// The checks with an unmarked `AT TIME ZONE` in the table of this name.
+    ZoneChecks(String),
+}
+
 /// The SQLite connection whose schema is read.
 pub trait SchemaSource {
     /// Runs a read-only query in SQLite's dialect.
     fn query_rows(&self, sql: &str, parameters: &[&str]) -> Result<Vec<Row>, SqlError>;
+
+    /// No translation assumes that `migration` has run or will.
+    fn request_migration(&self, _migration: Migration) -> Result<(), SqlError> {
+        Ok(())
+    }
 
     fn read_form_record(&self) -> Result<FormRecord, SqlError> {
         Ok(FormRecord::default())

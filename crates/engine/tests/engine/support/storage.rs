@@ -31,6 +31,7 @@ pub struct MemoryStorage {
     /// A staged commit waits while the log has at least this many records.
     pub max_staging_lsn: Cell<Option<Lsn>>,
     pub writer_count: Cell<u64>,
+    pub migrations: RefCell<Vec<tenure_engine::Migration>>,
     /// `None` is the newest.
     pub cluster_version: Cell<Option<ClusterVersion>>,
 }
@@ -174,6 +175,10 @@ impl Storage for MemoryStorage {
                 tokio::task::yield_now().await;
             }
         })
+    }
+
+    fn request_migration(&self, migration: tenure_engine::Migration) {
+        self.migrations.borrow_mut().push(migration);
     }
 
     fn get_cluster_version(&self) -> ClusterVersion {
