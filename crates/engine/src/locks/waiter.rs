@@ -23,6 +23,8 @@ pub struct LockWaiter {
     has_abandoned_read_lock: Cell<bool>,
     /// How often a deadlock has released the locks of this step.
     lock_loss_count: Cell<u32>,
+    /// The step has given up its page writes to wait for a lock.
+    pub has_awaited_page_write_lock: Cell<bool>,
 }
 
 impl LockWaiter {
@@ -41,6 +43,7 @@ impl LockWaiter {
                 .into(),
             has_abandoned_read_lock: false.into(),
             lock_loss_count: 0.into(),
+            has_awaited_page_write_lock: false.into(),
         }
     }
 
@@ -176,6 +179,7 @@ impl LockWaiter {
         let (session, wait_time) = (self.session, self.earlier_wait_time.take());
         self.has_abandoned_read_lock.set(false);
         self.lock_loss_count.set(0);
+        self.has_awaited_page_write_lock.set(false);
         if locks.is_empty() {
             return;
         }

@@ -128,12 +128,10 @@ impl Attempts {
                 request.is_autocommit = scope.transaction.is_autocommit;
                 context.suspend_if_frozen()?;
                 // The holder could not commit otherwise.
-                if scope
-                    .transaction
-                    .page_writes
+                let ends_page_writes = (scope.transaction.page_writes)
                     .take_if(|_| !self.had_page_writes)
-                    .is_some()
-                {
+                    .is_some();
+                if ends_page_writes {
                     // The buffer still has the writes that were applied to the private pages.
                     scope.get_snapshot().roll_back_to(UndoPosition::default());
                     release_locks_after(scope, self.lock_position);
@@ -144,6 +142,14 @@ impl Attempts {
                     self.drop_own_snapshot(scope);
                 }
                 context.waiter.wait_before_restart(task, &request).await?;
+                (context.waiter.has_awaited_page_write_lock).update(|it| it || ends_page_writes);
+                // A wait can end with only a parent of the lock, which the next attempt would release again.
+                while ends_page_writes
+                    && request.kind.is_required()
+                    && !context.get_locks().try_acquire(context.session, &request)
+                {
+                    context.waiter.wait_before_restart(task, &request).await?;
+                }
                 // The previous holder has probably changed the rows.
                 try_advance_reader(scope);
                 Ok(())

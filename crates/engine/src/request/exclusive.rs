@@ -40,13 +40,13 @@ pub async fn become_exclusive(
         return Ok(());
     }
     // Two statements that each kept the locks of an undone attempt would wait for each other.
-    // A schema change keeps a table for which it has waited, or it could lose that table for ever.
+    // A schema change keeps a table or row for which it has waited, or it could lose that for ever.
     let has_table_lock = (context
         .get_locks()
         .get_table()
         .iter_transaction_locks(context.session))
     .any(|(_, mode)| mode == LockMode::Table(TableMode::Exclusive));
-    if !has_table_lock {
+    if !has_table_lock && !context.waiter.has_awaited_page_write_lock.get() {
         context.get_locks().release_statement_locks(context.session);
     }
     scope.release_connection();

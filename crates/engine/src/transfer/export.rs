@@ -64,8 +64,13 @@ impl Database {
     pub fn export_late_transaction(&self, session: SessionId) -> Option<Bytes> {
         let mut sessions = self.shared.sessions.borrow_mut();
         let transaction = sessions.get_mut(&session)?.get_idle_transaction()?;
+        let mut head = self.shared.frozen_head.get();
+        // After a thaw, a read that restarts can take a newer snapshot.
+        if (transaction.snapshot.as_ref()).is_some_and(|it| it.get_version().lsn > head.lsn) {
+            head = self.shared.store.get_head();
+        }
         let part = LatePart {
-            head: self.shared.frozen_head.get(),
+            head,
             transaction: TransactionImage::new(session, transaction, None),
         };
         Some(encode_part(&self.shared, &part))

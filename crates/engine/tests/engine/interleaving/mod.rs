@@ -523,6 +523,16 @@ async fn default_is_serializable_and_follows_the_abort_rule() {
     }
 }
 
+/// With these seeds, a schema change that needs a locked table or row first gets only a parent of that lock.
+#[tokio::test(start_paused = true)]
+async fn concurrent_schema_changes_do_not_restart_for_ever() {
+    for seed in [95, 431, 507, 514, 580] {
+        let mode = ConcurrencyControl::Hybrid;
+        let run = Run::run_workload(seed, mode, |it| it.create_transaction()).await;
+        run.check_serializability(seed);
+    }
+}
+
 #[tokio::test(start_paused = true)]
 async fn locking_clauses_fail_or_skip_only_for_a_lock() {
     let mut failures = Vec::new();
