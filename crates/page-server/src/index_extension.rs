@@ -35,11 +35,9 @@ pub fn add_records<'a>(
         let layer_records = std::iter::from_fn(|| Some(records.next_if(is_in_layer)?.1));
         let (layer, hot_pages) =
             write_history_layer(create_writer(), index.get_end_lsn(), layer_records)?;
-        let previous_pages = index
-            .get_pending_layers()
-            .last()
-            .and_then(Layer::get_staged_pages);
-        let ranges = previous_pages.zip(layer.get_staged_pages());
+        let get_pages = |layer: &Layer| layer.page_tree.and(layer.get_staged_pages());
+        let previous_pages = index.get_pending_layers().iter().rev().find_map(get_pages);
+        let ranges = previous_pages.zip(get_pages(&layer));
         if ranges.is_some_and(|(previous, next)| previous.end() >= next.start()) {
             return Err(create_run_error(lsn));
         }

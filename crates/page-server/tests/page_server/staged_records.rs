@@ -74,6 +74,25 @@ async fn run_survives_trims_and_replaced_page_servers_until_its_outcome() {
 }
 
 #[tokio::test]
+async fn run_may_have_a_layer_without_pages() {
+    let cluster = Cluster::start().await;
+    let server = cluster.start_server(create_config()).await;
+    let generation = cluster.controller.issue_generation();
+    let records = [
+        build_record(RecordKind::Complete, 1..=PAGE_COUNT, 1),
+        build_record(RecordKind::Staged { preceding_count: 0 }, [3], 2),
+        build_record(RecordKind::Staged { preceding_count: 1 }, [], 2),
+        build_record(RecordKind::Commit { preceding_count: 2 }, [], 2),
+    ];
+    for (lsn, record) in (1..).map(Lsn).zip(records) {
+        cluster.commit_records(DATABASE, &[record]);
+        server.flush_database(generation, lsn).await.unwrap();
+    }
+    let pages = server.get_pages(vec![3], Lsn(4), Lsn(4)).await.unwrap();
+    assert_eq!(*pages[0], [2; PAGE_SIZE]);
+}
+
+#[tokio::test]
 async fn read_from_acceptors_shows_only_committed_runs() {
     for seed in 0..4 {
         let cluster = Cluster::start().await;
