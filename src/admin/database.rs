@@ -13,6 +13,7 @@ use indicatif::HumanBytes;
 use serde_json::{Value, json};
 
 use super::database_command::{DatabaseCommand, ListOptions, Settings};
+use super::long_statements::format_long_statements;
 use super::output::{Column, format_fields, format_table, format_value};
 use super::transfer::{export_database, import_database};
 use super::{AdminClient, Cluster, Invocation, get_database_url, get_list, get_text, handoff};
@@ -317,10 +318,9 @@ fn format_database(database: &Value) -> String {
     }
     let text = format_fields(&fields, DATABASE_FIELDS);
     let name = database["name"].as_str().unwrap_or("NAME");
-    match handoff::explain_blockers(name, &database["handoff"]) {
-        Some(explanation) => format!("{text}\n\n{explanation}"),
-        None => text,
-    }
+    let explanation = handoff::explain_blockers(name, &database["handoff"]);
+    let sections = [Some(text), format_long_statements(database), explanation];
+    Vec::from_iter(sections.into_iter().flatten()).join("\n\n")
 }
 
 async fn delete_database(cluster: &Cluster, name: &str, is_confirmed: bool) -> anyhow::Result<()> {

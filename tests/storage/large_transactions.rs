@@ -1,6 +1,7 @@
 //! A transaction in staged records takes effect entirely or not at all, whichever node fails and when.
 
 use tokio::task::JoinHandle;
+use tokio_postgres::NoTls;
 
 use super::*;
 
@@ -191,4 +192,54 @@ async fn branches_and_a_handoff_see_no_staged_record_without_its_commit() {
         cluster.stop_writer(&branch.name).await;
         assert_eq!(read_version(&cluster, &branch).await, 1);
     }
+}
+
+#[tokio::test]
+async fn commit_shows_its_progress_and_can_be_cancelled() {
+    let (cluster, shop) = start_filled_shop().await;
+    let (client, failpoint) = (
+        cluster.connect(&shop).await,
+        cluster.arm_failpoint(STAGING_FAILPOINT),
+    );
+    client.batch_execute(UPDATE).await.unwrap();
+    let show_and_cancel = async {
+        failpoint.wait_until_reached().await;
+        let statement = &cluster.get_database("shop").await["long_statements"][0];
+        let percent = statement["commit_percent"].as_u64().unwrap();
+        assert!(
+            (1..50).contains(&percent) && statement["changed_bytes"].as_u64() > Some(1 << 20),
+            "{statement}"
+        );
+        let text =
+            String::from_utf8(cluster.run_cli(&["db", "show", "shop"]).await.stdout).unwrap();
+        assert!(text.ends_with(&format!(" MiB  {percent}%\n")), "{text}");
+        client.cancel_token().cancel_query(NoTls).await.unwrap();
+    };
+    let (result, ()) = tokio::join!(client.batch_execute("COMMIT"), show_and_cancel);
+    assert_eq!(support::get_sqlstate(&result), Some("57014"));
+    assert_eq!(
+        cluster.get_database("shop").await["long_statements"],
+        json!([])
+    );
+    assert_eq!(read_version(&cluster, &shop).await, 0);
+}
+
+#[tokio::test]
+async fn spilled_statement_shows_its_progress_and_can_be_cancelled() {
+    let (cluster, shop) = start_filled_shop().await;
+    let client = cluster.connect(&shop).await;
+    let endless_insert = "INSERT INTO items (payload) SELECT randomblob(1000) \
+        FROM generate_series(1, 1000000000000) AS s(i) WHERE i < 12000 OR i % 2 = 2";
+    let show_and_cancel = async {
+        let has_progress = async || {
+            cluster.get_database("shop").await["long_statements"][0]["changed_bytes"].as_u64()
+                > Some(1 << 20)
+        };
+        wait_until("the statement is shown", has_progress).await;
+        assert_eq!(read_version(&cluster, &shop).await, 0);
+        client.cancel_token().cancel_query(NoTls).await.unwrap();
+    };
+    let (result, ()) = tokio::join!(client.batch_execute(endless_insert), show_and_cancel);
+    assert_eq!(support::get_sqlstate(&result), Some("57014"));
+    assert_eq!(read_version(&cluster, &shop).await, 0);
 }

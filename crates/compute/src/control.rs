@@ -82,7 +82,16 @@ fn handle_request(shard: &Shard, request: ComputeRequest) -> ComputeResponse {
             {
                 ComputeResponse::Busy
             }
-            Some(writer) => writer.update(|machine, now| machine.handle_command(command, now)),
+            Some(writer) => {
+                let mut response =
+                    writer.update(|machine, now| machine.handle_command(command, now));
+                if let ComputeResponse::Status(status) = &mut response
+                    && let Some(engine) = writer.get_engine()
+                {
+                    status.long_statements = engine.list_long_statements();
+                }
+                response
+            }
             None => {
                 if matches!(
                     command,

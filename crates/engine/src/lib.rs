@@ -34,6 +34,7 @@ mod freeze;
 mod handoff;
 mod interface;
 mod locks;
+mod long_statements;
 mod memory;
 mod migration;
 mod pages;

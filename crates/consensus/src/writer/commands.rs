@@ -144,6 +144,7 @@ impl Writer {
                 .handoff
                 .as_ref()
                 .map(|handoff| handoff.timeline.measure_phases(now)),
+            long_statements: Vec::new(),
         }
     }
 

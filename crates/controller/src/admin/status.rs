@@ -7,8 +7,9 @@ use futures::future::join_all;
 use serde::{Deserialize, Serialize};
 use tenure_protocol::messages::acceptor_control::{AcceptorRequest, AcceptorResponse, LogStatus};
 use tenure_protocol::messages::compute_control::{
-    ComputeRequest, ComputeResponse, WriterCommand, WriterStatus,
+    ComputeRequest, ComputeResponse, LongStatement, WriterCommand, WriterStatus,
 };
+use tenure_protocol::page::PAGE_SIZE;
 use tenure_protocol::{
     ConcurrencyControl, DatabaseId, IsolationLevel, Lsn, NodeId, SessionStatePolicy, Size, Term,
 };
@@ -63,6 +64,31 @@ pub(super) struct DatabaseView {
     default_isolation: IsolationLevel,
     retention_ms: u64,
     handoff: Option<HandoffView>,
+    long_statements: Vec<LongStatementView>,
+}
+
+#[derive(Serialize)]
+struct LongStatementView {
+    session_id: String,
+    run_time_ms: u64,
+    read_bytes: u64,
+    changed_bytes: u64,
+    commit_percent: Option<u64>,
+}
+
+impl From<&LongStatement> for LongStatementView {
+    fn from(statement: &LongStatement) -> Self {
+        let commit = statement.commit;
+        let changed_count = commit.map_or(statement.changed_page_count, |it| it.total_page_count);
+        Self {
+            session_id: statement.session.to_string(),
+            run_time_ms: statement.run_time.as_millis() as u64,
+            read_bytes: statement.read_page_count * PAGE_SIZE as u64,
+            changed_bytes: changed_count * PAGE_SIZE as u64,
+            commit_percent: commit
+                .map(|it| it.staged_page_count * 100 / it.total_page_count.max(1)),
+        }
+    }
 }
 
 pub(super) fn get_state(catalog: &Catalog, database: &Database) -> DatabaseState {
@@ -188,5 +214,10 @@ fn build_database_view(
         default_isolation: database.settings.default_isolation.level,
         retention_ms: database.history.retention_ms,
         handoff: handoff.map(|handoff| build_handoff_view(database, handoff, status)),
+        long_statements: (status
+            .iter()
+            .flat_map(|it| &it.long_statements)
+            .map(Into::into))
+        .collect(),
     }
 }

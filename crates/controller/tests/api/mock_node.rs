@@ -208,6 +208,7 @@ impl MockNode {
                     session_count: state.session.is_some().into(),
                     handoff: writer.postponed_handoff.map(|handoff| (handoff, progress)),
                     handoff_phases: None,
+                    long_statements: Vec::new(),
                     is_start_committed: true,
                     is_stopped: false,
                 });

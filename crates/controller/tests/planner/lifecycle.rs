@@ -374,6 +374,7 @@ fn writer_stopped_by_a_delayed_command_is_replaced_once_suspected() {
             session_count: 0,
             handoff: None,
             handoff_phases: None,
+            long_statements: Vec::new(),
             is_stopped,
         };
         script.answer_compute("small-1 GetStatus", ComputeResponse::Status(status));

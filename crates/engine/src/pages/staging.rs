@@ -6,6 +6,7 @@
 use std::collections::BTreeMap;
 use std::rc::Rc;
 
+use tenure_protocol::messages::compute_control::CommitProgress;
 use tenure_protocol::page::{PAGE_SIZE, PageNumber};
 use tenure_protocol::record::RecordBuilder;
 use tenure_protocol::staging::{PageBitmap, RecordKind};
@@ -58,11 +59,22 @@ impl PageStore {
         }
         self.get_head().check_base(base_lsn)?;
         let (numbers, mut run) = (pages.list_page_numbers(), StagedRun::start(self));
+        let mut progress = CommitProgress {
+            staged_page_count: 0,
+            total_page_count: numbers.count_pages() as u64,
+        };
+        let report_page = |_: &PageNumber| {
+            progress.staged_page_count += 1;
+            with_current_task(|task| task.progress.commit.set(Some(progress)));
+        };
         // A candidate needs the contents of page 1 to know whether the schema has changed.
-        let staged_numbers = numbers
-            .iter_pages()
-            .filter(|it| (HEADER_PAGE + 1..=page_count).contains(it));
-        run.stage_pages(pages, staged_numbers)?;
+        let is_staged = |number: &PageNumber| (HEADER_PAGE + 1..=page_count).contains(number);
+        let result = run.stage_pages(
+            pages,
+            numbers.iter_pages().inspect(report_page).filter(is_staged),
+        );
+        with_current_task(|task| task.progress.commit.take());
+        result?;
         let kind = RecordKind::Commit {
             preceding_count: run.record_count,
         };

@@ -77,6 +77,8 @@ pub struct PageView {
     /// The header counters as SQLite last read or wrote them.
     sqlite_counters: Cell<[u8; 16]>,
     read_ahead: RefCell<ReadAhead>,
+    /// The reads of committed pages.
+    read_count: Cell<u64>,
 }
 
 impl PageView {
@@ -95,6 +97,7 @@ impl PageView {
             sqlite_cache_lsn: Cell::new(None),
             sqlite_counters: Cell::new(STALE_COUNTERS),
             read_ahead: RefCell::default(),
+            read_count: Cell::new(0),
         }
     }
 
@@ -278,12 +281,17 @@ impl PageView {
             return Ok(());
         }
         // One instruction, as for `count(*)`, can read a whole table.
+        self.read_count.update(|count| count + 1);
         if self
-            .store
-            .hit_count
+            .read_count
             .get()
             .is_multiple_of(READS_PER_PROGRESS_CHECK)
         {
+            with_current_task(|task| {
+                task.progress
+                    .read_page_count
+                    .update(|it| it + READS_PER_PROGRESS_CHECK)
+            });
             check_progress()?;
         }
         if !self.store.read_cached(number, version.lsn, copy_if_changed) {
@@ -411,8 +419,13 @@ impl PageView {
                     .with_hint("Release savepoints, or split the work into several transactions."),
             )
         } else if is_new && private_count + overlay_count >= MIN_RESERVED_PAGE_COUNT {
-            with_current_task(|task| self.reserve_overlay(task, overlay_count + 1))
-                .unwrap_or(Ok(()))
+            with_current_task(|task| {
+                task.progress
+                    .changed_page_count
+                    .set((changed_size / PAGE_SIZE) as u64);
+                self.reserve_overlay(task, overlay_count + 1)
+            })
+            .unwrap_or(Ok(()))
         } else {
             Ok(())
         }

@@ -1,8 +1,9 @@
-//! What a freeze must know of a running request.
+//! What a freeze and an operator must know of a running request.
 
 use std::cell::Cell;
 use std::time::Duration;
 
+use tenure_protocol::messages::compute_control::CommitProgress;
 use tenure_protocol::statement::StateId;
 use tokio::time::Instant;
 
@@ -61,6 +62,10 @@ pub struct StepProgress {
     pub check_count: Cell<u32>,
     /// Its CPU time, without the stalls of the thread.
     pub work_time: Cell<Duration>,
+    /// Counted in batches.
+    pub read_page_count: Cell<u64>,
+    pub changed_page_count: Cell<u64>,
+    pub commit: Cell<Option<CommitProgress>>,
 }
 
 impl StepProgress {
@@ -71,6 +76,8 @@ impl StepProgress {
         self.wait_count.set(0);
         self.check_count.set(0);
         self.work_time.take();
+        self.read_page_count.set(0);
+        self.changed_page_count.set(0);
         self.page_wait_time.take();
     }
 

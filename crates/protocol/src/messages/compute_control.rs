@@ -11,6 +11,7 @@ use super::handoff::PhaseDurations;
 use super::session::PinReason;
 use super::usage::{UsageReport, UsageReportId};
 use crate::service::define_service;
+use crate::version::FieldSince;
 use crate::{
     DatabaseId, DatabaseSettings, HandoffId, Lsn, Membership, Peer, Revision, SessionId,
     SessionStatePolicy, Term, TermGrant, WriterId, WriterLocation,
@@ -136,6 +137,28 @@ pub struct WriterStatus {
     pub handoff: Option<(HandoffId, HandoffProgress)>,
     /// Set with `handoff`.
     pub handoff_phases: Option<PhaseDurations>,
+    /// The writer's host fills it in from the engine.
+    #[serde(with = "FieldSince::<5>")]
+    pub long_statements: Vec<LongStatement>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct LongStatement {
+    pub session: SessionId,
+    /// Without its waits for locks, for the log and for the thread.
+    pub run_time: Duration,
+    /// A page counts again at each read.
+    pub read_page_count: u64,
+    /// Those of its whole transaction, once it has written one.
+    pub changed_page_count: u64,
+    pub commit: Option<CommitProgress>,
+}
+
+/// How far a [staged commit](crate::staging) has come.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct CommitProgress {
+    pub staged_page_count: u64,
+    pub total_page_count: u64,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
