@@ -7,6 +7,7 @@ mod handoff;
 mod isolation_settings;
 mod lifecycle;
 mod notifications;
+mod routines;
 mod transactions;
 
 use serde_json::json;

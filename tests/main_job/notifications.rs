@@ -17,6 +17,16 @@ async fn only_committed_notifications_arrive() {
             ",it's",
         ),
         ("BEGIN|NOTIFY events, 'a'|ROLLBACK", ""),
+        (
+            "DO $$ BEGIN NOTIFY events, 'a'; BEGIN PERFORM pg_notify('events', 'b'); RAISE 'undone'; EXCEPTION WHEN OTHERS THEN END; END $$",
+            "a",
+        ),
+        (
+            "CREATE TABLE watched (n int)|CREATE FUNCTION send_row() RETURNS trigger LANGUAGE plpgsql \
+             AS $$ BEGIN NOTIFY events, 'a'; PERFORM pg_notify('events', NEW.n::text); RETURN NULL; END $$|\
+             CREATE TRIGGER a AFTER INSERT ON watched FOR EACH ROW EXECUTE FUNCTION send_row()|INSERT INTO watched VALUES (1), (2)",
+            "a,1,2",
+        ),
         ("NOTIFY events, 'a'; SELECT 1 / 0", ""),
         (
             "SELECT pg_notify('events', (1 / n)::text) FROM generate_series(1, 0, -1) n",

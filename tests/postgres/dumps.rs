@@ -21,6 +21,16 @@ const SCHEMA: &str = r#"
     DELETE FROM used WHERE id = 2;
     CREATE VIEW z AS SELECT id, extract(year FROM z) AS year FROM a WHERE now() IS DISTINCT FROM z ORDER BY id, z;
     CREATE VIEW v AS WITH a AS (SELECT 1 AS n) SELECT n, y FROM a, (z JOIN s.a AS other USING (id));
+    CREATE FUNCTION double_value(n int DEFAULT 2) RETURNS int LANGUAGE sql IMMUTABLE STRICT AS 'SELECT n * 2';
+    CREATE FUNCTION s.list_rows(VARIADIC ids int[]) RETURNS SETOF a LANGUAGE sql SET search_path = public AS 'TABLE a';
+    CREATE PROCEDURE do_nothing(INOUT n int) LANGUAGE plpgsql AS 'BEGIN END';
+    CREATE FUNCTION increment_value() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN NEW.n = NEW.n + 1; RETURN NEW; END';
+    CREATE TABLE counted (n int DEFAULT double_value(3));
+    CREATE TRIGGER first BEFORE INSERT OR UPDATE OF n ON counted FOR EACH ROW WHEN (NEW.n > 0) EXECUTE FUNCTION increment_value('x');
+    CREATE CONSTRAINT TRIGGER second AFTER DELETE ON counted INITIALLY DEFERRED FOR EACH ROW EXECUTE FUNCTION increment_value();
+    ALTER TABLE counted DISABLE TRIGGER second;
+    COMMENT ON FUNCTION double_value IS 'doubles';
+    INSERT INTO counted DEFAULT VALUES;
     SET search_path = s, public;
     CREATE VIEW w AS SELECT y, p FROM a, public.a AS other WHERE y > (SELECT max(n) FROM v)"#;
 /// PostgreSQL shows this view differently after a restore.

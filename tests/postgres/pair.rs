@@ -171,6 +171,12 @@ impl Session {
         self.drop_objects("TYPE", sql);
         self.run_command("DISCARD ALL");
         self.prepared_statements.clear();
+        let sql = "SELECT oid::regprocedure::text FROM pg_proc p WHERE pronamespace = 'public'::regnamespace \
+                   AND NOT EXISTS (SELECT FROM pg_depend WHERE objid = p.oid AND deptype = 'e')";
+        for row in self.run_command(sql).rows {
+            let signature = str::from_utf8(row[0].as_ref().unwrap()).unwrap();
+            self.run_command(&format!("DROP ROUTINE IF EXISTS {signature} CASCADE"));
+        }
     }
 
     fn run_statement(

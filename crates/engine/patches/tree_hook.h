@@ -34,6 +34,7 @@ enum HookMode { HOOK_NONE, HOOK_BUFFER, HOOK_PAGES, HOOK_CHECKED_PAGES };
 
 int tenure_open_cursor(void *pHook, Pgno, int isWrite, BtCursor *pStored, void **ppState);
 void tenure_close_cursor(void *pState);
+void tenure_limit_visible_writes(void *pState, i64 nWrite);
 int tenure_operate_cursor(void *pState, int eOperation, MergedEntry*);
 int tenure_seek_rowid(void *pState, i64, int hints, MergedEntry*);
 int tenure_seek_fields(void *pState, UnpackedRecord*, int nField, int iBias, int hints, MergedEntry*);
@@ -93,6 +94,11 @@ static int hookedCursor(Btree *p, Pgno iRoot, int wrFlag, KeyInfo *pKeyInfo, BtC
   pCur->eState = CURSOR_INVALID;
   pCur->curFlags = wrFlag ? BTCF_WriteFlag : 0;
   return SQLITE_OK;
+}
+
+/* Hides all but the first nWrite writes of the buffer from a cursor that has just been opened. */
+static void limitVisibleWrites(BtCursor *pCur, i64 nWrite){
+  if( pCur->pMerged ) tenure_limit_visible_writes(pCur->pMerged->pState, nWrite);
 }
 
 static int hookedCloseCursor(BtCursor *pCur){

@@ -33,6 +33,8 @@ use crate::task::{Interrupt, Task};
 
 /// The rest of a stack is for SQLite's later passes over a parse tree, which recurse without allocating.
 const MAX_ALLOCATING_STACK_DEPTH: usize = 2 << 20;
+/// Leaves the innermost routine enough to compile its statements.
+const MAX_ROUTINE_STACK_DEPTH: usize = MAX_ALLOCATING_STACK_DEPTH / 4 * 3;
 /// Valgrind takes the start of a coroutine on a reused stack for an access to the frames that were popped there.
 const MAX_POOLED_STACK_COUNT: usize = match option_env!("TENURE_UNPOOLED_STACKS") {
     Some(_) => 0,
@@ -260,6 +262,10 @@ fn with_current_frame<T>(function: impl FnOnce(&Frame<'_>) -> T) -> Option<T> {
 
 pub fn is_stack_exhausted() -> bool {
     with_current_frame(|frame| frame.get_stack_depth() > MAX_ALLOCATING_STACK_DEPTH) == Some(true)
+}
+
+pub fn has_stack_for_routine() -> bool {
+    with_current_frame(|frame| frame.get_stack_depth() <= MAX_ROUTINE_STACK_DEPTH) == Some(true)
 }
 
 /// Returns `None` outside a coroutine.

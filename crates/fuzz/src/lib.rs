@@ -10,6 +10,7 @@
 
 mod client;
 mod proposer;
+mod routines;
 mod sql;
 mod storage;
 
@@ -34,6 +35,7 @@ pub const TARGETS: &[Target] = &[
     storage::LOG_RECORDS,
     storage::LAYER_INDEXES,
     proposer::ACCEPTOR_REPLIES,
+    routines::ROUTINE_BODIES,
 ];
 
 fn block_on<T>(future: impl Future<Output = T>) -> T {

@@ -22,3 +22,6 @@ UNIQUE constraint failed: t.a, t.s; SELECT 1
 ALTER TABLE t ADD CONSTRAINT k FOREIGN KEY (a) REFERENCES t ON DELETE SET NULL NOT VALID, ADD UNIQUE (s)
 SELECT trim(BOTH 'x' FROM s), position('a' IN s), json_remove(s, '$.a', '$.b', '$.c', '$.d', '$.e') FROM t WHERE s LIKE $1 || '%' OFFSET 1 ROWS FETCH FIRST 2 ROWS ONLY
 SELECT now() - INTERVAL '1' DAY + '1-2 3 4:05.5'::interval / 7, date_trunc('week', now()), jsonb_set(s::jsonb, ARRAY['a'], '1') #> '{a,0}', (s::jsonb)['a'][0] ?| '{b}' FROM t; SELECT pg_try_advisory_xact_lock(hashtext('a'), 1)
+CREATE OR REPLACE FUNCTION s.f(a int, VARIADIC b t.s%TYPE = '{}') RETURNS TABLE (c int) LANGUAGE sql STABLE SET search_path = a, b BEGIN ATOMIC SELECT 1; END; DROP FUNCTION f(int), g CASCADE
+CREATE CONSTRAINT TRIGGER g AFTER INSERT OR UPDATE OF a ON t DEFERRABLE FOR EACH ROW WHEN (NEW.a > 1) EXECUTE FUNCTION f('a', 1); ALTER TABLE t DISABLE TRIGGER g; DO $$ BEGIN END $$; CALL p(a => 1)
+WITH a AS (SELECT 1), b (n) AS (DELETE FROM t RETURNING id) INSERT INTO t (a) SELECT n FROM b, a

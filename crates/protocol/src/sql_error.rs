@@ -20,16 +20,21 @@ macro_rules! define_sql_states {
 }
 
 define_sql_states! {
+    SUCCESSFUL_COMPLETION = b"00000",
+    WARNING = b"01000",
     CONNECTION_FAILURE = b"08006",
     TRANSACTION_RESOLUTION_UNKNOWN = b"08007",
     PROTOCOL_VIOLATION = b"08P01",
     FEATURE_NOT_SUPPORTED = b"0A000",
+    NO_ACTIVE_HANDLER = b"0Z002",
+    CASE_NOT_FOUND = b"20000",
     CARDINALITY_VIOLATION = b"21000",
     DATA_EXCEPTION = b"22000",
     STRING_DATA_RIGHT_TRUNCATION = b"22001",
     NUMERIC_VALUE_OUT_OF_RANGE = b"22003",
     SEQUENCE_GENERATOR_LIMIT_EXCEEDED = b"2200H",
     NULL_VALUE_NOT_ALLOWED = b"22004",
+    ERROR_IN_ASSIGNMENT = b"22005",
     INVALID_DATETIME_FORMAT = b"22007",
     DATETIME_FIELD_OVERFLOW = b"22008",
     INVALID_TIME_ZONE_DISPLACEMENT_VALUE = b"22009",
@@ -66,6 +71,7 @@ define_sql_states! {
     INVALID_AUTHORIZATION_SPECIFICATION = b"28000",
     INVALID_PASSWORD = b"28P01",
     DEPENDENT_OBJECTS_STILL_EXIST = b"2BP01",
+    NO_RETURN_STATEMENT = b"2F005",
     INVALID_CURSOR_NAME = b"34000",
     INVALID_SAVEPOINT_SPECIFICATION = b"3B001",
     INVALID_CATALOG_NAME = b"3D000",
@@ -82,6 +88,7 @@ define_sql_states! {
     UNDEFINED_OBJECT = b"42704",
     DUPLICATE_OBJECT = b"42710",
     DUPLICATE_ALIAS = b"42712",
+    DUPLICATE_FUNCTION = b"42723",
     AMBIGUOUS_FUNCTION = b"42725",
     GROUPING_ERROR = b"42803",
     DATATYPE_MISMATCH = b"42804",
@@ -98,6 +105,8 @@ define_sql_states! {
     DUPLICATE_TABLE = b"42P07",
     AMBIGUOUS_ALIAS = b"42P09",
     INVALID_COLUMN_REFERENCE = b"42P10",
+    INVALID_CURSOR_DEFINITION = b"42P11",
+    INVALID_FUNCTION_DEFINITION = b"42P13",
     INDETERMINATE_DATATYPE = b"42P18",
     WINDOWING_ERROR = b"42P20",
     INVALID_TABLE_DEFINITION = b"42P16",
@@ -107,6 +116,7 @@ define_sql_states! {
     TOO_MANY_CONNECTIONS = b"53300",
     PROGRAM_LIMIT_EXCEEDED = b"54000",
     STATEMENT_TOO_COMPLEX = b"54001",
+    TOO_MANY_ARGUMENTS = b"54023",
     OBJECT_NOT_IN_PREREQUISITE_STATE = b"55000",
     OBJECT_IN_USE = b"55006",
     CANNOT_CHANGE_RUNTIME_PARAMETER = b"55P02",
@@ -117,6 +127,9 @@ define_sql_states! {
     CANNOT_CONNECT_NOW = b"57P03",
     IO_ERROR = b"58030",
     RAISE_EXCEPTION = b"P0001",
+    NO_DATA_FOUND = b"P0002",
+    TOO_MANY_ROWS = b"P0003",
+    ASSERT_FAILURE = b"P0004",
     INTERNAL_ERROR = b"XX000",
     DATA_CORRUPTED = b"XX001",
 }
@@ -158,12 +171,12 @@ impl fmt::Debug for SqlState {
 }
 
 /// The box keeps each `Result` on the path of a successful statement in registers.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize, thiserror::Error)]
 #[error("{}: {}", .0.state, .0.message)]
 #[serde(transparent)]
 pub struct SqlError(Box<ErrorFields>);
 
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct ErrorFields {
     pub state: SqlState,
     pub message: String,
@@ -177,7 +190,7 @@ pub struct ErrorFields {
 }
 
 /// The fields from which a program learns what an error concerns.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Diagnostics {
     pub detail: Option<String>,
     pub schema: Option<String>,
@@ -224,6 +237,22 @@ impl SqlError {
     pub fn with_constraint(mut self, constraint: &str) -> Self {
         self.diagnostics.constraint = Some(constraint.into());
         self
+    }
+
+    /// Returns the memory that it holds.
+    pub fn get_size(&self) -> usize {
+        let Diagnostics {
+            detail,
+            schema,
+            table,
+            column,
+            constraint,
+            ..
+        } = &self.diagnostics;
+        let texts = [&self.hint, detail, schema, table, column, constraint]
+            .into_iter()
+            .flatten();
+        size_of::<ErrorFields>() + self.message.len() + texts.map(String::len).sum::<usize>()
     }
 
     pub fn into_fields(self) -> ErrorFields {

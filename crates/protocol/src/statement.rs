@@ -6,7 +6,9 @@
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
+use crate::SqlState;
 use crate::version::FieldSince;
+use crate::version::VariantSince;
 use crate::{SessionIsolation, SqlError, WriterId};
 
 /// A PostgreSQL type OID.
@@ -344,6 +346,41 @@ pub enum Output {
         row_count: u64,
     },
     Suspended,
+    /// A `NoticeResponse`, which has the fields of an error.
+    #[serde(with = "VariantSince::<5>")]
+    Notice((NoticeLevel, SqlError)),
+}
+
+/// In ascending order of severity.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub enum NoticeLevel {
+    Debug,
+    Log,
+    Notice,
+    Warning,
+    /// A client gets it whatever its `client_min_messages`.
+    Info,
+}
+
+impl NoticeLevel {
+    pub const ALL: [Self; 5] = [
+        Self::Debug,
+        Self::Log,
+        Self::Notice,
+        Self::Warning,
+        Self::Info,
+    ];
+
+    pub fn get_name(self) -> &'static str {
+        ["DEBUG", "LOG", "NOTICE", "WARNING", "INFO"][self as usize]
+    }
+
+    pub fn get_default_state(self) -> SqlState {
+        match self {
+            Self::Warning => SqlState::WARNING,
+            _ => SqlState::SUCCESSFUL_COMPLETION,
+        }
+    }
 }
 
 impl Output {
@@ -359,6 +396,7 @@ impl Output {
                     let names_size: usize = columns.iter().map(|column| column.name.len()).sum();
                     names_size + size_of_val(&**columns) + size_of_val(&**parameter_types)
                 }
+                Self::Notice((_, notice)) => notice.get_size(),
                 Self::Done { .. } | Self::Suspended => 0,
             }
     }

@@ -3,11 +3,12 @@
 use crate::cursor::Cursor;
 use crate::quoting::unquote_text;
 
-/// Returns whether the query `sql` calls one of these functions, `nextval` or `setval`.
+/// Returns whether the query `sql` calls one of these functions, `nextval` or `setval`, or may call a stored routine.
 pub fn has_call_with_effect(sql: &str) -> bool {
-    has_call(sql, |name| {
-        matches!(name, "nextval" | "setval") || AdvisoryCall::from_name(name, 1).is_some()
-    })
+    crate::procedural::may_call_stored_routine(sql.as_bytes())
+        || has_call(sql, |name| {
+            matches!(name, "nextval" | "setval") || AdvisoryCall::from_name(name, 1).is_some()
+        })
 }
 
 /// Returns whether `sql` takes or releases a session-level lock.

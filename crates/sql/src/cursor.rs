@@ -67,6 +67,11 @@ impl<'a> Cursor<'a> {
         Some(token)
     }
 
+    /// Returns the source text from the offset `start` to the last consumed token.
+    pub fn get_text_since(&self, start: usize) -> &'a str {
+        &self.sql[start..self.consumed_end]
+    }
+
     pub fn get_consumed_end(&self) -> usize {
         self.consumed_end
     }

@@ -7,7 +7,7 @@ use tenure_protocol::{SqlError, SqlState};
 
 use crate::cursor::Cursor;
 use crate::ddl;
-use crate::parse::parse_data_statement;
+use crate::procedural::steps::check_data_syntax;
 use crate::schema::Schema;
 use crate::translate::{DATA_COMMANDS, translate};
 
@@ -30,7 +30,7 @@ pub(crate) fn check_grammar<T>(result: Result<T, SqlError>) -> Result<(), SqlErr
 pub(crate) fn check_syntax(sql: &str, schema: Schema<'_>) -> Result<(), SqlError> {
     let mut cursor = Cursor::new(sql);
     if cursor.accept_any(DATA_COMMANDS) {
-        check_grammar(parse_data_statement(sql))
+        check_data_syntax(sql)
     } else if cursor.accept_any(&ddl::COMMANDS) {
         ddl::check_definition_syntax(sql, schema)
     } else {

@@ -6,6 +6,7 @@ use jiff::tz::TimeZone;
 use tenure_protocol::statement::{IntervalStyle, Settings, TypeOid};
 use tenure_protocol::{SessionIsolation, SqlError, SqlState};
 
+use crate::procedural::RoutineRunner;
 use crate::types::{Type, UserType};
 use crate::value::{Row, Value};
 
@@ -65,6 +66,22 @@ pub trait Environment {
     /// Runs a read-only query in SQLite's dialect, on the current statement's connection.
     fn query_rows(&self, _sql: &str, _parameters: &[&str]) -> Result<Vec<Row>, SqlError> {
         Err(create_no_database_error())
+    }
+
+    /// Calls `action` once, unless the current statement cannot run routines.
+    fn use_routine_runner(
+        &self,
+        _action: &mut dyn FnMut(&mut dyn RoutineRunner),
+    ) -> Result<(), SqlError> {
+        Err(SqlError::new(
+            SqlState::FEATURE_NOT_SUPPORTED,
+            "a stored function cannot run in this context",
+        ))
+    }
+
+    /// Counts `size` bytes against the database's memory until the result is dropped.
+    fn reserve_memory(&self, _size: usize) -> Result<Box<dyn std::any::Any>, SqlError> {
+        Ok(Box::new(()))
     }
 
     fn fill_random(&self, bytes: &mut [u8]);

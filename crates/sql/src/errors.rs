@@ -244,7 +244,7 @@ pub(crate) fn create_function_failure(state: SqlState, text: &str) -> SqlError {
 }
 
 /// Returns a syntax error at the token with `text`, or at the end of the input.
-pub(crate) fn create_syntax_error(text: Option<&str>) -> SqlError {
+pub fn create_syntax_error(text: Option<&str>) -> SqlError {
     let message = match text {
         Some(text) => format!("syntax error at or near \"{}\"", abbreviate_text(text)),
         None => "syntax error at end of input".to_owned(),
@@ -252,7 +252,7 @@ pub(crate) fn create_syntax_error(text: Option<&str>) -> SqlError {
     SqlError::new(SqlState::SYNTAX_ERROR, message)
 }
 
-pub(crate) fn create_unsupported_error(feature: &str, hint: &str) -> SqlError {
+pub fn create_unsupported_error(feature: &str, hint: &str) -> SqlError {
     SqlError::new(
         SqlState::FEATURE_NOT_SUPPORTED,
         format!("{feature} is not supported"),

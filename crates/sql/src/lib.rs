@@ -35,6 +35,7 @@ mod parameters;
 mod parse;
 pub mod portable;
 mod pragma;
+pub mod procedural;
 mod quoting;
 mod resolve;
 pub mod routines;
@@ -89,8 +90,7 @@ pub use locking::{
 };
 pub use parse::estimate_tree_size;
 pub use row_source::{
-    ROW_SOURCE_ARGUMENT_COUNT, ROW_SOURCE_COLUMN_COUNT, ROW_SOURCE_TABLE, RowCursor,
-    declare_row_source, plan_row_source,
+    ROW_SOURCE_ARGUMENT_COUNT, ROW_SOURCE_TABLES, RowCursor, declare_row_source, plan_row_source,
 };
 pub use search_path::{SEARCH_PATH_PARAMETER, SearchPath};
 pub use session_state::{

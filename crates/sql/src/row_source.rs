@@ -13,6 +13,7 @@ use crate::codec::format_value;
 use crate::environment::{Environment, SystemCatalog};
 use crate::errors::{abbreviate_text, create_argument_error};
 use crate::functions::{Rows, SET_FUNCTIONS};
+use crate::procedural::calls::{ROUTINE_ROWS, start_routine_rows};
 use crate::value::{Row, Value};
 
 /// Stored views contain this name. Its prefix keeps a client from creating a table with it.
@@ -22,9 +23,36 @@ pub const ROW_SOURCE_COLUMN_COUNT: usize = 40;
 pub const ROW_SOURCE_ARGUMENT_COUNT: usize = 48;
 const ESTIMATED_FUNCTION_ROW_COUNT: usize = 10;
 
+const WIDE_COLUMN_COUNT: usize = 512;
+
+/// Each name of the table with its number of columns. Declaring one takes a connection time linear in that number.
+pub const ROW_SOURCE_TABLES: [(&str, usize); 2] = [
+    (ROW_SOURCE_TABLE, ROW_SOURCE_COLUMN_COUNT),
+    ("sqlite_tenure_wide_rows", WIDE_COLUMN_COUNT),
+];
+
+/// `value_count` has passed [`check_column_count`].
+pub(crate) fn choose_row_source(value_count: usize) -> &'static str {
+    ROW_SOURCE_TABLES[usize::from(value_count >= ROW_SOURCE_COLUMN_COUNT)].0
+}
+
+pub(crate) fn check_column_count(value_count: usize) -> Result<(), SqlError> {
+    if value_count < WIDE_COLUMN_COUNT {
+        return Ok(());
+    }
+    let message = format!(
+        "the result of a function or a write has {value_count} columns, and the limit is {}",
+        WIDE_COLUMN_COUNT - 1
+    );
+    Err(SqlError::new(
+        tenure_protocol::SqlState::PROGRAM_LIMIT_EXCEEDED,
+        message,
+    ))
+}
+
 /// Returns the text for `sqlite3_declare_vtab`.
-pub fn declare_row_source() -> String {
-    let columns = (0..ROW_SOURCE_COLUMN_COUNT).map(|index| format!("column{index}"));
+pub fn declare_row_source(column_count: usize) -> String {
+    let columns = (0..column_count).map(|index| format!("column{index}"));
     let arguments = (0..ROW_SOURCE_ARGUMENT_COUNT).map(|index| format!("argument{index} HIDDEN"));
     format!(
         "CREATE TABLE rows ({})",
@@ -153,6 +181,15 @@ fn start_calls(
     let mut calls = Vec::new();
     while let [name, column_count, rest @ ..] = arguments {
         let name = format_value(name);
+        let column_count = (column_count.get_integer()? as usize).min(WIDE_COLUMN_COUNT);
+        if name == ROUTINE_ROWS {
+            arguments = rest;
+            calls.push((
+                start_routine_rows(&mut arguments, environment)?,
+                column_count,
+            ));
+            continue;
+        }
         let function = (SET_FUNCTIONS.iter())
             .find(|it| it.name == name && it.argument_count <= rest.len())
             .ok_or_else(|| {
@@ -164,10 +201,7 @@ fn start_calls(
             true => Box::new(std::iter::empty()),
             false => Box::new((function.call)(own_arguments, environment)?.fuse()),
         };
-        calls.push((
-            rows,
-            (column_count.get_integer()? as usize).min(ROW_SOURCE_COLUMN_COUNT),
-        ));
+        calls.push((rows, column_count));
     }
     Ok(calls)
 }

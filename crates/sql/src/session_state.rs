@@ -4,6 +4,7 @@ use tenure_protocol::statement::PragmaSet;
 
 use crate::cursor::Cursor;
 use crate::lexer::Lexer;
+use crate::procedural::may_call_stored_routine;
 use crate::quoting::unquote_text;
 use crate::schema::Namespace;
 
@@ -30,7 +31,8 @@ pub fn may_create_temp_object(sql: &str) -> bool {
     };
     let mut cursor = Cursor::new(sql);
     if !cursor.accept("CREATE") {
-        return false;
+        return cursor.accept_any(&["DO", "CALL"])
+            || cursor.accept("SELECT") && may_call_stored_routine(sql.as_bytes());
     }
     cursor.accept("OR REPLACE");
     cursor.accept("UNLOGGED");

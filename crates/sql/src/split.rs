@@ -15,10 +15,10 @@ pub fn split_statements(sql: &str) -> impl Iterator<Item = &str> + Clone {
             lexer = Lexer::new("");
             return Some(rest.strip_suffix(';').unwrap_or(rest));
         }
-        // Every statement of a trigger's body ends with a semicolon, so the body ends at `; END`,
+        // Every statement of a trigger's or function's body ends with a semicolon, so the body ends at `; END`,
         // which no CASE expression contains.
-        let is_trigger =
-            first.is_any(&["CREATE", "EXPLAIN"]) && is_create_trigger(&sql[first.start..]);
+        let is_creation = first.is_any(&["CREATE", "EXPLAIN"]);
+        let is_trigger = is_creation && is_create_trigger(&sql[first.start..]);
         let mut is_in_body = false;
         let mut last = first;
         for (previous_count, token) in (1..).zip(lexer.by_ref()) {
@@ -29,9 +29,11 @@ pub fn split_statements(sql: &str) -> impl Iterator<Item = &str> + Clone {
                 lexer = Lexer::new("");
                 return Some(rest);
             }
-            if is_trigger {
+            if is_creation {
                 let is_body_end = last.matches_text(";") && token.matches_text("END");
-                is_in_body = (is_in_body || token.matches_text("BEGIN")) && !is_body_end;
+                let is_body_start = is_trigger && token.matches_text("BEGIN")
+                    || last.matches_text("BEGIN") && token.matches_text("ATOMIC");
+                is_in_body = (is_in_body || is_body_start) && !is_body_end;
             }
             last = token;
         }

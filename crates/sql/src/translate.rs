@@ -16,10 +16,13 @@ use crate::ddl::{check_temp_triggers, translate_definition};
 use crate::directives::{self, EMPTY_PATH_DIRECTIVE, SYNTAX_CHECK_DIRECTIVE};
 use crate::errors::create_unsupported_error;
 use crate::locking::{RequestedLocks, TableLocks};
-use crate::parse::parse_data_statement;
+use crate::parse::{parse_data_statement, parse_expression};
 use crate::pragma::find_pragma_column_type;
+use crate::procedural::nested::translate_block;
+use crate::procedural::steps::WithStatement;
+use crate::procedural::{NestedUse, Step, may_call_stored_routine};
 use crate::resolve::{ParameterCast, Resolver};
-use crate::schema::{ConstraintMode, Schema};
+use crate::schema::{self, ConstraintMode, Namespace, Schema};
 use crate::search_path::SearchPath;
 use crate::split::split_statements;
 use crate::template::Literals;
@@ -62,6 +65,10 @@ pub struct Translation {
     pub needs_write_lock: bool,
     pub locks: RequestedLocks,
     pub advisory_call: Option<AdvisoryCall>,
+    /// Present if the statement calls a stored routine or has a write inside `WITH`.
+    pub nested_use: Option<Box<NestedUse>>,
+    /// The target of an `INSERT`, `UPDATE` or `DELETE`.
+    pub written_table: Option<(Namespace, String)>,
     /// The statement is DDL, even if it turns out to change nothing.
     pub is_definition: bool,
     pub parameter_source: ParameterSource,
@@ -78,6 +85,10 @@ pub struct Translation {
 }
 
 impl Translation {
+    pub fn get_steps(&self) -> &[Step] {
+        self.nested_use.as_ref().map_or(&[], |it| &it.steps)
+    }
+
     /// Returns whether a literal of `sql`, which has this translation, depends on the session's time zone.
     pub fn has_local_time_literal(&self, sql: &[u8]) -> bool {
         self.has_local_time_literal
@@ -143,7 +154,7 @@ fn translate_command(
     };
     let (statements, result_shape) = match cursor.advance() {
         None => Default::default(),
-        Some(command) if command.is_any(DATA_COMMANDS) => {
+        Some(command) if command.is_any(DATA_COMMANDS) || command.matches_text("CALL") => {
             return translate_data_statement(sql, declared_types, schema);
         }
         Some(command) => match command.fold_case(&mut [0; 24]) {
@@ -180,6 +191,7 @@ fn translate_command(
                 });
             }
             b"listen" | b"unlisten" | b"notify" => return translate_channel_command(sql, schema),
+            b"do" => return translate_block(&mut cursor, schema),
             b"pragma" => (vec![sql.to_string()], ResultShape::Pragma),
             _ => (translate_definition(sql, schema)?, ResultShape::default()),
         },
@@ -249,25 +261,99 @@ pub(crate) fn translate_data_statement(
                 create_unsupported_error(&feature, "Send the value as text.")
             })?);
     }
-    let statement = resolver.resolve_statement(&parse_data_statement(sql)?)?;
+    translate_with_resolver(sql, &mut resolver).map(|(mut translation, _)| {
+        if let Some(nested_use) = &mut translation.nested_use {
+            nested_use.has_volatile_call &=
+                may_call_stored_routine(sql.as_bytes()) || Cursor::new(sql).is_at("CALL");
+        }
+        translation
+    })
+}
+
+/// Translates a query, `INSERT`, `UPDATE`, `DELETE` or `CALL`, and also returns its result columns.
+pub(crate) fn translate_with_resolver(
+    sql: &str,
+    resolver: &mut Resolver<'_>,
+) -> Result<(Translation, Vec<schema::Column>), SqlError> {
+    match WithStatement::parse_with_write(sql) {
+        Some(statement) => statement.translate(resolver),
+        None => translate_single_statement(sql, resolver),
+    }
+}
+
+/// Returns the tree of `sql`, which has no write inside `WITH`.
+fn resolve_command(sql: &str, resolver: &mut Resolver<'_>) -> Result<Statement, SqlError> {
+    let mut cursor = Cursor::new(sql);
+    if cursor.accept("CALL") {
+        let query = resolver
+            .resolve_procedure_call(&parse_expression(&sql[cursor.get_consumed_end()..])?)?;
+        return Ok(Statement::Query(query.into()));
+    }
+    let mut statement = resolver.resolve_statement(&parse_data_statement(sql)?)?;
+    let common_tables = match &mut statement {
+        Statement::Query(query) => &mut query.common_tables,
+        Statement::Change(change) => &mut change.common_tables,
+    };
+    common_tables.splice(..0, resolver.take_read_step_tables());
+    Ok(statement)
+}
+
+/// `read_start` is the number of relations that `resolver` had read before `statement`.
+fn describe_nested_use(
+    resolver: &Resolver<'_>,
+    statement: &Statement,
+    read_start: usize,
+) -> Option<Box<NestedUse>> {
+    let nested = Some(&resolver.nested).filter(|it| it.has_call || it.has_steps)?;
+    let searched_target = match statement {
+        Statement::Change(change)
+            if nested.has_steps && !matches!(change.action, Action::Insert { .. }) =>
+        {
+            Some(resolver.get_relation(change.target.source))
+        }
+        _ => None,
+    };
+    let tables = resolver.read_relations[read_start..]
+        .iter()
+        .map(|it| &**it)
+        .chain(searched_target);
+    let tables = tables.filter(|_| nested.has_steps || nested.interleaved_call_count > 0);
+    Some(Box::new(NestedUse {
+        has_volatile_call: nested.has_volatile_call,
+        steps: Vec::new(),
+        snapshot_tables: tables.map(|it| (it.namespace, it.name.clone())).collect(),
+    }))
+}
+
+/// Like [`translate_with_resolver`], for a statement without a write inside `WITH`.
+pub(crate) fn translate_single_statement(
+    sql: &str,
+    resolver: &mut Resolver<'_>,
+) -> Result<(Translation, Vec<schema::Column>), SqlError> {
+    let (schema, read_start, mut written_table) =
+        (resolver.get_schema(), resolver.read_relations.len(), None);
+    let statement = resolve_command(sql, resolver)?;
+    let nested_use = describe_nested_use(resolver, &statement, read_start);
     let origins = resolver.list_column_origins(&statement)?;
     let sql = resolver.generate_sql(|generator| generator.render_statement(&statement))?;
     resolver.parameter_casts.sort_by_key(|cast| cast.index);
-    let columns = match statement {
+    let result_columns = match statement {
         Statement::Query(query) => query.columns,
         Statement::Change(change) => {
             check_temp_triggers(schema, resolver.get_relation(change.target.source))?;
             if !matches!(change.action, Action::Delete { .. }) {
                 schema.check_table_expressions(resolver.get_relation(change.target.source))?;
             }
+            let target = resolver.get_relation(change.target.source);
+            written_table = Some((target.namespace, target.name.clone()));
             change.columns
         }
     };
-    let columns = columns
-        .into_iter()
+    let columns = result_columns
+        .iter()
         .zip(origins)
         .map(|(column, origin)| Column {
-            name: column.name,
+            name: column.name.clone(),
             type_oid: match resolver.advisory_call {
                 Some(call) if call.returns_boolean() => oid::BOOL,
                 Some(_) => VOID,
@@ -276,22 +362,26 @@ pub(crate) fn translate_data_statement(
             type_modifier: column.data_type.get_modifier(),
             origin,
         });
-    Ok(Translation {
+    let translation = Translation {
         statements: vec![sql],
+        nested_use,
+        written_table,
         parameter_types: resolver
             .parameter_types
-            .into_iter()
+            .iter()
+            .copied()
             .map(find_static_oid)
             .collect(),
-        parameter_casts: resolver.parameter_casts,
+        parameter_casts: resolver.parameter_casts.clone(),
         has_local_time_literal: resolver.has_local_time_literal,
         clock_literal: resolver.clock_literal,
         needs_write_lock: resolver.requested_locks != RequestedLocks::default(),
-        locks: resolver.requested_locks,
+        locks: std::mem::take(&mut resolver.requested_locks),
         advisory_call: resolver.advisory_call,
         result_shape: ResultShape::Resolved(columns.collect()),
         ..Translation::default()
-    })
+    };
+    Ok((translation, result_columns))
 }
 
 /// Returns [`TypeOid::UNSPECIFIED`] if only the values have types.

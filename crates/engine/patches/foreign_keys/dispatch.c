@@ -125,6 +125,9 @@ static void codeHandler(Dispatcher *p, KeyHandler *pHandler){
     case HANDLER_CHILD_CHECK:
       codeChildCheck(p, pHandler);
       break;
+    case HANDLER_FUNCTION:
+      tenureCodeQueuedCall(&p->parse, pHandler->pTrigger, pHandler->event, p->regImage);
+      break;
     case HANDLER_TRIGGER:
       sqlite3CodeRowTriggerDirect(
           &p->parse, pHandler->pTrigger, pHandler->pTab, p->regImage, pHandler->orconf, p->lblNext);
@@ -133,11 +136,15 @@ static void codeHandler(Dispatcher *p, KeyHandler *pHandler){
   sqlite3VdbeGoto(p->parse.pVdbe, p->lblNext);
 }
 
-/* Returns the largest number of columns of a table at either end of a key. */
+/* Returns the largest number of columns of a table at either end of a key, or with a trigger. */
 static int findMaxColumnCount(sqlite3 *db){
   int nCol = 0;
   for(int iDb=0; iDb<db->nDb; iDb++){
     Schema *pSchema = db->aDb[iDb].pSchema;
+    for(HashElem *pItem=sqliteHashFirst(&pSchema->trigHash); pItem; pItem=sqliteHashNext(pItem)){
+      Table *pTab = sqlite3HashFind(&pSchema->tblHash, ((Trigger*)sqliteHashData(pItem))->table);
+      if( pTab ) nCol = MAX(nCol, pTab->nCol);
+    }
     for(HashElem *pItem=sqliteHashFirst(&pSchema->fkeyHash); pItem; pItem=sqliteHashNext(pItem)){
       FKey *pFKey = sqliteHashData(pItem);
       Table *pParent = sqlite3HashFind(&pSchema->tblHash, pFKey->zTo);

@@ -25,7 +25,8 @@ enum {
   HANDLER_PARENT_ROW,   /* Run the actions and checks of a deleted or updated parent */
   HANDLER_PARENT_CHECK, /* Check that no child references a removed key value */
   HANDLER_CHILD_CHECK,  /* Check that a row has its parent */
-  HANDLER_TRIGGER       /* Run an AFTER trigger */
+  HANDLER_TRIGGER,      /* Run an AFTER trigger */
+  HANDLER_FUNCTION      /* Call the function of one of PostgreSQL's AFTER triggers */
 };
 
 /* `RawKey` in Rust. */
@@ -69,6 +70,7 @@ struct KeyHandler {
   QueuedKey **apKey;
   Trigger *pTrigger;   /* HANDLER_TRIGGER: the trigger and its conflict policy */
   int orconf;
+  StubEvent event;     /* HANDLER_FUNCTION: what fires the stub pTrigger */
 };
 
 typedef struct KeyProgram {

@@ -5,6 +5,7 @@
 //! statement, the connection catches up with the schema of its snapshot and with the session's PRAGMAs.
 
 mod migration_step;
+mod nested;
 mod plan;
 mod pool;
 mod recheck;
@@ -24,6 +25,7 @@ use tenure_protocol::{Lsn, SqlError, SqlState};
 use tenure_sql::{SearchPath, Template, Translation, is_migration_step, is_schema_edit};
 
 pub use self::migration_step::MigrationStep;
+pub use self::nested::NestedPlan;
 use self::plan::StatementCache;
 pub use self::plan::{HotStatement, Plan};
 pub use self::pool::ConnectionPool;
@@ -53,6 +55,9 @@ pub struct Connection {
     savepoints: SqliteSavepoints,
     plans: StatementCache<Rc<Plan>>,
     templates: TemplateCache,
+    pub routines: nested::LoadedRoutines,
+    /// Increases whenever the plans are cleared.
+    pub plan_generation: u64,
     relations: Rc<RelationCache>,
     shared_relations: Rc<SharedRelationCache>,
     /// The schema version that the caches above belong to, if it is known.
@@ -88,6 +93,8 @@ impl Connection {
             savepoints: SqliteSavepoints::default(),
             plans: StatementCache::default(),
             templates: TemplateCache::default(),
+            routines: Default::default(),
+            plan_generation: 0,
             relations: Rc::default(),
             shared_relations,
             schema_lsn: None,
@@ -382,6 +389,8 @@ impl Connection {
     pub fn clear_plans(&mut self) {
         self.plans = StatementCache::default();
         self.templates = TemplateCache::default();
+        self.routines = Default::default();
+        self.plan_generation += 1;
         self.set_relations(Rc::default());
     }
 

@@ -10,6 +10,7 @@ use hashlink::linked_hash_map::RawEntryMut;
 use serde::{Deserialize, Serialize};
 use tenure_protocol::statement::{Column, TypeOid, checksum_names};
 use tenure_protocol::{SqlError, SqlState};
+use tenure_sql::procedural::Step;
 use tenure_sql::schema::Schema;
 use tenure_sql::{ParameterSource, SearchPath, Translation, format_with_initial_rowid, oid};
 
@@ -38,6 +39,8 @@ pub struct Plan {
     pub translation: Rc<Translation>,
     /// `None` if there is nothing to run, or a script whose statements are compiled one at a time.
     pub(super) statement: Option<RefCell<Statement>>,
+    /// One for each of [`Translation::get_steps`].
+    pub steps: Vec<Rc<Plan>>,
     /// The bytes of `statement` after its compilation.
     program_charge: Option<ProgramCharge>,
     /// A column of unknown type is described as text, which can represent any value.
@@ -99,8 +102,19 @@ impl Plan {
             }
         }
         let is_read_only = statement.as_ref().is_none_or(Statement::is_read_only);
+        let compile_step = |step: &Step| {
+            connection
+                .compile_translation(step.translation.clone().into())
+                .map(Rc::new)
+        };
+        let steps: Vec<_> = translation
+            .get_steps()
+            .iter()
+            .map(compile_step)
+            .collect::<Result<_, _>>()?;
         let plan = Self {
             needs_write_lock: translation.needs_write_lock
+                || steps.iter().any(|it| it.needs_write_lock)
                 || (!is_read_only && effects.writes_main_database),
             translation,
             program_charge: statement.as_ref().and_then(|statement| {
@@ -108,6 +122,7 @@ impl Plan {
                 with_current_task(|task| ProgramCharge::new(&task.context.memory_account, size))
             }),
             statement: statement.map(RefCell::new),
+            steps,
             name_checksum: checksum_names(&columns),
             columns: columns.into(),
             untyped_column_indexes,
@@ -129,6 +144,7 @@ impl Plan {
             || self.effects.reads_pragma_table
             || self.translation.is_definition
             || !self.table_use.nested_names.is_empty()
+            || self.has_nested_statements()
     }
 
     /// It is the only write for which the authorizer reports no action.
@@ -173,6 +189,7 @@ impl Plan {
             && !self.can_redefine_sequences()
             && !self.effects.uses_sequence
             && !self.effects.sends_notification
+            && !self.has_nested_statements()
             && !self.effects.has_pragma
             && (self.is_read_only || self.is_row_change() && self.effects.writes_main_database)
     }

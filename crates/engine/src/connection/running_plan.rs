@@ -13,10 +13,11 @@ use tenure_sql::{
     CopyRow, Environment, Literals, ParameterSource, RowWriter, Value, decode_parameter, oid,
 };
 
-use super::{Connection, Plan};
+use super::Plan;
 use crate::config::create_limit_error;
 use crate::coroutine::{report_failure, with_current_task};
 use crate::memory::MIN_RESERVED_SIZE;
+use crate::sqlite::Handle;
 use crate::sqlite::{StepResult, SystemEnvironment};
 
 const MAX_SAMPLE_SIZE: usize = 256 << 10;
@@ -194,7 +195,7 @@ impl RunningPlan {
     pub fn copy_rows(
         &mut self,
         execution: &Execution,
-        connection: &Connection,
+        handle: &Handle,
         output: &mut Vec<u8>,
     ) -> Result<Progress, SqlError> {
         let (Some(statement), [Some(rows)]) = (&self.plan.statement, &execution.parameters[..])
@@ -226,7 +227,7 @@ impl RunningPlan {
             };
             insert_row().map_err(locate_error)?;
             statement.reset();
-            skipped_count += i64::from(connection.handle.get_change_count() == 0);
+            skipped_count += i64::from(handle.get_change_count() == 0);
         }
         if skipped_count > 0 {
             let (value, column) = (Value::Integer(skipped_count), Column::new("", oid::INT8));

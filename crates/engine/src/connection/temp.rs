@@ -62,8 +62,16 @@ impl Connection {
         &mut self,
         change: impl FnOnce(&mut Self) -> Result<T, SqlError>,
     ) -> Result<T, SqlError> {
-        let had_objects = std::mem::replace(&mut self.temp.may_have_new_objects, true);
-        let output = change(self)?;
+        let had_objects = self.begin_temp_tracking();
+        change(self).inspect(|_| self.finish_temp_tracking(had_objects))
+    }
+
+    /// Returns the argument for [`Self::finish_temp_tracking`].
+    pub fn begin_temp_tracking(&mut self) -> bool {
+        std::mem::replace(&mut self.temp.may_have_new_objects, true)
+    }
+
+    pub fn finish_temp_tracking(&mut self, had_objects: bool) {
         let find_object = |connection: &rusqlite::Connection| {
             connection
                 .prepare("SELECT 1 FROM sqlite_temp_schema")?
@@ -72,7 +80,6 @@ impl Connection {
         self.temp.may_have_new_objects = had_objects
             || self.has_uncommitted_temp_writes()
                 && self.handle.run_trusted(find_object).unwrap_or(true);
-        Ok(output)
     }
 
     /// Drops the temp objects within the open transaction.

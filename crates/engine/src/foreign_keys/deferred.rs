@@ -9,6 +9,7 @@ use serde::{Deserialize, Serialize};
 use tenure_protocol::{SqlError, SqlState};
 use tenure_sql::schema::ConstraintMode;
 
+use super::deferred_triggers::TRIGGER_INDEX;
 use super::event_list::append_encoded;
 use super::memory_charge::MemoryCharge;
 use super::queue::{CheckKind, ChildWrite, Event, EventQueue};
@@ -36,7 +37,7 @@ pub struct KeyDescription<'a> {
 }
 
 impl KeyDescription<'_> {
-    fn is_affected_by(&self, mode: &ConstraintMode) -> bool {
+    pub(super) fn is_affected_by(&self, mode: &ConstraintMode) -> bool {
         self.is_deferrable && mode.applies_to(&self.table_name, self.name.as_deref(), self.index)
     }
 
@@ -61,17 +62,17 @@ enum Change<'a> {
 }
 
 #[derive(Clone, Serialize, Deserialize)]
-struct KeyChanges {
-    key: KeyDescription<'static>,
+pub(super) struct KeyChanges {
+    pub key: KeyDescription<'static>,
     /// A sequence of encoded [`Change`]s.
-    changes: Vec<u8>,
+    pub changes: Vec<u8>,
     /// The length of those that have passed their check. A rollback to a savepoint can need them again.
-    checked_length: usize,
+    pub checked_length: usize,
     has_moved_child: bool,
 }
 
 impl KeyChanges {
-    fn is_pending(&self) -> bool {
+    pub fn is_pending(&self) -> bool {
         self.checked_length < self.changes.len()
     }
 
@@ -116,7 +117,7 @@ impl KeyChanges {
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub struct DeferredChecks {
     /// By signature, in the order of their first changes.
-    keys: LinkedHashMap<String, KeyChanges>,
+    pub(super) keys: LinkedHashMap<String, KeyChanges>,
     /// The transaction's `SET CONSTRAINTS` statements.
     modes: Vec<ConstraintMode>,
     /// `PRAGMA defer_foreign_keys`. As in SQLite, a rollback to a savepoint keeps it.
@@ -201,6 +202,23 @@ impl DeferredChecks {
         Ok(())
     }
 
+    /// Like [`Self::set_defers_all`], without any check. Returns the previous value.
+    pub fn replace_defers_all(&mut self, defers_all: bool) -> bool {
+        std::mem::replace(&mut self.defers_all, defers_all)
+    }
+
+    /// Checks the keys that are no longer deferred.
+    pub fn check_immediate_keys(&mut self, checker: &impl KeyChecker) -> Result<(), SqlError> {
+        let immediate_keys = self
+            .keys
+            .values()
+            .filter(|it| !self.is_deferred(&it.key, CheckKind::Deferrable));
+        let signatures = Vec::from_iter(immediate_keys.map(|it| it.key.signature.clone()));
+        self.iter_pending_keys()
+            .filter(|it| signatures.contains(&it.key.signature))
+            .try_for_each(|key| key.check_changes(checker))
+    }
+
     /// Precedes and follows a schema change. The first call completes the checks of each key that is not
     /// violated. The second fails if the change has affected the tables of a key that is.
     pub fn check_schema_change(&mut self, checker: &impl KeyChecker) -> Result<(), SqlError> {
@@ -248,6 +266,15 @@ impl DeferredChecks {
         key: &KeyDescription<'_>,
         change: &Change<'_>,
     ) -> Result<(), SqlError> {
+        self.append_entry(key, change)?.has_moved_child |= matches!(change, Change::ChildMoved(..));
+        Ok(())
+    }
+
+    pub(super) fn append_entry(
+        &mut self,
+        key: &KeyDescription<'_>,
+        change: &impl Serialize,
+    ) -> Result<&mut KeyChanges, SqlError> {
         let entry = self.keys.raw_entry_mut().from_key(&*key.signature);
         let changes = match entry {
             RawEntryMut::Occupied(entry) => entry.into_mut(),
@@ -261,12 +288,13 @@ impl DeferredChecks {
                 entry.insert(key.signature.to_string(), changes).1
             }
         };
-        changes.has_moved_child |= matches!(change, Change::ChildMoved(..));
         self.size += append_encoded(&mut changes.changes, change);
-        self.charge.grow_to(self.size)
+        self.charge.grow_to(self.size).map(|()| changes)
     }
 
     fn iter_pending_keys(&mut self) -> impl Iterator<Item = &mut KeyChanges> {
-        self.keys.values_mut().filter(|key| key.is_pending())
+        self.keys
+            .values_mut()
+            .filter(|it| it.is_pending() && it.key.index != TRIGGER_INDEX)
     }
 }

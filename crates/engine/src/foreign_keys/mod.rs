@@ -12,9 +12,11 @@
 //! - `sqlite/key_hook.rs` connects both to SQLite.
 
 mod deferred;
+mod deferred_triggers;
 mod event_list;
 mod memory_charge;
 mod queue;
 
 pub use self::deferred::{DeferredChecks, DeferredPosition, KeyChecker, KeyDescription};
+pub use self::deferred_triggers::TRIGGER_INDEX;
 pub use self::queue::{CheckKind, ChildWrite, Event, EventQueue, NextEvent, Violation};

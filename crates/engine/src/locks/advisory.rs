@@ -5,6 +5,7 @@
 use serde::{Deserialize, Serialize};
 use tenure_protocol::SessionId;
 use tenure_protocol::statement::StateId;
+use tenure_sql::AdvisoryCall;
 use tenure_transaction::{AdvisoryKey, LockKind, LockMode, LockRequest, LockTarget};
 
 use super::Locks;
@@ -17,6 +18,20 @@ pub struct AdvisoryLock {
 }
 
 impl AdvisoryLock {
+    pub fn from_call(call: AdvisoryCall, number: i64) -> Self {
+        Self {
+            key: AdvisoryKey {
+                number,
+                is_pair: call.is_pair,
+            },
+            mode: if call.is_shared {
+                LockMode::Share
+            } else {
+                LockMode::Exclusive
+            },
+        }
+    }
+
     pub fn to_request(self, kind: LockKind) -> LockRequest {
         LockRequest::new(LockTarget::Advisory(self.key), self.mode, kind)
     }

@@ -10,7 +10,7 @@ use rustc_hash::FxHashSet;
 use tenure_protocol::statement::{Execution, Format};
 use tenure_protocol::{SqlError, SqlState};
 use tenure_sql::{AdvisoryAction, AdvisoryCall, NoEnvironment, RowWriter, Value};
-use tenure_transaction::{AdvisoryKey, LockKind, LockMode, LockTarget};
+use tenure_transaction::{AdvisoryKey, LockKind, LockTarget};
 
 use super::scope::TransactionScope;
 use super::snapshots::{advance_snapshot, try_advance_reader};
@@ -51,24 +51,14 @@ pub async fn run_advisory_call(
 }
 
 /// Returns whether the lock was taken or released.
-async fn apply_call(
+pub async fn apply_call(
     scope: &mut TransactionScope<'_>,
     call: AdvisoryCall,
     number: i64,
 ) -> Result<bool, SqlError> {
     scope.context.suspend_if_frozen()?;
     let (locks, session) = (scope.context.get_locks(), scope.context.session);
-    let lock = AdvisoryLock {
-        key: AdvisoryKey {
-            number,
-            is_pair: call.is_pair,
-        },
-        mode: if call.is_shared {
-            LockMode::Share
-        } else {
-            LockMode::Exclusive
-        },
-    };
+    let lock = AdvisoryLock::from_call(call, number);
     match call.action {
         AdvisoryAction::Unlock if !scope.advisory_locks.release_once(locks, session, lock) => {
             return Ok(false);

@@ -109,6 +109,7 @@ impl Attempts {
                 .iter_mut()
                 .for_each(|it| it.undo_attempt());
             task.environment.inputs.borrow_mut().rewind();
+            task.environment.nested.borrow_mut().take_notices();
             task.check_interrupt()?;
             context.shared.restart_count.update(|count| count + 1);
         }
@@ -162,6 +163,7 @@ impl Attempts {
                 start_head_attempts(scope);
                 Ok(())
             }
+            Stop::Restart(Restart::Repeat) => Ok(()),
             Stop::Restart(Restart::Exclusive) => {
                 self.drop_own_snapshot(scope);
                 become_exclusive(scope, None).await

@@ -297,7 +297,7 @@ fn execute_plan(
 ) -> Result<Vec<Output>, SqlError> {
     let initial_change_count = task.environment.state.get().total_change_count;
     let (mut outputs, mut rows, mut row_count) = (Vec::with_capacity(2), Vec::new(), 0);
-    let progress = count_changes(connection, task, plan.is_row_change(), || {
+    let progress = count_changes(&connection.handle, task, plan.is_row_change(), || {
         let mut running_plan = RunningPlan::start(plan.clone(), execution)?;
         if execution.result_types.is_none() {
             outputs.push(describe_plan(plan, &running_plan.get_columns()));

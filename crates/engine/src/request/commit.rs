@@ -6,14 +6,18 @@
 use std::future::poll_fn;
 
 use tenure_protocol::SqlError;
+use tenure_protocol::statement::Execution;
 use tenure_sql::schema::Namespace;
 use tenure_transaction::{LockRequest, RowWrite};
 
+use super::attempts::Attempts;
 use super::marks::write_private_marks;
 use super::notifications::{check_channel_actions, publish_channel_actions};
 use super::scope::{RequestContext, TransactionScope};
+use super::sequences::finish_sequence_use;
 use super::snapshots::are_reads_current;
 use super::statement::run_command;
+use super::statement::start_statement;
 use crate::connection::Connection;
 use crate::memory::free_memory;
 use crate::sequences::Marks;
@@ -37,6 +41,9 @@ pub async fn commit_transaction(
     let context = scope.context;
     scope.forbid_recovery();
     (scope.transaction.portals.drain(..)).for_each(|portal| context.shared.close_portal(portal));
+    if scope.transaction.deferred_checks.has_trigger_event() {
+        Box::pin(fire_deferred_triggers(scope)).await?;
+    }
     if !scope.transaction.deferred_checks.is_empty() {
         Box::pin(run_command(scope, |it, checks| {
             checks.check_all(&*it.handle)
@@ -77,6 +84,12 @@ pub async fn commit_transaction(
     let change_count = changes.len();
     free_memory(changes, change_count);
     Ok(outcome)
+}
+
+async fn fire_deferred_triggers(scope: &mut TransactionScope<'_>) -> Result<(), SqlError> {
+    let execution = Execution::new("SET CONSTRAINTS ALL IMMEDIATE".into());
+    let result = start_statement(scope, &mut Attempts::start(scope), &execution, 0).await;
+    finish_sequence_use(scope, result).await?.portal.map(drop)
 }
 
 /// Follows a commit that has stored `marks`, which cover the values of its own statement.

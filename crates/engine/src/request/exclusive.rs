@@ -21,10 +21,16 @@ use crate::transaction::{PageChanges, PageWrites};
 /// How long a schema change waits for the writers of all tables, before it waits only for those of its own.
 const OVERTAKE_DELAY: Duration = Duration::from_millis(250);
 
+pub fn create_read_only_error() -> SqlError {
+    SqlError::new(
+        SqlState::READ_ONLY_SQL_TRANSACTION,
+        "cannot write in a read-only transaction",
+    )
+}
+
 pub fn check_writable(scope: &TransactionScope<'_>) -> Result<(), SqlError> {
     if scope.transaction.is_read_only {
-        let message = "cannot write in a read-only transaction";
-        return Err(SqlError::new(SqlState::READ_ONLY_SQL_TRANSACTION, message));
+        return Err(create_read_only_error());
     }
     scope.context.suspend_if_frozen()
 }

@@ -5,6 +5,7 @@
 //! - `step` runs one step, in the session's transaction or in one of its own.
 //! - `commit` and `savepoint` end a transaction or a part of it.
 //! - `statement` runs one statement. `write`, `advisory`, `table_locks` and `read_locks` are parts of that.
+//! - `nested` runs the statements inside one: those of routines, triggers and writes in `WITH`.
 //! - `sequences` gives a statement their values, and `marks` logs those that no commit has stored.
 //! - `attempts` undoes a statement that must restart, and waits for what it lacked.
 //! - `exclusive` gives a transaction the whole database, and `snapshots` chooses what it sees.
@@ -19,6 +20,7 @@ mod commit_batch;
 mod exclusive;
 mod head_attempts;
 mod marks;
+mod nested;
 mod notifications;
 mod output;
 mod portal;

@@ -41,6 +41,15 @@ impl<'a, S: OutputSink> OutputBuffer<'a, S> {
         }
     }
 
+    pub fn push_notices(&mut self, task: &Task) {
+        task.environment
+            .nested
+            .borrow_mut()
+            .take_notices()
+            .into_iter()
+            .for_each(|it| self.push(it));
+    }
+
     pub fn get_free_size(&self) -> usize {
         PARTIAL_SIZE.saturating_sub(self.size)
     }

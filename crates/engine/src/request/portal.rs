@@ -9,8 +9,10 @@ use bytes::{Buf, Bytes};
 use tenure_protocol::statement::{CursorId, Output, RowLimit};
 use tenure_protocol::{IsolationLevel, SqlError, SqlState};
 use tenure_sql::LockingClause;
+use tenure_sql::SearchPath;
 
 use super::head_attempts::validate_newer_reads;
+use super::nested::serve_query_calls;
 use super::output::OutputBuffer;
 use super::read_locks::lock_fetched_reads;
 use super::recheck::recheck_changed_rows;
@@ -401,7 +403,10 @@ async fn continue_query<T>(
         &mut context.task.environment.inputs.borrow_mut(),
     );
     let (result, outcome) = scope
-        .run_with_access(connection, options, |_, _| function())
+        .run_with_access(connection, options, |connection, _| {
+            connection.set_search_path(SearchPath::from_settings(&definition.execution.settings));
+            serve_query_calls(context, connection, function)
+        })
         .await;
     std::mem::swap(
         &mut definition.inputs,

@@ -4,6 +4,7 @@
 
 use tenure_protocol::SqlError;
 
+use super::nested::serve_query_calls;
 use super::scope::TransactionScope;
 use crate::clause_state::ClauseState;
 use crate::connection::Connection;
@@ -56,11 +57,12 @@ async fn run_recheck_query(
         visible_length: definition.buffer_length,
         ..scope.create_access_options(true)
     };
+    let context = scope.context;
     let recheck_rows = |connection: &mut Connection, _: &mut _| {
         let mut statement = plan.prepare_recheck(&connection.handle, execution)?;
         for (index, keys) in update_state(task, |state| std::mem::take(&mut state.changed_rows)) {
             update_state(task, |state| state.recheck_keys = Some(keys));
-            let row = statement.select_row();
+            let row = serve_query_calls(context, connection, || statement.select_row());
             update_state(task, |state| state.recheck_keys = None);
             update_state(task, |state| {
                 row.map(|values| state.record_recheck(index, values))

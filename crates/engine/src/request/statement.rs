@@ -15,6 +15,7 @@ use super::exclusive::check_writable;
 use super::head_attempts::{
     restore_original_snapshot, start_at_head_after_key_reuse, validate_head_attempt,
 };
+use super::nested::{NestedRunner, WritePermission, serve_query_calls};
 use super::output::describe_plan;
 use super::portal::{
     INITIAL_ROWS_CAPACITY, close_outdated_streams, create_row_limit_error, finish_private_queries,
@@ -165,6 +166,10 @@ async fn run_plan(
             description,
             portal,
         });
+    } else if translation.constraint_mode.is_some()
+        && scope.transaction.deferred_checks.has_trigger_event()
+    {
+        return attempt.run_write(scope).await;
     } else if let Some(mode) = &translation.constraint_mode {
         Box::pin(run_command(scope, |it, checks| {
             checks.set_mode(&*it.handle, mode)
@@ -190,6 +195,7 @@ async fn run_plan(
             && !plan.is_script()
             && !plan.effects.uses_sequence
             && !plan.effects.sends_notification
+            && !plan.may_have_nested_write()
         {
             return attempt.start_query(scope, first_part_size).await;
         } else {
@@ -338,7 +344,7 @@ impl Attempt<'_> {
             first_part_size
         };
         let (mut rows, mut row_count) = (Vec::with_capacity(INITIAL_ROWS_CAPACITY), 0);
-        let start = |_: &mut Connection, _: &mut DeferredChecks| {
+        let start = || {
             let mut plan = RunningPlan::start(plan.clone(), execution)?;
             let progress = plan.write_rows(&mut rows, max_size, &mut row_count, max_row_count)?;
             let (columns, is_paused) = (plan.get_columns(), progress == Progress::Paused);
@@ -349,6 +355,8 @@ impl Attempt<'_> {
         };
         // Whether the portal keeps its connection must not depend on the time to parse the schema.
         context.task.progress.check_count.set(0);
+        let start =
+            |connection: &mut Connection, _: &mut _| serve_query_calls(context, connection, start);
         let (columns, is_paused, paused_plan) = self.run(scope, options, start).await?;
         let mut portal = Portal::with_rows(context.reserve_rows(rows), None);
         if is_paused {
@@ -414,6 +422,7 @@ impl Attempt<'_> {
             page_writes.changes.has_rewritten_database = true;
             task.progress.is_vacuum.set(true);
         }
+        let (permission, mut prerequisite) = (WritePermission::for_plan(scope, plan), None);
         let (mut conflict_action, mut awaited_lock) = (ConflictAction::Abort, None);
         let (locks, session) = (scope.context.get_locks(), scope.context.session);
         let page_changes = (scope.transaction.page_writes.as_ref())
@@ -430,13 +439,22 @@ impl Attempt<'_> {
                 .can_redefine_sequences()
                 .then(start_redefinition)
                 .transpose()?;
-            let result = run_write(connection, task, checks, (plan, self.execution), max_size);
+            let mut runner = NestedRunner::new(context, connection, permission);
+            let mut result = run_write(&mut runner, task, checks, (plan, self.execution), max_size);
+            if is_autocommit && result.is_ok() && checks.has_trigger_event() {
+                result = runner.fire_commit_triggers(checks).and(result);
+            }
+            prerequisite = runner.prerequisite;
+            if prerequisite.is_some() {
+                return Err(create_stop_error());
+            }
             conflict_action = connection.handle.take_conflict_action();
             match &result {
                 Ok(returned) if returned.is_too_large => return Ok(result),
                 Ok(_) => {}
                 Err(error)
                     if conflict_action == ConflictAction::Fail
+                        && !plan.has_nested_statements()
                         && plan.translation.parameter_source != ParameterSource::CopyRows =>
                 {
                     task.failure
@@ -462,7 +480,14 @@ impl Attempt<'_> {
             flush_write(connection, task).map(|()| result)
         };
         let mut result = self.run(scope, options, write).await;
-        if let Some(request) = awaited_lock {
+        if let (Some(prerequisite), Err(Stop::Error(_))) = (prerequisite, &result) {
+            return Err(
+                match end_write(scope, Err::<(), _>(Stop::Restart(Restart::Repeat))) {
+                    Err(Stop::Error(error)) => error.into(),
+                    _ => Box::pin(prerequisite.into_stop(scope, self.attempts)).await,
+                },
+            );
+        } else if let Some(request) = awaited_lock {
             result = Err(Stop::Restart(Restart::Wait(request)));
         } else if matches!(&result, Ok(Ok(returned)) if returned.is_too_large) {
             result = Err(create_row_limit_error(

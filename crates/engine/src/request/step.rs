@@ -76,9 +76,12 @@ pub async fn run_step(
                 outputs.push(Output::Done { row_count: 0 });
             },
         ),
-        _ => (Box::pin(run_control_step(scope, step, is_first_step)).await)
-            .map(|()| outputs.push(Output::Done { row_count: 0 })),
+        _ => (Box::pin(run_control_step(scope, step, is_first_step)).await).map(|()| {
+            outputs.push_notices(&context.task);
+            outputs.push(Output::Done { row_count: 0 });
+        }),
     };
+    outputs.push_notices(&context.task);
     outputs.has_commit |= context.task.is_committing();
     if result.as_ref().is_err_and(is_suspension_error)
         && !had_snapshot
@@ -174,6 +177,7 @@ async fn execute_statement(
             }
         };
         outputs.has_commit |= scope.context.task.is_committing();
+        outputs.push_notices(&scope.context.task);
         let mut portal = statement.portal?;
         statement
             .description

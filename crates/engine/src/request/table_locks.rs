@@ -5,8 +5,10 @@ use tenure_sql::TableLocks;
 use tenure_transaction::LockRequest;
 
 use super::attempts::Stop;
+use super::scope::RequestContext;
 use super::scope::TransactionScope;
 use crate::connection::Connection;
+use crate::sqlite::Handle;
 use crate::transaction::Restart;
 
 pub async fn lock_tables(
@@ -18,18 +20,28 @@ pub async fn lock_tables(
         let message = "LOCK TABLE can only be used in transaction blocks";
         return Err(SqlError::new(SqlState::NO_ACTIVE_SQL_TRANSACTION, message).into());
     }
-    let find_trees = |connection: &mut Connection| {
+    let acquire_locks = |connection: &mut Connection| {
         connection.synchronize_schema()?;
-        Ok(Vec::from_iter(tables.names.iter().filter_map(|name| {
-            Some((name, connection.handle.find_table_tree(name)?))
-        })))
+        Ok(acquire_table_locks(context, &connection.handle, tables))
     };
-    let trees = scope
+    scope
         .get_connection()
-        .run(&context.task, find_trees)
-        .await?;
+        .run(&context.task, acquire_locks)
+        .await?
+}
+
+/// Runs on a coroutine.
+pub fn acquire_table_locks(
+    context: &RequestContext<'_>,
+    handle: &Handle,
+    tables: &TableLocks,
+) -> Result<(), Stop> {
     context.suspend_if_frozen()?;
-    for (name, tree) in trees {
+    for (name, tree) in tables
+        .names
+        .iter()
+        .filter_map(|name| Some((name, handle.find_table_tree(name)?)))
+    {
         let request = LockRequest::for_table(tree, tables.mode);
         if context.get_locks().try_preempt(context.session, &request) {
             continue;

@@ -6,9 +6,11 @@ use tenure_protocol::SqlError;
 use tenure_protocol::statement::{Column, Execution};
 use tenure_sql::ParameterSource;
 
+use super::nested::NestedRunner;
 use super::sequences::check_read_order;
-use crate::connection::{Connection, Plan, Progress, RunningPlan};
+use crate::connection::{Plan, Progress, RunningPlan};
 use crate::foreign_keys::DeferredChecks;
+use crate::sqlite::Handle;
 use crate::task::Task;
 
 /// The result of a write.
@@ -24,87 +26,78 @@ pub struct ReturnedRows {
 
 /// Stops once the rows that it returns exceed `max_size` bytes.
 pub fn run_write(
-    connection: &mut Connection,
+    runner: &mut NestedRunner<'_>,
     task: &Task,
     checks: &mut DeferredChecks,
     (plan, execution): (&Rc<Plan>, &Execution),
     max_size: usize,
 ) -> Result<ReturnedRows, SqlError> {
-    let handle = connection.handle.clone();
-    let mut run_statements = || match plan.is_script() {
-        true => run_script(connection, task, plan, execution),
-        false => run_plan(connection, task, plan, execution, max_size),
+    let (handle, translation) = (runner.connection.handle.clone(), &plan.translation);
+    let max_size = if plan.is_script() {
+        usize::MAX
+    } else {
+        max_size
     };
-    if !plan.translation.is_definition {
-        return handle.collect_deferred_checks(checks, run_statements);
-    }
-    checks.check_schema_change(&*handle)?;
-    let rows = run_statements()?;
-    checks.check_schema_change(&*handle).map(|()| rows)
-}
-
-/// A script returns no rows.
-fn run_script(
-    connection: &mut Connection,
-    task: &Task,
-    script: &Plan,
-    execution: &Execution,
-) -> Result<ReturnedRows, SqlError> {
-    let mut result = ReturnedRows::default();
-    for index in 0..script.translation.statements.len() {
-        let plan = connection.compile_script_statement(&script.translation, index)?;
-        if plan.writes_pages() {
-            connection.handle.require_page_writes()?;
-        }
-        result.is_row_change =
-            run_plan(connection, task, &plan, execution, usize::MAX)?.is_row_change;
-    }
-    Ok(result)
+    let run_statement = |runner: &mut NestedRunner<'_>, plan: &Rc<Plan>| {
+        runner.run_outermost(plan, execution, || {
+            run_plan(&handle, task, plan, execution, max_size)
+        })
+    };
+    let returned =
+        handle.collect_deferred_checks(checks, || match &translation.constraint_mode {
+            Some(mode) => runner
+                .set_constraint_mode(mode)
+                .map(|()| ReturnedRows::default()),
+            None if translation.is_definition => handle
+                .run_schema_change(&translation.statements, || {
+                    runner.run_each_statement(plan, run_statement)
+                }),
+            None => runner.run_each_statement(plan, run_statement),
+        })?;
+    // A script returns no rows.
+    Ok(match plan.is_script() {
+        true => ReturnedRows {
+            is_row_change: returned.is_row_change,
+            ..ReturnedRows::default()
+        },
+        false => returned,
+    })
 }
 
 fn run_plan(
-    connection: &mut Connection,
+    handle: &Handle,
     task: &Task,
     plan: &Rc<Plan>,
     execution: &Execution,
     max_size: usize,
 ) -> Result<ReturnedRows, SqlError> {
-    let run = |connection: &mut Connection| {
-        count_changes(connection, task, plan.is_row_change(), || {
-            let (mut running_plan, mut rows) =
-                (RunningPlan::start(plan.clone(), execution)?, Vec::new());
-            let progress = match plan.translation.parameter_source {
-                ParameterSource::CopyRows => {
-                    running_plan.copy_rows(execution, connection, &mut rows)
-                }
-                _ => running_plan.write_rows(&mut rows, max_size, &mut 0, u64::MAX),
-            };
-            if plan.is_row_change() && progress.is_ok() {
-                check_read_order(task)?;
-            }
-            Ok(ReturnedRows {
-                columns: running_plan.get_columns(),
-                rows,
-                is_row_change: plan.is_row_change(),
-                is_too_large: progress? == Progress::Paused,
-            })
+    count_changes(handle, task, plan.is_row_change(), || {
+        let (mut running_plan, mut rows) =
+            (RunningPlan::start(plan.clone(), execution)?, Vec::new());
+        let progress = match plan.translation.parameter_source {
+            ParameterSource::CopyRows => running_plan.copy_rows(execution, handle, &mut rows),
+            _ => running_plan.write_rows(&mut rows, max_size, &mut 0, u64::MAX),
+        };
+        if plan.is_row_change() && progress.is_ok() {
+            check_read_order(task)?;
+        }
+        Ok(ReturnedRows {
+            columns: running_plan.get_columns(),
+            rows,
+            is_row_change: plan.is_row_change(),
+            is_too_large: progress? == Progress::Paused,
         })
-    };
-    if plan.effects.changes_schema || plan.is_vacuum() {
-        connection.begin_schema_change();
-        return connection.track_temp_objects(run);
-    }
-    run(connection)
+    })
 }
 
 /// Runs a write with the session's `last_insert_rowid()`, and updates the session's counters.
 pub fn count_changes<T>(
-    connection: &Connection,
+    handle: &Handle,
     task: &Task,
     is_row_change: bool,
     write: impl FnOnce() -> T,
 ) -> T {
-    let (handle, mut state) = (&connection.handle, task.environment.state.get());
+    let mut state = task.environment.state.get();
     handle.set_last_insert_rowid(state.last_insert_rowid);
     let previous_total = handle.get_total_change_count();
     let result = write();

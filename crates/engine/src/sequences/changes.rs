@@ -218,7 +218,7 @@ impl SequenceChanges {
 
     /// Only each table's first entry after `savepoint_length` is still needed, so the others are removed at times.
     pub(super) fn save_position(&mut self, savepoint_length: usize) -> usize {
-        if self.undo_log.len() > savepoint_length + 2 * self.bindings.len() {
+        if self.undo_log.len() > savepoint_length.saturating_add(2 * self.bindings.len()) {
             for (table, previous) in self.undo_log.split_off(savepoint_length) {
                 if previous
                     .as_ref()

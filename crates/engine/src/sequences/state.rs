@@ -105,6 +105,17 @@ impl Sequences {
         })
     }
 
+    /// Like [`Self::save_position`], and all earlier positions stay valid.
+    pub fn save_nested_position(&mut self, session: SessionId) -> SequencePosition {
+        self.save_position(
+            session,
+            SequencePosition {
+                main_length: usize::MAX,
+                temp_length: usize::MAX,
+            },
+        )
+    }
+
     pub fn roll_back_to(&mut self, session: SessionId, position: SequencePosition) {
         if let Some(changes) = self.transactions.get_mut(&session) {
             changes.main.roll_back_to(position.main_length);

@@ -27,6 +27,8 @@ struct SequenceUse {
     current_value: Option<i64>,
 }
 
+type EarlyRead = Option<(Namespace, String)>;
+
 pub struct StatementSequences {
     pub session: SessionId,
     /// That of the running attempt.
@@ -38,7 +40,7 @@ pub struct StatementSequences {
     /// The attempt has taken a value after `currval` or `lastval` returned one of an earlier statement.
     pub has_outdated_read: bool,
     /// The tables of those calls, or `None` for `lastval`.
-    early_reads: Vec<Option<(Namespace, String)>>,
+    early_reads: Vec<EarlyRead>,
     uses: Vec<SequenceUse>,
     last_sequence: Option<SequenceId>,
 }
@@ -140,6 +142,11 @@ impl StatementSequences {
             .iter()
             .map(|it| it.as_ref().map(|(namespace, table)| (*namespace, &**table)));
         reads.any(|read| read == row.map(|it| (it.namespace, it.table)))
+    }
+
+    /// Lets a nested statement have early reads of its own.
+    pub fn replace_early_reads(&mut self, reads: Vec<EarlyRead>) -> Vec<EarlyRead> {
+        std::mem::replace(&mut self.early_reads, reads)
     }
 
     /// Records a call of `currval` for `row`, or else of `lastval`.

@@ -6,6 +6,7 @@ use std::collections::BTreeSet;
 use rusqlite::ffi;
 use tenure_protocol::{SqlError, SqlState};
 use tenure_sql::channel_calls::NOTIFY_FUNCTION;
+use tenure_sql::procedural::is_routine_function;
 use tenure_sql::sequence_calls::{CURRENT_VALUE_FUNCTION, NEXT_VALUE_FUNCTION, SET_VALUE_FUNCTION};
 
 use super::pragma::{PragmaAssignment, check_pragma};
@@ -44,6 +45,8 @@ pub struct Effects {
     /// It calls one of those, `currval` or `lastval`, and so must run exactly once, like a write.
     pub uses_sequence: bool,
     pub sends_notification: bool,
+    /// It calls a stored routine, or fires a trigger that has one.
+    pub calls_routine: bool,
     pub changes_schema: bool,
     pub has_pragma: bool,
     /// It runs `integrity_check` or `quick_check`, as a PRAGMA or as a table.
@@ -136,6 +139,7 @@ impl Authorizer {
             ffi::SQLITE_FUNCTION if is_listed(&[CURRENT_VALUE_FUNCTION]) => {
                 effects.uses_sequence = true
             }
+            ffi::SQLITE_FUNCTION if is_routine_function(second) => effects.calls_routine = true,
             ffi::SQLITE_CREATE_VTABLE if !is_listed(ALLOWED_MODULES) => {
                 let allowed_names = ALLOWED_MODULES.join(", ");
                 return deny(format!(

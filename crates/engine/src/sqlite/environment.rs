@@ -1,5 +1,6 @@
 //! Gives SQL functions and codecs the clock, time zone, random bytes and limits of the current task.
 
+use std::any::Any;
 use std::ffi::c_int;
 use std::rc::Rc;
 use std::sync::Arc;
@@ -7,6 +8,7 @@ use std::sync::Arc;
 use rusqlite::ffi;
 use tenure_protocol::statement::{IntervalStyle, Settings, TypeOid};
 use tenure_protocol::{SessionIsolation, SqlError, SqlState};
+use tenure_sql::procedural::RoutineRunner;
 use tenure_sql::schema::{Row, SchemaSource, load_user_type};
 use tenure_sql::{
     Environment, NoEnvironment, SystemCatalog, TimeZone, UserType, load_catalog, load_time_zone,
@@ -18,6 +20,7 @@ use crate::coroutine::{
     record_uninterruptible_work, record_work, report_failure, with_current_task,
 };
 use crate::memory::{MIN_RESERVED_SIZE, Reservation};
+use crate::task::create_stop_error;
 use crate::task::{Task, get_unix_time_us};
 
 /// The current task, or the system clock in UTC without limits outside one.
@@ -73,6 +76,29 @@ impl Environment for SystemEnvironment {
             Some(handle) => handle.query_rows(sql, parameters),
             None => NoEnvironment.query_rows(sql, parameters),
         }
+    }
+
+    fn use_routine_runner(
+        &self,
+        action: &mut dyn FnMut(&mut dyn RoutineRunner),
+    ) -> Result<(), SqlError> {
+        match find_current_handle().and_then(|handle| handle.use_routine_runner(&mut *action)) {
+            Some(()) => Ok(()),
+            // The statement then runs outside its batch.
+            None if with_current_task(|task| task.usage.speculation_limit.is_some())
+                == Some(true) =>
+            {
+                Err(create_stop_error())
+            }
+            None => NoEnvironment.use_routine_runner(action),
+        }
+    }
+
+    fn reserve_memory(&self, size: usize) -> Result<Box<dyn Any>, SqlError> {
+        Ok(Box::new(
+            with_current_task(|task| Reservation::try_new(&task.context.memory_account, size))
+                .transpose()?,
+        ))
     }
 
     fn get_database_name(&self) -> String {

@@ -15,8 +15,10 @@ use tenure_sql::schema::{CatalogCache, update_stored_catalog};
 
 use super::authorizer::{Authorizer, Decision, Effects, Origin, TableUse};
 use super::functions::register_functions;
+use super::key_hook::KeyPointers;
 use super::key_hook::enable_key_queue;
 use super::pager_cache::PagerCache;
+use super::routine_hook::RunnerSlot;
 use super::row_hook::set_row_hook;
 use super::statement::{ConflictAction, Statement, convert_string};
 use super::text_functions::register_text_functions;
@@ -49,6 +51,8 @@ pub struct Handle {
     tree_hook: Rc<TreeHook>,
     /// That of the last client statement that failed.
     pub(super) conflict_action: Cell<ConflictAction>,
+    pub(super) routine_runner: RunnerSlot,
+    pub(super) key_pointers: Cell<KeyPointers>,
 }
 
 impl Handle {
@@ -66,6 +70,8 @@ impl Handle {
             connection,
             authorizer: Rc::default(),
             conflict_action: Cell::default(),
+            routine_runner: Cell::new(None),
+            key_pointers: Cell::default(),
             catalog_cache: RefCell::default(),
         };
         let (raw, authorizer) = (

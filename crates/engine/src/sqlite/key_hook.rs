@@ -34,8 +34,11 @@ pub fn enable_key_queue(connection: &Connection) {
     unsafe { tenure_enable_key_queue(connection.handle()) };
 }
 
-/// Clears the connection's pointers when it is dropped.
-struct Attachment<'a>(&'a Handle);
+/// A copy of what the connection points to.
+pub(super) type KeyPointers = (*mut DeferredChecks, *mut EventQueue);
+
+/// Gives the connection its previous pointers when it is dropped.
+struct Attachment<'a>(&'a Handle, KeyPointers);
 
 impl<'a> Attachment<'a> {
     fn new(
@@ -45,14 +48,13 @@ impl<'a> Attachment<'a> {
     ) -> Self {
         let checks = checks.map_or(ptr::null_mut(), ptr::from_mut);
         let events = events.map_or(ptr::null_mut(), ptr::from_mut);
-        unsafe { tenure_set_deferred_checks(handle.get_raw(), checks.cast(), events.cast()) };
-        Self(handle)
+        Self(handle, handle.replace_key_pointers((checks, events)))
     }
 }
 
 impl Drop for Attachment<'_> {
     fn drop(&mut self) {
-        unsafe { tenure_set_deferred_checks(self.0.get_raw(), ptr::null_mut(), ptr::null_mut()) };
+        self.0.replace_key_pointers(self.1);
     }
 }
 
@@ -66,6 +68,62 @@ impl Handle {
     ) -> T {
         let _attachment = Attachment::new(self, Some(checks), None);
         write()
+    }
+
+    fn replace_key_pointers(&self, (checks, events): KeyPointers) -> KeyPointers {
+        unsafe { tenure_set_deferred_checks(self.get_raw(), checks.cast(), events.cast()) };
+        self.key_pointers.replace((checks, events))
+    }
+
+    /// Takes the argument of the running [`Self::collect_deferred_checks`] from the connection while `action` runs.
+    pub fn use_deferred_checks<T>(
+        &self,
+        action: impl FnOnce(&mut DeferredChecks) -> T,
+    ) -> Option<T> {
+        let attachment = Attachment::new(self, None, None);
+        unsafe { attachment.1.0.as_mut() }.map(action)
+    }
+
+    /// Runs `change`, which consists of `statements`, and fails if it would invalidate a deferred check.
+    pub fn run_schema_change<T>(
+        &self,
+        statements: &[String],
+        change: impl FnOnce() -> Result<T, SqlError>,
+    ) -> Result<T, SqlError> {
+        let check = || {
+            self.use_deferred_checks(|checks| {
+                checks
+                    .check_trigger_tables(statements)
+                    .and_then(|()| checks.check_schema_change(self))
+            })
+            .transpose()
+        };
+        check()?;
+        let attachment = Attachment::new(self, None, None);
+        let output = change()?;
+        drop(attachment);
+        check().map(|_| output)
+    }
+
+    /// Checks the foreign keys of all statements of `writes` only after the last.
+    pub fn postpone_key_checks<T>(
+        &self,
+        writes: impl FnOnce() -> Result<T, SqlError>,
+    ) -> Result<T, SqlError> {
+        let was_postponing = self.use_deferred_checks(|checks| checks.replace_defers_all(true));
+        let result = writes();
+        if was_postponing == Some(false) {
+            let finish = |checks: &mut DeferredChecks| {
+                checks.replace_defers_all(false);
+                if result.is_ok() {
+                    checks.check_immediate_keys(self)
+                } else {
+                    Ok(())
+                }
+            };
+            self.use_deferred_checks(finish).transpose()?;
+        }
+        result
     }
 }
 

@@ -8,8 +8,8 @@ use std::{mem, ptr, slice};
 use rusqlite::{Connection, ffi};
 use tenure_protocol::{SqlError, SqlState};
 use tenure_sql::{
-    ROW_SOURCE_ARGUMENT_COUNT, ROW_SOURCE_COLUMN_COUNT, ROW_SOURCE_TABLE, RowCursor, Value,
-    declare_row_source, plan_row_source,
+    ROW_SOURCE_ARGUMENT_COUNT, ROW_SOURCE_TABLES, RowCursor, Value, declare_row_source,
+    plan_row_source,
 };
 
 use super::functions::encode_error;
@@ -21,6 +21,7 @@ pub type StaticEnvironment = &'static (dyn tenure_sql::Environment + Sync);
 #[repr(C)]
 struct Table {
     base: ffi::sqlite3_vtab,
+    column_count: usize,
     environment: StaticEnvironment,
 }
 
@@ -51,15 +52,18 @@ pub fn register_row_source(
     connection: &Connection,
     environment: &'static StaticEnvironment,
 ) -> rusqlite::Result<()> {
-    let name = CString::new(ROW_SOURCE_TABLE)?;
     let data = ptr::from_ref(environment).cast_mut().cast();
-    // SAFETY: the connection is open, SQLite copies `name`, and the other arguments are static.
-    match unsafe {
-        ffi::sqlite3_create_module_v2(connection.handle(), name.as_ptr(), &MODULE, data, None)
-    } {
-        ffi::SQLITE_OK => Ok(()),
-        code => Err(rusqlite::Error::SqliteFailure(ffi::Error::new(code), None)),
+    for (name, _) in ROW_SOURCE_TABLES {
+        let name = CString::new(name)?;
+        // SAFETY: the connection is open, SQLite copies `name`, and the other arguments are static.
+        match unsafe {
+            ffi::sqlite3_create_module_v2(connection.handle(), name.as_ptr(), &MODULE, data, None)
+        } {
+            ffi::SQLITE_OK => {}
+            code => return Err(rusqlite::Error::SqliteFailure(ffi::Error::new(code), None)),
+        }
     }
+    Ok(())
 }
 
 // SAFETY, for the rest of this file: SQLite passes back the pointers that `connect_table` and `open_cursor`
@@ -69,19 +73,28 @@ unsafe extern "C" fn connect_table(
     connection: *mut ffi::sqlite3,
     data: *mut c_void,
     _argument_count: c_int,
-    _arguments: *const *const c_char,
+    arguments: *const *const c_char,
     table: *mut *mut ffi::sqlite3_vtab,
     _error: *mut *mut c_char,
 ) -> c_int {
-    static DECLARATION: LazyLock<CString> = LazyLock::new(|| {
-        CString::new(declare_row_source()).expect("the declaration has no zero byte")
+    static DECLARATIONS: LazyLock<[CString; 2]> = LazyLock::new(|| {
+        ROW_SOURCE_TABLES.map(|(_, column_count)| {
+            CString::new(declare_row_source(column_count))
+                .expect("the declaration has no zero byte")
+        })
     });
     unsafe {
-        let code = ffi::sqlite3_declare_vtab(connection, DECLARATION.as_ptr());
+        let module_name = CStr::from_ptr(*arguments).to_bytes();
+        let index = ROW_SOURCE_TABLES
+            .iter()
+            .position(|it| it.0.as_bytes() == module_name)
+            .unwrap_or(0);
+        let code = ffi::sqlite3_declare_vtab(connection, DECLARATIONS[index].as_ptr());
         if code == ffi::SQLITE_OK {
             ffi::sqlite3_vtab_config(connection, ffi::SQLITE_VTAB_INNOCUOUS);
             *table = Box::into_raw(Box::new(Table {
                 base: mem::zeroed(),
+                column_count: ROW_SOURCE_TABLES[index].1,
                 environment: *data.cast(),
             }))
             .cast();
@@ -97,7 +110,7 @@ unsafe extern "C" fn disconnect_table(table: *mut ffi::sqlite3_vtab) -> c_int {
 
 /// Passes the arguments to [`start_scan`] in order, and then the key, whose column is the index number.
 unsafe extern "C" fn choose_index(
-    _: *mut ffi::sqlite3_vtab,
+    table: *mut ffi::sqlite3_vtab,
     info: *mut ffi::sqlite3_index_info,
 ) -> c_int {
     unsafe {
@@ -110,7 +123,8 @@ unsafe extern "C" fn choose_index(
             let Ok(column) = usize::try_from(constraint.iColumn) else {
                 continue;
             };
-            if let Some(argument_index) = column.checked_sub(ROW_SOURCE_COLUMN_COUNT) {
+            if let Some(argument_index) = column.checked_sub((*table.cast::<Table>()).column_count)
+            {
                 argument_count = argument_count.max(argument_index + 1);
                 if is_usable {
                     argument_constraints[argument_index] = Some(index);

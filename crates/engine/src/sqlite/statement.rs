@@ -32,6 +32,7 @@ pub enum ConflictAction {
 }
 
 unsafe extern "C" {
+    fn tenure_set_statement_snapshot(statement: *mut ffi::sqlite3_stmt, buffer_length: i64);
     fn tenure_get_conflict_action(statement: *mut ffi::sqlite3_stmt) -> c_int;
 }
 
@@ -152,6 +153,16 @@ impl Statement {
             }
         };
         self.handle.check_result(code)
+    }
+
+    /// Its later reads see the first `buffer_length` writes of the transaction's buffer, or all of them.
+    pub fn set_snapshot(&mut self, buffer_length: Option<usize>) {
+        unsafe {
+            tenure_set_statement_snapshot(
+                self.raw.as_ptr(),
+                buffer_length.map_or(-1, |it| it as i64),
+            )
+        };
     }
 
     pub fn step(&mut self) -> Result<StepResult, SqlError> {

@@ -7,6 +7,7 @@ use std::time::SystemTime;
 use tenure_protocol::statement::{SessionState, Settings};
 use tenure_transaction::ChannelActions;
 
+use super::nested::NestedRecord;
 use crate::sequences::StatementSequences;
 use crate::sqlite::Handle;
 use crate::step_inputs::StepInputs;
@@ -16,6 +17,7 @@ pub struct StatementEnvironment {
     /// The session's state, which SQL functions read and statements update.
     pub state: Cell<SessionState>,
     pub inputs: RefCell<StepInputs>,
+    pub nested: RefCell<NestedRecord>,
     /// The result of `pg_backend_pid()`.
     pub process_id: Cell<i32>,
     /// Those of the statement that is running.

@@ -34,6 +34,10 @@ impl Task {
         is_deferred
     }
 
+    pub fn has_deferred_miss(&self) -> bool {
+        self.misses.first_miss.get().is_some()
+    }
+
     /// Returns the miss that ended the last attempt.
     pub fn take_deferred_miss(&self) -> Option<PageMiss> {
         self.misses.first_miss.take()

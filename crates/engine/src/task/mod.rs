@@ -10,6 +10,7 @@ mod environment;
 mod errors;
 mod failure;
 mod misses;
+mod nested;
 mod progress;
 mod usage;
 
@@ -69,6 +70,7 @@ impl Task {
         self.control.set_timeout(timeout_ms);
         self.is_committing.set(false);
         self.environment.inputs.take();
+        self.environment.nested.take();
         self.failure.take_error();
         self.progress.restart();
         self.check_interrupt()

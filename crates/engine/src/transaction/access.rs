@@ -32,6 +32,8 @@ pub enum Restart {
         /// It has met a changed unique key or a new child, and not a change of a row that it writes.
         is_constraint_check: bool,
     },
+    /// It already has what it lacked.
+    Repeat,
     /// It needs the exclusive lock on the database.
     Exclusive,
     /// It must write pages, because its buffer is full or else cannot hold its kind of change.

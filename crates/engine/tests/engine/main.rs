@@ -43,6 +43,7 @@ mod predictions;
 mod private_pages;
 mod ranking;
 mod restrictions;
+mod routines;
 mod rowids;
 mod sequences;
 mod session_state;

@@ -164,6 +164,9 @@ impl Session {
         };
         let buffer = &mut self.client.output;
         match (step, output) {
+            (_, Output::Notice((level, notice))) => {
+                backend::write_error(buffer, Severity::Notice(level), &notice)
+            }
             (
                 StepOutput::Rows {
                     tag: CommandTag::MOVE,

@@ -8,6 +8,7 @@ use std::mem::take;
 use serde::{Deserialize, Serialize};
 use tenure_protocol::statement::{CursorId, Execution, RowLimit, Step, TransactionMode};
 use tenure_protocol::{SqlError, SqlState};
+use tenure_sql::procedural::may_call_stored_routine;
 use tenure_sql::{
     CommandTag, EMPTY_PATH_DIRECTIVE, SYNTAX_CHECK_DIRECTIVE, SearchPath, Statement,
     TransactionOptions,
@@ -109,7 +110,9 @@ impl Session {
             Transaction::Declared(mode) => self.send_begin(mode),
             _ => {}
         }
-        self.has_write |= can_write;
+        self.has_write = self.has_write
+            || can_write
+            || matches!(&step, Step::Execute(it) if may_call_stored_routine(&it.sql));
         self.push_step(step, output);
     }
 

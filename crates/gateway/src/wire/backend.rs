@@ -6,6 +6,7 @@ use std::io::Write;
 use bytes::BufMut;
 use tenure_protocol::SqlError;
 use tenure_protocol::notification::Notification;
+use tenure_protocol::statement::NoticeLevel;
 use tenure_protocol::statement::{Column, Format, TypeOid};
 
 /// The messages that have no body, by their type byte.
@@ -47,6 +48,7 @@ pub(crate) enum CopyDirection {
 
 #[derive(Clone, Copy, Debug)]
 pub(crate) enum Severity {
+    Notice(NoticeLevel),
     Warning,
     Error,
     Fatal,
@@ -103,11 +105,12 @@ pub(super) fn find_last_command_complete(output: &[u8]) -> Option<usize> {
 }
 
 pub(crate) fn write_error(output: &mut Vec<u8>, severity: Severity, error: &SqlError) {
-    if !matches!(severity, Severity::Warning) {
+    if !matches!(severity, Severity::Notice(_) | Severity::Warning) {
         metrics::counter!("tenure_gateway_errors_total", "sqlstate" => error.state.to_string())
             .increment(1);
     }
     let (tag, severity) = match severity {
+        Severity::Notice(level) => (b'N', level.get_name()),
         Severity::Warning => (b'N', "WARNING"),
         Severity::Error => (b'E', "ERROR"),
         Severity::Fatal => (b'E', "FATAL"),

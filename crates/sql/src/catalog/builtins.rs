@@ -20,7 +20,12 @@ pub(super) const UTF8_ENCODING: i64 = 6;
 
 pub(super) const COLLATIONS: [(u32, &str); 3] =
     [(100, "default"), (ASCII_COLLATION_OID, "C"), (951, "POSIX")];
-pub(super) const LANGUAGES: [(u32, &str); 3] = [(12, "internal"), (13, "c"), (14, "sql")];
+pub(super) const LANGUAGES: [(u32, &str); 4] = [
+    (12, "internal"),
+    (13, "c"),
+    (14, "sql"),
+    (13_002, "plpgsql"),
+];
 pub(super) const TABLESPACES: [(u32, &str); 2] =
     [(DEFAULT_TABLESPACE_OID, "pg_default"), (1664, "pg_global")];
 /// Each with its handler function.

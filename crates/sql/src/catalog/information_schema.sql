@@ -114,9 +114,11 @@ CREATE VIEW routines AS
 SELECT current_database() AS specific_catalog, nspname AS specific_schema, (proname || '_' || p.oid)::name AS specific_name,
   current_database() AS routine_catalog, nspname AS routine_schema, proname AS routine_name,
   (CASE prokind WHEN 'f' THEN 'FUNCTION' WHEN 'p' THEN 'PROCEDURE' END)::varchar AS routine_type,
-  format_type(prorettype, NULL)::varchar AS data_type, prosrc::varchar AS routine_definition,
-  upper(lanname)::varchar AS external_language
-FROM pg_proc p JOIN pg_namespace n ON n.oid = pronamespace JOIN pg_language l ON l.oid = prolang;
+  (CASE WHEN prokind = 'p' THEN NULL WHEN typcategory = 'A' THEN 'ARRAY' WHEN typnamespace <> 11 THEN 'USER-DEFINED'
+    ELSE format_type(prorettype, NULL) END)::varchar AS data_type,
+  prosrc::varchar AS routine_definition, upper(lanname)::varchar AS external_language
+FROM pg_proc p JOIN pg_namespace n ON n.oid = pronamespace JOIN pg_language l ON l.oid = prolang
+  LEFT JOIN pg_type t ON t.oid = prorettype;
 
 CREATE VIEW schemata AS
 SELECT current_database() AS catalog_name, nspname AS schema_name, pg_get_userbyid(nspowner) AS schema_owner,
@@ -159,7 +161,10 @@ FROM pg_class JOIN pg_namespace n ON n.oid = relnamespace WHERE relkind IN ('r',
 CREATE VIEW triggers AS
 SELECT current_database() AS trigger_catalog, nspname AS trigger_schema, tgname AS trigger_name, e.name::varchar AS event_manipulation,
   current_database() AS event_object_catalog, nspname AS event_object_schema, relname AS event_object_table,
-  pg_get_triggerdef(g.oid)::varchar AS action_statement, 'ROW'::varchar AS action_orientation,
+  (rank() OVER (PARTITION BY tgrelid, e.mask, tgtype & 67 ORDER BY tgname))::int AS action_order,
+  substring(pg_get_triggerdef(g.oid), ' WHEN \((.+)\) EXECUTE FUNCTION')::varchar AS action_condition,
+  substr(pg_get_triggerdef(g.oid), strpos(pg_get_triggerdef(g.oid), 'EXECUTE FUNCTION'))::varchar AS action_statement,
+  iif(tgtype & 1 = 1, 'ROW', 'STATEMENT')::varchar AS action_orientation,
   (CASE tgtype & 66 WHEN 2 THEN 'BEFORE' WHEN 64 THEN 'INSTEAD OF' ELSE 'AFTER' END)::varchar AS action_timing
 FROM pg_trigger g JOIN pg_class t ON t.oid = tgrelid JOIN pg_namespace n ON n.oid = relnamespace
   JOIN (VALUES (4, 'INSERT'), (8, 'DELETE'), (16, 'UPDATE')) e (mask, name) ON tgtype & e.mask <> 0;

@@ -15,6 +15,7 @@ use super::objects::*;
 use super::tables::{SYSTEM_TABLES, get_class_oid};
 use super::view_text::ViewText;
 use super::views::SYSTEM_VIEWS;
+use crate::procedural::trigger::{TriggerStub, get_trigger_name};
 use crate::quoting::quote_string;
 use crate::schema::definition::{
     ColumnDefinition, ConstraintKind, Expression, Identity, IndexDefinition, KeyKind, KeyOperand,
@@ -56,6 +57,7 @@ pub(super) fn load_objects(schema: Schema<'_>) -> Result<Catalog, SqlError> {
     loader.add_declared_types()?;
     loader.oids = OidAllocator::new(Namespace::Temp, Vec::new());
     loader.add_database(Namespace::Temp)?;
+    loader.catalog.add_routines(schema)?;
     loader.resolve_foreign_keys();
     loader.resolve_sequence_uses();
     loader.resolve_view_references();
@@ -363,23 +365,20 @@ impl Loader<'_> {
                 self.add_index(object, table_index, index)
             }
             (ParsedObject::Trigger, Some(table_index)) => {
-                let oid =
-                    self.register_member(object, EntryKind::Trigger, &object.name, "pg_trigger");
+                let name = get_trigger_name(&object.name);
+                let oid = self.register_member(object, EntryKind::Trigger, name, "pg_trigger");
                 let table = &mut self.catalog.relations[table_index];
                 table.has_triggers = true;
-                let (name, sql) = (
-                    split_stored_name(&object.name).1.to_owned(),
-                    object.sql.clone(),
-                );
-                self.catalog.triggers.insert(
+                let entry = TriggerEntry {
                     oid,
-                    TriggerEntry {
-                        oid,
-                        name,
-                        table_oid: table.oid,
-                        sql,
-                    },
-                );
+                    name: split_stored_name(name).1.to_owned(),
+                    table_oid: table.oid,
+                    sql: object.sql.clone(),
+                    stub: TriggerStub::parse_stored(object),
+                };
+                self.catalog
+                    .add_routine_calls(("pg_trigger", oid), entry.table_oid, &object.sql);
+                self.catalog.triggers.insert(oid, entry);
             }
             (ParsedObject::Index(_) | ParsedObject::Trigger, None) => {}
         }
@@ -460,6 +459,8 @@ impl Loader<'_> {
         for type_oid in BTreeSet::from_iter(type_oids.filter(|it| *it >= FIRST_USER_OID)) {
             self.add_dependency(("pg_class", oid), ("pg_type", type_oid), 0, "n");
         }
+        self.catalog
+            .add_routine_calls(("pg_class", oid), oid, &object.sql);
         index
     }
 
@@ -658,6 +659,8 @@ impl Loader<'_> {
             let constraint_oid = self.add_constraint(object, constraint);
             self.add_dependency(("pg_class", oid), ("pg_constraint", constraint_oid), 0, "i");
         } else {
+            self.catalog
+                .add_routine_calls(("pg_class", oid), table_oid, &object.sql);
             for number in &column_numbers {
                 self.add_dependency(("pg_class", oid), ("pg_class", table_oid), *number, "a");
             }

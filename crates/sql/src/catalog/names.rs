@@ -4,8 +4,7 @@ use tenure_protocol::statement::TypeOid;
 use tenure_protocol::{SqlError, SqlState};
 
 use super::builtins::{
-    CATALOG_SCHEMA_OID, COLLATIONS, DATABASE_OID, FUNCTIONS, OWNER_OID, TEMP_SCHEMA_NAME,
-    TEMP_SCHEMA_OID, find_function,
+    CATALOG_SCHEMA_OID, COLLATIONS, DATABASE_OID, OWNER_OID, TEMP_SCHEMA_NAME, TEMP_SCHEMA_OID,
 };
 use super::objects::{Catalog, RelationEntry, TypeKind};
 use crate::cursor::Cursor;
@@ -189,13 +188,14 @@ impl<'a> Names<'a> {
         name: &str,
         argument_types: Option<&[u32]>,
     ) -> Result<u32, SqlError> {
-        let functions = self.search_schemas(&parse_path(name)?, |schema_oid, name| {
-            let functions = FUNCTIONS.iter().filter(|it| {
-                it.name == name && argument_types.is_none_or(|types| types == it.argument_types)
-            });
-            (schema_oid == CATALOG_SCHEMA_OID).then(|| Vec::from_iter(functions))
-        })?;
-        match functions.as_deref().unwrap_or_default() {
+        let path = parse_path(name)?;
+        let schema_oids = match path.len() {
+            1 => self.list_path_schemas(true),
+            _ => Vec::from_iter(self.search_schemas(&path, |oid, _| Some(oid))?),
+        };
+        let mut functions = self.list_functions(&schema_oids, &path[path.len() - 1]);
+        functions.retain(|it| argument_types.is_none_or(|types| types == it.input_types));
+        match &functions[..] {
             [] => Err(create_missing_error(
                 SqlState::UNDEFINED_FUNCTION,
                 "function",
@@ -283,23 +283,8 @@ impl<'a> Names<'a> {
                 .iter()
                 .find(|it| it.0 == oid)
                 .map(|it| format_name(it.1)),
-            "regproc" => find_function(oid).map(|function| {
-                let is_overloaded = FUNCTIONS
-                    .iter()
-                    .any(|other| other.name == function.name && other.oid != oid);
-                format!(
-                    "{}{}",
-                    if is_overloaded { "pg_catalog." } else { "" },
-                    format_name(function.name)
-                )
-            }),
-            "regprocedure" => find_function(oid).map(|it| {
-                format!(
-                    "{}({})",
-                    format_name(it.name),
-                    self.format_types(&it.argument_types, ",")
-                )
-            }),
+            "regproc" => self.format_function(oid),
+            "regprocedure" => self.format_function_signature(oid),
             other => return Err(create_unsupported_type_error(other)),
         })
     }

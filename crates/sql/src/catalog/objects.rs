@@ -4,6 +4,8 @@ use std::collections::HashMap;
 use std::sync::Arc;
 
 use super::view_text::ViewText;
+use crate::procedural::StoredRoutine;
+use crate::procedural::trigger::TriggerStub;
 use crate::schema::Namespace;
 use crate::schema::definition::{Expression, ForeignKey, Identity, IndexDefinition};
 use crate::sequence_calls::SequenceTarget;
@@ -27,6 +29,11 @@ pub(super) struct Catalog {
     /// For each label of an enum and check of a domain, the indexes of its type in `declared_types` and of itself in that.
     pub type_members: Vec<(usize, usize)>,
     pub extensions: Vec<ExtensionEntry>,
+    pub routines: ObjectList<RoutineEntry>,
+    /// The OIDs of those with each name.
+    pub routines_by_name: HashMap<String, Vec<u32>>,
+    /// By the OID of each relation whose definition, indexes or triggers call any.
+    pub called_routines: HashMap<u32, Vec<u32>>,
     /// Sorted.
     pub comments: Vec<(CommentTarget, String)>,
     pub dependencies: Vec<Dependency>,
@@ -187,6 +194,14 @@ pub(super) struct TriggerEntry {
     pub name: String,
     pub table_oid: u32,
     pub sql: String,
+    /// Present if it executes a function.
+    pub stub: Option<TriggerStub>,
+}
+
+pub(super) struct RoutineEntry {
+    pub routine: Arc<StoredRoutine>,
+    pub schema_oid: u32,
+    pub input_types: Vec<u32>,
 }
 
 pub(super) struct TypeEntry {

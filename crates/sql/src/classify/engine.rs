@@ -6,9 +6,10 @@ use super::{CommandTag, EngineStatement};
 use crate::cursor::Cursor;
 use crate::errors::{create_syntax_error, create_unsupported_error};
 use crate::lexer::Token;
+use crate::procedural::steps::WithStatement;
 
 /// The keyword, the tag and whether the command can write. The most frequent commands come first.
-const COMMANDS: [(&str, CommandTag, bool); 18] = [
+const COMMANDS: &[(&str, CommandTag, bool)] = &[
     ("SELECT", CommandTag::SELECT, false),
     ("INSERT", CommandTag::INSERT, true),
     ("UPDATE", CommandTag::UPDATE, true),
@@ -23,13 +24,15 @@ const COMMANDS: [(&str, CommandTag, bool); 18] = [
     ("ANALYZE", CommandTag("ANALYZE"), true),
     ("REINDEX", CommandTag("REINDEX"), true),
     ("LOCK", CommandTag("LOCK TABLE"), false),
+    ("DO", CommandTag("DO"), true),
+    ("CALL", CommandTag::CALL, true),
     ("COMMENT", CommandTag("COMMENT"), true),
     ("TRUNCATE", CommandTag("TRUNCATE TABLE"), true),
     ("LISTEN", CommandTag("LISTEN"), true),
     ("NOTIFY", CommandTag("NOTIFY"), true),
 ];
 
-const SCHEMA_COMMANDS: [&str; 24] = [
+const SCHEMA_COMMANDS: &[&str] = &[
     "CREATE TYPE",
     "ALTER TYPE",
     "DROP TYPE",
@@ -44,6 +47,15 @@ const SCHEMA_COMMANDS: [&str; 24] = [
     "DROP INDEX",
     "DROP VIEW",
     "DROP TRIGGER",
+    "ALTER TRIGGER",
+    "CREATE FUNCTION",
+    "ALTER FUNCTION",
+    "DROP FUNCTION",
+    "CREATE PROCEDURE",
+    "ALTER PROCEDURE",
+    "DROP PROCEDURE",
+    "ALTER ROUTINE",
+    "DROP ROUTINE",
     "ALTER TABLE",
     "ALTER INDEX",
     "CREATE SCHEMA",
@@ -57,9 +69,8 @@ const SCHEMA_COMMANDS: [&str; 24] = [
 ];
 
 /// Commands that PostgreSQL or SQLite has, each group with its alternative.
-const UNSUPPORTED_COMMANDS: [(&[&str], &str); 5] = [
+const UNSUPPORTED_COMMANDS: &[(&[&str], &str)] = &[
     (&["MERGE"], "Use INSERT ... ON CONFLICT DO UPDATE."),
-    (&["DO", "CALL"], "Send the statements in one transaction."),
     (
         &["GRANT", "REVOKE", "REASSIGN", "SECURITY"],
         "Each database has one user, who owns all of it.",
@@ -126,23 +137,19 @@ pub(super) fn find_command(token: Token<'_>) -> Option<EngineStatement> {
 }
 
 /// The main command is the first command keyword that follows a top-level closing parenthesis.
-/// SQLite's common table expressions cannot write.
 fn classify_with(cursor: &mut Cursor<'_>) -> Result<EngineStatement, SqlError> {
+    let mut may_write = false;
     loop {
         cursor.take_until(&["("])?;
         cursor.expect("(")?;
-        if cursor
+        may_write |= cursor
             .peek()
-            .is_some_and(|token| token.is_any(&["INSERT", "UPDATE", "DELETE"]))
-        {
-            return Err(create_unsupported_error(
-                "a data-modifying statement in WITH",
-                "Run it as a separate statement of the same transaction.",
-            ));
-        }
+            .is_some_and(|token| token.is_any(&["INSERT", "UPDATE", "DELETE", "WITH"]));
         cursor.take_until(&[")"])?;
         cursor.expect(")")?;
-        if let Some(statement) = cursor.peek().and_then(find_command) {
+        if let Some(mut statement) = cursor.peek().and_then(find_command) {
+            statement.can_write |=
+                may_write && WithStatement::parse_with_write(cursor.get_text_since(0)).is_some();
             return Ok(statement);
         }
     }
@@ -159,10 +166,11 @@ fn classify_schema_command(
         "UNLOGGED",
         "UNIQUE",
         "VIRTUAL",
+        "CONSTRAINT",
     ]) {}
     let object = cursor.take_if(Token::is_name)?;
     let command = format!("{} {}", verb.text, object.text).to_ascii_uppercase();
-    match SCHEMA_COMMANDS.into_iter().find(|tag| *tag == command) {
+    match SCHEMA_COMMANDS.iter().copied().find(|tag| *tag == command) {
         Some(tag) => Ok(EngineStatement {
             tag: match tag {
                 "CREATE TABLE" => find_table_creation_tag(cursor),

@@ -132,6 +132,7 @@ impl CommandTag {
     pub const INSERT: Self = Self("INSERT");
     pub const UPDATE: Self = Self("UPDATE");
     pub const DELETE: Self = Self("DELETE");
+    pub const CALL: Self = Self("CALL");
     pub const COPY: Self = Self("COPY");
     pub const FETCH: Self = Self("FETCH");
     pub const MOVE: Self = Self("MOVE");

@@ -35,6 +35,9 @@ pub(super) fn set_comment(
     script: &mut Script<'_>,
 ) -> Result<(), SqlError> {
     parser.expect("ON")?;
+    if super::is_at_routine(parser) {
+        return super::routine::set_routine_comment(parser, script);
+    }
     let kind = (parser.take_phrase(&OBJECT_KINDS)).map_err(|_| {
         create_unsupported_error("COMMENT on this kind of object", "Remove the statement.")
     })?;

@@ -11,11 +11,14 @@ use tenure_protocol::SqlError;
 use super::dependencies::{
     create_dependency_error, describe_constraint, list_dependents, list_own_triggers,
 };
+use super::function_trigger::fire_truncate_triggers;
 use super::index::drop_indexes;
 use super::names::{find_object, qualify_name};
 use super::reference_graph::ReferenceGraph;
+use super::routine::drop_routines_of_relations;
 use super::script::Script;
 use crate::errors::create_unsupported_error;
+use crate::procedural::TriggerTiming;
 use crate::schema::definition::{Constraint, Parser, QualifiedName, TableDefinition};
 use crate::schema::{Namespace, ObjectKind, Schema, StoredObject};
 use crate::sequence_calls::iter_counter_names;
@@ -72,7 +75,8 @@ pub(super) fn drop_objects(
     objects
         .iter()
         .rev()
-        .try_for_each(|object| drop_object(script, object))
+        .try_for_each(|object| drop_object(script, object))?;
+    drop_routines_of_relations(script, &objects, cascades)
 }
 
 /// Consumes `CASCADE` or `RESTRICT` if one comes next, and returns whether it was `CASCADE`.
@@ -92,6 +96,11 @@ pub(super) fn drop_object(script: &mut Script<'_>, object: &StoredObject) -> Res
     script
         .dropped_counters
         .extend(iter_counter_names(&object.sql).map(str::to_owned));
+    if matches!(object.kind, ObjectKind::Table | ObjectKind::View) {
+        script
+            .dropped_relations
+            .insert((object.namespace, object.name.clone()));
+    }
     script.record_change(object.namespace);
     script.add_statement(format!("DROP {kind} IF EXISTS {name}"))
 }
@@ -158,6 +167,7 @@ pub(super) fn truncate_tables(
         let hint = "List the referencing tables too, or use TRUNCATE ... CASCADE.";
         return Err(create_unsupported_error(&feature, hint));
     }
+    fire_truncate_triggers(script, &tables, TriggerTiming::Before)?;
     let original_definitions = remove_references(script, &tables)?;
     for table in &tables {
         let triggers = list_own_triggers(script.schema, table)?;
@@ -192,7 +202,8 @@ pub(super) fn truncate_tables(
         }
     }
     (original_definitions.into_iter())
-        .try_for_each(|(namespace, tables)| script.replace_definitions(namespace, tables))
+        .try_for_each(|(namespace, tables)| script.replace_definitions(namespace, tables))?;
+    fire_truncate_triggers(script, &tables, TriggerTiming::After)
 }
 
 /// Removes every foreign key to `parents`, and returns the definitions that had one.

@@ -12,12 +12,14 @@ mod dependencies;
 mod drop;
 mod expressions;
 mod extension;
+mod function_trigger;
 mod index;
 mod maintenance;
 mod migration;
 mod names;
 mod outline;
 mod reference_graph;
+mod routine;
 mod schemas;
 mod script;
 mod sequence;
@@ -75,6 +77,14 @@ fn build_script(parser: &mut Parser<'_>, mut script: Script<'_>) -> Result<Vec<S
         "DROP" if let Ok(kind) = parser.take_phrase(&["TYPE", "DOMAIN"]) => {
             types::drop_types(parser, &mut script, kind == "DOMAIN")
         }
+        "ALTER" if is_at_routine(parser) => routine::alter_routine(parser, &mut script),
+        "DROP" if is_at_routine(parser) => routine::drop_routines(parser, &mut script),
+        "ALTER" if parser.accept("TRIGGER") => {
+            function_trigger::rename_trigger(parser, &mut script)
+        }
+        "DROP" if function_trigger::is_at_trigger_with_table(parser) => {
+            function_trigger::drop_trigger(parser, &mut script)
+        }
         "COMMENT" => comment::set_comment(parser, &mut script),
         "CREATE" => create_object(parser, &mut script),
         "ALTER" if parser.accept("DATABASE TENURE_MIGRATE") => migration::add_step(&mut script),
@@ -92,8 +102,18 @@ fn build_script(parser: &mut Parser<'_>, mut script: Script<'_>) -> Result<Vec<S
     script.into_statements()
 }
 
+fn is_at_routine(parser: &Parser<'_>) -> bool {
+    routine::ROUTINE_KINDS.iter().any(|kind| parser.is_at(kind))
+}
+
 fn create_object(parser: &mut Parser<'_>, script: &mut Script<'_>) -> Result<(), SqlError> {
     let is_replacement = parser.accept("OR REPLACE");
+    if is_at_routine(parser) {
+        return routine::create_routine(parser, script, is_replacement);
+    } else if function_trigger::is_at_function_trigger(parser) {
+        script.keeps_objects = !is_replacement;
+        return function_trigger::create_trigger(parser, script, is_replacement);
+    }
     parser.accept("UNLOGGED");
     let is_temp = parser.accept_any(&["TEMP", "TEMPORARY"]);
     if is_replacement && !parser.is_at("VIEW") {

@@ -5,6 +5,7 @@ use tenure_protocol::{SqlError, SqlState};
 use super::dependencies::create_dependency_error;
 use super::drop::{accept_cascade, add_dependent_views, drop_object, remove_references};
 use super::names::skip_owner;
+use super::routine::{drop_routines_of_relations, drop_routines_where};
 use super::script::Script;
 use super::types::drop_with_dependents;
 use crate::errors::create_unsupported_error;
@@ -55,7 +56,8 @@ pub(super) fn drop_schemas(
     let cascades = accept_cascade(parser);
     parser.expect_end()?;
     let (mut relations, mut types) = (Vec::new(), Vec::new());
-    for name in names {
+
+    for name in names.clone() {
         check_not_reserved(&name)?;
         (script.schema).check_schema_exists((!is_optional).then_some(&name))?;
         let objects = script.schema.list_schema_objects(&name)?;
@@ -83,7 +85,13 @@ pub(super) fn drop_schemas(
     relations
         .iter()
         .try_for_each(|object| drop_object(script, object))?;
-    drop_with_dependents(script, types, true, &relations)
+    drop_with_dependents(script, types, true, &relations)?;
+    for name in names {
+        drop_routines_where(script, &format!("schema \"{name}\""), cascades, |it| {
+            it.schema.as_ref() == Some(&name.text)
+        })?;
+    }
+    drop_routines_of_relations(script, &relations, true)
 }
 
 /// A quote could be taken for the end of the schema's part of a stored name.

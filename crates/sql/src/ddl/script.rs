@@ -10,7 +10,7 @@ use tenure_protocol::{ClusterVersion, SqlError, SqlState};
 use super::names::qualify_name;
 use super::verification::EditedTable;
 use crate::bound_names::{BOUND_NAME_PREFIX, iter_bound_names};
-use crate::errors::create_unsupported_error;
+
 use crate::functions::{COLLATIONS, is_version_5_function};
 use crate::lexer::Lexer;
 use crate::quoting::{quote_string, unquote_text};
@@ -66,6 +66,11 @@ pub(super) struct Script<'a> {
     pub last_counter_number: u64,
     /// Includes every counter whose sequence the script drops.
     pub dropped_counters: Vec<String>,
+    /// These run last, on the complete schema.
+    pub final_statements: Vec<String>,
+    /// The tables and views that the script drops.
+    pub dropped_relations: HashSet<(Namespace, String)>,
+    pub dropped_routines: HashSet<u32>,
 }
 
 impl<'a> Script<'a> {
@@ -82,6 +87,9 @@ impl<'a> Script<'a> {
             catalog_edits: Vec::new(),
             last_counter_number: 0,
             dropped_counters: Vec::new(),
+            final_statements: Vec::new(),
+            dropped_relations: HashSet::new(),
+            dropped_routines: HashSet::new(),
         }
     }
 
@@ -103,6 +111,7 @@ impl<'a> Script<'a> {
             false => self.check_older_writers()?,
         }
         self.verify_bound_names()?;
+        self.statements.append(&mut self.final_statements);
         // The engine would send the client the columns of a validation that is the only statement.
         if matches!(&self.statements[..], [statement] if statement.starts_with("SELECT")) {
             self.statements.push("SELECT 1".to_owned());
@@ -182,13 +191,7 @@ impl<'a> Script<'a> {
     }
 
     pub fn require_stored_catalog(&self, feature: &str) -> Result<(), SqlError> {
-        match self.has_stored_catalog() {
-            true => Ok(()),
-            false => Err(create_unsupported_error(
-                &format!("{feature} before cluster version {CATALOG_VERSION}"),
-                "Finish the cluster's upgrade.",
-            )),
-        }
+        self.schema.require_version_5(feature)
     }
 
     /// Makes every connection discard what it has cached.
@@ -392,7 +395,7 @@ impl<'a> Script<'a> {
         placeholder: Placeholder,
     ) -> Result<(), SqlError> {
         let value = match placeholder {
-            Placeholder::Schema => "NULL".to_owned(),
+            Placeholder::Schema | Placeholder::Routine(_) => "NULL".to_owned(),
             Placeholder::Sequence(_) => render_error(
                 SqlState::FEATURE_NOT_SUPPORTED,
                 "reading a sequence is not supported",

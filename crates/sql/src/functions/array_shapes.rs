@@ -144,7 +144,7 @@ pub(super) fn trim_array(arguments: &[Value<'_>], environment: &dyn Environment)
 }
 
 /// `pg_array_set_element(array, value, subscript, ...)`.
-pub(super) fn set_element(
+pub(crate) fn set_element(
     arguments: &[Value<'_>],
     environment: &dyn Environment,
 ) -> FunctionResult {

@@ -43,6 +43,7 @@ use jiff::tz::TimeZone;
 use tenure_protocol::SqlError;
 
 pub use self::aggregates::{AGGREGATES, Accumulator, Aggregate};
+pub(crate) use self::array_shapes::set_element;
 pub(crate) use self::casts::cast_value;
 pub(crate) use self::legacy::*;
 pub(crate) use self::sets::{Rows, SET_FUNCTIONS};
@@ -152,6 +153,7 @@ pub static FUNCTIONS: LazyLock<Vec<&Function>> = LazyLock::new(|| {
         .iter()
         .chain(TYPED_FUNCTIONS)
         .chain(VERSION_5_FUNCTIONS)
+        .chain(crate::procedural::calls::ROUTINE_FUNCTIONS)
         .collect()
 });
 

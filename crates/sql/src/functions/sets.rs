@@ -7,6 +7,7 @@ use crate::codec::Record;
 use crate::codec::array::{list_dimensions, list_elements};
 use crate::environment::Environment;
 use crate::errors::create_argument_error;
+use crate::procedural::calls;
 use crate::value::{Row, Value};
 
 pub(crate) type Rows = Box<dyn Iterator<Item = Row>>;
@@ -45,6 +46,7 @@ pub(crate) static SET_FUNCTIONS: &[SetFunction] = &[
     define_set("json_records", 2, json_sets::generate_records),
     define_set("regexp_matches", 3, regexp_matches::generate_matches),
     define_set("options", 2, split_options),
+    define_set(calls::STEP_ROWS, 1, calls::start_step_rows),
     define_set("extensions", 0, |_, _| Ok(Box::new(super::EXTENSIONS.into_iter().map(|(name, version)| vec![name.into(), version.into()])))),
     define_set("settings", 0, |_, environment| Ok(Box::new(settings::list_settings(environment)?.into_iter()))),
 ];

@@ -5,7 +5,7 @@ use tenure_protocol::SqlState;
 use super::{Generator, append_clause, format_derived_name, join_list};
 use crate::quoting::quote_name;
 use crate::routines::{Routine, Volatility};
-use crate::row_source::ROW_SOURCE_TABLE;
+use crate::row_source::choose_row_source;
 use crate::schema::stored_catalog;
 use crate::tree::{
     ColumnReference, CommonTable, Expression, ExpressionKind, FromItem, IndexHint, JoinKind,
@@ -237,7 +237,8 @@ impl Generator<'_> {
             }
             Origin::Elements(arrays) => self.render_elements(arrays),
             Origin::Rows(arguments) => {
-                format!("{ROW_SOURCE_TABLE}({})", self.render_list(arguments))
+                let table = choose_row_source(self.sources[source].relation.columns.len());
+                format!("{table}({})", self.render_list(arguments))
             }
             Origin::Series(arguments, addition) => self.render_series(arguments, addition),
         };

@@ -22,6 +22,7 @@ use self::depth::{MAX_NESTING_DEPTH, create_nesting_error};
 use self::dialect::UnionDialect;
 pub(crate) use self::gaps::{ALL_FIELDS_MARKER, KEY_STRENGTH_MARKER, split_window_name};
 pub(crate) use self::partial_targets::PART_VALUE_MARKER;
+pub(crate) use self::tokens::VARIADIC_MARKER;
 use self::tokens::tokenize;
 pub(crate) use self::type_names::{get_cast_name, parse_custom_type, resolve_builtin_type};
 pub(crate) use self::upsert::{ConflictTarget, Upsert};
@@ -66,6 +67,10 @@ pub(crate) fn parse_data_statement(sql: &str) -> Result<DataStatement, SqlError>
 
 pub(crate) fn parse_expression(sql: &str) -> Result<ast::Expr, SqlError> {
     run_parser(sql, tokenize(sql)?, |parser| parser.parse_expr())
+}
+
+pub(crate) fn parse_type(sql: &str) -> Result<ast::DataType, SqlError> {
+    run_parser(sql, tokenize(sql)?, |parser| parser.parse_data_type())
 }
 
 pub(crate) fn parse_query(sql: &str) -> Result<Box<ast::Query>, SqlError> {

@@ -26,6 +26,9 @@ const FOREIGN_KEYWORDS: &[Keyword] = {
     ]
 };
 
+/// The name of an argument that follows `VARIADIC`. No client can write it.
+pub(crate) const VARIADIC_MARKER: &str = "\0variadic";
+
 pub(super) fn tokenize(sql: &str) -> Result<Vec<TokenWithSpan>, SqlError> {
     if sql.contains('\0') {
         let message = "invalid byte sequence for encoding \"UTF8\": 0x00";
@@ -79,6 +82,13 @@ impl Tokenizer<'_> {
         self.previous.is_some_and(|previous| previous.text == ".")
     }
 
+    fn is_before_operand(&self, source: &lexer::Token<'_>) -> bool {
+        let next = Lexer::new(&self.sql[source.get_end_offset()..]).next();
+        next.is_some_and(|it| {
+            it.is_any(&["ARRAY[", "("]) || it.kind != Kind::Symbol && !it.is_any(&["FROM", "AS"])
+        })
+    }
+
     fn push_token(&mut self, token: Token, source: &lexer::Token<'_>) {
         let locate = |offset: usize| Location::new(1, offset as u64 + 1);
         let span = Span::new(locate(source.start), locate(source.get_end_offset()));
@@ -91,6 +101,32 @@ impl Tokenizer<'_> {
             Kind::Word if source.matches_text("ISNULL") => {
                 self.push_token(Token::make_keyword("IS"), source);
                 Token::make_keyword("NULL")
+            }
+            Kind::Word
+                if source.matches_text("VARIADIC")
+                    && self.previous.is_some_and(|it| it.is_any(&["(", ","]))
+                    && self.is_before_operand(source) =>
+            {
+                self.push_token(Token::make_word(VARIADIC_MARKER, Some('"')), source);
+                Token::RArrow
+            }
+            // `name := value` is the older form of `name => value`.
+            Kind::Symbol
+                if text == "="
+                    && self
+                        .find_adjacent_token(source)
+                        .is_some_and(|it| it.text == ":") =>
+            {
+                self.tokens.pop();
+                Token::RArrow
+            }
+            // `sqlparser` cannot cast `name.*`, which then has the value of `name`.
+            Kind::Symbol
+                if text == "::"
+                    && matches!(&self.tokens[..], [.., period, star] if period.token == Token::Period && star.token == Token::Mul) =>
+            {
+                self.tokens.truncate(self.tokens.len() - 2);
+                Token::DoubleColon
             }
             Kind::Word => convert_word(text, self.is_after_period()),
             Kind::QuotedName if text.starts_with('[') => self.convert_brackets(source),

@@ -6,7 +6,8 @@ use super::coercion::list_types;
 use super::names::fold_builtin_name;
 use super::{Resolver, Result, refuse};
 use crate::advisory::{AdvisoryAction, AdvisoryCall};
-use crate::routines::{CastContext, create_function_error, find_cast};
+use crate::procedural::calls::ADVISORY_FUNCTION;
+use crate::routines::{CastContext, Routine, Volatility, create_function_error, find_cast};
 use crate::tree::{Expression, ExpressionKind};
 use crate::types::Type;
 
@@ -22,15 +23,31 @@ impl Resolver<'_> {
                 && matches!(&select.projection[..], [item] if is_advisory_call(item)));
     }
 
-    /// Returns the key.
+    /// Returns the key, or in a routine the result.
     pub(super) fn resolve_advisory_call(
         &mut self,
         name: &str,
         call: AdvisoryCall,
         arguments: Vec<Expression>,
     ) -> Result<Expression> {
-        if !std::mem::take(&mut self.allows_advisory_call)
-            || arguments.iter().any(Expression::has_subquery)
+        let is_in_routine = self.nested.variables.is_some();
+        if is_in_routine
+            && !matches!(
+                call.action,
+                AdvisoryAction::Lock {
+                    is_transactional: true,
+                    ..
+                }
+            )
+        {
+            return refuse(
+                &format!("{name} in a routine"),
+                "Use pg_advisory_xact_lock, or call it from the client.",
+            );
+        } else if !is_in_routine
+            && (!std::mem::take(&mut self.allows_advisory_call)
+                || self.nested.has_steps
+                || arguments.iter().any(Expression::has_subquery))
         {
             let hint = "Make the call the only column of a SELECT without a table or a subquery.";
             return refuse(&format!("{name} in this statement"), hint);
@@ -46,13 +63,27 @@ impl Resolver<'_> {
         if types.len() + 1 != syntax.len() || !types.iter().all(converts) {
             return Err(create_function_error(name, &types));
         }
-        self.advisory_call = Some(call);
-        let kind = ExpressionKind::Syntax(syntax);
-        Ok(Expression::new(
-            kind,
+        let key = Expression::new(
+            ExpressionKind::Syntax(syntax),
             self.coerce_each(arguments, data_type)?,
             Type::Int8,
-        ))
+        );
+        if !is_in_routine {
+            self.advisory_call = Some(call);
+            return Ok(key);
+        }
+        let result_type = if call.returns_boolean() {
+            Type::Bool
+        } else {
+            Type::VOID
+        };
+        let mut routine = Routine::new(
+            vec![Type::Int8],
+            result_type,
+            format!("{ADVISORY_FUNCTION}('{name}', {}, {{0}})", types.len()),
+        );
+        routine.volatility = Volatility::Volatile;
+        self.create_call(routine, vec![key])
     }
 }
 

@@ -263,6 +263,7 @@ pub(super) fn create_default(relation: &Relation, column: &Column) -> Expression
 fn refuse_null_rowid(value: Expression, relation: &Relation, column: &Column) -> Expression {
     if !column.is_rowid
         || column.is_generated_from_null
+        || relation.has_before_insert_function
         || matches!(value.as_constant(), Some(Value::Integer(_)))
     {
         return value;

@@ -44,6 +44,9 @@ impl Resolver<'_> {
     }
 
     pub(super) fn resolve_function(&mut self, call: &ast::Function) -> Result<Expression> {
+        if let Some(value) = self.resolve_stored_function(call)? {
+            return Ok(value);
+        }
         let mut name = fold_builtin_name(&call.name);
         if let ("array", FunctionArguments::Subquery(query)) = (&*name, &call.args) {
             return self.resolve_query_array(query);
@@ -486,7 +489,7 @@ impl Resolver<'_> {
 }
 
 /// Returns the table of a call whose only argument is `table.*`.
-fn find_whole_row_argument(call: &ast::Function) -> Option<&ast::ObjectName> {
+pub(super) fn find_whole_row_argument(call: &ast::Function) -> Option<&ast::ObjectName> {
     match &call.args {
         FunctionArguments::List(list)
             if let [FunctionArg::Unnamed(FunctionArgExpr::QualifiedWildcard(table))] =

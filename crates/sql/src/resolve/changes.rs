@@ -8,6 +8,7 @@ use tenure_protocol::SqlState;
 use super::expressions::create_existence_test;
 use super::from::{create_relation_error, find_index_hint};
 use super::joins::create_cross_join;
+use super::late_calls::is_stored_call;
 use super::membership::create_membership_test;
 use super::names::{fold_alias, fold_path};
 use super::scope::{Clause, Output};
@@ -15,6 +16,7 @@ use super::select::split_outputs;
 use super::{Resolver, Result, fail, refuse};
 use crate::errors::create_syntax_error;
 use crate::parse::DataStatement;
+use crate::routines::Volatility;
 use crate::schema::{Relation, RelationKind};
 use crate::tree::{Action, Change, Expression, FromItem, Origin, Query, Select, SourceId, Target};
 
@@ -152,17 +154,15 @@ impl Resolver<'_> {
         let assignments = self.resolve_assignments(target.source, &update.assignments)?;
         // A subquery must not see the statement's own changes. With a FROM clause, SQLite computes
         // every new value before it changes the first row.
+        let reads_tables = |value: &Expression| {
+            value.has_subquery() || value.contains(|it| is_stored_call(it, Volatility::Stable))
+        };
         if from.is_none()
-            && assignments
-                .iter()
-                .any(|assignment| assignment.value.has_subquery())
-            && !self.is_unique_search(target.source, filter.as_ref())
+            && (self.must_search_first(filter.as_ref())
+                || assignments.iter().any(|it| reads_tables(&it.value))
+                    && !self.is_unique_search(target.source, filter.as_ref()))
         {
-            let origin = Origin::Subquery(Query::from_select(Select::default(), Vec::new()).into());
-            from = Some(FromItem::Source(
-                self.add_derived_source("snapshot", Vec::new())?,
-                origin.into(),
-            ));
+            from = Some(self.add_snapshot_item()?);
         }
         Ok((
             target,
@@ -171,6 +171,26 @@ impl Resolver<'_> {
                 from,
                 filter,
             },
+        ))
+    }
+
+    /// Returns whether the target's rows must be found by a search of their own, which reads the statement's snapshot.
+    fn must_search_first(&self, filter: Option<&Expression>) -> bool {
+        self.nested.has_steps
+            || filter.is_some_and(|it| {
+                it.contains(|it| {
+                    is_stored_call(it, Volatility::Stable)
+                        || is_stored_call(it, Volatility::Volatile)
+                })
+            })
+    }
+
+    /// Returns a `FROM` item with one row and no columns.
+    fn add_snapshot_item(&mut self) -> Result<FromItem> {
+        let origin = Origin::Subquery(Query::from_select(Select::default(), Vec::new()).into());
+        Ok(FromItem::Source(
+            self.add_derived_source("snapshot", Vec::new())?,
+            origin.into(),
         ))
     }
 
@@ -183,6 +203,10 @@ impl Resolver<'_> {
         let target = self.resolve_scanned_target(targets, None)?;
         let tables = delete.using.as_deref().unwrap_or_default();
         let filter = match self.resolve_search(tables, delete.selection.as_ref())? {
+            (None, filter) if self.must_search_first(filter.as_ref()) => {
+                let from = self.add_snapshot_item()?;
+                Some(self.create_semi_join(target.source, from, filter))
+            }
             (None, filter) => filter,
             (Some(from), filter) => Some(self.create_semi_join(target.source, from, filter)),
         };

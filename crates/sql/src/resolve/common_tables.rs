@@ -10,8 +10,9 @@ use super::from::rename_columns;
 use super::names::fold_alias;
 use super::{Resolver, Result, fail, refuse};
 use crate::identifier::Identifier;
+use crate::procedural::calls::STEP_ROWS;
 use crate::schema::{Column, matches_name};
-use crate::tree::{CommonTable, Expression};
+use crate::tree::{CommonTable, Expression, Origin, Query, Select};
 use crate::types::Type;
 
 pub(super) struct CommonTableEntry {
@@ -24,6 +25,7 @@ pub(super) struct CommonTableEntry {
     /// reading applies before that, if nothing else has the name.
     is_visible: bool,
     use_count: usize,
+    is_defined: bool,
     /// The part of [`Resolver::read_relations`] that its query reads.
     read_range: Range<usize>,
 }
@@ -45,8 +47,7 @@ impl Resolver<'_> {
                 .iter()
                 .any(|entry| entry.name.text == name.text)
             {
-                let message = format!("WITH query name \"{name}\" specified more than once");
-                return fail(SqlState::DUPLICATE_ALIAS, message);
+                return Err(create_duplicate_error(&name));
             }
             self.common_table_count += 1;
             self.common_tables.push(CommonTableEntry {
@@ -56,6 +57,7 @@ impl Resolver<'_> {
                 columns: None,
                 is_visible: with.recursive,
                 use_count: 0,
+                is_defined: false,
                 read_range: 0..0,
             });
         }
@@ -70,7 +72,7 @@ impl Resolver<'_> {
         let query = self.apply_default_types(query)?;
         let entry = &mut self.common_tables[index];
         entry.columns = Some(rename_columns(query.columns.clone(), Some(&entry.alias))?);
-        entry.is_visible = true;
+        (entry.is_visible, entry.is_defined) = (true, true);
         entry.read_range = read_start..self.read_relations.len();
         let is_materialized = match &definition.materialized {
             // SQLite never merges a recursive query into its reader, which may stop it early.
@@ -83,6 +85,87 @@ impl Resolver<'_> {
             query,
             is_materialized,
         })
+    }
+
+    /// Returns whether the query that is being resolved belongs to a common table that has read itself.
+    pub(super) fn has_unfinished_recursion(&self) -> bool {
+        self.nested.has_volatile_call
+            && self
+                .common_tables
+                .iter()
+                .any(|it| !it.is_defined && it.use_count > 0)
+    }
+
+    /// Makes the rows of the next step of a `WITH` clause visible as `name`. A write without `RETURNING` has no `columns`.
+    pub fn add_step_table(
+        &mut self,
+        name: &Identifier,
+        column_names: &[Identifier],
+        columns: Vec<Column>,
+    ) -> Result<()> {
+        let (index, quote) = (self.common_tables.len(), |name: &Identifier| {
+            ast::Ident::with_quote('"', &name.text)
+        });
+        self.charge_work(index)?;
+        if self
+            .common_tables
+            .iter()
+            .any(|entry| entry.name.text == name.text)
+        {
+            return Err(create_duplicate_error(name));
+        }
+        let definitions = column_names.iter().map(|it| ast::TableAliasColumnDef {
+            name: quote(it),
+            data_type: None,
+        });
+        let alias = ast::TableAlias {
+            explicit: false,
+            name: quote(name),
+            columns: definitions.collect(),
+            at: None,
+        };
+        let columns = rename_columns(columns, Some(&alias))?;
+        let arguments = [
+            Expression::from_text(STEP_ROWS),
+            Expression::from_constant(columns.len().into(), Type::Int8),
+            Expression::from_constant(index.into(), Type::Int8),
+        ];
+        let query = match columns.is_empty() {
+            true => Query::from_select(Select::default(), Vec::new()),
+            false => self.select_from_origin(Origin::Rows(arguments.into()), columns.clone())?,
+        };
+        let unique_name = format!("tenure_step_{index}");
+        // SQLite can index a materialized table for a join.
+        self.nested.step_tables.push(CommonTable {
+            name: unique_name.clone(),
+            query,
+            is_materialized: Some(true),
+        });
+        self.common_tables.push(CommonTableEntry {
+            alias,
+            name: name.clone(),
+            unique_name,
+            columns: Some(columns),
+            is_visible: true,
+            use_count: 0,
+            is_defined: true,
+            read_range: 0..0,
+        });
+        Ok(())
+    }
+
+    /// Ends one of several statements. Returns the definitions of the steps that it reads.
+    pub fn take_read_step_tables(&mut self) -> Vec<CommonTable> {
+        self.common_tables.truncate(self.nested.step_tables.len());
+        let entries = self.common_tables.iter_mut().enumerate();
+        self.nested.read_steps = entries
+            .filter_map(|(index, it)| (std::mem::take(&mut it.use_count) > 0).then_some(index))
+            .collect();
+        self.nested
+            .read_steps
+            .iter()
+            .map(|index| self.nested.step_tables[*index].clone())
+            .collect()
     }
 
     /// Lets the second term of a definition's `UNION` read the `columns` of the first.
@@ -122,6 +205,12 @@ impl Resolver<'_> {
             return Ok(None);
         };
         let columns = match entry.columns.clone() {
+            Some(columns) if columns.is_empty() && entry.unique_name.starts_with("tenure_step") => {
+                return fail(
+                    SqlState::FEATURE_NOT_SUPPORTED,
+                    format!("WITH query \"{name}\" does not have a RETURNING clause"),
+                );
+            }
             Some(columns) => columns,
             None if !is_visible => return Ok(None),
             None => {
@@ -139,4 +228,11 @@ impl Resolver<'_> {
         self.read_relations.extend_from_within(read_range);
         Ok(Some((unique_name, columns)))
     }
+}
+
+fn create_duplicate_error(name: &str) -> tenure_protocol::SqlError {
+    tenure_protocol::SqlError::new(
+        SqlState::DUPLICATE_ALIAS,
+        format!("WITH query name \"{name}\" specified more than once"),
+    )
 }

@@ -3,6 +3,7 @@
 use sqlparser::ast::Expr;
 use tenure_protocol::SqlState;
 
+use super::calls::find_whole_row_argument;
 use super::calls::list_plain_arguments;
 use super::membership::is_json_scalar;
 use super::names::fold_builtin_name;
@@ -162,7 +163,10 @@ impl Resolver<'_> {
 pub(super) fn list_row_fields(source: &Expr) -> Result<Vec<&Expr>> {
     match strip_parentheses(source) {
         Expr::Tuple(fields) if !fields.is_empty() => Ok(fields.iter().collect()),
-        Expr::Function(call) if fold_builtin_name(&call.name) == "row" => {
+        Expr::Function(call)
+            if fold_builtin_name(&call.name) == "row"
+                && find_whole_row_argument(call).is_none() =>
+        {
             let fields = list_plain_arguments(call)?;
             Ok(if fields.is_empty() {
                 vec![source]

@@ -262,6 +262,9 @@ impl Resolver<'_> {
     }
 
     fn resolve_parameter(&mut self, text: &str) -> Result<Expression> {
+        if self.nested.variables.is_some() {
+            return self.resolve_numbered_variable(text);
+        }
         let number = text[1..].parse::<usize>().ok();
         let Some(number) = number.filter(|_| self.stored_in.is_none()) else {
             let message = format!("there is no parameter {}", abbreviate_text(text));

@@ -17,6 +17,9 @@ use crate::types::Type;
 
 impl Resolver<'_> {
     pub(super) fn resolve_table_factor(&mut self, factor: &TableFactor) -> Result<FromItem> {
+        if let Some(item) = self.resolve_stored_source(factor)? {
+            return Ok(item);
+        }
         match factor {
             TableFactor::Table {
                 name,

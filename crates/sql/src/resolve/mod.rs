@@ -22,6 +22,7 @@ mod grouping;
 mod insert;
 mod joins;
 mod key_changes;
+mod late_calls;
 mod legacy_values;
 mod locking;
 mod membership;
@@ -39,9 +40,12 @@ mod scope;
 mod select;
 mod sequences;
 mod set_functions;
+mod stored_calls;
+mod stored_overloads;
 mod system_relations;
 mod table_functions;
 mod unique_search;
+mod variables;
 mod windows;
 
 use std::collections::HashSet;
@@ -99,6 +103,7 @@ pub(crate) struct Resolver<'a> {
     /// The type that each string literal of a definition took from its context.
     pub literal_types: Vec<Type>,
     pub requested_locks: RequestedLocks,
+    pub nested: variables::NestedState<'a>,
     /// The rows of the next query go directly to the client.
     is_at_result_query: bool,
     pub advisory_call: Option<AdvisoryCall>,
@@ -144,6 +149,7 @@ impl<'a> Resolver<'a> {
             clock_literal: None,
             literal_types: Vec::new(),
             requested_locks: RequestedLocks::default(),
+            nested: Default::default(),
             is_at_result_query: false,
             advisory_call: None,
             allows_advisory_call: false,
@@ -164,6 +170,10 @@ impl<'a> Resolver<'a> {
             depth: 0,
             remaining_work: BASE_WORK_LIMIT + WORK_LIMIT_PER_BYTE * source_size,
         }
+    }
+
+    pub fn get_schema(&self) -> Schema<'a> {
+        self.schema
     }
 
     /// Returns the text that `render` produces for a tree that this resolver has built.

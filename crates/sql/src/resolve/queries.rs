@@ -163,6 +163,13 @@ impl Resolver<'_> {
         if let Some(limit) = clauses.limit {
             query.limit = Some(self.resolve_row_count(limit, &["pg_limit(", ")"])?);
         }
+        // SQLite allows the recursive reference only in the outermost query of its term.
+        let is_recursive = self.has_unfinished_recursion();
+        let late_outputs = if is_recursive {
+            None
+        } else {
+            self.split_late_outputs(&mut query)?
+        };
         if clauses.locks.is_empty()
             && let Some(starts) = self.find_stage_starts(&query)
         {
@@ -170,9 +177,12 @@ impl Resolver<'_> {
         }
         query.common_tables.extend(common_tables);
         self.common_tables.truncate(outer_count);
-        let can_recheck = is_result_query && self.requested_locks.clauses.is_empty();
+        let can_recheck =
+            is_result_query && late_outputs.is_none() && self.requested_locks.clauses.is_empty();
         self.lock_result_rows(&mut query, row_keys, can_recheck)?;
-        Ok(query)
+        Ok(late_outputs
+            .into_iter()
+            .fold(query, |query, it| self.add_late_outputs(query, it)))
     }
 
     fn resolve_other_body(

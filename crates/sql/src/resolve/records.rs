@@ -22,7 +22,7 @@ pub(crate) const MAX_FIELD_COUNT: usize = 120;
 const OPTIONAL_RECORD: &[&str] = &["(CASE WHEN ", " THEN ", " END)"];
 
 impl Resolver<'_> {
-    fn register_record_type(&mut self, columns: Vec<Column>) -> Result<Type> {
+    pub(super) fn register_record_type(&mut self, columns: Vec<Column>) -> Result<Type> {
         check_field_count(columns.len())?;
         self.charge_work(NODE_WORK * columns.len())?;
         self.record_types.push(columns);
@@ -97,6 +97,9 @@ impl Resolver<'_> {
 
     /// Resolves a table's name, or `name.*`, as one value.
     pub(super) fn resolve_whole_row(&mut self, qualifier: &[Identifier]) -> Result<Expression> {
+        if let Some((slot, datum, _)) = self.find_row_variable(qualifier) {
+            return self.read_variable(slot, datum, None);
+        }
         let source = self.resolve_qualifier(qualifier)?;
         if self.scalar_sources.contains(&source) {
             return Ok(self.create_reference(source, 0));

@@ -303,6 +303,9 @@ impl Resolver<'_> {
     /// Resolves `column`, `table.column` or `schema.table.column`.
     pub(super) fn resolve_column(&mut self, path: &[ast::Ident]) -> Result<Output> {
         let names = Vec::from_iter(path.iter().map(fold_identifier));
+        if let Some(output) = self.resolve_variable(&names)? {
+            return Ok(output);
+        }
         let (name, qualifier) = names.split_last().expect("the parser yields no empty name");
         let output = match qualifier {
             [] => self.find_unqualified_column(name)?,
@@ -332,6 +335,24 @@ impl Resolver<'_> {
                 None => error,
             }
         })
+    }
+
+    /// Returns whether `path` denotes a column by PostgreSQL's rules.
+    pub(super) fn has_column(&mut self, path: &[Identifier]) -> Result<bool> {
+        let (name, qualifier) = path.split_last().expect("the parser yields no empty name");
+        if !qualifier.is_empty() {
+            let source = self.resolve_qualifier(qualifier);
+            return Ok(source.is_ok_and(|it| self.sources[it].relation.find_column(name).is_some()));
+        }
+        for level in 0..self.scopes.len() {
+            if self
+                .find_column_at(level, name)?
+                .is_some_and(|it| !self.get_definition(&it).is_hidden)
+            {
+                return Ok(true);
+            }
+        }
+        Ok(false)
     }
 
     fn find_unqualified_column(&mut self, name: &Identifier) -> Result<Option<Output>> {
@@ -424,6 +445,9 @@ impl Resolver<'_> {
 
     /// Expands `*`, or `qualifier.*`.
     pub(super) fn expand_star(&mut self, qualifier: &[Identifier]) -> Result<Vec<Output>> {
+        if let Some(outputs) = self.expand_variable(qualifier) {
+            return outputs;
+        }
         let mut columns = match qualifier {
             [] => self.get_scope().columns.clone(),
             _ => {

@@ -63,7 +63,7 @@ fn list_columns(call: &Expression, name: &str) -> Vec<Column> {
     }
 }
 
-fn create_origin(calls: Vec<Expression>) -> Result<Origin> {
+pub(super) fn create_origin(calls: Vec<Expression>) -> Result<Origin> {
     let argument_count: usize = calls
         .iter()
         .map(|call| call.operands.len() + MAX_ADDED_ARGUMENT_COUNT)

@@ -375,3 +375,8 @@ pub fn parse_number_literal(text: &str) -> Result<(Type, Value<'static>), SqlErr
         },
     })
 }
+
+/// Returns whether [`find_cast`] has a result.
+pub(crate) fn can_cast(source: Type, target: Type, context: CastContext) -> bool {
+    find_required_context(source, target).is_some_and(|required| required <= context)
+}

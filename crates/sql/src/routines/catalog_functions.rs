@@ -25,7 +25,7 @@ const PRIVILEGE_FUNCTIONS: &str = "has_any_column_privilege has_database_privile
 pub(super) static CATALOG_FUNCTIONS: &[Signature] = &[
     define_native("version", &[], TEXT),
     define_native("pg_is_in_recovery", &[], BOOL),
-    define_native("pg_backend_pid", &[], INT4).stable(),
+    define_native("pg_backend_pid pg_trigger_depth", &[], INT4).stable(),
     define_native("pg_blocking_pids", &[INT4], Exact(Type::INT4_ARRAY)).volatile(),
     define("current_database current_catalog", &[], NAME, "current_database()").stable(),
     define("current_user current_role session_user user", &[], NAME, "pg_current_user()").stable(),
@@ -74,7 +74,7 @@ pub(super) static CATALOG_FUNCTIONS: &[Signature] = &[
     define_lookup("pg_get_viewdef col_description", &[OID, INT4], TEXT),
     define_lookup("pg_get_viewdef", &[TEXT], TEXT),
     define_lookup("pg_get_viewdef", &[TEXT, BOOL], TEXT),
-    define_lookup("pg_get_function_arguments pg_get_function_identity_arguments pg_get_function_result", &[OID], TEXT),
+    define_lookup("pg_get_functiondef pg_get_function_arguments pg_get_function_identity_arguments pg_get_function_result", &[OID], TEXT),
     define_lookup("obj_description shobj_description", &[OID, NAME], TEXT),
     define("pg_options_to_table", &[TEXT_ARRAY], ANY, "'options', 2, {0}, 25").returning_rows(&[("option_name", TEXT), ("option_value", TEXT)]),
 

@@ -20,6 +20,7 @@ use std::sync::LazyLock;
 use tenure_protocol::SqlError;
 
 use self::array_functions::ARRAY_FUNCTIONS;
+pub(crate) use self::casts::can_cast;
 pub(crate) use self::casts::convert_constant_with;
 pub use self::casts::{
     CastContext, convert_constant, convert_literal, find_cast, find_common_type,
@@ -29,14 +30,18 @@ use self::catalog_functions::CATALOG_FUNCTIONS;
 use self::comparisons::IndexRange;
 use self::library_functions::LIBRARY_FUNCTIONS;
 use self::operators::OPERATORS;
+pub(crate) use self::overloads::choose_stored_overload;
 use self::overloads::{OverloadTable, index_signatures, select_overload};
 use self::postgres_functions::POSTGRES_FUNCTIONS;
-pub(crate) use self::refusals::create_function_error;
 use self::refusals::create_operator_error;
+pub(crate) use self::refusals::{create_function_error, describe_call};
 use self::sqlite_functions::SQLITE_FUNCTIONS;
 use crate::types::Type;
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(
+    Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, serde::Serialize, serde::Deserialize,
+)]
+#[serde(rename_all = "snake_case")]
 pub enum Volatility {
     Immutable,
     /// The result depends on the clock or the session's time zone, but is fixed within a statement.
@@ -61,6 +66,8 @@ pub struct Routine {
     pub result_type: Type,
     pub kind: RoutineKind,
     pub volatility: Volatility,
+    /// The database defines it.
+    pub is_stored: bool,
     /// The named result columns of a set-returning function.
     pub columns: Vec<(&'static str, Type)>,
     /// `{0}` stands for the first argument, and `{0!}` for the same with its type's collation.
@@ -92,6 +99,7 @@ impl Routine {
             result_type,
             kind: RoutineKind::Scalar,
             volatility: Volatility::Immutable,
+            is_stored: false,
             template,
             columns: Vec::new(),
             index_range: None,
@@ -177,6 +185,14 @@ pub fn resolve_operator(symbol: &str, operands: &[Type]) -> Result<Routine, SqlE
         _ => select_overload(symbol, &OPERATOR_TABLE, operands)?,
     };
     routine.ok_or_else(|| create_operator_error(symbol, operands))
+}
+
+pub(crate) fn iter_function_names() -> impl Iterator<Item = &'static str> {
+    POSTGRES_TABLE.keys().chain(SQLITE_TABLE.keys()).copied()
+}
+
+pub(crate) fn has_function(name: &str) -> bool {
+    POSTGRES_TABLE.contains_key(name) || SQLITE_TABLE.contains_key(name)
 }
 
 /// `name` is in lower case. `count(*)` has no arguments.

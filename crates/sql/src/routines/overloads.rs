@@ -8,7 +8,7 @@ use super::Routine;
 use super::casts::{get_category, is_implicit_cast, is_preferred};
 use super::refusals::describe_call;
 use super::signature::{Pattern, Signature};
-use crate::types::Type;
+use crate::types::{RecordType, Type};
 
 pub(super) type OverloadTable = HashMap<&'static str, Vec<Signature>>;
 
@@ -49,8 +49,69 @@ pub(super) fn select_overload(
     }
 }
 
+/// Returns the index of the best of a stored routine's `overloads`, each of which has a type for every argument. With
+/// `has_builtin`, `None` selects the built-in function `name`.
+pub(crate) fn choose_stored_overload(
+    name: &str,
+    overloads: &[Vec<Type>],
+    arguments: &[Type],
+    has_builtin: bool,
+) -> Result<Option<usize>, SqlError> {
+    let operands = Vec::from_iter(arguments.iter().copied().map(Type::to_operand_type));
+    let accepts = |(source, target): (&Type, &Type)| match (source, target) {
+        (Type::Record(RecordType::Anonymous(_)), Type::Record(_))
+        | (Type::Record(_), &Type::RECORD) => true,
+        _ => is_implicit_cast(*source, *target),
+    };
+    let mut candidates = Vec::from_iter(
+        overloads
+            .iter()
+            .filter(|it| operands.iter().zip(*it).all(accepts)),
+    );
+    if candidates.len() > 1 {
+        narrow_candidates(&mut candidates, &operands, false);
+    }
+    // `pg_catalog` is searched first, so its function wins a tie.
+    let count_exact = |types: &Vec<Type>| count_matches(types, &operands, is_exact_match);
+    let builtin = has_builtin
+        .then(|| select_overload(name, &super::POSTGRES_TABLE, arguments).ok()?)
+        .flatten();
+    let (state, problem) = match candidates[..] {
+        [] if has_builtin => return Ok(None),
+        [first, ..]
+            if builtin.is_some_and(|it| count_exact(&it.argument_types) >= count_exact(first)) =>
+        {
+            return Ok(None);
+        }
+        [best] => return Ok(overloads.iter().position(|it| std::ptr::eq(it, best))),
+        [] => (SqlState::UNDEFINED_FUNCTION, "does not exist"),
+        _ => (SqlState::AMBIGUOUS_FUNCTION, "is not unique"),
+    };
+    Err(SqlError::new(
+        state,
+        format!("{} {problem}", describe_call(name, arguments)),
+    )
+    .with_hint("Add explicit type casts."))
+}
+
+trait Overload {
+    fn get_parameter(&self, index: usize) -> Pattern;
+}
+
+impl Overload for Signature {
+    fn get_parameter(&self, index: usize) -> Pattern {
+        Signature::get_parameter(self, index)
+    }
+}
+
+impl Overload for Vec<Type> {
+    fn get_parameter(&self, index: usize) -> Pattern {
+        Pattern::Exact(self[index])
+    }
+}
+
 fn count_matches(
-    signature: &Signature,
+    signature: &impl Overload,
     arguments: &[Type],
     is_match: impl Fn(Pattern, Type) -> bool,
 ) -> usize {
@@ -104,12 +165,12 @@ fn is_exact_match(pattern: Pattern, argument: Type) -> bool {
     }
 }
 
-fn keep_best<Score: Ord>(candidates: &mut Vec<&Signature>, score: impl Fn(&Signature) -> Score) {
+fn keep_best<T, Score: Ord>(candidates: &mut Vec<&T>, score: impl Fn(&T) -> Score) {
     let best_score = candidates.iter().map(|signature| score(signature)).max();
     candidates.retain(|signature| Some(score(signature)) == best_score);
 }
 
-fn narrow_candidates(candidates: &mut Vec<&Signature>, arguments: &[Type], is_operator: bool) {
+fn narrow_candidates(candidates: &mut Vec<&impl Overload>, arguments: &[Type], is_operator: bool) {
     let mut keep_most = |types: &[Type], is_match: fn(Pattern, Type) -> bool| {
         keep_best(candidates, |signature| {
             count_matches(signature, types, is_match)
@@ -149,8 +210,8 @@ fn narrow_candidates(candidates: &mut Vec<&Signature>, arguments: &[Type], is_op
 /// An argument without a type takes a string type if some overload offers one, or else the one
 /// category that all offer. Within the category it takes the preferred type. `interval` is the first
 /// choice beside a `time`, and otherwise the last. Returns false if the category is ambiguous.
-fn narrow_by_category(candidates: &mut Vec<&Signature>, index: usize, has_time: bool) -> bool {
-    let get_type = |signature: &Signature| match signature.get_parameter(index) {
+fn narrow_by_category<T: Overload>(candidates: &mut Vec<&T>, index: usize, has_time: bool) -> bool {
+    let get_type = |signature: &T| match signature.get_parameter(index) {
         Pattern::Exact(parameter) => parameter,
         _ => Type::Any,
     };

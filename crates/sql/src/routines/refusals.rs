@@ -17,7 +17,7 @@ const FUNCTION_HINTS: &[(&str, &str)] = &[
 ];
 
 /// Returns `function name(type, ...)` or `operator type symbol type`.
-pub(super) fn describe_call(name: &str, arguments: &[Type]) -> String {
+pub(crate) fn describe_call(name: &str, arguments: &[Type]) -> String {
     let format_type = |argument: &Type| argument.without_modifier().to_string();
     let mut words = Vec::from_iter(arguments.iter().take(10).map(format_type));
     let name = abbreviate_text(name);

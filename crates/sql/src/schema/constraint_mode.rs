@@ -5,6 +5,7 @@ use tenure_protocol::{SqlError, SqlState};
 
 use super::definition::{Parser, QualifiedName, TableDefinition};
 use super::{Schema, split_stored_name, truncate_name};
+use crate::procedural::trigger::TriggerStub;
 use crate::quoting::quote_name;
 
 /// When some deferrable foreign keys are checked, for the rest of a transaction.
@@ -88,6 +89,19 @@ fn find_constraints(
                 table_name: object.name,
                 name: name.to_owned(),
                 index: foreign_keys.position(|it| it.name == name),
+            });
+        }
+    }
+    for object in schema.list_objects("type = 'trigger' AND instr(name, ?1)", &[name])? {
+        if let Some(stub) = TriggerStub::parse_stored(&object)
+            && stub.trigger.name == name
+            && stub.trigger.is_deferrable
+            && split_stored_name(&object.table_name).0 == schema_name
+        {
+            keys.push(NamedKey {
+                table_name: object.table_name,
+                name: name.to_owned(),
+                index: None,
             });
         }
     }

@@ -14,6 +14,7 @@ use super::{
 };
 use crate::datetime::has_unmarked_zone_call;
 use crate::identifier::Identifier;
+use crate::procedural::trigger::is_before_insert_stub;
 use crate::types::Type;
 use crate::value::Value;
 
@@ -49,6 +50,9 @@ impl Schema<'_> {
             };
             relations.push(Arc::new(Relation {
                 has_triggers,
+                has_before_insert_function: objects
+                    .iter()
+                    .any(|it| it.namespace == object.namespace && is_before_insert_stub(it)),
                 ..relation
             }));
         }

@@ -40,9 +40,12 @@ pub(crate) use self::stored_name::{
 };
 pub use self::user_types::load_user_type;
 use crate::environment::SystemCatalog;
+use crate::errors::create_unsupported_error;
 pub(crate) use crate::identifier::MAX_NAME_LENGTH;
 use crate::identifier::{Identifier, LookupName};
 use crate::lexer::{Kind, Lexer};
+use crate::procedural::lookup::RoutineDirectory;
+use crate::procedural::trigger::get_trigger_name;
 use crate::search_path::SearchPath;
 pub use crate::value::Row;
 use crate::value::Value;
@@ -130,6 +133,7 @@ pub struct SchemaCache {
     unloaded_objects: RefCell<Option<HashMap<String, Vec<StoredObject>>>>,
     pub catalog: CatalogCache,
     directory: stored_catalog::Directory,
+    routines: RoutineDirectory,
     outdated: outdated::OutdatedCache,
     forms: forms::FormCache,
     /// For each [`Namespace`].
@@ -229,7 +233,7 @@ impl StoredObject {
 first.is_any(&["new", "old"]) || first.is_any(&["INTO", "SET"]) && second.kind == Kind::Word })
     }
 
-    fn find_marker(&self) -> Option<Marker> {
+    pub(crate) fn find_marker(&self) -> Option<Marker> {
         let mut parser = Parser::for_stored(&self.sql);
         parser.accept("CREATE");
         parser.accept("UNIQUE");
@@ -246,7 +250,11 @@ first.is_any(&["new", "old"]) || first.is_any(&["INTO", "SET"]) && second.kind =
 
 impl fmt::Display for StoredObject {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(formatter, "{} \"{}\"", self.kind.get_name(), self.name)
+        let name = match self.kind {
+            ObjectKind::Trigger => get_trigger_name(&self.name),
+            _ => &self.name,
+        };
+        write!(formatter, "{} \"{name}\"", self.kind.get_name())
     }
 }
 
@@ -280,6 +288,21 @@ impl<'a> Schema<'a> {
 
     pub(crate) fn with_default_path(self) -> Self {
         self.with_search_path(&DEFAULT_SEARCH_PATH)
+    }
+
+    pub(crate) fn get_routine_directory(&self) -> &'a RoutineDirectory {
+        &self.cache.routines
+    }
+
+    /// Fails while a node of the cluster may lack `feature`.
+    pub(crate) fn require_version_5(&self, feature: &str) -> Result<(), SqlError> {
+        match self.source.get_cluster_version() >= ClusterVersion(5) {
+            true => Ok(()),
+            false => Err(create_unsupported_error(
+                &format!("{feature} before cluster version 5"),
+                "Finish the cluster's upgrade.",
+            )),
+        }
     }
 
     pub(crate) fn get_source(&self) -> &'a dyn SchemaSource {

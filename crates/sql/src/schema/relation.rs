@@ -33,6 +33,8 @@ pub struct Relation {
     pub translated_expressions: Vec<String>,
     pub has_rowid: bool,
     pub has_triggers: bool,
+    /// The function of a trigger can change a row before it is inserted.
+    pub has_before_insert_function: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -221,6 +223,7 @@ impl Relation {
             translated_expressions: Vec::new(),
             has_rowid: false,
             has_triggers: false,
+            has_before_insert_function: false,
         }
     }
 

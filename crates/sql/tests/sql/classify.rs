@@ -164,12 +164,8 @@ fn refuses_unsupported_and_malformed_statements() {
         ("FETCH BACKWARD 1 FROM c", "0A000"),
         ("FETCH 0 FROM c", "0A000"),
         ("MOVE 1.5 IN c", "42601"),
-        ("CREATE OR REPLACE FUNCTION f()", "0A000"),
+        ("CREATE OR REPLACE AGGREGATE f()", "0A000"),
         ("ATTACH 'other.db' AS other", "0A000"),
-        (
-            "WITH d AS (DELETE FROM t RETURNING *) SELECT * FROM d",
-            "0A000",
-        ),
         ("PREPARE TRANSACTION 'id'", "0A000"),
         ("COPY t FROM 'rows.csv'", "0A000"),
         ("COPY t FROM STDIN (FORMAT xml)", "22023"),

@@ -198,7 +198,7 @@ fn a_trigger_converts_and_checks_what_it_writes() {
         ("UPDATE t SET note = 'y'; SELECT count(*) FROM log", "2"),
         ("CREATE VIEW v AS SELECT id FROM t; CREATE TRIGGER i INSTEAD OF INSERT ON v BEGIN INSERT INTO t (id) VALUES (new.id); END", ""),
         ("CREATE OR REPLACE VIEW v AS SELECT id FROM t WHERE id > 1; INSERT INTO v VALUES (1.5); SELECT * FROM v", "2"),
-        ("CREATE TRIGGER h AFTER INSERT ON t FOR EACH ROW EXECUTE FUNCTION f()", "0A000"),
+        ("CREATE TRIGGER h AFTER INSERT ON t FOR EACH ROW EXECUTE FUNCTION f()", "42883"),
         ("DROP TRIGGER G; DROP TRIGGER g", "42704"),
     ]);
 }

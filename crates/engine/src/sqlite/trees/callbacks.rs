@@ -90,6 +90,11 @@ extern "C" fn tenure_close_cursor(mut state: Box<CursorState<'_>>) {
 }
 
 #[unsafe(no_mangle)]
+extern "C" fn tenure_limit_visible_writes(state: &mut CursorState<'_>, buffer_length: i64) {
+    state.cursor.visible_length = buffer_length as usize;
+}
+
+#[unsafe(no_mangle)]
 extern "C" fn tenure_operate_cursor(
     state: &mut CursorState<'_>,
     operation: CursorOperation,

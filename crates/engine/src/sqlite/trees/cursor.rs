@@ -32,6 +32,8 @@ pub struct TreeCursor {
     /// The statement ignores the entries whose keys do not start with this.
     prefix: Key,
     pub filter: CursorFilter,
+    /// How many writes of the buffer it sees at most.
+    pub visible_length: usize,
 }
 
 impl TreeCursor {
@@ -42,6 +44,7 @@ impl TreeCursor {
             scan: None,
             prefix: Key::default(),
             filter: CursorFilter::default(),
+            visible_length: usize::MAX,
         }
     }
 
@@ -65,7 +68,10 @@ impl TreeCursor {
         let buffer = access.get_buffer().borrow();
         function(
             self,
-            buffer.view_tree(self.stored.schema.id, access.get_visible_length()),
+            buffer.view_tree(
+                self.stored.schema.id,
+                access.get_visible_length().min(self.visible_length),
+            ),
         )
     }
 

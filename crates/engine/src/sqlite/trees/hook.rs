@@ -40,7 +40,10 @@ impl TreeHook {
         }
     }
 
-    pub(super) fn with_access<T>(&self, function: impl FnOnce(&dyn TreeAccess) -> T) -> Option<T> {
+    pub(in crate::sqlite) fn with_access<T>(
+        &self,
+        function: impl FnOnce(&dyn TreeAccess) -> T,
+    ) -> Option<T> {
         // SAFETY: `with_tree_access` clears the pointer before its borrow ends.
         (self.access.get()).map(|access| function(unsafe { access.as_ref() }))
     }

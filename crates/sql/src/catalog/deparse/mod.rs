@@ -125,6 +125,15 @@ impl Deparser<'_> {
         match source {
             Expr::Nested(inner) => self.deparse_term(inner),
             Expr::Identifier(name) => self.deparse_column(name),
+            Expr::CompoundIdentifier(path)
+                if let row @ ("old" | "new") = &*fold_identifier(&path[0]) =>
+            {
+                let term = self.deparse_column(path.last()?)?;
+                Some(Term {
+                    text: format!("{row}.{}", term.text),
+                    ..term
+                })
+            }
             Expr::CompoundIdentifier(path) => self.deparse_column(path.last()?),
             Expr::Value(literal) => self.deparse_literal(&literal.value, ""),
             Expr::UnaryOp {

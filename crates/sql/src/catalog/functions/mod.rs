@@ -87,7 +87,7 @@ pub(super) fn call_function(names: &Names<'_>, name: &str, values: &[Value<'_>])
             .map(|it| names.is_relation_visible(it))
             .into(),
         "pg_type_is_visible" => names.is_type_visible(oid).into(),
-        "pg_function_is_visible" => find_function(oid).map(|_| true).into(),
+        "pg_function_is_visible" => names.is_function_visible(oid).into(),
         "pg_collation_is_visible" => COLLATIONS
             .iter()
             .any(|it| it.0 == oid)
@@ -244,7 +244,23 @@ fn format_definition(
         }
         _ => arguments.get_integer(0) as u32,
     };
-    Ok(match name {
+    let table_index = catalog
+        .constraints
+        .find(oid)
+        .map(|it| it.table_index)
+        .or(catalog.indexes.find(oid).map(|it| it.table_index));
+    let relation_oid = match (table_index, catalog.triggers.find(oid)) {
+        _ if name == "pg_get_expr" => arguments.get_integer(1) as u32,
+        (Some(index), _) => catalog.relations[index].oid,
+        (None, trigger) => trigger.map_or(oid, |it| it.table_oid),
+    };
+    let text = match name {
+        _ if name.starts_with("pg_get_function")
+            && let Some(entry) = catalog.routines.find(oid) =>
+        {
+            names.describe_routine(name, entry)
+        }
+        "pg_get_functiondef" => None,
         "pg_get_expr" => names.format_node_tree(
             arguments.get_text(0),
             arguments.get_integer(1) as u32,
@@ -271,7 +287,7 @@ fn format_definition(
         "pg_get_triggerdef" => catalog
             .triggers
             .find(oid)
-            .map(|trigger| trigger.sql.clone()),
+            .and_then(|it| names.format_trigger(it, get_flag(1))),
         "pg_get_viewdef" => catalog
             .relations
             .find(oid)
@@ -287,7 +303,8 @@ fn format_definition(
             )
         }),
         _ => return Err(create_unknown_function_error(name)),
-    })
+    };
+    Ok(text.map(|text| names.qualify_routine_calls(text, relation_oid)))
 }
 
 fn create_unknown_function_error(name: &str) -> SqlError {

@@ -1,6 +1,7 @@
 //! `pg_constraint`, `pg_trigger` and `pg_depend`.
 
 use super::create_array;
+use super::routines::read_function_trigger;
 use crate::catalog::definitions::encode_node_tree;
 use crate::catalog::objects::{Catalog, ConstraintBody, ConstraintEntry, Dependency, TriggerEntry};
 use crate::catalog::tables::get_class_oid;
@@ -55,8 +56,18 @@ fn encode_action(action: &str) -> &'static str {
     }
 }
 
-pub(super) fn read_trigger<'a>(trigger: &'a TriggerEntry, name: &str) -> Option<Value<'a>> {
+pub(super) fn read_trigger<'a>(
+    catalog: &Catalog,
+    trigger: &'a TriggerEntry,
+    name: &str,
+) -> Option<Value<'a>> {
     Some(match name {
+        _ if let Some(stub) = &trigger.stub
+            && let Some(value) =
+                read_function_trigger(stub, catalog.relations.find(trigger.table_oid)?, name) =>
+        {
+            value
+        }
         "oid" => trigger.oid.into(),
         "tgname" => trigger.name.as_str().into(),
         "tgrelid" => trigger.table_oid.into(),

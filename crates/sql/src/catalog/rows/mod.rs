@@ -6,6 +6,7 @@
 mod constraints;
 mod indexes;
 mod relations;
+mod routines;
 mod system;
 mod types;
 mod user_types;
@@ -56,12 +57,15 @@ pub(super) fn find_reader(table_name: &str) -> TableReader {
         "pg_language" => define_reader(|_| list_all(&LANGUAGES), |_, row, name, _| system::read_named_object(LANGUAGES[row.0], name)),
         "pg_namespace" => define_reader(|it| list_all(&it.schemas), |it, row, name, environment| system::read_schema(&it.schemas[row.0], name, environment)),
         "pg_opclass" => define_reader(|_| list_all(&OPERATOR_CLASSES), |_, row, name, _| indexes::read_operator_class(&OPERATOR_CLASSES[row.0], name)),
-        "pg_proc" => define_reader(|_| list_all(&FUNCTIONS), |_, row, name, _| types::read_function(&FUNCTIONS[row.0], name)),
+        "pg_proc" => define_reader(|it| list_all(&vec![(); FUNCTIONS.len() + it.routines.len()]), |it, row, name, _| match row.0.checked_sub(FUNCTIONS.len()) {
+            Some(index) => routines::read_routine(&it.routines[index], name),
+            None => types::read_function(&FUNCTIONS[row.0], name),
+        }),
         "pg_sequence" => define_reader(|it| list_all(&it.sequences), |it, row, name, _| relations::read_sequence(&it.sequences[row.0], name)),
         "pg_shdescription" => define_reader(|it| system::list_comments(it, true), |it, row, name, _| system::read_comment(&it.comments[row.0], name)),
         "pg_tablespace" => define_reader(|_| list_all(&TABLESPACES), |_, row, name, _| system::read_named_object(TABLESPACES[row.0], name)),
-        "pg_trigger" => define_reader(|it| list_all(&it.triggers), |it, row, name, _| constraints::read_trigger(&it.triggers[row.0], name)),
         "pg_type" => define_reader(|it| list_all(&it.types), |it, row, name, environment| types::read_type(it, &it.types[row.0], name, environment)),
+        "pg_trigger" => define_reader(|it| list_all(&it.triggers), |it, row, name, _| constraints::read_trigger(it, &it.triggers[row.0], name)),
         _ => define_reader(|_| Vec::new(), |_, _, _, _| None),
     }
 }

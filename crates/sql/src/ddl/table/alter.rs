@@ -10,6 +10,7 @@ use super::rename::rename_table;
 use super::retype::TypeChange;
 use crate::ddl::dependencies::describe_constraint;
 use crate::ddl::drop::accept_cascade;
+use crate::ddl::function_trigger::try_change_firing_modes;
 use crate::ddl::names::{find_object, skip_owner};
 use crate::ddl::script::Script;
 use crate::ddl::sequence::rename_sequence;
@@ -93,6 +94,9 @@ pub(in crate::ddl) fn alter_table(
     let is_optional = parser.accept("IF EXISTS");
     parser.accept("ONLY");
     let name = parser.take_qualified_name()?;
+    if try_change_firing_modes(parser, script, &name, is_optional)? {
+        return Ok(());
+    }
     let change = take_change(parser, take_table_change)?;
     // `pg_dump` also sets the owner of a view or sequence with this statement.
     if matches!(change, Ok(TableChange::Owner))

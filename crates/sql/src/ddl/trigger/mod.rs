@@ -27,14 +27,6 @@ pub(super) fn create_trigger(
     script: &mut Script<'_>,
     is_temp: bool,
 ) -> Result<(), SqlError> {
-    let mut lookahead = parser.clone();
-    if lookahead.take_until(&["BEGIN", "EXECUTE"]).is_ok() && lookahead.is_at("EXECUTE") {
-        let hint = "Write the trigger's statements between BEGIN and END, as in SQLite.";
-        return Err(create_unsupported_error(
-            "a trigger that executes a function",
-            hint,
-        ));
-    }
     let mut new_name = NewName::parse_for_table_member(parser, is_temp)?;
     let timing = parser
         .take_phrase(&["BEFORE", "AFTER", "INSTEAD OF"])

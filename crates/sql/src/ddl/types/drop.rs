@@ -8,6 +8,7 @@ use tenure_protocol::statement::TypeOid;
 use super::{find_type, get_type, take_path};
 use crate::ddl::dependencies::create_dependency_error;
 use crate::ddl::drop::{accept_cascade, add_dependent_views, drop_object};
+use crate::ddl::routine::drop_routines_where;
 use crate::ddl::script::Script;
 use crate::ddl::table::TableEditor;
 use crate::errors::create_unsupported_error;
@@ -141,6 +142,16 @@ pub(in crate::ddl) fn drop_with_dependents(
         types.append(&mut dependents.types);
         return drop_with_dependents(script, types, cascades, dropped_relations);
     }
+    drop_routines_where(
+        script,
+        &format!("type \"{}\"", types[0].name),
+        cascades,
+        |routine| {
+            routine
+                .iter_named_types()
+                .any(|oid| types.iter().any(|it| it.oid == oid))
+        },
+    )?;
     let (mut queries, mut tables) = (Vec::new(), Vec::new());
     for object in &dependents.objects {
         let table = QualifiedName {

@@ -9,6 +9,7 @@ use serde::{Deserialize, Serialize};
 
 use super::{ColumnDomain, Identity, IndexOptions, KeyKind, Rename, Sequence};
 use crate::identifier::Identifier;
+use crate::procedural::{FunctionTrigger, StoredRoutine};
 
 pub(crate) const MARKER_PREFIX: &str = "/*tenure ";
 
@@ -76,6 +77,9 @@ pub(crate) struct Marker {
     /// Before the action of a temp trigger: see [`super::TriggerDefinition::table_rowid`].
     #[serde(skip_serializing_if = "Option::is_none")]
     pub table_rowid: Option<i64>,
+    /// Before the action of the stub of a trigger that executes a function.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub function_trigger: Option<Box<FunctionTrigger>>,
 }
 
 /// An object that SQLite lacks. It is stored as a view, which reserves its name.
@@ -83,6 +87,8 @@ pub(crate) struct Marker {
 #[serde(rename_all = "snake_case")]
 pub(crate) enum Placeholder {
     Schema,
+    /// A temp function or procedure.
+    Routine(Box<StoredRoutine>),
     /// No column owns it yet.
     Sequence(Sequence),
 }

@@ -8,6 +8,7 @@ use tenure_protocol::SqlError;
 use super::TABLE_NAME;
 use super::members::{EntryKey, EntryKind};
 use super::oids::{FIRST_TEMP_OID, OidAllocator, Series};
+use crate::procedural::lookup::TEMP_ROUTINE_PREFIX;
 use crate::schema::{Namespace, Schema, get_text};
 use crate::value::Value;
 
@@ -67,7 +68,10 @@ impl Schema<'_> {
         let mut allocator = OidAllocator::new(namespace, entries);
         let relations = rows
             .iter()
-            .filter(|row| !get_text(&row[0]).starts_with("sqlite_"));
+            .filter(|row| !get_text(&row[0]).starts_with("sqlite_"))
+            .filter(|row| {
+                namespace == Namespace::Main || !get_text(&row[0]).starts_with(TEMP_ROUTINE_PREFIX)
+            });
         Ok(HashMap::from_iter(relations.map(|row| {
             let name = get_text(&row[0]);
             let series = if row[1] == Value::Integer(1) {

@@ -1,6 +1,7 @@
 //! The catalog objects that each row of `sqlite_schema` defines.
 
 use super::oids::Series;
+use crate::procedural::trigger::get_trigger_name;
 use crate::schema::definition::{
     IndexDefinition, Placeholder, Sequence, TableDefinition, ViewDefinition,
 };
@@ -22,10 +23,12 @@ pub(crate) enum EntryKind {
     Extension,
     /// An enum, a composite type or a domain.
     Type,
+    /// A function or a procedure.
+    Routine,
 }
 
 /// The names are a stored format.
-const KIND_NAMES: [(EntryKind, &str); 10] = [
+const KIND_NAMES: [(EntryKind, &str); 11] = [
     (EntryKind::Counter, "counter"),
     (EntryKind::Relation, "relation"),
     (EntryKind::Column, "column"),
@@ -36,6 +39,7 @@ const KIND_NAMES: [(EntryKind, &str); 10] = [
     (EntryKind::Builtin, "builtin"),
     (EntryKind::Extension, "extension"),
     (EntryKind::Type, "type"),
+    (EntryKind::Routine, "routine"),
 ];
 
 impl EntryKind {
@@ -100,6 +104,7 @@ impl ParsedObject {
                 .map_or(Self::OtherRelation, Self::Table),
             ObjectKind::View => match object.find_marker().and_then(|marker| marker.placeholder) {
                 Some(Placeholder::Schema) => Self::Schema,
+                Some(Placeholder::Routine(_)) => return None,
                 Some(Placeholder::Sequence(sequence)) => Self::Sequence(sequence),
                 None => ViewDefinition::parse_stored(&object.sql)
                     .map_or(Self::OtherRelation, Self::View),
@@ -147,7 +152,7 @@ impl ParsedObject {
                         .map(|_| (EntryKind::Constraint, &*index.name)),
                 );
             }
-            Self::Trigger => members.push((EntryKind::Trigger, &object.name)),
+            Self::Trigger => members.push((EntryKind::Trigger, get_trigger_name(&object.name))),
         }
         let (own_series, member_series) = match object.kind {
             ObjectKind::Table if !object.sql.starts_with("CREATE VIRTUAL") => {

@@ -1,0 +1,156 @@
+//! The plans of the statements that run inside another one.
+
+use std::cell::RefCell;
+use std::collections::HashMap;
+use std::rc::Rc;
+
+use tenure_plpgsql::{RoutineCache, RunOptions, StatementResult};
+use tenure_protocol::SqlError;
+use tenure_protocol::statement::Execution;
+use tenure_sql::procedural::LoadedTrigger;
+use tenure_sql::schema::{Namespace, Row, Schema};
+use tenure_sql::{SearchPath, Translation, Value};
+
+use super::{Connection, Plan};
+use crate::sqlite::{Statement, StepResult, SystemEnvironment};
+
+/// What a connection has loaded for routines since its schema last changed.
+#[derive(Default)]
+pub struct LoadedRoutines {
+    pub programs: RoutineCache<NestedPlan>,
+    /// By stored name, for each [`Namespace`].
+    triggers: [HashMap<String, Rc<LoadedTrigger>>; 2],
+}
+
+/// A recursive routine needs one copy of a plan for each level at which that is running.
+pub struct NestedPlan {
+    copies: RefCell<Vec<Rc<Plan>>>,
+}
+
+impl Connection {
+    pub fn get_session_schema(&self) -> Schema<'_> {
+        Schema::new(self, &self.relations.schema).with_search_path(&self.search_path)
+    }
+
+    pub fn get_search_path(&self) -> &SearchPath {
+        &self.search_path
+    }
+
+    pub fn set_search_path(&mut self, search_path: SearchPath) {
+        self.search_path = search_path;
+    }
+
+    pub fn prepare_nested_plan(&self, translation: Translation) -> Result<NestedPlan, SqlError> {
+        Ok(NestedPlan {
+            copies: RefCell::new(vec![self.compile_translation(translation.into())?.into()]),
+        })
+    }
+
+    /// Returns a copy of `plan` that is not running.
+    pub fn choose_idle_copy(&self, plan: &NestedPlan) -> Result<Rc<Plan>, SqlError> {
+        let mut copies = plan.copies.borrow_mut();
+        // The running ones are always the first.
+        let index = copies.partition_point(|it| it.is_running.get());
+        if index == copies.len() {
+            let copy = self.compile_translation(copies[0].translation.clone())?;
+            copies.push(copy.into());
+        }
+        Ok(copies[index].clone())
+    }
+
+    pub fn load_trigger(
+        &mut self,
+        namespace: Namespace,
+        stored_name: &str,
+    ) -> Result<Rc<LoadedTrigger>, SqlError> {
+        if let Some(trigger) = self.routines.triggers[namespace as usize].get(stored_name) {
+            return Ok(trigger.clone());
+        }
+        let trigger = Rc::new(
+            self.get_session_schema()
+                .load_trigger(namespace, stored_name)?,
+        );
+        self.routines.triggers[namespace as usize].insert(stored_name.to_owned(), trigger.clone());
+        Ok(trigger)
+    }
+}
+
+impl Plan {
+    /// Returns whether other statements run as a part of this one.
+    pub fn has_nested_statements(&self) -> bool {
+        self.effects.calls_routine || self.translation.nested_use.is_some()
+    }
+
+    /// Returns whether it must run exactly once and to its end, like a write, even if it is a query.
+    pub fn may_have_nested_write(&self) -> bool {
+        self.translation
+            .nested_use
+            .as_ref()
+            .is_some_and(|it| it.has_volatile_call || !it.steps.is_empty())
+    }
+
+    /// Until the next call, its reads see only the first `buffer_length` writes of the transaction's buffer.
+    pub fn set_snapshot(&self, buffer_length: Option<usize>) {
+        if let Some(statement) = &self.statement {
+            statement.borrow_mut().set_snapshot(buffer_length);
+        }
+    }
+
+    /// Keeps [`Connection::choose_idle_copy`] from returning it while `function` runs.
+    pub fn run_exclusively<T>(&self, function: impl FnOnce() -> T) -> T {
+        self.is_running.set(true);
+        let output = function();
+        self.is_running.set(false);
+        output
+    }
+
+    pub fn list_parameter_values(&self, execution: &Execution) -> Result<Row, SqlError> {
+        let mut values = Row::new();
+        self.decode_parameters(execution, usize::MAX, &SystemEnvironment, |_, value| {
+            values.push(value.clone().into_owned());
+            Ok(())
+        })?;
+        Ok(values)
+    }
+
+    /// Runs its SQLite statement. The result counts the rows that it has produced.
+    pub fn collect_rows(
+        &self,
+        parameters: &[Value<'_>],
+        options: RunOptions,
+    ) -> Result<StatementResult, SqlError> {
+        let Some(statement) = &self.statement else {
+            return Ok(StatementResult::default());
+        };
+        let max_row_count = if self.is_read_only {
+            options.max_row_count
+        } else {
+            u64::MAX
+        };
+        let run_statement = |statement: &mut Statement| {
+            for (index, value) in parameters
+                .iter()
+                .take(statement.get_parameter_count())
+                .enumerate()
+            {
+                statement.bind_parameter(index, value)?;
+            }
+            let mut result = StatementResult::default();
+            while result.row_count < max_row_count && statement.step()? == StepResult::Row {
+                result.row_count += 1;
+                if options.keeps_rows && result.row_count <= options.max_row_count {
+                    let mut row = Row::with_capacity(self.columns.len());
+                    for index in 0..self.columns.len() {
+                        row.push(statement.get_value(index)?.into_owned());
+                    }
+                    result.rows.push_row(row, &SystemEnvironment)?;
+                }
+            }
+            Ok(result)
+        };
+        let mut statement = statement.borrow_mut();
+        let result = run_statement(&mut statement);
+        statement.reset();
+        result
+    }
+}

@@ -1,0 +1,75 @@
+//! The events of deferred constraint triggers. [`DeferredChecks`] keeps each trigger's like the changes of a key.
+
+use tenure_protocol::{SqlError, SqlState};
+use tenure_sql::schema::{ConstraintMode, Row};
+
+use super::deferred::{DeferredChecks, KeyChanges, KeyDescription};
+
+/// The [`KeyDescription::index`] of a trigger.
+pub const TRIGGER_INDEX: u32 = u32::MAX;
+
+impl KeyChanges {
+    fn is_due_trigger(&self, mode: Option<&ConstraintMode>) -> bool {
+        self.key.index == TRIGGER_INDEX
+            && self.is_pending()
+            && mode.is_none_or(|it| !it.is_deferred && self.key.is_affected_by(it))
+    }
+}
+
+impl DeferredChecks {
+    pub fn record_trigger_event(
+        &mut self,
+        trigger: &KeyDescription<'_>,
+        event: &Row,
+    ) -> Result<(), SqlError> {
+        // The size so far orders the events of different triggers.
+        self.append_entry(trigger, &(self.get_size(), event))
+            .map(drop)
+    }
+
+    pub fn has_trigger_event(&self) -> bool {
+        self.keys.values().any(|it| it.is_due_trigger(None))
+    }
+
+    /// Fails if one of the `statements` of a schema change names a table that has events.
+    pub fn check_trigger_tables(&self, statements: &[String]) -> Result<(), SqlError> {
+        for name in self
+            .keys
+            .values()
+            .filter(|it| it.is_due_trigger(None))
+            .map(|it| &it.key.table_name)
+        {
+            if statements.iter().any(|sql| sql.contains(&**name)) {
+                let message =
+                    format!("cannot change table \"{name}\" because it has pending trigger events");
+                return Err(SqlError::new(SqlState::OBJECT_IN_USE, message));
+            }
+        }
+        Ok(())
+    }
+
+    /// Returns, from oldest to newest, the events that `mode` makes immediate, or without it all.
+    pub fn take_trigger_events(
+        &mut self,
+        mode: Option<&ConstraintMode>,
+    ) -> Result<Vec<Row>, SqlError> {
+        let mut events = Vec::<(usize, Row)>::new();
+        for trigger in self.keys.values_mut().filter(|it| it.is_due_trigger(mode)) {
+            let mut rest = &trigger.changes
+                [std::mem::replace(&mut trigger.checked_length, trigger.changes.len())..];
+            while !rest.is_empty() {
+                crate::coroutine::record_instructions(1)?;
+                let event;
+                (event, rest) = postcard::take_from_bytes(rest).map_err(|error| {
+                    SqlError::new(
+                        SqlState::INTERNAL_ERROR,
+                        format!("a deferred trigger event is malformed: {error}"),
+                    )
+                })?;
+                events.push(event);
+            }
+        }
+        events.sort_by_key(|(order, _)| *order);
+        Ok(events.into_iter().map(|(_, event)| event).collect())
+    }
+}

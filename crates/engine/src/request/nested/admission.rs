@@ -1,0 +1,248 @@
+//! What a nested statement needs before it runs.
+
+use tenure_protocol::ConcurrencyControl;
+use tenure_protocol::IsolationLevel;
+use tenure_protocol::{Lsn, SqlError};
+use tenure_sql::procedural::create_unsupported_error;
+use tenure_sql::schema::Namespace;
+use tenure_sql::{AdvisoryCall, Translation};
+use tenure_transaction::{LockKind, LockPosition, LockRequest};
+
+use super::{NestedRunner, Result};
+use crate::connection::Plan;
+use crate::locks::AdvisoryLock;
+use crate::request::advisory::apply_call;
+use crate::request::attempts::Attempts;
+use crate::request::attempts::Stop;
+use crate::request::exclusive::create_read_only_error;
+use crate::request::scope::TransactionScope;
+use crate::request::table_locks::acquire_table_locks;
+use crate::task::create_stop_error;
+use crate::transaction::Restart;
+
+/// A statement that has been repeated this often for a newer snapshot excludes all writers.
+const MAX_REFRESH_COUNT: usize = 8;
+
+/// The transaction of a statement whose nested ones may write.
+#[derive(Clone, Copy)]
+pub struct WritePermission {
+    pub is_read_only: bool,
+    /// Its first write locks the whole database.
+    pub locks_database: bool,
+    pub isolation: IsolationLevel,
+    pub snapshot_lsn: Lsn,
+}
+
+pub enum Prerequisite {
+    Restart(Restart),
+    AdvisoryLock(AdvisoryCall, i64),
+}
+
+impl WritePermission {
+    /// Returns `None` for a query that its gateway may repeat on another writer.
+    pub fn for_plan(scope: &mut TransactionScope<'_>, plan: &Plan) -> Option<Self> {
+        let (snapshot_lsn, translation) =
+            (scope.get_snapshot().get_version().lsn, &plan.translation);
+        let transaction = &*scope.transaction;
+        let is_write = !plan.is_read_only
+            || plan.may_have_nested_write()
+            || plan.is_script()
+            || translation.constraint_mode.is_some();
+        is_write.then_some(Self {
+            is_read_only: transaction.is_read_only,
+            locks_database: transaction.mode == ConcurrencyControl::Lock
+                && !transaction.is_autocommit,
+            isolation: transaction.isolation,
+            snapshot_lsn,
+        })
+    }
+}
+
+impl Prerequisite {
+    /// Follows the end of the attempt.
+    pub async fn into_stop(self, scope: &mut TransactionScope<'_>, attempts: &Attempts) -> Stop {
+        let (call, key) = match self {
+            Self::Restart(restart) => return Stop::Restart(restart),
+            Self::AdvisoryLock(call, key) => (call, key),
+        };
+        attempts.undo_writes(scope);
+        apply_call(scope, call, key)
+            .await
+            .map_or_else(Stop::Error, |is_granted| {
+                scope
+                    .context
+                    .task
+                    .environment
+                    .nested
+                    .borrow_mut()
+                    .advisory_results
+                    .push((call, key, is_granted));
+                Stop::Restart(Restart::Repeat)
+            })
+    }
+}
+
+impl NestedRunner<'_> {
+    /// Returns the error that ends the attempt.
+    fn stop_for(&mut self, prerequisite: Prerequisite) -> SqlError {
+        self.prerequisite = Some(prerequisite);
+        create_stop_error()
+    }
+
+    fn get_permission(&self) -> Result<WritePermission> {
+        self.permission.filter(|_| self.read_only_depth == 0).ok_or_else(|| {
+            let feature = "a write or a lock in a function that a view, a STABLE or IMMUTABLE function or the name of a built-in function calls";
+            create_unsupported_error(feature, "Call the function directly, with its schema.")
+        })
+    }
+
+    pub(super) fn admit_statement(&mut self, plan: &Plan) -> Result<()> {
+        let (context, translation) = (self.context, &plan.translation);
+        let is_write =
+            plan.needs_write_lock || translation.is_definition || plan.effects.changes_sequence;
+        if !is_write
+            && plan.is_read_only
+            && plan.steps.is_empty()
+            && translation.locks.tables.is_none()
+        {
+            return Ok(());
+        }
+        let permission = self.get_permission()?;
+        if is_write && permission.is_read_only {
+            return Err(create_read_only_error());
+        }
+        let is_exclusive = permission.locks_database || translation.locks.locks_database;
+        if plan.needs_write_lock
+            && !context
+                .get_locks()
+                .holds_database_lock(context.session, is_exclusive)
+        {
+            let request = LockRequest::for_database(is_exclusive);
+            // The holder of the whole database checks no row, so it must start at the head.
+            if is_exclusive || !context.get_locks().try_acquire(context.session, &request) {
+                return Err(self.stop_for(Prerequisite::Restart(if is_exclusive {
+                    Restart::Exclusive
+                } else {
+                    Restart::Wait(request)
+                })));
+            }
+        }
+        match translation
+            .locks
+            .tables
+            .as_ref()
+            .map(|tables| acquire_table_locks(context, &self.connection.handle, tables))
+        {
+            Some(Err(Stop::Error(error))) => return Err(error),
+            Some(Err(Stop::Restart(restart))) => {
+                return Err(self.stop_for(Prerequisite::Restart(restart)));
+            }
+            _ => {}
+        }
+        let writes = plan
+            .steps
+            .iter()
+            .map(|it| &it.translation)
+            .chain([translation]);
+        writes
+            .flat_map(|it| &it.written_table)
+            .try_for_each(|table| self.check_callers(table))
+    }
+
+    /// Fails if a statement that is waiting for a function's result cannot tolerate a write to `table`.
+    fn check_callers(&self, table: &(Namespace, String)) -> Result<()> {
+        for caller in self.callers.iter().map(|it| &it.translation) {
+            if caller
+                .nested_use
+                .as_ref()
+                .is_some_and(|it| it.has_volatile_call)
+            {
+                self.check_isolation_of(caller, table)?;
+            } else if caller.written_table.as_ref() == Some(table) {
+                let feature = format!(
+                    "a write to \"{}\" from a function that its default, a constraint or a view calls",
+                    table.1
+                );
+                return Err(create_unsupported_error(&feature, "Use a trigger."));
+            }
+        }
+        Ok(())
+    }
+
+    /// Fails if `reader` would see a write to `table` that follows its snapshot.
+    pub(super) fn check_isolation_of(
+        &self,
+        reader: &Translation,
+        table: &(Namespace, String),
+    ) -> Result<()> {
+        let is_read = reader
+            .nested_use
+            .as_ref()
+            .is_some_and(|it| it.snapshot_tables.contains(table));
+        if !is_read
+            || table.0 == Namespace::Main && self.connection.handle.find_buffer_length().is_some()
+        {
+            return Ok(());
+        }
+        let feature = format!(
+            "reading \"{}\" in a statement whose function or WITH clause writes to it",
+            table.1
+        );
+        let error = create_unsupported_error(
+            &feature,
+            "Use separate statements, or a smaller transaction of its own.",
+        );
+        Err(error.with_detail("This applies to a temp table, and to a transaction that has changed the schema or is very large."))
+    }
+
+    /// Under `READ COMMITTED`, PostgreSQL gives the statement after a lock a new snapshot, in which the previous holder
+    /// has committed. This attempt goes on to collect its other locks, and the next one starts with all of them.
+    pub(super) fn check_snapshot_after_locks(&mut self, earlier_position: LockPosition) {
+        let (context, locks) = (self.context, self.context.get_locks());
+        let is_outdated = |it: WritePermission| {
+            it.isolation == IsolationLevel::ReadCommitted
+                && it.snapshot_lsn < context.shared.store.get_head().content_lsn
+        };
+        if self.prerequisite.is_none()
+            && self.permission.is_some_and(is_outdated)
+            && locks.get_position(context.session) != earlier_position
+        {
+            let refresh_count = &mut context.task.environment.nested.borrow_mut().refresh_count;
+            *refresh_count += 1;
+            self.prerequisite = Some(Prerequisite::Restart(
+                if *refresh_count < MAX_REFRESH_COUNT {
+                    Restart::Stale
+                } else {
+                    Restart::Exclusive
+                },
+            ));
+        }
+    }
+
+    /// The lock is requested between two attempts, so the routine's statements see what its last holder committed.
+    pub(super) fn find_advisory_result(&mut self, call: AdvisoryCall, key: i64) -> Result<bool> {
+        self.get_permission()?;
+        let (context, request) = (
+            self.context,
+            AdvisoryLock::from_call(call, key).to_request(LockKind::Transaction),
+        );
+        let result = context
+            .task
+            .environment
+            .nested
+            .borrow()
+            .advisory_results
+            .iter()
+            .rfind(|it| (it.0, it.1) == (call, key))
+            .map(|it| it.2);
+        match result {
+            // A statement gives up its locks before it waits for the whole database.
+            Some(is_granted)
+                if !is_granted || context.get_locks().try_acquire(context.session, &request) =>
+            {
+                Ok(is_granted)
+            }
+            _ => Err(self.stop_for(Prerequisite::AdvisoryLock(call, key))),
+        }
+    }
+}

@@ -1,0 +1,221 @@
+//! Runs the statements inside a client's statement: those of routines, triggers, scripts and writes in `WITH`.
+//!
+//! They use its connection, snapshot, buffer and locks, on its coroutine. Whatever one of them must wait for ends the
+//! whole attempt, which `attempts` then undoes and repeats like any other.
+//!
+//! - `admission` gets a nested statement its locks, and refuses one that could not give PostgreSQL's result.
+//! - `definitions` runs schema changes, and `steps` the writes in `WITH`.
+//! - `host` serves the interpreter, and `calls` the SQL functions that start it.
+//! - `triggers` fires, postpones or defers a trigger.
+
+mod admission;
+mod calls;
+mod definitions;
+mod host;
+mod steps;
+mod triggers;
+
+use std::rc::Rc;
+
+use tenure_plpgsql::{RunOptions, StatementResult};
+use tenure_protocol::SqlError;
+use tenure_protocol::statement::Execution;
+use tenure_sql::procedural::RowSet;
+use tenure_sql::schema::Row;
+use tenure_sql::{ParameterSource, Value};
+
+pub use self::admission::{Prerequisite, WritePermission};
+use self::triggers::TriggerState;
+use super::scope::RequestContext;
+use super::sequences::check_read_order;
+use crate::connection::{Connection, Plan};
+
+type Result<T> = std::result::Result<T, SqlError>;
+
+/// The state of the innermost running statement that has nested ones.
+#[derive(Default)]
+struct StatementState {
+    plan: Option<Rc<Plan>>,
+    /// How many writes of the buffer it sees.
+    snapshot: Option<usize>,
+    /// The rows of its finished steps, by their indexes.
+    step_rows: Vec<(usize, Rc<RowSet>)>,
+    triggers: TriggerState,
+}
+
+/// Lasts for one attempt of a client's statement, or for one fetch.
+pub struct NestedRunner<'a> {
+    context: &'a RequestContext<'a>,
+    pub connection: &'a mut Connection,
+    /// `None` in a query, which may stream its rows or run again.
+    permission: Option<WritePermission>,
+    /// What the next attempt needs. The current one does not count once this is set.
+    pub prerequisite: Option<Prerequisite>,
+    statement: StatementState,
+    /// The running statements that are waiting for a function's result.
+    callers: Vec<Rc<Plan>>,
+    /// How many of the running statements belong to a function that is not volatile.
+    read_only_depth: usize,
+    trigger_depth: usize,
+    /// What the last `BEFORE` trigger has returned.
+    trigger_row: Row,
+}
+
+/// Runs `function`, which advances a query whose routines cannot write.
+pub fn serve_query_calls<T>(
+    context: &RequestContext<'_>,
+    connection: &mut Connection,
+    function: impl FnOnce() -> T,
+) -> T {
+    NestedRunner::new(context, connection, None).serve_calls(function)
+}
+
+impl<'a> NestedRunner<'a> {
+    pub fn new(
+        context: &'a RequestContext<'a>,
+        connection: &'a mut Connection,
+        permission: Option<WritePermission>,
+    ) -> Self {
+        Self {
+            context,
+            connection,
+            permission,
+            prerequisite: None,
+            statement: StatementState::default(),
+            callers: Vec::new(),
+            read_only_depth: 0,
+            trigger_depth: 0,
+            trigger_row: Row::new(),
+        }
+    }
+
+    /// Runs `function`, whose SQLite statements may call routines.
+    pub fn serve_calls<T>(&mut self, function: impl FnOnce() -> T) -> T {
+        self.connection
+            .handle
+            .clone()
+            .with_routine_runner(self, function)
+    }
+
+    /// Runs the client's write. `run_main` runs the SQLite statement of `plan` to its end.
+    pub fn run_outermost<T>(
+        &mut self,
+        plan: &Rc<Plan>,
+        execution: &Execution,
+        run_main: impl FnOnce() -> Result<T>,
+    ) -> Result<T> {
+        if !plan.has_nested_statements() {
+            return self.serve_calls(run_main);
+        }
+        let parameters = if plan.steps.is_empty() {
+            Row::new()
+        } else {
+            plan.list_parameter_values(execution)?
+        };
+        self.run_compound(
+            plan,
+            &parameters,
+            self.connection.handle.find_buffer_length(),
+            run_main,
+        )
+    }
+
+    /// Runs a statement that has nested ones.
+    fn run_compound<T>(
+        &mut self,
+        plan: &Rc<Plan>,
+        parameters: &[Value<'_>],
+        snapshot: Option<usize>,
+        run_main: impl FnOnce() -> Result<T>,
+    ) -> Result<T> {
+        let state = StatementState {
+            plan: Some(plan.clone()),
+            snapshot,
+            ..StatementState::default()
+        };
+        let outer_state = std::mem::replace(&mut self.statement, state);
+        plan.set_snapshot(snapshot);
+        let result = if !plan.steps.is_empty() {
+            self.run_steps(plan, parameters, run_main)
+        } else if plan.translation.parameter_source == ParameterSource::CopyRows {
+            self.postpone_triggers(|runner| runner.serve_calls(run_main))
+        } else {
+            self.serve_calls(run_main)
+        };
+        self.statement = outer_state;
+        result
+    }
+
+    /// Runs a statement of a routine.
+    fn run_nested(
+        &mut self,
+        plan: &Rc<Plan>,
+        parameters: &[Value<'_>],
+        options: RunOptions,
+    ) -> Result<StatementResult> {
+        let (task, translation) = (&self.context.task, &plan.translation);
+        if plan.is_read_only
+            && !plan.needs_write_lock
+            && !plan.effects.uses_sequence
+            && !plan.has_nested_statements()
+            && !plan.columns.is_empty()
+        {
+            plan.set_snapshot(
+                self.statement
+                    .snapshot
+                    .filter(|_| options.uses_outer_snapshot),
+            );
+            return self.serve_calls(|| plan.collect_rows(parameters, options));
+        }
+        let lock_position = self.context.get_locks().get_position(self.context.session);
+        self.admit_statement(plan)?;
+        if let Some(mode) = &translation.constraint_mode {
+            return self
+                .set_constraint_mode(mode)
+                .map(|()| StatementResult::default());
+        } else if plan.is_script() && !translation.is_definition {
+            return self
+                .run_each_statement(plan, |runner, plan| {
+                    runner.serve_calls(|| plan.collect_rows(&[], options))
+                })
+                .map(|_| StatementResult::default());
+        } else if plan.is_script() || plan.effects.changes_schema {
+            return self.run_nested_definition(plan);
+        }
+        let (handle, is_row_change) = (self.connection.handle.clone(), plan.is_row_change());
+        let snapshot = if options.uses_outer_snapshot {
+            self.statement.snapshot
+        } else {
+            handle.find_buffer_length()
+        };
+        let last_rowid = handle.get_last_insert_rowid();
+        let outer_reads = task
+            .environment
+            .sequences
+            .borrow_mut()
+            .as_mut()
+            .map(|it| it.replace_early_reads(Default::default()));
+        let context = self.context;
+        let result = self.run_compound(plan, parameters, snapshot, || {
+            let result = steps::collect_locked_rows(context, plan, parameters, options)?;
+            match is_row_change {
+                true => check_read_order(task).map(|()| StatementResult {
+                    row_count: handle.get_change_count(),
+                    ..result
+                }),
+                false => Ok(result),
+            }
+        });
+        handle.set_last_insert_rowid(last_rowid);
+        task.environment
+            .sequences
+            .borrow_mut()
+            .iter_mut()
+            .zip(outer_reads)
+            .for_each(|(it, reads)| drop(it.replace_early_reads(reads)));
+        if translation.needs_write_lock || translation.locks.tables.is_some() {
+            self.check_snapshot_after_locks(lock_position);
+        }
+        result
+    }
+}

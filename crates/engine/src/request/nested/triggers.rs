@@ -1,0 +1,215 @@
+//! Decides when the function of a trigger runs. SQLite has already ordered the events of one of its statements.
+
+use std::borrow::Cow;
+
+use tenure_plpgsql::{Host, TriggerEvent, call_trigger};
+use tenure_protocol::statement::Settings;
+use tenure_sql::procedural::{
+    LoadedTrigger, RowSet, TriggerCall, TriggerOperation, TriggerOutcome, TriggerTiming,
+};
+use tenure_sql::schema::{ConstraintMode, Row};
+use tenure_sql::{ParameterSource, Value};
+
+use super::calls::check_stack;
+use super::{NestedRunner, Result};
+use crate::foreign_keys::DeferredChecks;
+use crate::foreign_keys::{CheckKind, KeyDescription, TRIGGER_INDEX};
+use crate::sqlite::SystemEnvironment;
+
+/// The triggers of one statement.
+#[derive(Default)]
+pub(super) struct TriggerState {
+    /// A statement trigger fires once, although the action of a foreign key is one of SQLite's statements for each
+    /// row. This counts the past events of a `BEFORE` trigger, and the queued ones of an `AFTER` trigger.
+    event_counts: Vec<(String, TriggerOperation, usize)>,
+    /// Present if the `AFTER` events must wait for further SQLite statements.
+    postponed_events: Option<RowSet>,
+}
+
+impl TriggerState {
+    pub fn get_event_count(&mut self, call: TriggerCall<'_>) -> &mut usize {
+        let counts = &mut self.event_counts;
+        let index = counts
+            .iter()
+            .position(|it| it.0 == call.stored_name && it.1 == call.operation)
+            .unwrap_or(counts.len());
+        if index == counts.len() {
+            counts.push((call.stored_name.to_owned(), call.operation, 0));
+        }
+        &mut counts[index].2
+    }
+
+    /// Returns whether `call` is the first event of a `BEFORE` statement trigger, or the last of an `AFTER` one.
+    fn count_event(&mut self, call: TriggerCall<'_>, timing: TriggerTiming) -> bool {
+        let count = self.get_event_count(call);
+        match timing {
+            TriggerTiming::After => std::mem::replace(count, count.saturating_sub(1)) <= 1,
+            _ => std::mem::replace(count, 1) == 0,
+        }
+    }
+}
+
+fn describe_trigger<'a>(trigger: &'a LoadedTrigger, stored_name: &'a str) -> KeyDescription<'a> {
+    KeyDescription {
+        signature: stored_name.into(),
+        table_name: Cow::Borrowed(&trigger.stored_table_name),
+        name: Some(Cow::Borrowed(&trigger.definition.name)),
+        index: TRIGGER_INDEX,
+        is_deferrable: true,
+        is_initially_deferred: trigger.definition.is_initially_deferred,
+    }
+}
+
+impl NestedRunner<'_> {
+    pub(super) fn handle_trigger_event(&mut self, call: TriggerCall<'_>) -> Result<TriggerOutcome> {
+        let trigger = self
+            .connection
+            .load_trigger(call.namespace, call.stored_name)?;
+        let (definition, state) = (&trigger.definition, &mut self.statement.triggers);
+        if !definition.is_for_each_row
+            && self
+                .statement
+                .plan
+                .as_ref()
+                .is_some_and(|it| it.translation.parameter_source == ParameterSource::CopyRows)
+        {
+            // A `COPY` is one execution for each part of its data.
+            return Err(tenure_sql::procedural::create_unsupported_error(
+                "COPY into a table with a statement trigger",
+                "Use INSERT, or disable the trigger.",
+            ));
+        } else if let (TriggerTiming::After, Some(events)) =
+            (definition.timing, &mut state.postponed_events)
+        {
+            events.push_row(call.to_row(), &SystemEnvironment)?;
+        } else if (definition.is_for_each_row || state.count_event(call, definition.timing))
+            && !self.try_defer_event(&trigger, call)?
+        {
+            return self.run_trigger(&trigger, call);
+        }
+        Ok(TriggerOutcome::Unchanged)
+    }
+
+    fn run_trigger(
+        &mut self,
+        trigger: &LoadedTrigger,
+        call: TriggerCall<'_>,
+    ) -> Result<TriggerOutcome> {
+        check_stack()?;
+        let copy_row =
+            |values: &[Value<'_>]| Row::from_iter(values.iter().map(|it| it.clone().into_owned()));
+        let [old_values, new_values] = call.split_rows(trigger)?;
+        let event = TriggerEvent {
+            trigger,
+            operation: call.operation,
+            old_row: old_values.map(copy_row),
+            new_row: new_values.map(copy_row),
+        };
+        // A trigger sees what its statement has written so far.
+        let outer_state = std::mem::take(&mut self.statement);
+        self.trigger_depth += 1;
+        let result = call_trigger(self, event);
+        self.trigger_depth -= 1;
+        self.statement = outer_state;
+        Ok(match result? {
+            None => TriggerOutcome::Skipped,
+            Some(row) if new_values.is_none_or(|values| values == row) => TriggerOutcome::Unchanged,
+            Some(row) => {
+                self.trigger_row = row;
+                TriggerOutcome::Changed
+            }
+        })
+    }
+
+    /// Runs `function`, and only then the `AFTER` triggers of its SQLite statements.
+    pub(super) fn postpone_triggers<T>(
+        &mut self,
+        function: impl FnOnce(&mut Self) -> Result<T>,
+    ) -> Result<T> {
+        self.statement.triggers.postponed_events = Some(RowSet::default());
+        let output = function(self)?;
+        let events = self
+            .statement
+            .triggers
+            .postponed_events
+            .take()
+            .unwrap_or_default();
+        events.iter().try_for_each(|event| {
+            self.handle_trigger_event(TriggerCall::parse(event)?)
+                .map(drop)
+        })?;
+        Ok(output)
+    }
+
+    /// A `COMMIT` has no settings, so the event keeps those of its statement.
+    fn try_defer_event(&mut self, trigger: &LoadedTrigger, call: TriggerCall<'_>) -> Result<bool> {
+        if !trigger.definition.is_deferrable {
+            return Ok(false);
+        }
+        let description = describe_trigger(trigger, call.stored_name);
+        let result = self.connection.handle.use_deferred_checks(|checks| {
+            if !checks.is_deferred(&description, CheckKind::Deferrable) {
+                return Ok(false);
+            }
+            let mut event = call.to_row();
+            event.push(Value::Blob(
+                self.context
+                    .task
+                    .environment
+                    .settings
+                    .borrow()
+                    .0
+                    .to_vec()
+                    .into(),
+            ));
+            checks
+                .record_trigger_event(&description, &event)
+                .map(|()| true)
+        });
+        result.unwrap_or(Ok(false))
+    }
+
+    /// Fires the deferred triggers that `mode` makes immediate, or without it all, and then those that they defer.
+    fn fire_deferred_triggers(&mut self, mode: Option<&ConstraintMode>) -> Result<()> {
+        let (handle, settings) = (
+            self.connection.handle.clone(),
+            self.context.task.environment.settings.borrow().clone(),
+        );
+        while let Some(events) = handle
+            .use_deferred_checks(|checks| checks.take_trigger_events(mode))
+            .transpose()?
+            .filter(|it| !it.is_empty())
+        {
+            for mut event in events {
+                if let Some(Value::Blob(own_settings)) = event.pop() {
+                    self.replace_settings(Settings(own_settings.into_owned().into()));
+                }
+                let call = TriggerCall::parse(&event)?;
+                let result = self
+                    .connection
+                    .load_trigger(call.namespace, call.stored_name)
+                    .and_then(|it| self.run_trigger(&it, call));
+                self.replace_settings(settings.clone());
+                result?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Follows an autocommit statement.
+    pub fn fire_commit_triggers(&mut self, checks: &mut DeferredChecks) -> Result<()> {
+        self.connection
+            .handle
+            .clone()
+            .collect_deferred_checks(checks, || self.fire_deferred_triggers(None))
+    }
+
+    /// Runs `SET CONSTRAINTS`.
+    pub fn set_constraint_mode(&mut self, mode: &ConstraintMode) -> Result<()> {
+        self.fire_deferred_triggers(Some(mode))?;
+        let handle = &self.connection.handle;
+        handle
+            .use_deferred_checks(|checks| checks.set_mode(&**handle, mode))
+            .unwrap_or(Ok(()))
+    }
+}

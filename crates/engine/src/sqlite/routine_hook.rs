@@ -1,0 +1,125 @@
+//! Lets the SQL functions of `tenure_sql::procedural` reach a [`RoutineRunner`], and wraps `patches/nested_statements.c`.
+
+use std::cell::Cell;
+use std::ffi::c_int;
+use std::ptr::NonNull;
+
+use rusqlite::ffi;
+use tenure_protocol::SqlError;
+use tenure_sql::map_error;
+use tenure_sql::procedural::RoutineRunner;
+
+use super::Handle;
+
+#[repr(C)]
+#[derive(Default)]
+pub struct RawSubtransaction {
+    savepoint_count: c_int,
+    statement_count: c_int,
+}
+
+unsafe extern "C" {
+    fn tenure_count_running_writes(connection: *mut ffi::sqlite3) -> c_int;
+    fn tenure_begin_subtransaction(
+        connection: *mut ffi::sqlite3,
+        output: &mut RawSubtransaction,
+    ) -> c_int;
+    fn tenure_end_subtransaction(
+        connection: *mut ffi::sqlite3,
+        subtransaction: &RawSubtransaction,
+        is_undone: bool,
+        has_schema_change: bool,
+    ) -> c_int;
+}
+
+/// Holds a mutable borrow that nothing else is using.
+pub(super) type RunnerSlot = Cell<Option<NonNull<dyn RoutineRunner>>>;
+
+/// Gives a slot its previous value when it is dropped.
+struct SlotGuard<'a>(&'a RunnerSlot, Option<NonNull<dyn RoutineRunner>>);
+
+impl Drop for SlotGuard<'_> {
+    fn drop(&mut self) {
+        self.0.set(self.1);
+    }
+}
+
+impl Handle {
+    /// Runs `function`, whose statements call routines through `runner`.
+    pub fn with_routine_runner<T>(
+        &self,
+        runner: &mut dyn RoutineRunner,
+        function: impl FnOnce() -> T,
+    ) -> T {
+        // SAFETY: this only erases the lifetime, and the guard removes the pointer within it.
+        let runner = unsafe {
+            std::mem::transmute::<NonNull<dyn RoutineRunner + '_>, NonNull<dyn RoutineRunner>>(
+                runner.into(),
+            )
+        };
+        let _guard = SlotGuard(
+            &self.routine_runner,
+            self.routine_runner.replace(Some(runner)),
+        );
+        function()
+    }
+
+    /// Returns `None` outside [`Self::with_routine_runner`].
+    pub(super) fn use_routine_runner<T>(
+        &self,
+        action: impl FnOnce(&mut dyn RoutineRunner) -> T,
+    ) -> Option<T> {
+        let guard = SlotGuard(&self.routine_runner, self.routine_runner.take());
+        // SAFETY: the slot is empty until `action` returns, so this is the only use of the borrow.
+        guard.1.map(|mut runner| action(unsafe { runner.as_mut() }))
+    }
+
+    /// SQLite's transaction must be open. Subtransactions and statements end in the reverse order of their starts.
+    pub fn begin_subtransaction(&self) -> Result<RawSubtransaction, SqlError> {
+        let mut subtransaction = RawSubtransaction::default();
+        // SAFETY: the connection is open.
+        convert_code(unsafe { tenure_begin_subtransaction(self.get_raw(), &mut subtransaction) })
+            .map(|()| subtransaction)
+    }
+
+    pub fn end_subtransaction(
+        &self,
+        subtransaction: RawSubtransaction,
+        is_undone: bool,
+        has_schema_change: bool,
+    ) -> Result<(), SqlError> {
+        // SAFETY: the connection is open.
+        convert_code(unsafe {
+            tenure_end_subtransaction(
+                self.get_raw(),
+                &subtransaction,
+                is_undone,
+                has_schema_change,
+            )
+        })
+    }
+
+    pub fn has_running_write(&self) -> bool {
+        // SAFETY: the connection is open.
+        unsafe { tenure_count_running_writes(self.get_raw()) > 0 }
+    }
+
+    /// Returns the number of writes in the transaction's buffer, unless the running statement writes pages.
+    pub fn find_buffer_length(&self) -> Option<usize> {
+        (self.get_tree_hook()).with_access(|access| {
+            access
+                .is_buffered()
+                .then(|| access.get_buffer().borrow().len())
+        })?
+    }
+}
+
+fn convert_code(code: c_int) -> Result<(), SqlError> {
+    match code {
+        ffi::SQLITE_OK => Ok(()),
+        _ => Err(map_error(
+            code,
+            "cannot begin or end the subtransaction of an exception block",
+        )),
+    }
+}

@@ -1,0 +1,42 @@
+//! What the routines of one step leave for its output and for its next attempt.
+
+use tenure_protocol::statement::{NoticeLevel, Output};
+use tenure_protocol::{SqlError, SqlState};
+use tenure_sql::AdvisoryCall;
+
+/// No notice leaves before the statement's last attempt.
+const MAX_NOTICES_SIZE: usize = 4 << 20;
+
+#[derive(Default)]
+pub struct NestedRecord {
+    notices: Vec<Output>,
+    notices_size: usize,
+    /// The advisory locks that earlier attempts have requested: each call, its key and whether it was granted.
+    pub advisory_results: Vec<(AdvisoryCall, i64, bool)>,
+    /// The attempts that were repeated only for a newer snapshot.
+    pub refresh_count: usize,
+}
+
+impl NestedRecord {
+    pub fn add_notice(&mut self, level: NoticeLevel, notice: SqlError) {
+        if self.notices_size > MAX_NOTICES_SIZE {
+            return;
+        }
+        self.notices_size += notice.get_size();
+        self.notices.push(Output::Notice((level, notice)));
+        if self.notices_size > MAX_NOTICES_SIZE {
+            let message = format!(
+                "further notices are omitted, because those of this statement exceed {MAX_NOTICES_SIZE} bytes"
+            );
+            self.notices.push(Output::Notice((
+                NoticeLevel::Warning,
+                SqlError::new(SqlState::WARNING, message),
+            )));
+        }
+    }
+
+    pub fn take_notices(&mut self) -> Vec<Output> {
+        self.notices_size = 0;
+        std::mem::take(&mut self.notices)
+    }
+}

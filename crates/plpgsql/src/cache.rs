@@ -1,0 +1,76 @@
+//! The programs of one connection, with the plans of their statements.
+
+use std::cell::{Cell, OnceCell, RefCell};
+use std::rc::Rc;
+use std::sync::Arc;
+
+use hashlink::LinkedHashMap;
+use tenure_sql::procedural::{NestedStatement, RowShape, StoredRoutine};
+use tenure_sql::{SearchPath, Type};
+
+use crate::program::Program;
+
+/// The limit on the expressions and statements of all cached routines.
+const MAX_CACHED_SQL_COUNT: usize = 4096;
+
+pub struct PreparedSql<P> {
+    /// `None` if the statement has no effect in Tenure.
+    pub plan: Option<P>,
+    pub statement: NestedStatement,
+    pub schema_version: u64,
+    pub search_path: SearchPath,
+}
+
+pub struct CompiledProgram<P> {
+    pub routine: Arc<StoredRoutine>,
+    pub program: Program,
+    /// By [`Sql::index`](crate::program::Sql::index). A text has one plan for each combination of its variables' types.
+    pub plans: Vec<RefCell<Vec<Rc<PreparedSql<P>>>>>,
+    /// The type that each variable declares, with the schema version in which its name was resolved.
+    pub declared_types: Vec<Cell<Option<(u64, Type)>>>,
+    /// `None` unless the result is composite.
+    pub result_shape: OnceCell<Option<Arc<RowShape>>>,
+}
+
+impl<P> CompiledProgram<P> {
+    pub fn new(routine: Arc<StoredRoutine>, program: Program) -> Self {
+        Self {
+            plans: (0..program.sql_count).map(|_| RefCell::default()).collect(),
+            declared_types: vec![Cell::new(None); program.variables.len()],
+            result_shape: OnceCell::new(),
+            routine,
+            program,
+        }
+    }
+}
+
+pub struct RoutineCache<P> {
+    /// By OID, from least to most recently used.
+    programs: LinkedHashMap<u32, Rc<CompiledProgram<P>>>,
+    sql_count: usize,
+}
+
+impl<P> Default for RoutineCache<P> {
+    fn default() -> Self {
+        Self {
+            programs: LinkedHashMap::default(),
+            sql_count: 0,
+        }
+    }
+}
+
+impl<P> RoutineCache<P> {
+    pub(crate) fn find_program(&mut self, oid: u32) -> Option<Rc<CompiledProgram<P>>> {
+        self.programs.to_back(&oid).cloned()
+    }
+
+    pub(crate) fn insert_program(&mut self, compiled: Rc<CompiledProgram<P>>) {
+        self.sql_count += compiled.plans.len() + 1;
+        while self.sql_count > MAX_CACHED_SQL_COUNT
+            && let Some((_, oldest)) = self.programs.pop_front()
+        {
+            self.sql_count -= oldest.plans.len() + 1;
+        }
+        self.programs.insert(compiled.routine.oid, compiled);
+    }
+}

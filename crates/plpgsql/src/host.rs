@@ -1,0 +1,74 @@
+//! What the interpreter needs from the engine.
+
+use tenure_protocol::SqlError;
+use tenure_protocol::statement::{NoticeLevel, Settings};
+use tenure_sql::procedural::RowSet;
+use tenure_sql::schema::Schema;
+use tenure_sql::{Environment, SearchPath, Translation, Value};
+
+use crate::RoutineCache;
+
+#[derive(Clone, Copy)]
+pub struct RunOptions {
+    /// A query stops after this many rows. A write always runs to its end.
+    pub max_row_count: u64,
+    pub keeps_rows: bool,
+    /// The routine is not volatile, so the statement sees only what its caller's statement does.
+    pub uses_outer_snapshot: bool,
+}
+
+#[derive(Default)]
+pub struct StatementResult {
+    pub rows: RowSet,
+    /// The rows that a write has changed, or that a query has produced.
+    pub row_count: u64,
+}
+
+/// Runs statements inside the client's statement.
+pub trait Host {
+    type Plan;
+    type Subtransaction;
+
+    fn get_environment(&self) -> &'static dyn Environment;
+
+    /// The host empties it when the schema changes.
+    fn get_cache(&mut self) -> &mut RoutineCache<Self::Plan>;
+
+    /// The result changes with the schema. A plan is valid only until then.
+    fn get_schema_version(&self) -> u64;
+
+    fn get_search_path(&self) -> &SearchPath;
+
+    /// `function` may take milliseconds and megabytes of stack.
+    fn read_schema<T>(
+        &self,
+        function: impl FnOnce(Schema<'_>) -> Result<T, SqlError>,
+    ) -> Result<T, SqlError>;
+
+    fn prepare_plan(&mut self, translation: Translation) -> Result<Self::Plan, SqlError>;
+
+    fn run_plan(
+        &mut self,
+        plan: &Self::Plan,
+        parameters: &[Value<'_>],
+        options: RunOptions,
+    ) -> Result<StatementResult, SqlError>;
+
+    fn begin_subtransaction(&mut self) -> Result<Self::Subtransaction, SqlError>;
+
+    fn commit_subtransaction(
+        &mut self,
+        subtransaction: Self::Subtransaction,
+    ) -> Result<(), SqlError>;
+
+    /// Returns the cause of `error` if a handler may catch it, and otherwise fails with it.
+    fn roll_back_subtransaction(
+        &mut self,
+        subtransaction: Self::Subtransaction,
+        error: SqlError,
+    ) -> Result<SqlError, SqlError>;
+
+    fn replace_settings(&mut self, settings: Settings);
+
+    fn send_notice(&mut self, level: NoticeLevel, notice: SqlError);
+}

@@ -1,0 +1,95 @@
+//! Cursors. `OPEN` reads all rows of the query, and a cursor ends with its call.
+
+use std::sync::Arc;
+
+use tenure_protocol::SqlState;
+use tenure_sql::procedural::{RowSet, RowShape};
+
+use super::{Frame, Result, fail};
+use crate::Host;
+use crate::program::{CursorOpening, FetchPosition, Target};
+
+pub(super) struct OpenCursor {
+    pub slot: usize,
+    shape: Arc<RowShape>,
+    rows: RowSet,
+    /// The number of the current row, from 1. It is 0 before the first.
+    position: i64,
+}
+
+impl<H: Host> Frame<'_, H> {
+    pub(super) fn open_cursor(&mut self, opening: &CursorOpening) -> Result<()> {
+        let variable = &self.compiled.program.variables[opening.slot];
+        if self.find_cursor_index(opening.slot).is_ok() {
+            return fail(
+                SqlState::DUPLICATE_CURSOR,
+                format!("cursor \"{}\" already in use", variable.name),
+            );
+        }
+        let definition = variable
+            .cursor
+            .as_ref()
+            .expect("the parser has checked the variable");
+        for (slot, argument) in definition.parameter_slots.iter().zip(&opening.arguments) {
+            let datum = self.evaluate_expression(argument)?;
+            self.assign_slot(*slot, datum)?;
+        }
+        let query = opening.query.as_ref().or(definition.query.as_ref());
+        let (shape, result) = self.read_rows(query.expect("the parser has required a query"))?;
+        self.cursors.push(OpenCursor {
+            slot: opening.slot,
+            shape,
+            rows: result.rows,
+            position: 0,
+        });
+        Ok(())
+    }
+
+    fn find_cursor_index(&self, slot: usize) -> Result<usize> {
+        let name = &self.compiled.program.variables[slot].name;
+        (self.cursors.iter().position(|it| it.slot == slot)).map_or_else(
+            || {
+                fail(
+                    SqlState::INVALID_CURSOR_NAME,
+                    format!("cursor \"{name}\" does not exist"),
+                )
+            },
+            Ok,
+        )
+    }
+
+    /// Returns whether the cursor has a row at `position`.
+    pub(super) fn fetch_row(
+        &mut self,
+        slot: usize,
+        position: &FetchPosition,
+        targets: &[Target],
+    ) -> Result<bool> {
+        let number = match position {
+            FetchPosition::Absolute(sql) | FetchPosition::Relative(sql) => {
+                self.evaluate_integer(sql, "relative or absolute cursor position")?
+            }
+            FetchPosition::Next => 1,
+        };
+        let index = self.find_cursor_index(slot)?;
+        let cursor = &mut self.cursors[index];
+        let end = cursor.rows.len() as i64 + 1;
+        let origin = match position {
+            FetchPosition::Absolute(_) if number < 0 => end,
+            FetchPosition::Absolute(_) => 0,
+            _ => cursor.position,
+        };
+        cursor.position = (origin + number).clamp(0, end);
+        let row = usize::try_from(cursor.position - 1)
+            .ok()
+            .and_then(|it| cursor.rows.get(it))
+            .cloned();
+        let (shape, is_found) = (cursor.shape.clone(), row.is_some());
+        self.assign_row(targets, &shape, row).map(|()| is_found)
+    }
+
+    pub(super) fn close_cursor(&mut self, slot: usize) -> Result<()> {
+        self.cursors.remove(self.find_cursor_index(slot)?);
+        Ok(())
+    }
+}

@@ -1,0 +1,347 @@
+//! Prepares and runs the expressions and SQL statements of a program.
+
+use std::rc::Rc;
+use std::sync::Arc;
+
+use smallvec::SmallVec;
+use tenure_protocol::{SqlError, SqlState};
+use tenure_sql::procedural::{
+    ConflictPolicy, Datum, NestedStatement, RowShape, Variables, translate_nested,
+};
+use tenure_sql::routines::Volatility;
+use tenure_sql::{CommandTag, Type, Value};
+
+use super::variables::Slot;
+use super::{Frame, Result, fail};
+use crate::cache::PreparedSql;
+use crate::program::{Program, Query, Scope, Sql, Target};
+use crate::{Host, RunOptions, StatementResult};
+
+/// A trigger function needs one plan for each of its tables.
+const MAX_PLAN_COUNT_PER_TEXT: usize = 128;
+
+/// Which rows of a statement its caller needs.
+#[derive(Clone, Copy)]
+pub(super) enum RowDemand {
+    /// The statement still runs to its end.
+    None,
+    First(u64),
+    All,
+}
+
+struct ProgramVariables<'a> {
+    program: &'a Program,
+    scope: Scope,
+    slots: &'a [Slot],
+}
+
+impl Variables for ProgramVariables<'_> {
+    fn find_variable(&self, label: Option<&str>, name: &str) -> Option<(usize, &Datum)> {
+        let slot = self.program.find_slot(self.scope, label, name)?;
+        Some((slot, &self.slots[slot].datum))
+    }
+
+    fn get_conflict_policy(&self) -> ConflictPolicy {
+        self.program.conflict_policy
+    }
+}
+
+/// The values after `USING`, which are `$1`, `$2` and so on.
+struct DynamicArguments(Vec<Slot>);
+
+impl Variables for DynamicArguments {
+    fn find_variable(&self, _: Option<&str>, name: &str) -> Option<(usize, &Datum)> {
+        let index = name
+            .strip_prefix('$')?
+            .parse::<usize>()
+            .ok()?
+            .checked_sub(1)?;
+        Some((index, &self.0.get(index)?.datum))
+    }
+
+    fn get_conflict_policy(&self) -> ConflictPolicy {
+        ConflictPolicy::UseColumn
+    }
+}
+
+fn prepare_text<H: Host>(
+    host: &mut H,
+    text: &str,
+    variables: &dyn Variables,
+) -> Result<Rc<PreparedSql<H::Plan>>> {
+    let (translation, statement) =
+        host.read_schema(|schema| translate_nested(text, variables, schema))?;
+    Ok(Rc::new(PreparedSql {
+        plan: translation.map(|it| host.prepare_plan(it)).transpose()?,
+        statement,
+        schema_version: host.get_schema_version(),
+        search_path: host.get_search_path().clone(),
+    }))
+}
+
+impl<H: Host> Frame<'_, H> {
+    pub(super) fn prepare_sql(&mut self, sql: &Sql) -> Result<Rc<PreparedSql<H::Plan>>> {
+        let (plans, schema_version) = (
+            &self.compiled.plans[sql.index],
+            self.host.get_schema_version(),
+        );
+        let is_valid = |prepared: &&Rc<PreparedSql<H::Plan>>| {
+            prepared.schema_version == schema_version
+                && prepared
+                    .statement
+                    .parameters
+                    .iter()
+                    .all(|it| it.accepts_datum(&self.slots[it.slot].datum))
+                && prepared.search_path == *self.host.get_search_path()
+        };
+        if let Some(prepared) = plans.borrow().iter().rfind(is_valid) {
+            return Ok(prepared.clone());
+        }
+        let variables = ProgramVariables {
+            program: &self.compiled.program,
+            scope: sql.scope,
+            slots: &self.slots,
+        };
+        let prepared = prepare_text(self.host, &sql.text, &variables)?;
+        let mut plans = plans.borrow_mut();
+        plans.retain(|it| it.schema_version == schema_version);
+        if plans.len() == MAX_PLAN_COUNT_PER_TEXT {
+            plans.remove(0);
+        }
+        plans.extend(
+            prepared
+                .statement
+                .is_data_statement()
+                .then(|| prepared.clone()),
+        );
+        Ok(prepared)
+    }
+
+    /// The parameters are in `arguments`, or else in the frame's own slots.
+    fn run_prepared(
+        &mut self,
+        prepared: &PreparedSql<H::Plan>,
+        arguments: Option<&[Slot]>,
+        demand: RowDemand,
+    ) -> Result<StatementResult> {
+        let NestedStatement {
+            parameters,
+            tag,
+            can_write,
+            ..
+        } = &prepared.statement;
+        let is_volatile = self.definition.volatility == Volatility::Volatile;
+        if *can_write && !is_volatile {
+            return fail(
+                SqlState::FEATURE_NOT_SUPPORTED,
+                format!("{} is not allowed in a non-volatile function", tag.0),
+            );
+        }
+        let Some(plan) = &prepared.plan else {
+            return Ok(StatementResult::default());
+        };
+        let (slots, mut values) = (
+            arguments.unwrap_or(&self.slots),
+            SmallVec::<[Value<'_>; 8]>::new(),
+        );
+        for parameter in parameters {
+            values.push(parameter.read_value(&slots[parameter.slot].datum, self.environment)?);
+        }
+        let options = RunOptions {
+            max_row_count: if let RowDemand::First(count) = demand {
+                count
+            } else {
+                u64::MAX
+            },
+            keeps_rows: !matches!(demand, RowDemand::None),
+            uses_outer_snapshot: !is_volatile,
+        };
+        self.host.run_plan(plan, &values, options)
+    }
+
+    pub(super) fn run_query(
+        &mut self,
+        query: &Query,
+        demand: RowDemand,
+    ) -> Result<(Rc<PreparedSql<H::Plan>>, StatementResult)> {
+        let (prepared, arguments) = match query {
+            Query::Static(sql) => (self.prepare_sql(sql)?, None),
+            Query::Dynamic { text, arguments } => {
+                let Some(text) = self.evaluate_text(text)? else {
+                    return fail(
+                        SqlState::NULL_VALUE_NOT_ALLOWED,
+                        "query string argument of EXECUTE is null",
+                    );
+                };
+                let evaluate_argument = |it| {
+                    Ok(Slot {
+                        datum: self.evaluate_expression(it)?.expand_row(self.environment)?,
+                        ..Slot::UNDECLARED
+                    })
+                };
+                let arguments = DynamicArguments(
+                    arguments
+                        .iter()
+                        .map(evaluate_argument)
+                        .collect::<Result<_>>()?,
+                );
+                let mut texts = Vec::from_iter(tenure_sql::split_statements(&text));
+                let last_text = texts.pop().unwrap_or_default();
+                for text in texts {
+                    let prepared = prepare_text(self.host, text, &arguments)?;
+                    self.run_prepared(&prepared, Some(&arguments.0), RowDemand::None)?;
+                }
+                (
+                    prepare_text(self.host, last_text, &arguments)?,
+                    Some(arguments.0),
+                )
+            }
+        };
+        let result = self.run_prepared(&prepared, arguments.as_deref(), demand)?;
+        Ok((prepared, result))
+    }
+
+    /// Returns all rows of `query`, which must have columns.
+    pub(super) fn read_rows(&mut self, query: &Query) -> Result<(Arc<RowShape>, StatementResult)> {
+        let (prepared, result) = self.run_query(query, RowDemand::All)?;
+        match prepared.statement.result.fields.is_empty() {
+            true => fail(
+                SqlState::INVALID_CURSOR_DEFINITION,
+                format!("cannot open {} query as cursor", prepared.statement.tag.0),
+            ),
+            false => Ok((prepared.statement.result.clone(), result)),
+        }
+    }
+
+    pub(super) fn evaluate_expression(&mut self, sql: &Sql) -> Result<Datum> {
+        if let Some(slot) = sql.variable_slot {
+            self.environment
+                .record_work(self.slots[slot].datum.get_size())?;
+            return Ok(self.slots[slot].datum.clone());
+        }
+        let prepared = self.prepare_sql(sql)?;
+        let fields = &prepared.statement.result.fields;
+        let [field] = &fields[..] else {
+            return fail(
+                SqlState::SYNTAX_ERROR,
+                format!("query returned {} columns", fields.len()),
+            );
+        };
+        let mut result = self.run_prepared(&prepared, None, RowDemand::First(2))?;
+        if result.row_count > 1 {
+            return fail(
+                SqlState::CARDINALITY_VIOLATION,
+                "query returned more than one row",
+            );
+        }
+        Ok(Datum::Value(
+            field.data_type,
+            result.rows.take_first_value(),
+        ))
+    }
+
+    /// NULL is false.
+    pub(super) fn evaluate_condition(&mut self, sql: &Sql) -> Result<bool> {
+        Ok(self
+            .evaluate_expression(sql)?
+            .into_value_of(Type::Bool, self.environment)?
+            == Value::Integer(1))
+    }
+
+    /// `subject` names the expression in the error for NULL.
+    pub(super) fn evaluate_integer(&mut self, sql: &Sql, subject: &str) -> Result<i64> {
+        match self
+            .evaluate_expression(sql)?
+            .into_value_of(Type::Int4, self.environment)?
+        {
+            Value::Integer(integer) => Ok(integer),
+            _ => fail(
+                SqlState::NULL_VALUE_NOT_ALLOWED,
+                format!("{subject} cannot be null"),
+            ),
+        }
+    }
+
+    pub(super) fn evaluate_text(&mut self, sql: &Sql) -> Result<Option<String>> {
+        self.evaluate_expression(sql)?.format_text(self.environment)
+    }
+
+    pub(super) fn run_perform(&mut self, query: &Query) -> Result<()> {
+        self.row_count = self.run_query(query, RowDemand::None)?.1.row_count;
+        self.set_found(self.row_count > 0);
+        Ok(())
+    }
+
+    /// Runs a SQL statement or `EXECUTE`, and assigns its first row to `targets`.
+    pub(super) fn run_into(
+        &mut self,
+        query: &Query,
+        targets: &[Target],
+        is_strict: bool,
+    ) -> Result<()> {
+        let is_static = matches!(query, Query::Static(_));
+        let demand = match (is_static, targets) {
+            (true, _) => RowDemand::First(if is_strict { 2 } else { 1 }),
+            (false, []) => RowDemand::None,
+            (false, _) => RowDemand::All,
+        };
+        let (prepared, mut result) = self.run_query(query, demand)?;
+        let (statement, row) = (&prepared.statement, result.rows.take_row(0));
+        if is_static && statement.tag == CommandTag::CALL {
+            return self.assign_call_outputs(statement, row);
+        }
+        self.row_count = result.row_count;
+        if is_static && statement.is_data_statement() {
+            self.set_found(result.row_count > 0);
+        }
+        match (
+            targets.is_empty(),
+            statement.result.fields.is_empty(),
+            result.row_count,
+        ) {
+            (true, false, _) if is_static => {
+                let error = SqlError::new(
+                    SqlState::SYNTAX_ERROR,
+                    "query has no destination for result data",
+                );
+                Err(error.with_hint(
+                    "If you want to discard the results of a SELECT, use PERFORM instead.",
+                ))
+            }
+            (true, ..) => Ok(()),
+            (false, true, _) => fail(
+                SqlState::SYNTAX_ERROR,
+                "INTO used with a command that cannot return data",
+            ),
+            (.., 0) if is_strict => fail(SqlState::NO_DATA_FOUND, "query returned no rows"),
+            (.., 2..) if is_strict || is_static && statement.tag != CommandTag::SELECT => {
+                fail(SqlState::TOO_MANY_ROWS, "query returned more than one row")
+            }
+            _ => self.assign_row(targets, &statement.result, row),
+        }
+    }
+
+    fn assign_call_outputs(
+        &mut self,
+        call: &NestedStatement,
+        row: Option<Vec<Value<'static>>>,
+    ) -> Result<()> {
+        for ((slot, field), value) in call
+            .output_slots
+            .iter()
+            .zip(&call.result.fields)
+            .zip(row.into_iter().flatten())
+        {
+            let Some(slot) = slot.filter(|it| !self.compiled.program.variables[*it].is_constant)
+            else {
+                let message = format!(
+                    "procedure parameter \"{}\" is an output parameter but corresponding argument is not writable",
+                    field.name
+                );
+                return fail(SqlState::SYNTAX_ERROR, message);
+            };
+            self.assign_slot(slot, Datum::Value(field.data_type, value))?;
+        }
+        Ok(())
+    }
+}

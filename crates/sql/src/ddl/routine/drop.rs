@@ -1,0 +1,192 @@
+//! Drops routines, with the objects that call them.
+
+use std::sync::Arc;
+
+use tenure_protocol::statement::TypeOid;
+use tenure_protocol::{SqlError, SqlState};
+
+use super::syntax::RoutineName;
+use super::{ROUTINE_KINDS, format_temp_view_name};
+use crate::ddl::dependencies::create_dependency_error;
+use crate::ddl::drop::{accept_cascade, add_dependent_views, drop_object};
+use crate::ddl::script::Script;
+use crate::errors::create_unsupported_error;
+use crate::procedural::calls::iter_routine_ids;
+use crate::procedural::calls::render_routine_id;
+use crate::procedural::{RoutineDefinition, StoredRoutine};
+use crate::schema::definition::Parser;
+use crate::schema::definition::{ConstraintKind, Expression, TableDefinition};
+use crate::schema::stored_catalog::ROW_TYPE_OFFSET;
+use crate::schema::{Namespace, ObjectKind, StoredObject};
+
+fn describe_routine(definition: &RoutineDefinition) -> String {
+    format!(
+        "{} \"{}\"",
+        definition.get_noun(),
+        definition.get_stored_name()
+    )
+}
+
+pub(in crate::ddl) fn drop_routines(
+    parser: &mut Parser<'_>,
+    script: &mut Script<'_>,
+) -> Result<(), SqlError> {
+    let kind = parser.take_phrase(&ROUTINE_KINDS)?;
+    let is_optional = parser.accept("IF EXISTS");
+    let names = parser.take_list(RoutineName::parse)?;
+    let cascades = accept_cascade(parser);
+    parser.expect_end()?;
+    names
+        .iter()
+        .try_for_each(|name| match name.get_routine(kind, script.session_schema) {
+            Err(error)
+                if is_optional
+                    && [SqlState::UNDEFINED_FUNCTION, SqlState::UNDEFINED_OBJECT]
+                        .contains(&error.state) =>
+            {
+                Ok(())
+            }
+            routine => drop_routine(script, &routine?, cascades),
+        })
+}
+
+/// Drops the routines that satisfy `is_dependent`, because `target` is dropped. Without `cascades`, one is an error.
+pub(in crate::ddl) fn drop_routines_where(
+    script: &mut Script<'_>,
+    target: &str,
+    cascades: bool,
+    is_dependent: impl Fn(&RoutineDefinition) -> bool,
+) -> Result<(), SqlError> {
+    let routines = script
+        .schema
+        .load_routines("true", &[])?
+        .into_iter()
+        .chain(script.schema.list_temp_routines()?);
+    routines
+        .filter(|it| is_dependent(&it.definition))
+        .try_for_each(|routine| match cascades {
+            true => drop_routine(script, &routine, true),
+            false => Err(create_dependency_error(
+                target,
+                &describe_routine(&routine.definition),
+            )),
+        })
+}
+
+/// Drops the routines whose signatures name the row type of one of `relations`.
+pub(in crate::ddl) fn drop_routines_of_relations(
+    script: &mut Script<'_>,
+    relations: &[StoredObject],
+    cascades: bool,
+) -> Result<(), SqlError> {
+    let mut row_types = Vec::new();
+    for relation in relations
+        .iter()
+        .filter(|it| matches!(it.kind, ObjectKind::Table | ObjectKind::View))
+    {
+        row_types.extend(
+            script
+                .schema
+                .find_relation_oid(relation.namespace, &relation.name)?
+                .map(|oid| TypeOid(oid + ROW_TYPE_OFFSET)),
+        );
+    }
+    match relations.first().filter(|_| !row_types.is_empty()) {
+        Some(first) => drop_routines_where(script, &first.to_string(), cascades, |it| {
+            it.iter_named_types().any(|it| row_types.contains(&it))
+        }),
+        None => Ok(()),
+    }
+}
+
+fn drop_routine(
+    script: &mut Script<'_>,
+    routine: &Arc<StoredRoutine>,
+    cascades: bool,
+) -> Result<(), SqlError> {
+    if !script.dropped_routines.insert(routine.oid) {
+        return Ok(());
+    }
+    let description = describe_routine(&routine.definition);
+    let mut dependents = script
+        .schema
+        .list_objects("instr(sql, ?1)", &[&render_routine_id(routine.oid)])?;
+    dependents.retain(|it| {
+        !script
+            .dropped_relations
+            .contains(&(it.namespace, it.table_name.clone()))
+    });
+    if let (false, Some(dependent)) = (cascades, dependents.first()) {
+        return Err(create_dependency_error(
+            &description,
+            &dependent.to_string(),
+        ));
+    }
+    let tables = Vec::from_iter(dependents.extract_if(.., |it| it.kind == ObjectKind::Table));
+    let (mut views, others): (Vec<_>, Vec<_>) = dependents
+        .into_iter()
+        .partition(|it| it.kind == ObjectKind::View);
+    add_dependent_views(script.schema, &mut views, true)?;
+    others
+        .iter()
+        .chain(views.iter().rev())
+        .try_for_each(|it| drop_object(script, it))?;
+    tables
+        .iter()
+        .try_for_each(|table| remove_dropped_calls(script, table, &others))?;
+    drop_routines_of_relations(script, &views, true)?;
+    match routine.get_namespace() {
+        Namespace::Temp => {
+            script.add_statement(format!("DROP VIEW {}", format_temp_view_name(routine.oid)))?
+        }
+        Namespace::Main => script.edit_catalog(
+            Namespace::Main,
+            routine.definition.get_entry_key().render_deletion(),
+        ),
+    }
+    Ok(())
+}
+
+/// Removes the defaults and the checks of `object` that call a routine which `script` drops.
+fn remove_dropped_calls(
+    script: &mut Script<'_>,
+    object: &StoredObject,
+    dropped_objects: &[StoredObject],
+) -> Result<(), SqlError> {
+    let has_call = |it: &Expression| {
+        iter_routine_ids(&it.sql).any(|oid| script.dropped_routines.contains(&oid))
+    };
+    let table = TableDefinition::parse_stored(&object.sql)?;
+    let Some(mut table) = table.filter(|table| {
+        !table
+            .columns
+            .iter()
+            .flat_map(|it| &it.generated)
+            .any(has_call)
+    }) else {
+        return Err(create_unsupported_error(
+            &format!("dropping a function that a generated column of {object} calls"),
+            "Drop that column first.",
+        ));
+    };
+    for column in &mut table.columns {
+        column.default.take_if(|it| has_call(it));
+    }
+    table
+        .constraints
+        .retain(|constraint| match &constraint.kind {
+            ConstraintKind::Check { condition, .. } => !has_call(condition),
+            // `object` predates the script's own edits.
+            ConstraintKind::Foreign(key) => !script
+                .dropped_relations
+                .contains(&(object.namespace, key.parent.text.clone())),
+            ConstraintKind::Key(_) => true,
+        });
+    for index in dropped_objects
+        .iter()
+        .filter(|it| it.kind == ObjectKind::Index)
+    {
+        script.record_dropped_part(object.namespace, &table, "index", &index.name);
+    }
+    script.replace_definitions(object.namespace, [table])
+}

@@ -1,0 +1,428 @@
+//! `CREATE`, `ALTER`, `DROP` and `COMMENT ON` for functions and procedures.
+
+mod drop;
+mod syntax;
+
+use std::sync::Arc;
+
+use tenure_protocol::{SqlError, SqlState};
+
+pub(super) use self::drop::{drop_routines, drop_routines_of_relations, drop_routines_where};
+pub(super) use self::syntax::RoutineName;
+use self::syntax::{RoutineSyntax, take_option};
+use super::names::{qualify_name, skip_owner};
+use super::script::Script;
+use crate::compile::compile_table_expression;
+use crate::errors::create_unsupported_error;
+use crate::procedural::calls::{CHECK_FUNCTION, render_routine_id};
+use crate::procedural::definition::FIRST_TEMP_ROUTINE_OID;
+use crate::procedural::lookup::TEMP_ROUTINE_PREFIX;
+use crate::procedural::{
+    Language, Parameter, ParameterMode, RoutineDefinition, RoutineResult, StoredRoutine,
+};
+use crate::quoting::{decode_string, quote_string};
+use crate::schema::definition::{Marker, Parser, Placeholder};
+use crate::schema::{Namespace, Schema};
+use crate::search_path::PUBLIC_SCHEMA;
+use crate::types::Type;
+
+pub(super) const ROUTINE_KINDS: [&str; 3] = ["FUNCTION", "PROCEDURE", "ROUTINE"];
+
+/// As in PostgreSQL.
+const MAX_INPUT_COUNT: usize = 100;
+
+fn create_definition_error(message: impl Into<String>) -> SqlError {
+    SqlError::new(SqlState::INVALID_FUNCTION_DEFINITION, message)
+}
+
+pub(super) fn create_routine(
+    parser: &mut Parser<'_>,
+    script: &mut Script<'_>,
+    is_replacement: bool,
+) -> Result<(), SqlError> {
+    let syntax = RoutineSyntax::parse(parser)?;
+    script.require_stored_catalog("a function or procedure")?;
+    let schema_name = match &syntax.schema_name {
+        Some(name) => name.clone(),
+        None => match script.session_schema.list_path_schemas()?.first() {
+            Some(name) => (*name).to_owned(),
+            None => {
+                return Err(SqlError::new(
+                    SqlState::INVALID_SCHEMA_NAME,
+                    "no schema has been selected to create in",
+                ));
+            }
+        },
+    };
+    let mut definition = resolve_definition(syntax, script.session_schema)?;
+    let namespace = move_to_schema(&mut definition, &schema_name, script.schema)?;
+    let json = encode_definition(&definition);
+    match find_duplicate(script.schema, &schema_name, &definition)? {
+        Some(old) if is_replacement => {
+            check_replacement(script.schema, &old, &definition)?;
+            replace_routine(script, &old, definition)?;
+        }
+        Some(_) => return Err(create_duplicate_error(&definition)),
+        None if namespace == Namespace::Temp => {
+            let last_oid = script
+                .schema
+                .list_temp_routines()?
+                .iter()
+                .map(|it| it.oid)
+                .max();
+            create_temp_routine(
+                script,
+                StoredRoutine {
+                    oid: last_oid.map_or(FIRST_TEMP_ROUTINE_OID, |oid| oid + 1),
+                    definition,
+                },
+            )?;
+        }
+        None => (definition
+            .get_entry_key()
+            .render_creation(&json)
+            .into_iter())
+        .for_each(|edit| script.edit_catalog(namespace, edit)),
+    }
+    script
+        .final_statements
+        .push(format!("SELECT {CHECK_FUNCTION}({})", quote_string(&json)));
+    Ok(())
+}
+
+fn encode_definition(definition: &RoutineDefinition) -> String {
+    serde_json::to_string(definition).expect("a definition has no map")
+}
+
+fn move_to_schema(
+    definition: &mut RoutineDefinition,
+    schema_name: &str,
+    schema: Schema<'_>,
+) -> Result<Namespace, SqlError> {
+    let namespace = Namespace::from_name(schema_name);
+    definition.schema = namespace.is_none().then(|| schema_name.to_owned());
+    schema.check_schema_exists(definition.schema.as_deref())?;
+    Ok(namespace.unwrap_or(Namespace::Main))
+}
+
+fn find_duplicate(
+    schema: Schema<'_>,
+    schema_name: &str,
+    definition: &RoutineDefinition,
+) -> Result<Option<Arc<StoredRoutine>>, SqlError> {
+    let mut overloads = schema
+        .list_overloads(schema_name, &definition.name)?
+        .into_iter();
+    Ok(overloads.find(|it| it.definition.list_input_oids() == definition.list_input_oids()))
+}
+
+fn create_duplicate_error(definition: &RoutineDefinition) -> SqlError {
+    SqlError::new(
+        SqlState::DUPLICATE_FUNCTION,
+        format!(
+            "function \"{}\" already exists with same argument types",
+            definition.name
+        ),
+    )
+}
+
+fn resolve_definition(
+    syntax: RoutineSyntax<'_>,
+    schema: Schema<'_>,
+) -> Result<RoutineDefinition, SqlError> {
+    let mut definition = syntax.definition;
+    definition.parameters = syntax
+        .parameters
+        .iter()
+        .map(|it| it.resolve(schema))
+        .collect::<Result<_, _>>()?;
+    check_parameters(&definition, schema)?;
+    let output_result = match Vec::from_iter(definition.iter_outputs())[..] {
+        [] => definition.is_procedure.then_some(RoutineResult::Void),
+        [output] if !definition.is_procedure => Some(RoutineResult::Value(output.data_type)),
+        _ => Some(RoutineResult::Value(Type::RECORD)),
+    };
+    let resolve_result = |text: &str| match text
+        .to_ascii_lowercase()
+        .trim_start_matches("pg_catalog.")
+        .trim_matches('"')
+    {
+        "void" => Ok(RoutineResult::Void),
+        "trigger" => Ok(RoutineResult::Trigger),
+        "event_trigger" => Err(create_unsupported_error(
+            "an event trigger",
+            "Remove the function.",
+        )),
+        _ => schema
+            .resolve_declared_type(text)
+            .map(|it| RoutineResult::Value(it.without_modifier())),
+    };
+    definition.result = match (
+        syntax.result_type.map(resolve_result).transpose()?,
+        output_result,
+    ) {
+        (Some(declared), Some(required)) if declared != required => {
+            return Err(create_definition_error(format!(
+                "function result type must be {} because of OUT parameters",
+                required.get_type()
+            )));
+        }
+        (Some(RoutineResult::Value(Type::RECORD)), None) => {
+            return Err(create_unsupported_error(
+                "a result of type record without OUT parameters",
+                "Declare OUT parameters, or use RETURNS TABLE.",
+            ));
+        }
+        (declared, required) => declared
+            .or(required)
+            .ok_or_else(|| create_definition_error("function result type must be specified"))?,
+    };
+    match definition.result {
+        RoutineResult::Trigger if definition.language == Language::Sql => Err(
+            create_definition_error("SQL functions cannot return type trigger"),
+        ),
+        RoutineResult::Trigger if !definition.parameters.is_empty() => Err(
+            create_definition_error("trigger functions cannot have declared arguments"),
+        ),
+        _ => Ok(definition),
+    }
+}
+
+fn check_parameters(definition: &RoutineDefinition, schema: Schema<'_>) -> Result<(), SqlError> {
+    if definition.iter_inputs().count() > MAX_INPUT_COUNT {
+        return Err(SqlError::new(
+            SqlState::TOO_MANY_ARGUMENTS,
+            format!("functions cannot have more than {MAX_INPUT_COUNT} arguments"),
+        ));
+    }
+    for (
+        index,
+        Parameter {
+            name,
+            mode,
+            data_type,
+            default,
+        },
+    ) in definition.parameters.iter().enumerate()
+    {
+        let earlier = definition.parameters[..index].iter();
+        let shares_direction = |it: &Parameter| {
+            it.mode.is_input() && mode.is_input()
+                || it.mode.is_output() && mode.is_output()
+                || definition.language == Language::Plpgsql
+        };
+        let problem = if !name.is_empty()
+            && earlier
+                .clone()
+                .any(|it| it.name == *name && shares_direction(it))
+        {
+            &format!("parameter name \"{name}\" used more than once")
+        } else if *mode == ParameterMode::Variadic && data_type.get_element_type().is_none() {
+            "VARIADIC parameter must be an array"
+        } else if mode.is_input() && earlier.clone().any(|it| it.mode == ParameterMode::Variadic) {
+            "VARIADIC parameter must be the last input parameter"
+        } else if default.is_some() && !mode.is_input() {
+            "only input parameters can have default values"
+        } else if default.is_none()
+            && mode.is_input()
+            && earlier.clone().any(|it| it.default.is_some())
+        {
+            "input parameters after one with a default value must also have defaults"
+        } else if *data_type == Type::RECORD && mode.is_output() {
+            return Err(create_unsupported_error(
+                "an output parameter of type record",
+                "Use a composite type.",
+            ));
+        } else {
+            default.iter().try_for_each(|source| {
+                compile_table_expression(source, None, Some(*data_type), schema).map(drop)
+            })?;
+            continue;
+        };
+        return Err(create_definition_error(problem));
+    }
+    Ok(())
+}
+
+/// The stored calls of `old` must stay valid.
+fn check_replacement(
+    schema: Schema<'_>,
+    old: &StoredRoutine,
+    new: &RoutineDefinition,
+) -> Result<(), SqlError> {
+    let load_shape =
+        |it: &RoutineDefinition| it.load_result_shape(|type_oid| schema.get_user_type(type_oid));
+    let mut input_pairs = old.definition.iter_inputs().zip(new.iter_inputs());
+    if old.definition.is_procedure != new.is_procedure {
+        Err(SqlError::new(
+            SqlState::WRONG_OBJECT_TYPE,
+            "cannot change routine kind",
+        ))
+    } else if (
+        old.definition.result,
+        old.definition.returns_set,
+        load_shape(&old.definition)?,
+    ) != (new.result, new.returns_set, load_shape(new)?)
+    {
+        Err(create_definition_error(
+            "cannot change return type of existing function",
+        ))
+    } else if let Some((parameter, _)) = input_pairs
+        .clone()
+        .find(|(old, new)| !old.name.is_empty() && old.name != new.name)
+    {
+        Err(create_definition_error(format!(
+            "cannot change name of input parameter \"{}\"",
+            parameter.name
+        )))
+    } else if input_pairs.any(|(old, new)| old.default.is_some() && new.default.is_none()) {
+        Err(create_definition_error(
+            "cannot remove parameter defaults from existing function",
+        ))
+    } else if old.definition.body != new.body
+        && let Some(index) = schema
+            .list_objects(
+                "type = 'index' AND instr(sql, ?1)",
+                &[&render_routine_id(old.oid)],
+            )?
+            .first()
+    {
+        // SQLite could no longer find the entries of existing rows.
+        Err(create_unsupported_error(
+            &format!("changing the body of a function that {index} uses"),
+            "Drop the index, and create it again afterwards.",
+        ))
+    } else {
+        Ok(())
+    }
+}
+
+fn format_temp_view_name(oid: u32) -> String {
+    qualify_name(Namespace::Temp, &format!("{TEMP_ROUTINE_PREFIX}{oid}"))
+}
+
+fn create_temp_routine(script: &mut Script<'_>, routine: StoredRoutine) -> Result<(), SqlError> {
+    let name = format_temp_view_name(routine.oid);
+    let marker = Marker {
+        placeholder: Some(Placeholder::Routine(routine.into())),
+        ..Marker::default()
+    };
+    script.add_statement(format!(
+        "CREATE VIEW {name} {marker} AS SELECT NULL WHERE NULL"
+    ))
+}
+
+/// Keeps the OID and the comment of `old`.
+fn replace_routine(
+    script: &mut Script<'_>,
+    old: &StoredRoutine,
+    definition: RoutineDefinition,
+) -> Result<(), SqlError> {
+    if old.get_namespace() == Namespace::Temp {
+        script.add_statement(format!("DROP VIEW {}", format_temp_view_name(old.oid)))?;
+        return create_temp_routine(
+            script,
+            StoredRoutine {
+                oid: old.oid,
+                definition,
+            },
+        );
+    }
+    let key = old.definition.get_entry_key();
+    script.edit_catalog(
+        Namespace::Main,
+        key.render_definition_change(&encode_definition(&definition)),
+    );
+    script.edit_catalog(
+        Namespace::Main,
+        key.render_rename(&definition.get_entry_key().name),
+    );
+    Ok(())
+}
+
+pub(super) fn alter_routine(
+    parser: &mut Parser<'_>,
+    script: &mut Script<'_>,
+) -> Result<(), SqlError> {
+    let kind = parser.take_phrase(&ROUTINE_KINDS)?;
+    let old = RoutineName::parse(parser)?.get_routine(kind, script.session_schema)?;
+    let mut definition = old.definition.clone();
+    if skip_owner(parser)? {
+        return Ok(());
+    } else if parser.accept("RENAME TO") {
+        definition.name = parser.take_new_name()?.text;
+    } else if parser.accept("SET SCHEMA") {
+        if [
+            old.get_namespace(),
+            move_to_schema(&mut definition, &parser.take_name()?, script.schema)?,
+        ]
+        .contains(&Namespace::Temp)
+        {
+            return Err(SqlError::new(
+                SqlState::FEATURE_NOT_SUPPORTED,
+                "cannot move objects into or out of temporary schemas",
+            ));
+        }
+    } else {
+        take_option(parser, &mut definition)?;
+        while parser.peek().is_some() && !parser.accept("RESTRICT") {
+            take_option(parser, &mut definition)?;
+        }
+    }
+    if definition.get_stored_name() != old.definition.get_stored_name()
+        && let Some(caller) = script
+            .schema
+            .list_objects(
+                "type <> 'trigger' AND instr(sql, ?1)",
+                &[&render_routine_id(old.oid)],
+            )?
+            .first()
+    {
+        // The catalog shows the text that the client wrote.
+        return Err(create_unsupported_error(
+            &format!("renaming a function that {caller} calls"),
+            "Create a new function, and change the caller.",
+        ));
+    }
+    let default_schema = if old.get_namespace() == Namespace::Temp {
+        "pg_temp"
+    } else {
+        PUBLIC_SCHEMA
+    };
+    match find_duplicate(
+        script.schema,
+        definition.schema.as_deref().unwrap_or(default_schema),
+        &definition,
+    )? {
+        Some(other) if other.oid != old.oid => Err(create_duplicate_error(&definition)),
+        _ => replace_routine(script, &old, definition),
+    }
+}
+
+/// `parser` is after `COMMENT ON`.
+pub(super) fn set_routine_comment(
+    parser: &mut Parser<'_>,
+    script: &mut Script<'_>,
+) -> Result<(), SqlError> {
+    let kind = parser.take_phrase(&ROUTINE_KINDS)?;
+    let name = RoutineName::parse(parser)?;
+    parser.expect("IS")?;
+    let comment = (!parser.accept("NULL"))
+        .then(|| decode_string(&parser.take_if(|token| token.is_string())?))
+        .transpose()?;
+    let routine = name.get_routine(kind, script.session_schema)?;
+    if routine.get_namespace() == Namespace::Temp {
+        return Err(create_unsupported_error(
+            "COMMENT on a temp object",
+            "Remove the statement.",
+        ));
+    }
+    script.edit_catalog(
+        Namespace::Main,
+        routine
+            .definition
+            .get_entry_key()
+            .render_comment_change(comment.as_deref().filter(|it| !it.is_empty())),
+    );
+    Ok(())
+}

@@ -1,0 +1,375 @@
+//! The values of a routine's variables, and their conversion on assignment.
+
+use std::sync::Arc;
+
+use tenure_protocol::{SqlError, SqlState};
+
+use super::row_set::{RowSet, measure_row};
+use crate::codec::array::{build_array, find_element, find_lower_bound, visit_elements};
+use crate::codec::{FieldNames, Record, format_header, format_text};
+use crate::environment::Environment;
+use crate::errors::create_unsupported_error;
+use crate::functions::{cast_value, set_element};
+use crate::routines::{CastContext, can_cast};
+use crate::types::{Field, RecordType, Type, UserType};
+use crate::value::{Row, Value};
+
+type Result<T> = std::result::Result<T, SqlError>;
+
+#[derive(Debug, PartialEq, Eq)]
+pub struct RowShape {
+    /// A named composite type, or [`Type::RECORD`].
+    pub data_type: Type,
+    pub fields: Vec<Field>,
+}
+
+impl RowShape {
+    pub(crate) fn from_user_type(user_type: &UserType) -> Self {
+        Self {
+            data_type: user_type.get_type(),
+            fields: user_type.get_fields().to_vec(),
+        }
+    }
+
+    pub(crate) fn from_fields(fields: impl IntoIterator<Item = (String, Type)>) -> Self {
+        let create_field = |(name, data_type)| match data_type {
+            // Its number has a meaning only in one statement.
+            Type::Record(RecordType::Anonymous(_)) => Field {
+                name,
+                data_type: Type::RECORD,
+            },
+            _ => Field { name, data_type },
+        };
+        Self {
+            data_type: Type::RECORD,
+            fields: fields.into_iter().map(create_field).collect(),
+        }
+    }
+
+    pub fn list_types(&self) -> Vec<Type> {
+        self.fields.iter().map(|field| field.data_type).collect()
+    }
+
+    /// Returns the detail of an error, unless the fields have `expected_types`.
+    pub fn describe_mismatch(&self, expected_types: &[Type]) -> Option<String> {
+        let (count, expected_count) = (self.fields.len(), expected_types.len());
+        if count != expected_count {
+            return Some(format!(
+                "Number of returned columns ({count}) does not match expected column count ({expected_count})."
+            ));
+        }
+        let is_match = |actual: Type, expected: Type| {
+            actual == Type::Any
+                || actual.get_oid() == expected.get_oid()
+                    && [-1, actual.get_modifier()].contains(&expected.get_modifier())
+        };
+        let mut pairs = self
+            .fields
+            .iter()
+            .map(|field| field.data_type)
+            .zip(expected_types)
+            .zip(1..);
+        let ((actual, expected), number) =
+            pairs.find(|((actual, expected), _)| !is_match(*actual, **expected))?;
+        Some(format!(
+            "Returned type {actual} does not match expected type {expected} in column {number}."
+        ))
+    }
+}
+
+#[derive(Clone, Debug)]
+pub enum Datum {
+    /// The stored form of a value of this type.
+    Value(Type, Value<'static>),
+    /// The fields of a composite value, or `None` for NULL. A variable holds every composite value in this form.
+    Row(Arc<RowShape>, Option<Row>),
+}
+
+/// Applies the assignment cast. If there is none, the value is converted through its text format.
+fn convert_value(
+    value: Value<'static>,
+    source: Type,
+    target: Type,
+    environment: &dyn Environment,
+) -> Result<Value<'static>> {
+    if source == target || value == Value::Null || source.without_modifier() == target {
+        Ok(value)
+    } else if can_cast(source, target, CastContext::Assignment) {
+        cast_value(&value, source.to_operand_type(), target, false, environment)
+    } else {
+        cast_value(
+            &format_text(&value, source, environment)?.into(),
+            Type::Text,
+            target,
+            false,
+            environment,
+        )
+    }
+}
+
+fn create_mismatch_error(message: impl Into<String>) -> SqlError {
+    SqlError::new(SqlState::DATATYPE_MISMATCH, message)
+}
+
+impl Datum {
+    pub fn get_type(&self) -> Type {
+        match self {
+            Self::Value(data_type, _) => *data_type,
+            Self::Row(shape, _) => shape.data_type,
+        }
+    }
+
+    pub fn is_null(&self) -> bool {
+        matches!(self, Self::Value(_, Value::Null) | Self::Row(_, None))
+    }
+
+    pub fn get_size(&self) -> usize {
+        match self {
+            Self::Value(_, value) => value.get_size(),
+            Self::Row(_, row) => row.as_deref().map_or(0, measure_row),
+        }
+    }
+
+    pub(crate) fn to_value(&self, environment: &dyn Environment) -> Result<Value<'_>> {
+        let (shape, row) = match self {
+            Self::Value(_, value) => return Ok(value.as_borrowed()),
+            Self::Row(_, None) => return Ok(Value::Null),
+            Self::Row(shape, Some(row)) => (shape, row),
+        };
+        let names = match shape.data_type {
+            Type::Record(RecordType::Named(type_oid)) => FieldNames::Type(type_oid),
+            _ => FieldNames::Listed(shape.fields.iter().map(|field| &*field.name).collect()),
+        };
+        let header = format_header(shape.fields.iter().map(|field| field.data_type), names);
+        build_array(
+            1,
+            [header.into()]
+                .into_iter()
+                .chain(row.iter().map(Value::as_borrowed)),
+            environment,
+        )
+    }
+
+    pub fn into_value(self, environment: &dyn Environment) -> Result<Value<'static>> {
+        match self {
+            Self::Value(_, value) => Ok(value),
+            row => row.to_value(environment).map(Value::into_owned),
+        }
+    }
+
+    pub fn into_value_of(
+        self,
+        target: Type,
+        environment: &dyn Environment,
+    ) -> Result<Value<'static>> {
+        self.convert_to(target, environment)?
+            .into_value(environment)
+    }
+
+    /// Returns `None` for NULL.
+    pub fn format_text(&self, environment: &dyn Environment) -> Result<Option<String>> {
+        (!self.is_null())
+            .then(|| format_text(&self.to_value(environment)?, self.get_type(), environment))
+            .transpose()
+    }
+
+    /// Decodes a composite value, unless that is NULL and has no named type.
+    pub fn expand_row(self, environment: &dyn Environment) -> Result<Self> {
+        let Self::Value(Type::Record(record_type), value) = &self else {
+            return Ok(self);
+        };
+        let record = (*value != Value::Null)
+            .then(|| Record::decode(value, environment))
+            .transpose()?;
+        let shape = match (record_type, &record) {
+            (RecordType::Named(type_oid), _) => {
+                RowShape::from_user_type(&*environment.get_user_type(*type_oid)?)
+            }
+            (_, Some(record)) => RowShape::from_fields(
+                record
+                    .list_names(environment)?
+                    .into_iter()
+                    .zip(record.fields.iter().map(|it| it.1)),
+            ),
+            (_, None) => return Ok(self),
+        };
+        let list_values = |record: Record| {
+            let values = record
+                .fields
+                .into_iter()
+                .map(|it| it.0)
+                .chain(std::iter::repeat(Value::Null));
+            values.take(shape.fields.len()).collect()
+        };
+        let row = record.map(list_values);
+        Ok(Self::Row(shape.into(), row))
+    }
+
+    /// Converts it as an assignment to a variable of type `target` does.
+    pub fn convert_to(self, target: Type, environment: &dyn Environment) -> Result<Self> {
+        let source = self.get_type();
+        let (Type::Record(record_type), Type::Record(_)) = (target, source) else {
+            let value = convert_value(self.into_value(environment)?, source, target, environment)?;
+            return Self::Value(target, value).expand_row(environment);
+        };
+        match record_type {
+            RecordType::Named(type_oid) if source != target => {
+                let shape = RowShape::from_user_type(&*environment.get_user_type(type_oid)?);
+                self.convert_fields(&shape.into(), environment)
+            }
+            _ => self.expand_row(environment),
+        }
+    }
+
+    /// Converts a composite value field by field. A missing field is NULL.
+    pub fn convert_fields(
+        self,
+        target: &Arc<RowShape>,
+        environment: &dyn Environment,
+    ) -> Result<Self> {
+        let Self::Row(shape, Some(row)) = self.expand_row(environment)? else {
+            return Ok(Self::Row(target.clone(), None));
+        };
+        let mut sources = row.into_iter().zip(&shape.fields);
+        let convert_field = |field: &Field| match sources.next() {
+            Some((value, source)) => {
+                convert_value(value, source.data_type, field.data_type, environment)
+            }
+            None => Ok(Value::Null),
+        };
+        Ok(Self::Row(
+            target.clone(),
+            Some(
+                target
+                    .fields
+                    .iter()
+                    .map(convert_field)
+                    .collect::<Result<_>>()?,
+            ),
+        ))
+    }
+
+    /// Returns the fields of a routine's result, which must have the types of those of `target`.
+    pub fn into_fields_of(
+        self,
+        target: &Arc<RowShape>,
+        environment: &dyn Environment,
+    ) -> Result<Option<Row>> {
+        match self.expand_row(environment)? {
+            datum if datum.is_null() => Ok(None),
+            Self::Value(..) => Err(create_mismatch_error(
+                "cannot return non-composite value from function returning composite type",
+            )),
+            Self::Row(shape, row) if shape == *target => Ok(row),
+            Self::Row(shape, _)
+                if let Some(detail) = shape.describe_mismatch(&target.list_types()) =>
+            {
+                Err(create_mismatch_error(
+                    "returned record type does not match expected record type",
+                )
+                .with_detail(detail))
+            }
+            datum => datum
+                .convert_fields(target, environment)?
+                .into_fields_of(target, environment),
+        }
+    }
+
+    /// Returns the index and the type of the field `name` of the variable `variable_name`.
+    pub fn find_field(&self, variable_name: &str, name: &str) -> Result<(usize, Type)> {
+        let (state, problem) = match self {
+            Self::Row(shape, _)
+                if let Some(index) = shape.fields.iter().position(|it| it.name == name) =>
+            {
+                return Ok((index, shape.fields[index].data_type));
+            }
+            Self::Value(Type::RECORD, _) => (
+                SqlState::OBJECT_NOT_IN_PREREQUISITE_STATE,
+                "is not assigned yet".to_owned(),
+            ),
+            _ => (
+                SqlState::UNDEFINED_COLUMN,
+                format!("has no field \"{name:.63}\""),
+            ),
+        };
+        Err(SqlError::new(
+            state,
+            format!("record \"{variable_name}\" {problem}"),
+        ))
+    }
+
+    pub fn replace_field(
+        self,
+        variable_name: &str,
+        name: &str,
+        environment: &dyn Environment,
+        replace: impl FnOnce(Self) -> Result<Self>,
+    ) -> Result<Self> {
+        let mut datum = self.expand_row(environment)?;
+        let (index, data_type) = datum.find_field(variable_name, name)?;
+        if let Self::Row(shape, row) = &mut datum {
+            let value =
+                &mut row.get_or_insert_with(|| vec![Value::Null; shape.fields.len()])[index];
+            *value = replace(Self::Value(
+                data_type,
+                std::mem::replace(value, Value::Null),
+            ))?
+            .into_value_of(data_type, environment)?;
+        }
+        Ok(datum)
+    }
+
+    pub fn replace_element(
+        self,
+        subscript: Self,
+        environment: &dyn Environment,
+        replace: impl FnOnce(Self) -> Result<Self>,
+    ) -> Result<Self> {
+        let Self::Value(array_type @ Type::Array(element), array) = self else {
+            let feature = format!("assigning to a subscript of type {}", self.get_type());
+            return Err(create_unsupported_error(
+                &feature,
+                "Assign the whole value.",
+            ));
+        };
+        let (element_type, subscript) = (
+            element.get_type(),
+            subscript.into_value_of(Type::Int4, environment)?,
+        );
+        let old_element = match (find_lower_bound(&array), &subscript) {
+            (Some(bound), Value::Integer(number)) if array != Value::Null && *number >= bound => {
+                find_element(&array, number - bound, element_type, environment)?
+            }
+            _ => Value::Null,
+        };
+        let new_element = replace(Self::Value(element_type, old_element))?
+            .into_value_of(element_type, environment)?;
+        Ok(Self::Value(
+            array_type,
+            set_element(&[array, new_element, subscript], environment)?,
+        ))
+    }
+
+    /// Returns the type of an array's elements, and a row for each.
+    pub fn list_elements(&self, environment: &dyn Environment) -> Result<(Type, RowSet)> {
+        if self.is_null() {
+            return Err(SqlError::new(
+                SqlState::NULL_VALUE_NOT_ALLOWED,
+                "FOREACH expression must not be null",
+            ));
+        }
+        let (Self::Value(_, array), Some(element_type)) =
+            (self, self.get_type().get_element_type())
+        else {
+            return Err(create_mismatch_error(format!(
+                "FOREACH expression must yield an array, not type {}",
+                self.get_type()
+            )));
+        };
+        let mut rows = RowSet::default();
+        visit_elements(array, element_type, environment, |it| {
+            rows.push_row(vec![it.clone().into_owned()], environment)
+        })?;
+        Ok((element_type, rows))
+    }
+}

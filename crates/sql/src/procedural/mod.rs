@@ -1,0 +1,30 @@
+//! Stored routines and the triggers that execute them, as the translator, `tenure-plpgsql` and the engine share them.
+//!
+//! A call is translated to one of the SQL functions in `calls`, which passes it to the engine's [`RoutineRunner`].
+//! That runs the body's statements *nested* in the calling one, on the same connection.
+
+pub(crate) mod calls;
+mod datum;
+pub(crate) mod definition;
+mod detection;
+pub(crate) mod lookup;
+pub(crate) mod nested;
+mod row_set;
+pub(crate) mod steps;
+mod tokens;
+pub(crate) mod trigger;
+
+pub use self::calls::{RoutineRunner, TriggerCall, TriggerOutcome, is_routine_function};
+pub use self::datum::{Datum, RowShape};
+pub use self::definition::{
+    Language, Parameter, ParameterMode, RoutineDefinition, RoutineResult, StoredRoutine,
+};
+pub use self::detection::may_call_stored_routine;
+pub use self::nested::{
+    ConflictPolicy, NestedStatement, VariableUse, Variables, check_nested_syntax, translate_nested,
+};
+pub use self::row_set::{MemoryMeter, RowSet};
+pub use self::steps::{NestedUse, Step};
+pub use self::tokens::{BodyToken, TokenKind, tokenize_body};
+pub use self::trigger::{FunctionTrigger, LoadedTrigger, TriggerOperation, TriggerTiming};
+pub use crate::errors::{create_syntax_error, create_unsupported_error};

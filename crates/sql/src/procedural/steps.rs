@@ -1,0 +1,155 @@
+//! A statement with a write inside `WITH`, which SQLite lacks.
+//!
+//! Each common table becomes a [`Step`]: a statement of its own, whose rows the engine keeps for the later ones. All
+//! read the same snapshot. As in PostgreSQL, a write that nothing reads runs after the main statement.
+
+use tenure_protocol::SqlError;
+
+use crate::cursor::Cursor;
+use crate::directives::check_grammar;
+use crate::identifier::Identifier;
+use crate::parse::parse_data_statement;
+use crate::resolve::Resolver;
+use crate::schema::{Column, Namespace};
+use crate::translate::{Translation, translate_single_statement};
+
+/// What a statement needs beyond its one SQLite statement.
+#[derive(Clone, Debug, Default, PartialEq)]
+pub struct NestedUse {
+    /// It calls a routine that may write, so it must run like a write.
+    pub has_volatile_call: bool,
+    /// In the order of their execution.
+    pub steps: Vec<Step>,
+    /// The tables that it reads while or after a nested statement runs, and in which it must not see that one's
+    /// writes. Only a write buffer can hide them.
+    pub snapshot_tables: Vec<(Namespace, String)>,
+}
+
+#[derive(Clone, Debug, PartialEq)]
+pub struct Step {
+    /// Its position in `WITH`.
+    pub index: usize,
+    pub translation: Translation,
+    pub follows_main_statement: bool,
+}
+
+struct CommonTableText<'a> {
+    name: Identifier,
+    column_names: Vec<Identifier>,
+    /// From its name to its closing parenthesis.
+    definition: &'a str,
+    sql: &'a str,
+}
+
+pub(crate) struct WithStatement<'a> {
+    is_recursive: bool,
+    tables: Vec<CommonTableText<'a>>,
+    pub main_sql: &'a str,
+}
+
+/// The common tables of a write must be queries.
+fn is_write(sql: &str) -> bool {
+    let main_sql = WithStatement::parse(sql).map_or(sql, |it| it.main_sql);
+    Cursor::new(main_sql).accept_any(&["INSERT", "UPDATE", "DELETE"])
+}
+
+impl<'a> WithStatement<'a> {
+    /// Returns `None` unless `sql` starts with a well-formed `WITH` clause.
+    fn parse(sql: &'a str) -> Option<Self> {
+        let mut cursor = Cursor::new(sql);
+        cursor.accept("WITH").then_some(())?;
+        let is_recursive = cursor.accept("RECURSIVE");
+        let tables = cursor.take_list(|cursor| {
+            let start = cursor.get_consumed_end();
+            let name = cursor.take_identifier()?.into_truncated();
+            let column_names = cursor.take_optional_list(Cursor::take_identifier)?;
+            cursor.expect("AS")?;
+            cursor.accept_any(&["MATERIALIZED", "NOT MATERIALIZED"]);
+            cursor.expect("(")?;
+            let body = cursor.take_until(&[")"])?;
+            cursor.expect(")")?;
+            Ok(CommonTableText {
+                name,
+                column_names,
+                definition: &sql[start..cursor.get_consumed_end()],
+                sql: body,
+            })
+        });
+        Some(Self {
+            is_recursive,
+            tables: tables.ok()?,
+            main_sql: &sql[cursor.get_consumed_end()..],
+        })
+    }
+
+    /// Returns `None` unless one of the common tables of `sql` is a write.
+    pub fn parse_with_write(sql: &'a str) -> Option<Self> {
+        Self::parse(sql).filter(|it| it.tables.iter().any(|table| is_write(table.sql)))
+    }
+
+    /// Returns the main statement, which has the steps, and its result columns.
+    pub fn translate(
+        &self,
+        resolver: &mut Resolver<'_>,
+    ) -> Result<(Translation, Vec<Column>), SqlError> {
+        resolver
+            .get_schema()
+            .require_version_5("a write inside WITH")?;
+        resolver.nested.has_steps = true;
+        let (mut translations, mut dependencies) = (Vec::new(), Vec::new());
+        for table in &self.tables {
+            let (translation, columns) = match self.is_recursive && !is_write(table.sql) {
+                true => translate_single_statement(
+                    &format!(
+                        "WITH RECURSIVE {} TABLE {}",
+                        table.definition,
+                        crate::quoting::quote_name(&table.name)
+                    ),
+                    resolver,
+                )?,
+                false => translate_single_statement(table.sql, resolver)?,
+            };
+            translations.push(Some(translation));
+            dependencies.push(std::mem::take(&mut resolver.nested.read_steps));
+            resolver.add_step_table(&table.name, &table.column_names, columns)?;
+        }
+        let (mut main, columns) = translate_single_statement(self.main_sql, resolver)?;
+        let unread_writes = (0..self.tables.len())
+            .rev()
+            .filter(|index| is_write(self.tables[*index].sql));
+        let roots = [(std::mem::take(&mut resolver.nested.read_steps), false)]
+            .into_iter()
+            .chain(unread_writes.map(|index| (vec![index], true)));
+        let steps = &mut main.nested_use.get_or_insert_default().steps;
+        for (mut pending, follows_main_statement) in roots {
+            let start = steps.len();
+            while let Some(index) = pending.pop() {
+                pending.append(&mut dependencies[index]);
+                steps.extend(translations[index].take().map(|translation| Step {
+                    index,
+                    translation,
+                    follows_main_statement,
+                }));
+            }
+            // A step reads only earlier ones.
+            steps[start..].sort_by_key(|step| step.index);
+        }
+        Ok((main, columns))
+    }
+}
+
+/// Fails only for a syntax error in the query, `INSERT`, `UPDATE` or `DELETE`.
+pub(crate) fn check_data_syntax(sql: &str) -> Result<(), SqlError> {
+    let parts = match WithStatement::parse_with_write(sql) {
+        Some(statement) => statement
+            .tables
+            .iter()
+            .map(|it| it.sql)
+            .chain([statement.main_sql])
+            .collect(),
+        None => vec![sql],
+    };
+    parts
+        .into_iter()
+        .try_for_each(|sql| check_grammar(parse_data_statement(sql)))
+}

@@ -1,0 +1,274 @@
+//! PostgreSQL's triggers, which execute a function.
+//!
+//! Each is stored as one of SQLite's, its *stub*, so it follows its table through renames, rebuilds and drops. The stub
+//! has the columns of `UPDATE OF` and the condition. Its name has `pg_trigger.tgtype`, from which
+//! `patches/function_triggers.c` compiles the calls, and its marker has the rest.
+
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+use tenure_protocol::{SqlError, SqlState};
+
+use super::calls::render_routine_id;
+use super::{Datum, RowShape};
+use crate::codec::array::build_array;
+use crate::environment::NoEnvironment;
+use crate::quoting::quote_name;
+use crate::schema::definition::{Marker, Parser};
+use crate::schema::{Namespace, Schema, StoredObject, split_stored_name};
+use crate::search_path::PUBLIC_SCHEMA;
+use crate::types::Type;
+use crate::value::Value;
+
+/// A stub's name continues with the type in 3 digits, a unique number in 9 and the trigger's name, after a space each.
+pub(crate) const STUB_PREFIX: &str = "tenure trigger";
+const OWN_NAME_OFFSET: usize = STUB_PREFIX.len() + 15;
+
+/// The value is the bit in `pg_trigger.tgtype`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum TriggerTiming {
+    After = 0,
+    Before = 2,
+    InsteadOf = 64,
+}
+
+/// The value is the bit in `pg_trigger.tgtype`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum TriggerOperation {
+    Insert = 4,
+    Delete = 8,
+    Update = 16,
+    Truncate = 32,
+}
+
+impl TriggerTiming {
+    pub(crate) const ALL: [Self; 3] = [Self::After, Self::Before, Self::InsteadOf];
+
+    pub fn get_name(self) -> &'static str {
+        match self {
+            Self::After => "AFTER",
+            Self::Before => "BEFORE",
+            Self::InsteadOf => "INSTEAD OF",
+        }
+    }
+}
+
+impl TriggerOperation {
+    pub(crate) const ALL: [Self; 4] = [Self::Insert, Self::Delete, Self::Update, Self::Truncate];
+
+    pub fn get_name(self) -> &'static str {
+        match self {
+            Self::Insert => "INSERT",
+            Self::Delete => "DELETE",
+            Self::Update => "UPDATE",
+            Self::Truncate => "TRUNCATE",
+        }
+    }
+}
+
+/// Its JSON is a stored format.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct FunctionTrigger {
+    pub name: String,
+    /// Makes the stub's name unique in its database.
+    pub(crate) number: u32,
+    pub timing: TriggerTiming,
+    pub operations: Vec<TriggerOperation>,
+    pub is_for_each_row: bool,
+    pub function_oid: u32,
+    pub arguments: Vec<String>,
+    /// `pg_trigger.tgenabled`.
+    pub(crate) firing_mode: char,
+    pub(crate) is_constraint: bool,
+    pub is_deferrable: bool,
+    pub is_initially_deferred: bool,
+    /// The condition as the client wrote it, and its translation before any column was renamed.
+    pub(crate) condition: Option<(String, String)>,
+}
+
+impl FunctionTrigger {
+    /// Returns `pg_trigger.tgtype`.
+    pub(crate) fn get_type_bits(&self) -> u32 {
+        (self.operations.iter()).fold(
+            self.timing as u32 | u32::from(self.is_for_each_row),
+            |bits, it| bits | *it as u32,
+        )
+    }
+
+    pub fn get_level_name(&self) -> &'static str {
+        if self.is_for_each_row {
+            "ROW"
+        } else {
+            "STATEMENT"
+        }
+    }
+
+    /// No session is a replica.
+    pub(crate) fn is_enabled(&self) -> bool {
+        matches!(self.firing_mode, 'O' | 'A')
+    }
+
+    pub(crate) fn format_stub_name(&self) -> String {
+        let bits = if self.is_enabled() {
+            self.get_type_bits()
+        } else {
+            0
+        };
+        format!("{STUB_PREFIX} {bits:03} {:09} {}", self.number, self.name)
+    }
+}
+
+/// Returns the name that a client has given the trigger with `stored_name`.
+pub(crate) fn get_trigger_name(stored_name: &str) -> &str {
+    stored_name
+        .get(OWN_NAME_OFFSET..)
+        .filter(|_| stored_name.starts_with(STUB_PREFIX))
+        .unwrap_or(stored_name)
+}
+
+/// Returns whether `object` is the stub of an enabled trigger `BEFORE INSERT ... FOR EACH ROW`.
+pub(crate) fn is_before_insert_stub(object: &StoredObject) -> bool {
+    TriggerStub::parse_stored(object).is_some_and(|TriggerStub { trigger, .. }| {
+        trigger.is_enabled()
+            && trigger.is_for_each_row
+            && trigger.timing == TriggerTiming::Before
+            && trigger.operations.contains(&TriggerOperation::Insert)
+    })
+}
+
+/// A trigger with the parts that SQLite keeps up to date.
+#[derive(Clone)]
+pub(crate) struct TriggerStub {
+    pub trigger: FunctionTrigger,
+    pub is_on_view: bool,
+    pub column_names: Vec<String>,
+    /// In SQLite's dialect.
+    pub condition_sql: Option<String>,
+}
+
+impl TriggerStub {
+    /// Returns `None` for one of SQLite's own triggers.
+    pub fn parse_stored(object: &StoredObject) -> Option<Self> {
+        let mut parser = Parser::for_stored(
+            object
+                .name
+                .starts_with(STUB_PREFIX)
+                .then_some(&object.sql)?,
+        );
+        parser.take_until(&["BEFORE", "INSTEAD"]).ok()?;
+        let is_on_view = parser
+            .take_phrase(&["BEFORE UPDATE", "INSTEAD OF UPDATE"])
+            .ok()?
+            .starts_with("INSTEAD");
+        let names = parser
+            .accept("OF")
+            .then(|| parser.take_list(Parser::take_name))
+            .transpose()
+            .ok()?;
+        parser
+            .expect("ON")
+            .and_then(|()| parser.take_qualified_name())
+            .ok()?;
+        Some(Self {
+            trigger: *parser.peek_marker()?.function_trigger?,
+            is_on_view,
+            column_names: names.into_iter().flatten().map(|name| name.text).collect(),
+            condition_sql: parser
+                .accept("WHEN")
+                .then(|| parser.take_parenthesized_expression())
+                .transpose()
+                .ok()?
+                .map(|it| it.sql),
+        })
+    }
+
+    /// The stub's body skips the call if the condition is not true.
+    pub fn render_creation(&self, namespace: Namespace, table_name: &str) -> String {
+        let marker = Marker {
+            function_trigger: Some(self.trigger.clone().into()),
+            ..Marker::default()
+        };
+        let columns =
+            Vec::from_iter(self.column_names.iter().map(|name| quote_name(name))).join(", ");
+        format!(
+            "CREATE TRIGGER {}.{} {} UPDATE{}{columns} ON {} {marker} {}BEGIN\n  SELECT RAISE(IGNORE), {};\nEND",
+            namespace.get_sqlite_name(),
+            quote_name(&self.trigger.format_stub_name()),
+            if self.is_on_view {
+                "INSTEAD OF"
+            } else {
+                "BEFORE"
+            },
+            if columns.is_empty() { "" } else { " OF " },
+            quote_name(table_name),
+            self.condition_sql
+                .as_ref()
+                .map(|sql| format!("WHEN ({sql}) IS NOT 1 "))
+                .unwrap_or_default(),
+            render_routine_id(self.trigger.function_oid),
+        )
+    }
+}
+
+/// What a trigger's function is called with.
+pub struct LoadedTrigger {
+    pub definition: FunctionTrigger,
+    pub shape: Arc<RowShape>,
+
+    pub table_oid: u32,
+    pub stored_table_name: String,
+    pub table_name: String,
+    pub schema_name: String,
+    /// `TG_ARGV`.
+    pub arguments: Datum,
+}
+
+impl Schema<'_> {
+    pub fn load_trigger(
+        &self,
+        namespace: Namespace,
+        stored_name: &str,
+    ) -> Result<LoadedTrigger, SqlError> {
+        let create_error = || {
+            SqlError::new(
+                SqlState::INVALID_OBJECT_DEFINITION,
+                format!("trigger \"{stored_name}\" has a reserved name, but no function"),
+            )
+        };
+        let object = self
+            .list_objects_in(namespace, "type = 'trigger' AND name = ?1", &[stored_name])?
+            .pop()
+            .ok_or_else(create_error)?;
+        let definition = TriggerStub::parse_stored(&object)
+            .ok_or_else(create_error)?
+            .trigger;
+        let table = self
+            .find_relation(Some(namespace), &object.table_name)?
+            .ok_or_else(create_error)?;
+        let row_type = self.find_row_type(&table)?.ok_or_else(create_error)?;
+        let (schema_name, table_name) = split_stored_name(&table.name);
+        let arguments = match &definition.arguments[..] {
+            [] => Value::Null,
+            texts => build_array(0, texts.iter().map(String::as_str), &NoEnvironment)?,
+        };
+        Ok(LoadedTrigger {
+            shape: RowShape::from_user_type(&row_type).into(),
+            table_oid: self
+                .find_relation_oid(namespace, &table.name)?
+                .unwrap_or_default(),
+            stored_table_name: table.name.clone(),
+            table_name: table_name.to_owned(),
+            schema_name: schema_name
+                .unwrap_or(if namespace == Namespace::Main {
+                    PUBLIC_SCHEMA
+                } else {
+                    "pg_temp"
+                })
+                .to_owned(),
+            arguments: Datum::Value(Type::TEXT_ARRAY, arguments),
+            definition,
+        })
+    }
+}

@@ -1,0 +1,103 @@
+//! Functions, triggers and writes in `WITH` through a handoff, a wake, a branch and a failover.
+
+use serde_json::json;
+
+use crate::support::{query_integer, wait_until};
+use crate::{count_items, start_default_shop};
+
+const SETUP: &str = "
+    CREATE FUNCTION mark_tag() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN NEW.tag := NEW.tag || '!'; RETURN NEW; END $$;
+    CREATE TRIGGER mark BEFORE INSERT ON items FOR EACH ROW EXECUTE FUNCTION mark_tag();
+    CREATE FUNCTION add_item(number int) RETURNS bigint LANGUAGE sql AS $$
+        WITH added AS (INSERT INTO items (tag) VALUES (number) RETURNING tag) SELECT length(tag) FROM added $$";
+
+#[tokio::test]
+async fn routines_survive_a_handoff_a_wake_and_a_branch() {
+    let (cluster, database) = start_default_shop().await;
+    let client = cluster.connect(&database).await;
+    client.batch_execute(SETUP).await.unwrap();
+    client
+        .batch_execute(
+            "CREATE FUNCTION pg_temp.add_one() RETURNS bigint LANGUAGE sql AS 'SELECT add_item(1)'",
+        )
+        .await
+        .unwrap();
+    let path = cluster
+        .request_handoff("shop", json!({ "session_state": "migrate" }))
+        .await;
+    cluster.wait_for_handoff_state(&path, "completed").await;
+    assert_eq!(
+        query_integer(&client, "SELECT pg_temp.add_one()")
+            .await
+            .unwrap(),
+        2
+    );
+    client.batch_execute("DISCARD ALL").await.unwrap();
+    query_integer(&client, "SELECT pg_temp.add_one()")
+        .await
+        .unwrap_err();
+
+    drop(client);
+    cluster.stop_writer("shop").await;
+    let branch = cluster
+        .create_database("copy", json!({ "ancestor": { "name": "shop" } }))
+        .await;
+    for database in [database, branch] {
+        let client = cluster.connect(&database).await;
+        assert_eq!(
+            query_integer(&client, "SELECT add_item(10)").await.unwrap(),
+            3
+        );
+        assert_eq!(count_items(&client).await, 2);
+    }
+}
+
+/// A gateway repeats other queries on the next writer.
+#[tokio::test]
+async fn failover_repeats_no_query_that_calls_a_function() {
+    const CLIENT_COUNT: i64 = 16;
+    let (cluster, database) = start_default_shop().await;
+    let observer = cluster.connect(&database).await;
+    observer.batch_execute(SETUP).await.unwrap();
+    let is_stopped = std::cell::Cell::new(false);
+    let add_items = async |first_number| {
+        let (client, mut confirmed_numbers) = (cluster.connect(&database).await, Vec::new());
+        for number in (first_number..)
+            .step_by(CLIENT_COUNT as usize)
+            .take_while(|_| !is_stopped.get())
+        {
+            let result = client
+                .batch_execute(&format!("SELECT add_item({number})"))
+                .await;
+            confirmed_numbers.extend(result.map(|()| number));
+        }
+        confirmed_numbers
+    };
+    let wait_for_items = async |count| {
+        wait_until("the clients add items", async || {
+            count_items(&observer).await > count
+        })
+        .await
+    };
+    let kill_writer = async {
+        wait_for_items(100).await;
+        cluster
+            .kill_node(&cluster.get_writer_node("shop").await)
+            .await;
+        wait_for_items(count_items(&observer).await + 100).await;
+        is_stopped.set(true);
+    };
+    let (confirmed_numbers, ()) = tokio::join!(
+        futures::future::join_all((0..CLIENT_COUNT).map(&add_items)),
+        kill_writer
+    );
+    let rows = observer.query("SELECT tag FROM items", &[]).await.unwrap();
+    let tags = std::collections::HashSet::<String>::from_iter(rows.iter().map(|row| row.get(0)));
+    assert_eq!(tags.len(), rows.len());
+    assert!(
+        confirmed_numbers
+            .concat()
+            .iter()
+            .all(|number| tags.contains(&format!("{number}!")))
+    );
+}
