@@ -157,6 +157,9 @@ impl Session {
                 String::from_utf8_lossy(&name)
             ));
         }
+        let sql = "SELECT string_agg(oid::regprocedure::text, ', ') FROM pg_proc
+            WHERE pronamespace = 'public'::regnamespace AND oid NOT IN (SELECT objid FROM pg_depend WHERE deptype = 'e')";
+        self.drop_objects("ROUTINE", sql);
         let sql = "SELECT string_agg(oid::regclass::text, ', ') FROM pg_class
             WHERE relkind = 'S' AND oid NOT IN (SELECT objid FROM pg_depend WHERE deptype IN ('a', 'i'))";
         self.drop_objects("SEQUENCE", sql);
@@ -171,12 +174,6 @@ impl Session {
         self.drop_objects("TYPE", sql);
         self.run_command("DISCARD ALL");
         self.prepared_statements.clear();
-        let sql = "SELECT oid::regprocedure::text FROM pg_proc p WHERE pronamespace = 'public'::regnamespace \
-                   AND NOT EXISTS (SELECT FROM pg_depend WHERE objid = p.oid AND deptype = 'e')";
-        for row in self.run_command(sql).rows {
-            let signature = str::from_utf8(row[0].as_ref().unwrap()).unwrap();
-            self.run_command(&format!("DROP ROUTINE IF EXISTS {signature} CASCADE"));
-        }
     }
 
     fn run_statement(
