@@ -183,9 +183,10 @@ unsafe extern "C" fn open_file(
     output_flags: *mut c_int,
 ) -> c_int {
     let base = ffi::sqlite3_file { pMethods: &METHODS };
+    let is_main_journal = flags & ffi::SQLITE_OPEN_MAIN_JOURNAL != 0;
     // Temp objects move in a handoff, and so stay in memory.
     let can_spill = |task: &Task| match flags & ffi::SQLITE_OPEN_TEMP_DB {
-        0 => task.progress.is_writing.get(),
+        0 => is_main_journal || task.progress.is_writing.get(),
         _ => task.progress.is_vacuum.get(),
     };
     unsafe {
@@ -193,7 +194,7 @@ unsafe extern "C" fn open_file(
             base,
             file: Rc::new(TempFile::open(can_spill)),
             cache: None,
-            is_main_journal: flags & ffi::SQLITE_OPEN_MAIN_JOURNAL != 0,
+            is_main_journal,
         });
         if !output_flags.is_null() {
             output_flags.write(flags);

@@ -90,6 +90,43 @@ async fn every_kind_of_large_statement_commits() {
 }
 
 #[tokio::test]
+async fn rewriting_every_row_needs_less_memory_than_the_table() {
+    let limits = Limits {
+        max_memory_bytes: 6 << 20,
+        max_temp_size_bytes: 1 << 20,
+        ..create_limits()
+    };
+    let setup = "CREATE TABLE t(id INTEGER PRIMARY KEY, value INT, padding TEXT);;\
+        CREATE TABLE child(id INT PRIMARY KEY REFERENCES t ON DELETE CASCADE)";
+    let fixture = Fixture::create_with_limits(limits, setup).await;
+    let [mut client] = fixture.connect();
+    let mut failures = Vec::new();
+    for sql in [
+        "INSERT INTO t SELECT i, 0, md5(i::text) FROM generate_series(1, 300000) s(i)",
+        "INSERT INTO child SELECT id FROM t ORDER BY padding",
+        "UPDATE t SET value = 7",
+        "CREATE INDEX t_value ON t(value, id)",
+        "UPDATE t SET value = value + 1 WHERE value > 0",
+        "ALTER TABLE t ADD CHECK (value > 0), ADD FOREIGN KEY (value) REFERENCES t",
+        "UPDATE t SET value = 1",
+        "ALTER TABLE t ALTER padding TYPE varchar(40)",
+        "VACUUM",
+        "ALTER TABLE t DROP COLUMN padding",
+        "DELETE FROM t WHERE id > 1",
+    ] {
+        failures.extend(
+            client
+                .try_query(sql)
+                .await
+                .err()
+                .map(|error| format!("{sql}: {error}")),
+        );
+    }
+    assert!(failures.is_empty(), "{failures:#?}");
+    assert_sum(&fixture, 1).await;
+}
+
+#[tokio::test]
 async fn queries_and_a_candidate_see_staged_pages_only_from_the_commit() {
     for prefix in ["SELECT 1", SCHEMA_CHANGE] {
         let fixture = create_fixture().await;
