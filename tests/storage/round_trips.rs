@@ -39,6 +39,27 @@ pub async fn check_round_trips(cluster: &TestCluster, name: &str, client: &Clien
 }
 
 #[tokio::test]
+async fn export_stores_the_values_of_added_columns() {
+    let (cluster, _, client) = start_shop(&[], json!({})).await;
+    insert_items(&client, 3).await;
+    let sql = "ALTER TABLE items ADD at timestamptz DEFAULT now(), ADD n int DEFAULT 5;
+        ALTER TABLE items ALTER n SET DEFAULT 6; CREATE INDEX ON items (at)";
+    client.batch_execute(sql).await.unwrap();
+    let path = cluster.get_data_path().join("export.db");
+    export_database(&cluster, "shop", &path, &[]).await;
+    let copy = import_copy(&cluster, "copy", &path).await;
+    let sql = "INSERT INTO items (id) VALUES (9); SELECT at, n FROM items WHERE at < now(); SELECT sum(n) FROM items";
+    assert_eq!(query_rows(&copy, sql).await, query_rows(&client, sql).await);
+    let file = rusqlite::Connection::open(path).unwrap();
+    let sql = "SELECT count(at), sum(n), (SELECT instr(sql, 'tenure_missing') > instr(sql, 'tenure:exported') \
+               FROM sqlite_schema WHERE name = 'items') FROM items";
+    assert_eq!(
+        file.query_row(sql, [], |row| row.try_into()),
+        Ok((3, 15, true))
+    );
+}
+
+#[tokio::test]
 async fn rows_that_no_longer_satisfy_a_check_or_a_substitute_come_back() {
     let (cluster, _, client) = start_shop(&[], json!({})).await;
     let sql = "CREATE TABLE past (at timestamptz CHECK (at <= now())); INSERT INTO past VALUES ('1990-05-06');

@@ -8,7 +8,7 @@ use std::path::Path;
 use anyhow::Context;
 use rusqlite::Connection;
 use rusqlite::functions::FunctionFlags;
-use tenure_sql::portable::find_module_name;
+use tenure_sql::portable::{find_module_name, render_missing_value_update};
 
 use super::schema_edit::{SchemaObject, list_objects, open_for_edits, quote_name};
 
@@ -21,11 +21,21 @@ pub fn copy_live_content(source_path: &Path, output_path: &Path) -> anyhow::Resu
     for object in list_objects(&connection)? {
         remove_deleted_entries(&connection, &object)
             .with_context(|| format!("cannot remove the deleted entries of {object}"))?;
+        store_missing_values(&connection, &object)
+            .with_context(|| format!("cannot store the added columns of {object}"))?;
     }
     // A path need not be UTF-8.
     let path_bytes = output_path.as_os_str().as_encoded_bytes();
     connection.execute("VACUUM INTO CAST(?1 AS text)", [path_bytes])?;
     Ok(())
+}
+
+fn store_missing_values(connection: &Connection, object: &SchemaObject) -> rusqlite::Result<()> {
+    render_missing_value_update(&object.sql).map_or(Ok(()), |update| {
+        connection.execute_batch(&format!(
+            "PRAGMA ignore_check_constraints = ON; {update}; PRAGMA ignore_check_constraints = OFF"
+        ))
+    })
 }
 
 fn remove_deleted_entries(connection: &Connection, object: &SchemaObject) -> rusqlite::Result<()> {

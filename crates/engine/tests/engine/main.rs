@@ -1,5 +1,6 @@
 //! Tests of the engine through its public interface.
 
+mod added_columns;
 mod advisory_locks;
 mod batches;
 mod caching;

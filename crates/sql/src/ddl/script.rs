@@ -368,11 +368,10 @@ impl<'a> Script<'a> {
                     },
                 });
             }
-            self.edit_definition(
+            let (sql, name) = (table.render_text_expression()?, quote_string(&table.name));
+            self.edit_schema(
                 namespace,
-                ObjectKind::Table,
-                &table.name,
-                &table.render_statement(""),
+                &format!("sql = {sql} WHERE type = 'table' AND name = {name} COLLATE NOCASE"),
             )?;
             first_name.get_or_insert(table.name);
         }

@@ -8,6 +8,7 @@ use std::collections::{BTreeSet, HashMap};
 use tenure_protocol::SqlError;
 
 use super::calls::{Node, rewrite_nodes};
+use super::missing_values::remove_missing_values;
 use super::substitutes::{find_substitute, render_interval_key};
 use crate::cursor::Cursor;
 use crate::functions::{AGGREGATES, FUNCTIONS};
@@ -42,7 +43,8 @@ pub fn convert_to_portable_sql(sql: &str) -> PortableSql {
         remaining_functions.insert("regexp".to_owned());
     }
     let has_query = sql.starts_with("CREATE VIEW") || sql.starts_with("CREATE TRIGGER");
-    let mut portable = rewrite_nodes(sql, |node| match node {
+    let complete_sql = remove_missing_values(sql);
+    let mut portable = rewrite_nodes(complete_sql.as_deref().unwrap_or(sql), |node| match node {
         Node::Collate {
             name: NUMERIC_COLLATION,
             operand: Some(operand),

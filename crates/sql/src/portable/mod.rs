@@ -3,6 +3,7 @@
 mod calls;
 mod export;
 mod import;
+mod missing_values;
 mod substitutes;
 
 pub use self::export::{
@@ -13,3 +14,4 @@ pub use self::import::{
     TypedColumn, TypedTable, apply_call_limits, convert_imported_value, find_content_table,
     find_module_name, find_stale_literal, list_called_functions, list_readable_names,
 };
+pub use self::missing_values::render_missing_value_update;

@@ -6,6 +6,7 @@ use super::TableEditor;
 use crate::ddl::expressions::{translate_immutable_source, translate_source};
 use crate::ddl::names::check_column_name;
 use crate::quoting::quote_name;
+use crate::routines::Volatility;
 use crate::schema::definition::{ColumnDefinition, Expression, Identity};
 use crate::types::Type;
 
@@ -39,10 +40,14 @@ impl TableEditor<'_, '_> {
                 .domain_oid
                 .take();
             self.set_domain(index, domain_oid)?;
-            let has_constant_default = self.translate_default(index)?;
+            match self.translate_default(index)? {
+                None => {}
+                Some(Volatility::Volatile) => self.needs_rebuild = true,
+                Some(_) => self.evaluate_default_once(index),
+            }
             self.translate_generation(index)?;
             let column = &self.current.table.columns[index];
-            self.needs_rebuild |= !has_constant_default || column.is_stored;
+            self.needs_rebuild |= column.is_stored;
             let value = column
                 .default
                 .as_ref()
@@ -64,11 +69,14 @@ impl TableEditor<'_, '_> {
         )
     }
 
-    /// Returns whether the default is a constant.
-    pub(super) fn translate_default(&mut self, index: usize) -> Result<bool, SqlError> {
+    /// Returns the volatility of the default, unless that is a literal.
+    pub(super) fn translate_default(
+        &mut self,
+        index: usize,
+    ) -> Result<Option<Volatility>, SqlError> {
         let column = &mut self.current.table.columns[index];
         let Some(default) = &mut column.default else {
-            return Ok(true);
+            return Ok(None);
         };
         let declared_type = column
             .type_name
@@ -83,7 +91,7 @@ impl TableEditor<'_, '_> {
         if !translation.is_constant {
             default.sql = format!("({})", default.sql);
         }
-        Ok(translation.is_constant)
+        Ok((!translation.is_constant).then_some(translation.volatility))
     }
 
     pub(super) fn translate_generation(&mut self, index: usize) -> Result<(), SqlError> {
@@ -126,9 +134,10 @@ impl TableEditor<'_, '_> {
         {
             return Ok(());
         }
+        if self.current.table.columns[index].default != default {
+            self.preserve_missing_value(index);
+        }
         let column = &mut self.current.table.columns[index];
-        // Rows that store no value for the column must keep the old default.
-        self.needs_rebuild |= (column.is_added || column.is_legacy) && column.default != default;
         if column.identity == Some(Identity::Serial) {
             column.identity = None;
             column

@@ -14,6 +14,7 @@ mod foreign_keys;
 mod identity;
 mod legacy_keys;
 mod linked_forms;
+mod missing_values;
 mod rebuild;
 mod rename;
 mod retype;
@@ -329,7 +330,7 @@ fn has_same_storage(stored: &TableDefinition, new: &TableDefinition) -> bool {
             == new.type_name.get_affinity().replace("INTEGER", "NUMERIC")
             && stored.collation == new.collation
             && get_sql(&stored.generated) == get_sql(&new.generated)
-            && (!reads_default || get_sql(&stored.default) == get_sql(&new.default))
+            && (!reads_default || stored.get_missing_sql() == new.get_missing_sql())
     };
     stored_keys.eq(new_keys)
         && has_integer_key(stored) == has_integer_key(new)

@@ -20,7 +20,7 @@ impl TableEditor<'_, '_> {
             .table
             .columns
             .iter_mut()
-            .for_each(|column| column.is_added = false);
+            .for_each(|column| (column.is_added, column.missing_value) = (false, None));
         let mut copy = self.current.table.clone();
         copy.name = format!("{name} (altered)");
         copy.constraints

@@ -5,6 +5,7 @@ use std::fmt;
 use serde::{Deserialize, Serialize};
 use tenure_protocol::{SqlError, SqlState};
 
+use super::missing_value::{MISSING_VALUE_NAME, MissingValue};
 use super::sequence::get_maximum;
 use super::type_name::{COLUMN_CLAUSE_KEYWORDS, decode_type, encode_type};
 use super::{ColumnDomain, Constraint, Expression, Marker, Parser, Sequence, TypeName};
@@ -26,8 +27,9 @@ pub(crate) struct ColumnDefinition {
     pub data_type: Type,
     pub domain: Option<ColumnDomain>,
     pub is_legacy: bool,
-    /// SQLite reads `default` for the rows that were stored before the column was added.
+    /// SQLite reads `missing_value`, or else `default`, for the rows that were stored before the column was added.
     pub is_added: bool,
+    pub missing_value: Option<MissingValue>,
     /// Holds the constraint's `ON CONFLICT` clause, which may be empty.
     pub not_null: Option<String>,
     pub default: Option<Expression>,
@@ -63,6 +65,7 @@ impl ColumnDefinition {
             domain: None,
             is_legacy: false,
             is_added: false,
+            missing_value: None,
             not_null: None,
             default: None,
             identity: None,
@@ -130,6 +133,9 @@ impl fmt::Display for ColumnDefinition {
         } else if let Some(default) = self.render_sequence_default() {
             write!(formatter, " DEFAULT {default}")?;
         }
+        if let Some(value) = &self.missing_value {
+            write!(formatter, " {value}")?;
+        }
         if let Some(expression) = &self.generated {
             let storage = if self.is_stored { "STORED" } else { "VIRTUAL" };
             write!(formatter, " GENERATED ALWAYS AS ({expression}) {storage}")?;
@@ -160,6 +166,8 @@ impl Parser<'_> {
                 if !self.is_stored || column.is_legacy || name != TYPE_CHECK_NAME {
                     constraints.push(Constraint { name, kind });
                 }
+            } else if self.is_stored && name == MISSING_VALUE_NAME && self.accept("DEFAULT") {
+                column.missing_value = Some(MissingValue::Literal(self.take_default()?.sql));
             } else if !self.accept_column_clause(&mut column)?
                 && !self.accept_deferral(constraints)?
                 && name.is_empty()
