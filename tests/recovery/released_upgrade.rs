@@ -110,46 +110,6 @@ async fn handoffs_to_and_from_the_last_release_repeat_no_id() {
 }
 
 #[tokio::test]
-async fn legacy_values_keep_their_form_until_the_version_is_committed() {
-    const SEARCH: &str = "SELECT length(quote(at))::bigint - 2 FROM t WHERE at = '2024-05-06'";
-    let mut cluster = TestCluster::new(&["--no-restart", "--compute", "small=2"], &[]);
-    cluster.install_executable(RELEASED_TENURE);
-    cluster.start_again().await;
-    // The import cannot convert 1.5, so it keeps every value.
-    let sql =
-        "CREATE TABLE t (n integer, at timestamp UNIQUE); INSERT INTO t VALUES (1.5, '2024-05-06')";
-    let path = cluster.get_data_path().join("legacy.db");
-    tenure_engine::initialize_sqlite().unwrap();
-    rusqlite::Connection::open(&path)
-        .unwrap()
-        .execute_batch(sql)
-        .unwrap();
-    let arguments = [
-        "db",
-        "import",
-        "shop",
-        path.to_str().unwrap(),
-        "--keep-values",
-        "--json",
-    ];
-    let database = serde_json::from_slice(&cluster.run_cli(&arguments).await.stdout).unwrap();
-    let client = cluster.connect(&database).await;
-    let mut ids = Vec::from_iter(cluster.manifest.nodes.iter().map(|node| node.id.clone()));
-    ids.sort_by_key(|id| !id.starts_with("gateway"));
-    for executable in [TENURE, RELEASED_TENURE, TENURE] {
-        cluster.install_executable(executable);
-        for id in &ids {
-            replace_process(&cluster, id, None).await;
-            assert_eq!(query_integer(&client, SEARCH).await.unwrap(), 10);
-        }
-        ids = cluster.list_node_ids("compute");
-    }
-    expect_success(&cluster, &["cluster", "upgrade"]).await;
-    let is_converted = async || query_integer(&client, SEARCH).await.unwrap() == 19;
-    wait_until("the value is converted", is_converted).await;
-}
-
-#[tokio::test]
 async fn disk_from_before_an_earlier_releases_restore_does_not_join() {
     let mut cluster = start_version_3_cluster(&[]).await;
     let mut ledger = Ledger::create(&cluster, "ledger").await;

@@ -166,31 +166,3 @@ async fn an_import_keeps_the_value_of_a_row_that_predates_its_column() {
         assert_eq!(query_rows(&client, &sql).await, expected, "{default}");
     }
 }
-
-#[tokio::test]
-async fn a_database_and_its_past_states_are_migrated_at_their_first_use() {
-    const STORED_VALUE: &str = "SELECT quote(at) FROM t WHERE at = '2024-05-06'";
-    let cluster = TestCluster::start(&["--compute", "small=2"]).await;
-    // The import cannot convert 1.5, so it keeps every value.
-    let sql =
-        "CREATE TABLE t (n integer, at timestamp UNIQUE); INSERT INTO t VALUES (1.5, '2024-05-06')";
-    let path = create_foreign_file(&cluster, "foreign.db", sql);
-    let shop = create_with_cli(&cluster, &["import", "shop", &path, "--keep-values"]).await;
-    let lsn = get_commit_lsn(&cluster, "shop").await;
-    let check_migration = async |database: &TestDatabase| {
-        let client = cluster.connect(database).await;
-        assert_eq!(query_rows(&client, STORED_VALUE).await, "'2024-05-06'");
-        let is_converted = async || {
-            assert_eq!(query_rows(&client, SEARCH).await, "1");
-            query_rows(&client, STORED_VALUE).await == "'2024-05-06 00:00:00'"
-        };
-        wait_until("the value is converted", is_converted).await;
-        client
-    };
-    let client = check_migration(&shop).await;
-    cluster.move_writer("shop").await;
-    query_rows(&client, "UPDATE t SET n = 1").await;
-    check_round_trips(&cluster, "shop", &client, STORED_VALUE).await;
-    check_migration(&create_branch(&cluster, "past", json!({"name": "shop", "lsn": lsn})).await)
-        .await;
-}

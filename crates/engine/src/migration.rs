@@ -12,7 +12,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::future::LocalBoxFuture;
 use tenure_protocol::statement::{Execution, Output, Request, Step};
-use tenure_protocol::{ClusterVersion, Lsn, Revision, SessionId, SqlError, SqlState};
+use tenure_protocol::{ClusterVersion, Lsn, Revision, SessionId, SqlError};
 use tenure_sql::MIGRATION_STATEMENT;
 use tenure_sql::schema::Migration;
 use tokio::sync::Mutex;
@@ -105,13 +105,8 @@ impl Database {
                         MIN_DELAY,
                     )
                 }
-                Some(Err(error))
-                    if error.state != SqlState::PROGRAM_LIMIT_EXCEEDED
-                        || step.row_count == MIN_ROW_COUNT =>
-                {
-                    return Err(error);
-                }
-                _ => (step.row_count / 2, delay * 2),
+                Some(Err(error)) => return Err(error),
+                None => (step.row_count / 2, delay * 2),
             };
             step.row_count = row_count.clamp(MIN_ROW_COUNT, MAX_ROW_COUNT);
             delay = backoff

@@ -40,17 +40,10 @@ impl Connection {
         };
         self.handle.require_page_writes()?;
         let cache = SchemaCache::default();
-        let (schema, update_rows) = (Schema::new(self, &cache), |sql: &str| {
-            self.handle.update_without_actions(sql)
-        });
-        let cursor = match run_migration_step(
-            &step.migration,
-            step.cursor,
-            step.row_count,
-            schema,
-            &update_rows,
-        )? {
-            MigrationOutcome::Unfinished(cursor) => Some(Box::new(cursor)),
+        let schema = Schema::new(self, &cache);
+        let cursor = match run_migration_step(&step.migration, step.cursor, step.row_count, schema)?
+        {
+            MigrationOutcome::Unfinished(cursor) => Some(cursor),
             MigrationOutcome::Finished(script) => {
                 script
                     .iter()

@@ -156,23 +156,6 @@ impl Handle {
         })?
     }
 
-    /// Runs the engine's own UPDATE without triggers and foreign keys. It fails if an index lacks a row's entry, which
-    /// SQLite would ignore in [`Self::edit_schema`].
-    pub fn update_without_actions(&self, sql: &str) -> Result<(), SqlError> {
-        self.run_trusted(|connection| {
-            let has_foreign_keys = connection.db_config(DbConfig::SQLITE_DBCONFIG_ENABLE_FKEY)?;
-            let set_actions = |is_enabled: bool| {
-                connection.set_db_config(DbConfig::SQLITE_DBCONFIG_ENABLE_TRIGGER, is_enabled)?;
-                connection.set_db_config(
-                    DbConfig::SQLITE_DBCONFIG_ENABLE_FKEY,
-                    is_enabled && has_foreign_keys,
-                )
-            };
-            let result = set_actions(false).and_then(|_| connection.execute_batch(sql));
-            set_actions(true).and(result)
-        })
-    }
-
     fn run_as<T>(&self, origin: Origin, function: impl FnOnce() -> T) -> T {
         let previous_origin = self.authorizer.origin.replace(origin);
         let output = function();

@@ -48,9 +48,7 @@ pub(crate) use self::casts::cast_value;
 pub(crate) use self::legacy::*;
 pub(crate) use self::sets::{Rows, SET_FUNCTIONS};
 use self::sort_keys::{create_array_key, create_record_key};
-pub(crate) use self::stored_form::{
-    CLASSIFY_FORM_FUNCTION, Forms, classify_form, convert_losslessly,
-};
+pub(crate) use self::stored_form::{CLASSIFY_FORM_FUNCTION, Forms, classify_form};
 pub(crate) use self::system::EXTENSIONS;
 use crate::codec::format_value;
 pub use crate::environment::Environment;

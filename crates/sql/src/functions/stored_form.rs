@@ -9,7 +9,6 @@ use super::{FunctionResult, cast_value, get_type_argument};
 use crate::codec::{format_text, is_canonical};
 use crate::decimal::Decimal;
 use crate::environment::{Environment, NoEnvironment};
-use crate::errors::abbreviate_text;
 use crate::types::Type;
 use crate::value::Value;
 
@@ -134,60 +133,4 @@ pub(super) fn call_classify_form(arguments: &[Value<'_>], _: &dyn Environment) -
     Ok(Value::Integer(
         classify_form(&arguments[0], get_type_argument(&arguments[1])?) as i64,
     ))
-}
-
-/// Returns whether the time in `text` is finer than microseconds.
-fn has_nanoseconds(text: &str) -> bool {
-    let fraction = text.split_once('.').unwrap_or_default().1;
-    fraction
-        .bytes()
-        .take_while(u8::is_ascii_digit)
-        .skip(6)
-        .any(|digit| digit != b'0')
-}
-
-/// Returns the stored form of `value`, or `None` if it has that form already. A value is never
-/// rounded or cut, so one that would lose information is an error.
-pub(crate) fn convert_losslessly(
-    value: &Value<'_>,
-    data_type: Type,
-    is_legacy: bool,
-) -> Result<Option<Value<'static>>, SqlError> {
-    let convert =
-        |value: &Value<'_>, target| cast_value(value, Type::Any, target, false, &NoEnvironment);
-    let create_error = || value.create_mismatch_error(data_type);
-    let converted = match (value, data_type) {
-        (Value::Null, _)
-        | (Value::Integer(_), Type::Int8)
-        | (Value::Real(_), Type::Float8)
-        | (Value::Text(_), Type::Text)
-        | (Value::Blob(_), Type::Bytea) => return Ok(None),
-        (Value::Text(text), data_type) if data_type.is_temporal() && has_nanoseconds(text) => {
-            let message = format!(
-                "the time \"{}\" is finer than microseconds",
-                abbreviate_text(text)
-            );
-            return Err(SqlError::new(SqlState::DATATYPE_MISMATCH, message));
-        }
-        _ if !is_legacy => convert(value, data_type)?,
-        // The affinity of these declarations has converted every value that is such a number.
-        (
-            Value::Integer(_) | Value::Real(_),
-            Type::LegacyNumeric | Type::Float8 | Type::Json | Type::Jsonb,
-        ) => return Ok(None),
-        (_, Type::Int8 | Type::LegacyNumeric) => return Err(create_error()),
-        (_, Type::Json | Type::Jsonb) => convert(value, Type::Json)?,
-        // SQLite's functions read a time with an offset as an instant.
-        (_, Type::Timestamp(_)) => convert(value, Type::TIMESTAMPTZ)?,
-        (_, Type::Date) => {
-            let date = convert(value, Type::Date)?;
-            let is_midnight = convert(&date, Type::TIMESTAMP)? == convert(value, Type::TIMESTAMP)?;
-            is_midnight.then_some(date).ok_or_else(create_error)?
-        }
-        (Value::Text(text), Type::Time(_)) if text.contains(['-', '+']) => {
-            return Err(create_error());
-        }
-        (_, data_type) => convert(value, data_type)?,
-    };
-    Ok((converted != *value).then_some(converted))
 }

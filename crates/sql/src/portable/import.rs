@@ -7,7 +7,9 @@ use tenure_protocol::{SqlError, SqlState};
 use super::calls::{Node, rewrite_nodes};
 use crate::datetime::accept_earlier_offsets;
 use crate::ddl::render_conversion;
-use crate::functions::{CHECK_JSON_SIZE_FUNCTION, convert_losslessly};
+use crate::environment::NoEnvironment;
+use crate::errors::abbreviate_text;
+use crate::functions::{CHECK_JSON_SIZE_FUNCTION, cast_value};
 use crate::lexer::{Kind, Lexer, Token};
 use crate::quoting::{quote_name, unquote_text};
 
@@ -18,7 +20,7 @@ use crate::value::Value;
 /// A JSON function searches its document once for each path, and nothing interrupts one call.
 const MAX_PATHS_PER_CALL: usize = 4;
 
-/// An ordinary table that is being imported.
+/// An ordinary table of a file that is being imported.
 pub struct TypedTable(TableDefinition);
 
 /// A column that has a type.
@@ -172,12 +174,59 @@ fn yields_stored_form(sql: &str, data_type: Type) -> bool {
     })
 }
 
-/// Returns the stored form of `value`, or `None` if it has that form already. Fails if that would lose information.
+/// Returns whether the time in `text` is finer than microseconds.
+fn has_nanoseconds(text: &str) -> bool {
+    let fraction = text.split_once('.').unwrap_or_default().1;
+    fraction
+        .bytes()
+        .take_while(u8::is_ascii_digit)
+        .skip(6)
+        .any(|digit| digit != b'0')
+}
+
+/// Returns the stored form of `value`, or `None` if it has that form already. A foreign value is never
+/// rounded or cut, so one that would lose information is an error.
 pub fn convert_imported_value(
     value: &Value<'_>,
     column: &TypedColumn,
 ) -> Result<Option<Value<'static>>, SqlError> {
-    convert_losslessly(value, column.data_type, column.is_legacy)
+    let convert =
+        |value: &Value<'_>, target| cast_value(value, Type::Any, target, false, &NoEnvironment);
+    let create_error = || value.create_mismatch_error(column.data_type);
+    let converted = match (value, column.data_type) {
+        (Value::Null, _)
+        | (Value::Integer(_), Type::Int8)
+        | (Value::Real(_), Type::Float8)
+        | (Value::Text(_), Type::Text)
+        | (Value::Blob(_), Type::Bytea) => return Ok(None),
+        (Value::Text(text), data_type) if data_type.is_temporal() && has_nanoseconds(text) => {
+            let message = format!(
+                "the time \"{}\" is finer than microseconds",
+                abbreviate_text(text)
+            );
+            return Err(SqlError::new(SqlState::DATATYPE_MISMATCH, message));
+        }
+        _ if !column.is_legacy => convert(value, column.data_type)?,
+        // The affinity of these declarations has converted every value that is such a number.
+        (
+            Value::Integer(_) | Value::Real(_),
+            Type::LegacyNumeric | Type::Float8 | Type::Json | Type::Jsonb,
+        ) => return Ok(None),
+        (_, Type::Int8 | Type::LegacyNumeric) => return Err(create_error()),
+        (_, Type::Json | Type::Jsonb) => convert(value, Type::Json)?,
+        // SQLite's functions read a time with an offset as an instant.
+        (_, Type::Timestamp(_)) => convert(value, Type::TIMESTAMPTZ)?,
+        (_, Type::Date) => {
+            let date = convert(value, Type::Date)?;
+            let is_midnight = convert(&date, Type::TIMESTAMP)? == convert(value, Type::TIMESTAMP)?;
+            is_midnight.then_some(date).ok_or_else(create_error)?
+        }
+        (Value::Text(text), Type::Time(_)) if text.contains(['-', '+']) => {
+            return Err(create_error());
+        }
+        (_, data_type) => convert(value, data_type)?,
+    };
+    Ok((converted != *value).then_some(converted))
 }
 
 /// Returns a string that the definition `sql` compares with `column` or assigns to it, and that is not

@@ -55,8 +55,6 @@ static DEFAULT_SEARCH_PATH: SearchPath = SearchPath::DEFAULT;
 /// Data of an earlier release that [`run_migration_step`](crate::run_migration_step) can update.
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub enum Migration {
-    /// The column's values in other forms.
-    Values(StoredColumn),
     /// The checks with an unmarked `AT TIME ZONE` in the table of this name.
     ZoneChecks(String),
 }

@@ -6,8 +6,7 @@ use std::collections::BTreeSet;
 
 use tenure_protocol::SqlError;
 
-use super::blockers::create_blocker_error;
-use super::ranges::{Range, RangeKey};
+use super::ranges::create_migration_error;
 use crate::datetime::{accept_earlier_offsets, has_unmarked_zone_call, mark_zone_calls};
 use crate::ddl::script::Script;
 use crate::schema::definition::{ConstraintKind, TableDefinition};
@@ -28,27 +27,20 @@ impl ZoneCheckMigration {
             .map_or(Ok(None), |it| TableDefinition::parse_stored(&it.sql))?;
         Ok(Self {
             table: table.ok_or_else(|| {
-                create_blocker_error(format!("table \"{table_name}\" does not exist"))
+                create_migration_error(format!("table \"{table_name}\" does not exist"))
             })?,
             earlier_conditions: BTreeSet::new(),
         })
     }
 
-    pub fn scan_range(
-        &mut self,
-        schema: Schema<'_>,
-        key: &RangeKey,
-        range: &Range,
-    ) -> Result<(), SqlError> {
+    pub fn scan_range(&mut self, schema: Schema<'_>, range_clauses: &str) -> Result<(), SqlError> {
         for check in self
             .table
             .iter_checks()
             .filter(|it| has_unmarked_zone_call(&it.sql))
         {
             let query = format!(
-                "SELECT 1 FROM {} WHERE {} AND NOT ({}) AND ({}) IS NOT 0 LIMIT 1",
-                key.table_sql,
-                range.render_condition(key),
+                "SELECT 1 {range_clauses} AND NOT ({}) AND ({}) IS NOT 0 LIMIT 1",
                 mark_zone_calls(&check.sql),
                 accept_earlier_offsets(&check.sql)
             );

@@ -98,10 +98,7 @@ fn create_name(table: &str, column: &str) -> ColumnName {
 }
 
 /// Returns the other columns that the keys of `tables` connect with `start`, directly or not.
-pub(in crate::ddl) fn list_linked_columns(
-    tables: &[TableDefinition],
-    start: ColumnName,
-) -> Vec<ColumnName> {
+fn list_linked_columns(tables: &[TableDefinition], start: ColumnName) -> Vec<ColumnName> {
     let mut links = Vec::new();
     for child in tables {
         for key in child

@@ -30,7 +30,6 @@ use tenure_protocol::{SqlError, SqlState};
 pub(super) use self::alter::alter_table;
 pub(super) use self::create::{create_table, create_virtual_table};
 pub(super) use self::dependent_queries::add_null_orders;
-pub(super) use self::linked_forms::list_linked_columns;
 use super::names::{
     create_kind_error, create_missing_error, find_object, get_qualifier, qualify_name,
 };

@@ -17,17 +17,12 @@ use crate::quoting::{quote_name, unquote_text};
 /// Starts the name of a generated copy of a check.
 pub(crate) const RECHECK_PREFIX: &str = "tenure_recheck ";
 
-/// Starts the comment that holds [`TableDefinition::migration_count`], directly after the first parenthesis. This is a stored format.
-const MIGRATION_PREFIX: &str = "/*migration ";
-
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub(crate) struct TableDefinition {
     pub name: String,
     /// `name` matches in any letter case: it is legacy, or was defined in brackets or backticks.
     pub ignores_case: bool,
     pub is_legacy: bool,
-    /// Increases with each migration of its rows, which voids the scan results that are keyed by its text.
-    pub migration_count: u32,
     pub columns: Vec<ColumnDefinition>,
     /// In the order of the text, by which SQLite numbers the indexes of the keys.
     pub constraints: Vec<Constraint>,
@@ -43,7 +38,6 @@ impl TableDefinition {
             name: name.text,
             ignores_case: name.ignores_case,
             is_legacy: false,
-            migration_count: 0,
             columns: Vec::new(),
             constraints: Vec::new(),
             has_rowid: true,
@@ -62,7 +56,6 @@ impl TableDefinition {
         let mut table = Self::new(parser.take_name()?);
         let marker = parser.peek_marker();
         table.is_legacy = marker.is_none();
-        table.migration_count = split_at_migration_count(sql).1;
         table.ignores_case = marker.is_none_or(|marker| marker.ignores_case);
         parser.take_table_body(&mut table)?;
         (table.constraints).retain(|constraint| !constraint.name.starts_with(RECHECK_PREFIX));
@@ -250,10 +243,9 @@ impl TableDefinition {
             (true, false) => " STRICT, WITHOUT ROWID",
         };
         format!(
-            "CREATE TABLE {qualifier}{} {}({}\n  {}\n){options}",
+            "CREATE TABLE {qualifier}{} {}(\n  {}\n){options}",
             quote_name(&self.name),
             marker.unwrap_or_default(),
-            render_migration_count(self.migration_count),
             Vec::from_iter(items).join(",\n  ")
         )
     }
@@ -286,28 +278,4 @@ impl Parser<'_> {
         })?;
         Ok(())
     }
-}
-
-fn render_migration_count(count: u32) -> String {
-    match count {
-        0 => String::new(),
-        _ => format!("{MIGRATION_PREFIX}{count}*/"),
-    }
-}
-
-/// Returns the text before the comment in the table definition `sql`, its count, and the text after it.
-fn split_at_migration_count(sql: &str) -> (&str, u32, &str) {
-    let parenthesis = Lexer::for_stored(sql).find(|it| it.text == "(");
-    let (head, body) = sql.split_at(parenthesis.map_or(sql.len(), |it| it.get_end_offset()));
-    let comment = body
-        .strip_prefix(MIGRATION_PREFIX)
-        .and_then(|it| it.split_once("*/"));
-    (comment.and_then(|(count, rest)| Some((head, count.parse().ok()?, rest))))
-        .unwrap_or((head, 0, body))
-}
-
-/// Changes nothing else in the table definition `sql`.
-pub(crate) fn replace_migration_count(sql: &str, count: u32) -> String {
-    let (head, _, body) = split_at_migration_count(sql);
-    [head, &render_migration_count(count), body].concat()
 }

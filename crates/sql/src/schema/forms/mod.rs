@@ -18,7 +18,7 @@ pub use self::record::{FormRecord, STORED_FORMS_STAMP, ScanResult};
 use self::scans::Scan;
 use self::writers::Definitions;
 use super::definition::ForeignKey;
-use super::{Migration, Namespace, Relation, Schema, StoredObject};
+use super::{Namespace, Relation, Schema, StoredObject};
 use crate::errors::create_unsupported_error;
 use crate::functions::Forms;
 use crate::types::Type;
@@ -73,23 +73,8 @@ impl Schema<'_> {
             return Ok(*forms);
         }
         let forms = self.search_forms(column, true)?;
-        if forms != Forms::Stored && self.get_definitions()?.is_table_column(column) {
-            self.source
-                .request_migration(Migration::Values(column.clone()))?;
-        }
         cache.borrow_mut().insert(column.clone(), forms);
         Ok(forms)
-    }
-
-    /// Returns the forms that the default of `column` yields.
-    pub(crate) fn classify_default(&self, column: &StoredColumn) -> Result<Forms, SqlError> {
-        Ok((self.get_definitions()?.classify_default(column)).unwrap_or(Forms::Arbitrary))
-    }
-
-    /// Returns whether the [`FormRecord`] says that `column` has other forms.
-    pub(crate) fn has_recorded_forms(&self, column: &StoredColumn) -> Result<bool, SqlError> {
-        let scan = Scan::new(self.source, self.get_definitions()?, column)?;
-        Ok(scan.find_recorded_forms(column) > Some(Forms::Stored))
     }
 
     /// Unless `includes_computed_forms`, the result covers only the rows of `column` and of its sources.

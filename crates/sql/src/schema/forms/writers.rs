@@ -319,33 +319,17 @@ impl Definitions {
         }
         .unwrap_or(Forms::Arbitrary)
     }
-
-    pub fn classify_default(&self, target: &StoredColumn) -> Option<Forms> {
-        let (object, table) = self.find_relation(target.namespace, &target.relation_name)?;
-        let mut classifier = Classifier {
-            definitions: self,
-            object,
-            target,
-            sources: &mut Vec::new(),
-        };
-        classifier.classify_own_expression(table?)
-    }
 }
 
 impl Classifier<'_> {
-    /// Classifies the target's default or generation expression.
-    fn classify_own_expression(&mut self, table: &TableDefinition) -> Option<Forms> {
+    fn classify_table(&mut self, table: &TableDefinition) -> Option<Forms> {
         let column = &table.columns[table.find_stored_column(&self.target.name)?];
         let expressions = column.default.iter().chain(&column.generated);
-        self.classify_each(
+        let mut forms = self.classify_each(
             expressions
                 .filter(|it| it.source.is_none())
                 .map(|it| &*it.sql),
-        )
-    }
-
-    fn classify_table(&mut self, table: &TableDefinition) -> Option<Forms> {
-        let mut forms = self.classify_own_expression(table)?;
+        )?;
         for (key, parent, name) in self.definitions.list_parents(self.target) {
             if key.on_update == "CASCADE" {
                 self.object = parent;
