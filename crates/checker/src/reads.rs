@@ -77,6 +77,8 @@ impl<'a> ListChecker<'a> {
                         format!("{} saw {length} values and missed {missed}, committed {age_ns} ns earlier", Name(reader))
                     });
                 }
+                // An aborted transaction need not fit into the serial order.
+                _ if self.transactions[reader].outcome == Outcome::Aborted => {}
                 _ => {
                     if let Some(next) = self.placed.get(seen_count) {
                         graph.add_read_write(self.key, id, next.id);

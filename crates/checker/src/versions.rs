@@ -1,7 +1,7 @@
 //! Infers the order of each list, and which transactions of unknown outcome committed.
 //!
-//! Only a committed transaction's observations count. One of unknown outcome counts as committed as
-//! soon as a committed one has read its append.
+//! All observations of a committed transaction count, and an aborted one's reads of the lists that it
+//! did not append to. One of unknown outcome counts as committed as soon as such a read sees its append.
 
 use std::collections::hash_map::Entry;
 
@@ -25,7 +25,7 @@ pub struct Append {
     pub position: Option<usize>,
 }
 
-/// The length that a list had before a committed transaction's own appends.
+/// The length that a list had before a transaction's own appends.
 pub struct Observation {
     pub id: OperationId,
     pub length: usize,
@@ -51,7 +51,7 @@ struct Inference<'a> {
     verdict: &'a mut Verdict,
     versions: Versions,
     append_indexes: FxHashMap<(Key, Value), usize>,
-    /// Committed transactions whose observations are not recorded yet.
+    /// The transactions whose observations are not recorded yet.
     pending: Vec<usize>,
 }
 
@@ -71,7 +71,7 @@ impl Versions {
             verdict,
             pending: (0..transactions.len())
                 .rev()
-                .filter(|&index| is_committed[index])
+                .filter(|&index| transactions[index].outcome != Outcome::Unknown)
                 .collect(),
             versions: Self {
                 lists: FxHashMap::default(),
@@ -88,7 +88,11 @@ impl Versions {
             for group in
                 operations.chunk_by(|(_, first), (_, second)| first.get_key() == second.get_key())
             {
-                inference.record_key_operations(index, group);
+                if inference.versions.is_committed[index]
+                    || (group.iter()).all(|(_, it)| matches!(it, Operation::Read { .. }))
+                {
+                    inference.record_key_operations(index, group);
+                }
             }
         }
         inference.versions

@@ -153,6 +153,30 @@ fn stale_read() {
 }
 
 #[test]
+fn transaction_that_rolls_back_may_miss_only_later_commits() {
+    let append = (2, 3, Committed, vec![append_at(1, 7, 1)]);
+    let create_reader = |invoke_ns| {
+        (
+            invoke_ns,
+            9,
+            Aborted,
+            vec![build_read(2, &[]), build_read(1, &[])],
+        )
+    };
+    assert_kinds(&[append.clone(), create_reader(1)], None, &[]);
+    assert_kinds(&[append, create_reader(4)], None, &[StaleRead]);
+}
+
+#[test]
+fn transaction_that_rolls_back_reads_one_durable_snapshot() {
+    let append = (0, 9, Unknown, vec![build_append(1, 7)]);
+    let reader = (1, 2, Aborted, vec![build_append(2, 8), build_read(1, &[7])]);
+    assert_kinds(&[append.clone(), reader], Some(Vec::new()), &[LostWrite]);
+    let reader = (1, 2, Aborted, vec![build_read(1, &[]), build_read(1, &[7])]);
+    assert_kinds(&[append, reader], None, &[InternalInconsistency]);
+}
+
+#[test]
 fn aborted_read() {
     let rows = [
         (0, 5, Aborted, vec![build_append(1, 7)]),
