@@ -1,7 +1,8 @@
 //! The state that the acceptor's tasks share: every log, and the replies that wait for a sync.
 //!
 //! All tasks run on one thread. State machines run ahead of the disk, so this module enforces their
-//! one rule: nothing derived from a log leaves the node before that log's entries are synced.
+//! one rule: nothing derived from a log leaves the node before that log's entries are synced. Only the
+//! confirmation of a term is exempt.
 
 use std::cell::{Cell, RefCell};
 use std::rc::Rc;
@@ -9,7 +10,7 @@ use std::rc::Rc;
 use rustc_hash::FxHashMap;
 use tenure_consensus::log::{AcceptorLog, JournalEntry, LogMetadata};
 use tenure_node::SyncTimer;
-use tenure_protocol::messages::append::AcceptorMessage;
+use tenure_protocol::messages::append::{AcceptorMessage, CONFIRMATION_VERSION, Round};
 use tenure_protocol::{DatabaseId, Epoch, NodeId, Revision};
 use tenure_rpc::Sender;
 use tokio::sync::{Notify, watch};
@@ -26,6 +27,8 @@ pub struct Log {
     pub stored: StoredLog,
     /// Set while the catalog lists the log and it does not count toward a majority.
     pub is_awaited: bool,
+    /// That of its last acknowledgement.
+    last_round: Round,
 }
 
 struct PendingReply {
@@ -52,6 +55,8 @@ pub struct Acceptor {
     pub recovery_finished: Notify,
     pub log_removed: Notify,
     pub sync_timer: SyncTimer,
+    /// Whether a writer has asked to confirm its term since the last batch was taken.
+    pub has_new_round: Cell<bool>,
     /// Set while a batch waits for disk space.
     pub is_write_blocked: Cell<bool>,
     /// Set until a directory that started empty has caught up.
@@ -74,6 +79,7 @@ impl Log {
             machine: AcceptorLog::new(incarnation, metadata),
             stored,
             is_awaited: false,
+            last_round: Round::default(),
         })
     }
 }
@@ -102,6 +108,7 @@ impl Acceptor {
             journal_changed: Notify::new(),
             compaction_needed: Notify::new(),
             recovery_finished: Notify::new(),
+            has_new_round: Cell::new(false),
             is_write_blocked: Cell::new(false),
             is_disk_new: Cell::new(false),
             disk_id,
@@ -180,7 +187,7 @@ impl Acceptor {
     }
 
     /// Sends `message` once `entry` is synced. A log's entries only advance, so its replies stay
-    /// in order.
+    /// in order. If an acknowledgement has to wait, its new round is confirmed at once.
     pub fn send_reply(
         &self,
         entry: Position,
@@ -188,7 +195,20 @@ impl Acceptor {
         message: (DatabaseId, AcceptorMessage),
     ) {
         let mut state = self.state.borrow_mut();
-        if entry < state.store.journal.get_synced_end() {
+        let is_synced = entry < state.store.journal.get_synced_end();
+        if let (database, AcceptorMessage::Acknowledge(reply)) = message
+            && let Some(log) = state.logs.get_mut(&database)
+            && std::mem::replace(&mut log.last_round, reply.round) != reply.round
+        {
+            self.has_new_round.set(true);
+            if !is_synced
+                && sender.get_cluster_version() >= CONFIRMATION_VERSION
+                && let Some(confirmation) = reply.to_confirmation()
+            {
+                sender.send(&(database, AcceptorMessage::Confirm(confirmation)));
+            }
+        }
+        if is_synced {
             sender.send(&message);
         } else {
             state.pending_replies.push(PendingReply {

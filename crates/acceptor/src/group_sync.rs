@@ -3,7 +3,8 @@
 //! A batch is whatever arrived during the previous sync, so its size follows the load and no timer
 //! is involved. A small batch is synced on the network thread, which saves two thread wakeups. Any
 //! batch that may take long goes to a blocking thread, so that the network thread keeps answering
-//! and encodes the next batch meanwhile. `journal/decisions/log/acceptor-journal.md` has the measurements.
+//! and encodes the next batch meanwhile. So does any batch that would probably delay the confirmation
+//! of a term. `journal/decisions/log/acceptor-journal.md` has the measurements.
 
 use std::convert::Infallible;
 use std::time::{Duration, Instant};
@@ -14,6 +15,8 @@ use crate::journal::{Batch, FULL_DISK_RETRY_INTERVAL, JournalError, Writer};
 const MAX_INLINE_SIZE: usize = 128 << 10;
 /// After a sync that took longer than this, the next one runs on a blocking thread.
 const MAX_INLINE_DURATION: Duration = Duration::from_millis(2);
+/// While batches and confirmation rounds are both more frequent than this, syncs run on a blocking thread.
+const MAX_ROUND_INTERVAL: Duration = Duration::from_millis(5);
 
 /// Returns only when a write or sync fails, which must stop the node.
 pub async fn sync_batches(
@@ -23,6 +26,7 @@ pub async fn sync_batches(
     let mut previous_duration = Duration::ZERO;
     let sync_durations = metrics::histogram!("tenure_acceptor_sync_seconds");
     let written_bytes = metrics::counter!("tenure_acceptor_written_bytes_total");
+    let (mut previous_start, mut inline_from) = (Instant::now(), Instant::now());
     loop {
         let batch = acceptor.state.borrow_mut().store.journal.take_batch();
         let Some(mut batch) = batch else {
@@ -30,7 +34,12 @@ pub async fn sync_batches(
             continue;
         };
         let started_at = Instant::now();
-        let is_inline = previous_duration <= MAX_INLINE_DURATION
+        let interval = started_at - std::mem::replace(&mut previous_start, started_at);
+        if acceptor.has_new_round.take() && interval < MAX_ROUND_INTERVAL {
+            inline_from = started_at + MAX_ROUND_INTERVAL;
+        }
+        let is_inline = started_at >= inline_from
+            && previous_duration <= MAX_INLINE_DURATION
             && batch.get_size() <= MAX_INLINE_SIZE
             && !writer.needs_spare(&batch);
         let mut result;

@@ -36,11 +36,13 @@ async fn nothing_is_acknowledged_before_its_sync_and_a_failed_sync_stops_the_nod
     let commit = writer.run_until(|writer| writer.proposer.get_commit_lsn() == lsn);
     let result = tokio::time::timeout(Duration::from_millis(300), commit).await;
 
-    // A log without unsynced entries still confirms its term.
-    let round = quiet_writer.proposer.request_round();
-    quiet_writer
-        .run_until(|writer| writer.proposer.get_confirmed_round() >= round)
-        .await;
+    // Each log still confirms its term, with or without unsynced entries.
+    for writer in [&mut quiet_writer, &mut writer] {
+        let round = writer.proposer.request_round();
+        writer
+            .run_until(|writer| writer.proposer.get_confirmed_round() >= round)
+            .await;
+    }
 
     std::fs::read(&path).unwrap();
     assert!(

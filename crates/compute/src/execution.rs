@@ -9,7 +9,7 @@ use rustc_hash::FxHashMap;
 use tenure_consensus::writer::Execution;
 use tenure_engine::{Completion, Database, OutputSink};
 use tenure_node::wait_at_failpoint;
-use tenure_protocol::statement::{Output, Request};
+use tenure_protocol::statement::{Output, Request, SnapshotId};
 use tenure_protocol::{Lsn, SessionId};
 use tokio::sync::Semaphore;
 
@@ -43,10 +43,11 @@ struct Sink {
 }
 
 impl Sink {
-    fn describe_execution(&self, gate_lsn: Option<Lsn>) -> Execution {
+    fn describe_execution(&self, gate_lsn: Option<Lsn>, snapshot: Option<SnapshotId>) -> Execution {
         Execution {
             session: self.session,
             gate_lsn,
+            snapshot,
             is_writing: self.engine.is_writing(self.session),
         }
     }
@@ -70,7 +71,7 @@ impl Sink {
 
 impl OutputSink for Sink {
     async fn send_partial(&mut self, outputs: Vec<Output>, gate_lsn: Lsn) {
-        let execution = self.describe_execution(Some(gate_lsn));
+        let execution = self.describe_execution(Some(gate_lsn), None);
         self.writer
             .update(|machine, now| machine.handle_partial(execution, outputs, now));
         let credit = self.credit.get_or_insert_with(|| {
@@ -112,6 +113,7 @@ pub fn start_executions(
             let execution = Execution {
                 session,
                 gate_lsn: completion.gate_lsn,
+                snapshot: completion.snapshot,
                 is_writing: false,
             };
             machine.handle_completion(execution, completion.reply, None, || None, now);
@@ -155,7 +157,7 @@ fn start_execution(
             None => wait_at_failpoint("before-reply").await,
             Some(error) => wait_at_failpoint(&format!("before-error-{}", error.state)).await,
         }
-        let execution = sink.describe_execution(completion.gate_lsn);
+        let execution = sink.describe_execution(completion.gate_lsn, completion.snapshot);
         let (reply, resume_step) = (completion.reply, completion.resume_step);
         let export_transaction = || engine.export_late_transaction(session);
         sink.writer.update(|machine, now| {

@@ -176,6 +176,10 @@ impl Storage for WriterStorage {
         (self.writer).update(|machine, _| machine.append_record(record));
     }
 
+    fn get_durable_lsn(&self) -> Lsn {
+        self.writer.get_machine().get_commit_lsn()
+    }
+
     fn get_cluster_version(&self) -> ClusterVersion {
         self.context.node.get_secret().get_cluster_version()
     }

@@ -10,7 +10,7 @@ use tenure_protocol::notification::NotificationBatch;
 use tenure_protocol::page::PageNumber;
 use tenure_protocol::record::RecordError;
 use tenure_protocol::staging::RecordKind;
-use tenure_protocol::statement::{Output, Reply};
+use tenure_protocol::statement::{Output, Reply, SnapshotId};
 use tenure_protocol::{ClusterVersion, Lsn, SessionId, SqlError};
 use tenure_sql::schema::Migration;
 
@@ -28,6 +28,11 @@ pub trait Storage: 'static {
 
     /// Appends the record at the next LSN. It is called at each local commit, and for each staged record.
     fn append_record(&self, record: Bytes);
+
+    /// Returns an LSN through which the log is durable. A higher one only makes replies wait longer.
+    fn get_durable_lsn(&self) -> Lsn {
+        Lsn(u64::MAX)
+    }
 
     /// Polled by the holder of the write lock before it starts writing.
     fn poll_write_capacity(&self, context: &mut Context<'_>) -> Poll<()>;
@@ -69,6 +74,8 @@ pub struct Completion {
     /// Covers everything that the reply could have observed or written. `None` only if the request
     /// has done nothing but change savepoints or close cursors of a write transaction.
     pub gate_lsn: Option<Lsn>,
+    /// Set if the reply depends only on this snapshot, and the session neither writes nor holds a lock.
+    pub snapshot: Option<SnapshotId>,
     /// Set if a freeze suspended the request. The steps before this index have run, and `reply` has
     /// their outputs. The others had no effect, and must be sent again with `reply.state`.
     pub resume_step: Option<usize>,

@@ -36,6 +36,8 @@ pub struct Shared {
     pub task_context: Rc<TaskContext>,
     pub is_closed: Cell<bool>,
     pub has_failed_exact_marks: Cell<bool>,
+    /// The last record in which this writer has stored the mark of a sequence.
+    pub last_mark_lsn: Cell<Lsn>,
     pub notifications: RefCell<NotificationQueue>,
     notification_reservation: Cell<Option<Reservation>>,
     last_state_sequence: Cell<u64>,
@@ -46,6 +48,7 @@ impl Shared {
         Self {
             config,
             sessions: RefCell::default(),
+            last_mark_lsn: Cell::new(store.get_head().lsn),
             pool: ConnectionPool::new(store.clone(), config.limits),
             store,
             concurrency_control: Cell::new(config.concurrency_control),
@@ -69,8 +72,11 @@ impl Shared {
 
     /// Follows the commit of the transactions of `sessions`, which has stored `marks`.
     pub fn confirm_sequences(&self, sessions: &[SessionId], marks: Marks) {
-        self.get_sequences()
-            .confirm_commit(sessions, marks, self.store.get_head().lsn);
+        let lsn = self.store.get_head().lsn;
+        if !marks.values.is_empty() {
+            self.last_mark_lsn.set(lsn);
+        }
+        self.get_sequences().confirm_commit(sessions, marks, lsn);
     }
 
     pub fn get_locks(&self) -> &Locks {
@@ -156,7 +162,8 @@ impl Shared {
         let oldest_lsn = (self.transit_snapshots.borrow().values().copied())
             .chain(oldest_lsn)
             .min();
-        (self.get_locks().commits.borrow_mut()).remove_before(oldest_lsn.unwrap_or(base.lsn));
+        let lsn = (oldest_lsn.unwrap_or(base.lsn)).min(self.store.storage.get_durable_lsn());
+        self.get_locks().commits.borrow_mut().remove_before(lsn);
     }
 
     /// Follows each change of `notifications`.

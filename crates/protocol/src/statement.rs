@@ -52,6 +52,13 @@ pub struct SchemaId {
     pub lsn: crate::Lsn,
 }
 
+/// Names the state that one transaction reads.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct SnapshotId {
+    pub transaction: StateId,
+    pub lsn: crate::Lsn,
+}
+
 /// One bit for each connection PRAGMA that a session has changed from its default. The engine
 /// assigns the bits.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]

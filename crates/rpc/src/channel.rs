@@ -275,6 +275,11 @@ impl<M> Sender<M> {
         self.shared.versions.newest
     }
 
+    /// Returns the newest committed cluster version that both ends support.
+    pub fn get_cluster_version(&self) -> ClusterVersion {
+        (self.shared.secret.get_cluster_version()).min(self.get_newest_version())
+    }
+
     /// Returns the number of bytes that the socket has not accepted yet.
     pub fn get_queued_size(&self) -> usize {
         let outbox = self.shared.outbox.lock();

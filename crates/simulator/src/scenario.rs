@@ -42,6 +42,10 @@ pub struct Scenario {
     pub targeted_fault_percent: u64,
     /// A planted bug: in a transaction with writes, an append to an empty list skips the output gate.
     pub has_ungated_results: bool,
+    /// A planted bug: a transaction's first read reuses the confirmation of the session's previous transaction.
+    pub has_unconfirmed_first_reads: bool,
+    /// A planted bug: a transaction's writes reuse the confirmation of its snapshot.
+    pub has_unconfirmed_writes: bool,
     /// A planted bug: the staged records at the end of an elected log take effect.
     pub keeps_inherited_staged_records: bool,
     /// Version 4 is a planted bug: it replaces an acceptor with a spare of any zone.
@@ -104,6 +108,8 @@ impl Scenario {
             max_fault_duration_us: choose(&[200_000, 3_000_000, 8_000_000]),
             targeted_fault_percent: choose(&[0, 3, 10, 30]),
             has_ungated_results: false,
+            has_unconfirmed_first_reads: false,
+            has_unconfirmed_writes: false,
             keeps_inherited_staged_records: false,
             cluster_version: ClusterVersion::NEWEST,
         }

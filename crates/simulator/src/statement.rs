@@ -27,7 +27,7 @@ pub enum Statement {
 #[derive(Debug, Serialize, Deserialize)]
 pub struct Row {
     pub writer: WriterId,
-    /// The head of the log when the statement ended, unless it reveals nothing.
+    /// The snapshot of a transaction that has only read, or else the head of the log when the statement ended.
     pub observed_lsn: Option<Lsn>,
     pub length: u64,
     pub values: Vec<Value>,

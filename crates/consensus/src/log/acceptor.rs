@@ -2,7 +2,8 @@
 //!
 //! Each input changes the state at once and returns an [`Output`]. The state therefore runs ahead
 //! of the disk, and the caller keeps one rule: nothing derived from it leaves the node until every
-//! entry that this log has returned so far is synced.
+//! entry that this log has returned so far is synced. The one exception is
+//! [`Acknowledgement::to_confirmation`].
 
 use std::hash::{Hash, Hasher};
 

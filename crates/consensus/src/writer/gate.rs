@@ -2,8 +2,9 @@
 //!
 //! A reply waits for two things. The log must be committed through the last record that it could
 //! have observed, or a failover could take that record back. And a majority must have confirmed the
-//! term in a round that began after the request arrived, or a deposed writer could serve old data.
-//! A commit's own append is such a round, so a write pays for one round trip and not two.
+//! term since the reply's state was read, or a deposed writer could serve old data.
+//!
+//! Replies leave as soon as their own [`Condition`] holds. Those that leave together keep their order.
 
 use std::collections::VecDeque;
 
@@ -12,44 +13,105 @@ use tenure_protocol::{Lsn, SessionId};
 
 use super::Action;
 
+/// Holds once the log is committed through `lsn`, and `round` is confirmed. The default always holds.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub(super) struct Condition {
+    pub lsn: Lsn,
+    pub round: Round,
+}
+
+impl Condition {
+    /// Returns the condition that holds once both do.
+    pub fn combine_with(self, other: Self) -> Self {
+        Self {
+            lsn: self.lsn.max(other.lsn),
+            round: self.round.max(other.round),
+        }
+    }
+}
+
 #[derive(Clone, Debug, Default)]
 pub(super) struct Gate {
-    replies: VecDeque<HeldReply>,
+    /// The commit LSN and the confirmed round at the last release.
+    progress: Condition,
+    /// The replies that wait for their round, sorted by it.
+    unconfirmed_replies: VecDeque<HeldReply>,
+    /// The replies that wait only for their LSN, sorted by it.
+    uncommitted_replies: VecDeque<HeldReply>,
+    reply_count: u64,
 }
 
 #[derive(Clone, Debug)]
 struct HeldReply {
-    lsn: Lsn,
-    round: Round,
+    sequence: u64,
+    condition: Condition,
     action: Action,
 }
 
 impl Gate {
-    pub fn hold_reply(&mut self, lsn: Lsn, round: Round, action: Action) {
-        self.replies.push_back(HeldReply { lsn, round, action });
+    /// Holds `action`, or returns it if `condition` held at the last release.
+    #[must_use]
+    pub fn admit_reply(&mut self, condition: Condition, action: Action) -> Option<Action> {
+        self.reply_count += 1;
+        let reply = HeldReply {
+            sequence: self.reply_count,
+            condition,
+            action,
+        };
+        Some(self.hold_unless_safe(reply)?.action)
     }
 
-    /// Moves the replies that are safe to `actions`, in order, and returns whether there were any.
-    pub fn release_replies(
-        &mut self,
-        commit_lsn: Lsn,
-        confirmed_round: Round,
-        actions: &mut VecDeque<Action>,
-    ) -> bool {
-        let held_count = self.replies.len();
-        let is_safe =
-            |reply: &mut HeldReply| reply.lsn <= commit_lsn && reply.round <= confirmed_round;
-        while let Some(reply) = self.replies.pop_front_if(is_safe) {
-            actions.push_back(reply.action);
+    /// Moves the replies whose condition `progress` implies to `actions`. Returns whether the longest wait
+    /// has advanced: rounds do not count while a reply waits for a commit.
+    pub fn release_replies(&mut self, progress: Condition, actions: &mut VecDeque<Action>) -> bool {
+        self.progress = progress;
+        let is_committed = |reply: &mut HeldReply| reply.condition.lsn <= progress.lsn;
+        let is_confirmed = |reply: &mut HeldReply| reply.condition.round <= progress.round;
+        let has_advanced = match self.uncommitted_replies.front_mut() {
+            Some(reply) => is_committed(reply),
+            None => self
+                .unconfirmed_replies
+                .front_mut()
+                .is_some_and(is_confirmed),
+        };
+        let mut released = Vec::new();
+        while let Some(reply) = self.uncommitted_replies.pop_front_if(is_committed) {
+            released.push(reply);
         }
-        self.replies.len() < held_count
+        while let Some(reply) = self.unconfirmed_replies.pop_front_if(is_confirmed) {
+            released.extend(self.hold_unless_safe(reply));
+        }
+        released.sort_by_key(|reply| reply.sequence);
+        actions.extend(released.into_iter().map(|reply| reply.action));
+        has_advanced
     }
 
     pub fn has_reply_for(&self, session: SessionId) -> bool {
-        (self.replies.iter()).any(|reply| reply.action.get_answered_session() == Some(session))
+        let mut replies = self
+            .unconfirmed_replies
+            .iter()
+            .chain(&self.uncommitted_replies);
+        replies.any(|reply| reply.action.get_answered_session() == Some(session))
     }
 
     pub fn is_empty(&self) -> bool {
-        self.replies.is_empty()
+        self.unconfirmed_replies.is_empty() && self.uncommitted_replies.is_empty()
+    }
+
+    fn hold_unless_safe(&mut self, reply: HeldReply) -> Option<HeldReply> {
+        let Condition { lsn, round } = reply.condition;
+        if round > self.progress.round {
+            let replies = &mut self.unconfirmed_replies;
+            replies.insert(
+                replies.partition_point(|it| it.condition.round <= round),
+                reply,
+            );
+        } else if lsn > self.progress.lsn {
+            let replies = &mut self.uncommitted_replies;
+            replies.insert(replies.partition_point(|it| it.condition.lsn <= lsn), reply);
+        } else {
+            return Some(reply);
+        }
+        None
     }
 }

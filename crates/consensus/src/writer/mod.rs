@@ -14,7 +14,7 @@
 //! Four rules carry the promises:
 //!
 //! - No reply leaves before the [`gate`] shows that what it observed is committed and that this
-//!   writer still held its term after the request arrived.
+//!   writer still held its term after it read that.
 //! - A step is either returned to the gateway, as `NotExecuted` or `Suspended`, or executed here.
 //! - A request runs only on the version of its transaction that the gateway names.
 //! - Once it has sent its final LSN, the writer takes no new work until a thaw record commits.
@@ -99,6 +99,8 @@ pub struct Writer {
     sessions: Sessions,
     quiescence: Quiescence,
     gate: Gate,
+    /// The first record since the last flush. No acceptor has it.
+    first_unsent_lsn: Option<Lsn>,
     /// Set while the writer waits for acceptors.
     stall: Option<Stall>,
     handoff: Option<Handoff>,
@@ -142,6 +144,7 @@ impl Writer {
             sessions: Sessions::default(),
             quiescence: Quiescence::default(),
             gate: Gate::default(),
+            first_unsent_lsn: None,
             stall: None,
             handoff: None,
             abandoned_handoff: None,
@@ -234,7 +237,8 @@ impl Writer {
             "a frozen engine committed"
         );
         if let Some(proposer) = &mut self.proposer {
-            proposer.append_record(record);
+            let lsn = proposer.append_record(record);
+            self.first_unsent_lsn.get_or_insert(lsn);
         }
     }
 
@@ -292,6 +296,7 @@ impl Writer {
         }
         self.advance_retirement(now);
         self.request_term_if_needed();
+        self.first_unsent_lsn = None;
         if let Some(proposer) = &mut self.proposer {
             proposer.flush(|acceptor, message| {
                 self.actions

@@ -12,7 +12,7 @@ impl Writer {
         let session = self.sessions.table.get(&id);
         if let Some(link) = session.and_then(|it| self.sessions.find_link(it.holder)) {
             let message = WriterMessage::Notifications((id, batch));
-            self.hold_at_gate(gate_lsn, Action::SendToGateway(link, message));
+            self.send_after_confirmation(id, gate_lsn, Action::SendToGateway(link, message));
         }
     }
 }

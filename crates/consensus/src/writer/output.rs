@@ -3,10 +3,12 @@
 use std::time::Duration;
 
 use bytes::Bytes;
+use tenure_protocol::messages::append::Round;
 use tenure_protocol::messages::session::{SessionResponse, Suspension, TransactionVersion};
-use tenure_protocol::statement::{Output, PragmaSet, Reply};
+use tenure_protocol::statement::{Output, PragmaSet, Reply, SnapshotId};
 use tenure_protocol::{Lsn, SessionId};
 
+use super::gate::Condition;
 use super::sessions::RunningRequest;
 use super::{Action, Timestamp, Writer};
 
@@ -20,6 +22,10 @@ pub struct Execution {
     /// The last record that the output could have observed. `None` only for output that depends on no
     /// data, such as that of a savepoint. An empty result and a row count do depend on data.
     pub gate_lsn: Option<Lsn>,
+    /// Set if the output depends only on this snapshot, and the session neither writes nor holds a lock. Of
+    /// consecutive such outputs only the first needs a confirmation of the term, which shows that the snapshot
+    /// has every commit that preceded its transaction.
+    pub snapshot: Option<SnapshotId>,
     /// The transaction holds the write lock or has written optimistically, so others may wait for it.
     pub is_writing: bool,
 }
@@ -27,10 +33,8 @@ pub struct Execution {
 impl Writer {
     /// The engine has produced part of a large result, and waits for [`Action::Continue`].
     pub fn handle_partial(&mut self, execution: Execution, outputs: Vec<Output>, now: Timestamp) {
-        let session = self.sessions.table.get_mut(&execution.session);
-        if let Some(request) = session.and_then(|session| session.request.as_mut()) {
-            request.has_sent_partial = true;
-            let request = *request;
+        let session = self.sessions.table.get(&execution.session);
+        if let Some(request) = session.and_then(|session| session.request) {
             self.send_output(execution, request, SessionResponse::Partial(outputs), now);
         }
     }
@@ -106,19 +110,41 @@ impl Writer {
             timers.stop_timer(execution.session);
         }
         let action = Action::respond(link, execution.session, request.id, response);
+        let id = execution.session;
+        let is_snapshot_confirmed = self.sessions.table.get_mut(&id).is_some_and(|session| {
+            let previous = std::mem::replace(&mut session.confirmed_snapshot, execution.snapshot);
+            previous.is_some() && previous == execution.snapshot
+        });
         match (request.late_read_round, execution.gate_lsn) {
             // The final LSN waited for this round, and for all that the read can observe.
             (Some(_), _) if self.has_sent_final_lsn() => self.actions.push_back(action),
-            (Some(round), lsn) => self.gate.hold_reply(lsn.unwrap_or_default(), round, action),
-            (None, None) if !request.has_sent_partial => self.actions.push_back(action),
-            // A reply must not overtake its own partial results.
-            (None, lsn) => self.hold_at_gate(lsn.unwrap_or_default(), action),
+            (None, Some(lsn)) if !is_snapshot_confirmed => {
+                self.send_after_confirmation(id, lsn, action)
+            }
+            (round, lsn) => {
+                let (lsn, round) = (lsn.unwrap_or_default(), round.unwrap_or_default());
+                self.send_through_gate(id, Condition { lsn, round }, action)
+            }
         }
     }
 
-    pub(super) fn hold_at_gate(&mut self, lsn: Lsn, action: Action) {
-        if let Some(proposer) = &mut self.proposer {
-            self.gate.hold_reply(lsn, proposer.request_round(), action);
+    /// Sends `action` once `lsn` is committed, and a majority has confirmed the term after this call.
+    pub(super) fn send_after_confirmation(&mut self, id: SessionId, lsn: Lsn, action: Action) {
+        let Some(proposer) = &mut self.proposer else {
+            return;
+        };
+        // The commit of a record that has yet to be sent is such a confirmation.
+        let round = match self.first_unsent_lsn {
+            Some(unsent_lsn) if unsent_lsn <= lsn => Round::default(),
+            _ => proposer.request_round(),
+        };
+        self.send_through_gate(id, Condition { lsn, round }, action);
+    }
+
+    fn send_through_gate(&mut self, id: SessionId, condition: Condition, action: Action) {
+        if let (Some(session), Some(_)) = (self.sessions.table.get_mut(&id), &self.proposer) {
+            session.gate_condition = session.gate_condition.combine_with(condition);
+            (self.actions).extend(self.gate.admit_reply(session.gate_condition, action));
         }
     }
 
@@ -127,11 +153,11 @@ impl Writer {
             return;
         };
         let first_index = self.actions.len();
-        let has_released = self.gate.release_replies(
-            proposer.get_commit_lsn(),
-            proposer.get_confirmed_round(),
-            &mut self.actions,
-        );
+        let progress = Condition {
+            lsn: proposer.get_commit_lsn(),
+            round: proposer.get_confirmed_round(),
+        };
+        let has_advanced = self.gate.release_replies(progress, &mut self.actions);
         // A session is idle only once it has its reply.
         for session in self
             .actions
@@ -140,6 +166,6 @@ impl Writer {
         {
             self.sessions.lock_timers.restart_timer(session, now);
         }
-        self.check_stall(has_released, now);
+        self.check_stall(has_advanced, now);
     }
 }

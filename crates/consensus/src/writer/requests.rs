@@ -238,7 +238,8 @@ impl Writer {
             if let Some(blockers) = self.get_blockers_mut() {
                 blockers.record_open(session);
             }
-            return self.hold_at_gate(
+            return self.send_after_confirmation(
+                session,
                 Lsn::ZERO,
                 Action::respond(link, session, id, SessionResponse::Opened),
             );
@@ -324,7 +325,6 @@ impl Writer {
         session.request = Some(RunningRequest {
             id,
             link: Some(link),
-            has_sent_partial: false,
             idle_in_transaction_ms,
             late_read_round: None,
         });

@@ -12,9 +12,10 @@ use tenure_protocol::messages::handoff::Lease;
 use tenure_protocol::messages::session::{
     LeaseHolder, PinReason, Pins, RequestId, TransactionVersion,
 };
-use tenure_protocol::statement::StateId;
+use tenure_protocol::statement::{SnapshotId, StateId};
 use tenure_protocol::{Revision, SessionId, SessionStatePolicy};
 
+use super::gate::Condition;
 use super::lock_timers::LockTimers;
 use super::{LinkId, Timestamp};
 
@@ -39,6 +40,10 @@ pub(super) struct Session {
     pub unchecked_pins: Option<Pins>,
     pub transaction: Option<TransactionVersion>,
     pub request: Option<RunningRequest>,
+    /// That of its last message through the gate. The next one's implies it, which keeps them in order.
+    pub gate_condition: Condition,
+    /// The snapshot that alone determined its last reply. `gate_condition` confirms it.
+    pub confirmed_snapshot: Option<SnapshotId>,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -46,7 +51,6 @@ pub(super) struct RunningRequest {
     pub id: RequestId,
     /// `None` once the link has closed, so that the result is dropped.
     pub link: Option<LinkId>,
-    pub has_sent_partial: bool,
     pub idle_in_transaction_ms: u32,
     /// Set for a long read that a freeze lets finish: the round that confirms all of its output.
     pub late_read_round: Option<Round>,
@@ -62,6 +66,8 @@ impl Session {
             unchecked_pins: None,
             transaction: None,
             request: None,
+            gate_condition: Condition::default(),
+            confirmed_snapshot: None,
         }
     }
 

@@ -77,10 +77,10 @@ impl Writer {
         }
     }
 
-    /// A stall lasts while a reply waits for acceptors, and no reply leaves.
-    pub(super) fn check_stall(&mut self, has_released: bool, now: Timestamp) {
+    /// A stall lasts while the gate's longest wait for acceptors does not advance.
+    pub(super) fn check_stall(&mut self, has_advanced: bool, now: Timestamp) {
         let is_waiting = !self.gate.is_empty();
-        self.stall.take_if(|_| has_released || !is_waiting);
+        self.stall.take_if(|_| has_advanced || !is_waiting);
         if !is_waiting {
             return;
         }

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, VecDeque};
 
 use bytes::Bytes;
 use tenure_consensus::log::{AcceptorLog, JournalEntry, LogMetadata, MessageError, Reply};
-use tenure_protocol::messages::append::{AcceptorMessage, ProposerMessage};
+use tenure_protocol::messages::append::{AcceptorMessage, ProposerMessage, Round};
 use tenure_protocol::{Lsn, Revision};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -99,6 +99,14 @@ impl AcceptorNode {
                 records: vec![self.read_with_unsynced().records[&after_lsn.next()].clone()],
             },
         });
+        if let Some(AcceptorMessage::Acknowledge(acknowledgement)) = reply
+            && let Some(confirmation) = acknowledgement.to_confirmation()
+            && confirmation.round > Round::default()
+            && !self.is_synced()
+        {
+            let message = AcceptorMessage::Confirm(confirmation);
+            self.pending.push_front(Pending::Reply(writer, message));
+        }
         self.pending
             .extend(reply.map(|reply| Pending::Reply(writer, reply)));
         Ok(())

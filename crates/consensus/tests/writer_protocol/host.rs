@@ -5,11 +5,14 @@ use std::time::Duration;
 use bytes::Bytes;
 use tenure_consensus::log::{AcceptorLog, LogMetadata, Reply as AcceptorReply};
 use tenure_consensus::writer::{Action, Execution, LinkId, Timestamp, Writer};
+use tenure_protocol::messages::append::AcceptorMessage;
 use tenure_protocol::messages::compute_control::*;
 use tenure_protocol::messages::controller::{ControllerResponse, WriterRequest};
 use tenure_protocol::messages::handoff::FinalState;
 use tenure_protocol::messages::session::*;
-use tenure_protocol::statement::{PragmaSet, Reply, Request, SessionState, StateId, Timeouts};
+use tenure_protocol::statement::{
+    PragmaSet, Reply, Request, SessionState, SnapshotId, StateId, Timeouts,
+};
 use tenure_protocol::*;
 
 pub const OLD: usize = 0;
@@ -80,6 +83,11 @@ fn build_membership() -> Membership {
 #[derive(Clone, Copy, PartialEq)]
 pub enum Work {
     Read,
+    /// A read that depends on no record.
+    ReadOldData,
+    /// The first and a later read of a transaction whose snapshot has no record.
+    BeginRead,
+    ReadSnapshot,
     Write,
     BeginWrite,
     /// A statement of the open transaction.
@@ -147,12 +155,12 @@ impl Host {
             sequence: session.sequence,
         };
         match self.work {
-            Work::Read | Work::WaitForLock => {}
+            Work::Read | Work::ReadOldData | Work::ReadSnapshot | Work::WaitForLock => {}
             Work::Write | Work::Commit => {
                 state.transaction = None;
                 self.append_record();
             }
-            Work::BeginWrite | Work::LongRead => state.transaction = Some(id),
+            Work::BeginWrite | Work::BeginRead | Work::LongRead => state.transaction = Some(id),
             Work::Update | Work::UpdateReturning => state.step_count += 1,
             Work::CreateTempTable => state.temp_objects = Some(id),
             Work::TakeAdvisoryLock => state.advisory_locks = Some(id),
@@ -192,7 +200,14 @@ impl Host {
     ) {
         let skips_gate = matches!(work, Work::BeginWrite | Work::Update);
         let is_writing = skips_gate || work == Work::UpdateReturning;
-        let gate_lsn = (!skips_gate).then_some(self.head_lsn);
+        let is_snapshot_read = matches!(work, Work::BeginRead | Work::ReadSnapshot);
+        let lsn = match is_snapshot_read || work == Work::ReadOldData {
+            true => Lsn::ZERO,
+            false => self.head_lsn,
+        };
+        let gate_lsn = (!skips_gate).then_some(lsn);
+        let snapshot = (state.transaction.filter(|_| is_snapshot_read))
+            .map(|transaction| SnapshotId { transaction, lsn });
         let reply = Reply {
             outputs: Vec::new(),
             error: None,
@@ -202,6 +217,7 @@ impl Host {
             Execution {
                 session,
                 gate_lsn,
+                snapshot,
                 is_writing,
             },
             reply,
@@ -217,6 +233,8 @@ pub struct Cluster {
     pub hosts: Vec<Host>,
     pub acceptors: Vec<(NodeId, AcceptorLog)>,
     pub down_acceptor: Option<NodeId>,
+    /// While this is set, acceptors only confirm rounds, and their acknowledgements collect here.
+    pub unsynced_replies: Option<Vec<(NodeId, AcceptorMessage)>>,
     pub now: Timestamp,
     /// What the next request states about its transaction.
     pub step_count: u32,
@@ -243,6 +261,7 @@ impl Cluster {
             hosts: Vec::new(),
             acceptors,
             down_acceptor: None,
+            unsynced_replies: None,
             now: Timestamp::ZERO,
             step_count: 0,
             transaction_image: None,
@@ -433,7 +452,11 @@ impl Cluster {
     ) -> Option<SessionResponse> {
         let transaction = matches!(
             work,
-            Work::Update | Work::UpdateReturning | Work::LongRead | Work::Commit
+            Work::Update
+                | Work::UpdateReturning
+                | Work::LongRead
+                | Work::ReadSnapshot
+                | Work::Commit
         )
         .then_some(StateId {
             writer: WriterId(1),
@@ -465,6 +488,13 @@ impl Cluster {
             },
         );
         self.hosts[host].take_responses().pop()
+    }
+
+    pub fn finish_syncs(&mut self, host: usize) {
+        for (id, reply) in self.unsynced_replies.take().unwrap() {
+            self.hosts[host].writer.handle_acceptor_message(&id, reply);
+        }
+        self.run_until_idle();
     }
 
     pub fn finish_long_read(&mut self, host: usize) -> Option<SessionResponse> {
@@ -543,6 +573,13 @@ impl Cluster {
                 if let Some(AcceptorReply::Message(reply)) =
                     log.handle_message(message).unwrap().reply
                 {
+                    let reply = match (&mut self.unsynced_replies, reply) {
+                        (Some(replies), reply @ AcceptorMessage::Acknowledge(it)) => {
+                            replies.push((id.clone(), reply));
+                            AcceptorMessage::Confirm(it.to_confirmation().unwrap())
+                        }
+                        (_, reply) => reply,
+                    };
                     host.writer.handle_acceptor_message(&id, reply);
                 }
             }

@@ -1,7 +1,8 @@
 use std::time::Duration;
 
 use tenure_protocol::messages::controller::{ControllerError, WriterRequest};
-use tenure_protocol::messages::session::{Notice, RequestId, SessionCommand};
+use tenure_protocol::messages::session::{Notice, RequestId, SessionCommand, WriterMessage};
+use tenure_protocol::notification::{NotificationBatch, NotificationRead};
 use tenure_protocol::{Lsn, Term};
 
 use crate::host::*;
@@ -22,6 +23,70 @@ fn statement_inside_a_write_transaction_skips_the_gate_but_its_commit_does_not()
     cluster.hosts[OLD].is_partitioned = true;
     assert!(cluster.is_served(OLD, 1, Work::BeginWrite));
     assert_eq!(cluster.execute_request(OLD, 1, Work::Commit), None);
+}
+
+#[test]
+fn read_of_committed_data_waits_for_no_sync_and_no_other_session() {
+    let mut cluster = Cluster::start();
+    cluster.unsynced_replies = Some(Vec::new());
+    assert_eq!(cluster.execute_request(OLD, 1, Work::Write), None);
+    assert!(cluster.is_served(OLD, 2, Work::ReadOldData));
+    assert_eq!(cluster.execute_request(OLD, 2, Work::Read), None);
+    cluster.finish_syncs(OLD);
+    assert_eq!(cluster.hosts[OLD].take_responses().len(), 2);
+}
+
+#[test]
+fn notification_precedes_the_replies_of_its_sender_and_its_listener() {
+    let mut cluster = Cluster::start();
+    cluster.unsynced_replies = Some(Vec::new());
+    cluster.hosts[OLD].gateway_messages.clear();
+    let batch = NotificationBatch {
+        read: NotificationRead {
+            listener: build_transaction(2, 0).unwrap().id,
+            position: 0,
+        },
+        notifications: None,
+        end_position: 0,
+    };
+    let writer = &mut cluster.hosts[OLD].writer;
+    writer.handle_notifications(build_session(2), batch, Lsn(1));
+    assert_eq!(cluster.execute_request(OLD, 1, Work::Write), None);
+    assert_eq!(cluster.execute_request(OLD, 2, Work::ReadOldData), None);
+    assert_eq!(cluster.hosts[OLD].gateway_messages, []);
+    cluster.finish_syncs(OLD);
+    assert!(matches!(
+        cluster.hosts[OLD].gateway_messages[..],
+        [
+            WriterMessage::Notifications(_),
+            WriterMessage::Response(..),
+            WriterMessage::Response(..)
+        ]
+    ));
+}
+
+#[test]
+fn deposed_writer_answers_only_further_reads_of_a_confirmed_snapshot() {
+    let mut cluster = Cluster::start();
+    assert!(cluster.is_served(OLD, 1, Work::BeginRead));
+    cluster.fail_over();
+    assert!(cluster.is_served(OLD, 1, Work::ReadSnapshot));
+    assert_eq!(cluster.execute_request(OLD, 2, Work::BeginRead), None);
+    assert!(cluster.is_served(OLD, 1, Work::ReadSnapshot));
+    assert_eq!(cluster.execute_request(OLD, 1, Work::UpdateReturning), None);
+}
+
+#[test]
+fn reads_do_not_hide_a_stall_of_commits() {
+    let mut cluster = Cluster::start();
+    cluster.unsynced_replies = Some(Vec::new());
+    assert_eq!(cluster.execute_request(OLD, 1, Work::Write), None);
+    for _ in 0..9 {
+        cluster.advance_time(Duration::from_secs(1));
+        assert!(cluster.is_served(OLD, 2, Work::ReadOldData));
+    }
+    cluster.advance_time(Duration::from_secs(2));
+    assert!(cluster.hosts[OLD].has_exited);
 }
 
 #[test]

@@ -244,6 +244,7 @@ impl Batch<'_> {
         self.completions[statement.index] = Some(Completion {
             reply,
             gate_lsn: Some(self.shared.store.get_head().lsn),
+            snapshot: None,
             resume_step: None,
         });
     }

@@ -116,6 +116,7 @@ async fn try_log_marks(
             .map(|(number, _)| *number),
     );
     snapshot.publish_commit(commit)?;
+    shared.last_mark_lsn.set(shared.store.get_head().lsn);
     sequences.counters.confirm_marks(marks);
     Ok(true)
 }

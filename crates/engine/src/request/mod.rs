@@ -6,6 +6,7 @@
 //! - `commit` and `savepoint` end a transaction or a part of it.
 //! - `statement` runs one statement. `write`, `advisory`, `table_locks` and `read_locks` are parts of that.
 //! - `nested` runs the statements inside one: those of routines, triggers and writes in `WITH`.
+//! - `observation` finds the commits that a reply reveals.
 //! - `sequences` gives a statement their values, and `marks` logs those that no commit has stored.
 //! - `attempts` undoes a statement that must restart, and waits for what it lacked.
 //! - `exclusive` gives a transaction the whole database, and `snapshots` chooses what it sees.
@@ -22,6 +23,7 @@ mod head_attempts;
 mod marks;
 mod nested;
 mod notifications;
+mod observation;
 mod output;
 mod portal;
 mod read_locks;

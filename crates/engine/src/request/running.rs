@@ -10,6 +10,7 @@ use std::time::Duration;
 use tenure_protocol::statement::{Output, PragmaSet, Reply, Request, SchemaId, SessionState, Step};
 use tenure_protocol::{SessionId, SqlError, SqlState};
 
+use super::observation::{RequestObservation, can_observe_data};
 use super::output::OutputBuffer;
 use super::portal::get_max_row_count;
 use super::scope::RequestContext;
@@ -63,6 +64,7 @@ pub async fn execute_request(
             state,
         },
         gate_lsn: Some(shared.store.get_head().lsn),
+        snapshot: None,
     }
 }
 
@@ -75,21 +77,12 @@ fn measure_step(step: &Step) -> usize {
     }
 }
 
-fn can_observe_data(step: &Step) -> bool {
-    !matches!(
-        step,
-        Step::Savepoint(_)
-            | Step::ReleaseSavepoint(_)
-            | Step::RollbackToSavepoint(_)
-            | Step::CloseCursor(_)
-    )
-}
-
 pub struct RunningRequest<'a> {
     context: RequestContext<'a>,
     session: Session,
     /// A step's result can depend on data, as an empty result and a row count also do.
     can_observe_data: bool,
+    observation: RequestObservation,
     is_finished: bool,
 }
 
@@ -136,6 +129,7 @@ impl<'a> RunningRequest<'a> {
             },
             session,
             can_observe_data: request.steps.iter().any(can_observe_data),
+            observation: RequestObservation::new(request.steps.len()),
             is_finished: false,
         }))
     }
@@ -260,6 +254,9 @@ impl<'a> RunningRequest<'a> {
         context
             .waiter
             .finish_step(context.get_locks(), is_suspended);
+        if result.is_ok() && !is_suspended {
+            self.observation.add_step(context, &self.session, step);
+        }
         match &mut self.session.transaction {
             _ if is_suspended && was_in_transaction => {}
             Some(transaction)
@@ -339,7 +336,8 @@ impl<'a> RunningRequest<'a> {
                 error: result.err(),
                 state,
             },
-            gate_lsn: (!can_skip_gate).then(|| context.shared.store.get_head().lsn),
+            gate_lsn: (!can_skip_gate).then(|| self.observation.get_lsn(context)),
+            snapshot: self.observation.get_snapshot(),
         }
     }
 }

@@ -230,8 +230,12 @@ impl TransactionScope<'_> {
         if !is_query && !shared.task_context.memory_account.has_spare_memory() {
             max_size = max_size.min(MAX_SMALL_BUFFER_SIZE);
         }
+        let compares_reads =
+            !transaction.has_statement_snapshots() && transaction.page_writes.is_none();
         AccessOptions {
             snapshot_lsn,
+            durable_lsn: (compares_reads.then(|| shared.store.storage.get_durable_lsn()))
+                .filter(|lsn| *lsn < snapshot_lsn),
             original_lsn: transaction.get_original_lsn(),
             write_target: match transaction.page_writes {
                 Some(_) => WriteTarget::Pages,
@@ -295,6 +299,9 @@ impl TransactionScope<'_> {
         ) = (self.context, &mut *self.transaction);
         let connection = (connection.or(self.connection.as_deref_mut()))
             .expect("the step has opened a connection");
+        task.progress
+            .access_count
+            .update(|count| count.saturating_add(1));
         let channel_actions = &task.environment.channel_actions;
         if !options.is_query {
             channel_actions.replace(Some(std::mem::take(&mut transaction.channel_actions)));

@@ -16,6 +16,7 @@ use super::head_attempts::{
     restore_original_snapshot, start_at_head_after_key_reuse, validate_head_attempt,
 };
 use super::nested::{NestedRunner, WritePermission, serve_query_calls};
+use super::observation::observe_statement;
 use super::output::describe_plan;
 use super::portal::{
     INITIAL_ROWS_CAPACITY, close_outdated_streams, create_row_limit_error, finish_private_queries,
@@ -309,6 +310,7 @@ impl Attempt<'_> {
                 if outcome.has_reused_key {
                     (scope.transaction.key_reuse_index).get_or_insert(self.attempts.buffer_length);
                 }
+                observe_statement(scope, self.plan, &options, &outcome);
                 scope.record_outcome(outcome, &result);
                 Ok(result?)
             }

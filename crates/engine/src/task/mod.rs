@@ -29,7 +29,7 @@ pub use self::errors::{create_stop_error, create_suspension_error, is_suspension
 use self::failure::CallbackFailure;
 use self::misses::MissDeferral;
 use self::progress::StepProgress;
-pub use self::progress::{BlockReason, Mobility};
+pub use self::progress::{BlockReason, Mobility, StatementObservation};
 use self::usage::ResourceUsage;
 use crate::cpu_share::EXEMPT_TIME;
 

@@ -1,8 +1,9 @@
-//! What a freeze and an operator must know of a running request.
+//! What a freeze, the output gate and an operator must know of a running request.
 
 use std::cell::Cell;
 use std::time::Duration;
 
+use tenure_protocol::Lsn;
 use tenure_protocol::messages::compute_control::CommitProgress;
 use tenure_protocol::statement::StateId;
 use tokio::time::Instant;
@@ -43,6 +44,13 @@ impl Mobility {
     }
 }
 
+/// What the result of one attempt of a statement depends on.
+#[derive(Clone, Copy)]
+pub struct StatementObservation {
+    pub lsn: Lsn,
+    pub may_show_sequence_value: bool,
+}
+
 /// How far the current step of a request has come.
 #[derive(Default)]
 pub struct StepProgress {
@@ -66,6 +74,9 @@ pub struct StepProgress {
     pub read_page_count: Cell<u64>,
     pub changed_page_count: Cell<u64>,
     pub commit: Cell<Option<CommitProgress>>,
+    /// One for each attempt, and for each later part of a query.
+    pub access_count: Cell<u32>,
+    pub observation: Cell<Option<StatementObservation>>,
 }
 
 impl StepProgress {
@@ -78,6 +89,8 @@ impl StepProgress {
         self.work_time.take();
         self.read_page_count.set(0);
         self.changed_page_count.set(0);
+        self.access_count.set(0);
+        self.observation.set(None);
         self.page_wait_time.take();
     }
 

@@ -54,6 +54,8 @@ pub enum WriteTarget {
 #[derive(Clone, Copy)]
 pub struct AccessOptions {
     pub snapshot_lsn: Lsn,
+    /// Set if it is below `snapshot_lsn`, and the statement's reads show whether it depends on a later commit.
+    pub durable_lsn: Option<Lsn>,
     /// That of a `REPEATABLE READ` transaction whose statement runs at a newer snapshot.
     pub original_lsn: Option<Lsn>,
     pub write_target: WriteTarget,
@@ -73,6 +75,8 @@ pub struct AccessOptions {
 pub struct AccessOutcome {
     pub restart: Option<Restart>,
     pub reads: ReadSet,
+    /// Beyond `reads`, it may depend on a commit after [`AccessOptions::durable_lsn`].
+    pub has_undurable_dependency: bool,
     /// A foreign key check has found a row that has changed since a snapshot which cannot advance.
     pub has_found_outdated_row: bool,
     /// A constraint check has found a row that is newer than [`AccessOptions::original_lsn`].
@@ -202,6 +206,7 @@ impl<'a> StatementAccess<'a> {
         locks
             .check_memory(self.session)
             .map_err(|error| self.handle_memory_error(error))?;
+        self.check_durability(tree.id, &key, mode);
         let mode = match mode {
             // A duplicate is none if a later commit has deleted it.
             LockMode::DuplicateCheck if self.options.can_refresh => LockMode::KeyShare,
@@ -239,6 +244,15 @@ impl<'a> StatementAccess<'a> {
 
     fn is_stale(&self, tree: TreeId, key: &Key, mode: LockMode, since: Lsn) -> bool {
         (self.task.context.locks.commits.borrow()).is_stale(tree, key, mode, since)
+    }
+
+    /// A lock replaces the read of its key, and a delete's lock also that of the rows which refer to it.
+    fn check_durability(&self, tree: TreeId, key: &Key, mode: LockMode) {
+        if let Some(lsn) = self.options.durable_lsn
+            && (mode == LockMode::Delete || self.is_stale(tree, key, LockMode::Write, lsn))
+        {
+            self.outcome.borrow_mut().has_undurable_dependency = true;
+        }
     }
 
     /// Precedes a lock on `key`. Fails if that is for a row which differs at the original snapshot.
@@ -480,6 +494,7 @@ impl TreeAccess for StatementAccess<'_> {
 
     fn check_parent_key(&self, tree: TreeId, key: &Key) -> Result<(), SqlError> {
         self.check_original_snapshot(tree, key, LockMode::KeyShare)?;
+        self.check_durability(tree, key, LockMode::KeyShare);
         match self.is_stale(tree, key, LockMode::KeyShare, self.options.snapshot_lsn) {
             true => self.handle_changed_key(false),
             false => Ok(()),

@@ -39,6 +39,7 @@ mod move_schedules;
 mod moves;
 mod neighbours;
 mod optimistic;
+mod output_gate;
 mod page_writes;
 mod predictions;
 mod private_pages;

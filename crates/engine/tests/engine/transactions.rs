@@ -340,7 +340,7 @@ async fn only_a_reply_that_depends_on_no_data_skips_the_gate() {
     let [mut client] = fixture.connect();
     for (sql, expected_lsn) in [
         ("SELECT 1", Some(4)),
-        ("BEGIN", Some(4)),
+        ("BEGIN", Some(0)),
         ("UPDATE a SET value = 1;; SAVEPOINT s", Some(4)),
         ("UPDATE a SET value = 1 WHERE id = 9", Some(4)),
         ("SELECT * FROM a WHERE id = 9", Some(4)),

@@ -6,6 +6,7 @@
 //!                 <───    Vote
 //! Announce        ───>                 once elected
 //! Append          ───>                 without waiting, any number of times
+//!                 <───    Confirm      at once, if a new round's acknowledgement awaits a sync
 //!                 <───    Acknowledge
 //! ```
 //!
@@ -16,12 +17,16 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::service::define_service;
-use crate::{ConsumedSeal, DatabaseId, Lsn, Revision, Seal, Term};
+use crate::version::VariantSince;
+use crate::{ClusterVersion, ConsumedSeal, DatabaseId, Lsn, Revision, Seal, Term};
 
 define_service! {
     /// A stream from a compute shard to an acceptor.
     AppendService: Append, (DatabaseId, ProposerMessage) => (DatabaseId, AcceptorMessage)
 }
+
+/// The first cluster version with [`AcceptorMessage::Confirm`].
+pub const CONFIRMATION_VERSION: ClusterVersion = ClusterVersion(5);
 
 /// Numbers one writer's term confirmations, across all of its terms.
 #[derive(
@@ -134,6 +139,8 @@ pub enum AcceptorMessage {
     OutOfSequence {
         term: Term,
     },
+    #[serde(with = "VariantSince::<5>")]
+    Confirm(Confirmation),
 }
 
 impl AcceptorMessage {
@@ -141,6 +148,7 @@ impl AcceptorMessage {
         match self {
             Self::Vote(Vote { term, .. })
             | Self::Acknowledge(Acknowledgement { term, .. })
+            | Self::Confirm(Confirmation { term, .. })
             | Self::Records { term, .. }
             | Self::Trimmed { term, .. }
             | Self::StaleTerm { term, .. }
@@ -174,6 +182,25 @@ pub struct Acknowledgement {
     /// If set, this counts toward neither a commit nor a confirmation.
     pub is_recovering: bool,
     pub flush_lsn: Lsn,
+    pub round: Round,
+}
+
+impl Acknowledgement {
+    /// Returns the part that needs no sync, since a promise is in memory before it is on the disk.
+    pub fn to_confirmation(self) -> Option<Confirmation> {
+        (!self.is_recovering).then_some(Confirmation {
+            term: self.term,
+            incarnation: self.incarnation,
+            round: self.round,
+        })
+    }
+}
+
+/// The acceptor had promised no term above `term` when it received `round`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Confirmation {
+    pub term: Term,
+    pub incarnation: Revision,
     pub round: Round,
 }
 

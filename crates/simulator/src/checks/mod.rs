@@ -97,10 +97,10 @@ impl Oracle {
         last.map_or(Lsn::ZERO, |(lsn, _)| *lsn)
     }
 
-    /// P1 and P2: a reply comes from a committed state, and from none older than `submitted_lsn`,
-    /// the commit position when its request was submitted.
-    pub fn check_observed_lsn(&self, database: DatabaseId, submitted_lsn: Lsn, lsn: Lsn) {
-        let expected = submitted_lsn..=self.get_commit_lsn(database);
+    /// P1 and P2: a reply comes from a committed state, and from none older than `min_lsn`. That is the
+    /// commit position before its request, or before its transaction if that has only read.
+    pub fn check_observed_lsn(&self, database: DatabaseId, min_lsn: Lsn, lsn: Lsn) {
+        let expected = min_lsn..=self.get_commit_lsn(database);
         check!(
             expected.contains(&lsn),
             "output gate: a client saw database {database} at LSN {lsn}, outside {expected:?}"

@@ -464,6 +464,7 @@ impl State {
         let execution = Execution {
             session,
             gate_lsn: is_gated.then_some(Lsn(host.log.len() as u64)),
+            snapshot: None,
             is_writing: !is_gated,
         };
         let reply = Reply {

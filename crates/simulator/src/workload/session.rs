@@ -6,8 +6,8 @@ use std::time::Duration;
 
 use tenure_gateway::routing::Delivery;
 use tenure_protocol::messages::controller::{ControllerRequest, ControllerResponse};
-use tenure_protocol::statement::{Output, Request, SessionState, Step, Timeouts};
-use tenure_protocol::{DatabaseId, SqlError, SqlState};
+use tenure_protocol::statement::{Output, Request, SessionState, Step, Timeouts, TransactionMode};
+use tenure_protocol::{DatabaseId, Lsn, SqlError, SqlState};
 
 use super::operator::format_database_name;
 use crate::cluster::get_cluster;
@@ -17,7 +17,7 @@ use crate::nodes::controller::call_controller;
 use crate::nodes::gateway::{Gateway, SessionHandle};
 use crate::runtime::random::{draw_bool, draw_duration};
 use crate::runtime::{check, get_current_node, get_time, run_with_timeout, trace};
-use crate::statement::{Row, create_conflict_error, decode_value, get_run_time};
+use crate::statement::{Row, create_conflict_error, decode_value, get_run_time, is_append};
 
 const MAX_HANDOFF_WAIT: Duration = Duration::from_secs(10);
 const IDLE_IN_TRANSACTION_TIMEOUT_MS: u32 = 1000;
@@ -28,6 +28,8 @@ pub struct Session {
     pub has_prepared_statement: bool,
     pub is_closed: bool,
     state: SessionState,
+    /// The commit position before the open transaction, until that writes or locks.
+    reader_start_lsn: Option<Lsn>,
 }
 
 impl Session {
@@ -66,6 +68,7 @@ impl Session {
             has_prepared_statement: false,
             is_closed: false,
             state: SessionState::default(),
+            reader_start_lsn: None,
         })
     }
 
@@ -93,7 +96,7 @@ impl Session {
     ) -> Result<Vec<Row>, SqlError> {
         let (id, start_time) = (self.handle.id, get_time());
         let (cluster, database) = (get_cluster(), self.handle.database);
-        let submitted_lsn = cluster.oracle.get_commit_lsn(database);
+        let min_lsn = self.update_min_lsn(&steps, cluster.oracle.get_commit_lsn(database));
         let run_time: Duration = steps.iter().filter_map(get_run_time).sum();
         let request = Request {
             state: self.state,
@@ -127,7 +130,7 @@ impl Session {
         };
 
         for lsn in rows.iter().filter_map(|row| row.observed_lsn) {
-            (cluster.oracle).check_observed_lsn(database, submitted_lsn, lsn);
+            (cluster.oracle).check_observed_lsn(database, min_lsn, lsn);
         }
         for row in &rows {
             cluster
@@ -144,6 +147,19 @@ impl Session {
             self.is_closed |= error.state.is_fatal();
         }
         result.map(|()| rows)
+    }
+
+    /// Returns the oldest state that the reply to `steps` may show, if they are submitted at `commit_lsn`.
+    fn update_min_lsn(&mut self, steps: &[Step], commit_lsn: Lsn) -> Lsn {
+        if steps
+            .iter()
+            .any(|it| is_append(it) || *it == Step::Begin(TransactionMode::Immediate))
+        {
+            self.reader_start_lsn = None;
+        } else if self.state.transaction.is_none() {
+            self.reader_start_lsn = Some(commit_lsn);
+        }
+        self.reader_start_lsn.unwrap_or(commit_lsn)
     }
 
     async fn receive_result(&mut self, rows: &mut Vec<Row>) -> Result<(), SqlError> {

@@ -14,6 +14,7 @@ impl Proposer {
             AcceptorMessage::Vote(vote) if !self.is_possible_log(&vote.log) => "log",
             AcceptorMessage::Acknowledge(reply) if reply.flush_lsn > end_lsn => "flush_lsn",
             AcceptorMessage::Acknowledge(reply) if reply.round > self.started_round => "round",
+            AcceptorMessage::Confirm(reply) if reply.round > self.started_round => "round",
             AcceptorMessage::Records {
                 after_lsn, records, ..
             } if find_last_lsn(*after_lsn, records).is_none_or(|lsn| lsn > end_lsn) => "records",

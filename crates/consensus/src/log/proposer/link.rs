@@ -62,9 +62,9 @@ impl Link {
         }
     }
 
-    /// Returns the highest position and round that the acceptor has acknowledged while it counted.
-    pub fn get_counted(&self) -> Option<(Lsn, Round)> {
-        self.get_stream()?.counted
+    /// Returns the highest position that the acceptor has acknowledged while it counted.
+    pub fn get_counted_lsn(&self) -> Option<Lsn> {
+        self.get_stream()?.counted_lsn
     }
 
     pub fn get_incarnation(&self) -> Option<Revision> {
@@ -126,11 +126,13 @@ pub(super) struct Stream {
     pub is_recovering: bool,
     /// The acceptor has the log through here, whether or not it counts.
     pub stored_lsn: Lsn,
-    counted: Option<(Lsn, Round)>,
+    counted_lsn: Option<Lsn>,
+    pub confirmed_round: Round,
+    pub is_preferred: bool,
     pub sent_lsn: Lsn,
     pub sent_commit_lsn: Lsn,
-    sent_round: Round,
-    /// Sends an append even if it has neither a record nor a new round.
+    pub sent_round: Round,
+    /// Sends an append even if it has no record.
     pub is_append_due: bool,
     /// The records after `sent_lsn`, read from another acceptor.
     pub fetched_records: Vec<Bytes>,
@@ -160,7 +162,9 @@ impl Stream {
             incarnation: vote.incarnation,
             is_recovering: vote.is_recovering,
             stored_lsn: resume_lsn,
-            counted: None,
+            counted_lsn: None,
+            confirmed_round: Round::default(),
+            is_preferred: true,
             sent_lsn: resume_lsn,
             sent_commit_lsn: Lsn::ZERO,
             sent_round: Round::default(),
@@ -199,7 +203,7 @@ impl Stream {
         } else {
             std::mem::take(&mut self.fetched_records)
         };
-        if records.is_empty() && self.sent_round == round && !self.is_append_due {
+        if records.is_empty() && !self.is_append_due {
             return None;
         }
         let size = records.iter().map(Bytes::len).sum();
@@ -226,8 +230,7 @@ impl Stream {
         let (flush_lsn, round) = (acknowledgement.flush_lsn, acknowledgement.round);
         self.stored_lsn = self.stored_lsn.max(flush_lsn);
         if !acknowledgement.is_recovering {
-            let (counted_lsn, counted_round) = self.counted.unwrap_or_default();
-            self.counted = Some((counted_lsn.max(flush_lsn), counted_round.max(round)));
+            self.counted_lsn = self.counted_lsn.max(Some(flush_lsn));
             self.is_recovering = false;
         }
         let is_covered =

@@ -15,7 +15,7 @@ impl Proposer {
         if self.phase == Phase::Diverged {
             return;
         }
-        self.started_round = self.requested_round;
+        self.start_round();
         for index in 0..self.links.len() {
             self.flush_handshake(index, &mut send);
             self.flush_appends(index, &mut send);
@@ -32,10 +32,14 @@ impl Proposer {
         self.phase != Phase::Diverged
             && (streams.any(|stream| stream.sent_commit_lsn < self.get_commit_lsn())
                 || self.links.iter().any(Link::is_recovering)
+                || self.is_round_limited()
                 || self.is_catching_up())
     }
 
     pub fn handle_tick(&mut self) {
+        if self.is_round_limited() {
+            self.overdue_round = self.started_round;
+        }
         self.ticks_since_poll += 1;
         let is_poll_due = self.ticks_since_poll >= self.limits.poll_interval_ticks;
         if is_poll_due {
@@ -130,8 +134,9 @@ impl Proposer {
         } else if acknowledgement.incarnation == stream.incarnation {
             stream.handle_acknowledgement(acknowledgement);
             self.advance_commit(start_lsn);
-            let round = find_quorum_value(&self.links, |link| Some(link.get_counted()?.1));
-            self.confirmed_round = self.confirmed_round.max(round.unwrap_or_default());
+            if let Some(confirmation) = acknowledgement.to_confirmation() {
+                self.handle_confirmation(index, &confirmation);
+            }
             self.release_records();
         }
     }
@@ -139,8 +144,7 @@ impl Proposer {
     fn advance_commit(&mut self, start_lsn: Lsn) {
         // An acceptor below the start still ranks by an older term, so it could lose an election to
         // a log without the records that it has acknowledged.
-        let get_counted_lsn =
-            |link: &Link| Some(link.get_counted()?.0).filter(|lsn| *lsn >= start_lsn);
+        let get_counted_lsn = |link: &Link| link.get_counted_lsn().filter(|lsn| *lsn >= start_lsn);
         let Some(commit_lsn) = find_quorum_value(&self.links, get_counted_lsn) else {
             return;
         };

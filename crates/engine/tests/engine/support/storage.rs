@@ -28,6 +28,8 @@ pub struct MemoryStorage {
     pub fetch_delay: Cell<Option<Duration>>,
     pub do_fetches_fail: Cell<bool>,
     pub is_log_full: Cell<bool>,
+    /// `None` is the head.
+    pub durable_lsn: Cell<Option<Lsn>>,
     /// A staged commit waits while the log has at least this many records.
     pub max_staging_lsn: Cell<Option<Lsn>>,
     pub writer_count: Cell<u64>,
@@ -83,6 +85,10 @@ impl MemoryStorage {
 }
 
 impl Storage for MemoryStorage {
+    fn get_durable_lsn(&self) -> Lsn {
+        self.durable_lsn.get().unwrap_or(self.get_head_lsn())
+    }
+
     fn fetch_pages(
         &self,
         page_numbers: Vec<PageNumber>,

@@ -184,6 +184,11 @@ impl Acceptor {
         if entry_count <= self.synced_entry_count.get() {
             sender.send(reply);
         } else {
+            if let (database, AcceptorMessage::Acknowledge(acknowledgement)) = reply
+                && let Some(confirmation) = acknowledgement.to_confirmation()
+            {
+                sender.send((database, AcceptorMessage::Confirm(confirmation)));
+            }
             (self.pending_replies.borrow_mut()).push((entry_count, sender.clone(), reply));
         }
     }

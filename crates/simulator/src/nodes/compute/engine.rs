@@ -8,7 +8,9 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tenure_checker::{Key, Value};
 use tenure_protocol::staging::{RecordKind, StagedRuns};
-use tenure_protocol::statement::{PragmaSet, SessionState, StateId, Step, TransactionMode};
+use tenure_protocol::statement::{
+    PragmaSet, SessionState, SnapshotId, StateId, Step, TransactionMode,
+};
 use tenure_protocol::{Lsn, SessionId, SqlError, SqlState, WriterId};
 
 use crate::cluster::get_cluster;
@@ -243,6 +245,13 @@ impl Engine {
         self.holds_write_lock(id) || transaction.is_some_and(|it| !it.writes.is_empty())
     }
 
+    pub fn find_snapshot(&self, id: SessionId) -> Option<SnapshotId> {
+        self.find_transaction(id).map(|it| SnapshotId {
+            transaction: it.id,
+            lsn: it.snapshot_lsn,
+        })
+    }
+
     pub fn needs_write_lock(&self, id: SessionId, step: &Step) -> bool {
         match step {
             Step::Commit => self.is_writing(id),
@@ -277,7 +286,8 @@ impl Engine {
                 if is_autocommit {
                     self.commit_transaction(id)?;
                 }
-                row.observed_lsn = Some(self.get_head_lsn());
+                let snapshot = self.find_snapshot(id).filter(|_| !self.is_writing(id));
+                row.observed_lsn = Some(snapshot.map_or(self.get_head_lsn(), |it| it.lsn));
                 return Ok(Some(row));
             }
             step => unreachable!("no simulated client sends {step:?}"),

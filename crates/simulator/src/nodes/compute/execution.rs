@@ -31,6 +31,12 @@ impl HostedWriter {
 
     async fn run_request(self: Rc<Self>, session: SessionId, request: Request) {
         let (mut state, mut rows) = (request.state, Vec::new());
+        let initial_snapshot = {
+            let engine = self.engine.borrow();
+            engine
+                .find_snapshot(session)
+                .filter(|_| !engine.is_writing(session))
+        };
         let result = self
             .run_steps(session, &request, &mut state, &mut rows)
             .await;
@@ -45,9 +51,25 @@ impl HostedWriter {
             && is_writing
             && !has_rows
             && (request.steps.iter()).all(|step| matches!(step, Step::Begin(_)) || is_append(step));
+        let scenario = &get_cluster().scenario;
+        let mut snapshot = match request.steps[..] {
+            [Step::Commit | Step::Rollback] => initial_snapshot,
+            _ => engine.find_snapshot(session).filter(|_| !is_writing),
+        }
+        .filter(|_| result == Ok(None));
+        let gate_lsn = snapshot.map_or(engine.get_head_lsn(), |it| it.lsn);
+        if scenario.has_unconfirmed_writes {
+            snapshot = engine.find_snapshot(session);
+        } else if let Some(snapshot) = snapshot
+            .as_mut()
+            .filter(|_| scenario.has_unconfirmed_first_reads)
+        {
+            snapshot.transaction.sequence = 0;
+        }
         let execution = Execution {
             session,
-            gate_lsn: (!skips_gate).then(|| engine.get_head_lsn()),
+            gate_lsn: (!skips_gate).then_some(gate_lsn),
+            snapshot,
             is_writing,
         };
         let mut outputs: Vec<_> = rows
