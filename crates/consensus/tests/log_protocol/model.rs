@@ -24,7 +24,6 @@ const LIMITS: ProposerLimits = ProposerLimits {
     max_in_flight_bytes: 1,
     max_in_flight_appends: 2,
     max_retained_bytes: 0,
-    max_majority_rounds: 0,
     poll_interval_ticks: 1,
     read_timeout_ticks: 1,
     stall_timeout_ticks: 1,

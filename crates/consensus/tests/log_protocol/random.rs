@@ -59,7 +59,6 @@ fn run_schedule(seed: u64, has_aborts: bool) -> Cluster {
         max_in_flight_bytes: generator.random_range(1..40),
         max_in_flight_appends: generator.random_range(1..8),
         max_retained_bytes: generator.random_range(0..20),
-        max_majority_rounds: 2,
         poll_interval_ticks: 2,
         read_timeout_ticks: 2,
         stall_timeout_ticks: 5,

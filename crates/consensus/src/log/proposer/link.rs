@@ -128,11 +128,10 @@ pub(super) struct Stream {
     pub stored_lsn: Lsn,
     counted_lsn: Option<Lsn>,
     pub confirmed_round: Round,
-    pub is_preferred: bool,
     pub sent_lsn: Lsn,
     pub sent_commit_lsn: Lsn,
-    pub sent_round: Round,
-    /// Sends an append even if it has no record.
+    sent_round: Round,
+    /// Sends an append even if it has neither a record nor a new round.
     pub is_append_due: bool,
     /// The records after `sent_lsn`, read from another acceptor.
     pub fetched_records: Vec<Bytes>,
@@ -164,7 +163,6 @@ impl Stream {
             stored_lsn: resume_lsn,
             counted_lsn: None,
             confirmed_round: Round::default(),
-            is_preferred: true,
             sent_lsn: resume_lsn,
             sent_commit_lsn: Lsn::ZERO,
             sent_round: Round::default(),
@@ -203,7 +201,7 @@ impl Stream {
         } else {
             std::mem::take(&mut self.fetched_records)
         };
-        if records.is_empty() && !self.is_append_due {
+        if records.is_empty() && self.sent_round == round && !self.is_append_due {
             return None;
         }
         let size = records.iter().map(Bytes::len).sum();

@@ -9,7 +9,6 @@ mod exclusive_terms;
 mod invariants;
 mod link;
 mod replication;
-mod rounds;
 mod tail;
 mod transfers;
 
@@ -52,8 +51,6 @@ pub struct ProposerLimits {
     pub max_in_flight_appends: usize,
     /// The committed record bytes kept for a slow acceptor. Older ones are read from its peers.
     pub max_retained_bytes: usize,
-    /// While at most this many rounds are unconfirmed, one without records goes only to a majority.
-    pub max_majority_rounds: u64,
     /// How often a recovering acceptor is asked whether it counts yet.
     pub poll_interval_ticks: u32,
     /// How long a read may take before it is repeated on another acceptor.
@@ -69,7 +66,6 @@ impl Default for ProposerLimits {
             max_in_flight_bytes: 8 << 20,
             max_in_flight_appends: 256,
             max_retained_bytes: 4 << 20,
-            max_majority_rounds: 0,
             poll_interval_ticks: 5,
             read_timeout_ticks: 20,
             stall_timeout_ticks: 1000,
@@ -102,8 +98,6 @@ pub struct Proposer {
     started_round: Round,
     requested_round: Round,
     confirmed_round: Round,
-    /// The last round that had started at a tick. Until it is confirmed, rounds go to every acceptor.
-    overdue_round: Round,
     events: VecDeque<ProposerEvent>,
     is_start_committed: bool,
     exclusive_terms: ExclusiveTerms,
@@ -136,7 +130,6 @@ impl Proposer {
             started_round: Round::default(),
             requested_round: Round::default(),
             confirmed_round: Round::default(),
-            overdue_round: Round::default(),
             events: VecDeque::new(),
             is_start_committed: false,
             exclusive_terms: ExclusiveTerms::default(),

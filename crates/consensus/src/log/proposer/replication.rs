@@ -1,7 +1,7 @@
 //! Sends what each acceptor is due, and turns acknowledgements into commits and confirmations.
 
 use tenure_protocol::messages::append::{
-    Acknowledgement, Announcement, ProposerMessage, VoteRequest,
+    Acknowledgement, Announcement, Confirmation, ProposerMessage, VoteRequest,
 };
 use tenure_protocol::{Lsn, NodeId};
 
@@ -15,7 +15,7 @@ impl Proposer {
         if self.phase == Phase::Diverged {
             return;
         }
-        self.start_round();
+        self.started_round = self.requested_round;
         for index in 0..self.links.len() {
             self.flush_handshake(index, &mut send);
             self.flush_appends(index, &mut send);
@@ -32,14 +32,10 @@ impl Proposer {
         self.phase != Phase::Diverged
             && (streams.any(|stream| stream.sent_commit_lsn < self.get_commit_lsn())
                 || self.links.iter().any(Link::is_recovering)
-                || self.is_round_limited()
                 || self.is_catching_up())
     }
 
     pub fn handle_tick(&mut self) {
-        if self.is_round_limited() {
-            self.overdue_round = self.started_round;
-        }
         self.ticks_since_poll += 1;
         let is_poll_due = self.ticks_since_poll >= self.limits.poll_interval_ticks;
         if is_poll_due {
@@ -138,6 +134,17 @@ impl Proposer {
                 self.handle_confirmation(index, &confirmation);
             }
             self.release_records();
+        }
+    }
+
+    pub(super) fn handle_confirmation(&mut self, index: usize, confirmation: &Confirmation) {
+        if let Some(stream) = self.links[index].get_stream_mut()
+            && stream.incarnation == confirmation.incarnation
+            && stream.confirmed_round < confirmation.round
+        {
+            stream.confirmed_round = confirmation.round;
+            let round = find_quorum_value(&self.links, |it| Some(it.get_stream()?.confirmed_round));
+            self.confirmed_round = self.confirmed_round.max(round.unwrap_or_default());
         }
     }
 
