@@ -8,6 +8,8 @@
 mod checks;
 mod cluster;
 mod coverage;
+#[cfg(test)]
+mod deposed_writer;
 mod faults;
 #[cfg(test)]
 mod handoff_model;

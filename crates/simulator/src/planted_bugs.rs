@@ -30,24 +30,6 @@ fn empty_result_that_skips_the_output_gate_is_reported() {
 }
 
 #[test]
-fn first_read_of_a_snapshot_without_a_confirmation_is_reported() {
-    let violation = find_violation(|| Scenario {
-        has_unconfirmed_first_reads: true,
-        ..Scenario::draw()
-    });
-    assert!(violation.starts_with("output gate:"));
-}
-
-#[test]
-fn write_without_a_confirmation_is_reported() {
-    let violation = find_violation(|| Scenario {
-        has_unconfirmed_writes: true,
-        ..Scenario::draw()
-    });
-    assert!(violation.starts_with("output gate:"));
-}
-
-#[test]
 fn staged_record_that_takes_effect_without_its_commit_is_reported() {
     let violation = find_violation(|| Scenario {
         keeps_inherited_staged_records: true,

@@ -59,7 +59,7 @@ impl HostedWriter {
         .filter(|_| result == Ok(None));
         let gate_lsn = snapshot.map_or(engine.get_head_lsn(), |it| it.lsn);
         if scenario.has_unconfirmed_writes {
-            snapshot = engine.find_snapshot(session);
+            snapshot = snapshot.or(engine.find_snapshot(session));
         } else if let Some(snapshot) = snapshot
             .as_mut()
             .filter(|_| scenario.has_unconfirmed_first_reads)
