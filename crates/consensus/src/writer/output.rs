@@ -112,8 +112,9 @@ impl Writer {
         let action = Action::respond(link, execution.session, request.id, response);
         let id = execution.session;
         let is_snapshot_confirmed = self.sessions.table.get_mut(&id).is_some_and(|session| {
-            let previous = std::mem::replace(&mut session.confirmed_snapshot, execution.snapshot);
-            previous.is_some() && previous == execution.snapshot
+            let snapshot = execution.gate_lsn.and(execution.snapshot);
+            let previous = std::mem::replace(&mut session.confirmed_snapshot, snapshot);
+            previous.is_some() && previous == snapshot
         });
         match (request.late_read_round, execution.gate_lsn) {
             // The final LSN waited for this round, and for all that the read can observe.
