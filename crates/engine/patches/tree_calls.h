@@ -16,6 +16,7 @@ typedef struct TreeDescription {
   int nKeyField, nUniqueField;
   const char **azCollation;
   const u8 *aSortOrder;
+  const char *zIndex;
 } TreeDescription;
 
 /* ---- The schema of the main database ---- */
@@ -47,6 +48,7 @@ int tenure_describe_tree(sqlite3 *db, Pgno iRoot, TreeDescription *pOut){
     pOut->nUniqueField = IsUniqueIndex(pIndex) ? pIndex->nKeyCol : 0;
     pOut->azCollation = pIndex->azColl;
     pOut->aSortOrder = pIndex->aSortOrder;
+    pOut->zIndex = pIndex->zName;
     return 1;
   }
   memset(pOut, 0, sizeof(*pOut));

@@ -411,8 +411,7 @@ void tenure_close_tree(BtCursor *pCur, KeyInfo *pKeyInfo){
 }
 
 /* Opens a write cursor outside any statement. tenure_close_tree() must follow, also after a failure. */
-int tenure_open_tree(sqlite3 *db, Pgno iRoot, int mayBeIndex, BtCursor **ppCur, KeyInfo **ppKeyInfo){
-  Index *pIndex = mayBeIndex ? findIndexByRoot(db, iRoot) : 0;
+static int openTree(sqlite3 *db, Pgno iRoot, Index *pIndex, BtCursor **ppCur, KeyInfo **ppKeyInfo){
   if( pIndex ){
     Parse parse;
     sqlite3ParseObjectInit(&parse, db);
@@ -424,6 +423,13 @@ int tenure_open_tree(sqlite3 *db, Pgno iRoot, int mayBeIndex, BtCursor **ppCur, 
   *ppCur = sqlite3MallocZero(hookedCursorSize());
   if( *ppCur==0 ) return SQLITE_NOMEM_BKPT;
   return hookedCursor(db->aDb[0].pBt, iRoot, BTREE_WRCSR, *ppKeyInfo, *ppCur);
+}
+
+/* Like openTree(). zIndex is that of the tree's description, which spares a search of all indexes. */
+int tenure_open_tree(sqlite3 *db, Pgno iRoot, const char *zIndex, BtCursor **ppCur, KeyInfo **ppKeyInfo){
+  Index *pIndex = zIndex ? sqlite3HashFind(&db->aDb[0].pSchema->idxHash, zIndex) : 0;
+  if( zIndex && (pIndex==0 || pIndex->tnum!=iRoot) ) return SQLITE_INTERNAL;
+  return openTree(db, iRoot, pIndex, ppCur, ppKeyInfo);
 }
 
 /* Precedes a change that no buffer can hold. */
@@ -439,7 +445,7 @@ static int hookedClearTable(Btree *p, int iRoot, i64 *pnChange){
     rc = preparePageWrite(p, iRoot);
     return rc ? rc : sqlite3BtreeClearTable(p, iRoot, pnChange);
   }
-  rc = tenure_open_tree(p->db, iRoot, 1, &pCur, &pKeyInfo);
+  rc = openTree(p->db, iRoot, findIndexByRoot(p->db, iRoot), &pCur, &pKeyInfo);
   if( rc==SQLITE_OK ) rc = stepCursor(pCur, MERGE_FIRST);
   while( rc==SQLITE_OK && (rc = hookedDelete(pCur, 0))==SQLITE_OK ){
     if( pnChange ) ++*pnChange;

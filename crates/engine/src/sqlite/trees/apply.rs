@@ -1,7 +1,7 @@
 //! Writes the changes of a buffer to SQLite's B-trees.
 
 use std::cmp::Ordering;
-use std::ffi::c_int;
+use std::ffi::{CStr, c_int};
 use std::ptr;
 
 use rusqlite::ffi::{SQLITE_INTERNAL, sqlite3_errstr};
@@ -10,6 +10,7 @@ use tenure_sql::map_error;
 use tenure_transaction::{RowWrite, TreeId};
 
 use super::ffi::{self, BtCursor, KeyInfo};
+use super::hook::KnownTree;
 use super::stored::{CodeResult, StoredTree, check_code};
 use crate::coroutine::record_work;
 use crate::sqlite::Handle;
@@ -55,19 +56,19 @@ impl Handle {
     }
 
     fn apply_to_tree(&self, tree: TreeId, changes: &[RowWrite]) -> Result<(), SqlError> {
-        let schema = self.get_tree_hook().get_tree_schema(tree)?;
+        let KnownTree { schema, index_name } =
+            self.get_tree_hook().with_tree(tree, KnownTree::clone)?;
         let mut cursor = WriteCursor {
             raw: ptr::null_mut(),
             key_info: ptr::null_mut(),
         };
-        let is_index = (!schema.has_rowid_keys()).into();
         // SAFETY: the connection has a write transaction, and `cursor` outlives `stored`.
         let mut stored = unsafe {
             let (raw, key_info) = (&mut cursor.raw, &mut cursor.key_info);
             check_code(ffi::tenure_open_tree(
                 self.get_raw(),
                 tree.0,
-                is_index,
+                index_name.as_deref().map_or(ptr::null(), CStr::as_ptr),
                 raw,
                 key_info,
             ))

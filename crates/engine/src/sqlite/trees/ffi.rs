@@ -43,6 +43,8 @@ pub struct TreeDescription {
     pub unique_field_count: c_int,
     pub collations: *const *const c_char,
     pub sort_orders: *const u8,
+    /// Null for a rowid table.
+    pub index_name: *const c_char,
 }
 
 #[repr(C)]
@@ -124,7 +126,7 @@ unsafe extern "C" {
     pub fn tenure_open_tree(
         connection: *mut sqlite3,
         root: u32,
-        may_be_index: c_int,
+        index_name: *const c_char,
         cursor: *mut *mut BtCursor,
         key_info: *mut *mut KeyInfo,
     ) -> c_int;

@@ -1,7 +1,7 @@
 //! The state that one connection keeps for the interception.
 
 use std::cell::{Cell, RefCell};
-use std::ffi::{CString, c_int};
+use std::ffi::{CStr, CString, c_int};
 use std::ptr::{self, NonNull};
 use std::rc::Rc;
 
@@ -26,7 +26,14 @@ pub struct TreeHook {
     /// The new key of the row that an update deletes next.
     pub(super) new_key: Cell<Option<Box<Bytes>>>,
     /// The trees that have been used, and the version of the schema that describes them.
-    schemas: RefCell<(u64, FxHashMap<TreeId, Rc<TreeSchema>>)>,
+    schemas: RefCell<(u64, FxHashMap<TreeId, KnownTree>)>,
+}
+
+#[derive(Clone)]
+pub(super) struct KnownTree {
+    pub schema: Rc<TreeSchema>,
+    /// `None` for a rowid table.
+    pub index_name: Option<Rc<CStr>>,
 }
 
 impl TreeHook {
@@ -55,22 +62,30 @@ impl TreeHook {
     }
 
     pub(super) fn get_tree_schema(&self, tree: TreeId) -> Result<Rc<TreeSchema>, SqlError> {
+        self.with_tree(tree, |it| it.schema.clone())
+    }
+
+    pub(super) fn with_tree<T>(
+        &self,
+        tree: TreeId,
+        function: impl FnOnce(&KnownTree) -> T,
+    ) -> Result<T, SqlError> {
         let (cached_version, schemas) = &mut *self.schemas.borrow_mut();
         let version = unsafe { ffi::tenure_get_schema_version(self.connection) };
         if std::mem::replace(cached_version, version) != version {
             schemas.clear();
         }
-        if let Some(schema) = schemas.get(&tree) {
-            return Ok(schema.clone());
+        if let Some(known) = schemas.get(&tree) {
+            return Ok(function(known));
         }
-        let schema = self.load_tree_schema(tree).ok_or_else(|| {
+        let known = self.load_tree(tree).ok_or_else(|| {
             let message = format!(
                 "the schema defines no key order for the B-tree at page {}",
                 tree.0
             );
             SqlError::new(SqlState::INTERNAL_ERROR, message)
         })?;
-        Ok(schemas.entry(tree).or_insert(schema.into()).clone())
+        Ok(function(schemas.entry(tree).or_insert(known)))
     }
 
     pub(super) fn find_table_tree(&self, name: &str) -> Option<TreeId> {
@@ -79,7 +94,7 @@ impl TreeHook {
         (root != 0).then_some(TreeId(root))
     }
 
-    fn load_tree_schema(&self, tree: TreeId) -> Option<TreeSchema> {
+    fn load_tree(&self, tree: TreeId) -> Option<KnownTree> {
         let mut description = TreeDescription::default();
         if unsafe { ffi::tenure_describe_tree(self.connection, tree.0, &mut description) } == 0 {
             return None;
@@ -92,12 +107,15 @@ impl TreeHook {
             })
         };
         let indexes = 0..description.key_field_count as usize;
-        Some(TreeSchema {
+        let schema = Rc::new(TreeSchema {
             id: tree,
             table: TreeId(description.table_root),
             key_fields: indexes.map(read_format).collect::<Option<_>>()?,
             unique_field_count: description.unique_field_count as usize,
-        })
+        });
+        let index_name = (!description.index_name.is_null())
+            .then(|| unsafe { CStr::from_ptr(description.index_name) }.into());
+        Some(KnownTree { schema, index_name })
     }
 }
 
