@@ -175,6 +175,16 @@ void tenure_set_tree_hook(sqlite3 *db, void *pHook, int eMode){
   changeDataVersion(db);
 }
 
+/* Without a journal, a rollback empties the cache and leaves the rest to the file, which discards its writes. */
+static int omitJournal(Pager *pPager){
+  u8 journalMode = pPager->journalMode;
+  int rc;
+  pPager->journalMode = PAGER_JOURNALMODE_OFF;
+  rc = pPager->eState==PAGER_WRITER_LOCKED ? pager_open_journal(pPager) : SQLITE_OK;
+  pPager->journalMode = journalMode;
+  return rc;
+}
+
 /* Follows BEGIN. Fails if the connection has another schema than the file. */
 int tenure_begin_page_writes(sqlite3 *db){
   char *zError = 0;
@@ -183,6 +193,7 @@ int tenure_begin_page_writes(sqlite3 *db){
   changeDataVersion(db);
   if( rc==SQLITE_OK && !DbHasProperty(db, 0, DB_SchemaLoaded) ) rc = sqlite3Init(db, &zError);
   sqlite3DbFree(db, zError);
+  if( rc==SQLITE_OK && db->nSavepoint==0 && db->nVdbeActive==0 ) rc = omitJournal(sqlite3BtreePager(db->aDb[0].pBt));
   return rc==SQLITE_OK && iCookie!=db->aDb[0].pSchema->schema_cookie ? SQLITE_SCHEMA : rc;
 }
 
