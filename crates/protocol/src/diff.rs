@@ -55,6 +55,11 @@ fn read_word(page: &Page, offset: usize) -> Option<u64> {
     Some(u64::from_le_bytes(*word))
 }
 
+/// Unlike `==`, this is not a call of `memcmp`.
+fn is_equal_block(left: &[u8; BLOCK_SIZE], right: &[u8; BLOCK_SIZE]) -> bool {
+    (0..BLOCK_SIZE).fold(0, |bits, index| bits | left[index] ^ right[index]) == 0
+}
+
 /// Returns the first changed byte range at or after the word-aligned `offset`. The range ends
 /// before the next unchanged word, since a shorter gap would save less than an operation's header.
 fn find_change(base: &Page, current: &Page, mut offset: usize) -> Option<Range<usize>> {
@@ -62,7 +67,9 @@ fn find_change(base: &Page, current: &Page, mut offset: usize) -> Option<Range<u
     while compute_difference(offset)? == 0 {
         offset += WORD_SIZE;
         while let Some(block) = base[offset..].first_chunk::<BLOCK_SIZE>()
-            && current[offset..].first_chunk() == Some(block)
+            && current[offset..]
+                .first_chunk()
+                .is_some_and(|other| is_equal_block(block, other))
         {
             offset += BLOCK_SIZE;
         }
