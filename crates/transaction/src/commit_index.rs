@@ -13,6 +13,7 @@ use serde::{Deserialize, Serialize};
 use tenure_protocol::Lsn;
 
 use crate::removals::RemovalDelta;
+use crate::write_filter::WriteFilter;
 use crate::{Key, LockMode, ReadSet, RemovalHistory, RowLocation, RowWrite, TreeId, TreeSchema};
 
 /// Past this size, the oldest commits count as changes of their whole trees. The removals may take as much again.
@@ -21,6 +22,10 @@ const MAX_SIZE: usize = 32 << 20;
 const MAX_RECORD_SIZE: usize = 2048;
 /// The newest commits are searched linearly until they have this many keys. Most are removed earlier.
 const MAX_UNINDEXED_KEY_COUNT: u64 = 64;
+/// The filter is created at this many commits, and freed with the last one.
+const MIN_FILTERED_COMMIT_COUNT: usize = 16;
+/// A larger read set is not looked up in the filter, since its validation may cost less than that.
+const MAX_FILTERED_READ_COUNT: usize = 16;
 
 #[derive(Serialize, Deserialize)]
 struct Commit {
@@ -61,6 +66,8 @@ pub struct CommitIndex {
     /// `keys` covers this many of the first `entries`.
     indexed_count: usize,
     keys: FxHashMap<TreeId, BTreeMap<Key, KeyHistory>>,
+    /// Covers all `entries`. It is present only while there are many.
+    filter: Option<WriteFilter>,
     /// The number of keys in all commits that were ever recorded.
     key_count: u64,
     /// For an older snapshot, anything may have changed.
@@ -147,6 +154,11 @@ impl CommitIndex {
         let start_key_count = self.key_count;
         self.key_count += (commit.writes.len() + commit.key_locks.len()) as u64;
         self.size += commit.compute_size();
+        if let Some(filter) = &mut self.filter {
+            (commit.writes.iter()).for_each(|write| filter.record_write(write, commit.lsn));
+        } else if self.entries.len() >= MIN_FILTERED_COMMIT_COUNT {
+            self.filter = Some(WriteFilter::new(commit.lsn));
+        }
         self.entries.push_back(Entry {
             commit,
             start_key_count,
@@ -208,6 +220,7 @@ impl CommitIndex {
     fn remove_oldest_commit(&mut self) -> Option<Arc<Commit>> {
         let commit = self.entries.pop_front()?.commit;
         self.size -= commit.compute_size();
+        self.filter.take_if(|_| self.entries.is_empty());
         if self.indexed_count == 1 {
             self.keys.clear();
         }
@@ -261,6 +274,11 @@ impl CommitIndex {
                 .any(|read| self.has_tree_changed(read.tree, since))
         {
             return true;
+        } else if let Some(filter) = &self.filter
+            && reads.len() <= MAX_FILTERED_READ_COUNT
+            && !reads.iter().any(|it| filter.may_have_changed(it, since))
+        {
+            return false;
         }
         let mut start = self.find_first_index(since);
         if start < self.indexed_count
@@ -329,7 +347,7 @@ impl CommitIndex {
 
     /// Estimates the bytes that the index has allocated.
     pub fn get_size(&self) -> usize {
-        self.size + self.removals.get_size()
+        self.size + self.removals.get_size() + self.filter.as_ref().map_or(0, |_| WriteFilter::SIZE)
     }
 
     pub fn count_keys_since(&self, since: Lsn) -> u64 {

@@ -21,6 +21,7 @@ mod row_filter;
 mod row_write;
 mod scan;
 mod tree_schema;
+mod write_filter;
 
 pub use self::notifications::{
     ChannelAction, ChannelActions, MAX_CHANNEL_ACTIONS_SIZE, MAX_CHANNEL_COUNT, NotificationQueue,
