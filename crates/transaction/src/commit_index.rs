@@ -22,6 +22,9 @@ const MAX_SIZE: usize = 32 << 20;
 const MAX_RECORD_SIZE: usize = 2048;
 /// The newest commits are searched linearly until they have this many keys. Most are removed earlier.
 const MAX_UNINDEXED_KEY_COUNT: u64 = 64;
+/// While old snapshots overlap, each call removes at most this many commits. Removing all that the oldest
+/// snapshot has kept would stall the thread for milliseconds.
+const MAX_REMOVAL_COUNT: usize = 16;
 /// The filter is created at this many commits, and freed with the last one.
 const MIN_FILTERED_COMMIT_COUNT: usize = 16;
 /// A larger read set is not looked up in the filter, since its validation may cost less than that.
@@ -193,11 +196,12 @@ impl CommitIndex {
     pub fn remove_before(&mut self, lsn: Lsn) {
         self.floor_lsn = self.floor_lsn.max(lsn);
         self.removals.remove_before(lsn);
-        while self
-            .entries
-            .front()
-            .is_some_and(|entry| entry.commit.lsn <= lsn)
-        {
+        let is_obsolete = |entry: &Entry| entry.commit.lsn <= lsn;
+        let min_count = match self.entries.back().is_some_and(is_obsolete) {
+            true => 0,
+            false => self.entries.len().saturating_sub(MAX_REMOVAL_COUNT),
+        };
+        while self.entries.len() > min_count && self.entries.front().is_some_and(is_obsolete) {
             self.remove_oldest_commit();
         }
         if self.last_tree_change_lsn <= lsn {
