@@ -25,8 +25,6 @@ const MAX_UNINDEXED_KEY_COUNT: u64 = 64;
 /// While old snapshots overlap, each call removes at most this many commits. Removing all that the oldest
 /// snapshot has kept would stall the thread for milliseconds.
 const MAX_REMOVAL_COUNT: usize = 16;
-/// The filter is created at this many commits, and freed with the last one.
-const MIN_FILTERED_COMMIT_COUNT: usize = 16;
 /// A larger read set is not looked up in the filter, since its validation may cost less than that.
 const MAX_FILTERED_READ_COUNT: usize = 16;
 
@@ -69,7 +67,7 @@ pub struct CommitIndex {
     /// `keys` covers this many of the first `entries`.
     indexed_count: usize,
     keys: FxHashMap<TreeId, BTreeMap<Key, KeyHistory>>,
-    /// Covers all `entries`. It is present only while there are many.
+    /// Covers all `entries`. It is created once they are as large as it is, and freed with the last one.
     filter: Option<WriteFilter>,
     /// The number of keys in all commits that were ever recorded.
     key_count: u64,
@@ -159,7 +157,8 @@ impl CommitIndex {
         self.size += commit.compute_size();
         if let Some(filter) = &mut self.filter {
             (commit.writes.iter()).for_each(|write| filter.record_write(write, commit.lsn));
-        } else if self.entries.len() >= MIN_FILTERED_COMMIT_COUNT {
+        } else if self.size >= WriteFilter::SIZE {
+            self.size += WriteFilter::SIZE;
             self.filter = Some(WriteFilter::new(commit.lsn));
         }
         self.entries.push_back(Entry {
@@ -224,7 +223,9 @@ impl CommitIndex {
     fn remove_oldest_commit(&mut self) -> Option<Arc<Commit>> {
         let commit = self.entries.pop_front()?.commit;
         self.size -= commit.compute_size();
-        self.filter.take_if(|_| self.entries.is_empty());
+        if self.filter.take_if(|_| self.entries.is_empty()).is_some() {
+            self.size -= WriteFilter::SIZE;
+        }
         if self.indexed_count == 1 {
             self.keys.clear();
         }
@@ -351,7 +352,7 @@ impl CommitIndex {
 
     /// Estimates the bytes that the index has allocated.
     pub fn get_size(&self) -> usize {
-        self.size + self.removals.get_size() + self.filter.as_ref().map_or(0, |_| WriteFilter::SIZE)
+        self.size + self.removals.get_size()
     }
 
     pub fn count_keys_since(&self, since: Lsn) -> u64 {

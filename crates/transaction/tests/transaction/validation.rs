@@ -211,6 +211,38 @@ fn read_set_and_commit_index_bound_their_sizes() {
 }
 
 #[test]
+fn large_commit_index_finds_each_write_and_is_trimmed_gradually() {
+    let mut index = CommitIndex::default();
+    for rowid in 1..=2000 {
+        let write = ModelWrite {
+            tree: 2,
+            rowid,
+            old_row: None,
+            new_row: Some([0, 0]),
+        };
+        index.record_commit(Lsn(rowid as u64), [&write.to_write()], []);
+    }
+    for rowid in 1..=2000 {
+        let point = KeyRange::with_prefix(&Key::from_rowid(rowid));
+        let range = KeyRange {
+            start: Key::default(),
+            ..point.clone()
+        };
+        for range in [point, range] {
+            let mut reads = ReadSet::default();
+            reads.add_range(TreeId(2), range);
+            assert!(index.has_changed(&reads, Lsn(rowid as u64 - 1)));
+            assert!(!index.has_changed(&reads, Lsn(rowid as u64)));
+        }
+    }
+    let initial_size = index.get_size();
+    index.remove_before(Lsn(1999));
+    assert!((initial_size / 2..initial_size).contains(&index.get_size()));
+    index.remove_before(Lsn(2000));
+    assert_eq!(index.get_size(), 0);
+}
+
+#[test]
 fn filter_takes_a_missing_field_as_changed_and_matching() {
     let read = ModelRead {
         tree: 2,
