@@ -133,7 +133,7 @@ impl Writer {
         self.is_final_lsn_outstanding() || matches!(self.phase, Phase::Moved(_))
     }
 
-    fn iter_requests(&self) -> impl Iterator<Item = RunningRequest> {
+    pub(super) fn iter_requests(&self) -> impl Iterator<Item = RunningRequest> {
         self.sessions
             .table
             .values()

@@ -9,7 +9,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use tenure_protocol::NodeId;
+use tenure_protocol::{Lsn, NodeId};
 
 use super::{Timestamp, Writer};
 
@@ -39,6 +39,7 @@ impl FailedTransfers {
 pub(super) struct Stall {
     check_at: Timestamp,
     check_count: u32,
+    commit_lsn: Lsn,
     /// The acceptors whose connections have moved part of a large message in this stall.
     transferring_acceptors: BTreeSet<NodeId>,
     failed_transfers: BTreeMap<NodeId, FailedTransfers>,
@@ -77,16 +78,25 @@ impl Writer {
         }
     }
 
-    /// A stall lasts while the gate's longest wait for acceptors does not advance.
+    /// A staged commit waits for its records before it has a reply. A freeze has its own timeouts.
+    fn is_request_awaiting_log(&self) -> bool {
+        self.get_uncommitted_size() > 0
+            && !self.is_frozen()
+            && self.iter_requests().next().is_some()
+    }
+
+    /// A stall lasts while a reply or a request waits for acceptors, and neither the gate nor the log advances.
     pub(super) fn check_stall(&mut self, has_advanced: bool, now: Timestamp) {
-        let is_waiting = !self.gate.is_empty();
-        self.stall.take_if(|_| has_advanced || !is_waiting);
+        let is_waiting = !self.gate.is_empty() || self.is_request_awaiting_log();
+        let commit_lsn = self.get_commit_lsn();
+        (self.stall).take_if(|it| has_advanced || it.commit_lsn < commit_lsn || !is_waiting);
         if !is_waiting {
             return;
         }
         let stall = self.stall.get_or_insert(Stall {
             check_at: now + CHECK_INTERVAL,
             check_count: 0,
+            commit_lsn,
             transferring_acceptors: BTreeSet::new(),
             failed_transfers: BTreeMap::new(),
         });

@@ -139,6 +139,18 @@ fn writer_without_a_majority_gives_up_instead_of_holding_replies_forever() {
 }
 
 #[test]
+fn writer_gives_up_on_a_staged_record_that_has_no_reply_yet() {
+    let mut cluster = Cluster::start();
+    cluster.hosts[OLD].is_partitioned = true;
+    (cluster.hosts[OLD].writer).append_record("staged".into());
+    assert_eq!(cluster.execute_request(OLD, 1, Work::WaitForLock), None);
+    cluster.advance_time(Duration::from_secs(9));
+    assert!(!cluster.hosts[OLD].has_exited);
+    cluster.advance_time(Duration::from_secs(2));
+    assert!(cluster.hosts[OLD].has_exited);
+}
+
+#[test]
 fn pause_of_the_writer_itself_is_not_a_stall() {
     let mut cluster = Cluster::start();
     cluster.hosts[OLD].is_partitioned = true;
