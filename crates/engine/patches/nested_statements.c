@@ -50,3 +50,24 @@ static int findVolatileCall(Walker *pWalker, Expr *pExpr){
 int tenure_count_running_writes(sqlite3 *db){
   return db->nVdbeWrite;
 }
+
+/* Returns whether p is a query of `resolve/late_calls.rs`, which has read all its tables before its first row. */
+static int tenureHasLateCalls(Select *p){
+  if( !p || p->pPrior || p->pSrc->nSrc!=1 ) return 0;
+  SrcItem *pItem = p->pSrc->a;
+  if( pItem->fg.isSubquery ) return tenureHasLateCalls(pItem->u4.pSubq->pSelect);
+  if( p->pWith && sqlite3_stricmp(pItem->zName, "tenure_volatile")==0 ) return tenureHasLateCalls(p->pWith->a[0].pSelect);
+  return pItem->zName && sqlite3_strglob("tenure_input_*", pItem->zName)==0;
+}
+
+/* Returns whether an INSERT must store each row of its compiled query before it computes the next, because a volatile
+** function sees the earlier rows. Neither those rows nor the writes of pTrigger may reach the query itself. */
+static int tenureMustInterleaveRows(Parse *pParse, Trigger *pTrigger, int hasLateCalls, int readsTarget){
+  int hasCall = 0, readsAnyTable = 0;
+  for(VdbeOp *pOp=pParse->pVdbe->aOp, *pEnd=pOp+pParse->pVdbe->nOp; pOp<pEnd; pOp++){
+    hasCall |= pOp->p4type==P4_FUNCCTX && strcmp(pOp->p4.pCtx->pFunc->zName, VOLATILE_CALL_NAME)==0;
+    readsAnyTable |= pOp->opcode==OP_OpenRead;
+  }
+  int hasTrigger = pTrigger && (pTrigger->pNext || !pTrigger->bReturning);
+  return hasCall && (hasLateCalls || !(readsTarget || (readsAnyTable && hasTrigger)));
+}

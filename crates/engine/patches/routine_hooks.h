@@ -25,3 +25,5 @@ static void tenureCodeInsertStatementTriggers(Parse*, Table*, Upsert*, int timin
 static int tenureHasBeforeFunction(Table*, int op, ExprList *pChanges);
 static ExprList *tenureAssignAllColumns(Parse*, SrcItem *pTarget, ExprList *pChanges);
 static void tenureCodeEarlyTriggers(Parse*, Table*, int op, ExprList *pChanges, int regImage);
+static int tenureHasLateCalls(Select*);
+static int tenureMustInterleaveRows(Parse*, Trigger*, int hasLateCalls, int readsTarget);

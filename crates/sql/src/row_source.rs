@@ -21,6 +21,8 @@ pub const ROW_SOURCE_TABLE: &str = "sqlite_tenure_rows";
 /// Includes the row's number.
 pub const ROW_SOURCE_COLUMN_COUNT: usize = 40;
 pub const ROW_SOURCE_ARGUMENT_COUNT: usize = 48;
+/// The name that the set-returning calls of a select list get in `FROM`.
+pub(crate) const SELECT_LIST_SOURCE: &str = "rows";
 const ESTIMATED_FUNCTION_ROW_COUNT: usize = 10;
 
 const WIDE_COLUMN_COUNT: usize = 512;

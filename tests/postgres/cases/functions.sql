@@ -13,6 +13,7 @@ CREATE OR REPLACE FUNCTION add(a int, b int DEFAULT 20) RETURNS int LANGUAGE sql
 SELECT add(2);
 CREATE FUNCTION broken() RETURNS int LANGUAGE sql AS 'SELECT n FROM missing';
 CREATE FUNCTION broken() RETURNS int LANGUAGE sql AS 'SELECT now()';
+CREATE FUNCTION broken() RETURNS SETOF missing_points LANGUAGE plpgsql AS 'BEGIN END';
 CREATE FUNCTION sum_all(VARIADIC numbers int[]) RETURNS bigint LANGUAGE sql AS 'SELECT sum(n) FROM unnest(numbers) n';
 SELECT sum_all(1, 2, 3), sum_all(VARIADIC ARRAY[4, 5]);
 DROP FUNCTION add;
@@ -144,6 +145,18 @@ SELECT greatest(record_call(70), 1), record_call(71) / 2, record_call(72)::text,
 SELECT record_call(n + 80) FROM generate_series(1, 3) n OFFSET 2;
 WITH c AS (SELECT record_call(90) AS n) SELECT * FROM c, c AS d;
 UPDATE calls SET n = record_call(n + 100) WHERE n < 3;
+CREATE TABLE t (id int PRIMARY KEY, n bigint);
+CREATE FUNCTION count_rows() RETURNS bigint LANGUAGE sql AS 'SELECT count(*) FROM t';
+INSERT INTO t VALUES (1, count_rows()), (2, count_rows()) RETURNING *;
+INSERT INTO t SELECT g, count_rows() FROM generate_series(3, 4) g RETURNING *;
+INSERT INTO t SELECT id + 4, count_rows() FROM t RETURNING *;
+SELECT id FROM t WHERE record_call(id) > 0 AND n = 2;
+SELECT count(*) FROM t, record_call(200);
+SELECT * FROM t LEFT JOIN record_call(2) r ON r = id;
+SELECT DISTINCT ON (id) record_call(id) FROM t WHERE id = 1;
+CREATE FUNCTION list_calls(int) RETURNS SETOF calls LANGUAGE sql AS 'INSERT INTO calls (n) VALUES ($1) RETURNING *';
+SELECT c.*, t.id FROM t LEFT JOIN list_calls(3) c ON c.n = t.id;
+SELECT list_calls(300) FROM t WHERE id < 3;
 
 -- Functions in definitions, and the catalog.
 CREATE SCHEMA app;

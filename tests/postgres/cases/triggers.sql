@@ -67,8 +67,7 @@ DELETE FROM events RETURNING *;
 DELETE FROM p WHERE id IN (1, 20);
 DELETE FROM events RETURNING *;
 TRUNCATE p CASCADE;
-DROP TRIGGER before_statement ON p;
-DROP TRIGGER after_statement ON p;
+DELETE FROM events RETURNING *;
 -- data: "7\t7\n8\t8\n"
 COPY p FROM STDIN;
 

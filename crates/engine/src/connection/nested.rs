@@ -46,6 +46,15 @@ impl Connection {
         })
     }
 
+    /// Compiles `sql`, which is in SQLite's dialect and accompanies `translation`.
+    pub fn compile_own_statement(
+        &self,
+        translation: &Rc<Translation>,
+        sql: &str,
+    ) -> Result<Plan, SqlError> {
+        Plan::compile(self, translation.clone(), Some(sql))
+    }
+
     /// Returns a copy of `plan` that is not running.
     pub fn choose_idle_copy(&self, plan: &NestedPlan) -> Result<Rc<Plan>, SqlError> {
         let mut copies = plan.copies.borrow_mut();

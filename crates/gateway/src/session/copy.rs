@@ -56,6 +56,7 @@ impl Session {
         self.flush_output().await?;
 
         self.batch.skipped_row_count = 0;
+        self.push_copy_step(&statement, format, None);
         let (decoder, mut rows) = (CopyDecoder::new(options, column_count), Vec::new());
         let result = self
             .read_rows(decoder, &statement, format, &mut rows, &mut timer)
@@ -63,6 +64,7 @@ impl Session {
         // The rows before a malformed one still run, so that the first error is reported.
         self.push_rows(&statement, format, rows);
         let row_count = result?;
+        self.push_copy_step(&statement, format, Some(Bytes::new()));
         // The writer resolves the columns again for each batch. A migration can change them until the first one.
         let final_columns = self.describe_copy_columns(sql)?;
         self.run_batch().await?;
@@ -188,13 +190,17 @@ impl Session {
     }
 
     fn push_rows(&mut self, statement: &Prepared, format: Format, rows: Vec<u8>) {
-        if rows.is_empty() {
-            return;
+        if !rows.is_empty() {
+            self.push_copy_step(statement, format, Some(rows.into()));
         }
+    }
+
+    /// The writer fires the `BEFORE` statement triggers if `rows` is `None`, and the `AFTER` ones if it is empty.
+    fn push_copy_step(&mut self, statement: &Prepared, format: Format, rows: Option<Bytes>) {
         let step = Step::Execute(Execution {
             parameter_types: statement.get_parameter_types(),
             parameter_formats: vec![format],
-            parameters: vec![Some(rows.into())],
+            parameters: vec![rows],
             result_types: Some(Vec::new()),
             ..Execution::new(statement.sql.clone())
         });

@@ -265,7 +265,10 @@ async fn copy_from_client_is_one_transaction() {
         .push_message(b'c', &[]);
     assert_eq!(client.read_until('Z').await, "C(COPY 3) Z(I)");
     let steps = cluster.writer.take_steps();
-    assert_eq!(steps, "Begin Describe Describe | Execute Describe | Commit");
+    assert_eq!(
+        steps,
+        "Begin Describe Describe | Execute Execute Execute Describe | Commit"
+    );
 
     client.push_query("COPY t FROM STDIN").read_until('G').await;
     client
@@ -274,7 +277,7 @@ async fn copy_from_client_is_one_transaction() {
     assert_eq!(client.read_until('Z').await, "E(57014) Z(I)");
     assert_eq!(
         cluster.writer.take_steps(),
-        "Begin Describe Describe | Execute | Rollback"
+        "Begin Describe Describe | Execute Execute | Rollback"
     );
 
     client.push_query("COPY t FROM STDIN").read_until('G').await;

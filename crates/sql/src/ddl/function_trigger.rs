@@ -13,10 +13,8 @@ use crate::compile::compile_trigger_condition;
 use crate::errors::create_unsupported_error;
 use crate::identifier::Identifier;
 use crate::lexer::Lexer;
-use crate::procedural::calls::TRIGGER_FUNCTION;
 use crate::procedural::trigger::{STUB_PREFIX, TriggerStub, get_trigger_name};
 use crate::procedural::{FunctionTrigger, RoutineResult, TriggerOperation, TriggerTiming};
-use crate::quoting::quote_string;
 use crate::schema::definition::{Parser, QualifiedName};
 use crate::schema::stored_catalog::{EntryKey, EntryKind};
 use crate::schema::{Namespace, ObjectKind, Relation, RelationKind, Schema, StoredObject};
@@ -485,35 +483,12 @@ pub(super) fn fire_truncate_triggers(
     tables: &[StoredObject],
     timing: TriggerTiming,
 ) -> Result<(), SqlError> {
-    let stubs = script
-        .schema
-        .list_objects("type = 'trigger' AND instr(name, ?1) = 1", &[STUB_PREFIX])?;
-    for table in tables {
-        let mut triggers = Vec::from_iter(
-            stubs
-                .iter()
-                .filter(|it| {
-                    it.namespace == table.namespace
-                        && it.table_name.eq_ignore_ascii_case(&table.name)
-                })
-                .filter_map(TriggerStub::parse_stored)
-                .map(|it| it.trigger),
-        );
-        triggers.retain(|it| {
-            it.is_enabled()
-                && it.timing == timing
-                && it.operations.contains(&TriggerOperation::Truncate)
-        });
-        triggers.sort_by(|left, right| left.name.cmp(&right.name));
-        for trigger in triggers {
-            script.add_statement(format!(
-                "SELECT {TRIGGER_FUNCTION}({}, {}, {}) WHERE {}",
-                table.namespace as u8,
-                quote_string(&trigger.format_stub_name()),
-                TriggerOperation::Truncate as u8,
-                trigger.condition.as_ref().map_or("true", |(_, sql)| sql),
-            ))?;
-        }
-    }
-    Ok(())
+    let tables = tables.iter().map(|it| (it.namespace, &*it.name));
+    let calls =
+        script
+            .schema
+            .render_statement_trigger_calls(tables, timing, TriggerOperation::Truncate)?;
+    calls
+        .into_iter()
+        .try_for_each(|sql| script.add_statement(sql))
 }

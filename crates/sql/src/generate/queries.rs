@@ -3,8 +3,10 @@
 use tenure_protocol::SqlState;
 
 use super::{Generator, append_clause, format_derived_name, join_list};
+use crate::procedural::calls::iter_routine_ids;
 use crate::quoting::quote_name;
 use crate::routines::{Routine, Volatility};
+use crate::row_source::SELECT_LIST_SOURCE;
 use crate::row_source::choose_row_source;
 use crate::schema::stored_catalog;
 use crate::tree::{
@@ -238,7 +240,25 @@ impl Generator<'_> {
             Origin::Elements(arrays) => self.render_elements(arrays),
             Origin::Rows(arguments) => {
                 let table = choose_row_source(self.sources[source].relation.columns.len());
-                format!("{table}({})", self.render_list(arguments))
+                let call = format!("{table}({})", self.render_list(arguments));
+                let is_correlated = arguments.iter().any(|it| {
+                    it.contains(|part| {
+                        matches!(
+                            part.kind,
+                            ExpressionKind::Column(_) | ExpressionKind::Subquery(_)
+                        )
+                    })
+                });
+                // SQLite would call the routine again for each row of the other tables.
+                match !is_correlated
+                    && self.sources[source].relation.name != SELECT_LIST_SOURCE
+                    && iter_routine_ids(&call).next().is_some()
+                {
+                    true => format!(
+                        "(WITH tenure_rows AS MATERIALIZED (SELECT * FROM {call}) SELECT * FROM tenure_rows)"
+                    ),
+                    false => call,
+                }
             }
             Origin::Series(arguments, addition) => self.render_series(arguments, addition),
         };

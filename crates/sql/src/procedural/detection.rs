@@ -12,8 +12,8 @@ use crate::types::BUILTIN_TYPES;
 
 /// The keywords that a parenthesis can follow, and the functions that are in no table of signatures.
 const OTHER_NAMES: &str = "all and any array as between by case cast char character conflict decimal distinct else except \
-    exists extract filter first float from generate_series group having if iif ilike in intersect is join json_each json_to_record \
-    json_to_recordset json_tree jsonb_to_record jsonb_to_recordset lateral like limit materialized next not nullif offset on \
+    exists extract filter float from generate_series group having if iif ilike in intersect is join json_each json_to_record \
+    json_to_recordset json_tree jsonb_to_record jsonb_to_recordset lateral like limit materialized not nullif offset on \
     only operator or over overlaps overlay position row select some substring then to trim union using values when where zone";
 
 static BUILTIN_NAMES: LazyLock<HashSet<&[u8]>> = LazyLock::new(|| {
@@ -35,7 +35,10 @@ fn is_builtin_name(name: &[u8]) -> bool {
     if folded == b"pg_notify" {
         return false;
     }
-    folded.starts_with(b"pg_") || folded.starts_with(b"pragma_") || BUILTIN_NAMES.contains(&*folded)
+    folded.starts_with(b"pg_advisory_")
+        || folded.starts_with(b"pg_try_advisory_")
+        || folded.starts_with(b"pragma_")
+        || BUILTIN_NAMES.contains(&*folded)
 }
 
 /// A routine with the name of a built-in function counts only if the call names its schema.
@@ -78,7 +81,7 @@ fn has_unknown_call(sql: &str) -> bool {
                 "." => !schema.is_any(&["pg_catalog", "information_schema"]),
                 // The names of columns follow an alias or a common table.
                 _ => {
-                    !separator.is_any(&["AS", ")", "WITH", "RECURSIVE"])
+                    !separator.is_any(&["AS", "WITH", "RECURSIVE"])
                         && !is_builtin_name(name.text.as_bytes())
                 }
             }

@@ -13,6 +13,7 @@ use super::definition::FIRST_TEMP_ROUTINE_OID;
 use crate::cursor::Cursor;
 use crate::errors::{abbreviate_text, create_unsupported_error};
 use crate::identifier::Identifier;
+use crate::parse::parse_custom_type;
 use crate::parse::parse_type;
 use crate::resolve::create_relation_error;
 use crate::schema::definition::Placeholder;
@@ -219,7 +220,17 @@ impl Schema<'_> {
                     "Create one function for each type.",
                 ))
             }
-            _ => self.resolve_type(&parse_type(text)?),
+            name => {
+                let syntax = parse_type(text)?;
+                // A table's column would get a type from a part of any name, as in SQLite.
+                if user_type.is_none()
+                    && parse_custom_type(&syntax).is_some()
+                    && Type::from_catalog_name(name).is_none()
+                {
+                    Type::from_name(name, &[])?;
+                }
+                self.resolve_type(&syntax)
+            }
         }
     }
 }

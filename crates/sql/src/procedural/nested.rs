@@ -140,6 +140,7 @@ pub fn translate_nested(
                 .advance()
                 .map_or("", |token| token.text)
                 .to_ascii_uppercase();
+            let keyword = keyword.replace("SELECT", "set_config");
             let hint = "Send it from the client. For a parameter, give the function a SET clause.";
             return Err(create_unsupported_error(
                 &format!("{keyword} in a routine"),

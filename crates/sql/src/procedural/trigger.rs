@@ -9,11 +9,13 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 use tenure_protocol::{SqlError, SqlState};
 
+use super::calls::TRIGGER_FUNCTION;
 use super::calls::render_routine_id;
 use super::{Datum, RowShape};
 use crate::codec::array::build_array;
 use crate::environment::NoEnvironment;
 use crate::quoting::quote_name;
+use crate::quoting::quote_string;
 use crate::schema::definition::{Marker, Parser};
 use crate::schema::{Namespace, Schema, StoredObject, split_stored_name};
 use crate::search_path::PUBLIC_SCHEMA;
@@ -226,6 +228,45 @@ pub struct LoadedTrigger {
 }
 
 impl Schema<'_> {
+    /// Returns a query that fires each matching statement trigger of `tables`, for a command that is not one SQLite statement.
+    pub fn render_statement_trigger_calls<'t>(
+        &self,
+        tables: impl Iterator<Item = (Namespace, &'t str)>,
+        timing: TriggerTiming,
+        operation: TriggerOperation,
+    ) -> Result<Vec<String>, SqlError> {
+        let stubs =
+            self.list_objects("type = 'trigger' AND instr(name, ?1) = 1", &[STUB_PREFIX])?;
+        let mut calls = Vec::new();
+        for (namespace, table_name) in tables {
+            let own_stubs = stubs.iter().filter(|it| {
+                it.namespace == namespace && it.table_name.eq_ignore_ascii_case(table_name)
+            });
+            let mut triggers = Vec::from_iter(
+                own_stubs
+                    .filter_map(TriggerStub::parse_stored)
+                    .map(|it| it.trigger),
+            );
+            triggers.retain(|it| {
+                it.is_enabled()
+                    && !it.is_for_each_row
+                    && it.timing == timing
+                    && it.operations.contains(&operation)
+            });
+            triggers.sort_by(|left, right| left.name.cmp(&right.name));
+            for trigger in triggers {
+                calls.push(format!(
+                    "SELECT {TRIGGER_FUNCTION}({}, {}, {}) WHERE {}",
+                    namespace as u8,
+                    quote_string(&trigger.format_stub_name()),
+                    operation as u8,
+                    trigger.condition.as_ref().map_or("true", |(_, sql)| sql)
+                ));
+            }
+        }
+        Ok(calls)
+    }
+
     pub fn load_trigger(
         &self,
         namespace: Namespace,

@@ -11,6 +11,7 @@ use super::joins::create_cross_join;
 use super::names::fold_alias;
 use super::{Resolver, Result, fail, refuse};
 use crate::routines::{CastContext, Routine, RoutineKind, resolve_function};
+use crate::row_source::SELECT_LIST_SOURCE;
 use crate::row_source::{ROW_SOURCE_ARGUMENT_COUNT, ROW_SOURCE_COLUMN_COUNT};
 use crate::schema::Column;
 use crate::tree::{Expression, ExpressionKind, FromItem, Origin, Query, Select, SortKey, SourceId};
@@ -279,7 +280,7 @@ impl Resolver<'_> {
             Some(source) => source,
             None => *set_calls
                 .source
-                .insert(self.add_derived_source("rows", Vec::new())?),
+                .insert(self.add_derived_source(SELECT_LIST_SOURCE, Vec::new())?),
         };
         let call = self.create_call(routine, arguments)?;
         let (columns, relation) = (

@@ -106,6 +106,8 @@ impl<'a> NestedRunner<'a> {
     ) -> Result<T> {
         if !plan.has_nested_statements() {
             return self.serve_calls(run_main);
+        } else if plan.translation.parameter_source == ParameterSource::CopyRows {
+            self.fire_copy_triggers(plan, execution)?;
         }
         let parameters = if plan.steps.is_empty() {
             Row::new()

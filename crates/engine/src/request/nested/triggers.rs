@@ -2,7 +2,9 @@
 
 use std::borrow::Cow;
 
+use tenure_plpgsql::RunOptions;
 use tenure_plpgsql::{Host, TriggerEvent, call_trigger};
+use tenure_protocol::statement::Execution;
 use tenure_protocol::statement::Settings;
 use tenure_sql::procedural::{
     LoadedTrigger, RowSet, TriggerCall, TriggerOperation, TriggerOutcome, TriggerTiming,
@@ -12,6 +14,7 @@ use tenure_sql::{ParameterSource, Value};
 
 use super::calls::check_stack;
 use super::{NestedRunner, Result};
+use crate::connection::Plan;
 use crate::foreign_keys::DeferredChecks;
 use crate::foreign_keys::{CheckKind, KeyDescription, TRIGGER_INDEX};
 use crate::sqlite::SystemEnvironment;
@@ -73,11 +76,8 @@ impl NestedRunner<'_> {
                 .as_ref()
                 .is_some_and(|it| it.translation.parameter_source == ParameterSource::CopyRows)
         {
-            // A `COPY` is one execution for each part of its data.
-            return Err(tenure_sql::procedural::create_unsupported_error(
-                "COPY into a table with a statement trigger",
-                "Use INSERT, or disable the trigger.",
-            ));
+            // See `fire_copy_triggers`.
+            return Ok(TriggerOutcome::Unchanged);
         } else if let (TriggerTiming::After, Some(events)) =
             (definition.timing, &mut state.postponed_events)
         {
@@ -88,6 +88,37 @@ impl NestedRunner<'_> {
             return self.run_trigger(&trigger, call);
         }
         Ok(TriggerOutcome::Unchanged)
+    }
+
+    /// A `COPY` is one execution for each part of its rows. One with NULL precedes them, and one without rows follows.
+    pub(super) fn fire_copy_triggers(&mut self, plan: &Plan, execution: &Execution) -> Result<()> {
+        let timing = match &execution.parameters[..] {
+            [None] => TriggerTiming::Before,
+            [Some(rows)] if rows.is_empty() => TriggerTiming::After,
+            _ => return Ok(()),
+        };
+        let table = plan
+            .translation
+            .written_table
+            .iter()
+            .map(|(namespace, name)| (*namespace, &**name));
+        let calls = self
+            .connection
+            .get_session_schema()
+            .render_statement_trigger_calls(table, timing, TriggerOperation::Insert)?;
+        self.replace_settings(execution.settings.clone());
+        calls.into_iter().try_for_each(|sql| {
+            let call = self
+                .connection
+                .compile_own_statement(&plan.translation, &sql)?;
+            let options = RunOptions {
+                max_row_count: u64::MAX,
+                keeps_rows: false,
+                uses_outer_snapshot: false,
+            };
+            self.serve_calls(|| call.collect_rows(&[], options))
+                .map(drop)
+        })
     }
 
     fn run_trigger(
