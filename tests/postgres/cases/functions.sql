@@ -184,3 +184,14 @@ SELECT routine_name::text, routine_type::text, data_type::text, external_languag
 DROP FUNCTION app.normalize_name CASCADE;
 INSERT INTO t VALUES (DEFAULT), ('BAD'), ('AB');
 SELECT * FROM v;
+
+-- A view keeps the row type of its function from changing, and an index finds its function in the search_path.
+CREATE SCHEMA app;
+SET search_path = app, public;
+CREATE TABLE t (a text, b text);
+CREATE FUNCTION copy_text(text) RETURNS text LANGUAGE sql IMMUTABLE AS 'SELECT $1';
+CREATE INDEX ON t (copy_text(b));
+CREATE FUNCTION list_rows() RETURNS SETOF t LANGUAGE sql AS 'TABLE t';
+CREATE VIEW v AS SELECT b FROM list_rows();
+-- refused
+ALTER TABLE t DROP a;

@@ -121,3 +121,10 @@ UPDATE t SET depth = 1;
 CREATE FUNCTION mark_deleted() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN UPDATE t SET depth = -1 WHERE id = OLD.id; RETURN NULL; END $$;
 CREATE TRIGGER c BEFORE DELETE ON t FOR EACH ROW EXECUTE FUNCTION mark_deleted();
 DELETE FROM t WHERE id > 4;
+
+-- VALUES expands a row variable.
+CREATE TABLE t (a text, "B" int);
+CREATE TABLE history (id serial PRIMARY KEY, day date, a text, b int);
+CREATE FUNCTION copy_row() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN INSERT INTO history VALUES (DEFAULT, '2020-01-01', NEW.*); RETURN NULL; END $$;
+CREATE TRIGGER a AFTER INSERT ON t FOR EACH ROW EXECUTE FUNCTION copy_row();
+INSERT INTO t VALUES ('x', 1);

@@ -1,5 +1,6 @@
 //! `INSERT` and its `ON CONFLICT` clauses.
 
+use std::borrow::Cow;
 use std::collections::HashSet;
 use std::sync::Arc;
 
@@ -7,6 +8,7 @@ use sqlparser::ast::{self, Expr, SetExpr};
 use tenure_protocol::SqlState;
 
 use super::assignments::{check_value_count, create_default, is_default};
+use super::names::fold_path;
 use super::queries::check_row_lengths;
 use super::scope::Clause;
 use super::{Resolver, Result, fail, refuse};
@@ -116,6 +118,7 @@ impl Resolver<'_> {
                 self.convert_query_for_columns(query, relation, &indexes, overrides_identity)?;
             return Ok((indexes, query));
         };
+        let rows = &*self.expand_row_wildcards(rows)?;
         let value_count = check_row_lengths(rows.iter().map(|row| row.content.len()))?;
         let is_always_default =
             |position: usize| rows.iter().all(|row| is_default(&row.content[position]));
@@ -151,6 +154,31 @@ impl Resolver<'_> {
             columns.into_iter().map(|(_, index)| index).collect(),
             create_values(values),
         ))
+    }
+
+    /// Replaces each `name.*` in the rows of `VALUES` with its columns.
+    pub(super) fn expand_row_wildcards<'r>(&mut self, rows: &'r [Row]) -> Result<Cow<'r, [Row]>> {
+        let mut expanded = Cow::Borrowed(rows);
+        for (row_index, row) in rows.iter().enumerate() {
+            for (index, value) in row.content.iter().enumerate().rev() {
+                if let ast::Expr::QualifiedWildcard(name, _) = value {
+                    let qualifier = fold_path(name);
+                    let columns = self.expand_star(&qualifier)?.into_iter().map(|output| {
+                        let path = qualifier
+                            .iter()
+                            .map(|it| it.text.clone())
+                            .chain([output.column.name]);
+                        ast::Expr::CompoundIdentifier(
+                            path.map(|it| ast::Ident::with_quote('"', it)).collect(),
+                        )
+                    });
+                    expanded.to_mut()[row_index]
+                        .content
+                        .splice(index..=index, columns);
+                }
+            }
+        }
+        Ok(expanded)
     }
 
     fn append_default(

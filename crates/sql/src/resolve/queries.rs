@@ -206,8 +206,8 @@ impl Resolver<'_> {
             SetExpr::Values(values) => {
                 let rows = self.run_in_scope(|resolver| {
                     resolver.set_clause(Clause::Scalar("VALUES"));
-                    values
-                        .rows
+                    resolver
+                        .expand_row_wildcards(&values.rows)?
                         .iter()
                         .map(|row| resolver.resolve_each(&row.content))
                         .collect()

@@ -17,7 +17,7 @@ use crate::procedural::{RoutineDefinition, StoredRoutine};
 use crate::schema::definition::Parser;
 use crate::schema::definition::{ConstraintKind, Expression, TableDefinition};
 use crate::schema::stored_catalog::ROW_TYPE_OFFSET;
-use crate::schema::{Namespace, ObjectKind, StoredObject};
+use crate::schema::{Namespace, ObjectKind, Schema, StoredObject};
 
 fn describe_routine(definition: &RoutineDefinition) -> String {
     format!(
@@ -97,6 +97,44 @@ pub(in crate::ddl) fn drop_routines_of_relations(
         }),
         None => Ok(()),
     }
+}
+
+/// Precedes a change to the fields of a composite type. A stored call reads those of its result by their indexes.
+pub(in crate::ddl) fn check_no_stored_result(
+    schema: Schema<'_>,
+    type_oid: TypeOid,
+) -> Result<(), SqlError> {
+    let routines = schema
+        .load_routines("true", &[])?
+        .into_iter()
+        .chain(schema.list_temp_routines()?);
+    for routine in routines.filter(|it| it.definition.iter_named_types().any(|it| it == type_oid)) {
+        if let Some(caller) = schema
+            .list_objects("instr(sql, ?1)", &[&render_routine_id(routine.oid)])?
+            .first()
+        {
+            let feature = format!(
+                "changing the row type of {}, which {caller} calls,",
+                describe_routine(&routine.definition)
+            );
+            return Err(create_unsupported_error(
+                &feature,
+                "Drop the caller, and create it again afterwards.",
+            ));
+        }
+    }
+    Ok(())
+}
+
+/// Like [`check_no_stored_result`], for the row type of `table`.
+pub(in crate::ddl) fn check_no_stored_row(
+    schema: Schema<'_>,
+    table: &StoredObject,
+) -> Result<(), SqlError> {
+    let oid = schema.find_relation_oid(table.namespace, &table.name)?;
+    oid.map_or(Ok(()), |oid| {
+        check_no_stored_result(schema, TypeOid(oid + ROW_TYPE_OFFSET))
+    })
 }
 
 fn drop_routine(

@@ -7,7 +7,10 @@ use std::sync::Arc;
 
 use tenure_protocol::{SqlError, SqlState};
 
-pub(super) use self::drop::{drop_routines, drop_routines_of_relations, drop_routines_where};
+pub(super) use self::drop::{
+    check_no_stored_result, check_no_stored_row, drop_routines, drop_routines_of_relations,
+    drop_routines_where,
+};
 pub(super) use self::syntax::RoutineName;
 use self::syntax::{RoutineSyntax, take_option};
 use super::names::{qualify_name, skip_owner};

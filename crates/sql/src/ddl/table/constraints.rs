@@ -192,7 +192,12 @@ impl TableEditor<'_, '_> {
     pub(super) fn resolve_index(&self, index: &mut IndexDefinition) -> Result<(), SqlError> {
         if let Some(predicate) = &mut index.predicate {
             let relation = self.build_relation();
-            translate_immutable_source(predicate, &relation, Some(Type::Bool), self.script.schema)?;
+            translate_immutable_source(
+                predicate,
+                &relation,
+                Some(Type::Bool),
+                self.script.session_schema,
+            )?;
         }
         let method = index.options.get_method();
         if index.is_unique && method != "btree" {
@@ -220,7 +225,7 @@ impl TableEditor<'_, '_> {
                     expression,
                     &self.build_relation(),
                     None,
-                    self.script.schema,
+                    self.script.session_schema,
                 )?;
                 expression.sql = data_type.collate(std::mem::take(&mut expression.sql));
                 // SQLite would take a string for the name of a column.

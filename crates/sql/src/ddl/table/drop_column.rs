@@ -6,6 +6,7 @@ use super::TableEditor;
 use crate::ddl::dependencies::{create_dependency_error, find_column_use, list_dependents};
 use crate::ddl::drop::{add_dependent_views, drop_object};
 use crate::ddl::outline::ColumnUse;
+use crate::ddl::routine::check_no_stored_row;
 use crate::quoting::quote_name;
 use crate::schema::{ObjectKind, StoredObject};
 
@@ -14,6 +15,7 @@ impl TableEditor<'_, '_> {
     pub(super) fn drop_column(&mut self, index: usize, cascades: bool) -> Result<(), SqlError> {
         let name = self.current.table.columns[index].name.clone();
         let target = format!("column \"{name}\" of {}", self.object);
+        check_no_stored_row(self.script.schema, &self.object)?;
         while let Some(&generated_index) = self
             .list_generated_dependents(self.get_column_index(&name)?)
             .first()

@@ -13,6 +13,7 @@ use crate::ddl::script::render_error;
 use crate::errors::create_unsupported_error;
 use crate::identifier::Identifier;
 
+use crate::ddl::routine::check_no_stored_row;
 use crate::quoting::{quote_name, quote_string};
 use crate::routines::{CastContext, find_cast};
 use crate::schema::definition::{
@@ -70,6 +71,7 @@ impl TableEditor<'_, '_> {
             self.get_column_index(&change.column_name)?,
             truncate_name(&change.column_name),
         );
+        check_no_stored_row(self.script.schema, &self.object)?;
         for kind in [ObjectKind::View, ObjectKind::Trigger] {
             if let Some(dependent) = self.list_column_dependents(kind, name)?.first() {
                 return Err(create_dependent_error(&dependent.to_string()));

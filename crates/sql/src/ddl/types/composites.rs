@@ -5,6 +5,7 @@ use tenure_protocol::{SqlError, SqlState};
 use super::drop::Dependents;
 use crate::ddl::drop::accept_cascade;
 use crate::ddl::names::create_missing_error;
+use crate::ddl::routine::check_no_stored_result;
 use crate::ddl::script::Script;
 use crate::errors::create_unsupported_error;
 use crate::schema::definition::Parser;
@@ -57,6 +58,7 @@ pub(super) fn alter_fields(
         );
         return Err(SqlError::new(SqlState::INVALID_TABLE_DEFINITION, message));
     }
+    check_no_stored_result(script.schema, user_type.oid)?;
     match Dependents::find(script.schema, &[user_type.oid])?.describe_first() {
         Some(dependent) => Err(create_unsupported_error(
             &format!("changing the attributes of a type that {dependent} uses"),
