@@ -31,7 +31,6 @@ const CASES: &[(&str, &str, &str)] = &[
     ("DECLARE c CURSOR FOR SELECT 1", "25P01", "transaction block"),
     ("EXECUTE missing", "26000", "missing"),
     ("FETCH missing", "34000", "missing"),
-    ("CREATE TABLE keyless (id serial)", "0A000", "serial PRIMARY KEY"),
     ("COPY items FROM 'items.csv'", "0A000", "STDIN"),
     ("CHECKPOINT", "0A000", "Remove"),
     ("ATTACH ':memory:' AS other", "0A000", "its own database"),

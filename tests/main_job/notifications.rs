@@ -16,6 +16,10 @@ async fn only_committed_notifications_arrive() {
             "NOTIFY Events|NOTIFY \"Events\", 'a'|NOTIFY events, E'it\\'s'",
             ",it's",
         ),
+        (
+            "SELECT pg_notify('events', n::text) FROM generate_series(1, 3) n ORDER BY -n LIMIT 2",
+            "3,2",
+        ),
         ("BEGIN|NOTIFY events, 'a'|ROLLBACK", ""),
         (
             "DO $$ BEGIN NOTIFY events, 'a'; BEGIN PERFORM pg_notify('events', 'b'); RAISE 'undone'; EXCEPTION WHEN OTHERS THEN END; END $$",

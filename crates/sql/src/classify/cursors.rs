@@ -24,9 +24,13 @@ pub(super) fn parse_declare<'a>(cursor: &mut Cursor<'a>) -> Result<Statement<'a>
     let mut query = cursor.clone();
     let command = query.take_if(|_| true)?;
     let statement = engine::classify_command(command, &mut query)?;
-    if statement.is_none_or(|statement| statement.tag != CommandTag::SELECT || statement.can_write)
-    {
+    if statement.is_none_or(|statement| statement.tag != CommandTag::SELECT) {
         return Err(create_syntax_error(Some(command.text)));
+    } else if statement.is_some_and(|statement| statement.can_write) {
+        return Err(create_unsupported_error(
+            "a cursor on a query with side effects",
+            "Run the query without a cursor.",
+        ));
     }
     let sql = cursor.take_until(&[])?;
     Ok(Statement::Declare { name, is_held, sql })

@@ -291,7 +291,9 @@ impl Resolver<'_> {
         }
         self.sequence_change_count += usize::from(matches!(name, "nextval" | "setval"));
         match (name, &arguments[..]) {
-            ("nextval" | "setval" | "currval" | "lastval", _) if self.stored_in.is_some() => {
+            ("nextval" | "setval" | "currval" | "lastval" | "pg_notify", _)
+                if self.stored_in.is_some() =>
+            {
                 let hint = "Call the function in a statement, or nextval in a default.";
                 return refuse(&format!("{name} in a definition"), hint);
             }
@@ -379,6 +381,9 @@ impl Resolver<'_> {
                 .any(is_only_text)
         {
             routine = routines::resolve_function(name, &vec![Type::Any; arguments.len()])?;
+        }
+        if name == "pg_notify" {
+            (routine.is_stored, self.nested.has_volatile_call) = (true, true);
         }
         let mut call = self.create_call(routine, arguments)?;
         // `PRAGMA case_sensitive_like` applies to a statement, and never to the schema.

@@ -66,7 +66,7 @@ pub struct Routine {
     pub result_type: Type,
     pub kind: RoutineKind,
     pub volatility: Volatility,
-    /// The database defines it.
+    /// The database defines it, or its calls must have the same number and order as if it did.
     pub is_stored: bool,
     /// The named result columns of a set-returning function.
     pub columns: Vec<(&'static str, Type)>,

@@ -156,7 +156,7 @@ fn refuses_unsupported_and_malformed_statements() {
     let cases = [
         ("CHECKPOINT", "0A000"),
         ("DECLARE c SCROLL CURSOR FOR SELECT 1", "0A000"),
-        ("DECLARE c CURSOR FOR SELECT setval(1)", "42601"),
+        ("DECLARE c CURSOR FOR SELECT setval(1)", "0A000"),
         (
             "DECLARE c CURSOR FOR WITH w AS (SELECT 1) DELETE FROM t",
             "42601",
