@@ -455,6 +455,16 @@ components:
         next_acceptors: { type: [array, "null"], items: *string }
         page_servers: *strings
         handoff: { oneOf: [{ $ref: "#/components/schemas/Handoff" }, { type: "null" }] }
+        long_statements:
+          type: array
+          items:
+            type: object
+            properties:
+              session_id: *string
+              run_time_ms: *integer
+              read_bytes: *integer
+              changed_bytes: *integer
+              commit_percent: { type: [integer, "null"] }
     Handoff:
       type: object
       properties:
