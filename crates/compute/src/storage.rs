@@ -28,8 +28,6 @@ use crate::writer_handle::WriterHandle;
 
 /// Writes wait while a majority of acceptors lacks this much of the log.
 const MAX_UNCOMMITTED_SIZE: usize = 16 << 20;
-/// The same for staged records. A commit of another database waits behind about this much of them.
-const MAX_UNCOMMITTED_STAGED_SIZE: usize = 384 << 10;
 const PROGRESS_POLL_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// Receives each record as the engine commits it. It must not call the engine.
@@ -46,8 +44,8 @@ pub struct WriterStorage {
     pacer: RefCell<Pacer>,
     uploader_progress: Cell<UploaderProgress>,
     backlog_failures: RefCell<FailureTracker>,
-    /// The holder of the write lock, if it is waiting for the acceptors.
-    capacity_waiter: Cell<Option<Waker>>,
+    /// The commits that wait for the acceptors. One that only notifies has no write lock.
+    capacity_waiters: RefCell<Vec<Waker>>,
 }
 
 impl WriterStorage {
@@ -62,7 +60,7 @@ impl WriterStorage {
             backlog_failures: operator.track_failures("accept writes").into(),
             subscriber: RefCell::default(),
             prefetcher: Prefetcher::new(context, writer),
-            capacity_waiter: Cell::new(None),
+            capacity_waiters: RefCell::default(),
         }
     }
 
@@ -106,12 +104,20 @@ impl WriterStorage {
             && !(self.uploader_progress.get()).has_reached(revision, commit_lsn)
     }
 
-    /// Wakes the write that waits for the acceptors, if they have caught up.
+    /// Wakes the commits that wait for the acceptors, if they have caught up.
     pub fn release_capacity_waiter(&self) {
-        if self.has_log_capacity()
-            && let Some(waiter) = self.capacity_waiter.take()
-        {
-            waiter.wake();
+        if self.has_log_capacity() {
+            self.capacity_waiters
+                .take()
+                .into_iter()
+                .for_each(Waker::wake);
+        }
+    }
+
+    fn add_capacity_waiter(&self, waker: &Waker) {
+        let mut waiters = self.capacity_waiters.borrow_mut();
+        if !waiters.iter().any(|it| it.will_wake(waker)) {
+            waiters.push(waker.clone());
         }
     }
 
@@ -204,10 +210,11 @@ impl Storage for WriterStorage {
         (self.writer).update(|machine, now| machine.confirm_sessions(now))
     }
 
+    /// Only one staged record is uncommitted at a time, so the commits of other databases wait behind no more.
     fn wait_for_staging_capacity(self: Rc<Self>, kind: RecordKind) -> LocalBoxFuture<'static, ()> {
         let poll_capacity = move |context: &mut Context<'_>| {
-            if self.writer.get_machine().get_uncommitted_size() >= MAX_UNCOMMITTED_STAGED_SIZE {
-                self.capacity_waiter.set(Some(context.waker().clone()));
+            if self.writer.get_machine().get_uncommitted_size() > 0 {
+                self.add_capacity_waiter(context.waker());
                 return Poll::Pending;
             }
             self.poll_write_capacity(context)
@@ -227,7 +234,7 @@ impl Storage for WriterStorage {
     /// Holds back the next write while the acceptors or the page servers are behind.
     fn poll_write_capacity(&self, context: &mut Context<'_>) -> Poll<()> {
         if !self.has_log_capacity() {
-            self.capacity_waiter.set(Some(context.waker().clone()));
+            self.add_capacity_waiter(context.waker());
             return Poll::Pending;
         }
         let next_write_time = self.get_pacer().get_next_write_time();

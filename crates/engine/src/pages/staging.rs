@@ -25,8 +25,6 @@ const MAX_STAGED_RECORD_SIZE: usize = 128 << 10;
 /// Dropping it before its commit discards its records.
 pub(super) struct StagedRun {
     store: Rc<PageStore>,
-    /// The LSN before its first record.
-    start_lsn: Lsn,
     record_count: u32,
     pages: PageBitmap,
     /// A copy of page 1 if that is spilled, since it must stay cached.
@@ -38,6 +36,11 @@ impl PageStore {
     pub(super) fn can_stage_records(&self) -> bool {
         self.storage.get_cluster_version() >= ClusterVersion::FIRST_WITH_STAGED_RECORDS
             && with_current_task(|task| task.usage.can_yield) == Some(true)
+    }
+
+    /// Returns whether any other record would discard this writer's staged ones.
+    pub fn is_head_staged(&self) -> bool {
+        self.last_staged_lsn.get() == Some(self.get_head().lsn)
     }
 
     /// Like [`Self::prepare_commit`], but stages the pages if one record would be too large.
@@ -156,7 +159,6 @@ impl StagedRun {
         store.is_staging.set(true);
         Self {
             store: store.clone(),
-            start_lsn: store.get_head().lsn,
             record_count: 0,
             pages: PageBitmap::default(),
             header: None,
@@ -198,22 +200,19 @@ impl StagedRun {
             suspend_until(store.storage.clone().wait_for_staging_capacity(kind))?;
             self.check_position()?;
             store.append_unchanged_state(builder);
+            store.last_staged_lsn.set(Some(store.get_head().lsn));
             self.record_count += 1;
         }
     }
 
-    fn is_at_head(&self) -> bool {
-        self.store.get_head().lsn.0 == self.start_lsn.0 + u64::from(self.record_count)
-    }
-
     /// Fails if another record has discarded the run. Only a bug causes that.
     fn check_position(&self) -> Result<(), SqlError> {
-        if self.is_at_head() {
+        if self.record_count == 0 || self.store.is_head_staged() {
             return Ok(());
         }
         let message = format!(
-            "another record interrupted the staged records after LSN {}",
-            self.start_lsn
+            "another record followed the first {} staged records",
+            self.record_count
         );
         Err(SqlError::new(SqlState::INTERNAL_ERROR, message))
     }
@@ -222,7 +221,7 @@ impl StagedRun {
 impl Drop for StagedRun {
     fn drop(&mut self) {
         // The page servers delete the run's layers at this record.
-        if self.store.is_staging.take() && self.record_count > 0 && self.is_at_head() {
+        if self.store.is_staging.take() && self.store.is_head_staged() {
             self.store.append_empty_record();
         }
     }

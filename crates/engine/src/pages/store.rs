@@ -41,6 +41,7 @@ pub struct PageStore {
     pub miss_count: Cell<u64>,
     /// The holder of the write lock is appending staged records. Closing the database clears it.
     pub is_staging: Cell<bool>,
+    pub(super) last_staged_lsn: Cell<Option<Lsn>>,
     /// A larger commit is staged.
     pub(super) max_record_size: usize,
     fetches: FetchTable,
@@ -54,6 +55,7 @@ impl PageStore {
             hit_count: Cell::new(0),
             miss_count: Cell::new(0),
             is_staging: Cell::new(false),
+            last_staged_lsn: Cell::new(None),
             max_record_size: limits.spill_threshold_bytes / 8,
             fetches: FetchTable::default(),
         }

@@ -31,7 +31,8 @@ pub fn check_channel_actions(scope: &TransactionScope<'_>) -> Result<(), SqlErro
 pub fn publish_channel_actions(scope: &mut TransactionScope<'_>, base_lsn: Lsn) {
     let (shared, state) = (scope.context.shared, &scope.context.task.environment.state);
     // After a failed handoff, a record of the successor keeps the predecessor from resuming with its outdated queue.
-    if shared.store.get_head().lsn == base_lsn {
+    // Another session's staged record does that too.
+    if shared.store.get_head().lsn == base_lsn && !shared.store.is_head_staged() {
         shared.store.append_empty_record();
     }
     let listener = shared.notifications.borrow_mut().commit_actions(

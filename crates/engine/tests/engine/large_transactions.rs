@@ -186,6 +186,28 @@ async fn cancel_discards_the_staged_records() {
 }
 
 #[tokio::test]
+async fn notification_neither_waits_for_a_staged_commit_nor_discards_it() {
+    for record_count in [0, 20] {
+        let fixture = create_fixture().await;
+        let [mut writer, mut notifier] = fixture.connect();
+        let mut request = pin!(writer.query(UPDATE));
+        stage_records(&fixture, request.as_mut(), record_count).await;
+        while fixture
+            .database
+            .list_long_statements()
+            .iter()
+            .all(|it| it.commit.is_none())
+        {
+            assert_blocked(request.as_mut()).await;
+        }
+        notifier.query("LISTEN jobs;; NOTIFY jobs").await;
+        fixture.storage.max_staging_lsn.set(None);
+        request.await;
+        assert_sum(&fixture, ROW_COUNT).await;
+    }
+}
+
+#[tokio::test]
 async fn closed_database_appends_nothing_after_its_staged_records() {
     let fixture = create_fixture().await;
     let [mut client] = fixture.connect();
