@@ -1,4 +1,4 @@
-//! The connection to an acceptor is reset repeatedly during the transfer of a large record.
+//! The connection to an acceptor is reset repeatedly during the transfer of a large commit.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -17,11 +17,12 @@ const RESET_OFFSET: u64 = 8 << 20;
 /// Together, these delays exceed the 10 s for which a writer waits without progress.
 const RESET_DELAY: Duration = Duration::from_millis(2500);
 
-/// Each of `resets` ends one connection after `RESET_OFFSET` bytes from the client.
+/// Each of `resets` ends one connection after `reset_offset` bytes from the client.
 async fn relay_connection(
     mut client: TcpStream,
     address: &str,
     resets: &Semaphore,
+    reset_offset: u64,
 ) -> std::io::Result<u64> {
     let mut server = TcpStream::connect(address).await?;
     client.set_nodelay(true)?;
@@ -30,11 +31,11 @@ async fn relay_connection(
     let (mut server_reader, mut server_writer) = server.split();
     let relay_requests = async {
         let size = copy(
-            &mut (&mut client_reader).take(RESET_OFFSET),
+            &mut (&mut client_reader).take(reset_offset),
             &mut server_writer,
         )
         .await?;
-        if size == RESET_OFFSET && resets.forget_permits(1) == 1 {
+        if size == reset_offset && resets.forget_permits(1) == 1 {
             tokio::time::sleep(RESET_DELAY).await;
             return Ok(size);
         }
@@ -46,8 +47,19 @@ async fn relay_connection(
     }
 }
 
+/// Its staged records make progress between the resets, so they must exceed `RESET_COUNT * RESET_OFFSET`.
 #[tokio::test]
 async fn large_commit_outlasts_eight_connection_resets() {
+    commit_through_resets(720, RESET_OFFSET).await;
+}
+
+/// It is too small to be staged, so each reset starts its transfer again.
+#[tokio::test]
+async fn large_record_outlasts_eight_connection_resets() {
+    commit_through_resets(80, RESET_OFFSET / 8).await;
+}
+
+async fn commit_through_resets(row_count: usize, reset_offset: u64) {
     let (cluster, id) = (start_cluster(&[]).await, "acceptor-2");
     let address = get_flag(&cluster, id, "--listen");
     let hidden_address = address.replace("127.0.0.1", "127.0.0.2");
@@ -62,7 +74,9 @@ async fn large_commit_outlasts_eight_connection_resets() {
     tokio::spawn(async move {
         while let Ok((client, _)) = listener.accept().await {
             let (address, resets) = (hidden_address.clone(), proxy_resets.clone());
-            tokio::spawn(async move { relay_connection(client, &address, &resets).await });
+            tokio::spawn(
+                async move { relay_connection(client, &address, &resets, reset_offset).await },
+            );
         }
     });
     let has_recovered = async || cluster.read_log(id).matches("every log counts").count() > 1;
@@ -76,8 +90,9 @@ async fn large_commit_outlasts_eight_connection_resets() {
         .unwrap();
     cluster.kill_node("acceptor-1").await;
 
-    let insert = "INSERT INTO blobs SELECT randomblob(100000) FROM generate_series(1, 640)";
-    session.batch_execute(insert).await.unwrap();
+    let insert =
+        format!("INSERT INTO blobs SELECT randomblob(100000) FROM generate_series(1, {row_count})");
+    session.batch_execute(&insert).await.unwrap();
     assert_eq!(resets.available_permits(), 0);
     ledger.assert_complete(&cluster).await;
 }
