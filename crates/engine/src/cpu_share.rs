@@ -32,6 +32,9 @@ const MAX_EXTENSION_SLICE_COUNT: u32 = 4;
 const MAX_EXTENSION: Duration = Duration::from_millis(1);
 /// Enough to parse a large schema and compile a statement.
 const MAX_SHORT_REQUEST_TIME: Duration = Duration::from_millis(10);
+/// Once this many have left the admission queue without a preemption, new requests no longer join it. It
+/// admits one for each pass of the scheduler, so under load it would otherwise never become empty.
+const ORDERED_ADMISSION_COUNT: usize = 8;
 /// Without a value of this size, an overrun means that the kernel preempted the thread.
 pub const MIN_LARGE_VALUE_SIZE: usize = 512 << 10;
 /// Timers are too coarse for a shorter pause.
@@ -63,6 +66,8 @@ pub struct CpuShare {
     preempted_count: Cell<usize>,
     preemption_ended: Notify,
     admission_queue: Semaphore,
+    /// The requests that have left `admission_queue` since the last preemption.
+    admitted_count: Cell<usize>,
 }
 
 impl CpuShare {
@@ -78,6 +83,7 @@ impl CpuShare {
             preempted_count: Cell::new(0),
             preemption_ended: Notify::new(),
             admission_queue: Semaphore::new(1),
+            admitted_count: Cell::new(0),
         }
     }
 
@@ -129,9 +135,11 @@ impl CpuShare {
         is_light_user || request_time < grace_time && slice_time - self.time_slice < extension
     }
 
-    /// Returns whether [`Self::wait_for_short_requests`] would wait.
+    /// Returns whether a new request should call [`Self::wait_for_short_requests`].
     pub fn has_unfinished_short_request(&self) -> bool {
-        self.preempted_count.get() > 0 || self.admission_queue.available_permits() == 0
+        self.preempted_count.get() > 0
+            || self.admission_queue.available_permits() == 0
+                && self.admitted_count.get() < ORDERED_ADMISSION_COUNT
     }
 
     /// Waits, in order of arrival, until no short request lacks only CPU time to finish. Starting
@@ -141,6 +149,7 @@ impl CpuShare {
         while self.preempted_count.get() > 0 {
             self.preemption_ended.notified().await;
         }
+        self.admitted_count.update(|count| count + 1);
     }
 
     /// `request_time` is the CPU time that the request has used.
@@ -183,6 +192,7 @@ struct Preemption<'a>(&'a CpuShare);
 impl<'a> Preemption<'a> {
     fn start(share: &'a CpuShare) -> Self {
         share.preempted_count.update(|count| count + 1);
+        share.admitted_count.set(0);
         Self(share)
     }
 }
@@ -222,6 +232,26 @@ mod tests {
         assert!(!share.can_continue(PRIORITY_GRACE_TIME, true));
         share.add_time(MAX_EXTENSION, Duration::MAX);
         assert!(!share.can_continue(GRACE_TIME / 2, true));
+    }
+
+    #[tokio::test]
+    async fn new_requests_stop_joining_the_admission_queue_after_a_preemption() {
+        let share = CpuShare::new(Duration::from_micros(250));
+        let preemption = Preemption::start(&share);
+        let mut waits =
+            [(); 3 * ORDERED_ADMISSION_COUNT].map(|()| Box::pin(share.wait_for_short_requests()));
+        for wait in &mut waits {
+            assert!(futures::poll!(wait).is_pending());
+        }
+        drop(preemption);
+        for waits in waits.chunks_mut(ORDERED_ADMISSION_COUNT).take(2) {
+            for wait in waits {
+                assert!(share.has_unfinished_short_request());
+                wait.await;
+            }
+            assert!(!share.has_unfinished_short_request());
+            drop(Preemption::start(&share));
+        }
     }
 
     #[test]
