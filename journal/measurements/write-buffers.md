@@ -2,7 +2,7 @@
 
 By median throughput, write buffers gain 49% on interactive orders and cost 29% on the skewed application load.
 Under the handoff load, requests waited for seconds in all three runs, against one of three for the release.
-The host was noisy, so small differences are inconclusive.
+The host was noisy, so small differences are inconclusive. The [causes](../decisions/transactions/hot-row.md) have since been fixed.
 
 ## Method
 
