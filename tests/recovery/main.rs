@@ -19,6 +19,7 @@ mod interrupted_transfers;
 mod large_restores;
 mod late_calls;
 mod ledger;
+mod lost_zones;
 mod missing_files;
 mod node_identity;
 mod nodes;

@@ -12,8 +12,8 @@ use tenure_protocol::{CatalogId, ClusterVersion, DatabaseId, Epoch, Lsn, NodeId,
 use super::editor::{EditResult, Editor};
 use super::placement::NodeChooser;
 use super::{
-    Catalog, CatalogError, Database, Effect, Lifecycle, NewDatabase, Outcome, Placement, Usage,
-    storage,
+    Catalog, CatalogError, Database, Effect, Health, Lifecycle, NewDatabase, Outcome, Placement,
+    Usage, storage,
 };
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -200,6 +200,16 @@ impl Catalog {
         Ok(())
     }
 
+    /// The first election after a fence needs the vote of every member, but only a majority of the
+    /// joining ones. So an acceptor that is gone, such as the member in a lost zone, joins afterwards.
+    fn defer_expired_members(&self, database: &mut Database) {
+        let mut voters = database.acceptors.clone();
+        voters.retain(|id| self.nodes[id].health != Health::Expired);
+        if voters.len() < database.acceptors.len() && voters.len() * 2 > database.acceptors.len() {
+            database.next_acceptors = Some(std::mem::replace(&mut database.acceptors, voters));
+        }
+    }
+
     fn build_restored_entry(&self, restored: RestoredDatabase) -> EditResult<Database> {
         let acceptor_count = restored.definition.acceptor_count;
         let id = Revision(restored.id.0);
@@ -208,6 +218,8 @@ impl Catalog {
         if let NodeChooser::LegacyRules = chooser {
             database.acceptors =
                 (self.nodes).choose_restored_acceptors(restored.holders, acceptor_count);
+        } else if restored.log == RestoredLog::Open {
+            self.defer_expired_members(&mut database);
         }
         database.config_revision = self.revision;
         database.is_suspended = restored.is_suspended;

@@ -595,7 +595,7 @@ fn build_definition(
             retention_ms: entry.history.retention_ms,
             acceptor_count: match entry.lifecycle {
                 Lifecycle::Deleted => template.acceptor_count,
-                _ => entry.acceptors.len(),
+                _ => entry.get_target_acceptors().len(),
             },
         },
         None => NewDatabase {

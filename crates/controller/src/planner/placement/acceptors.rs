@@ -83,6 +83,13 @@ impl<'a> Fleet<'a> {
     pub(super) fn repair_acceptors(self, database: &Database) -> Option<ReplicaChange> {
         let mut members = resolve_entries(self.nodes, &database.acceptors);
         if let Some(next_ids) = &database.next_acceptors {
+            // A restore has deferred a member, and abandoning that change would shrink the log.
+            if next_ids.len() > members.len() {
+                let mut next_members = resolve_entries(self.nodes, next_ids);
+                self.replace_members(&mut next_members);
+                return Some(build_change(&database.acceptors, &next_members))
+                    .filter(|change| change.next != database.get_target_acceptors());
+            }
             let next_members = resolve_entries(self.nodes, next_ids);
             let is_failed_joiner =
                 |node: &&NodeEntry| node.needs_replacement() && !has_node(&members, node);
