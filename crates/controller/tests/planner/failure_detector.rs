@@ -239,3 +239,38 @@ fn acceptors_of_a_returning_zone_expire_only_after_another_timeout() {
         assert_eq!(leader.get_health(ZONE[1]), Health::Expired);
     }
 }
+
+#[test]
+fn new_leader_counts_the_silence_that_two_other_nodes_report() {
+    for (reporters, silence_ms, expected) in [
+        (&["gateway-1", "gateway-2"][..], 1200, Health::Down),
+        (&["gateway-1", "gateway-2"][..], 1100, Health::Up),
+        (&["gateway-1"][..], 1200, Health::Up),
+    ] {
+        let mut leader = Leader::new(Script::create_stopped());
+        let status = LinkStatus {
+            silence: Duration::from_millis(silence_ms),
+            ..LinkStatus::default()
+        };
+        leader.abnormal_links = reporters
+            .iter()
+            .map(|it| (*it, "small-1", status))
+            .collect();
+        leader.run_rounds(3, true, &["small-1"]);
+        assert_eq!(leader.get_health("small-1"), Health::Up);
+        leader.run_rounds(1, true, &["small-1"]);
+        assert_eq!(leader.get_health("small-1"), expected, "{reporters:?}");
+    }
+}
+
+#[test]
+fn page_servers_that_fail_together_expire_later() {
+    let mut leader = Leader::new(Script::create_stopped());
+    for name in ["pages-3", "pages-4", "pages-5"] {
+        leader.script.register_node(name);
+    }
+    leader.run_rounds(2500, true, &[]);
+    assert_eq!(leader.get_health("pages-3"), Health::Down);
+    leader.run_rounds(500, true, &[]);
+    assert_eq!(leader.get_health("pages-3"), Health::Expired);
+}

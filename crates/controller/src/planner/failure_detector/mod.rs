@@ -35,6 +35,11 @@ pub const PROBE_INTERVAL: Duration = ROUND_INTERVAL;
 const FLEET_DOWN_AFTER: Duration = Duration::from_secs(5);
 /// A node that is down is probed through relays once in this many rounds.
 const DOWN_RELAY_PERIOD: u64 = 10;
+/// One node's report may result from its own fault.
+const MIN_SILENCE_REPORT_COUNT: usize = 2;
+/// Page servers that fail together expire this many times later than a single one.
+const MASS_FAILURE_EXPIRY_FACTOR: u32 = 30;
+const MIN_MASS_FAILURE_COUNT: usize = 3;
 const MIN_TRANSFER_INTERVAL_ROUND_COUNT: u64 = 100;
 
 /// Pass it back with the result.
@@ -130,6 +135,47 @@ impl FailureDetector {
             node.is_none() || observations[id].response.is_some()
         });
         self.suspects = Suspects::new(nodes, self.links.iter_suspect_links(&reports));
+        self.collect_reported_silence();
+        self.delay_mass_expiry(nodes);
+    }
+
+    /// Only the reports of nodes that answer promptly count.
+    fn collect_reported_silence(&mut self) {
+        let mut silences = BTreeMap::<NodeId, Vec<Duration>>::new();
+        let reporters =
+            (self.observations.values()).filter(|seen| seen.silence < MIN_DOWN_AFTER / 2);
+        for (peer, report) in reporters.flat_map(|seen| &seen.reports) {
+            if self
+                .observations
+                .get(peer)
+                .is_some_and(|seen| seen.is_inherited)
+            {
+                silences
+                    .entry(peer.clone())
+                    .or_default()
+                    .push(report.status.silence);
+            }
+        }
+        for (peer, mut silences) in silences {
+            silences.sort_unstable();
+            let silence = silences.into_iter().nth_back(MIN_SILENCE_REPORT_COUNT - 1);
+            (self.observations.entry(peer))
+                .and_modify(|seen| seen.reported_silence = silence.unwrap_or_default());
+        }
+    }
+
+    /// A quarter of the page servers that are down at once, as in a zone's outage, probably return at
+    /// once. Replacing them would edit most of the catalog twice, and a database with no page server
+    /// that is up gets another regardless.
+    fn delay_mass_expiry(&mut self, nodes: &Nodes) {
+        let page_servers = || nodes.iter_role(Role::PageServer);
+        let down_nodes = Vec::from_iter(page_servers().filter(|node| !node.is_up()));
+        if down_nodes.len() >= MIN_MASS_FAILURE_COUNT.max(page_servers().count() / 4) {
+            for node in down_nodes {
+                self.get_observation(node.get_id(), node.incarnation)
+                    .expiry_delay += PROBE_INTERVAL - PROBE_INTERVAL / MASS_FAILURE_EXPIRY_FACTOR;
+            }
+        }
     }
 
     /// Makes the probes of `node` due without waiting for the next round.

@@ -29,6 +29,12 @@ pub(super) struct Observation {
     pub paths: Paths,
     /// The number of rounds since `incarnation` last answered on any path, times the probe interval.
     pub silence: Duration,
+    /// Whether the node has neither answered this leader nor restarted under it.
+    pub is_inherited: bool,
+    /// For how long other nodes have had no answer from it, while `is_inherited`.
+    pub reported_silence: Duration,
+    /// The part of `silence` that does not count toward the node's expiry.
+    pub expiry_delay: Duration,
     /// How long the node has been answering without a long silence.
     pub responsive_time: Duration,
     /// The latest answer of `incarnation`.
@@ -46,6 +52,7 @@ impl Observation {
     pub fn new(incarnation: Revision) -> Self {
         Self {
             incarnation,
+            is_inherited: true,
             peak_round_trip: DOWN_AFTER / PEAK_ROUND_TRIP_FACTOR,
             ..Self::default()
         }
@@ -69,6 +76,8 @@ impl Observation {
         if self.silence.is_zero() {
             self.peak_round_trip -= self.peak_round_trip / PEAK_DECAY_DIVISOR;
         }
+        self.expiry_delay = self.expiry_delay.min(self.silence);
+        self.reported_silence = Duration::ZERO;
         self.silence += PROBE_INTERVAL;
         if !has_quorum {
             (self.silence, self.is_alive) = (Duration::ZERO, None);
@@ -104,7 +113,7 @@ impl Observation {
                 .max(round_trip.elapsed.min(self.silence));
         }
         (self.silence, self.is_alive) = (Duration::ZERO, Some(true));
-        self.response = Some(response);
+        (self.response, self.is_inherited) = (Some(response), false);
     }
 
     pub fn evaluate_health(
@@ -124,9 +133,17 @@ impl Observation {
             ),
             _ => (DOWN_AFTER, replace_after),
         };
-        if self.silence >= expire_after && !node.is_up() && !self.is_expiry_revoked(node.health) {
+        // A new leader need not wait out a silence that began before its election.
+        let total_silence = match self.silence >= MIN_DOWN_AFTER * 2 / 3 {
+            true => self.silence.max(self.reported_silence),
+            false => self.silence,
+        };
+        if self.silence >= expire_after + self.expiry_delay
+            && !node.is_up()
+            && !self.is_expiry_revoked(node.health)
+        {
             Health::Expired
-        } else if self.silence >= down_after.max(min_down_after) || is_dead {
+        } else if total_silence >= down_after.max(min_down_after) || is_dead {
             node.health.max(Health::Down)
         } else if self.silence < MIN_DOWN_AFTER && self.is_alive == Some(true) {
             Health::Up
