@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use tenure_bench::faults::{self, Fault as BenchmarkFault, FaultOptions};
 use tenure_bench::soak::{SoakOptions, run_soak};
+use tenure_bench::zones::outages::{ZoneFault, ZoneOutages};
 use tenure_bench::{AdminClient, Load, LoadOptions, LocalNodes, Rate, Target, Workload};
 use tokio::runtime::Handle;
 use tokio::task::block_in_place;
@@ -123,4 +124,32 @@ async fn soak_reports_a_replaced_writer() {
     assert_eq!(report.violations, [""; 0]);
     let is_writer = |change: &String| change.starts_with("the writer of");
     assert!(report.failovers.iter().any(is_writer), "{report:?}");
+}
+
+#[tokio::test]
+async fn zone_benchmark_checks_consecutive_outages_of_the_leaders_zone() {
+    let cluster = FaultCluster::start(&["--zones=3"]).await;
+    let target = Target::from_data_dir(cluster.get_data_path()).unwrap();
+    let nodes = LocalNodes::from_data_dir(cluster.get_data_path()).unwrap();
+    let outages = ZoneOutages::prepare(target.get_admin().unwrap(), nodes, ZoneFault::Kill);
+    let mut outages = outages.await.unwrap();
+    let options = LoadOptions {
+        database_count: 3,
+        ..create_options(Workload::ListAppend)
+    };
+    let load = Load::start(&target, options).await.unwrap();
+    let mut measurements = Vec::new();
+    for _ in 0..3 {
+        measurements.push(outages.measure_outage(&load, Duration::ZERO).await.unwrap());
+        load.wait_for_commits(100).await.unwrap();
+    }
+    let result = load.stop().await.unwrap();
+    assert!(result.verdict.is_valid(), "{}", result.verdict);
+    assert!(result.error_counts.contains_key("connection_failed"));
+    for measurement in measurements {
+        assert_eq!(
+            measurement.create_report(&result).commit_gap.unwrap().count,
+            3
+        );
+    }
 }

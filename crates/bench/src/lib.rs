@@ -49,6 +49,7 @@ mod tables;
 mod target;
 mod waits;
 mod workload;
+pub mod zones;
 
 pub use admin::AdminClient;
 pub use error::Error;

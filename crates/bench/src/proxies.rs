@@ -15,7 +15,8 @@ use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::runtime::{Builder, Runtime};
 use tokio::sync::{mpsc, watch};
-use tokio::time::{Instant, sleep_until};
+
+use crate::delay::Delay;
 
 /// On a contended host, one thread would use up its share of a core and delay every link.
 const THREAD_COUNT: usize = 8;
@@ -32,7 +33,14 @@ pub enum Impairment {
 
 /// The caller, and the id of the node that it connects to.
 type Link = (CallerId, String);
-type Impairments = BTreeMap<Link, Impairment>;
+type Impairments = BTreeMap<Link, LinkState>;
+
+#[derive(Clone)]
+enum LinkState {
+    Cut,
+    /// Delays each direction.
+    Delayed(Delay),
+}
 
 /// Dropping it closes the proxies.
 pub struct Proxies {
@@ -74,11 +82,17 @@ impl Proxies {
         callees: &[impl AsRef<str>],
         impairment: Impairment,
     ) {
+        let state = match impairment {
+            Impairment::Cut => LinkState::Cut,
+            Impairment::Delay(round_trip) => {
+                LinkState::Delayed(Delay::start(round_trip / 2).expect("a timer thread can start"))
+            }
+        };
         self.impairments.send_modify(|impairments| {
             for caller in callers {
                 let caller = CallerId::from(&NodeId::from(caller.as_ref()));
                 let links = callees.iter().map(|id| (caller, id.as_ref().to_owned()));
-                impairments.extend(links.map(|link| (link, impairment)));
+                impairments.extend(links.map(|link| (link, state.clone())));
             }
         });
     }
@@ -124,26 +138,32 @@ async fn forward_bytes(
     mut impairments: watch::Receiver<Impairments>,
 ) -> io::Result<()> {
     let (sender, mut receiver) = mpsc::channel(MAX_DELAYED_CHUNK_COUNT);
+    let current_impairments = impairments.clone();
     let read_chunks = async move {
         let mut buffer = vec![0; MAX_CHUNK_SIZE];
         while let Ok(size @ 1..) = reader.read(&mut buffer).await {
-            let _ = sender.send((Instant::now(), buffer[..size].to_vec())).await;
+            let expiry = match current_impairments.borrow().get(link) {
+                Some(LinkState::Delayed(delay)) => Some(delay.wait_for_delay()),
+                _ => None,
+            };
+            let _ = sender.send((expiry, buffer[..size].to_vec())).await;
         }
         Ok(())
     };
     let write_chunks = async {
         loop {
             let chunk = receiver.recv().await;
-            let is_open = |current: &Impairments| current.get(link) != Some(&Impairment::Cut);
-            let impairment = match impairments.wait_for(is_open).await {
-                Ok(current) => current.get(link).copied(),
-                Err(error) => return Err(io::Error::other(error)),
-            };
-            let Some((read_at, bytes)) = chunk else {
+            let is_open =
+                |current: &Impairments| !matches!(current.get(link), Some(LinkState::Cut));
+            impairments
+                .wait_for(is_open)
+                .await
+                .map_err(io::Error::other)?;
+            let Some((expiry, bytes)) = chunk else {
                 return writer.shutdown().await;
             };
-            if let Some(Impairment::Delay(round_trip)) = impairment {
-                sleep_until(read_at + round_trip / 2).await;
+            if let Some(expiry) = expiry {
+                expiry.await;
             }
             writer.write_all(&bytes).await?;
         }

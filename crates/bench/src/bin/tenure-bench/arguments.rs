@@ -150,6 +150,14 @@ pub enum Command {
         #[command(flatten)]
         options: LinkFaultOptions,
     },
+    /// Measure how long any database cannot commit when the leader's zone of `tenure up --no-restart --zones 3` fails
+    #[command(
+        mut_arg("database_count", |argument| argument.default_value("100")),
+        mut_arg("zipf_exponent", |argument| argument.default_value("0"))
+    )]
+    ZoneOutage(crate::zones::ZoneOutageArguments),
+    /// Time a transaction of four statements with a delay between the zones
+    ZoneLatency(crate::zones::ZoneLatencyArguments),
     /// Run a scenario with many databases on the cluster of `tenure up`
     Fleet {
         /// Data directory of a running `tenure up`

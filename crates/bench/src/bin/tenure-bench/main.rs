@@ -4,6 +4,7 @@ mod arguments;
 mod report;
 mod soak;
 mod wake;
+mod zones;
 
 use std::fmt::Display;
 use std::fs::File;
@@ -71,6 +72,8 @@ async fn run_command(Arguments { command, json }: Arguments) -> Result<bool> {
             print_output(&report, json)?;
             Ok(report.is_valid())
         }
+        Command::ZoneOutage(arguments) => zones::run_outage_command(arguments, json).await,
+        Command::ZoneLatency(arguments) => zones::run_latency_command(arguments, json).await,
         Command::Wake(arguments) => wake::run_wake_command(arguments, json).await,
         Command::Commit {
             duration,

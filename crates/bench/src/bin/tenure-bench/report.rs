@@ -10,6 +10,7 @@ use tenure_bench::handoff::HandoffReport;
 use tenure_bench::interactive::InteractiveReport;
 use tenure_bench::postponed::RoundReport;
 use tenure_bench::runaway::RunawayReport;
+use tenure_bench::zones::outages::OutageReport;
 use tenure_bench::{LoadOptions, Percentiles};
 use tenure_checker::Verdict;
 
@@ -21,6 +22,7 @@ pub enum Figures {
     Postponed(Vec<RoundReport>),
     Runaway(Vec<RunawayReport>),
     Faults(Vec<FaultReport>),
+    ZoneOutages(Vec<OutageReport>),
 }
 
 #[derive(Serialize)]
@@ -51,6 +53,9 @@ impl Display for Report {
             Figures::Postponed(reports) => write_postponed_rows(formatter, reports)?,
             Figures::Runaway(reports) => write_runaway_rows(formatter, reports)?,
             Figures::Faults(reports) => write_fault_rows(formatter, reports)?,
+            Figures::ZoneOutages(reports) => {
+                (reports.iter()).try_for_each(|it| write_row(formatter, &it.zone, it))?
+            }
         }
         write_row(formatter, "errors", self.error_counts.values().sum::<u64>())?;
         for (label, count) in &self.error_counts {
