@@ -123,7 +123,8 @@ impl requests::Leader for Arc<Controller> {
         &self.watchers
     }
 
-    async fn request_wake(&self, id: DatabaseId) -> Result<(), RequestError> {
+    async fn request_wake(&self, id: DatabaseId, gateway: &NodeId) -> Result<(), RequestError> {
+        self.placer.record_waking_gateway(id, gateway);
         Controller::request_wake(self, id).await
     }
 

@@ -64,8 +64,8 @@ pub trait Leader {
 
     fn get_watchers(&self) -> &Watchers;
 
-    /// Wakes database `id`, or queues its wake. Either outcome notifies the database's watchers.
-    fn request_wake(&self, id: DatabaseId) -> impl Future<Output = Decision<()>>;
+    /// Wakes database `id` for a client of `gateway`, or queues its wake. Either outcome notifies the database's watchers.
+    fn request_wake(&self, id: DatabaseId, gateway: &NodeId) -> impl Future<Output = Decision<()>>;
 
     /// The writer of database `id` serves, so another wake may start.
     fn finish_wake(&self, id: DatabaseId);

@@ -30,7 +30,7 @@ pub(super) async fn get_route(
         let early_route = match state {
             // The proposal's outcome is linearizable, and so is an unknown database.
             None => {
-                leader.request_wake(id).await?;
+                leader.request_wake(id, gateway).await?;
                 watcher.wait_for_change().await
             }
             Some(Some(route)) if is_newer(&route) => return Ok(route),

@@ -22,4 +22,5 @@ mod storage;
 mod suspension;
 mod usage;
 mod versions;
+mod zone_balance;
 mod zones;

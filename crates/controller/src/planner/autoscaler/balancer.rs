@@ -1,4 +1,5 @@
 //! Moves writers from an overloaded compute node to another of its size, such as one just added.
+//! A node also gives writers to one that has less than a third of its utilization, as after a zone's return.
 //!
 //! A move must leave its target clearly less loaded than its source was, so none justifies its reversal.
 //! Both nodes are then observed afresh before either takes part in another round.
@@ -18,10 +19,17 @@ const MIN_CPU_GAP: f64 = 0.1;
 const OBSERVATION_TIME: Duration = Duration::from_secs(4);
 /// Bounds the pages in transit from one node.
 const MAX_MOVES_PER_SOURCE: usize = 32;
+/// Above the ratio that wakes produce by preferring a zone.
+const REFILL_UTILIZATION_RATIO: u32 = 3;
+const MIN_REFILL_WRITER_COUNT: u32 = 32;
+/// Limits the rate of refills in the whole cluster.
+const MAX_REFILLS_PER_ROUND: usize = 64;
 
 #[derive(Clone, Debug, Default)]
 pub(super) struct Balancer {
     observations: BTreeMap<NodeId, Observation>,
+    /// The nodes that take writers until they are near the utilization of the others.
+    refilling_nodes: BTreeSet<NodeId>,
 }
 
 #[derive(Clone, Copy, Debug, Default)]
@@ -61,6 +69,13 @@ impl<'a> NodeLoad<'a> {
 
     fn get_cpu_fraction(&self, added_cpu: f64) -> f64 {
         (self.cpu + added_cpu) / f64::from(self.node.registration.shard_count.max(1))
+    }
+
+    /// Returns whether `other` has this node's size, and would be less utilized with `writer_count` writers.
+    fn exceeds_utilization(&self, other: &NodeEntry, writer_count: u32) -> bool {
+        self.node.registration.size == other.registration.size
+            && self.node.compute_utilization(self.writer_count)
+                > other.compute_utilization(writer_count)
     }
 
     fn is_overcommitted(&self) -> bool {
@@ -139,7 +154,61 @@ impl Balancer {
             }
         }
         (self.observations).retain(|id, _| !changed_nodes.contains(id));
-        moves
+        match moves.is_empty() {
+            true => self.plan_refills(catalog, targets, is_movable),
+            false => moves,
+        }
+    }
+
+    fn update_refilling_nodes(&mut self, loads: &[NodeLoad]) {
+        let previous = std::mem::take(&mut self.refilling_nodes);
+        for NodeLoad {
+            node, writer_count, ..
+        } in loads
+        {
+            let limit = match previous.contains(node.get_id()) {
+                true => writer_count + writer_count / 4 + 1,
+                false => writer_count * REFILL_UTILIZATION_RATIO + MIN_REFILL_WRITER_COUNT,
+            };
+            // Without zones, an uneven count of lightly loaded writers is not worth their handoffs.
+            if node.get_zone().is_some()
+                && node.link_faults.is_empty()
+                && loads.iter().any(|it| it.exceeds_utilization(node, limit))
+            {
+                self.refilling_nodes.insert(node.get_id().clone());
+            }
+        }
+    }
+
+    fn plan_refills(
+        &mut self,
+        catalog: &Catalog,
+        loads: Vec<NodeLoad>,
+        is_movable: impl Fn(&Database) -> bool,
+    ) -> Vec<(DatabaseId, NodeId)> {
+        self.update_refilling_nodes(&loads);
+        let (mut targets, mut sources): (BTreeMap<_, _>, BTreeMap<_, _>) = (loads.into_iter())
+            .map(|load| (load.node.get_id(), load))
+            .partition(|(id, _)| self.refilling_nodes.contains(*id));
+        if targets.is_empty() {
+            return Vec::new();
+        }
+        let plan_move = |database: &Database| {
+            let source = sources.get_mut(&database.get_assignment()?.writer.location.node.id)?;
+            if Some(database.size) != source.node.registration.size || !is_movable(database) {
+                return None;
+            }
+            let cpu = *source.writer_cpu.get(&database.id).unwrap_or(&0.0);
+            let target = (targets.values_mut())
+                .filter(|it| source.exceeds_utilization(it.node, it.writer_count + 1))
+                .filter(|it| it.get_cpu_fraction(cpu) + MIN_CPU_GAP < OVERLOADED_CPU)
+                .min_by_key(|it| it.node.compute_utilization(it.writer_count))?;
+            source.writer_count -= 1;
+            (target.cpu, target.writer_count) = (target.cpu + cpu, target.writer_count + 1);
+            Some((database.id, target.node.get_id().clone()))
+        };
+        let moves = catalog.iter_active_entries().filter_map(plan_move);
+        moves.take(MAX_REFILLS_PER_ROUND).collect()
     }
 
     /// Returns the nodes that have been overloaded for long enough, and those that can take load.

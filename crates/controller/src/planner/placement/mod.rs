@@ -9,8 +9,10 @@ mod page_servers;
 mod replicas;
 mod writers;
 
+use std::collections::BTreeMap;
+
 use parking_lot::Mutex;
-use tenure_protocol::{NodeId, Revision};
+use tenure_protocol::{DatabaseId, NodeId, Revision};
 
 use self::loads::{Fleet, PendingLoads};
 pub(super) use self::page_servers::{are_page_servers_unbalanced, needs_rebalancing};
@@ -21,12 +23,16 @@ use crate::catalog::{
 
 /// Only a change of the chosen nodes or of the database, or an acceptor's registration, costs an attempt.
 const MAX_ATTEMPT_COUNT: u32 = 16;
+/// Bounds the entries that refused and abandoned wakes leave.
+const MAX_WAKING_GATEWAY_COUNT: usize = 1 << 17;
 
 /// The leader's source of placements. It counts those that are proposed but not yet applied, so that
 /// each of a thousand simultaneous wakes sees the load of the others.
 #[derive(Debug, Default)]
 pub struct Placer {
     pending_loads: Mutex<PendingLoads>,
+    /// The gateway that has last requested each wake that is yet to be placed.
+    waking_gateways: Mutex<BTreeMap<DatabaseId, NodeId>>,
 }
 
 /// A placement that counts toward the load of its nodes until it is dropped.
@@ -37,9 +43,32 @@ pub struct Reservation<'a> {
 }
 
 impl Placer {
+    /// The next wake of `id` prefers the zone of `gateway`.
+    pub fn record_waking_gateway(&self, id: DatabaseId, gateway: &NodeId) {
+        let mut gateways = self.waking_gateways.lock();
+        if gateways.len() >= MAX_WAKING_GATEWAY_COUNT {
+            gateways.clear();
+        }
+        gateways.insert(id, gateway.clone());
+    }
+
+    fn take_client_zone<'a>(&self, catalog: &'a Catalog, command: &Command) -> Option<&'a str> {
+        let Command::Database(id, DatabaseCommand::Wake | DatabaseCommand::Seal { .. }) = command
+        else {
+            return None;
+        };
+        let gateway = self.waking_gateways.lock().remove(id)?;
+        catalog.get_nodes().get(&gateway)?.get_zone()
+    }
+
     pub fn reserve_nodes(&self, catalog: &Catalog, command: &Command) -> Reservation<'_> {
         let mut pending_loads = self.pending_loads.lock();
-        let choice = place_command(catalog, &pending_loads, command);
+        let choice = place_command(
+            catalog,
+            &pending_loads,
+            command,
+            self.take_client_zone(catalog, command),
+        );
         if let Ok(Some(placement)) = &choice {
             pending_loads.add_placement(placement, 1);
         }
@@ -84,7 +113,7 @@ pub fn apply_placed_command(
     revision: Revision,
     command: Command,
 ) -> Outcome {
-    let placement = place_command(catalog, &PendingLoads::default(), &command)?;
+    let placement = place_command(catalog, &PendingLoads::default(), &command, None)?;
     catalog.apply_with_placement(revision, command, placement.as_ref())
 }
 
@@ -94,7 +123,7 @@ pub(super) fn has_effect(
     database: &Database,
     command: &DatabaseCommand,
 ) -> bool {
-    let placement = place_edit(catalog, &PendingLoads::default(), database, command);
+    let placement = place_edit(catalog, &PendingLoads::default(), database, command, None);
     catalog.has_effect(database.id, command, placement.as_ref())
 }
 
@@ -126,6 +155,7 @@ fn place_command(
     catalog: &Catalog,
     pending_loads: &PendingLoads,
     command: &Command,
+    client_zone: Option<&str>,
 ) -> Result<Option<Placement>, CatalogError> {
     let fleet = Fleet::new(catalog.get_nodes(), pending_loads);
     let mut placement = Placement {
@@ -144,7 +174,8 @@ fn place_command(
         }
         Command::Database(id, command) => {
             let database = catalog.get_database(*id);
-            return Ok(database.and_then(|it| place_edit(catalog, pending_loads, it, command)));
+            return Ok(database
+                .and_then(|it| place_edit(catalog, pending_loads, it, command, client_zone)));
         }
         _ => return Ok(None),
     }
@@ -156,6 +187,7 @@ fn place_edit(
     pending_loads: &PendingLoads,
     database: &Database,
     command: &DatabaseCommand,
+    client_zone: Option<&str>,
 ) -> Option<Placement> {
     let fleet = Fleet::new(catalog.get_nodes(), pending_loads);
     let assignment = database.get_assignment();
@@ -168,11 +200,13 @@ fn place_edit(
         DatabaseCommand::Wake if assignment.is_some() => return None,
         DatabaseCommand::Seal { .. } if !assignment?.stop?.is_wake_requested => return None,
         DatabaseCommand::Wake | DatabaseCommand::Seal { .. } => {
-            placement.shard = fleet.choose_writer(database);
-            placement.page_servers = fleet.repair_page_servers(database, true);
+            placement.shard = fleet.choose_writer(database, client_zone);
+            placement.page_servers = fleet.repair_page_servers(database, true).or_else(|| {
+                fleet.localize_page_servers(database, &fleet.nodes[&placement.shard.as_ref()?.node])
+            });
         }
         DatabaseCommand::FailOver(_) | DatabaseCommand::WakeUnsealed { .. } => {
-            placement.shard = fleet.choose_writer(database);
+            placement.shard = fleet.choose_writer(database, None);
         }
         DatabaseCommand::RequestHandoff(request) => {
             let handoff = Handoff::from_request(request.clone(), fleet.nodes, database).ok()?;

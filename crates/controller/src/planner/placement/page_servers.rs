@@ -1,6 +1,6 @@
 //! Chooses the page servers of a database. They hold only a cache, so two in one zone are better than one.
 
-use tenure_protocol::Role;
+use tenure_protocol::{Lsn, Role};
 
 use super::loads::{Fleet, PendingLoads};
 use super::replicas::build_change;
@@ -77,6 +77,27 @@ impl<'a> Fleet<'a> {
             true => self.rebalance_page_servers(database),
             false => Some(build_change(&database.page_servers, &chosen)),
         }
+    }
+
+    /// Makes a page server in the zone of `writer_node` the first, which serves reads. Only an empty
+    /// database changes, because a cold page server costs more than a round trip between zones.
+    pub(super) fn localize_page_servers(
+        self,
+        database: &Database,
+        writer_node: &NodeEntry,
+    ) -> Option<ReplicaChange> {
+        database.get_seal().filter(|seal| seal.lsn == Lsn::ZERO)?;
+        let zone = Some(writer_node.get_zone()?);
+        let is_local = |node: &NodeEntry| node.is_eligible() && node.get_zone() == zone;
+        let mut chosen = resolve_entries(self.nodes, &database.page_servers);
+        if !chosen.iter().any(|node| is_local(node)) {
+            chosen.sort_by_key(|node| self.get_load(node));
+            chosen.push(self.choose_replica(Role::PageServer, &chosen, is_local)?);
+        }
+        chosen.sort_by_key(|node| !is_local(node));
+        chosen.truncate(PAGE_SERVER_COUNT);
+        Some(build_change(&database.page_servers, &chosen))
+            .filter(|change| change.next != change.previous)
     }
 
     pub(super) fn spread_page_servers(self, database: &Database) -> Option<ReplicaChange> {

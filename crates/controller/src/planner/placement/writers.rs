@@ -1,8 +1,9 @@
 //! Chooses the compute shard of a writer or candidate.
 //!
 //! A full node is avoided, and overcommitted if there is no better one: most writers are idle, so
-//! their number proves no shortage. Only the autoscaler waits for capacity. Writers go to the least
-//! utilized zone, so that a zone's loss fails over no more than its share of the capacity.
+//! their number proves no shortage. Only the autoscaler waits for capacity. A writer goes to its
+//! clients' zone, unless that is twice as utilized as another. So the loss of one of three equal zones
+//! fails over at most about half of the writers.
 
 use std::collections::BTreeMap;
 
@@ -12,9 +13,17 @@ use super::loads::Fleet;
 use crate::catalog::{ComputeShard, Database, Handoff, HandoffRequester, NodeEntry};
 use crate::planner::zones::is_same_zone;
 
+/// A preferred zone may have this many times the utilization of any other, plus a few writers.
+const MAX_ZONE_UTILIZATION_RATIO: u128 = 2;
+const MAX_EXTRA_WRITER_COUNT: u64 = 8;
+
 impl<'a> Fleet<'a> {
     /// Chooses the shard for a wake or failover. Any node that is up is better than none.
-    pub(super) fn choose_writer(self, database: &Database) -> Option<ComputeShard> {
+    pub(super) fn choose_writer(
+        self,
+        database: &Database,
+        client_zone: Option<&str>,
+    ) -> Option<ComputeShard> {
         let handoff = database.get_active_handoff();
         let previous =
             (database.get_assignment()).map(|it| &self.nodes[&it.writer.location.node.id]);
@@ -25,7 +34,7 @@ impl<'a> Fleet<'a> {
                 false => is_same_zone(previous, node),
             })
         };
-        self.choose_shard(|node| {
+        self.choose_shard(client_zone, |node| {
             let links = self.nodes.get_connectivity(&node.link_faults, database);
             Some((
                 (links.count_cuts(), node.is_draining, links.rank()),
@@ -49,7 +58,7 @@ impl<'a> Fleet<'a> {
             HandoffRequester::Autoscaler => false,
             HandoffRequester::LinkFault => source_links.count_cuts() > 0,
         };
-        self.choose_shard(|node| {
+        self.choose_shard(source.get_zone(), |node| {
             let (id, links) = (
                 node.get_id(),
                 self.nodes.get_connectivity(&node.link_faults, database),
@@ -73,7 +82,7 @@ impl<'a> Fleet<'a> {
     /// The writer that a restore gives an open log never starts. A failover replaces it.
     pub(super) fn choose_placeholder_writer(self) -> Option<ComputeShard> {
         // The node may restart with fewer shards before the restore finishes.
-        (self.choose_shard(|_| Some(()))).map(|chosen| ComputeShard { shard: 0, ..chosen })
+        (self.choose_shard(None, |_| Some(()))).map(|chosen| ComputeShard { shard: 0, ..chosen })
     }
 
     fn has_writer_capacity(self, node: &NodeEntry) -> bool {
@@ -86,10 +95,11 @@ impl<'a> Fleet<'a> {
         (!has_capacity, node.rank_size(size))
     }
 
-    /// Among the nodes that are up and have the lowest rank, chooses the least loaded zone, then node,
+    /// Among the nodes that are up and have the lowest rank, chooses a zone, then the least loaded node,
     /// then shard. `rank_node` returns `None` for a node that does not qualify.
     fn choose_shard<R: Ord>(
         self,
+        preferred_zone: Option<&str>,
         rank_node: impl Fn(&NodeEntry) -> Option<R>,
     ) -> Option<ComputeShard> {
         let nodes = self
@@ -102,16 +112,24 @@ impl<'a> Fleet<'a> {
         let best_nodes = Vec::from_iter(best_nodes.map(|(_, node)| (*node, self.get_load(node))));
 
         // The load and the capacity of each zone. Here, the nodes without a zone form one.
-        let mut zones = BTreeMap::<Option<&'a str>, (u64, u64)>::new();
+        let mut zones = BTreeMap::<Option<&str>, (u64, u64)>::new();
         for (node, load) in &best_nodes {
             let (zone_load, capacity) = zones.entry(node.get_zone()).or_default();
             *zone_load += u64::from(*load);
             *capacity += u64::from(node.get_max_writer_count());
         }
+        let compute_utilization =
+            |(load, capacity): (u64, u64)| (u128::from(load) << 64) / u128::from(capacity);
+        let min_utilization = zones.values().copied().map(compute_utilization).min()?;
+        let is_preference_allowed = preferred_zone.is_some()
+            && zones.get(&preferred_zone).is_some_and(|(load, capacity)| {
+                compute_utilization((load.saturating_sub(MAX_EXTRA_WRITER_COUNT), *capacity))
+                    <= min_utilization * MAX_ZONE_UTILIZATION_RATIO
+            });
         let (node, _) = best_nodes.into_iter().min_by_key(|(node, load)| {
-            let (zone_load, capacity) = zones[&node.get_zone()];
             (
-                (u128::from(zone_load) << 64) / u128::from(capacity),
+                !(is_preference_allowed && node.get_zone() == preferred_zone),
+                compute_utilization(zones[&node.get_zone()]),
                 node.compute_utilization(*load),
             )
         })?;

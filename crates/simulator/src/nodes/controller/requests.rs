@@ -75,7 +75,8 @@ impl requests::Leader for Leader {
     }
 
     /// The simulated page servers have no limit, so every wake is admitted.
-    async fn request_wake(&self, id: DatabaseId) -> Result<(), RequestError> {
+    async fn request_wake(&self, id: DatabaseId, gateway: &NodeId) -> Result<(), RequestError> {
+        self.placer.record_waking_gateway(id, gateway);
         let command = Command::Database(id, DatabaseCommand::Wake);
         self.commit_command(command).await.map(drop)
     }
