@@ -4,6 +4,7 @@ mod cancels;
 mod copy;
 mod cursors;
 mod errors;
+mod gateway_lists;
 mod locking_cursors;
 mod migrations;
 mod outcomes;
