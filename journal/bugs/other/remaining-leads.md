@@ -33,6 +33,5 @@ Testers of zones and of reads from acceptors confirmed these. None loses data, a
 
 | Finding | Direction |
 | --- | --- |
-| A restore without one zone succeeds, and leaves each database with commits that are not uploaded in `starting` until that zone's acceptors start under their former ids. 48f26e56 started them, by giving one zone two members | Elect with the two surviving members, and add the third later |
 | With a full store, each cache miss streams all records between the page's first and last change from an acceptor. One session moved 750 MB/s | A page filter in the feed's request |
 | With 2,000 tables, `DROP TABLE` takes 78 ms instead of 13-22 ms | Profile the update of the stored catalog |

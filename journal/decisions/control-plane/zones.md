@@ -38,4 +38,4 @@ The first version had a flaw, which a fault test's log suggested: acceptors retu
 receive every log of the zone. The failure detector cannot prevent that, because planners react before its next round. So the command that brings back a zone's first acceptor also
 turns the others from expired to down. With returns 1 s apart, each acceptor then kept its 5,000 logs.
 
-Running writers do not move back to a returned zone. It gets the next wakes and failovers, as the least utilized one.
+Running writers [move back](zone-outages.md) at a limited rate.
