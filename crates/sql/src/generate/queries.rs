@@ -225,7 +225,7 @@ impl Generator<'_> {
                 match query.has_expression(Expression::is_volatile) {
                     true => keep_unused_columns(&format!(
                         "SELECT * FROM {} LIMIT -1 OFFSET 0",
-                        keep_unused_columns(&rows)
+                        materialize_query(&rows)
                     )),
                     false => format!("({rows})"),
                 }
@@ -233,6 +233,9 @@ impl Generator<'_> {
             Origin::Subquery(query) => {
                 let sql = self.render_table_query(query, Naming::Positional);
                 match query.has_expression(Expression::is_volatile) {
+                    true if matches!(&query.body, QueryBody::Select(it) if it.from.is_none()) => {
+                        materialize_query(&sql)
+                    }
                     true => keep_unused_columns(&sql),
                     false => format!("({sql})"),
                 }
@@ -249,14 +252,15 @@ impl Generator<'_> {
                         )
                     })
                 });
-                // SQLite would call the routine again for each row of the other tables.
+
                 match !is_correlated
                     && self.sources[source].relation.name != SELECT_LIST_SOURCE
-                    && iter_routine_ids(&call).next().is_some()
+                    && (iter_routine_ids(&call).next().is_some()
+                        || arguments
+                            .iter()
+                            .any(|it| it.contains(Expression::is_volatile)))
                 {
-                    true => format!(
-                        "(WITH tenure_rows AS MATERIALIZED (SELECT * FROM {call}) SELECT * FROM tenure_rows)"
-                    ),
+                    true => materialize_query(&format!("SELECT * FROM {call}")),
                     false => call,
                 }
             }
@@ -370,4 +374,9 @@ pub(super) fn append_index_hint(sql: &mut String, hint: Option<&IndexHint>) {
 /// SQLite omits the unused columns of a subquery, and so their side effects, but not those of a common table.
 fn keep_unused_columns(query_sql: &str) -> String {
     format!("(WITH tenure_volatile AS ({query_sql}) SELECT * FROM tenure_volatile)")
+}
+
+/// SQLite would otherwise run `query_sql` again for each row of the other tables of a join.
+fn materialize_query(query_sql: &str) -> String {
+    format!("(WITH tenure_volatile AS MATERIALIZED ({query_sql}) SELECT * FROM tenure_volatile)")
 }
