@@ -68,6 +68,13 @@ impl HostedWriter {
         self.handle.queue_turn();
     }
 
+    /// Precedes a turn, so that a confirmed reply waits for none of its statements.
+    pub fn send_safe_replies(self: &Rc<Self>) {
+        for reply in self.handle.take_safe_replies() {
+            self.perform_action(reply);
+        }
+    }
+
     /// Runs the requests that have arrived, and then sends what they produced as one batch.
     pub fn run_turn(self: &Rc<Self>) {
         self.perform_actions();

@@ -84,7 +84,12 @@ impl Scheduler {
         }
     }
 
-    pub async fn run_turns(&self, wakeup_interval: Duration, run_turn: impl Fn(WriterId)) {
+    pub async fn run_turns(
+        &self,
+        wakeup_interval: Duration,
+        send_safe_replies: impl Fn(WriterId),
+        run_turn: impl Fn(WriterId),
+    ) {
         let pop_writer = || self.queue.borrow_mut().pop_front();
         loop {
             self.writer_queued.notified().await;
@@ -92,6 +97,12 @@ impl Scheduler {
             if self.coalescing.should_coalesce(now - self.origin) {
                 tenure_node::defer_next_poll(Some(now.into_std() + wakeup_interval));
             }
+            self.queue
+                .borrow()
+                .iter()
+                .copied()
+                .for_each(&send_safe_replies);
+            // This also lets the connections write those replies.
             yield_to_runnable_requests().await;
             while let Some(writer) = pop_writer() {
                 run_turn(writer);

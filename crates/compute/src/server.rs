@@ -48,7 +48,11 @@ pub async fn run_shard(
 async fn run_turns(shard: Rc<Shard>, wakeup_interval: Duration) {
     let scheduler = &shard.context.scheduler;
     scheduler
-        .run_turns(wakeup_interval, |id| shard.run_turn(id))
+        .run_turns(
+            wakeup_interval,
+            |id| shard.send_safe_replies(id),
+            |id| shard.run_turn(id),
+        )
         .await
 }
 

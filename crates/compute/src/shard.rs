@@ -57,6 +57,12 @@ impl Shard {
         self.active_writers.borrow_mut().remove(&id);
     }
 
+    pub fn send_safe_replies(&self, id: WriterId) {
+        if let Some(writer) = self.get_writer(id) {
+            writer.send_safe_replies();
+        }
+    }
+
     pub fn run_turn(&self, id: WriterId) {
         let Some(writer) = self.get_writer(id) else {
             return;

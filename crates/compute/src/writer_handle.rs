@@ -70,6 +70,12 @@ impl WriterHandle {
         self.machine.borrow_mut().flush(self.scheduler.get_time());
     }
 
+    pub fn take_safe_replies(&self) -> Vec<Action> {
+        self.machine
+            .borrow_mut()
+            .take_safe_replies(self.scheduler.get_time())
+    }
+
     pub fn poll_action(&self) -> Option<Action> {
         self.machine.borrow_mut().poll_action()
     }

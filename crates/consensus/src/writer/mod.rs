@@ -290,6 +290,7 @@ impl Writer {
             self.handle_proposer_event(event, now);
         }
         self.release_replies(now);
+        self.check_stall(now);
         if self.has_session_timers() {
             self.expire_session_timers(now);
             self.advance_handoff(now);

@@ -149,6 +149,18 @@ impl Writer {
         }
     }
 
+    /// Returns the replies that can leave before the queued requests run.
+    pub fn take_safe_replies(&mut self, now: Timestamp) -> Vec<Action> {
+        let is_request = |action: &Action| matches!(action, Action::Execute(..));
+        // No other action may be overtaken.
+        if self.actions.is_empty() || !self.actions.iter().all(is_request) {
+            return Vec::new();
+        }
+        let request_count = self.actions.len();
+        self.release_replies(now);
+        self.actions.drain(request_count..).collect()
+    }
+
     pub(super) fn release_replies(&mut self, now: Timestamp) {
         let Some(proposer) = &self.proposer else {
             return;
@@ -158,7 +170,9 @@ impl Writer {
             lsn: proposer.get_commit_lsn(),
             round: proposer.get_confirmed_round(),
         };
-        let has_advanced = self.gate.release_replies(progress, &mut self.actions);
+        if self.gate.release_replies(progress, &mut self.actions) {
+            self.stall = None;
+        }
         // A session is idle only once it has its reply.
         for session in self
             .actions
@@ -167,6 +181,5 @@ impl Writer {
         {
             self.sessions.lock_timers.restart_timer(session, now);
         }
-        self.check_stall(has_advanced, now);
     }
 }

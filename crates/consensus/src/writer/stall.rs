@@ -86,10 +86,10 @@ impl Writer {
     }
 
     /// A stall lasts while a reply or a request waits for acceptors, and neither the gate nor the log advances.
-    pub(super) fn check_stall(&mut self, has_advanced: bool, now: Timestamp) {
+    pub(super) fn check_stall(&mut self, now: Timestamp) {
         let is_waiting = !self.gate.is_empty() || self.is_request_awaiting_log();
         let commit_lsn = self.get_commit_lsn();
-        (self.stall).take_if(|it| has_advanced || it.commit_lsn < commit_lsn || !is_waiting);
+        (self.stall).take_if(|it| it.commit_lsn < commit_lsn || !is_waiting);
         if !is_waiting {
             return;
         }

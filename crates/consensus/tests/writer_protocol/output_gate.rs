@@ -1,8 +1,12 @@
 use std::time::Duration;
 
+use tenure_consensus::writer::Action;
 use tenure_protocol::messages::controller::{ControllerError, WriterRequest};
-use tenure_protocol::messages::session::{Notice, RequestId, SessionCommand, WriterMessage};
+use tenure_protocol::messages::session::{
+    GatewayMessage, Notice, RequestId, SessionCommand, WriterMessage,
+};
 use tenure_protocol::notification::{NotificationBatch, NotificationRead};
+use tenure_protocol::statement::Request;
 use tenure_protocol::{Lsn, Term};
 
 use crate::host::*;
@@ -34,6 +38,38 @@ fn read_of_committed_data_waits_for_no_sync_and_no_other_session() {
     assert_eq!(cluster.execute_request(OLD, 2, Work::Read), None);
     cluster.finish_syncs(OLD);
     assert_eq!(cluster.hosts[OLD].take_responses().len(), 2);
+}
+
+#[test]
+fn committed_reply_leaves_before_a_queued_request_runs() {
+    let mut cluster = Cluster::start();
+    cluster.unsynced_replies = Some(Vec::new());
+    assert_eq!(cluster.execute_request(OLD, 1, Work::Write), None);
+    let command = SessionCommand::Execute {
+        id: RequestId(1),
+        has_prepared_statement: false,
+        request: Request {
+            state: Default::default(),
+            timeouts: Default::default(),
+            steps: Vec::new(),
+        },
+        transaction_image: None,
+    };
+    let (writer, now) = (&mut cluster.hosts[OLD].writer, cluster.now);
+    writer.handle_gateway_message(
+        LINK,
+        GatewayMessage::Session(build_session(2), command),
+        now,
+    );
+    assert_eq!(writer.take_safe_replies(now), []);
+    for (id, reply) in cluster.unsynced_replies.take().unwrap() {
+        writer.handle_acceptor_message(&id, reply);
+    }
+    assert!(matches!(
+        writer.take_safe_replies(now)[..],
+        [Action::SendToGateway(..)]
+    ));
+    assert!(writer.poll_execution().is_some());
 }
 
 #[test]

@@ -99,6 +99,15 @@ impl HostedWriter {
 
     async fn run_turns(self: Rc<Self>) {
         loop {
+            self.check_commits();
+            let replies = self
+                .machine
+                .borrow_mut()
+                .take_safe_replies(get_local_time());
+            for reply in replies {
+                let compute = self.compute.upgrade().expect("a task dies with its node");
+                self.perform_action(&compute, reply);
+            }
             self.perform_actions();
             self.needs_turn.set(false);
             self.machine.borrow_mut().flush(get_local_time());
