@@ -4,7 +4,7 @@
 //! is involved. A small batch is synced on the network thread, which saves two thread wakeups. Any
 //! batch that may take long goes to a blocking thread, so that the network thread keeps answering
 //! and encodes the next batch meanwhile. So does any batch that would probably delay the confirmation
-//! of a term. `journal/decisions/log/acceptor-journal.md` has the measurements.
+//! of a term. `journal/decisions/log/acceptor-journal.md` and `output-gate.md` have the measurements.
 
 use std::convert::Infallible;
 use std::time::{Duration, Instant};
