@@ -9,8 +9,8 @@ use tenure_sql::MIGRATION_STATEMENT;
 use crate::legacy_scans::{edit_file, open_file};
 use crate::support::{Fixture, format_series};
 
-const ZONE_TABLE: &str =
-    "CREATE TABLE z (at timestamptz CHECK ((at AT TIME ZONE 'Europe/Oslo')::time = '00:00'))";
+/// Each row fills a page, so that a scan waits for many fetches.
+const ZONE_TABLE: &str = "CREATE TABLE z (at timestamptz CHECK ((at AT TIME ZONE 'Europe/Oslo')::time = '00:00'), padding text DEFAULT repeat('x', 3000))";
 const REWRITE_ROWS: &str = "UPDATE z SET at = at";
 
 /// Returns [`ZONE_TABLE`] with an unmarked check, and a last row that satisfies it with the offsets of `zone`.
@@ -19,7 +19,7 @@ async fn create_zone_file(zone: &str) -> Vec<u8> {
     let sql = format!(
         "{};; INSERT INTO z SELECT NULL FROM {};; INSERT INTO z VALUES (timestamp '1962-07-01' AT TIME ZONE 'Europe/{zone}')",
         ZONE_TABLE.replace("Oslo", zone),
-        format_series(5000)
+        format_series(80)
     );
     edit_file(
         &Fixture::create(&sql).await.storage.build_file(),
@@ -156,7 +156,7 @@ async fn request_or_freeze_at_any_wait_meets_no_lock_and_no_conflict() {
             client.query("INSERT INTO z VALUES (NULL);; COMMIT").await;
             migration.await.unwrap();
             let sql = format!("{REWRITE_ROWS};; SELECT count(*) FROM z;; PRAGMA integrity_check");
-            assert_eq!(query(&fixture, &sql).await, "5002; ok");
+            assert_eq!(query(&fixture, &sql).await, "82; ok");
         }
     }
 }
