@@ -23,6 +23,7 @@ pub fn observe_statement(
     let context = scope.context;
     if !plan.is_plain_statement()
         || plan.effects.reads_pragma_table
+        || plan.effects.reads_sequence_table
         || scope.transaction.is_autocommit && !options.is_query
     {
         return;
@@ -103,7 +104,7 @@ pub fn can_observe_data(step: &Step) -> bool {
     )
 }
 
-/// Returns `None` if the statement has restarted or read on, or is not a plain one.
+/// Returns `None` if the statement has restarted, read on or run a function's query, or is not a plain one.
 fn find_statement_lsn(context: &RequestContext<'_>) -> Option<Lsn> {
     let progress = &context.task.progress;
     let observation = (progress.observation.get()).filter(|_| progress.access_count.get() == 1)?;

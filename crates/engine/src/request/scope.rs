@@ -299,9 +299,7 @@ impl TransactionScope<'_> {
         ) = (self.context, &mut *self.transaction);
         let connection = (connection.or(self.connection.as_deref_mut()))
             .expect("the step has opened a connection");
-        task.progress
-            .access_count
-            .update(|count| count.saturating_add(1));
+        task.progress.count_access();
         let channel_actions = &task.environment.channel_actions;
         if !options.is_query {
             channel_actions.replace(Some(std::mem::take(&mut transaction.channel_actions)));

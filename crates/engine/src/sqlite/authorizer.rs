@@ -54,6 +54,8 @@ pub struct Effects {
     /// It reads a rowid that is no column, or `last_insert_rowid()`.
     pub reads_rowid: bool,
     pub reads_pragma_table: bool,
+    /// It reads `sqlite_sequence`, whose changes the commit index lacks.
+    pub reads_sequence_table: bool,
     /// SQLite has compiled this PRAGMA to a statement that does nothing.
     pub assignment: Option<PragmaAssignment>,
 }
@@ -111,6 +113,8 @@ impl Authorizer {
             _ => None,
         };
         effects.reads_pragma_table |= action == ffi::SQLITE_READ && pragma.is_some();
+        effects.reads_sequence_table |=
+            action == ffi::SQLITE_READ && first.eq_ignore_ascii_case("sqlite_sequence");
         effects.checks_integrity |= pragma.is_some_and(|name| {
             INTEGRITY_PRAGMAS
                 .iter()

@@ -72,6 +72,8 @@ impl Environment for SystemEnvironment {
     }
 
     fn query_rows(&self, sql: &str, parameters: &[&str]) -> Result<Vec<Row>, SqlError> {
+        // It may read sizes or sequences, which no read set covers.
+        with_current_task(|task| task.progress.count_access());
         match find_current_handle() {
             Some(handle) => handle.query_rows(sql, parameters),
             None => NoEnvironment.query_rows(sql, parameters),

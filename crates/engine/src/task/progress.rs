@@ -74,12 +74,16 @@ pub struct StepProgress {
     pub read_page_count: Cell<u64>,
     pub changed_page_count: Cell<u64>,
     pub commit: Cell<Option<CommitProgress>>,
-    /// One for each attempt, and for each later part of a query.
+    /// One for each attempt, each later part of a query, and each query of a built-in function.
     pub access_count: Cell<u32>,
     pub observation: Cell<Option<StatementObservation>>,
 }
 
 impl StepProgress {
+    pub fn count_access(&self) {
+        self.access_count.update(|count| count.saturating_add(1));
+    }
+
     pub fn restart(&self) {
         self.is_writing.set(false);
         self.is_vacuum.set(false);

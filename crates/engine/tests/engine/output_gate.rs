@@ -6,9 +6,9 @@ use crate::support::*;
 
 const SCHEMA: &str = "CREATE TABLE parent(id int PRIMARY KEY, name text UNIQUE, value int);;\
     CREATE TABLE child(id int PRIMARY KEY, parent int REFERENCES parent);;\
-    CREATE VIEW total AS SELECT sum(value) FROM parent;;\
+    CREATE SEQUENCE counter;; CREATE VIEW total AS SELECT sum(value) FROM parent;;\
     INSERT INTO parent VALUES (1, 'a', 0), (2, 'b', 0), (3, 'c', 0);; INSERT INTO child VALUES (1, 1)";
-const COMMITS: [&str; 9] = [
+const COMMITS: [&str; 11] = [
     "UPDATE parent SET value = 5 WHERE id = 2",
     "UPDATE parent SET name = 'd' WHERE id = 2",
     "INSERT INTO parent VALUES (4, 'd', 1)",
@@ -18,8 +18,10 @@ const COMMITS: [&str; 9] = [
     "BEGIN IMMEDIATE;; UPDATE parent SET value = 6;; COMMIT",
     "ALTER TABLE parent ADD COLUMN extra int",
     "CREATE TABLE other(id int)",
+    "SELECT setval('counter', 5000)",
+    "INSERT INTO child SELECT i + 9, 1 FROM generate_series(1, 2000) i",
 ];
-const STATEMENTS: [&str; 20] = [
+const STATEMENTS: [&str; 24] = [
     "SELECT * FROM parent WHERE id = 2",
     "SELECT * FROM parent WHERE id = 4",
     "SELECT * FROM parent WHERE id = 2 FOR UPDATE",
@@ -30,6 +32,10 @@ const STATEMENTS: [&str; 20] = [
     "SELECT * FROM other",
     "SELECT count(*) FROM sqlite_schema",
     "SELECT * FROM pragma_page_count",
+    "SELECT pg_database_size(oid) FROM pg_database",
+    "SELECT pg_relation_size('child')",
+    "SELECT last_value FROM counter",
+    "SELECT last_value FROM pg_sequences",
     "UPDATE parent SET value = value + 1 WHERE id = 2 RETURNING value",
     "UPDATE parent SET value = 1 WHERE id = 4",
     "UPDATE parent SET name = 'b' WHERE id = 3",
