@@ -50,6 +50,10 @@ pub fn validate_head_attempt(
             Ok(())
         }
         None if outcome.has_found_newer_row => Err(create_update_conflict_error()),
+        // A deferred check would run at the original snapshot, which lacks that child.
+        _ if outcome.has_newer_child && !scope.transaction.deferred_checks.is_empty() => {
+            Err(create_update_conflict_error())
+        }
         _ => validate_newer_reads(scope, &outcome.reads, original_lsn),
     }
 }

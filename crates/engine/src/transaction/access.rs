@@ -81,6 +81,8 @@ pub struct AccessOutcome {
     pub has_found_outdated_row: bool,
     /// A constraint check has found a row that is newer than [`AccessOptions::original_lsn`].
     pub has_found_newer_row: bool,
+    /// It has removed a key that may have gained a child since [`AccessOptions::original_lsn`].
+    pub has_newer_child: bool,
     /// It has inserted a key that a commit after [`AccessOptions::original_lsn`] has freed.
     pub has_reused_key: bool,
     /// Empty unless the statement writes pages.
@@ -262,6 +264,11 @@ impl<'a> StatementAccess<'a> {
         key: &Key,
         mode: LockMode,
     ) -> Result<(), SqlError> {
+        if let (LockMode::Delete, Some(lsn)) = (mode, self.options.original_lsn)
+            && self.is_stale(tree, key, mode, lsn)
+        {
+            self.outcome.borrow_mut().has_newer_child = true;
+        }
         let checked_mode = match mode {
             LockMode::KeyShare => mode,
             _ => LockMode::Write,

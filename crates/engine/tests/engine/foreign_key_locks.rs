@@ -237,6 +237,20 @@ async fn a_violation_is_a_serializable_read() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_child_that_is_newer_than_the_snapshot_protects_its_parent_under_a_deferred_key() {
+    for setup in list_setups(DEFERRED) {
+        for removal in REMOVALS {
+            let script = format!(
+                "a: BEGIN;; SELECT k FROM p WHERE k = 2 -> 2
+                 b: {INSERT_CHILD}
+                 a: {removal};; COMMIT -> 23503 / 40001 / 23503"
+            );
+            run_schedule(&setup, &script).await;
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_deferred_check_sees_what_others_have_committed() {
     for setup in list_setups(DEFERRED) {
         for (write, other_write, outcome) in [
