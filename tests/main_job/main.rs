@@ -9,6 +9,7 @@ mod lifecycle;
 mod notifications;
 mod routines;
 mod transactions;
+mod user_types;
 
 use serde_json::json;
 use support::{TestCluster, TestDatabase};

@@ -22,7 +22,7 @@ use std::ops::Range;
 use std::sync::Mutex;
 
 use client::Address;
-use generator::{generate_script, list_overload_scripts};
+use generator::{generate_container_script, generate_script, list_overload_scripts};
 use pair::{DatabasePair, Mutation, SessionPair};
 use report::Report;
 use statement::{PROTOCOLS, parse_script};
@@ -93,6 +93,22 @@ async fn generated_statements_match() {
     assert!(report.get_fraction(Verdict::Refusal) < 0.02);
     assert!(report.get_fraction(Verdict::OtherEvaluationOrder) < 0.01);
     assert!(report.get_fraction(Verdict::SameAnswer) > 0.75);
+    assert!(report.row_count > report.get_statement_count());
+}
+
+#[tokio::test]
+async fn generated_statements_on_containers_match() {
+    let report = run_jobs(get_seeds(), |seed, sessions, report| {
+        report.run_script(
+            sessions,
+            &format!("containers-{seed}"),
+            &generate_container_script(seed),
+        );
+    })
+    .await;
+    println!("{report}");
+    assert_eq!(report.mismatches.len(), 0);
+    assert!(report.get_fraction(Verdict::SameAnswer) > 0.9);
     assert!(report.row_count > report.get_statement_count());
 }
 

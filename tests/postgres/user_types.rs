@@ -5,7 +5,8 @@ use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
 
 use crate::client::{Answer, Client, Row};
 
-const FIRST_USER_OID: u32 = 16384;
+/// In Tenure, the types of extensions start here.
+const FIRST_USER_OID: u32 = 16000;
 
 pub fn is_user_type(type_oid: u32) -> bool {
     type_oid >= FIRST_USER_OID

@@ -88,7 +88,7 @@ pub(crate) fn compile_stored_query(
                 matches!(
                     it,
                     Some(Type::Registered(_) | Type::Record(RecordType::Anonymous(_)))
-                )
+                ) && !it.is_some_and(Type::is_storable_registered)
             })
             || data_type.get_element_oid().0 >= FIRST_USER_OID
                 && matches!(

@@ -1,6 +1,7 @@
 //! What functions and codecs need from the engine that runs them.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use jiff::tz::TimeZone;
 use tenure_protocol::statement::{IntervalStyle, Settings, TypeOid};
@@ -82,6 +83,11 @@ pub trait Environment {
     /// Counts `size` bytes against the database's memory until the result is dropped.
     fn reserve_memory(&self, _size: usize) -> Result<Box<dyn std::any::Any>, SqlError> {
         Ok(Box::new(()))
+    }
+
+    /// Lets other work run for `duration`, and fails if the statement is interrupted.
+    fn sleep(&self, _duration: Duration) -> Result<(), SqlError> {
+        Ok(())
     }
 
     fn fill_random(&self, bytes: &mut [u8]);

@@ -9,6 +9,10 @@ use crate::quoting::unquote_text;
 
 /// The SQL function that returns what `last_insert_rowid()` did before the statement.
 pub const INITIAL_ROWID_FUNCTION: &str = "tenure_initial_rowid";
+/// Takes the rowid of the row that an upsert is about to update, and returns true.
+pub const MARK_UPDATE_FUNCTION: &str = "tenure_mark_update";
+/// Returns whether its argument is the last rowid that the statement has passed to [`MARK_UPDATE_FUNCTION`].
+pub const IS_UPDATED_FUNCTION: &str = "tenure_is_updated";
 
 /// Returns the SQLite statement `sql` with [`INITIAL_ROWID_FUNCTION`] for each `last_insert_rowid()` in an
 /// insert's source of several rows, or `None` if it has none.

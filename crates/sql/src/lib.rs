@@ -60,8 +60,9 @@ pub use advisory::{
 };
 pub use catalog::load_catalog;
 pub use classify::{
-    CommandTag, EngineStatement, Fetch, Statement, TransactionOptions, classify_statement,
-    is_schema_statement, truncate_savepoint_name,
+    CommandTag, EngineStatement, Fetch, SettingCall, Statement, TransactionOptions,
+    classify_statement, is_schema_statement, list_setting_calls, may_call_set_config,
+    truncate_savepoint_name,
 };
 pub use codec::{Record, RowWriter, decode_parameter};
 pub use copy::{
@@ -81,7 +82,9 @@ pub use functions::{
     AGGREGATES, Accumulator, Aggregate, COLLATIONS, Collation, FUNCTIONS, Function, FunctionResult,
 };
 pub use identifier::LookupName;
-pub use insert::{INITIAL_ROWID_FUNCTION, format_with_initial_rowid};
+pub use insert::{
+    INITIAL_ROWID_FUNCTION, IS_UPDATED_FUNCTION, MARK_UPDATE_FUNCTION, format_with_initial_rowid,
+};
 pub use jiff::tz::TimeZone;
 pub use lexer::check_token_count;
 pub use locking::{

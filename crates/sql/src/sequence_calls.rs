@@ -8,6 +8,8 @@ use crate::quoting::quote_string;
 
 /// Takes a [`SequenceTarget`].
 pub const NEXT_VALUE_FUNCTION: &str = "tenure_nextval";
+/// The same in a default. SQLite reports such a call to its authorizer even if a statement only reads the column.
+pub const DEFAULT_VALUE_FUNCTION: &str = "tenure_default_nextval";
 /// Takes a [`SequenceTarget`], the value and `is_called`.
 pub const SET_VALUE_FUNCTION: &str = "tenure_setval";
 /// Takes a [`SequenceTarget`], or for `lastval` nothing.
@@ -99,7 +101,7 @@ impl SequenceTarget {
 
     pub(crate) fn render_next_value(&self) -> String {
         format!(
-            "{NEXT_VALUE_FUNCTION}({})",
+            "{DEFAULT_VALUE_FUNCTION}({})",
             quote_string(&self.encode_argument())
         )
     }

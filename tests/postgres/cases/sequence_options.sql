@@ -68,6 +68,10 @@ INSERT INTO u DEFAULT VALUES;
 -- Serial and identity columns that are not the primary key, or that become it or stop being it.
 CREATE TABLE t (name text PRIMARY KEY, a serial, b bigint GENERATED ALWAYS AS IDENTITY (START 100 INCREMENT -1 MAXVALUE 100));
 INSERT INTO t VALUES ('x'), ('y');
+BEGIN READ ONLY;
+TABLE t;
+COMMIT;
+UPDATE t SET a = DEFAULT WHERE name = 'x';
 INSERT INTO t VALUES ('z', NULL);
 INSERT INTO t VALUES ('z', 1, 1);
 ALTER TABLE t ADD c smallserial;

@@ -39,3 +39,20 @@ SHOW timezone;
 SELECT '2024-01-01 00:00Z'::timestamptz::text;
 SELECT * FROM current_schema(), current_database() AS d;
 SELECT current_schemas(false), quote_ident('a'), quote_ident('A "b"'), quote_ident('user'), quote_ident('time'), quote_ident('name');
+
+-- A select list can start with calls of set_config.
+-- parameters: ["app.tenant", "7", "false"]
+SELECT set_config($1, $2, $3) AS tenant, set_config('TimeZone', 'Asia/Tokyo', false), current_setting('app.tenant');
+SELECT current_setting('app.tenant'), timestamptz '2020-01-01 00:00+00'::text;
+BEGIN;
+SELECT set_config('app.tenant', '8', true) AS local;
+SHOW app.tenant;
+COMMIT;
+WITH timeout AS (SELECT set_config('lock_timeout', '5000', true) AS value) SELECT pg_try_advisory_lock(1) FROM timeout;
+SHOW lock_timeout;
+SELECT set_config('app.tenant', '9', false), 1 / (random() * 0)::int;
+SHOW app.tenant;
+-- refused
+SELECT set_config('app.tenant', n::text, false) FROM generate_series(1, 2) n;
+-- refused
+WITH twice AS (SELECT generate_series(1, 2)) SELECT pg_try_advisory_lock(2) FROM twice;

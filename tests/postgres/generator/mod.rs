@@ -5,6 +5,7 @@
 //! equal values (`1.0` or `1.00`), it converts them to one spelling.
 
 mod changes;
+mod containers;
 mod expressions;
 mod overloads;
 mod queries;
@@ -15,6 +16,7 @@ use rand::rngs::SmallRng;
 use rand::seq::IndexedRandom;
 use rand::{RngExt, SeedableRng};
 
+pub use self::containers::generate_container_script;
 pub use self::overloads::list_overload_scripts;
 use self::values::{Type, quote_string};
 use crate::statement::{Expectation, Facts, PROTOCOLS, Parameter, Protocol, Statement};
@@ -78,15 +80,7 @@ struct Generator {
 }
 
 pub fn generate_script(seed: u64) -> Vec<(Statement, Protocol)> {
-    let mut generator = Generator {
-        random: SmallRng::seed_from_u64(seed),
-        tables: Vec::new(),
-        views: Vec::new(),
-        name_count: 0,
-        parameters: None,
-        facts: Facts::default(),
-        script: Vec::new(),
-    };
+    let mut generator = Generator::new(seed);
     for _ in 0..3 {
         generator.add_table();
     }
@@ -110,6 +104,18 @@ pub fn generate_script(seed: u64) -> Vec<(Statement, Protocol)> {
 }
 
 impl Generator {
+    fn new(seed: u64) -> Self {
+        Self {
+            random: SmallRng::seed_from_u64(seed),
+            tables: Vec::new(),
+            views: Vec::new(),
+            name_count: 0,
+            parameters: None,
+            facts: Facts::default(),
+            script: Vec::new(),
+        }
+    }
+
     fn add_data_statement(&mut self) {
         match self.random.random_range(0..100) {
             0..40 => self.add_statement(Expectation::SameOrRefused, Self::create_top_level_query),

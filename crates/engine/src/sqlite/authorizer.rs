@@ -7,7 +7,9 @@ use rusqlite::ffi;
 use tenure_protocol::{SqlError, SqlState};
 use tenure_sql::channel_calls::NOTIFY_FUNCTION;
 use tenure_sql::procedural::is_routine_function;
-use tenure_sql::sequence_calls::{CURRENT_VALUE_FUNCTION, NEXT_VALUE_FUNCTION, SET_VALUE_FUNCTION};
+use tenure_sql::sequence_calls::{
+    CURRENT_VALUE_FUNCTION, DEFAULT_VALUE_FUNCTION, NEXT_VALUE_FUNCTION, SET_VALUE_FUNCTION,
+};
 
 use super::pragma::{PragmaAssignment, check_pragma};
 
@@ -140,7 +142,10 @@ impl Authorizer {
             ffi::SQLITE_FUNCTION if is_listed(&[NEXT_VALUE_FUNCTION, SET_VALUE_FUNCTION]) => {
                 (effects.changes_sequence, effects.uses_sequence) = (true, true);
             }
-            ffi::SQLITE_FUNCTION if is_listed(&[CURRENT_VALUE_FUNCTION]) => {
+            ffi::SQLITE_FUNCTION
+                if is_listed(&[CURRENT_VALUE_FUNCTION])
+                    || effects.writes_rows && is_listed(&[DEFAULT_VALUE_FUNCTION]) =>
+            {
                 effects.uses_sequence = true
             }
             ffi::SQLITE_FUNCTION if is_routine_function(second) => effects.calls_routine = true,

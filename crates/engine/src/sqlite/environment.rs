@@ -4,6 +4,7 @@ use std::any::Any;
 use std::ffi::c_int;
 use std::rc::Rc;
 use std::sync::Arc;
+use std::time::Duration;
 
 use rusqlite::ffi;
 use tenure_protocol::statement::{IntervalStyle, Settings, TypeOid};
@@ -17,7 +18,7 @@ use tenure_sql::{
 use super::Handle;
 use crate::config::create_limit_error;
 use crate::coroutine::{
-    record_uninterruptible_work, record_work, report_failure, with_current_task,
+    record_uninterruptible_work, record_work, report_failure, suspend_until, with_current_task,
 };
 use crate::memory::{MIN_RESERVED_SIZE, Reservation};
 use crate::task::create_stop_error;
@@ -40,6 +41,10 @@ impl Environment for SystemEnvironment {
         let time_us =
             with_current_task(|task| task.environment.state.get().transaction_time_us).flatten();
         time_us.map_or_else(|| self.get_unix_time_micros(), |time_us| time_us as i64)
+    }
+
+    fn sleep(&self, duration: Duration) -> Result<(), SqlError> {
+        suspend_until(async move { tokio::time::sleep(duration).await })
     }
 
     fn get_time_zone(&self) -> TimeZone {

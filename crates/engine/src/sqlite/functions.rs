@@ -14,6 +14,7 @@ use super::environment::{CollationEnvironment, SystemEnvironment};
 use super::scalar_calls::register_function;
 use super::sequence_functions::register_sequence_functions;
 use super::slow_functions::{SLOW_BUILT_INS, call_built_in, estimate_cost, run_slow_function};
+use super::update_marks::register_update_marks;
 use crate::coroutine::{report_failure, with_current_task};
 
 /// Marks text as JSON, so that an enclosing JSON function does not quote it.
@@ -52,6 +53,7 @@ pub(super) fn register_functions(
 ) -> rusqlite::Result<()> {
     register_dialect_functions(connection)?;
     register_sequence_functions(connection)?;
+    register_update_marks(connection)?;
     register_channel_functions(connection)?;
     register_random_functions(connection, max_value_size_bytes)?;
     for name in SLOW_BUILT_INS {

@@ -31,6 +31,7 @@ mod temp_file;
 mod tests;
 mod text_functions;
 mod trees;
+mod update_marks;
 mod vfs;
 mod zone_hook;
 

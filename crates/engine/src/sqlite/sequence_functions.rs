@@ -6,7 +6,8 @@ use rusqlite::{Connection, Error};
 use tenure_protocol::{SqlError, SqlState};
 use tenure_sql::schema::Namespace;
 use tenure_sql::sequence_calls::{
-    CURRENT_VALUE_FUNCTION, NEXT_VALUE_FUNCTION, SET_VALUE_FUNCTION, SequenceTarget,
+    CURRENT_VALUE_FUNCTION, DEFAULT_VALUE_FUNCTION, NEXT_VALUE_FUNCTION, SET_VALUE_FUNCTION,
+    SequenceTarget,
 };
 
 use super::allocator::load_arguments;
@@ -18,10 +19,10 @@ use crate::sequences::{SequenceRow, Sequences, StatementSequences};
 type Function = fn(&Context<'_>, &SequenceTarget, SequenceRow<'_>) -> rusqlite::Result<i64>;
 
 pub(super) fn register_sequence_functions(connection: &Connection) -> rusqlite::Result<()> {
-    // A default can call `nextval`.
-    let flags = FunctionFlags::SQLITE_UTF8 | FunctionFlags::SQLITE_INNOCUOUS;
+    let flags = FunctionFlags::SQLITE_UTF8 | FunctionFlags::SQLITE_DIRECTONLY;
     for (name, argument_count, function) in [
         (NEXT_VALUE_FUNCTION, 1, take_next_value as Function),
+        (DEFAULT_VALUE_FUNCTION, 1, take_next_value),
         (SET_VALUE_FUNCTION, 3, set_value),
         (CURRENT_VALUE_FUNCTION, 1, |_, target, row| {
             find_current_value(
@@ -30,6 +31,10 @@ pub(super) fn register_sequence_functions(connection: &Connection) -> rusqlite::
             )
         }),
     ] {
+        let flags = match name {
+            DEFAULT_VALUE_FUNCTION => FunctionFlags::SQLITE_UTF8 | FunctionFlags::SQLITE_INNOCUOUS,
+            _ => flags,
+        };
         connection.create_scalar_function(name, argument_count, flags, move |context| {
             load_arguments(context)?;
             if (0..context.len()).any(|index| context.get_raw(index) == ValueRef::Null) {

@@ -6,7 +6,9 @@ use std::rc::Rc;
 use smol_str::SmolStr;
 use tenure_protocol::SqlState;
 use tenure_protocol::statement::{CursorId, Format, RowLimit, Step, TypeOid};
-use tenure_sql::{CommandTag, Statement, classify_statement, split_statements};
+use tenure_sql::{
+    CommandTag, Statement, classify_statement, may_call_set_config, split_statements,
+};
 
 use super::Session;
 use super::batch::{Announcement, Response, StepOutput};
@@ -293,6 +295,9 @@ impl Session {
         };
         engine_statement.tag = tag.unwrap_or(engine_statement.tag);
         let execution = arguments.bind_to(&statement, self.get_literal_context());
+        if engine_statement.tag == CommandTag::SELECT && may_call_set_config(&execution.sql) {
+            Box::pin(self.apply_setting_calls(&execution)).await?;
+        }
         self.push_execution(execution, engine_statement, options);
         Ok(())
     }

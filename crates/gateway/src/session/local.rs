@@ -4,13 +4,16 @@ use tenure_protocol::statement::{
     Column, Description, Execution, PragmaSet, SessionState, Step, TypeOid,
 };
 use tenure_protocol::{SessionIsolation, SqlState};
-use tenure_sql::{CommandTag, Statement, TransactionOptions, classify_statement, oid};
+use tenure_sql::{
+    CommandTag, Statement, TransactionOptions, classify_statement, list_setting_calls, oid,
+};
 
 use super::Session;
 use super::batch::{Announcement, StepOutput};
 use super::parameters::{self, DEFAULT_ISOLATION, DEFAULT_READ_ONLY, ISOLATION, READ_ONLY};
 use super::prepared::Prepared;
 use super::statements::ResultOptions;
+use super::statements::decode_sql;
 use super::transaction::Transaction;
 use crate::wire::{Interrupt, Outcome, backend};
 
@@ -174,6 +177,19 @@ impl Session {
         }
         backend::write_text_row(&mut self.client.output, &["1"]);
         Ok(CommandTag("SELECT 1"))
+    }
+
+    /// Applies the calls of `set_config` with which `execution` starts. The writer then only returns their values.
+    pub(super) async fn apply_setting_calls(&mut self, execution: &Execution) -> Outcome {
+        let get_parameter = |index: usize| {
+            String::from_utf8(execution.parameters.get(index)?.as_deref()?.to_vec()).ok()
+        };
+        for call in list_setting_calls(decode_sql(&execution.sql)?, &get_parameter) {
+            self.run_batch().await?;
+            self.set_parameter(&call.name, Some(&call.value), call.is_local)
+                .await?;
+        }
+        Ok(())
     }
 
     async fn set_parameter(&mut self, name: &str, value: Option<&str>, is_local: bool) -> Outcome {

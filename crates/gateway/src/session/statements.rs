@@ -5,7 +5,7 @@ use tenure_protocol::SqlState;
 use tenure_protocol::statement::{Execution, Format, RowLimit, Step, TypeOid};
 use tenure_sql::{
     CommandTag, EngineStatement, SYNTAX_CHECK_DIRECTIVE, Statement, bind_arguments,
-    classify_statement, is_grammar_error, split_statements,
+    classify_statement, is_grammar_error, may_call_set_config, split_statements,
 };
 
 use super::Session;
@@ -114,7 +114,11 @@ impl Session {
                     Box::pin(self.answer_cursor_lookup(name)).await?
                 }
                 _ => {
-                    self.push_execution(Execution::new(sql.clone()), statement, options);
+                    let execution = Execution::new(sql.clone());
+                    if statement.tag == CommandTag::SELECT && may_call_set_config(sql) {
+                        Box::pin(self.apply_setting_calls(&execution)).await?;
+                    }
+                    self.push_execution(execution, statement, options);
                     return Ok(());
                 }
             },

@@ -93,9 +93,26 @@ impl Loader<'_> {
                 .extend(comment.map(|text| ((oid, get_class_oid(class), 0), text.to_owned())));
         }
         for definition in BUILTIN_TYPES.iter() {
+            let mut schema_oid = CATALOG_SCHEMA_OID;
+            if definition.belongs_to_extension() {
+                let Some(extension) = self.oids.entries.get(&EntryKey::new(
+                    EntryKind::Extension,
+                    "",
+                    definition.name,
+                )) else {
+                    continue;
+                };
+                schema_oid = PUBLIC_SCHEMA_OID;
+                self.add_dependency(
+                    ("pg_type", definition.oid.0),
+                    ("pg_extension", extension.oid),
+                    0,
+                    "e",
+                );
+            }
             self.add_type(TypeEntry {
                 oid: definition.oid.0,
-                schema_oid: CATALOG_SCHEMA_OID,
+                schema_oid,
                 name: definition.name.to_owned(),
                 array_oid: definition.array_oid.0,
                 kind: TypeKind::Builtin(definition),

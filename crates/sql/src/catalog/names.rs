@@ -211,8 +211,12 @@ impl<'a> Names<'a> {
 
     fn find_type(&self, schema_oid: u32, name: &str) -> Option<u32> {
         let find = |name: &str, is_array: bool| match schema_oid {
-            CATALOG_SCHEMA_OID => (BUILTIN_TYPES.iter().find(|it| it.name == name))
-                .map(|it| if is_array { it.array_oid.0 } else { it.oid.0 }),
+            _ if let Some(entry) = (BUILTIN_TYPES.iter().find(|it| it.name == name))
+                .and_then(|it| self.catalog.types.find(it.oid.0))
+                .filter(|it| it.schema_oid == schema_oid) =>
+            {
+                Some(if is_array { entry.array_oid } else { entry.oid })
+            }
             _ if let Some(entry) = (self
                 .catalog
                 .declared_types
@@ -355,10 +359,11 @@ impl<'a> Names<'a> {
     pub fn format_type(&self, oid: u32, modifier: Option<i32>) -> Option<String> {
         let entry = self.catalog.types.find(oid)?;
         let definition = match entry.kind {
-            TypeKind::Declared { .. } if self.is_type_visible(oid)? => {
+            TypeKind::Builtin(definition) if !definition.belongs_to_extension() => definition,
+            TypeKind::Builtin(_) | TypeKind::Declared { .. } if self.is_type_visible(oid)? => {
                 return Some(format_name(&entry.name));
             }
-            TypeKind::Declared { .. } => {
+            TypeKind::Builtin(_) | TypeKind::Declared { .. } => {
                 return Some(
                     [
                         self.catalog.find_schema_name(entry.schema_oid)?,
@@ -374,7 +379,6 @@ impl<'a> Names<'a> {
             TypeKind::Row { relation_oid } => {
                 return Some(self.format_relation(self.catalog.relations.find(relation_oid)?));
             }
-            TypeKind::Builtin(definition) => definition,
         };
         let name = definition.display_name;
         Some(match (definition.name, modifier) {

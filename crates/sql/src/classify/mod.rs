@@ -6,6 +6,7 @@
 mod cursors;
 mod engine;
 mod session;
+mod setting_calls;
 
 use std::fmt;
 use std::num::NonZeroU32;
@@ -14,6 +15,7 @@ use tenure_protocol::statement::{TransactionMode, TypeOid};
 use tenure_protocol::{IsolationName, SqlError};
 
 pub use self::session::truncate_savepoint_name;
+pub use self::setting_calls::{SettingCall, list_setting_calls, may_call_set_config};
 use crate::copy::{CopyDirection, CopyOptions, CopyStatement};
 use crate::cursor::Cursor;
 use crate::lexer::check_token_count;

@@ -26,7 +26,7 @@ pub(crate) fn is_canonical(value: &Value<'_>, data_type: Type) -> bool {
 pub(crate) fn is_canonical_text(text: &str, data_type: Type) -> bool {
     let bytes = text.as_bytes();
     match data_type {
-        Type::Text | Type::Varchar(None) => true,
+        Type::Text | Type::Varchar(None) | Type::CITEXT => true,
         Type::Varchar(Some(length)) => text.len() <= length as usize,
         Type::Char(Some(length)) => text.chars().count() == length as usize,
         Type::Numeric(modifier) => is_number(bytes, modifier),

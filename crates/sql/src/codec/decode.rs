@@ -160,6 +160,11 @@ pub(super) fn parse_binary<'a>(
             datetime::create_value(data_type, input.get_i64())
         }
         (Type::Array(element_type), _) => array::parse_binary(element_type, bytes, environment),
+        (Type::Registered(it), _)
+            if let Some(text) = registered::convert_binary_to_text(it, bytes) =>
+        {
+            parse_text(data_type, &text, environment).map(Value::into_owned)
+        }
         (Type::Record(record_type), _) => record::parse_binary(record_type, bytes, environment),
         _ if data_type.is_string()
             || matches!(data_type, Type::Enum(_) | Type::Json | Type::Unknown) =>

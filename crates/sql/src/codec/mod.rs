@@ -6,6 +6,7 @@ mod canonical;
 mod decode;
 mod encode;
 pub(crate) mod float;
+pub(crate) mod network;
 mod numeric;
 mod record;
 mod registered;

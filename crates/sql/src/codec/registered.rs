@@ -1,9 +1,10 @@
 //! The text and binary formats of each [`Representation`].
 
-use bytes::BufMut;
+use bytes::{Buf, BufMut};
 use tenure_protocol::SqlError;
 
 use super::array::{self, ArrayBuilder};
+use super::network::{Network, format_mac_address, parse_mac_address};
 use super::{decode, format_value};
 use crate::environment::Environment;
 use crate::errors::{create_input_error, create_unsupported_error};
@@ -46,7 +47,38 @@ pub(super) fn parse_text<'a>(
             }
             Ok(vector.finish())
         }
-        Representation::Opaque => Ok(text.into()),
+        Representation::Opaque | Representation::Caseless => Ok(text.into()),
+        Representation::Network => Ok(Network::parse(text, data_type)?
+            .format_text(data_type)
+            .into()),
+        Representation::MacAddress => Ok(format_mac_address(
+            &parse_mac_address(text).ok_or_else(|| create_input_error(text, data_type))?,
+        )
+        .into()),
+        Representation::RowId => {
+            parse_row_id(text).ok_or_else(|| create_input_error(text, data_type))
+        }
+    }
+}
+
+fn parse_row_id(text: &str) -> Option<Value<'static>> {
+    let (block, offset) = text.strip_prefix('(')?.strip_suffix(')')?.split_once(',')?;
+    Some(Value::Integer(
+        block.parse::<i64>().ok()?.checked_mul(1 << u16::BITS)?
+            | i64::from(offset.parse::<u16>().ok()?),
+    ))
+}
+
+/// Returns the text format of `bytes`, if that is a valid binary value of a type that is no string.
+pub(super) fn convert_binary_to_text(
+    registered: RegisteredType,
+    mut bytes: &[u8],
+) -> Option<String> {
+    match (registered.representation, bytes.len()) {
+        (Representation::Network, _) => Some(Network::parse_binary(bytes)?.format_text(Type::CIDR)),
+        (Representation::MacAddress, 6) => Some(format_mac_address(bytes)),
+        (Representation::RowId, 6) => Some(format!("({},{})", bytes.get_u32(), bytes.get_u16())),
+        _ => None,
     }
 }
 
@@ -86,7 +118,10 @@ pub(super) fn format_text(
             "the output of a value of type pg_node_tree",
             "Use pg_get_expr.",
         )),
-        Representation::Byte | Representation::Opaque => Ok(format_value(value).into_owned()),
+        Representation::RowId => value
+            .get_integer()
+            .map(|rowid| format!("({},{})", rowid >> u16::BITS, rowid as u16)),
+        _ => Ok(format_value(value).into_owned()),
     }
 }
 
@@ -98,12 +133,22 @@ pub(super) fn write_binary(
 ) -> Result<(), SqlError> {
     match registered.representation {
         Representation::Byte => output.push(format_value(value).bytes().next().unwrap_or(0)),
+        Representation::Caseless => output.put_slice(format_value(value).as_bytes()),
+        Representation::Network => Network::parse(&format_value(value), Type::INET)?
+            .write_binary(Type::Registered(registered), output),
+        Representation::MacAddress => output.extend(
+            parse_mac_address(&format_value(value))
+                .ok_or_else(|| value.create_mismatch_error(Type::Registered(registered)))?,
+        ),
+        Representation::RowId if let rowid @ 0..0x1_0000_0000_0000 = value.get_integer()? => {
+            output.put_uint(rowid as u64, 6)
+        }
         Representation::ObjectId => output.put_u32(value.get_integer()? as u32),
         Representation::Vector => {
             array::write_binary(value, get_element_type(registered), environment, output)?
         }
         Representation::Opaque if Type::Registered(registered) == Type::VOID => {}
-        Representation::Opaque => {
+        Representation::Opaque | Representation::RowId => {
             let feature = format!("the binary format of type {}", Type::Registered(registered));
             return Err(create_unsupported_error(
                 &feature,

@@ -2,14 +2,16 @@
 
 use tenure_protocol::{SqlError, SqlState};
 
+use super::dependencies::create_dependency_error;
 use super::drop::accept_cascade;
 use super::names::create_missing_error;
 use super::script::Script;
-use crate::errors::{abbreviate_text, create_unsupported_error};
+use crate::errors::{abbreviate_text, create_type_error, create_unsupported_error};
 use crate::functions::EXTENSIONS;
 use crate::schema::definition::{Parser, join_items};
 use crate::schema::stored_catalog::{EntryKey, EntryKind};
 use crate::schema::{Namespace, Schema};
+use crate::types::{Type, is_extension_type};
 
 pub(super) fn create_extension(
     parser: &mut Parser<'_>,
@@ -63,6 +65,18 @@ pub(super) fn drop_extensions(
     accept_cascade(parser);
     parser.expect_end()?;
     for name in names {
+        let usage = format!("\"type\":\"{name}");
+        if let Some(object) = script
+            .schema
+            .list_objects("instr(sql, ?1)", &[&usage])?
+            .first()
+            .filter(|_| is_extension_type(&name))
+        {
+            return Err(
+                create_dependency_error(&format!("extension {name}"), &object.to_string())
+                    .with_hint("Drop its columns first."),
+            );
+        }
         match get_extension_key(script.schema, &name) {
             Err(error) if is_optional && error.state == SqlState::UNDEFINED_OBJECT => {}
             key => script.edit_catalog(Namespace::Main, key?.render_deletion()),
@@ -76,4 +90,20 @@ pub(super) fn get_extension_key(schema: Schema<'_>, name: &str) -> Result<EntryK
     entry
         .map(|entry| entry.key)
         .ok_or_else(|| create_missing_error(SqlState::UNDEFINED_OBJECT, "extension", name))
+}
+
+/// Fails if one of `types` belongs to an extension that the database lacks.
+pub(super) fn check_extension_types(
+    schema: Schema<'_>,
+    types: impl Iterator<Item = Type>,
+) -> Result<(), SqlError> {
+    for name in types
+        .map(Type::get_catalog_name)
+        .filter(|name| is_extension_type(name))
+    {
+        schema
+            .find_entry(&EntryKey::new(EntryKind::Extension, "", name))?
+            .ok_or_else(|| create_type_error(name))?;
+    }
+    Ok(())
 }

@@ -89,6 +89,7 @@ fn build_script(parser: &mut Parser<'_>, mut script: Script<'_>) -> Result<Vec<S
         "CREATE" => create_object(parser, &mut script),
         "ALTER" if parser.accept("DATABASE TENURE_MIGRATE") => migration::add_step(&mut script),
         "ALTER" if parser.accept("INDEX") => index::rename_index(parser, &mut script),
+        "ALTER" if parser.accept("VIEW") => view::alter_view(parser, &mut script),
         "ALTER" => table::alter_table(parser, &mut script),
         "DROP" => drop::drop_objects(parser, &mut script),
         "TRUNCATE" => {

@@ -19,6 +19,11 @@ pub(super) fn create_schema(
 ) -> Result<(), SqlError> {
     let is_optional = parser.accept("IF NOT EXISTS");
     let name = parser.take_new_name()?;
+    // The database's one user stands for every role.
+    parser
+        .accept("AUTHORIZATION")
+        .then(|| parser.take_name())
+        .transpose()?;
     parser.expect_end()?;
     if name.text == "public" || !script.schema.list_schema_objects(&name)?.is_empty() {
         let message = format!("schema \"{name}\" already exists");

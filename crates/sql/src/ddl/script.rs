@@ -20,7 +20,7 @@ use crate::schema::definition::{
 };
 use crate::schema::stored_catalog::{EntryKey, EntryKind};
 use crate::schema::{Namespace, ObjectKind, Schema, StoredObject};
-use crate::types::CONTAINER_COLLATION_PREFIX;
+use crate::types::VERSION_5_COLLATION_PREFIX;
 use crate::value::Value;
 
 pub(crate) const SCHEMA_EDIT_PREFIX: &str = "/*schema edit*/ ";
@@ -426,7 +426,7 @@ impl<'a> Script<'a> {
 
 fn is_version_5_name(name: &str) -> bool {
     name == ROW_SOURCE_TABLE
-        || name.starts_with(CONTAINER_COLLATION_PREFIX)
+        || name.starts_with(VERSION_5_COLLATION_PREFIX)
             && COLLATIONS.iter().any(|it| it.name == name)
         || is_version_5_function(name)
 }

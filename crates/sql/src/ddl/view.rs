@@ -5,14 +5,18 @@ use tenure_protocol::{SqlError, SqlState};
 use super::dependencies::{list_dependents, list_own_triggers};
 use super::drop::drop_object;
 use super::expressions::translate_named_query;
-use super::names::{NewName, find_object, get_qualifier, get_relation};
+use super::names::{NewName, find_object, get_qualifier, get_relation, skip_owner};
 use super::script::Script;
 use super::trigger::refresh_triggers;
 use super::types::check_row_type_name;
 use super::whole_rows::update_whole_rows;
+use crate::errors::create_unsupported_error;
 use crate::identifier::Identifier;
 use crate::schema::definition::{Expression, Parser, QualifiedName, ViewDefinition};
-use crate::schema::{Column, Namespace, ObjectKind, Relation, RelationKind, StoredObject};
+use crate::schema::stored_catalog::EntryKind;
+use crate::schema::{
+    Column, Namespace, ObjectKind, Relation, RelationKind, StoredObject, join_table_schema,
+};
 use crate::types::Type;
 
 pub(super) fn create_view(
@@ -62,12 +66,14 @@ pub(super) fn create_view(
         return Ok(());
     }
     check_row_type_name(schema, namespace, &new_name.name)?;
-    if query
-        .columns
-        .iter()
-        .any(|(_, it)| matches!(it, Type::Array(_)) && it.get_modifier() >= 0)
-    {
-        script.require_stored_catalog("an array whose elements have a length or precision")?;
+    if query.columns.iter().any(|(_, it)| {
+        matches!(it, Type::Array(_)) && it.get_modifier() >= 0
+            || it
+                .get_element_type()
+                .unwrap_or(*it)
+                .is_storable_registered()
+    }) {
+        script.require_stored_catalog("a column of this type")?;
     }
     let columns = Column::list_for_view(query.columns.iter().cloned(), &query.ascii_columns);
     let kind = RelationKind::View {
@@ -105,6 +111,45 @@ pub(super) fn create_view(
         update_whole_rows(script, &object, &relation)?;
     }
     refresh_triggers(script, &object, None, &relation)
+}
+
+pub(super) fn alter_view(parser: &mut Parser<'_>, script: &mut Script<'_>) -> Result<(), SqlError> {
+    let (schema, is_optional) = (script.schema, parser.accept("IF EXISTS"));
+    let name = parser.take_qualified_name()?;
+    let create_error =
+        |feature| create_unsupported_error(feature, "Drop the view and create it again.");
+    let new_name = match parser.accept("RENAME TO") {
+        true => Some(parser.take_new_name()?),
+        false if skip_owner(parser)? => None,
+        false => return Err(create_error("this form of ALTER VIEW")),
+    };
+    let (Some(object), Some(mut name)) = (
+        find_object(schema, ObjectKind::View, &name, is_optional)?,
+        new_name,
+    ) else {
+        return Ok(());
+    };
+    let mut view = ViewDefinition::parse_stored(&object.sql)?;
+    if view.column_types.is_none()
+        || !list_dependents(schema, ObjectKind::View, &object)?.is_empty()
+        || !list_dependents(schema, ObjectKind::Trigger, &object)?.is_empty()
+    {
+        return Err(create_error(
+            "renaming a legacy view, or one that a view or trigger uses,",
+        ));
+    }
+    name.text = join_table_schema(&object.name, &name);
+    (NewName {
+        namespace: Some(object.namespace),
+        name: name.clone(),
+        is_optional: false,
+    })
+    .check_available(schema)?;
+    check_row_type_name(schema, object.namespace, &name)?;
+    script.rename_member(&object, EntryKind::Relation, "", &name);
+    drop_object(script, &object)?;
+    view.name = name;
+    script.add_statement(view.render_statement(&get_qualifier(object.namespace)))
 }
 
 /// A replacement may only append columns.

@@ -1,11 +1,12 @@
 //! `age`, `to_timestamp` and the `make_*` functions.
 
 use jiff::civil::Date;
-use tenure_protocol::SqlError;
+use tenure_protocol::{SqlError, SqlState};
 
 use super::{FunctionResult, get_type_argument};
+use crate::codec::format_value;
 use crate::datetime::{
-    EPOCH_UNIX_MICROS, Interval, MICROS_PER_DAY, MICROS_PER_SECOND, convert_from_civil,
+    self, EPOCH_UNIX_MICROS, Interval, MICROS_PER_DAY, MICROS_PER_SECOND, convert_from_civil,
     convert_to_civil, create_overflow_error, create_value, parse_stored,
 };
 use crate::environment::Environment;
@@ -111,4 +112,48 @@ pub(super) fn compute_age(arguments: &[Value<'_>], _: &dyn Environment) -> Funct
     ];
     Interval::from_parts(parts.map(|part| if left < right { -part } else { part }))
         .map(Interval::to_value)
+}
+
+/// `pg_date_bin(stride, timestamp, origin)`.
+pub(super) fn find_bin(arguments: &[Value<'_>], _: &dyn Environment) -> FunctionResult {
+    let [months, days, micros] = Interval::from_value(&arguments[0])?.to_parts();
+    let stride = days * i128::from(datetime::MICROS_PER_DAY) + micros;
+    let (time, origin) = (
+        datetime::parse_stored(Type::TIMESTAMP, &arguments[1])?,
+        datetime::parse_stored(Type::TIMESTAMP, &arguments[2])?,
+    );
+    if !datetime::is_finite(time) {
+        return Ok(arguments[1].clone().into_owned());
+    } else if months != 0 {
+        return Err(create_unsupported_error(
+            "a stride with months or years",
+            "Use date_trunc.",
+        ));
+    } else if stride <= 0 || !datetime::is_finite(origin) {
+        return Err(SqlError::new(
+            SqlState::DATETIME_FIELD_OVERFLOW,
+            "the stride must be positive, and the origin finite",
+        ));
+    }
+    let start = i128::from(time) - (i128::from(time) - i128::from(origin)).rem_euclid(stride);
+    datetime::create_value(
+        Type::TIMESTAMP,
+        start
+            .try_into()
+            .map_err(|_| datetime::create_overflow_error(Type::TIMESTAMP))?,
+    )
+}
+
+/// `pg_justify(name of the SQL function, interval)`.
+pub(super) fn justify_interval(arguments: &[Value<'_>], _: &dyn Environment) -> FunctionResult {
+    const DAY: i128 = datetime::MICROS_PER_DAY as i128;
+    let [months, days, micros] = Interval::from_value(&arguments[1])?.to_parts();
+    let (total_days, time) = (30 * months + days, DAY * days + micros);
+    let total = DAY * total_days + micros;
+    let parts = match &*format_value(&arguments[0]) {
+        "justify_days" => [total_days / 30, total_days % 30, micros],
+        "justify_hours" => [months, time / DAY, time % DAY],
+        _ => [total / DAY / 30, total / DAY % 30, total % DAY],
+    };
+    Interval::from_parts(parts).map(Interval::to_value)
 }

@@ -5,6 +5,7 @@ use tenure_protocol::{SqlError, SqlState};
 use super::arithmetic::narrow_float;
 use super::{FunctionResult, get_type_argument};
 use crate::codec::array::{self, ArrayBuilder};
+use crate::codec::network::Network;
 use crate::codec::{
     Record, check_integer_range, format_text, format_value, is_canonical, parse_text,
 };
@@ -205,6 +206,15 @@ fn convert_value(
         (Interval, Time(_)) => {
             let micros = datetime::Interval::from_value(value)?.micros;
             datetime::create_value(target, micros.rem_euclid(MICROS_PER_DAY))
+        }
+        (Type::INET, Type::CIDR | Text | Varchar(_) | Char(_)) => {
+            let mut network = Network::parse(&format_value(value), source)?;
+            network.bits &= if target == Type::CIDR {
+                network.get_mask()
+            } else {
+                u128::MAX
+            };
+            Ok(network.format_text(Type::CIDR).into())
         }
         (Float4, Float8) => value.get_real().map(Value::Real),
         (Float8, Float4) => narrow_float(value.get_real()?),

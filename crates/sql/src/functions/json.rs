@@ -149,7 +149,7 @@ fn format_json(
     environment: &dyn Environment,
 ) -> Result<String, SqlError> {
     let text_type = match (value, data_type) {
-        (Value::Null, _) | (_, Type::Char(_)) => data_type,
+        (Value::Null, _) | (_, Type::Char(_) | Type::INET) => data_type,
         _ if let Some(element_type) = data_type.get_element_type() => {
             return join_nested(value, element_type, ["[", "]"], environment, |it| {
                 format_json(it, element_type, environment)

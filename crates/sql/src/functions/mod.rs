@@ -20,6 +20,7 @@ mod json_sets;
 mod jsonb;
 mod legacy;
 mod like;
+mod network;
 mod records;
 mod regexp;
 mod regexp_groups;
@@ -51,12 +52,14 @@ use self::sort_keys::{create_array_key, create_record_key};
 pub(crate) use self::stored_form::{CLASSIFY_FORM_FUNCTION, Forms, classify_form};
 pub(crate) use self::system::EXTENSIONS;
 use crate::codec::format_value;
+use crate::codec::network::create_network_key;
 pub use crate::environment::Environment;
 use crate::environment::NoEnvironment;
 use crate::errors::create_argument_error;
 use crate::schema::definition::format_name;
 use crate::types::{
-    INTERVAL_COLLATION, JSONB_COLLATION, NUMERIC_COLLATION, RECORD_COLLATION, Type,
+    CASELESS_COLLATION, INTERVAL_COLLATION, JSONB_COLLATION, NETWORK_COLLATION, NUMERIC_COLLATION,
+    RECORD_COLLATION, Type,
 };
 use crate::value::Value;
 
@@ -123,6 +126,18 @@ pub static COLLATIONS: &[Collation] = &[
         },
         create_sort_key: |record| create_record_key(record, &NoEnvironment),
     },
+    Collation {
+        name: NETWORK_COLLATION,
+        compare: |left, right, _| create_network_key(left).cmp(&create_network_key(right)),
+        create_sort_key: create_network_key,
+    },
+    Collation {
+        name: CASELESS_COLLATION,
+        compare: |left, right, _| fold_case(left).cmp(fold_case(right)),
+        create_sort_key: |text| String::from_iter(fold_case(text)).into(),
+    },
+    define_array_collation!(Type::INET),
+    define_array_collation!(Type::CITEXT),
     define_array_collation!(Type::Any),
     define_array_collation!(Type::NUMERIC),
     define_array_collation!(Type::Char(None)),
@@ -138,6 +153,12 @@ pub static COLLATIONS: &[Collation] = &[
 
 /// Equates the forms of a timestamp that SQLite's functions produce. No stored definition uses it.
 pub(crate) const LEGACY_TIMESTAMP_COLLATION: &str = "tenure_timestamp";
+
+/// Like `lower`, this maps each character to one other.
+fn fold_case(text: &str) -> impl Iterator<Item = char> {
+    text.chars()
+        .map(|it| it.to_lowercase().next().unwrap_or(it))
+}
 
 fn get_timestamp_key(text: &str) -> impl Iterator<Item = u8> {
     (text
@@ -356,6 +377,11 @@ static VERSION_5_FUNCTIONS: &[Function] = &[
     define_deterministic("pg_to_timestamp", 1, strict!(calendar::convert_unix_time)),
     define_deterministic("pg_make_timestamp", 7, strict!(calendar::make_timestamp)),
     define_deterministic("pg_make_interval", 7, strict!(calendar::make_interval)),
+    define_deterministic("pg_network", 3, strict!(network::call_network_function)),
+    define_volatile("pg_sleep", 1, strict!(system::sleep)),
+    define_deterministic("pg_hashtextextended", 2, strict!(hash::hash_text_with_seed)),
+    define_deterministic("pg_date_bin", 3, strict!(calendar::find_bin)),
+    define_deterministic("pg_justify", 2, strict!(calendar::justify_interval)),
     define_deterministic("pg_age", 2, strict!(calendar::compute_age)),
 ];
 

@@ -58,7 +58,7 @@ pub(super) fn confirm_setting(
     current.map(Value::from).ok_or_else(|| {
         create_unsupported_error(
             "changing a parameter in this statement",
-            "Use SET, or a SELECT of only set_config.",
+            "Use SET, or start a SELECT without a table with set_config on literals or parameters.",
         )
     })
 }

@@ -1,5 +1,7 @@
 //! The system information functions that need no catalog.
 
+use std::time::Duration;
+
 use tenure_protocol::statement::TypeOid;
 
 use super::FunctionResult;
@@ -11,8 +13,8 @@ use crate::value::Value;
 
 /// The extensions that `CREATE EXTENSION` accepts, with their versions. Their functions need no extension.
 #[rustfmt::skip]
-pub(crate) const EXTENSIONS: [(&str, &str); 6] = [
-    ("btree_gin", "1.3"), ("btree_gist", "1.7"), ("pg_trgm", "1.6"), ("pgcrypto", "1.3"), ("plpgsql", "1.0"), ("uuid-ossp", "1.1"),
+pub(crate) const EXTENSIONS: [(&str, &str); 7] = [
+    ("btree_gin", "1.3"), ("btree_gist", "1.7"), ("citext", "1.6"), ("pg_trgm", "1.6"), ("pgcrypto", "1.3"), ("plpgsql", "1.0"), ("uuid-ossp", "1.1"),
 ];
 
 /// `tenure_catalog(name of the SQL function, argument, ...)`.
@@ -82,4 +84,12 @@ pub(super) fn format_size(arguments: &[Value<'_>], _: &dyn Environment) -> Funct
         .find(|(amount, _)| *amount < 10 << 10)
         .map(|(amount, unit)| format!("{sign}{amount} {unit}"))
         .into())
+}
+
+/// `pg_sleep(seconds)`.
+pub(super) fn sleep(arguments: &[Value<'_>], environment: &dyn Environment) -> FunctionResult {
+    let seconds = arguments[0].get_real()?.clamp(0.0, u32::MAX.into());
+    environment
+        .sleep(Duration::from_secs_f64(seconds))
+        .map(|()| "".into())
 }

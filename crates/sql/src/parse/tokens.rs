@@ -272,9 +272,8 @@ impl Tokenizer<'_> {
             "^@" => Token::CaretAt,
             "@" => Token::AtSign,
             "|/" => Token::PGSquareRoot,
-            "#" | "#>" | "#>>" | "#-" | "@>" | "<@" | "&&" | "@@" | "?" | "?|" | "?&" => {
-                Token::CustomBinaryOperator(source.text.to_owned())
-            }
+            "#" | "#>" | "#>>" | "#-" | "@>" | "<@" | "&&" | "@@" | "?" | "?|" | "?&" | "<<="
+            | ">>=" => Token::CustomBinaryOperator(source.text.to_owned()),
             other => return Err(create_syntax_error(Some(other))),
         })
     }

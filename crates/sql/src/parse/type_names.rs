@@ -6,13 +6,18 @@ use tenure_protocol::{SqlError, SqlState};
 use crate::cursor::Cursor;
 use crate::errors::create_syntax_error;
 use crate::type_syntax::TypeSyntax;
-use crate::types::{Type, find_type};
+use crate::types::{Type, find_type, is_extension_type};
 
 /// Returns the name with its modifiers, in lower case and without its schema. Only `"char"` keeps quotes.
 fn format_type_name(data_type: &ast::DataType) -> String {
     let text = data_type.to_string().to_ascii_lowercase();
     let unquoted = text.replace('"', "");
-    let name = unquoted.strip_prefix("pg_catalog.").unwrap_or(&unquoted);
+    let name = unquoted
+        .strip_prefix("pg_catalog.")
+        .or(unquoted
+            .strip_prefix("public.")
+            .filter(|it| is_extension_type(it.trim_end_matches("[]"))))
+        .unwrap_or(&unquoted);
     match name {
         "char" | "char[]" if name != text => name.replace("char", "\"char\""),
         _ => {

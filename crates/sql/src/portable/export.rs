@@ -17,7 +17,7 @@ use crate::quoting::{quote_name, unquote_text};
 use crate::schema::definition::{MARKER_PREFIX, Marker, TableDefinition};
 use crate::schema::split_stored_name;
 use crate::types::{
-    CONTAINER_COLLATION_PREFIX, INTERVAL_COLLATION, JSONB_COLLATION, NUMERIC_COLLATION,
+    INTERVAL_COLLATION, JSONB_COLLATION, NUMERIC_COLLATION, VERSION_5_COLLATION_PREFIX,
 };
 
 /// A JSON array with the checksum and the original text follows. This is a stored format.
@@ -65,8 +65,8 @@ pub fn convert_to_portable_sql(sql: &str) -> PortableSql {
             name: NUMERIC_COLLATION | JSONB_COLLATION | INTERVAL_COLLATION,
             operand,
         } => Some(operand.unwrap_or_default().to_owned()),
-        // Arrays and records are then compared by their text.
-        Node::Collate { name, operand } if name.starts_with(CONTAINER_COLLATION_PREFIX) => {
+        // Their values are then compared by their text.
+        Node::Collate { name, operand } if name.starts_with(VERSION_5_COLLATION_PREFIX) => {
             has_substitutes |= operand.is_some();
             Some(operand.unwrap_or_default().to_owned())
         }

@@ -3,7 +3,7 @@
 use sqlparser::ast::{self, Expr, SelectItem};
 
 use super::coercion::list_types;
-use super::names::fold_builtin_name;
+use super::names::{fold_alias, fold_builtin_name, fold_path};
 use super::{Resolver, Result, refuse};
 use crate::advisory::{AdvisoryAction, AdvisoryCall};
 use crate::procedural::calls::ADVISORY_FUNCTION;
@@ -15,12 +15,8 @@ impl Resolver<'_> {
     /// Allows one call, if that is all that `query` does.
     pub(super) fn allow_advisory_call(&mut self, query: &ast::Query) {
         self.allows_advisory_call = matches!(&*query.body, ast::SetExpr::Select(select)
-            if select.from.is_empty()
-                && select.selection.is_none()
-                && select.having.is_none()
-                && query.with.is_none()
-                && query.limit_clause.is_none()
-                && matches!(&select.projection[..], [item] if is_advisory_call(item)));
+            if matches!(&select.projection[..], [item] if is_advisory_call(item)))
+            && has_one_row(query);
     }
 
     /// Returns the key, or in a routine the result.
@@ -47,6 +43,8 @@ impl Resolver<'_> {
         } else if !is_in_routine
             && (!std::mem::take(&mut self.allows_advisory_call)
                 || self.nested.has_steps
+                // A further source is a subquery or a set-returning function in the common table.
+                || self.sources.len() > 1
                 || arguments.iter().any(Expression::has_subquery))
         {
             let hint = "Make the call the only column of a SELECT without a table or a subquery.";
@@ -85,6 +83,33 @@ impl Resolver<'_> {
         routine.volatility = Volatility::Volatile;
         self.create_call(routine, vec![key])
     }
+}
+
+/// Returns whether `query` has no condition, and reads nothing or only its one common table, which does the same.
+fn has_one_row(query: &ast::Query) -> bool {
+    let ast::SetExpr::Select(select) = &*query.body else {
+        return false;
+    };
+    let reads_one_row = match (
+        &select.from[..],
+        query.with.as_ref().map(|it| &it.cte_tables[..]),
+    ) {
+        ([], None) => true,
+        ([item], Some([table]))
+            if let ast::TableFactor::Table {
+                name, args: None, ..
+            } = &item.relation =>
+        {
+            item.joins.is_empty()
+                && fold_path(name) == [fold_alias(&table.alias.name)]
+                && has_one_row(&table.query)
+        }
+        _ => false,
+    };
+    reads_one_row
+        && select.selection.is_none()
+        && select.having.is_none()
+        && query.limit_clause.is_none()
 }
 
 fn is_advisory_call(item: &SelectItem) -> bool {

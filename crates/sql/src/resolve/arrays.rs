@@ -185,10 +185,11 @@ impl Resolver<'_> {
                 let (array, _) = self.convert_to_candidates(subject.data_type, array)?;
                 // A NULL array makes the result NULL, as one NULL element does.
                 let array_type = array.data_type;
-                self.select_from_function(
-                    "unnest",
-                    Expression::from_syntax(&["ifnull(", ", '[null]')"], [array], array_type),
-                )?
+                self.select_elements(Expression::from_syntax(
+                    &["ifnull(", ", '[null]')"],
+                    [array],
+                    array_type,
+                ))?
             }
         };
         get_column_type(&query)?;

@@ -92,10 +92,9 @@ impl Resolver<'_> {
             check_value_count(column_indexes.len(), values.len())?;
             for (index, value) in column_indexes.into_iter().zip(values) {
                 if is_default(value)
-                    && relation
-                        .columns
-                        .get(index)
-                        .is_some_and(|it| it.generation != Generation::None)
+                    && relation.columns.get(index).is_some_and(|it| {
+                        it.generation != Generation::None && it.default_sql.is_none()
+                    })
                 {
                     return refuse("setting a generated column to DEFAULT", "Omit the column.");
                 }

@@ -13,6 +13,7 @@ use super::membership::create_membership_test;
 use super::names::{fold_alias, fold_path};
 use super::scope::{Clause, Output};
 use super::select::split_outputs;
+use super::system_columns::InsertedRow;
 use super::{Resolver, Result, fail, refuse};
 use crate::errors::create_syntax_error;
 use crate::parse::DataStatement;
@@ -29,7 +30,7 @@ impl Resolver<'_> {
     ) -> Result<Change> {
         let common_tables = self.define_common_tables(with)?;
         self.run_in_scope(|resolver| {
-            let ((target, action), returning) = match statement {
+            let ((target, mut action), returning) = match statement {
                 ast::Statement::Insert(it) => {
                     (resolver.resolve_insert(it, &parsed.upserts)?, &it.returning)
                 }
@@ -43,7 +44,13 @@ impl Resolver<'_> {
                 }
             };
             let items = returning.as_deref().or(parsed.returning.as_deref());
+            resolver.inserted_row =
+                matches!(action, Action::Insert { .. }).then_some(InsertedRow {
+                    source: target.source,
+                    reads_xmax: false,
+                });
             let outputs = resolver.resolve_returning(target.source, items.unwrap_or_default())?;
+            resolver.mark_updated_rows(&mut action)?;
             let (columns, returning) = split_outputs(outputs);
             Ok(Change {
                 common_tables,

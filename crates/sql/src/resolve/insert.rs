@@ -19,7 +19,6 @@ use crate::parse::strip_parentheses;
 use crate::parse::{self, ConflictTarget, fold_identifier};
 use crate::quoting::unquote_text;
 use crate::schema::{Generation, Relation, matches_name};
-use crate::sequence_calls::NEXT_VALUE_FUNCTION;
 use crate::tree::{
     Action, Assignment, Expression, ExpressionKind, Query, QueryBody, SourceId, Target, Upsert,
 };
@@ -53,18 +52,6 @@ impl Resolver<'_> {
         if let Some(index) = find_required_column(&relation, &column_indexes, !upserts.is_empty()) {
             column_indexes.push(index);
             rows = self.append_default(rows, &relation, index)?;
-        }
-        // SQLite does not tell the engine about the calls in a default.
-        for (index, column) in relation.columns.iter().enumerate() {
-            if column
-                .default_sql
-                .as_ref()
-                .is_some_and(|sql| sql.contains(NEXT_VALUE_FUNCTION))
-                && !column_indexes.contains(&index)
-            {
-                column_indexes.push(index);
-                rows = self.append_default(rows, &relation, index)?;
-            }
         }
         let has_several_rows = !self.has_at_most_one_row(&rows);
         if !upserts.is_empty() {

@@ -42,6 +42,7 @@ mod sequences;
 mod set_functions;
 mod stored_calls;
 mod stored_overloads;
+mod system_columns;
 mod system_relations;
 mod table_functions;
 mod unique_search;
@@ -108,6 +109,7 @@ pub(crate) struct Resolver<'a> {
     is_at_result_query: bool,
     pub advisory_call: Option<AdvisoryCall>,
     allows_advisory_call: bool,
+    inserted_row: Option<system_columns::InsertedRow>,
     /// The expression is a default.
     pub is_default: bool,
     /// The calls of `nextval` and `setval` so far.
@@ -153,6 +155,7 @@ impl<'a> Resolver<'a> {
             is_at_result_query: false,
             advisory_call: None,
             allows_advisory_call: false,
+            inserted_row: None,
             is_default: false,
             sequence_change_count: 0,
             foldable_branch_types: None,

@@ -316,7 +316,9 @@ impl Resolver<'_> {
                     Some(index) => Some(
                         self.read_column(&ScopeColumn::Source(ColumnReference { source, index }))?,
                     ),
-                    None => self.find_rowid(source, name),
+                    None => self
+                        .find_rowid(source, name)
+                        .or_else(|| self.find_system_column(source, name)),
                 }
             }
         };
@@ -379,6 +381,19 @@ impl Resolver<'_> {
         }
         // SQLite also finds a rowid, and an alias of the select list.
         for level in (0..self.scopes.len()).rev() {
+            let tables = self.scopes[level].get_visible_tables().iter();
+            let sources = Vec::from_iter(
+                tables
+                    .filter(|it| it.name.text != "excluded")
+                    .map(|it| it.source),
+            );
+            match sources[..] {
+                [source] if let Some(output) = self.find_system_column(source, name) => {
+                    return Ok(Some(output));
+                }
+                [_, ..] if name.text == "ctid" => return Err(create_ambiguity_error(name)),
+                _ => {}
+            }
             let tables = self.scopes[level].get_visible_tables().iter();
             let mut rowids = tables.filter_map(|table| self.find_rowid(table.source, name));
             if let Some(rowid) = rowids.next() {

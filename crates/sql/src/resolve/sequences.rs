@@ -9,7 +9,7 @@ use crate::quoting::{quote_name, quote_string};
 use crate::routines::{Routine, Volatility};
 use crate::schema::Namespace;
 use crate::schema::definition::Parser;
-use crate::sequence_calls::NEXT_VALUE_FUNCTION;
+use crate::sequence_calls::DEFAULT_VALUE_FUNCTION;
 use crate::tree::{Expression, Query};
 use crate::types::Type;
 
@@ -44,7 +44,7 @@ impl Resolver<'_> {
         let mut routine = Routine::new(
             vec![Type::Text],
             Type::Int8,
-            format!("{NEXT_VALUE_FUNCTION}({{0}})"),
+            format!("{DEFAULT_VALUE_FUNCTION}({{0}})"),
         );
         routine.volatility = Volatility::Volatile;
         self.create_call(

@@ -242,14 +242,18 @@ impl Resolver<'_> {
         self.add_derived_item(Origin::Rows(vec![call]), columns, None, Some(alias))
     }
 
-    /// Returns `SELECT * FROM name(argument)`.
-    pub(super) fn select_from_function(
-        &mut self,
-        name: &str,
-        argument: Expression,
-    ) -> Result<Query> {
+    /// Returns a query whose one column has the elements of `array`.
+    pub(super) fn select_elements(&mut self, array: Expression) -> Result<Query> {
         self.run_in_scope(|resolver| {
-            let from = resolver.add_function_item(name, vec![argument], false, None)?;
+            let call = resolver
+                .create_call(resolve_function("unnest", &[array.data_type])?, vec![array])?;
+            let columns = list_columns(&call, "unnest");
+            let from = resolver.add_function_source(
+                create_origin(vec![call])?,
+                columns,
+                "unnest",
+                None,
+            )?;
             resolver.select_all(from, &[])
         })
     }

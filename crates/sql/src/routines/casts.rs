@@ -33,6 +33,7 @@ pub(super) enum Category {
     Composite,
     Enum,
     Interval,
+    Network,
     Number,
     String,
     Temporal,
@@ -44,6 +45,7 @@ pub(super) fn get_category(data_type: Type) -> Category {
     match data_type {
         Type::Array(_) => Category::Array,
         Type::Bool => Category::Boolean,
+        Type::INET | Type::CIDR => Category::Network,
         Type::Record(_) => Category::Composite,
         Type::Enum(_) => Category::Enum,
         Type::Interval => Category::Interval,
@@ -93,7 +95,11 @@ fn find_required_context(source: Type, target: Type) -> Option<CastContext> {
         {
             Implicit
         }
-        (Name, Char(_) | Varchar(_)) => Assignment,
+        (Type::CIDR, Type::INET) => Implicit,
+        (Name, Char(_) | Varchar(_))
+        | (Type::INET, Type::CIDR)
+        | (_, Type::CITEXT)
+        | (Type::CITEXT, Char(_) | Name) => Assignment,
         _ if source.is_string() && target.is_string() => Implicit,
         _ if target.is_string() => Assignment,
         _ if source.is_string() => Explicit,
@@ -187,6 +193,8 @@ fn find_simple_template(source: Type, target: Type) -> Option<&'static str> {
         | (Int2 | Int4 | Int8, LegacyNumeric)
         | (Float4, Float8)
         | (Text | Name | Varchar(_), Text | Varchar(None) | Char(None)) => IDENTITY_TEMPLATE,
+        // The result must not keep a column's collation.
+        (Type::CITEXT, Text | Varchar(None)) | (Text | Varchar(_), Type::CITEXT) => "({0} || '')",
         (Int4 | Int8, Int2) => "pg_int2({0})",
         (Int8 | Bool, Int4) => "pg_int4({0})",
         (Int2 | Int4 | Int8, Numeric(None) | Text | Varchar(None)) => "CAST({0} AS TEXT)",

@@ -2,6 +2,7 @@
 
 use super::signature::patterns::*;
 use super::signature::{Signature, define, define_refused};
+use crate::types::Type;
 
 const STATISTICS: &str = "var_pop var_samp variance stddev_pop stddev_samp stddev";
 
@@ -55,6 +56,9 @@ pub(super) static LIBRARY_FUNCTIONS: &[Signature] = &[
     define("tenure_json_agg_lines", &[ConvertedToJson], JSON, "pg_json_agg_lines({0})").aggregate(),
     define("json_object_agg", &[ConvertedToJson, ConvertedToJson], JSON, "pg_json_object_agg(pg_json_object({*}))").aggregate(),
     define("jsonb_object_agg", &[ConvertedToJson, ConvertedToJson], JSONB, "pg_jsonb_object_agg(pg_json_object({*}))").aggregate(),
+    define("jsonb_exists", &[JSONB, TEXT], BOOL, "pg_jsonb_has_key({*})"),
+    define("jsonb_exists_any", &[JSONB, TEXT_ARRAY], BOOL, "pg_jsonb_has_any_key({*})"),
+    define("jsonb_exists_all", &[JSONB, TEXT_ARRAY], BOOL, "pg_jsonb_has_all_keys({*})"),
     define("jsonb_pretty", &[JSONB], TEXT, "pg_jsonb_pretty({0})"),
     define("jsonb_strip_nulls", &[JSONB], JSONB, "pg_jsonb_strip_nulls({0})"),
     define("json_typeof", &[JSON], TEXT, "pg_json_typeof({0})"),
@@ -83,6 +87,11 @@ pub(super) static LIBRARY_FUNCTIONS: &[Signature] = &[
     define("make_time", &[INT4, INT4, FLOAT8], TIME, "pg_make_timestamp(1083, 2000, 1, 1, {*})"),
     define("make_timestamp", &[INT4, INT4, INT4, INT4, INT4, FLOAT8], TIMESTAMP, "pg_make_timestamp(1114, {*})"),
     define("make_interval", &[INT4, INT4, INT4, INT4, INT4, INT4, FLOAT8], INTERVAL, "pg_make_interval({*})"),
+    define("make_timestamptz", &[INT4, INT4, INT4, INT4, INT4, FLOAT8], TIMESTAMPTZ, "pg_cast_local(pg_make_timestamp(1114, {*}), 1114, 1184, -1, 0)").stable(),
+    define("make_timestamptz", &[INT4, INT4, INT4, INT4, INT4, FLOAT8, TEXT], TIMESTAMPTZ, "pg_at_time_zone({6}, pg_make_timestamp(1114, {0}, {1}, {2}, {3}, {4}, {5}), 1114)").stable(),
+    define("date_bin", &[INTERVAL, TIMESTAMP, TIMESTAMP], TIMESTAMP, "pg_date_bin({*})"),
+    define("date_bin", &[INTERVAL, TIMESTAMPTZ, TIMESTAMPTZ], TIMESTAMPTZ, "pg_date_bin({*})"),
+    define("justify_days justify_hours justify_interval", &[INTERVAL], INTERVAL, "pg_justify('{name}', {0})"),
     define("isfinite", &[DATE], BOOL, "({0} NOT IN ('infinity', '-infinity'))"),
     define("isfinite", &[TIMESTAMP], BOOL, "({0} NOT IN ('infinity', '-infinity'))"),
     define("isfinite", &[TIMESTAMPTZ], BOOL, "({0} NOT IN ('infinity', '-infinity'))"),
@@ -91,6 +100,9 @@ pub(super) static LIBRARY_FUNCTIONS: &[Signature] = &[
     define("age", &[TIMESTAMP], INTERVAL, "pg_age(substr(pg_local_now(), 1, 10) || ' 00:00:00', {0})").stable(),
     define("age", &[TIMESTAMPTZ], INTERVAL, "pg_age(substr(pg_local_now(), 1, 10) || ' 00:00:00', pg_cast_local({0}, 1184, 1114, -1, 0))").stable(),
 
+    define("pg_sleep", &[FLOAT8], Exact(Type::VOID), "pg_sleep({0})").volatile(),
+    define("sinh cosh tanh asinh", &[FLOAT8], FLOAT8, "{name}({0})"),
+    define("hashtextextended", &[TEXT, INT8], INT8, "pg_hashtextextended({*})"),
     define("num_nulls num_nonnulls", &[CastToText, CastToText], INT4, "pg_{name}({*})").variadic(),
     define("tenure_mode", &[CommonArray], Common, "pg_mode({0}, {element})"),
     define("tenure_percentile_cont tenure_percentile_disc", &[CommonArray, FLOAT8], Common, "pg_percentile({0}, {element}, {1}, '{name}')"),

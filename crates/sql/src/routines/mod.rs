@@ -12,6 +12,7 @@ mod operators;
 mod overloads;
 mod postgres_functions;
 mod refusals;
+mod registered_functions;
 mod signature;
 mod sqlite_functions;
 
@@ -35,6 +36,7 @@ use self::overloads::{OverloadTable, index_signatures, select_overload};
 use self::postgres_functions::POSTGRES_FUNCTIONS;
 use self::refusals::create_operator_error;
 pub(crate) use self::refusals::{create_function_error, describe_call};
+use self::registered_functions::REGISTERED_FUNCTIONS;
 use self::sqlite_functions::SQLITE_FUNCTIONS;
 use crate::types::Type;
 
@@ -75,13 +77,15 @@ pub struct Routine {
     index_range: Option<IndexRange>,
 }
 
-static OPERATOR_TABLE: LazyLock<OverloadTable> =
-    LazyLock::new(|| index_signatures(&[OPERATORS, ARRAY_FUNCTIONS].concat()));
+static OPERATOR_TABLE: LazyLock<OverloadTable> = LazyLock::new(|| {
+    index_signatures(&[OPERATORS, REGISTERED_FUNCTIONS, ARRAY_FUNCTIONS].concat())
+});
 static POSTGRES_TABLE: LazyLock<OverloadTable> = LazyLock::new(|| {
     index_signatures(
         &[
             POSTGRES_FUNCTIONS,
             LIBRARY_FUNCTIONS,
+            REGISTERED_FUNCTIONS,
             ARRAY_FUNCTIONS,
             CATALOG_FUNCTIONS,
         ]
@@ -217,10 +221,13 @@ pub fn resolve_function(name: &str, arguments: &[Type]) -> Result<Routine, SqlEr
             })
         }
         // PostgreSQL reads these calls as casts.
-        ("date" | "json" | "jsonb", &[source])
-            if source != Type::Any
-                && let target = Type::from_name(name, &[])?
-                && let Some(cast) = find_cast(source, target, CastContext::Explicit) =>
+        (
+            "date" | "json" | "jsonb" | "text" | "bool" | "int2" | "int4" | "int8" | "float4"
+            | "float8" | "inet",
+            &[source],
+        ) if source != Type::Any
+            && let target = Type::from_name(name, &[])?
+            && let Some(cast) = find_cast(source, target, CastContext::Explicit) =>
         {
             Some(cast)
         }

@@ -301,7 +301,7 @@ fn find_conversion(pattern: Pattern, argument_type: Type) -> (String, Volatility
             );
         }
         (Pattern::Printed, Type::Bool) => "substr('ft', {0} + 1, 1)",
-        (Pattern::Printed, Type::Char(_)) => IDENTITY_TEMPLATE,
+        (Pattern::Printed, Type::Char(_) | Type::INET) => IDENTITY_TEMPLATE,
         (Pattern::Printed | Pattern::CastToText, _)
             if let Some(cast) = find_cast(argument_type, Type::Text, CastContext::Explicit) =>
         {

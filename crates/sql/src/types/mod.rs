@@ -21,7 +21,7 @@ pub use self::oids::{VOID, oid};
 use self::registry::find_registered_type;
 pub(crate) use self::registry::{
     BUILTIN_TYPES, TypeDefinition, UNNAMED_TYPE_PREFIX, find_array_type, find_element_type,
-    find_type_definition, get_type_name,
+    find_type_definition, get_type_name, is_extension_type,
 };
 pub use self::registry::{RegisteredType, Representation, get_type_size};
 pub(crate) use self::user::create_missing_oid_error;
@@ -31,9 +31,11 @@ pub use self::user::{Domain, DomainCheck, EnumLabel, Field, TypeBody, UserType};
 pub const NUMERIC_COLLATION: &str = "decimal";
 pub const JSONB_COLLATION: &str = "jsonb";
 pub const INTERVAL_COLLATION: &str = "interval";
-/// Starts the name of each collation of arrays and records.
-pub(crate) const CONTAINER_COLLATION_PREFIX: &str = "pg_";
+/// Starts the name of each collation that cluster version 5 has added.
+pub(crate) const VERSION_5_COLLATION_PREFIX: &str = "pg_";
 pub(crate) const RECORD_COLLATION: &str = "pg_fields";
+pub(crate) const NETWORK_COLLATION: &str = "pg_address";
+pub(crate) const CASELESS_COLLATION: &str = "pg_caseless";
 
 const ANY_CODE: i64 = 1;
 const LEGACY_NUMERIC_CODE: i64 = 2;
@@ -187,6 +189,13 @@ impl Type {
         Self::Registered(RegisteredType::new(VOID.0, Representation::Opaque));
     pub(crate) const NODE_TREE: Self =
         Self::Registered(RegisteredType::new(194, Representation::Opaque));
+    pub(crate) const INET: Self =
+        Self::Registered(RegisteredType::new(869, Representation::Network));
+    pub(crate) const CIDR: Self =
+        Self::Registered(RegisteredType::new(650, Representation::Network));
+    pub(crate) const CITEXT: Self =
+        Self::Registered(RegisteredType::new(16000, Representation::Caseless));
+    pub(crate) const TID: Self = Self::Registered(RegisteredType::new(27, Representation::RowId));
     pub(crate) const REGCLASS: Self = Self::create_object_id(2205);
     pub(crate) const REGPROCEDURE: Self = Self::create_object_id(2202);
     pub(crate) const REGTYPE: Self = Self::create_object_id(2206);
@@ -371,6 +380,14 @@ impl Type {
         }
     }
 
+    /// Returns whether this is a registered type that a column can have.
+    pub(crate) fn is_storable_registered(self) -> bool {
+        matches!(
+            self.get_representation(),
+            Some(Representation::Network | Representation::MacAddress | Representation::Caseless)
+        )
+    }
+
     /// Returns whether this is one of the `reg*` types.
     pub(crate) fn is_object_name(self) -> bool {
         self.get_representation() == Some(Representation::ObjectId)
@@ -449,7 +466,7 @@ impl Type {
             Self::Text | Self::Name | Self::Varchar(_) | Self::Char(_)
         ) || matches!(
             self.get_representation(),
-            Some(Representation::Byte | Representation::Opaque)
+            Some(Representation::Caseless | Representation::Byte | Representation::Opaque)
         )
     }
 
@@ -488,6 +505,8 @@ impl Type {
             Self::Char(_) => Some("RTRIM"),
             Self::Jsonb => Some(JSONB_COLLATION),
             Self::Interval => Some(INTERVAL_COLLATION),
+            Self::INET | Self::CIDR => Some(NETWORK_COLLATION),
+            Self::CITEXT => Some(CASELESS_COLLATION),
             Self::Record(_) => Some(RECORD_COLLATION),
             Self::Array(element) if self.is_comparable() => {
                 Some(element.get_type().get_array_collation())
@@ -504,6 +523,8 @@ impl Type {
             Self::Jsonb => "pg_jsonb_elements",
             Self::Interval => "pg_interval_elements",
             Self::Record(_) => "pg_record_elements",
+            Self::INET | Self::CIDR => "pg_address_elements",
+            Self::CITEXT => "pg_caseless_elements",
             _ => "pg_elements",
         }
     }
@@ -517,7 +538,7 @@ impl Type {
                 "RTRIM",
                 JSONB_COLLATION,
                 INTERVAL_COLLATION,
-                CONTAINER_COLLATION_PREFIX,
+                VERSION_5_COLLATION_PREFIX,
             ];
             names.iter().any(|name| rest.starts_with(name))
         };

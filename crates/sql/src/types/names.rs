@@ -26,7 +26,6 @@ const UNSUPPORTED_TYPES: &[(&[&str], &str)] = &[
         ],
         "Use char or varchar.",
     ),
-    (&["citext"], "Use text with an index on lower(column)."),
     (&["hstore", "ltree"], "Use jsonb or text."),
     (&["money"], "Use numeric."),
     (&["bit", "varbit", "bit varying"], "Use bigint or bytea."),
@@ -50,12 +49,7 @@ const UNSUPPORTED_TYPES: &[(&[&str], &str)] = &[
         &["regclass", "regtype", "int2vector", "aclitem"],
         "Use text.",
     ),
-    (
-        &[
-            "inet", "cidr", "macaddr", "macaddr8", "pg_lsn", "jsonpath", "xml",
-        ],
-        "Use text.",
-    ),
+    (&["macaddr8", "pg_lsn", "jsonpath", "xml"], "Use text."),
 ];
 
 impl Type {
@@ -77,11 +71,29 @@ impl Type {
             // As in PostgreSQL, the type does not limit the dimensions.
             return Ok(element.to_array().unwrap_or(element));
         }
-        if name.starts_with("interval ") || (name == "interval" && !modifiers.is_empty()) {
+        // Neither this precision nor fields that end with seconds change a value.
+        if name.starts_with("interval")
+            && (name == "interval" || name.ends_with(" second") && !name.contains("minute"))
+            && matches!(modifiers, [] | [MAX_TIME_PRECISION])
+        {
+            return Ok(Self::Interval);
+        } else if name.starts_with("interval ") || (name == "interval" && !modifiers.is_empty()) {
             let feature = "an interval type with fields or a precision";
             return Err(create_unsupported_error(feature, "Use plain interval."));
         }
-        let base_type = find_type(name).and_then(Self::from_oid);
+        let base_type = find_type(name).and_then(Self::from_oid).or_else(|| {
+            // An array type's own name is that of its elements after an underscore.
+            let definition = BUILTIN_TYPES
+                .iter()
+                .find(|it| it.name == name.strip_prefix('_').unwrap_or(name))?;
+            let element = Self::from_oid(definition.oid)
+                .filter(|it| it.is_storable_registered() || find_type(definition.name).is_some())?;
+            if name.starts_with('_') {
+                element.to_array()
+            } else {
+                Some(element)
+            }
+        });
         let base_type = base_type.ok_or_else(|| create_missing_type_error(name))?;
         let check = |quantity: &str, value: i64, range: RangeInclusive<i64>| {
             range.contains(&value).then_some(value).ok_or_else(|| {

@@ -32,25 +32,34 @@ pub(crate) struct TypeDefinition {
     pub function_oids: [u32; 4],
 }
 
-/// In the order of their OIDs. `scripts/update-builtin-catalog` writes the file.
+const FIRST_EXTENSION_OID: u32 = 16000;
+
+/// In the order of their OIDs. `scripts/update-builtin-catalog` writes the first file. Each type in the second has the name
+/// of its extension, and an OID of Tenure's choice from [`FIRST_EXTENSION_OID`] on.
 pub(crate) static BUILTIN_TYPES: LazyLock<Vec<TypeDefinition>> = LazyLock::new(|| {
-    parse_rows(include_str!("builtin_types.tsv"), |row| TypeDefinition {
-        oid: TypeOid(row.take_number()),
-        array_oid: TypeOid(row.take_number()),
-        name: row.take_text(),
-        display_name: row.take_text(),
-        size: row.take_number(),
-        kind: row.take_text(),
-        category: row.take_text(),
-        element_oid: row.take_number(),
-        collation_oid: row.take_number(),
-        is_preferred: row.take_flag(),
-        is_passed_by_value: row.take_flag(),
-        delimiter: row.take_text(),
-        alignment: row.take_text(),
-        storage: row.take_text(),
-        function_oids: std::array::from_fn(|_| row.take_number()),
-    })
+    parse_rows(
+        concat!(
+            include_str!("builtin_types.tsv"),
+            include_str!("extension_types.tsv")
+        ),
+        |row| TypeDefinition {
+            oid: TypeOid(row.take_number()),
+            array_oid: TypeOid(row.take_number()),
+            name: row.take_text(),
+            display_name: row.take_text(),
+            size: row.take_number(),
+            kind: row.take_text(),
+            category: row.take_text(),
+            element_oid: row.take_number(),
+            collation_oid: row.take_number(),
+            is_preferred: row.take_flag(),
+            is_passed_by_value: row.take_flag(),
+            delimiter: row.take_text(),
+            alignment: row.take_text(),
+            storage: row.take_text(),
+            function_oids: std::array::from_fn(|_| row.take_number()),
+        },
+    )
 });
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -70,6 +79,20 @@ pub enum Representation {
     Vector,
     /// Text that Tenure does not interpret.
     Opaque,
+    /// The text format of an IP address or network, under a collation.
+    Network,
+    /// The text format.
+    MacAddress,
+    /// Text that compares in lower case.
+    Caseless,
+    /// A rowid, whose text format splits it into a block and an offset.
+    RowId,
+}
+
+impl TypeDefinition {
+    pub fn belongs_to_extension(&self) -> bool {
+        self.oid.0 >= FIRST_EXTENSION_OID
+    }
 }
 
 impl RegisteredType {
@@ -82,7 +105,11 @@ impl RegisteredType {
 }
 
 #[rustfmt::skip]
-const REGISTERED_TYPES: [(Representation, &[&str]); 4] = [
+const REGISTERED_TYPES: [(Representation, &[&str]); 8] = [
+    (Representation::Network, &["inet", "cidr"]),
+    (Representation::MacAddress, &["macaddr"]),
+    (Representation::Caseless, &["citext"]),
+    (Representation::RowId, &["tid"]),
     (Representation::Byte, &["char"]),
     (Representation::ObjectId, &[
         "regclass", "regcollation", "regconfig", "regdictionary", "regnamespace", "regoper", "regoperator", "regproc",
@@ -131,4 +158,11 @@ pub(crate) fn get_type_name(type_oid: TypeOid) -> String {
 /// Returns the size that a `RowDescription` reports: -1 for a type of variable length.
 pub fn get_type_size(type_oid: TypeOid) -> i16 {
     find_type_definition(type_oid).map_or(-1, |definition| definition.size)
+}
+
+/// Such a type is in the schema `public`.
+pub(crate) fn is_extension_type(name: &str) -> bool {
+    BUILTIN_TYPES
+        .iter()
+        .any(|it| it.belongs_to_extension() && it.name == name)
 }

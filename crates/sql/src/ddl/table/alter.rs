@@ -20,7 +20,8 @@ use crate::identifier::Identifier;
 use crate::lexer::{Lexer, Token};
 use crate::quoting::unquote_text;
 use crate::schema::definition::{
-    ColumnDefinition, Constraint, ConstraintKind, Expression, Identity, Parser, SequenceOptions,
+    ColumnDefinition, Constraint, ConstraintKind, Expression, Identity, KeyKind, Parser,
+    SequenceOptions,
 };
 use crate::schema::stored_catalog::EntryKind;
 use crate::schema::{Namespace, ObjectKind};
@@ -49,6 +50,12 @@ enum Action {
     AddConstraint {
         constraint: Constraint,
         checks_rows: bool,
+    },
+    /// `ADD [CONSTRAINT name] UNIQUE USING INDEX index_name`, or the same with `PRIMARY KEY`.
+    AdoptIndex {
+        name: String,
+        kind: KeyKind,
+        index_name: Identifier,
     },
     ChangeColumn(Identifier, ColumnChange),
     ValidateConstraint(Identifier),
@@ -79,6 +86,7 @@ impl Action {
             ) => 0,
             Self::ChangeType(_) => 1,
             Self::AddColumn { .. } => 2,
+            Self::AdoptIndex { .. } => 3,
             Self::AddConstraint { constraint, .. } if constraint.get_key().is_some() => 3,
             Self::AddConstraint { .. } | Self::ChangeColumn(..) => 4,
             Self::ValidateConstraint(_) | Self::Tune(_) => 5,
@@ -237,6 +245,11 @@ impl TableEditor<'_, '_> {
                 constraint,
                 checks_rows,
             } => self.add_constraint(constraint, checks_rows)?,
+            Action::AdoptIndex {
+                name,
+                kind,
+                index_name,
+            } => self.adopt_index(name, kind, &index_name)?,
             Action::ChangeColumn(name, change) => {
                 self.change_column(self.get_column_index(&name)?, change)?
             }
@@ -331,7 +344,15 @@ fn take_action(parser: &mut Parser<'_>) -> Result<Action, SqlError> {
             cascades: accept_cascade(parser),
         })
     } else if skip_options(parser)?
-        || parser.accept_any(&["SET LOGGED", "SET WITHOUT OIDS", "SET WITHOUT CLUSTER"])
+        || parser.accept_any(&[
+            "REPLICA IDENTITY DEFAULT",
+            "REPLICA IDENTITY FULL",
+            "REPLICA IDENTITY NOTHING",
+            "DISABLE ROW LEVEL SECURITY",
+            "SET LOGGED",
+            "SET WITHOUT OIDS",
+            "SET WITHOUT CLUSTER",
+        ])
     {
         Ok(Action::Tune(None))
     } else if parser.accept("VALIDATE CONSTRAINT") {
@@ -355,8 +376,21 @@ fn skip_options(parser: &mut Parser<'_>) -> Result<bool, SqlError> {
 }
 
 fn take_addition(parser: &mut Parser<'_>) -> Result<Action, SqlError> {
-    let mut constraints = Vec::new();
-    if parser.is_at_table_constraint() {
+    let (mut lookahead, mut constraints) = (parser.clone(), Vec::new());
+    let name = lookahead.take_constraint_name()?;
+    if let Ok(phrase) = lookahead.take_phrase(&["UNIQUE USING INDEX", "PRIMARY KEY USING INDEX"]) {
+        *parser = lookahead;
+        let kind = if phrase.starts_with("UNIQUE") {
+            KeyKind::Unique
+        } else {
+            KeyKind::Primary
+        };
+        return Ok(Action::AdoptIndex {
+            name,
+            kind,
+            index_name: parser.take_new_name()?,
+        });
+    } else if parser.is_at_table_constraint() {
         parser.take_table_constraint(&mut constraints)?;
     }
     if let Some(constraint) = constraints.pop() {

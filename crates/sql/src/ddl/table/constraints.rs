@@ -40,6 +40,49 @@ impl TableEditor<'_, '_> {
             .try_for_each(|constraint| self.add_constraint(constraint, true))
     }
 
+    /// Replaces a unique index with a key on its columns, which has the index's name if `name` is empty.
+    pub(super) fn adopt_index(
+        &mut self,
+        name: String,
+        kind: KeyKind,
+        index_name: &str,
+    ) -> Result<(), SqlError> {
+        let index = self
+            .current
+            .indexes
+            .extract_if(.., |it| it.name == index_name)
+            .next();
+        let index = index
+            .ok_or_else(|| create_missing_error(SqlState::UNDEFINED_OBJECT, "index", index_name))?;
+        let has_plain_keys = index.keys.iter().all(|key| {
+            key.get_column_name().is_some() && !key.is_descending && key.collation.is_none()
+        });
+        if !index.is_unique
+            || index.predicate.is_some()
+            || index.constraint.is_some()
+            || !has_plain_keys
+        {
+            let message = format!(
+                "\"{index_name}\" is not a unique index on plain columns that no constraint uses"
+            );
+            return Err(SqlError::new(SqlState::WRONG_OBJECT_TYPE, message));
+        }
+        let key = Key {
+            kind,
+            columns: index.keys,
+            included_columns: index.included_columns,
+            is_autoincrement: false,
+            conflict_clause: String::new(),
+        };
+        self.add_constraint(
+            Constraint {
+                name: if name.is_empty() { index.name } else { name },
+                kind: ConstraintKind::Key(key),
+            },
+            true,
+        )
+    }
+
     fn check_constraint_count(&self, added_count: usize) -> Result<(), SqlError> {
         if self.current.table.constraints.len() + added_count > MAX_CONSTRAINT_COUNT {
             let message = format!("a table may have at most {MAX_CONSTRAINT_COUNT} constraints");

@@ -30,6 +30,7 @@ use tenure_protocol::{SqlError, SqlState};
 pub(super) use self::alter::alter_table;
 pub(super) use self::create::{create_table, create_virtual_table};
 pub(super) use self::dependent_queries::add_null_orders;
+use super::extension::check_extension_types;
 use super::names::{
     create_kind_error, create_missing_error, find_object, get_qualifier, qualify_name,
 };
@@ -194,10 +195,15 @@ impl<'a, 'schema> TableEditor<'a, 'schema> {
             .table
             .columns
             .iter()
-            .any(|it| it.data_type.has_internal_form())
+            .any(|it| it.data_type.has_internal_form() || it.data_type.is_storable_registered())
         {
-            self.script.require_stored_catalog("an array column")?;
+            self.script
+                .require_stored_catalog("a column of this type")?;
         }
+        check_extension_types(
+            self.script.schema,
+            self.current.table.columns.iter().map(|it| it.data_type),
+        )?;
         self.write_changes()?;
         self.update_counters()?;
         if self.has_dropped_not_null {

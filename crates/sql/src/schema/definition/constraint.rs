@@ -228,7 +228,7 @@ impl Parser<'_> {
     }
 
     /// Returns an empty name unless `CONSTRAINT` comes next.
-    pub(super) fn take_constraint_name(&mut self) -> Result<String, SqlError> {
+    pub fn take_constraint_name(&mut self) -> Result<String, SqlError> {
         match self.accept("CONSTRAINT") {
             true => self.take_new_name().map(|name| name.text),
             false => Ok(String::new()),

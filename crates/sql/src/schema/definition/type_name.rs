@@ -9,7 +9,8 @@ use super::{Parser, join_items};
 use crate::errors::{abbreviate_text, create_type_error, create_unsupported_error};
 use crate::lexer::{Kind, Token};
 use crate::quoting::unquote_text;
-use crate::types::{Type, TypeBody, find_type};
+use crate::search_path::PUBLIC_SCHEMA;
+use crate::types::{Type, TypeBody, find_type, is_extension_type};
 
 /// The keywords that end a column's type or its default.
 pub(super) const COLUMN_CLAUSE_KEYWORDS: [&str; 12] = [
@@ -214,6 +215,11 @@ impl Parser<'_> {
         let Some(syntax) = lookahead.take_type_syntax().ok().filter(|_| is_name) else {
             return Ok(None);
         };
+        if matches!(&syntax.path[..], [schema, name] if schema == PUBLIC_SCHEMA && is_extension_type(name))
+        {
+            self.advance();
+            return self.expect(".").map(|()| None);
+        }
         let user_type = self
             .session_schema
             .map(|it| it.find_user_type(&syntax.path))
@@ -236,6 +242,16 @@ impl Parser<'_> {
             }
             (_, [schema, _]) if schema != "pg_catalog" => {
                 return Err(create_type_error(&syntax.path.join(".")));
+            }
+            (None, [name])
+                if let (Some(schema), Some(element)) =
+                    (self.session_schema, name.strip_prefix('_'))
+                    && schema.find_user_type(&[element.to_owned()])?.is_some() =>
+            {
+                return Err(create_unsupported_error(
+                    &format!("the type name \"{name}\""),
+                    "Append [] to the name of its elements' type.",
+                ));
             }
             _ => return Ok(None),
         };

@@ -1,0 +1,112 @@
+//! A database's own types and sequences, on writers that did not create them.
+
+use std::collections::BTreeSet;
+
+use serde_json::json;
+use tokio_postgres::Client;
+
+use crate::start_default_shop;
+use crate::support::{get_sqlstate, query_integer};
+
+const SCHEMA: &str = "CREATE TYPE mood AS ENUM ('sad', 'happy');
+    CREATE TYPE entry AS (mood mood, tags text[]);
+    CREATE DOMAIN positive AS int CHECK (VALUE > 0);
+    CREATE SEQUENCE tickets START 5 INCREMENT BY 10;
+    CREATE TABLE diary (ticket int DEFAULT nextval('tickets') UNIQUE, mood mood UNIQUE, entries entry[], rank positive);
+    INSERT INTO diary (mood, entries) VALUES ('happy', ARRAY[ROW('sad', '{a}')]::entry[]), ('sad', '{}');
+    ALTER TYPE mood ADD VALUE 'ok' BEFORE 'happy'";
+
+async fn read_diary(client: &Client) -> String {
+    let sql = "SELECT string_agg(mood || ':' || to_json(entries), ' ' ORDER BY mood) FROM diary";
+    client.query_one(sql, &[]).await.unwrap().get(0)
+}
+
+#[tokio::test]
+async fn types_and_sequences_outlast_a_handoff_a_wake_and_a_branch() {
+    const EXPECTED: &str = r#"sad:[] ok:[null] happy:[{"mood":"sad","tags":["a"]}]"#;
+    let (cluster, database) = start_default_shop().await;
+    let client = cluster.connect(&database).await;
+    client
+        .batch_execute(&format!("BEGIN; {SCHEMA}"))
+        .await
+        .unwrap();
+    cluster.move_writer("shop").await;
+    client
+        .batch_execute("COMMIT; BEGIN; INSERT INTO diary (mood, entries) VALUES ('ok', '{NULL}')")
+        .await
+        .unwrap();
+    cluster.move_writer("shop").await;
+    client.batch_execute("COMMIT").await.unwrap();
+    assert_eq!(read_diary(&client).await, EXPECTED);
+    assert_eq!(
+        query_integer(&client, "SELECT lastval()").await.unwrap(),
+        25
+    );
+    drop(client);
+
+    cluster.stop_writer("shop").await;
+    let branch = cluster
+        .create_database("copy", json!({ "ancestor": { "name": "shop" } }))
+        .await;
+    for database in [&database, &branch] {
+        let client = cluster.connect(database).await;
+        assert_eq!(read_diary(&client).await, EXPECTED);
+        assert_eq!(
+            query_integer(&client, "SELECT nextval('tickets')")
+                .await
+                .unwrap(),
+            35
+        );
+        let result = client.batch_execute("UPDATE diary SET rank = 0").await;
+        assert_eq!(get_sqlstate(&result), Some("23514"));
+        client
+            .batch_execute("ALTER TYPE mood RENAME VALUE 'sad' TO 'low'")
+            .await
+            .unwrap();
+        assert_eq!(read_diary(&client).await, EXPECTED.replace("sad", "low"));
+    }
+}
+
+#[tokio::test]
+async fn a_sequence_repeats_no_value_under_schema_changes_handoffs_and_a_failover() {
+    const CHANGES: [&str; 4] = [
+        "ALTER TABLE t ADD PRIMARY KEY (n)",
+        "ALTER TABLE t DROP CONSTRAINT t_pkey",
+        "ALTER SEQUENCE t_n_seq INCREMENT BY 2",
+        "ALTER SEQUENCE t_n_seq OWNED BY NONE",
+    ];
+    let (cluster, database) = start_default_shop().await;
+    let (client, changer) = (
+        cluster.connect(&database).await,
+        cluster.connect(&database).await,
+    );
+    client
+        .batch_execute("CREATE TABLE t (n serial)")
+        .await
+        .unwrap();
+    let mut values = BTreeSet::new();
+    let mut take_values = async |client: &Client| {
+        for _ in 0..50 {
+            let value = query_integer(client, "SELECT nextval('t_n_seq')")
+                .await
+                .unwrap();
+            assert!(values.insert(value), "{value} was given twice");
+        }
+        values.last().copied().unwrap()
+    };
+    for sql in CHANGES {
+        tokio::join!(take_values(&client), async {
+            changer.batch_execute(sql).await.unwrap()
+        });
+        tokio::join!(take_values(&client), cluster.move_writer("shop"));
+    }
+    let last_value = take_values(&client).await;
+
+    cluster
+        .kill_node(&cluster.get_writer_node("shop").await)
+        .await;
+    assert_eq!(
+        take_values(&cluster.connect(&database).await).await,
+        last_value + 100
+    );
+}
