@@ -77,6 +77,7 @@ The [docs](../docs) describe the present. The bugs' causes are model-labelled. `
 - [PostgreSQL's values in SQLite's storage classes](decisions/sql/sql-values.md)
 - [The catalog is computed from the schema, and only OIDs and comments are stored](decisions/sql/system-catalog.md)
 - [A routine's statements run nested in their caller, and any wait repeats the whole statement](decisions/sql/routines.md)
+- [An enum is stored as its sort key, and a sequence as a counter](decisions/sql/user-types.md)
 
 ## decisions/storage
 

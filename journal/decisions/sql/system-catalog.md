@@ -45,6 +45,6 @@ The reload, and the two comparisons of all checksums around `ALTER` and `DROP`, 
 | A stored object, such as an enum or a function | An `EntryKind` in `schema/stored_catalog/members.rs`; `EntryKey::render_creation` stores its definition, as for an extension. `catalog/load.rs` reads it |
 | Rows or columns of a catalog table | `catalog/rows/` |
 | A catalog view | `catalog/views.sql` or `information_schema.sql` |
-| A built-in type | `REGISTERED_TYPES` in `types/registry.rs`. A user's type also needs `resolve_type` to see the schema, which it does not yet |
+| A built-in type | `REGISTERED_TYPES` in `types/registry.rs`. [A user's type](user-types.md) is a stored object |
 | A function | A signature in `routines/`, and its body in `VERSION_5_FUNCTIONS` or `SET_FUNCTIONS`; then run `scripts/update-builtin-catalog` |
 | A setting | `settings.rs` |

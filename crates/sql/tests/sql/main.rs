@@ -26,4 +26,5 @@ mod schema_cache;
 mod schema_changes;
 mod stored_values;
 mod triggers;
+mod user_types;
 mod zone_history;

@@ -125,6 +125,9 @@ impl LabelRename<'_> {
                 .err()
                 .map(|it| it.message.clone()),
         );
+        // An array literal may need one of these spellings.
+        let escaped_name = self.new_name.replace('\\', "\\\\").replace('"', "\\\"");
+        let quoted_name = format!("\"{escaped_name}\"");
         for token in Vec::from_iter(Lexer::new(&original).filter(|token| token.is_string()))
             .into_iter()
             .rev()
@@ -134,22 +137,28 @@ impl LabelRename<'_> {
             };
             let mut renamed = text.to_string();
             for (offset, _) in text.rmatch_indices(self.name) {
-                let literal = quote_string(
-                    &[
-                        &text[..offset],
-                        self.new_name,
-                        &text[offset + self.name.len()..],
+                let is_label = |spelling: &&str| {
+                    let literal = quote_string(
+                        &[
+                            &text[..offset],
+                            *spelling,
+                            &text[offset + self.name.len()..],
+                        ]
+                        .concat(),
+                    );
+                    let probe = [
+                        &original[..token.start],
+                        &literal,
+                        &original[token.get_end_offset()..],
                     ]
-                    .concat(),
-                );
-                let probe = [
-                    &original[..token.start],
-                    &literal,
-                    &original[token.get_end_offset()..],
-                ]
-                .concat();
-                if find_error(&probe).map(|error| error.message.clone()) == expected {
-                    renamed.replace_range(offset..offset + self.name.len(), self.new_name);
+                    .concat();
+                    find_error(&probe).map(|error| error.message.clone()) == expected
+                };
+                if let Some(spelling) = [self.new_name, &escaped_name, &quoted_name]
+                    .into_iter()
+                    .find(is_label)
+                {
+                    renamed.replace_range(offset..offset + self.name.len(), spelling);
                 }
             }
             if renamed != text {
