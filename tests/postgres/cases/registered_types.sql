@@ -41,6 +41,7 @@ CREATE TABLE t (id int PRIMARY KEY, name text UNIQUE, n int);
 CREATE TABLE log (n int);
 INSERT INTO t VALUES (1, 'a', 0) ON CONFLICT (id) DO UPDATE SET n = 1 RETURNING xmax = 0;
 INSERT INTO t VALUES (1, 'a', 0) ON CONFLICT (id) DO UPDATE SET n = 1 RETURNING xmax = 0;
+-- refused
 INSERT INTO t VALUES (2, 'b', 0), (9, 'a', 0), (3, 'c', 0) ON CONFLICT (name) DO UPDATE SET id = excluded.id WHERE t.n > 0 RETURNING id, CASE WHEN t.xmax::text::bigint > 0 THEN 'updated' END, xmax <> 0;
 INSERT INTO log VALUES (1), (1), (2), (2), (3);
 DELETE FROM log WHERE ctid IN (SELECT ctid FROM log WHERE n = 1 LIMIT 1);

@@ -57,6 +57,7 @@ const SCHEMA_COMMANDS: &[&str] = &[
     "ALTER ROUTINE",
     "DROP ROUTINE",
     "ALTER TABLE",
+    "ALTER VIEW",
     "ALTER INDEX",
     "CREATE SCHEMA",
     "ALTER SCHEMA",

@@ -471,7 +471,7 @@ fn the_type_of_an_extension_is_refused() {
     check_steps(
         "CREATE TABLE earlier (name citext)",
         &[
-            ("CREATE TABLE t (name citext UNIQUE)", "0A000"),
+            ("CREATE TABLE t (name citext UNIQUE)", "42704"),
             ("ALTER TABLE earlier ADD tags hstore", "0A000"),
             (
                 "ALTER TABLE earlier ADD n int; INSERT INTO earlier VALUES ('a', 1) RETURNING name",
