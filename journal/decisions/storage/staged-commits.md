@@ -50,3 +50,13 @@ on a machine with a load average of about 50. The settings alternated, in three 
 | **One record of 128 KiB** | 16 / 15 / 1,616 | 4.0 / 4.3 / 9.2 |
 
 The runs with 384 KiB directly followed those with 16 MiB, and may include their uploads. The cause of the 1,616 ms is unknown.
+
+**The goal of twice the quiet p99 is missed for a larger commit.** With the chosen setting and an update of 360 MB, on the same loaded machine:
+
+| Neighbour, three alternating rounds | p50, ms | p99, ms |
+| --- | --- | --- |
+| No large transaction | 2.8 / 2.7 / 3.0 | 13 / 12 / 33 |
+| While the statement runs | 4.0 / 4.1 / 3.6 | 14 / 13 / 37 |
+| While it commits | 4.6 / 4.4 / 4.3 | 154 / 176 / 113 |
+
+The cause was not isolated. Three acceptors, the object store and the spill shared the disk, so the next step is a run with separate disks.
