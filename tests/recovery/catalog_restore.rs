@@ -271,10 +271,11 @@ async fn restore_without_one_zone_keeps_a_member_of_each_log_there() {
 
     restore_backup(&cluster, "acceptor-1,acceptor-2,acceptor-4,acceptor-5").await;
     stopped.assert_complete(&cluster).await;
-    for name in ["stopped", "running"] {
+    running.assert_complete(&cluster).await;
+    for (name, field) in [("stopped", "acceptors"), ("running", "next_acceptors")] {
         let database = cluster.get_database(name).await;
         assert!(
-            database["acceptors"].to_string().contains("acceptor-3"),
+            database[field].to_string().contains("acceptor-3"),
             "{database}"
         );
     }
