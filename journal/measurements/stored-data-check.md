@@ -18,7 +18,7 @@ Random transactions with savepoints, failing statements, timeouts and `VACUUM` r
 | Run | Result |
 | --- | --- |
 | 2,053 commits and 391 runs of `VACUUM` or `REINDEX` under 128 kills, pauses, wiped disks and handoffs, 58 of them at a staging failpoint. Each read, and 400 branches and exports at recent LSNs, was compared with a model | No difference, and no integrity error |
-| The same beside `NOTIFY` and `LISTEN` | Their empty record failed about 30% of the commits with `XX000`. Fixed |
+| The same beside `NOTIFY` and `LISTEN` | Their empty record failed about 30% of the commits with `XX000`. After the fix, none of 157 failed |
 | 6 restores in the middle of a run, with and without the acceptors' disks, and branches inside pending and discarded runs whose ancestor was then deleted | No staged page was visible |
 | 80 random schedules of `ADD COLUMN` and `SET DEFAULT` on 15 types (e6498800), and 140 exports that were imported again | 10 schedules ended because a default of `-0` reads as `0`. No other difference |
 
@@ -26,11 +26,12 @@ Random transactions with savepoints, failing statements, timeouts and `VACUUM` r
 
 | Run | Result |
 | --- | --- |
-| 4 consecutive restores of 402 databases, while the other nodes kept running | All rows were kept |
+| 4 consecutive restores of 402 databases, each with a page server killed or paused while it wrote the indexes | 2 failed and were repeated. All rows were kept |
+| Expiry after a stop | The store shrank from 47 to 13 MB within 8 s |
 | A corrupt fence list | Databases are served. A restore fails and names it, also with `--skip-damaged`, until it is removed |
 | A quiet database, a stopped acceptor, wiped page servers and a failing store | Each log was uploaded and trimmed within 31 s |
 
-Not tried: a page server that fails during a restore, a late upload that a fence list must hide, and expiry.
+Not tried: a late upload that a fence list must hide.
 
 ## The output gate (5de942eb to 6c5a2c3f)
 
@@ -39,3 +40,4 @@ Not tried: a page server that fails during a restore, a late upload that a fence
 | 30 commits and 50 statements, while a preloaded library held every acceptor's `fdatasync` | No row of an undurable commit was visible. [Sizes and sequence values were](../bugs/other/undurable-sizes-and-sequences.md) |
 | 22 requests while two acceptors were paused | Only the 3 that continue or end a confirmed snapshot were answered |
 | 288,000 commits at three isolation levels, under 19 faults and 1,542 handoffs | Nothing was lost or repeated, and the list-append histories had no violation. One [orphan](../bugs/foreign-keys/deferred-check-after-head-attempt.md) had another cause |
+| 17,049 random schedules of two sessions on a deferred key, after the fix of that orphan | No orphan and no integrity error |
