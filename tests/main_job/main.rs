@@ -5,6 +5,7 @@ mod clients;
 mod failover;
 mod handoff;
 mod isolation_settings;
+mod known_issues;
 mod lifecycle;
 mod notifications;
 mod routines;

@@ -1,0 +1,189 @@
+//! Results that differ from PostgreSQL 15. `docs/known-issues.md` lists them.
+//! Each test asserts the correct result, and `should_panic` names the current one.
+
+use std::pin::pin;
+
+use bytes::Bytes;
+use futures::SinkExt;
+use serde_json::json;
+// Links SQLite for `rusqlite`.
+use tenure_engine as _;
+use tokio_postgres::{Client, SimpleQueryMessage};
+
+use crate::support::{TestCluster, TestDatabase};
+
+const SCHEMA: &str = "
+    CREATE TABLE t (id int PRIMARY KEY, v int);
+    INSERT INTO t VALUES (1, 1), (2, 2), (3, 3), (4, 4);
+    CREATE TABLE calls (id serial PRIMARY KEY, argument int);
+    CREATE FUNCTION log_call(int) RETURNS int LANGUAGE sql AS
+        'INSERT INTO calls (argument) VALUES ($1) RETURNING argument'";
+const CALLS_QUERY: &str = "SELECT string_agg(argument::text, ',' ORDER BY id) FROM calls";
+
+/// Starts a cluster, and runs `SCHEMA` and then `script` in its database `shop`.
+async fn start_with_script(script: &str) -> (TestCluster, TestDatabase, Client) {
+    let cluster = TestCluster::start(&["--compute", "small=1"]).await;
+    let database = cluster.create_database("shop", json!({})).await;
+    let client = cluster.connect(&database).await;
+    client.batch_execute(SCHEMA).await.unwrap();
+    client.batch_execute(script).await.unwrap();
+    (cluster, database, client)
+}
+
+/// Asserts that the first value of `query`, or its SQLSTATE if it fails, equals `expected`.
+async fn assert_result(client: &Client, query: &str, expected: &str) {
+    let result = client.simple_query(query).await;
+    let actual = match &result {
+        Ok(messages) => messages.iter().find_map(|message| match message {
+            SimpleQueryMessage::Row(row) => row.get(0),
+            _ => None,
+        }),
+        Err(error) => error.code().map(|state| state.code()),
+    };
+    let actual = actual.unwrap();
+    assert_eq!(actual, expected, "the result is [{actual}]");
+}
+
+async fn assert_result_after_script(script: &str, query: &str, expected: &str) {
+    let (_cluster, _, client) = start_with_script(script).await;
+    assert_result(&client, query, expected).await;
+}
+
+#[tokio::test]
+#[should_panic(expected = "the result is [21]")]
+async fn known_issue_with_statement_changes_a_row_once() {
+    let script = "WITH changed AS (UPDATE t SET v = v + 10 WHERE id = 1) UPDATE t SET w = w + 10 WHERE id = 1";
+    let (_cluster, _, client) = start_with_script("ALTER TABLE t ADD w int DEFAULT 0").await;
+    client.batch_execute(script).await.unwrap();
+    assert_result(&client, "SELECT v + w FROM t WHERE id = 1", "11").await;
+}
+
+#[tokio::test]
+#[should_panic(expected = "the result is [2]")]
+async fn known_issue_write_fails_on_a_row_that_its_before_trigger_changed() {
+    let script = "
+        CREATE FUNCTION update_row() RETURNS trigger LANGUAGE plpgsql AS
+            'BEGIN UPDATE t SET v = 100 WHERE id = OLD.id; RETURN OLD; END';
+        CREATE TRIGGER update_row BEFORE DELETE ON t FOR EACH ROW EXECUTE FUNCTION update_row()";
+    assert_result_after_script(script, "DELETE FROM t WHERE id = 2 RETURNING id", "27000").await;
+}
+
+#[tokio::test]
+#[should_panic(expected = "the result is [4]")]
+async fn known_issue_function_in_an_upsert_sees_earlier_rows() {
+    let script = "
+        CREATE FUNCTION count_rows() RETURNS bigint LANGUAGE sql AS 'SELECT count(*) FROM t';
+        INSERT INTO t SELECT n, count_rows() FROM generate_series(5, 6) n ON CONFLICT (id) DO UPDATE SET v = excluded.v RETURNING id";
+    assert_result_after_script(script, "SELECT v FROM t WHERE id = 6", "5").await;
+}
+
+#[tokio::test]
+#[should_panic(expected = "the result is [a]")]
+async fn known_issue_search_path_orders_user_and_built_in_functions() {
+    let script = "
+        CREATE FUNCTION public.lower(text) RETURNS text LANGUAGE sql AS $$ SELECT 'user' $$;
+        SET search_path = public, pg_catalog";
+    let (_cluster, _, client) = start_with_script(script).await;
+    assert_result(&client, "SELECT public.lower('B'::text)", "user").await;
+    assert_result(&client, "SELECT lower('A'::text)", "user").await;
+}
+
+#[tokio::test]
+#[should_panic(expected = "the result is [1,2,3,4]")]
+async fn known_issue_outer_filter_precedes_volatile_calls_of_a_subquery() {
+    let script = "SELECT id FROM (SELECT id, log_call(id) FROM t) s WHERE id = 2";
+    assert_result_after_script(script, CALLS_QUERY, "2").await;
+}
+
+#[tokio::test]
+#[should_panic(expected = "the result is [4]")]
+async fn known_issue_distinct_on_precedes_volatile_calls() {
+    let script = "SELECT DISTINCT ON (v % 2) log_call(id) FROM t ORDER BY v % 2, id";
+    assert_result_after_script(script, "SELECT count(*) FROM calls", "2").await;
+}
+
+#[tokio::test]
+#[should_panic(expected = "the result is [4]")]
+async fn known_issue_limit_precedes_volatile_calls_of_a_scalar_subquery() {
+    let script = "SELECT (SELECT log_call(t.id)) FROM t ORDER BY v DESC LIMIT 1";
+    assert_result_after_script(script, "SELECT count(*) FROM calls", "1").await;
+}
+
+#[tokio::test]
+#[should_panic(expected = "the result is [6,5]")]
+async fn known_issue_insert_calls_functions_in_column_order() {
+    let script = "INSERT INTO t VALUES (log_call(5), log_call(6))";
+    assert_result_after_script(script, CALLS_QUERY, "5,6").await;
+}
+
+#[tokio::test]
+#[should_panic(expected = "the result is [42703]")]
+async fn known_issue_row_constructor_expands_a_composite_value() {
+    assert_result_after_script("", "SELECT ROW((t).*)::text FROM t WHERE id = 1", "(1,1)").await;
+}
+
+#[tokio::test]
+#[should_panic(expected = "the result is [f]")]
+async fn known_issue_after_row_trigger_sees_all_rows_of_a_copy() {
+    let script = "
+        CREATE FUNCTION log_last_id() RETURNS trigger LANGUAGE plpgsql AS
+            'BEGIN INSERT INTO calls (argument) SELECT max(id) FROM t; RETURN NULL; END';
+        CREATE TRIGGER log_last_id AFTER INSERT ON t FOR EACH ROW WHEN (NEW.id = 5) EXECUTE FUNCTION log_last_id()";
+    let (_cluster, _, client) = start_with_script(script).await;
+    let mut sink = pin!(client.copy_in("COPY t FROM STDIN").await.unwrap());
+    for id in 5..=40_000 {
+        let row = Bytes::from(format!("{id}\t1000000000\n"));
+        sink.feed(row).await.unwrap();
+    }
+    sink.finish().await.unwrap();
+    assert_result(&client, "SELECT argument = 40000 FROM calls", "t").await;
+}
+
+#[tokio::test]
+#[should_panic(expected = "the result is [57014]")]
+async fn known_issue_routine_statement_sees_a_concurrent_commit() {
+    let script = "
+        CREATE FUNCTION wait_for_insert() RETURNS boolean LANGUAGE plpgsql AS $$
+        DECLARE initial_count bigint := (SELECT count(*) FROM calls);
+        BEGIN
+            WHILE (SELECT count(*) FROM calls) = initial_count LOOP NULL; END LOOP;
+            RETURN true;
+        END $$;
+        SET default_transaction_isolation = 'read committed'; SET statement_timeout = '5s'";
+    let (cluster, database, reader) = start_with_script(script).await;
+    let writer = cluster.connect(&database).await;
+    let insert_rows = async {
+        loop {
+            let sql = "INSERT INTO calls (argument) VALUES (0)";
+            writer.batch_execute(sql).await.unwrap();
+        }
+    };
+    tokio::select! {
+        () = assert_result(&reader, "SELECT wait_for_insert()", "t") => {}
+        () = insert_rows => {}
+    }
+}
+
+#[tokio::test]
+#[should_panic(expected = "a stored function cannot run in this context")]
+async fn known_issue_import_converts_a_table_whose_check_calls_a_stored_function() {
+    let script = "
+        CREATE FUNCTION is_positive(int) RETURNS boolean IMMUTABLE LANGUAGE sql AS 'SELECT $1 > 0';
+        ALTER TABLE t ADD CHECK (is_positive(v));
+        CREATE TABLE events (created timestamp)";
+    let (cluster, _, _client) = start_with_script(script).await;
+    let path = cluster.get_data_path().join("export.db");
+    let path = path.to_str().unwrap();
+    let output = cluster.run_cli(&["db", "export", "shop", path]).await;
+    assert!(output.status.success(), "the export failed");
+    rusqlite::Connection::open(path)
+        .unwrap()
+        .execute_batch("INSERT INTO events VALUES ('2024-05-06')")
+        .unwrap();
+    let output = cluster.run_cli(&["db", "import", "copy", path]).await;
+    assert!(
+        output.status.success(),
+        "{}",
+        String::from_utf8_lossy(&output.stderr)
+    );
+}
