@@ -110,3 +110,19 @@ async fn a_sequence_repeats_no_value_under_schema_changes_handoffs_and_a_failove
         last_value + 100
     );
 }
+
+#[tokio::test]
+#[should_panic(expected = "DROP TYPE must fail")]
+async fn known_issue_a_temp_table_of_another_session_keeps_its_type() {
+    let (cluster, database) = start_default_shop().await;
+    let owner = cluster.connect(&database).await;
+    for sql in [
+        "CREATE TYPE mood AS ENUM ('ok')",
+        "CREATE TEMP TABLE moods (mood mood)",
+    ] {
+        owner.batch_execute(sql).await.unwrap();
+    }
+    let other = cluster.connect(&database).await;
+    let result = other.batch_execute("DROP TYPE mood").await;
+    assert_eq!(get_sqlstate(&result), Some("2BP01"), "DROP TYPE must fail");
+}
