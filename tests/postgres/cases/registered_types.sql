@@ -61,6 +61,6 @@ CREATE VIEW v AS SELECT id FROM t;
 ALTER VIEW v RENAME TO w;
 ALTER VIEW IF EXISTS v OWNER TO CURRENT_USER;
 TABLE w;
-SELECT pg_sleep(0.001), int4(1.5), float8(1), sinh(0), hashtextextended('a', 0), hashtextextended('more than twelve bytes', -7), jsonb_exists('{"a":1}', 'a');
+SELECT pg_sleep(0.001), int4(1.5), float8(1), hashtextextended('a', 0), hashtextextended('more than twelve bytes', -7), jsonb_exists('{"a":1}', 'a');
 SELECT date_bin('15 min', t, '2020-01-01 00:01'), make_timestamptz(2020, 7, 1, 0, 0, 0, 'Europe/Paris'), make_timestamptz(2020, 1, 1, 0, 0, 1.5) FROM (VALUES (timestamp '2019-05-06 07:08'), ('2021-01-01'), ('infinity')) v (t);
 SELECT justify_days(i), justify_hours(i), justify_interval(i) FROM (VALUES (interval '35 days 27 hours'), ('1 mon -1 hour'), ('-1 mon 45 days -50 hours'), ('1 day -25 hours')) v (i);

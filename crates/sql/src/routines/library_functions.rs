@@ -101,7 +101,6 @@ pub(super) static LIBRARY_FUNCTIONS: &[Signature] = &[
     define("age", &[TIMESTAMPTZ], INTERVAL, "pg_age(substr(pg_local_now(), 1, 10) || ' 00:00:00', pg_cast_local({0}, 1184, 1114, -1, 0))").stable(),
 
     define("pg_sleep", &[FLOAT8], Exact(Type::VOID), "pg_sleep({0})").volatile(),
-    define("sinh cosh tanh asinh", &[FLOAT8], FLOAT8, "{name}({0})"),
     define("hashtextextended", &[TEXT, INT8], INT8, "pg_hashtextextended({*})"),
     define("num_nulls num_nonnulls", &[CastToText, CastToText], INT4, "pg_{name}({*})").variadic(),
     define("tenure_mode", &[CommonArray], Common, "pg_mode({0}, {element})"),
