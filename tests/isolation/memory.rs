@@ -38,9 +38,13 @@ impl Scenario {
 
     /// Runs `use_memory` in many sessions at once. The sessions keep what they hold until all of
     /// them have finished.
-    async fn exhaust_memory(&mut self, use_memory: impl AsyncFn(&Client) -> Result<(), Error>) {
+    async fn run_sessions<T>(
+        &mut self,
+        session_count: usize,
+        use_memory: impl AsyncFn(&Client) -> T,
+    ) -> Vec<T> {
         let connect = |_| self.cluster.connect(&self.tenant.database);
-        let sessions = join_all((0..SESSION_COUNT).map(connect)).await;
+        let sessions = join_all((0..session_count).map(connect)).await;
         let is_finished = Cell::new(false);
         let run_sessions = async {
             let results = join_all(sessions.iter().map(|session| use_memory(session))).await;
@@ -52,8 +56,11 @@ impl Scenario {
                 self.neighbour.commit_and_check().await;
             }
         };
-        let (results, ()) = tokio::join!(run_sessions, run_neighbour);
+        tokio::join!(run_sessions, run_neighbour).0
+    }
 
+    async fn exhaust_memory(&mut self, use_memory: impl AsyncFn(&Client) -> Result<(), Error>) {
+        let results = self.run_sessions(SESSION_COUNT, use_memory).await;
         let errors: Vec<_> = results.iter().filter(|result| result.is_err()).collect();
         assert!(
             errors
@@ -67,7 +74,6 @@ impl Scenario {
                 "{result:?}"
             );
         }
-        drop(sessions);
         self.check_recovery().await;
     }
 
@@ -104,14 +110,18 @@ async fn values_temp_tables_and_transactions_stay_within_the_limit() {
             .await;
     }
     // These exceed the limit too, and spill instead of failing.
-    let insert_rows = async |_| {
-        let session = scenario.cluster.connect(&scenario.tenant.database).await;
-        let sql = format!("INSERT INTO items (body) {rows}");
-        session.execute(&sql, &[]).await.unwrap() as i64
-    };
-    let row_counts = join_all((0..3).map(insert_rows)).await;
-    scenario.tenant.item_count += row_counts.iter().sum::<i64>();
-    scenario.check_recovery().await;
+    for (session_count, row_count) in [(3, 2000), (SESSION_COUNT, 100)] {
+        let sql = format!("INSERT INTO items (body) {rows} LIMIT {row_count}");
+        let insert_rows = async |session: &Client| match session.execute(&sql, &[]).await {
+            // The write buffers of the sessions that wait for their turn do not spill.
+            result if session_count == SESSION_COUNT && get_sqlstate(&result) == Some("53200") => 0,
+            result => result.unwrap() as i64,
+        };
+        let row_counts = scenario.run_sessions(session_count, insert_rows).await;
+        assert!(row_counts.contains(&row_count));
+        scenario.tenant.item_count += row_counts.iter().sum::<i64>();
+        scenario.check_recovery().await;
+    }
 }
 
 #[tokio::test]

@@ -280,5 +280,11 @@ async fn restore_without_one_zone_keeps_a_member_of_each_log_there() {
         );
     }
     cluster.start_node("acceptor-3");
+    let has_joined = async || {
+        cluster.get_database("running").await["acceptors"]
+            .to_string()
+            .contains("acceptor-3")
+    };
+    wait_until("acceptor-3 has joined", has_joined).await;
     running.assert_complete(&cluster).await;
 }

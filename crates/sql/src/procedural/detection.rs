@@ -96,6 +96,7 @@ mod tests {
     fn only_a_call_of_an_unknown_name_counts() {
         for sql in [
             "SELECT f()",
+            "SELECT DISTINCT ON (a) f(a) FROM t",
             "SELECT \"F\" (1)",
             "SELECT public.lower('a')",
             "SELECT f /* lower */ (1)",
@@ -110,7 +111,7 @@ mod tests {
             "SELECT COUNT(*) FROM t WHERE \"a\" IN (1) AND (b)",
             "SELECT 'f(1)'",
             "SELECT pg_catalog.lower('a')::varchar(3)",
-            "WITH c(a) AS (SELECT 1) SELECT * FROM (VALUES (1)) v(a)",
+            "WITH c(a) AS (SELECT 1) SELECT * FROM (VALUES (1)) AS v(a)",
         ] {
             assert!(!may_call_stored_routine(sql.as_bytes()), "{sql}");
         }
