@@ -11,6 +11,7 @@ The [docs](../docs) describe the present. The bugs' causes are model-labelled. `
 - [Deciding that a node is down](decisions/control-plane/controller-failure-detection.md)
 - [Operations that a new leader resumes](decisions/control-plane/controller-planner.md)
 - [Autoscaling, admission and the fleet scenarios](decisions/control-plane/fleet.md)
+- [Restoring a million databases](decisions/control-plane/large-restores.md)
 - [Judging health by links](decisions/control-plane/link-health.md) (superseded)
 - [The leader proposes placements](decisions/control-plane/proposed-placements.md)
 - [A commit after the writer was cut off](decisions/control-plane/relay-bypass.md)
@@ -19,6 +20,7 @@ The [docs](../docs) describe the present. The bugs' causes are model-labelled. `
 - [No cluster version below 4](decisions/control-plane/stopped-upgrades.md)
 - [Usage accounting](decisions/control-plane/usage-accounting.md)
 - [The round trips of a wake](decisions/control-plane/wake-round-trips.md)
+- [The time without commits when a zone fails](decisions/control-plane/zone-outages.md)
 - [Zones](decisions/control-plane/zones.md)
 
 ## decisions/engine
@@ -29,10 +31,12 @@ The [docs](../docs) describe the present. The bugs' causes are model-labelled. `
 - [The engine's commit path](decisions/engine/engine-commit-path.md)
 - [Snapshots and conflicts in the engine](decisions/engine/engine-isolation.md)
 - [Huge pages on compute](decisions/engine/huge-pages.md)
+- [Notifications are a queue in the writer's memory, which sessions read by position](decisions/engine/notifications.md)
 - [Warming a writer that has no predecessor](decisions/engine/prefetch.md)
 - [CPU for each request outside the engine](decisions/engine/request-cpu.md)
 - [Isolating tenants that share a process](decisions/engine/tenant-isolation.md)
 - [Writes that miss the cache](decisions/engine/write-misses.md)
+- [The writer's CPU with write buffers](decisions/engine/writer-cpu.md)
 
 ## decisions/gateway
 
@@ -60,15 +64,18 @@ The [docs](../docs) describe the present. The bugs' causes are model-labelled. `
 - [The acceptor's journal](decisions/log/acceptor-journal.md)
 - [Acceptor recovery](decisions/log/acceptor-recovery.md)
 - [Commit latency at a low rate](decisions/log/commit-latency.md)
+- [What a reply waits for](decisions/log/output-gate.md)
 - [Term fencing](decisions/log/term-fencing.md)
 - [CPU at half load](decisions/log/wakeup-coalescing.md)
 
 ## decisions/sql
 
+- [Adding a column in constant time](decisions/sql/added-columns.md)
 - [Intervals and `jsonb` operators](decisions/sql/intervals.md)
-- [Legacy values are converted once, and conversion at read time stays as the fallback](decisions/sql/legacy-migration.md)
+- [Legacy values keep their forms, and each read converts them](decisions/sql/legacy-migration.md)
 - [Statements with literals](decisions/sql/literal-sql.md)
 - [What unmodified ORM applications need](decisions/sql/orm-applications.md)
+- [A routine's statements run nested in their caller, and any wait repeats the whole statement](decisions/sql/routines.md)
 - [Storing and changing typed definitions](decisions/sql/schema-definitions.md)
 - [The CPU of the typed pipeline](decisions/sql/sql-cpu.md)
 - [The SQL front end](decisions/sql/sql-front-end.md) (superseded)
@@ -76,11 +83,11 @@ The [docs](../docs) describe the present. The bugs' causes are model-labelled. `
 - [The typed SQL pipeline](decisions/sql/sql-pipeline.md)
 - [PostgreSQL's values in SQLite's storage classes](decisions/sql/sql-values.md)
 - [The catalog is computed from the schema, and only OIDs and comments are stored](decisions/sql/system-catalog.md)
-- [A routine's statements run nested in their caller, and any wait repeats the whole statement](decisions/sql/routines.md)
 - [An enum is stored as its sort key, and a sequence as a counter](decisions/sql/user-types.md)
 
 ## decisions/storage
 
+- [No periodic work for idle databases](decisions/storage/idle-ticks.md)
 - [Branches, imports and retention](decisions/storage/page-branches.md)
 - [Freeing a deleted database's space](decisions/storage/page-deletion.md)
 - [Moved bytes in the log](decisions/storage/page-deltas.md)
@@ -88,6 +95,7 @@ The [docs](../docs) describe the present. The bugs' causes are model-labelled. `
 - [Page layers](decisions/storage/page-layers.md)
 - [Long runs and large databases](decisions/storage/page-long-runs.md)
 - [Reads past the memory limit](decisions/storage/reads-past-the-memory-limit.md)
+- [Transactions of any size](decisions/storage/staged-commits.md)
 - [Retries that stay bounded](decisions/storage/storage-retries.md)
 - [Who owns the object store, and what shows a deletion](decisions/storage/store-ownership.md)
 - [Requests to the object store](decisions/storage/store-requests.md)
@@ -107,11 +115,13 @@ The [docs](../docs) describe the present. The bugs' causes are model-labelled. `
 - [Batches of autocommit statements](decisions/transactions/autocommit-batches.md)
 - [Foreign keys over orphans](decisions/transactions/foreign-key-orphans.md) (superseded)
 - [A queue for foreign key actions and checks](decisions/transactions/foreign-key-queue.md)
+- [Why write buffers fell behind on a hot row](decisions/transactions/hot-row.md)
 - [Interactive transactions across a network](decisions/transactions/interactive-transactions.md) (superseded)
 - [Where a transaction's isolation level is chosen](decisions/transactions/isolation-settings.md)
 - [Why a backlog never cleared](decisions/transactions/lock-queues.md)
 - [One lock table for keys, tables and reads](decisions/transactions/lock-table.md)
 - [Locking a row when the query returns it](decisions/transactions/locking-clauses.md)
+- [Serialization failures that PostgreSQL or 48f26e56 do not have](decisions/transactions/needless-serialization-failures.md)
 - [Locks on rows instead of the database](decisions/transactions/row-locks.md) (superseded)
 - [Narrowing a read to its comparisons and columns](decisions/transactions/scan-filters.md)
 - [Sequences are counters outside transactions](decisions/transactions/sequences.md)
@@ -131,7 +141,10 @@ The [docs](../docs) describe the present. The bugs' causes are model-labelled. `
 - [Speed against the baseline, and the peak on many machines](measurements/peak.md)
 - [Auditing the promises](measurements/promise-audit.md)
 - [23ea805 against 765b528](measurements/round-comparison.md)
+- [An independent check of routines, types and notifications](measurements/routines-types-notifications-check.md)
+- [An independent check of the changes to stored data](measurements/stored-data-check.md)
 - [Audit of transactions as write buffers](measurements/write-buffer-audit.md)
+- [Review of the tests that write buffers loosened](measurements/write-buffer-test-review.md)
 - [Write buffers against the last release](measurements/write-buffers.md)
 
 ## bugs/clocks
@@ -151,8 +164,10 @@ The [docs](../docs) describe the present. The bugs' causes are model-labelled. `
 - [`ON CONFLICT` did not find an index of deaca46 on `lower(s COLLATE "C")`](bugs/earlier-releases/earlier-index-conflict-target.md)
 - [A trigger of deaca46 with `SELECT *` stored NULL in added columns](bugs/earlier-releases/earlier-trigger-star.md)
 - [A trigger of deaca46 with `SELECT new.*` discarded a view's added column](bugs/earlier-releases/earlier-view-trigger-star.md)
+- [A check of deaca46 rejected its own rows from before 1970](bugs/earlier-releases/earlier-zone-check.md)
 - [An index of the last release missed times before 1970](bugs/earlier-releases/earlier-zone-index.md)
 - [A correct history trigger of deaca46 failed every update after the upgrade](bugs/earlier-releases/explicit-list-refused.md)
+- [An import failed or lost values for rows from before `ADD COLUMN`](bugs/earlier-releases/import-added-column-default.md)
 - [A write gave every row of a legacy column the same random value](bugs/earlier-releases/legacy-check-repeats-value.md)
 - [Converting a legacy column changed its expressions and its rowids](bugs/earlier-releases/legacy-column-conversion.md)
 - [A write stored a float in a legacy JSON or integer column](bugs/earlier-releases/legacy-column-writes.md)
@@ -182,6 +197,7 @@ The [docs](../docs) describe the present. The bugs' causes are model-labelled. `
 - [The order of two foreign key actions decided whether a row was deleted](bugs/foreign-keys/action-order.md) (superseded)
 - [`CASCADE` on a parent key left a foreign key](bugs/foreign-keys/cascade-kept-foreign-key.md)
 - [A legacy column with other forms could not be converted under a foreign key](bugs/foreign-keys/conversion-under-foreign-key.md)
+- [REPEATABLE READ committed an orphan under a deferred key](bugs/foreign-keys/deferred-check-after-head-attempt.md)
 - [A `DELETE` removed a row whose key differed only in case](bugs/foreign-keys/deletion-by-looser-collation.md)
 - [`SET CONSTRAINTS` failed with `25006` in a read-only transaction](bugs/foreign-keys/read-only-set-constraints.md)
 - [A cascade removed the row that `ON DELETE RESTRICT` should have protected](bugs/foreign-keys/restrict-after-cascade.md) (superseded)
@@ -199,8 +215,11 @@ The [docs](../docs) describe the present. The bugs' causes are model-labelled. `
 - [A handoff term that arrived after a renewal was not known to be unused](bugs/log-and-election/late-handoff-grant.md)
 - [A late read redirected a page server to former acceptors](bugs/log-and-election/late-read-acceptors.md)
 - [A collection after a stop ignored a former writer's read](bugs/log-and-election/late-read-after-stop.md)
+- [A notification failed another session's large commit](bugs/log-and-election/notification-in-a-staged-commit.md)
 - [Reading pages at a future LSN gave 503](bugs/log-and-election/pages-at-future-lsn.md)
+- [A restore without one zone left open logs in `starting`](bugs/log-and-election/restore-without-a-zone.md)
 - [A large commit on a slow link ended its writer](bugs/log-and-election/slow-commit-ends-writer.md)
+- [A large commit waited without limit for two absent acceptors](bugs/log-and-election/staged-commit-hides-stall.md)
 - [A cancelled handoff's term blocked an acceptor's recovery](bugs/log-and-election/unused-term.md)
 - [A zone's outage left a majority of each log in one zone](bugs/log-and-election/zone-majority.md)
 
@@ -211,16 +230,20 @@ The [docs](../docs) describe the present. The bugs' causes are model-labelled. `
 - [Some certificates failed every libpq login](bugs/other/channel-binding-hash.md)
 - [An export contained deleted rows](bugs/other/export-contains-deleted-rows.md)
 - [A forwarded admin call ran after its 503](bugs/other/late-admin-call.md)
+- [A name could denote another relation than in PostgreSQL](bugs/other/late-bound-names.md)
 - [Savepoint names differed after 63 bytes](bugs/other/long-savepoint-name.md)
 - [One lost database of an earlier release kept every page server down](bugs/other/lost-database-of-earlier-release.md)
 - [A new leader refused a forwarded change after it had answered a read](bugs/other/new-leader-refuses-change.md)
 - [A command's error lacked the controllers' notices](bugs/other/refusal-without-notices.md)
 - [Suspected bugs without a confirmed cause](bugs/other/remaining-leads.md)
+- [A complete restore was reported as failed](bugs/other/restore-reported-as-failed.md)
 - [A slow resolver prevented every connection](bugs/other/slow-resolver.md)
 - [Transfers that made progress were timed out](bugs/other/slow-transfers.md)
 - [The status page misreported five states](bugs/other/status-page-misreports.md)
 - [A database whose writer could not start could not be stopped](bugs/other/stop-needs-startup-image.md)
+- [A transaction read sizes and sequence values of commits that were not durable](bugs/other/undurable-sizes-and-sequences.md)
 - [A leader that accepted no connection stayed leader](bugs/other/unreachable-leader.md)
+- [A sequence call in an unused column did not run](bugs/other/unused-volatile-column.md)
 - [Checks that were weaker than the promises](bugs/other/weak-checks.md)
 
 ## bugs/replay-and-locks
@@ -233,6 +256,7 @@ The [docs](../docs) describe the present. The bugs' causes are model-labelled. `
 - [The rows of a canceled query were never validated](bugs/replay-and-locks/canceled-read-not-validated.md)
 - [Three more bugs in declared cursors](bugs/replay-and-locks/cursor-check-after-failed-replay.md)
 - [A cursor ignored SKIP LOCKED after its first fetch](bugs/replay-and-locks/cursor-ignores-skip-locked.md)
+- [A locking cursor lost a row whose primary key changed](bugs/replay-and-locks/cursor-lost-a-moved-row.md)
 - [A cursor saw commits after its DECLARE](bugs/replay-and-locks/cursor-snapshot.md)
 - [A portal with a fetch size of 1 returned a later commit](bugs/replay-and-locks/cursor-unhashed-rows.md)
 - [An acceptor whose logs were removed blocked every restore](bugs/replay-and-locks/emptied-acceptor-blocks-restore.md)
@@ -241,6 +265,7 @@ The [docs](../docs) describe the present. The bugs' causes are model-labelled. `
 - [A failed query behind another result caused a false 40001](bugs/replay-and-locks/failed-query-digest.md)
 - [Three errors without a reason](bugs/replay-and-locks/false-transaction-errors.md)
 - [A handoff dropped the row exclusion of a shared range](bugs/replay-and-locks/handoff-drops-shared-range.md)
+- [A read that outlasted an abandoned handoff lost its transaction](bugs/replay-and-locks/late-read-after-a-thaw.md)
 - [Two first statements deadlocked on one key range](bugs/replay-and-locks/listed-and-unlisted-deadlock.md)
 - [A locking cursor returns a row that its transaction has deleted (open)](bugs/replay-and-locks/locking-cursor-returns-deleted-row.md)
 - [A gateway that missed a failover blocked every advisory lock call](bugs/replay-and-locks/missed-failover-blocks-advisory-locks.md)
@@ -248,6 +273,7 @@ The [docs](../docs) describe the present. The bugs' causes are model-labelled. `
 - [Two inserts of NULL into a unique column conflicted](bugs/replay-and-locks/null-key-read.md)
 - [A deadlock of two exclusive requests was not detected](bugs/replay-and-locks/overtaking-waiter-hid-deadlock.md)
 - [A plain read got `55P03` for a predicted lock](bugs/replay-and-locks/predicted-lock-caused-timeout.md)
+- [A query showed writes that a savepoint had undone](bugs/replay-and-locks/private-pages-after-a-wait.md)
 - [ORDER BY random() FOR UPDATE locked other rows than it returned](bugs/replay-and-locks/random-choice-locks-other-rows.md)
 - [A key range did not exclude locks on its rows](bugs/replay-and-locks/range-lock-ignores-row-locks.md)
 - [A key range used another time zone than its statement](bugs/replay-and-locks/range-lock-time-zone.md)
@@ -264,6 +290,7 @@ The [docs](../docs) describe the present. The bugs' causes are model-labelled. `
 - [Two open transactions chose one rowid](bugs/replay-and-locks/rowid-chosen-twice.md)
 - [An update to the same value left no trace](bugs/replay-and-locks/same-value-update.md)
 - [An interrupted scan missed a row that a trigger moved](bugs/replay-and-locks/scan-misses-moved-row.md)
+- [A schema change restarted for ever](bugs/replay-and-locks/schema-change-livelock.md)
 - [Sequence functions ran in another order than PostgreSQL's](bugs/replay-and-locks/sequence-call-order.md)
 - [A write of one row took no lock](bugs/replay-and-locks/single-row-write-took-no-lock.md)
 - [A cursor with `SKIP LOCKED` returned rows that it had not locked](bugs/replay-and-locks/skip-locked-in-parts.md)
@@ -308,6 +335,7 @@ The [docs](../docs) describe the present. The bugs' causes are model-labelled. `
 - [A connection kept a schema that had been rolled back](bugs/schema-text/rolled-back-schema.md)
 - [A suspended schema change kept its first edit](bugs/schema-text/suspended-schema-edit.md)
 - [An added column captured a name in a trigger](bugs/schema-text/trigger-name-capture.md)
+- [A whole row in a view kept its former columns](bugs/schema-text/whole-rows-in-views.md)
 
 ## bugs/sequences
 
@@ -319,6 +347,7 @@ The [docs](../docs) describe the present. The bugs' causes are model-labelled. `
 - [`START WITH` was ignored when one statement turned a serial column into an identity](bugs/sequences/identity-start.md)
 - [Another session's open insert changed what an INSERT stored](bugs/sequences/last-insert-rowid-in-insert.md)
 - [A rolled-back move to bigint exhausted the old sequence](bugs/sequences/migration-keeps-id-floor.md) (superseded)
+- [Reading a table with a `nextval` default counted as a write](bugs/sequences/reads-counted-as-writes.md)
 - [A rollback took back generated ids and setval](bugs/sequences/rollback-reissues-id.md) (superseded)
 - [A rollback freed the ids of a temp table](bugs/sequences/rollback-reissues-temp-id.md) (superseded)
 - [A rollback undid a setval that lowered a sequence](bugs/sequences/rollback-undoes-lowering-setval.md) (superseded)
@@ -371,6 +400,7 @@ The [docs](../docs) describe the present. The bugs' causes are model-labelled. `
 - [A held cursor's query ran on after its rows had exceeded their limit](bugs/shared-resources/held-cursor-runs-past-limit.md)
 - [Idle HTTP connections exhausted a node's descriptors](bugs/shared-resources/idle-http-connections.md)
 - [An import with a foreign key to an unindexed column took quadratic time](bugs/shared-resources/import-quadratic-orphans.md)
+- [A large update kept every old page in memory](bugs/shared-resources/journal-in-memory.md)
 - [A statement had no memory limit after its first refused allocation](bugs/shared-resources/memory-limit-after-refusal.md)
 - [A small portal could keep a large input buffer](bugs/shared-resources/message-keeps-input-buffer.md)
 - [Huge documents and statements stalled a node or outlasted their timeout](bugs/shared-resources/more-loops-without-yield.md)
@@ -430,6 +460,7 @@ The [docs](../docs) describe the present. The bugs' causes are model-labelled. `
 - [A scheduled backup replaced the only good one](bugs/store-and-disk-identity/empty-backup.md)
 - [Empty logs counted as a second history](bugs/store-and-disk-identity/empty-logs-as-second-history.md)
 - [A start on empty mount points made a restore refuse the original disks](bugs/store-and-disk-identity/empty-mount-replaces-disk.md)
+- [An empty staged record stopped a database's uploads](bugs/store-and-disk-identity/empty-staged-layer.md)
 - [A cluster waited after a failed restore without saying why](bugs/store-and-disk-identity/failed-restore-without-notice.md)
 - [Empty controllers committed a rolling upgrade](bugs/store-and-disk-identity/foreign-cluster-version.md)
 - [A full bucket kept restarted page servers down](bugs/store-and-disk-identity/full-bucket-registration.md)
