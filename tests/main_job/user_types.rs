@@ -126,3 +126,22 @@ async fn known_issue_a_temp_table_of_another_session_keeps_its_type() {
     let result = other.batch_execute("DROP TYPE mood").await;
     assert_eq!(get_sqlstate(&result), Some("2BP01"), "DROP TYPE must fail");
 }
+
+#[tokio::test]
+async fn an_autocommit_statement_restarts_after_a_concurrent_change_of_its_sequence() {
+    let (cluster, database) = start_default_shop().await;
+    let (client, changer) = tokio::join!(cluster.connect(&database), cluster.connect(&database));
+    client
+        .batch_execute("CREATE TABLE t (n serial)")
+        .await
+        .unwrap();
+    let query = "SELECT nextval('t_n_seq') FROM generate_series(1, 1000000) n WHERE n = 1000000";
+    let (value, change) = tokio::join!(query_integer(&client, query), async {
+        tokio::time::sleep(std::time::Duration::from_millis(30)).await;
+        changer
+            .batch_execute("ALTER TABLE t ADD PRIMARY KEY (n)")
+            .await
+    });
+    change.unwrap();
+    assert_eq!(value.unwrap(), 1);
+}

@@ -18,6 +18,16 @@ pub fn enable_sequences(task: &Task, session: SessionId, snapshot_lsn: Lsn) {
         .snapshot_lsn = snapshot_lsn;
 }
 
+/// Returns whether `error` may be due to a sequence's redefinition, which the statement's next snapshot includes.
+pub fn is_stale_sequence_error(scope: &TransactionScope<'_>, error: &SqlError) -> bool {
+    let transaction = &*scope.transaction;
+    error.state == SqlState::SERIALIZATION_FAILURE
+        && transaction.has_statement_snapshots()
+        && transaction.page_writes.is_none()
+        && (transaction.snapshot.as_ref())
+            .is_some_and(|it| it.get_version().lsn < scope.context.get_sequences().removal_lsn)
+}
+
 /// SQLite computes a row's id after its other columns, and PostgreSQL in the order of the columns.
 pub fn check_read_order(task: &Task) -> Result<(), SqlError> {
     if !task

@@ -24,7 +24,7 @@ use super::portal::{
 };
 use super::read_locks::{StatementKind, can_lock_reads, lock_attempt_reads, read_ahead};
 use super::scope::TransactionScope;
-use super::sequences::{Redefinition, enable_sequences};
+use super::sequences::{Redefinition, enable_sequences, is_stale_sequence_error};
 use super::snapshots::{advance_snapshot, choose_snapshot};
 use super::table_locks::lock_tables;
 use super::write::run_write;
@@ -107,6 +107,9 @@ pub async fn start_statement(
     let result = loop {
         let stop = match run_attempt(scope, attempts, execution, first_part_size).await {
             Ok(statement) => break Ok(statement),
+            Err(Stop::Error(error)) if is_stale_sequence_error(scope, &error) => {
+                Stop::Restart(Restart::Stale)
+            }
             Err(stop) => stop,
         };
         // The box keeps the future of an ordinary request small.
