@@ -137,6 +137,7 @@ The [docs](../docs) describe the present. The bugs' causes are model-labelled. `
 - [What the fixes on the commit and handoff paths cost](measurements/correctness-costs.md)
 - [Measurements of earlier builds](measurements/earlier-measurements.md)
 - [Who times a handoff's phases](measurements/handoff-timeline.md)
+- [The fixed hot row against the last release](measurements/hot-row-comparison.md)
 - [Runs that are newer than the published figures](measurements/latest-runs.md)
 - [Speed against the baseline, and the peak on many machines](measurements/peak.md)
 - [Auditing the promises](measurements/promise-audit.md)
