@@ -41,3 +41,13 @@ Not tried: a late upload that a fence list must hide.
 | 22 requests while two acceptors were paused | Only the 3 that continue or end a confirmed snapshot were answered |
 | 288,000 commits at three isolation levels, under 19 faults and 1,542 handoffs | Nothing was lost or repeated, and the list-append histories had no violation. One [orphan](../bugs/foreign-keys/deferred-check-after-head-attempt.md) had another cause |
 | 17,049 random schedules of two sessions on a deferred key, after the fix of that orphan | No orphan and no integrity error |
+
+## After the last fix (6a20f97c, a test build)
+
+| Run | Result |
+| --- | --- |
+| 858,151 commits in 302 s on four databases, at three isolation levels, under 2,853 handoffs and 41 faults. 6 of those wiped a zone, and 2 killed every node | No commit was lost or repeated, no id or lock was granted twice, and no list-append history had a violation. The longest wait outside a fault was 1.2 s, and the longest freeze 532 ms. The checker flagged 2 idle connections that were found closed at `BEGIN`. A gateway had been killed during one idle period. The cause of the other was not confirmed |
+| 455 large commits beside `NOTIFY`, under 73 faults and handoffs, with 196 branches and exports | No difference from the model |
+| 1,478 `SERIALIZABLE` statements with held syncs | Only the gaps in generated rowids differed |
+
+Not tried: power loss, outdated disks, cut links and a rolling upgrade.
