@@ -226,6 +226,7 @@ The [docs](../docs) describe the present. The bugs' causes are model-labelled. `
 
 ## bugs/other
 
+- [An autocommit `nextval` got `40001`](bugs/other/autocommit-sequence-conflict.md)
 - [A branch of the head lacked a commit, and other branches were refused](bugs/other/branch-head.md)
 - [A candidate missed a form that deaca46 wrote after its scan](bugs/other/candidate-misses-later-form.md)
 - [Some certificates failed every libpq login](bugs/other/channel-binding-hash.md)

@@ -35,3 +35,14 @@ Testers of zones and of reads from acceptors confirmed these. None loses data, a
 | --- | --- |
 | With a full store, each cache miss streams all records between the page's first and last change from an acceptor. One session moved 750 MB/s | A page filter in the feed's request |
 | With 2,000 tables, `DROP TABLE` takes 78 ms instead of 13-22 ms | Profile the update of the stored catalog |
+
+Testers and authors of staged commits, sequences and the output gate found these, which have no test either:
+
+| Finding | Note |
+| --- | --- |
+| A corrupt `fences/N` fails every restore, even with `--skip-damaged` | Removing the object lets it proceed |
+| A restore without one zone, in which a second member's disk is lost too, can start a log without the omitted acceptor's commits | From reading. It exceeds the fault model |
+| An added column's default of `-0` reads as `0` | |
+| Changing a sequence's increment after `setval(n, false)`, or rolling that back, gives another next value than PostgreSQL | Changing its sign can fail with `22023` |
+| A `regtype` literal of a user's type in a definition follows the reader's `search_path` | `regclass` is [bound](late-bound-names.md) |
+| The schedule comparison accepts any `40001` whose message names a reused key | It should derive that from the schedule |
