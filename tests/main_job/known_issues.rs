@@ -78,17 +78,6 @@ async fn known_issue_function_in_an_upsert_sees_earlier_rows() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "the result is [a]")]
-async fn known_issue_search_path_orders_user_and_built_in_functions() {
-    let script = "
-        CREATE FUNCTION public.lower(text) RETURNS text LANGUAGE sql AS $$ SELECT 'user' $$;
-        SET search_path = public, pg_catalog";
-    let (_cluster, _, client) = start_with_script(script).await;
-    assert_result(&client, "SELECT public.lower('B'::text)", "user").await;
-    assert_result(&client, "SELECT lower('A'::text)", "user").await;
-}
-
-#[tokio::test]
 #[should_panic(expected = "the result is [1,2,3,4]")]
 async fn known_issue_outer_filter_precedes_volatile_calls_of_a_subquery() {
     let script = "SELECT id FROM (SELECT id, log_call(id) FROM t) s WHERE id = 2";

@@ -27,6 +27,14 @@ impl SearchPath {
         (settings.get(SEARCH_PATH_PARAMETER).and_then(Self::parse)).unwrap_or(Self::DEFAULT)
     }
 
+    /// Returns whether `schema` is searched before `pg_catalog`, which is first unless the path names it.
+    pub(crate) fn precedes_catalog(&self, schema: &str) -> bool {
+        let find_index = |name| self.iter_schemas().position(|it| it == name);
+        find_index(schema)
+            .zip(find_index("pg_catalog"))
+            .is_some_and(|(index, catalog_index)| index < catalog_index)
+    }
+
     pub fn iter_schemas(&self) -> impl Iterator<Item = &str> {
         let names = self.0.iter().flatten().map(String::as_str);
         names.chain(self.0.is_none().then_some(PUBLIC_SCHEMA))

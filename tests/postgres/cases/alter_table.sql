@@ -216,3 +216,10 @@ ALTER TABLE t RENAME "null" TO n;
 ALTER TABLE t ALTER n TYPE bigint;
 INSERT INTO t (n) VALUES (1);
 ALTER TABLE t ALTER a TYPE numeric;
+
+-- An added column's default keeps the sign of a zero.
+CREATE TABLE zeros (id int);
+INSERT INTO zeros VALUES (1);
+ALTER TABLE zeros ADD a float8 DEFAULT -(0::float8), ADD b float8 DEFAULT 0::float8 * 2, ADD c text DEFAULT 'a' || 'b';
+ALTER TABLE zeros ALTER a SET DEFAULT 1;
+SELECT a::text, b::text, c FROM zeros;

@@ -10,8 +10,11 @@ use super::names::{fold_alias, fold_path};
 use super::{Resolver, Result, fail, measure_expression, refuse};
 use crate::parse::{VARIADIC_MARKER, parse_expression};
 use crate::procedural::{Parameter, ParameterMode, RoutineResult, StoredRoutine};
-use crate::routines::{CastContext, choose_stored_overload, describe_call, has_function};
+use crate::routines::{
+    CastContext, StoredOverload, choose_stored_overload, describe_call, has_function,
+};
 use crate::schema::Namespace;
+use crate::search_path::PUBLIC_SCHEMA;
 use crate::tree::{Expression, ExpressionKind};
 use crate::types::Type;
 
@@ -148,7 +151,18 @@ impl Resolver<'_> {
             .map(resolve_argument)
             .collect::<Result<_>>()?;
         let types = list_types(&values);
-        let overloads = Vec::from_iter(candidates.iter().map(Candidate::list_target_types));
+        let overloads = Vec::from_iter(candidates.iter().map(|it| {
+            StoredOverload {
+                types: it.list_target_types(),
+                precedes_catalog: (self.schema.search_path).precedes_catalog(
+                    it.routine
+                        .definition
+                        .schema
+                        .as_deref()
+                        .unwrap_or(PUBLIC_SCHEMA),
+                ),
+            }
+        }));
         let Some(index) = choose_stored_overload(
             name,
             &overloads,

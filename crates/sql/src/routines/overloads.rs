@@ -49,11 +49,25 @@ pub(super) fn select_overload(
     }
 }
 
-/// Returns the index of the best of a stored routine's `overloads`, each of which has a type for every argument. With
-/// `has_builtin`, `None` selects the built-in function `name`.
+/// PostgreSQL has these functions in extensions, not in `pg_catalog`, so they never hide a stored one.
+const EXTENSION_FUNCTIONS: [&str; 2] = ["digest", "uuid_generate_v4"];
+
+pub(crate) struct StoredOverload {
+    /// One for each argument.
+    pub types: Vec<Type>,
+    /// Its schema is searched before `pg_catalog`.
+    pub precedes_catalog: bool,
+}
+
+enum Candidate<'a> {
+    Stored(usize, &'a StoredOverload),
+    Builtin(&'a Signature),
+}
+
+/// Returns the index of the best of `overloads`. With `has_builtin`, `None` selects the built-in function `name`.
 pub(crate) fn choose_stored_overload(
     name: &str,
-    overloads: &[Vec<Type>],
+    overloads: &[StoredOverload],
     arguments: &[Type],
     has_builtin: bool,
 ) -> Result<Option<usize>, SqlError> {
@@ -63,27 +77,45 @@ pub(crate) fn choose_stored_overload(
         | (Type::Record(_), &Type::RECORD) => true,
         _ => is_implicit_cast(*source, *target),
     };
+    let signatures = super::POSTGRES_TABLE.get(name).filter(|_| has_builtin);
     let mut candidates = Vec::from_iter(
-        overloads
-            .iter()
-            .filter(|it| operands.iter().zip(*it).all(accepts)),
+        (signatures.into_iter().flatten())
+            .filter(|it| {
+                it.accepts_count(operands.len()) && accepts_arguments(it, &operands, false)
+            })
+            .map(Candidate::Builtin),
     );
+    for (index, overload) in overloads.iter().enumerate() {
+        // Of two functions with equal parameter types, only the one that is found first is visible.
+        let is_equal_builtin = |candidate: &Candidate<'_>| {
+            matches!(candidate, Candidate::Builtin(_))
+                && count_matches(candidate, &overload.types, is_exact_match) == operands.len()
+        };
+        if !operands.iter().zip(&overload.types).all(accepts) {
+            continue;
+        } else if overload.precedes_catalog || EXTENSION_FUNCTIONS.contains(&name) {
+            candidates.retain(|it| !is_equal_builtin(it));
+        }
+        if !candidates.iter().any(is_equal_builtin) {
+            candidates.push(Candidate::Stored(index, overload));
+        }
+    }
+    let mut candidates = Vec::from_iter(&candidates);
+    keep_best(&mut candidates, |it| {
+        count_matches(it, &operands, is_exact_match) == operands.len()
+    });
     if candidates.len() > 1 {
         narrow_candidates(&mut candidates, &operands, false);
     }
-    // `pg_catalog` is searched first, so its function wins a tie.
-    let count_exact = |types: &Vec<Type>| count_matches(types, &operands, is_exact_match);
-    let builtin = has_builtin
-        .then(|| select_overload(name, &super::POSTGRES_TABLE, arguments).ok()?)
-        .flatten();
     let (state, problem) = match candidates[..] {
-        [] if has_builtin => return Ok(None),
-        [first, ..]
-            if builtin.is_some_and(|it| count_exact(&it.argument_types) >= count_exact(first)) =>
+        [Candidate::Stored(index, _)] => return Ok(Some(*index)),
+        _ if has_builtin
+            && candidates
+                .iter()
+                .all(|it| matches!(it, Candidate::Builtin(_))) =>
         {
             return Ok(None);
         }
-        [best] => return Ok(overloads.iter().position(|it| std::ptr::eq(it, best))),
         [] => (SqlState::UNDEFINED_FUNCTION, "does not exist"),
         _ => (SqlState::AMBIGUOUS_FUNCTION, "is not unique"),
     };
@@ -104,9 +136,12 @@ impl Overload for Signature {
     }
 }
 
-impl Overload for Vec<Type> {
+impl Overload for Candidate<'_> {
     fn get_parameter(&self, index: usize) -> Pattern {
-        Pattern::Exact(self[index])
+        match self {
+            Self::Stored(_, overload) => Pattern::Exact(overload.types[index]),
+            Self::Builtin(signature) => signature.get_parameter(index),
+        }
     }
 }
 

@@ -58,7 +58,10 @@ impl TableDefinition {
         }
         let render_part = |(index, part): (usize, &str)| match index % 2 {
             0 => quote_string(part),
-            _ => format!("quote({part})"),
+            // `quote` omits the sign of a zero.
+            _ => format!(
+                "(SELECT iif(quote(value) = '0.0' AND atan2(value, -1) < 0, '(-0.0)', quote(value)) FROM (SELECT {part} AS value))"
+            ),
         };
         // The groups bound the depth of the expression.
         let operands = Vec::from_iter(parts.into_iter().enumerate().map(render_part));
