@@ -1,14 +1,17 @@
 //! `tenure cluster`.
 
+use std::time::Duration;
+
 use serde_json::json;
 
-use super::database_command::{POLICIES, create_isolation_parser};
-use super::output::{Column, format_fields};
+use super::database_command::{POLICIES, convert_to_milliseconds, create_isolation_parser};
+use super::output::{Column, add_formatted_durations, format_fields};
 use super::{Cluster, Invocation};
 
 const CLUSTER_FIELDS: &[Column] = &[
     ("Default session state", "/default_session_state"),
     ("Default isolation", "/default_isolation"),
+    ("Idle lease timeout", "/idle_lease_timeout"),
     ("Version", "/version"),
     ("Available version", "/available_version"),
 ];
@@ -29,6 +32,10 @@ pub enum ClusterCommand {
         /// of its own (initially serializable)
         #[arg(long, value_name = "LEVEL", value_parser = create_isolation_parser(None))]
         default_isolation: Option<String>,
+        /// How long an idle session keeps its database awake, for every database without a timeout of
+        /// its own (initially 0, which means until it closes)
+        #[arg(long, value_name = "DURATION", value_parser = humantime::parse_duration)]
+        idle_lease_timeout: Option<Duration>,
     },
     /// Commit a new cluster version, once every node runs a build that supports it
     #[command(after_help = "This cannot be undone: a build without that version no longer starts.")]
@@ -50,13 +57,17 @@ pub async fn run_cluster_command(invocation: Invocation<ClusterCommand>) -> anyh
         ClusterCommand::Update {
             default_session_state,
             default_isolation,
+            idle_lease_timeout,
         } => {
             let body = json!({
                 "default_session_state": default_session_state,
                 "default_isolation": default_isolation,
+                "idle_lease_timeout_ms": idle_lease_timeout.map(convert_to_milliseconds),
             });
             client.patch(&["cluster"], &body).await?
         }
     };
-    output.print_result(&settings, &format_fields(&settings, CLUSTER_FIELDS))
+    let mut fields = settings.clone();
+    add_formatted_durations(&mut fields, &["idle_lease_timeout"]);
+    output.print_result(&settings, &format_fields(&fields, CLUSTER_FIELDS))
 }

@@ -6,7 +6,6 @@ use std::io::{self, IsTerminal};
 use std::num::NonZeroUsize;
 use std::os::unix::process::CommandExt;
 use std::process::Command;
-use std::time::Duration;
 
 use anyhow::{Context, ensure};
 use indicatif::HumanBytes;
@@ -14,7 +13,7 @@ use serde_json::{Value, json};
 
 use super::database_command::{DatabaseCommand, ListOptions, Settings};
 use super::long_statements::format_long_statements;
-use super::output::{Column, format_fields, format_table, format_value};
+use super::output::{Column, add_formatted_durations, format_fields, format_table, format_value};
 use super::transfer::{export_database, import_database};
 use super::{AdminClient, Cluster, Invocation, get_database_url, get_list, get_text, handoff};
 use crate::cluster_directory;
@@ -65,9 +64,13 @@ const DATABASE_FIELDS: &[Column] = &[
     ("Acceptors", "/acceptors"),
     ("Page servers", "/page_servers"),
     ("Idle timeout", "/idle_timeout"),
+    ("Idle lease timeout", "/idle_lease_timeout"),
     ("Session state", "/session_state"),
     ("Autoscale", "/autoscale"),
     ("Max sessions", "/max_sessions"),
+    ("Max size", "/max_size"),
+    ("Statement timeout", "/statement_timeout"),
+    ("Idle in transaction", "/idle_in_transaction_timeout"),
     ("Concurrency control", "/concurrency_control"),
     ("Default isolation", "/default_isolation"),
     ("Retention", "/retention"),
@@ -299,6 +302,7 @@ fn add_formatted_usage(database: &Value) -> Value {
     let mut fields = database.clone();
     fields["cpu"] = json!(get_number("cpu_percent").map(|percent| format!("{percent:.1}%")));
     fields["data_size"] = json!(get_bytes("data_size_bytes").map(|size| size.to_string()));
+    fields["max_size"] = json!(get_bytes("max_size_bytes").map(|size| size.to_string()));
     fields["awake_time"] = json!(format_time("awake_time_ms", 1e3));
     fields["cpu_time"] = json!(format_time("cpu_time_us", 1e6));
     fields["storage"] = json!(get_bytes("storage_byte_hours").map(|size| format!("{size}-hours")));
@@ -307,12 +311,14 @@ fn add_formatted_usage(database: &Value) -> Value {
 
 fn format_database(database: &Value) -> String {
     let mut fields = add_formatted_usage(database);
-    for field in ["idle_timeout", "retention"] {
-        if let Some(milliseconds) = database[format!("{field}_ms")].as_u64() {
-            let duration = humantime::format_duration(Duration::from_millis(milliseconds));
-            fields[field] = duration.to_string().into();
-        }
-    }
+    let durations = [
+        "idle_timeout",
+        "idle_lease_timeout",
+        "statement_timeout",
+        "idle_in_transaction_timeout",
+        "retention",
+    ];
+    add_formatted_durations(&mut fields, &durations);
     if !database["handoff"].is_null() {
         fields["handoff"] = handoff::summarize_handoff(&database["handoff"]).into();
     }

@@ -5,6 +5,7 @@ use std::num::NonZeroUsize;
 use std::path::PathBuf;
 use std::time::Duration;
 
+use bytesize::ByteSize;
 use clap::builder::{PossibleValue, PossibleValuesParser, TypedValueParser};
 use serde::{Serialize, Serializer};
 
@@ -222,6 +223,14 @@ pub struct Settings {
     #[serde(rename = "idle_timeout_ms", serialize_with = "serialize_milliseconds")]
     #[serde(skip_serializing_if = "Option::is_none")]
     idle_timeout: Option<Duration>,
+    /// How long an idle session keeps the database awake; 0 means until it closes (initially default,
+    /// which follows `tenure cluster show`)
+    #[arg(long, value_name = "DURATION", value_parser = |text: &str| parse_nullable_duration(text, "default"))]
+    #[serde(
+        rename = "idle_lease_timeout_ms",
+        skip_serializing_if = "Option::is_none"
+    )]
+    idle_lease_timeout: Option<NullableNumber>,
     /// Whether temp objects, prepared statements and PRAGMAs postpone a handoff or move with it
     /// (initially default, which follows `tenure cluster show`)
     #[arg(long, value_name = "POLICY", value_parser = ["pin", "migrate", "default"])]
@@ -235,6 +244,25 @@ pub struct Settings {
     #[arg(long, value_name = "N")]
     #[serde(skip_serializing_if = "Option::is_none")]
     max_sessions: Option<u32>,
+    /// Refuse writes that would grow the database beyond this size, such as 1000000 or 10GiB
+    /// (initially none)
+    #[arg(long, value_name = "SIZE", value_parser = parse_nullable_size)]
+    #[serde(skip_serializing_if = "Option::is_none")]
+    max_size_bytes: Option<NullableNumber>,
+    /// The longest that a statement may run. A session can only lower it (initially none)
+    #[arg(long, value_name = "DURATION", value_parser = |text: &str| parse_nullable_duration(text, "none"))]
+    #[serde(
+        rename = "statement_timeout_ms",
+        skip_serializing_if = "Option::is_none"
+    )]
+    statement_timeout: Option<NullableNumber>,
+    /// Each session's initial idle_in_transaction_session_timeout; 0 turns it off (initially 30s)
+    #[arg(long, value_name = "DURATION", value_parser = |text: &str| parse_nullable_duration(text, "default"))]
+    #[serde(
+        rename = "idle_in_transaction_timeout_ms",
+        skip_serializing_if = "Option::is_none"
+    )]
+    idle_in_transaction_timeout: Option<NullableNumber>,
     /// What a transaction locks once it has written: the database, the rows that it reads, or only its
     /// own rows (initially hybrid)
     #[arg(long, value_name = "MODE", value_parser = ["lock", "hybrid", "optimistic"])]
@@ -250,6 +278,22 @@ pub struct Settings {
     #[serde(rename = "retention_ms", serialize_with = "serialize_milliseconds")]
     #[serde(skip_serializing_if = "Option::is_none")]
     retention: Option<Duration>,
+}
+
+/// Serializes to null for the arguments `none` and `default`.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize)]
+struct NullableNumber(Option<u64>);
+
+fn parse_nullable_duration(text: &str, null_keyword: &str) -> Result<NullableNumber, String> {
+    let duration = (text != null_keyword).then(|| humantime::parse_duration(text));
+    (duration.transpose())
+        .map(|duration| NullableNumber(duration.map(convert_to_milliseconds)))
+        .map_err(|_| format!("expected a duration, such as 30s, or {null_keyword}"))
+}
+
+fn parse_nullable_size(text: &str) -> Result<NullableNumber, &'static str> {
+    let size = (text != "none").then(|| text.parse().map(|ByteSize(size)| size));
+    (size.transpose().map(NullableNumber)).map_err(|_| "expected a size, such as 10GiB, or none")
 }
 
 /// A state of a database within its retention period. The default is the newest.
@@ -317,6 +361,10 @@ fn serialize_milliseconds<S: Serializer>(
     duration: &Option<Duration>,
     serializer: S,
 ) -> Result<S::Ok, S::Error> {
-    let convert = |duration: Duration| u64::try_from(duration.as_millis()).unwrap_or(u64::MAX);
-    duration.map(convert).serialize(serializer)
+    duration.map(convert_to_milliseconds).serialize(serializer)
+}
+
+/// Rounds up, because 0 turns some timeouts off.
+pub fn convert_to_milliseconds(duration: Duration) -> u64 {
+    u64::try_from(duration.as_nanos().div_ceil(1_000_000)).unwrap_or(u64::MAX)
 }

@@ -1,6 +1,7 @@
 //! Prints a response as JSON, or as aligned text for people.
 
 use std::io::{self, Write};
+use std::time::Duration;
 
 use serde_json::Value;
 
@@ -47,6 +48,16 @@ pub fn format_fields(object: &Value, fields: &[Column]) -> String {
     let format_line =
         |(label, pointer): &Column| vec![label.to_string(), format_value(object.pointer(pointer))];
     align_columns(&fields.iter().map(format_line).collect::<Vec<_>>())
+}
+
+/// Adds to `object` a readable field for each of `names`, from the field `{name}_ms`.
+pub fn add_formatted_durations(object: &mut Value, names: &[&str]) {
+    for &name in names {
+        if let Some(milliseconds) = object[format!("{name}_ms")].as_u64() {
+            let duration = humantime::format_duration(Duration::from_millis(milliseconds));
+            object[name] = duration.to_string().into();
+        }
+    }
 }
 
 /// Replaces control characters, because clients choose some values, such as application names.

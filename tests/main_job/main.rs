@@ -7,6 +7,7 @@ mod handoff;
 mod isolation_settings;
 mod known_issues;
 mod lifecycle;
+mod limit_settings;
 mod notifications;
 mod routines;
 mod transactions;

@@ -183,10 +183,15 @@ async fn every_role_is_upgraded_rolled_back_and_upgraded_under_load_without_a_cl
 }
 
 async fn assert_new_setting_refused(cluster: &TestCluster) {
-    let settings = serde_json::json!({"default_isolation": "read_committed"});
-    let response = cluster.patch("/v1/databases/tenant", settings).await;
-    let body = response.expect_status(409).to_string();
-    assert!(body.contains("needs cluster version 5"), "{body}");
+    for settings in [
+        serde_json::json!({"default_isolation": "read_committed"}),
+        serde_json::json!({"idle_lease_timeout_ms": 0}),
+        serde_json::json!({"max_size_bytes": 1 << 20}),
+    ] {
+        let response = cluster.patch("/v1/databases/tenant", settings).await;
+        let body = response.expect_status(409).to_string();
+        assert!(body.contains("needs cluster version 5"), "{body}");
+    }
 }
 
 async fn expect_refused_start(cluster: &TestCluster, id: &str, build: Build, expected: &str) {

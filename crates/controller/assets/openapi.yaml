@@ -304,17 +304,20 @@ paths:
                 properties:
                   default_session_state: *session_state
                   default_isolation: &isolation { type: string, enum: [serializable, repeatable_read, read_committed] }
+                  idle_lease_timeout_ms: &lease_timeout { type: integer, minimum: 0, maximum: 2147483647 }
                   version: *integer
                   available_version: { type: integer, description: The newest version that every node supports }
         default: *error
     patch:
       operationId: updateCluster
-      summary: Set the policy or the isolation level of every database that has none of its own
+      summary: Set the policy, isolation level or idle lease timeout of every database that has none of its own
       requestBody:
         required: true
         content:
           application/json:
-            schema: { type: object, properties: { default_session_state: *session_state, default_isolation: *isolation } }
+            schema:
+              type: object
+              properties: { default_session_state: *session_state, default_isolation: *isolation, idle_lease_timeout_ms: *lease_timeout }
       responses: *cluster_responses
   /v1/cluster/upgrade:
     post:
@@ -418,6 +421,10 @@ components:
         max_sessions: { type: integer, minimum: 1, maximum: 1000000, default: 1000 }
         concurrency_control: { type: string, enum: [lock, hybrid, optimistic], default: hybrid }
         default_isolation: { type: string, enum: [serializable, repeatable_read, read_committed, default] }
+        idle_lease_timeout_ms: { type: [integer, "null"], minimum: 0, maximum: 2147483647 }
+        max_size_bytes: { type: [integer, "null"], minimum: 1 }
+        statement_timeout_ms: { type: [integer, "null"], minimum: 1, maximum: 2147483647 }
+        idle_in_transaction_timeout_ms: { type: [integer, "null"], minimum: 0, maximum: 2147483647, default: 30000 }
         retention_ms: { type: integer, default: 86400000 }
     NewDatabase:
       allOf: [&settings { $ref: "#/components/schemas/Settings" }]

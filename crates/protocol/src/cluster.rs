@@ -7,7 +7,10 @@ use serde::{Deserialize, Serialize};
 use smol_str::SmolStr;
 
 use crate::version::FieldSince;
-use crate::{DefaultIsolation, Lsn, NodeId, Revision, Term, WriterId};
+use crate::{
+    DefaultIsolation, GatewaySettings, IdleLeaseTimeout, Lsn, NodeId, ResourceLimits, Revision,
+    Term, WriterId,
+};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 #[serde(rename_all = "kebab-case")]
@@ -105,7 +108,7 @@ pub enum ConcurrencyControl {
     Optimistic,
 }
 
-/// The settings of a database that its writer enforces.
+/// The settings of a database that its writer and the gateways enforce.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct DatabaseSettings {
     pub idle_timeout_ms: u64,
@@ -114,6 +117,22 @@ pub struct DatabaseSettings {
     pub concurrency_control: ConcurrencyControl,
     #[serde(with = "FieldSince::<5>")]
     pub default_isolation: DefaultIsolation,
+    #[serde(with = "FieldSince::<5>")]
+    pub idle_lease_timeout: IdleLeaseTimeout,
+    #[serde(with = "FieldSince::<5>")]
+    pub limits: ResourceLimits,
+}
+
+impl DatabaseSettings {
+    pub fn to_gateway_settings(self) -> GatewaySettings {
+        let idle_lease_timeout_ms = self.idle_lease_timeout.timeout_ms;
+        GatewaySettings {
+            idle_lease_timeout_ms,
+            releases_movable_state: idle_lease_timeout_ms > 0
+                && self.session_state == SessionStatePolicy::Migrate,
+            limits: self.limits,
+        }
+    }
 }
 
 /// A node and the `host:port` at which other nodes reach it.

@@ -8,6 +8,7 @@ mod cluster;
 mod diff;
 mod ids;
 mod isolation;
+mod limits;
 pub mod messages;
 pub mod notification;
 pub mod page;
@@ -29,6 +30,7 @@ pub use ids::{
     Term, WriterId,
 };
 pub use isolation::{DefaultIsolation, IsolationLevel, IsolationName, SessionIsolation};
+pub use limits::{GatewaySettings, IdleLeaseTimeout, ResourceLimits};
 pub use service::{Service, ServiceKind};
 pub use sql_error::{ErrorFields, SqlError, SqlState};
 pub use store_owner::StoreOwner;

@@ -120,6 +120,8 @@ pub fn build_settings(idle_timeout_ms: u64, session_state: SessionStatePolicy) -
     DatabaseSettings {
         concurrency_control: Default::default(),
         default_isolation: Default::default(),
+        idle_lease_timeout: Default::default(),
+        limits: Default::default(),
         idle_timeout_ms,
         session_state,
         max_sessions: 100,

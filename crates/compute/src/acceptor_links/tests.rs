@@ -17,6 +17,8 @@ fn create_writer(id: u64, acceptor: &Peer) -> Rc<WriterHandle> {
         max_sessions: 1,
         concurrency_control: Default::default(),
         default_isolation: Default::default(),
+        idle_lease_timeout: Default::default(),
+        limits: Default::default(),
     };
     let spec = WriterSpec {
         database: DatabaseId(id),

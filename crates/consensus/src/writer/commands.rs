@@ -13,7 +13,12 @@ impl Writer {
         if let WriterCommand::Configure(config) = &command
             && config.revision > self.config.revision
         {
-            self.config = config.clone();
+            let previous = std::mem::replace(&mut self.config, config.clone());
+            if previous.settings.to_gateway_settings() != config.settings.to_gateway_settings() {
+                for link in Vec::from_iter(self.sessions.iter_links()) {
+                    self.send_settings(link);
+                }
+            }
         }
         match command {
             WriterCommand::Remove => {

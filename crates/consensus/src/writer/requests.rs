@@ -9,7 +9,7 @@ use tenure_protocol::messages::session::{
     SessionResponse, TransactionVersion, WriterMessage,
 };
 use tenure_protocol::statement::{Reply, Request, SessionState};
-use tenure_protocol::{Lsn, SessionId, SqlError, SqlState};
+use tenure_protocol::{GatewaySettings, Lsn, SessionId, SqlError, SqlState};
 
 use super::sessions::RunningRequest;
 use super::{Action, LinkId, Phase, Timestamp, Writer};
@@ -28,7 +28,9 @@ pub fn answer_for_unknown_writer(message: &GatewayMessage) -> Option<WriterMessa
             *id,
             SessionResponse::NotExecuted,
         )),
-        GatewayMessage::Session(..) | GatewayMessage::Detach => None,
+        GatewayMessage::Session(..) | GatewayMessage::Detach | GatewayMessage::GetSettings(()) => {
+            None
+        }
     }
 }
 
@@ -47,6 +49,7 @@ impl Writer {
             GatewayMessage::Attach { holder, sessions } => {
                 self.attach_holder(link, holder, sessions, now)
             }
+            GatewayMessage::GetSettings(()) => self.send_settings(link),
             GatewayMessage::Detach => {
                 if let Some(holder) = self.sessions.links.remove(&link).flatten() {
                     self.close_sessions(self.sessions.list_sessions_of(holder), now);
@@ -125,7 +128,15 @@ impl Writer {
                 self.handle_stated_pins(session.id, session.pins);
             }
         }
+        if self.config.settings.to_gateway_settings() != GatewaySettings::default() {
+            self.send_settings(link);
+        }
         self.notify_state(link);
+    }
+
+    pub(super) fn send_settings(&mut self, link: LinkId) {
+        let message = WriterMessage::Settings(self.config.settings.to_gateway_settings());
+        self.actions.push_back(Action::SendToGateway(link, message));
     }
 
     fn notify_state(&mut self, link: LinkId) {

@@ -314,6 +314,8 @@ impl Cluster {
             max_sessions: 3,
             concurrency_control: Default::default(),
             default_isolation: Default::default(),
+            idle_lease_timeout: Default::default(),
+            limits: Default::default(),
         };
         let spec = WriterSpec {
             database: DatabaseId(1),

@@ -7,6 +7,7 @@ use axum::extract::State;
 use serde::{Deserialize, Serialize};
 use tenure_protocol::{ClusterVersion, IsolationLevel, Role, SessionStatePolicy};
 
+use super::limits::convert_timeout;
 use super::nodes::wait_for_gateway_builds;
 use super::{ApiError, ApiResult, JsonBody};
 use crate::catalog::{Catalog, CatalogError, Command};
@@ -17,6 +18,7 @@ use crate::driver::Controller;
 pub(super) struct UpdateBody {
     default_session_state: Option<SessionStatePolicy>,
     default_isolation: Option<IsolationLevel>,
+    idle_lease_timeout_ms: Option<u64>,
 }
 
 #[derive(Deserialize)]
@@ -29,6 +31,7 @@ pub(super) struct UpgradeBody {
 pub(super) struct ClusterView {
     default_session_state: SessionStatePolicy,
     default_isolation: IsolationLevel,
+    idle_lease_timeout_ms: u32,
     version: ClusterVersion,
     /// The newest version that every node supports.
     available_version: ClusterVersion,
@@ -45,14 +48,16 @@ pub(super) async fn update_cluster(
     State(controller): State<Arc<Controller>>,
     JsonBody(body): JsonBody<UpdateBody>,
 ) -> ApiResult<Json<ClusterView>> {
-    // The level goes first, because an old cluster version refuses it.
+    let lease_timeout_ms = convert_timeout("idle_lease_timeout_ms", body.idle_lease_timeout_ms, 0)?;
+    // The policy goes last, because an old cluster version refuses the others.
     let commands = [
+        lease_timeout_ms.map(Command::SetIdleLeaseTimeout),
         body.default_isolation.map(Command::SetDefaultIsolation),
         (body.default_session_state).map(Command::SetDefaultSessionState),
     ];
     if commands.iter().all(Option::is_none) {
         return Err(ApiError::invalid(
-            "the body needs default_session_state or default_isolation",
+            "the body needs default_session_state, default_isolation or idle_lease_timeout_ms",
         ));
     }
     for command in commands.into_iter().flatten() {
@@ -104,6 +109,7 @@ fn describe_cluster(catalog: &Catalog) -> Json<ClusterView> {
     Json(ClusterView {
         default_session_state: catalog.get_default_session_state(),
         default_isolation: catalog.get_default_isolation(),
+        idle_lease_timeout_ms: catalog.get_idle_lease_timeout_ms(),
         version,
         available_version: iter_newest_versions(catalog)
             .min()

@@ -10,13 +10,14 @@ use axum::http::StatusCode;
 use serde::Deserialize;
 use tenure_protocol::messages::compute_control::WriterCommand;
 use tenure_protocol::{
-    ConcurrencyControl, DatabaseId, DatabaseSettings, DefaultIsolation, IsolationLevel,
-    SessionStatePolicy, Size,
+    ConcurrencyControl, DatabaseId, DatabaseSettings, DefaultIsolation, IdleLeaseTimeout,
+    IsolationLevel, ResourceLimits, SessionStatePolicy, Size,
 };
 use tokio::time::Instant;
 
 use super::creation::{Ancestor, create_branch};
 use super::credentials::{build_uri, generate_password};
+use super::limits::{LimitFields, NullableField, deserialize_nullable};
 use super::status::{DatabaseView, describe_database, send_to_writer};
 use super::{ApiError, ApiResult, JsonBody, NamedDatabase};
 use crate::catalog::{Catalog, Command, Database, DatabaseCommand, NewDatabase, SettingsPatch};
@@ -40,6 +41,11 @@ const DEFAULT_SETTINGS: DatabaseSettings = DatabaseSettings {
         level: IsolationLevel::Serializable,
         is_explicit: false,
     },
+    idle_lease_timeout: IdleLeaseTimeout {
+        timeout_ms: 0,
+        is_explicit: false,
+    },
+    limits: ResourceLimits::DEFAULT,
 };
 
 #[derive(Clone, Copy, PartialEq, Eq, Deserialize)]
@@ -100,6 +106,14 @@ pub(super) struct CreateBody {
     max_sessions: Option<u32>,
     concurrency_control: Option<ConcurrencyControl>,
     default_isolation: Option<IsolationSetting>,
+    #[serde(default, deserialize_with = "deserialize_nullable")]
+    idle_lease_timeout_ms: NullableField,
+    #[serde(default, deserialize_with = "deserialize_nullable")]
+    max_size_bytes: NullableField,
+    #[serde(default, deserialize_with = "deserialize_nullable")]
+    statement_timeout_ms: NullableField,
+    #[serde(default, deserialize_with = "deserialize_nullable")]
+    idle_in_transaction_timeout_ms: NullableField,
     retention_ms: Option<u64>,
     pub ancestor: Option<Ancestor>,
 }
@@ -114,6 +128,14 @@ pub(super) struct UpdateBody {
     max_sessions: Option<u32>,
     concurrency_control: Option<ConcurrencyControl>,
     default_isolation: Option<IsolationSetting>,
+    #[serde(default, deserialize_with = "deserialize_nullable")]
+    idle_lease_timeout_ms: NullableField,
+    #[serde(default, deserialize_with = "deserialize_nullable")]
+    max_size_bytes: NullableField,
+    #[serde(default, deserialize_with = "deserialize_nullable")]
+    statement_timeout_ms: NullableField,
+    #[serde(default, deserialize_with = "deserialize_nullable")]
+    idle_in_transaction_timeout_ms: NullableField,
 }
 
 pub(super) async fn create_database(
@@ -156,7 +178,15 @@ pub(super) async fn build_new_database(
     check_settings(body.idle_timeout_ms, body.max_sessions)?;
     check_range("retention_ms", body.retention_ms, RETENTION_RANGE_MS)?;
     let (password, verifier) = generate_password().await?;
-    let defaults = ancestor.map_or(DEFAULT_SETTINGS, |ancestor| ancestor.settings);
+    let mut defaults = ancestor.map_or(DEFAULT_SETTINGS, |ancestor| ancestor.settings);
+    let limit_fields = LimitFields {
+        idle_lease_timeout_ms: body.idle_lease_timeout_ms,
+        max_size_bytes: body.max_size_bytes,
+        statement_timeout_ms: body.statement_timeout_ms,
+        idle_in_transaction_timeout_ms: body.idle_in_transaction_timeout_ms,
+    };
+    (limit_fields.build_patch(controller)?)
+        .apply(&mut defaults.idle_lease_timeout, &mut defaults.limits);
     let (size, is_autoscaled, retention_ms) = match ancestor {
         Some(ancestor) => (
             ancestor.size,
@@ -184,6 +214,7 @@ pub(super) async fn build_new_database(
                 .unwrap_or(defaults.concurrency_control),
             default_isolation: convert_isolation(controller, body.default_isolation)?
                 .unwrap_or(defaults.default_isolation),
+            ..defaults
         },
         inherits_session_state: own_policy.is_none(),
         is_autoscaled: body.autoscale.unwrap_or(is_autoscaled),
@@ -251,6 +282,12 @@ pub(super) async fn update_database(
 ) -> ApiResult<Json<DatabaseView>> {
     check_settings(body.idle_timeout_ms, body.max_sessions)?;
     check_range("retention_ms", body.retention_ms, RETENTION_RANGE_MS)?;
+    let limit_fields = LimitFields {
+        idle_lease_timeout_ms: body.idle_lease_timeout_ms,
+        max_size_bytes: body.max_size_bytes,
+        statement_timeout_ms: body.statement_timeout_ms,
+        idle_in_transaction_timeout_ms: body.idle_in_transaction_timeout_ms,
+    };
     let command = DatabaseCommand::UpdateSettings(SettingsPatch {
         retention_ms: body.retention_ms,
         idle_timeout_ms: body.idle_timeout_ms,
@@ -259,6 +296,7 @@ pub(super) async fn update_database(
         max_sessions: body.max_sessions,
         concurrency_control: body.concurrency_control,
         default_isolation: convert_isolation(&controller, body.default_isolation)?,
+        limits: limit_fields.build_patch(&controller)?,
         is_autoscaled: body.autoscale,
     });
     controller.propose_edit(id, command).await?;

@@ -14,6 +14,7 @@ mod forward;
 mod handoff_view;
 mod handoffs;
 mod inspection;
+mod limits;
 mod listener;
 mod listing;
 mod nodes;

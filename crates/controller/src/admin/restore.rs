@@ -247,12 +247,14 @@ async fn prepare_restore(
         controller.propose_command(command).await?;
     }
     let level = backup.get_default_isolation();
+    let lease_timeout_ms = backup.get_idle_lease_timeout_ms();
     let defaults = [
         Some(Command::SetDefaultSessionState(
             backup.get_default_session_state(),
         )),
-        // A backup with another level has a version that can store it.
+        // A backup with another level or a timeout has a version that can store it.
         (level != Default::default()).then_some(Command::SetDefaultIsolation(level)),
+        (lease_timeout_ms > 0).then_some(Command::SetIdleLeaseTimeout(lease_timeout_ms)),
     ];
     for command in defaults.into_iter().flatten() {
         controller.propose_command(command).await?;

@@ -11,7 +11,8 @@ use tenure_protocol::messages::compute_control::{
 };
 use tenure_protocol::page::PAGE_SIZE;
 use tenure_protocol::{
-    ConcurrencyControl, DatabaseId, IsolationLevel, Lsn, NodeId, SessionStatePolicy, Size, Term,
+    ConcurrencyControl, DatabaseId, IsolationLevel, Lsn, NodeId, ResourceLimits,
+    SessionStatePolicy, Size, Term,
 };
 use tenure_rpc::Endpoint;
 
@@ -62,6 +63,9 @@ pub(super) struct DatabaseView {
     max_sessions: u32,
     concurrency_control: ConcurrencyControl,
     default_isolation: IsolationLevel,
+    idle_lease_timeout_ms: Option<u32>,
+    #[serde(flatten)]
+    limits: ResourceLimits,
     retention_ms: u64,
     handoff: Option<HandoffView>,
     long_statements: Vec<LongStatementView>,
@@ -212,6 +216,10 @@ fn build_database_view(
         max_sessions: database.settings.max_sessions,
         concurrency_control: database.settings.concurrency_control,
         default_isolation: database.settings.default_isolation.level,
+        idle_lease_timeout_ms: Some(database.settings.idle_lease_timeout)
+            .filter(|timeout| timeout.is_explicit)
+            .map(|timeout| timeout.timeout_ms),
+        limits: database.settings.limits,
         retention_ms: database.history.retention_ms,
         handoff: handoff.map(|handoff| build_handoff_view(database, handoff, status)),
         long_statements: (status

@@ -1,13 +1,16 @@
 //! What can be proposed to the catalog, and what it answers.
 
+use std::num::{NonZeroU32, NonZeroU64};
+
 use tenure_protocol::messages::acceptor_control::DiskStatus;
 use tenure_protocol::messages::controller::{Registration, ScramVerifier, WriterRequest};
 use tenure_protocol::messages::page_server::BorrowedObject;
 use tenure_protocol::messages::page_server::StoreWrite;
 use tenure_protocol::{
     Build, ClusterVersion, ConcurrencyControl, DatabaseId, DatabaseSettings, DefaultIsolation,
-    Epoch, HandoffId, IsolationLevel, Lsn, NodeId, Revision, Role, Seal, SessionStatePolicy, Size,
-    StoreOwner, Term, TermGrant, UnsupportedVersion, WriterId,
+    Epoch, HandoffId, IdleLeaseTimeout, IsolationLevel, Lsn, NodeId, ResourceLimits, Revision,
+    Role, Seal, SessionStatePolicy, Size, StoreOwner, Term, TermGrant, UnsupportedVersion,
+    WriterId,
 };
 
 use super::{
@@ -74,6 +77,8 @@ pub enum Command {
     SetDefaultSessionState(SessionStatePolicy),
     /// Applies to every database that has no level of its own.
     SetDefaultIsolation(IsolationLevel),
+    /// In milliseconds. Applies to every database that has no timeout of its own.
+    SetIdleLeaseTimeout(u32),
     /// A process has continued `incarnation` with another build. Ignored unless that is current.
     SetBuild {
         node: NodeId,
@@ -116,8 +121,31 @@ pub struct SettingsPatch {
     pub max_sessions: Option<u32>,
     pub concurrency_control: Option<ConcurrencyControl>,
     pub default_isolation: Option<DefaultIsolation>,
+    pub limits: LimitsPatch,
     pub is_autoscaled: Option<bool>,
     pub retention_ms: Option<u64>,
+}
+
+/// An outer `None` keeps the setting, and an inner one removes the limit.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct LimitsPatch {
+    pub idle_lease_timeout: Option<IdleLeaseTimeout>,
+    pub max_size_bytes: Option<Option<NonZeroU64>>,
+    pub statement_timeout_ms: Option<Option<NonZeroU32>>,
+    pub idle_in_transaction_timeout_ms: Option<u32>,
+}
+
+impl LimitsPatch {
+    pub fn apply(self, lease_timeout: &mut IdleLeaseTimeout, limits: &mut ResourceLimits) {
+        *lease_timeout = self.idle_lease_timeout.unwrap_or(*lease_timeout);
+        *limits = ResourceLimits {
+            max_size_bytes: self.max_size_bytes.unwrap_or(limits.max_size_bytes),
+            statement_timeout_ms: (self.statement_timeout_ms)
+                .unwrap_or(limits.statement_timeout_ms),
+            idle_in_transaction_timeout_ms: (self.idle_in_transaction_timeout_ms)
+                .unwrap_or(limits.idle_in_transaction_timeout_ms),
+        };
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]

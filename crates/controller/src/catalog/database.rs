@@ -266,6 +266,13 @@ impl Database {
         }
     }
 
+    pub(super) fn inherit_idle_lease_timeout(&mut self, default_ms: u32, revision: Revision) {
+        let timeout = &mut self.settings.idle_lease_timeout;
+        if !timeout.is_explicit && timeout.timeout_ms != default_ms {
+            (timeout.timeout_ms, self.config_revision) = (default_ms, revision);
+        }
+    }
+
     pub fn get_assignment(&self) -> Option<&Assignment> {
         match &self.lifecycle {
             Lifecycle::Awake(assignment) => Some(assignment),

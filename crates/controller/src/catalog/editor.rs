@@ -128,6 +128,7 @@ impl Editor<'_> {
             .unwrap_or(settings.concurrency_control);
         settings.default_isolation =
             (patch.default_isolation).unwrap_or(settings.default_isolation);
+        (patch.limits).apply(&mut settings.idle_lease_timeout, &mut settings.limits);
         database.inherits_session_state = patch.resets_session_state
             || (database.inherits_session_state && patch.session_state.is_none());
         database.is_autoscaled = patch.is_autoscaled.unwrap_or(database.is_autoscaled);

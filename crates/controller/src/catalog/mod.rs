@@ -47,8 +47,8 @@ pub use acceptor_records::AcceptorRecords;
 pub use access::AccessChange;
 pub use clock_steps::{ProposalTime, Uptime};
 pub use command::{
-    CatalogError, Command, DatabaseCommand, Effect, HealthChange, LogEntry, NewDatabase, Outcome,
-    SettingsPatch,
+    CatalogError, Command, DatabaseCommand, Effect, HealthChange, LimitsPatch, LogEntry,
+    NewDatabase, Outcome, SettingsPatch,
 };
 pub use database::{
     Assignment, Candidate, Cleanup, Database, Handoff, HandoffRequest, HandoffRequester,
@@ -73,6 +73,7 @@ pub struct Catalog {
     cluster_id: Option<u64>,
     default_session_state: SessionStatePolicy,
     default_isolation: IsolationLevel,
+    idle_lease_timeout_ms: u32,
     /// See [`StoreOwner::store_id`]. `None` until a page server has joined.
     store_id: Option<u64>,
     /// `None` in a new catalog and in one of release 0.1.0. The next registration sets it.
@@ -167,6 +168,14 @@ impl Catalog {
                 );
                 Ok(Effect::Done)
             }
+            Command::SetIdleLeaseTimeout(timeout_ms) => {
+                self.idle_lease_timeout_ms = timeout_ms;
+                self.databases.update_matching(
+                    |database| database.settings.idle_lease_timeout.timeout_ms != timeout_ms,
+                    |database| database.inherit_idle_lease_timeout(timeout_ms, revision),
+                );
+                Ok(Effect::Done)
+            }
             Command::RecordStoreWrite(node, write) => {
                 self.last_store_writes.insert(node, write);
                 Ok(Effect::Done)
@@ -236,6 +245,10 @@ impl Catalog {
 
     pub fn get_default_isolation(&self) -> IsolationLevel {
         self.default_isolation
+    }
+
+    pub fn get_idle_lease_timeout_ms(&self) -> u32 {
+        self.idle_lease_timeout_ms
     }
 
     pub fn get_store_id(&self) -> Option<u64> {
@@ -421,6 +434,7 @@ impl Catalog {
     fn store_database(&mut self, mut database: Database) -> Option<Effect> {
         database.inherit_session_state(self.default_session_state, self.revision);
         database.inherit_isolation(self.default_isolation, self.revision);
+        database.inherit_idle_lease_timeout(self.idle_lease_timeout_ms, self.revision);
         self.update_usage(&mut database);
         self.schedule_access_record(&mut database);
         let effect = self.update_pins(&database);

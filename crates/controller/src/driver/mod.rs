@@ -336,6 +336,7 @@ impl Controller {
             | Command::SetHealth(_)
             | Command::SetDefaultSessionState(_)
             | Command::SetDefaultIsolation(_)
+            | Command::SetIdleLeaseTimeout(_)
             | Command::SetLinkFaults(_)
             | Command::SetDiskFull { .. }
             | Command::RaiseVersion(_)

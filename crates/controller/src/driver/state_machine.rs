@@ -68,6 +68,7 @@ impl StateMachine for Catalog {
                 | Command::RemoveNode(_)
                 | Command::SetDefaultSessionState(_)
                 | Command::SetDefaultIsolation(_)
+                | Command::SetIdleLeaseTimeout(_)
         )
     }
 

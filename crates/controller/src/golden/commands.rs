@@ -191,6 +191,8 @@ impl CommandGenerator {
                 max_sessions: 1,
                 concurrency_control: ConcurrencyControl::Hybrid,
                 default_isolation: Default::default(),
+                idle_lease_timeout: Default::default(),
+                limits: Default::default(),
             },
             inherits_session_state: self.draw_bool(),
             is_autoscaled: self.draw_bool(),
@@ -347,6 +349,9 @@ impl CommandGenerator {
                 use tenure_protocol::IsolationLevel::{ReadCommitted, Serializable};
                 Command::SetDefaultIsolation(self.choose_item([Serializable, ReadCommitted])?)
             }
+            12 if self.version >= ClusterVersion(5) && self.draw_bool() => {
+                Command::SetIdleLeaseTimeout(self.draw_below(3) as u32)
+            }
             12 => Command::SetDefaultSessionState(self.choose_policy()?),
             13 => Command::SetBuild {
                 node,
@@ -398,6 +403,7 @@ impl CommandGenerator {
                 max_sessions: self.choose_optional(1..9),
                 concurrency_control: self.choose_optional([ConcurrencyControl::Lock]),
                 default_isolation: None,
+                limits: Default::default(),
                 is_autoscaled: self.choose_optional([false, true]),
                 retention_ms: self.choose_optional(1..9),
             }),

@@ -84,6 +84,8 @@ pub fn build_create_command(name: &str) -> Command {
             max_sessions: 10,
             concurrency_control: Default::default(),
             default_isolation: Default::default(),
+            idle_lease_timeout: Default::default(),
+            limits: Default::default(),
         },
         inherits_session_state: true,
         is_autoscaled: true,

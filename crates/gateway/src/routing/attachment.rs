@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use tenure_protocol::messages::controller::ControllerError;
 use tenure_protocol::messages::session::{AttachedSession, GatewayMessage, Notice};
-use tenure_protocol::{Route, SqlError, SqlState, WriterId};
+use tenure_protocol::{GatewaySettings, Route, SqlError, SqlState, WriterId};
 use tenure_rpc::Endpoint;
 
 use super::timeouts::{Backoff, STALL_TIMEOUT};
@@ -163,7 +163,10 @@ impl Router {
                 })
                 .collect(),
         };
-        self.send_message(recipient, message);
+        self.send_message(recipient.clone(), message);
+        if self.settings != GatewaySettings::default() {
+            self.send_message(recipient, GatewayMessage::GetSettings(()));
+        }
         // The `Attach` closes any session whose `Open` is unanswered, so that `Open` is repeated.
         self.send_unanswered_opens(now);
         self.schedule_timeout(now + STALL_TIMEOUT);

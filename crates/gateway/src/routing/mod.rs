@@ -34,7 +34,9 @@ use std::time::Duration;
 use tenure_protocol::messages::session::{GatewayMessage, LeaseHolder, Pins, WriterMessage};
 use tenure_protocol::notification::NotificationBatch;
 use tenure_protocol::statement::{Output, Reply};
-use tenure_protocol::{Route, SessionId, SqlError, SqlState, Term, WriterId, WriterLocation};
+use tenure_protocol::{
+    GatewaySettings, Route, SessionId, SqlError, SqlState, Term, WriterId, WriterLocation,
+};
 use tenure_rpc::Endpoint;
 
 use self::attachment::Attachment;
@@ -91,6 +93,8 @@ pub struct Router {
     /// The handoff candidate being watched.
     successor: Option<WriterLocation>,
     quiescence: Option<Quiescence>,
+    /// As the current writer, or else its predecessor, last stated them.
+    settings: GatewaySettings,
     is_lookup_in_flight: bool,
     lookup_backoff: Backoff,
     attach_backoff: Backoff,
@@ -113,6 +117,7 @@ impl Router {
             unanswered_since: None,
             successor: None,
             quiescence: None,
+            settings: GatewaySettings::default(),
             is_lookup_in_flight: false,
             lookup_backoff: Backoff::LOOKUP,
             attach_backoff: Backoff::ATTACH,
@@ -131,7 +136,9 @@ impl Router {
             WriterMessage::Notifications((session, batch)) => {
                 self.handle_notifications(session, batch)
             }
-            WriterMessage::Terminated(..) if self.get_writer() != Some(writer) => {}
+            WriterMessage::Terminated(..) | WriterMessage::Settings(_)
+                if self.get_writer() != Some(writer) => {}
+            WriterMessage::Settings(settings) => self.settings = settings,
             WriterMessage::Terminated(session, error)
                 if error.state == SqlState::CRASH_SHUTDOWN =>
             {
@@ -185,6 +192,10 @@ impl Router {
 
     pub fn get_pins(&self, id: SessionId) -> Pins {
         self.sessions.get(&id).map(|it| it.pins).unwrap_or_default()
+    }
+
+    pub fn get_settings(&self) -> GatewaySettings {
+        self.settings
     }
 
     pub fn get_route(&self) -> Option<&Route> {

@@ -154,7 +154,7 @@ impl State {
                 self.leases.extend(leases);
                 self.notice.clone().map(WriterMessage::Notice)
             }
-            GatewayMessage::Detach => None,
+            GatewayMessage::Detach | GatewayMessage::GetSettings(()) => None,
             GatewayMessage::Session(session, command) => (self.handle_command(session, command))
                 .map(|(id, response)| WriterMessage::Response(session, id, response)),
         };

@@ -277,6 +277,7 @@ impl Script {
         let (session, command) = match message {
             GatewayMessage::Watch => return "watch".to_owned(),
             GatewayMessage::Detach => return "detach".to_owned(),
+            GatewayMessage::GetSettings(()) => return "getsettings".to_owned(),
             GatewayMessage::Attach { sessions, .. } => {
                 let names = sessions.iter().map(|session| {
                     let pin = if session.pins.has_temp_object {

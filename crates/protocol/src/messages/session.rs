@@ -17,7 +17,7 @@ use crate::notification::{NotificationBatch, NotificationRead};
 use crate::service::define_service;
 use crate::statement::{Output, Reply, Request, SessionState, StateId};
 use crate::version::VariantSince;
-use crate::{Revision, Route, SessionId, SqlError, WriterId, WriterLocation};
+use crate::{GatewaySettings, Revision, Route, SessionId, SqlError, WriterId, WriterLocation};
 
 define_service! {
     /// A stream from one gateway shard to one compute shard.
@@ -127,6 +127,9 @@ pub enum GatewayMessage {
     /// The holder has no session left and needs no more notices.
     Detach,
     Session(SessionId, SessionCommand),
+    /// Follows the `Attach` of a holder that knows other settings than the default ones.
+    #[serde(with = "VariantSince::<5>")]
+    GetSettings(()),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -166,6 +169,9 @@ pub enum WriterMessage {
     Terminated(SessionId, SqlError),
     #[serde(with = "VariantSince::<5>")]
     Notifications((SessionId, NotificationBatch)),
+    /// Sent at each change, for `GetSettings`, and before the answer to an `Attach` unless they are the default.
+    #[serde(with = "VariantSince::<5>")]
+    Settings(GatewaySettings),
 }
 
 /// A change in a writer's state, sent to each attached or watching holder.

@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::convert::Infallible;
-use std::num::NonZeroU32;
+use std::num::{NonZeroU32, NonZeroU64};
 use std::time::Duration;
 
 use imbl::{OrdMap, Vector};
@@ -91,6 +91,7 @@ store_primitives!(
     u64,
     usize,
     NonZeroU32,
+    NonZeroU64,
     Duration,
     ClusterVersion
 );

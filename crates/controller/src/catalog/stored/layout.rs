@@ -10,8 +10,8 @@ use tenure_protocol::messages::page_server::{
 use tenure_protocol::messages::usage::{DataSize, UsageChange, UsageReport, UsageReportId};
 use tenure_protocol::{
     Build, CatalogId, ConcurrencyControl, ConsumedSeal, DatabaseSettings, DefaultIsolation,
-    IsolationLevel, Membership, Peer, Role, Seal, SessionStatePolicy, Size, StoreOwner, TermGrant,
-    VersionRange, WriterLocation,
+    IdleLeaseTimeout, IsolationLevel, Membership, Peer, ResourceLimits, Role, Seal,
+    SessionStatePolicy, Size, StoreOwner, TermGrant, VersionRange, WriterLocation,
 };
 
 use super::codec::{
@@ -37,6 +37,7 @@ store_enums! {
         23 => RaiseVersion(version),
         24 => RecordUsage(reports),
         25 since 5 => SetDefaultIsolation(level),
+        26 since 5 => SetIdleLeaseTimeout(timeout_ms),
         30 since 4 => SetDiskFull { node, is_full },
         31 since 4 => SetSkippedPins { database, borrowed_objects },
         40 since 4 => RequireAcceptors(ids),
@@ -135,6 +136,7 @@ store_structs! {
         last_recorded_access since 4,
         last_store_writes since 5,
         default_isolation since 5,
+        idle_lease_timeout_ms since 5,
     }
     AcceptorRecords { required_ids, by_node, unrecorded_ids }
     AcceptorRecord { revision, addresses, disk_ids }
@@ -179,14 +181,21 @@ store_structs! {
     ScramVerifier { salt, iteration_count, stored_key, server_key }
     DatabaseSettings {
         idle_timeout_ms, session_state, max_sessions, concurrency_control, default_isolation since 5,
+        idle_lease_timeout since 5, limits since 5,
     }
     DefaultIsolation { level, is_explicit }
+    IdleLeaseTimeout { timeout_ms, is_explicit }
+    ResourceLimits { max_size_bytes, statement_timeout_ms, idle_in_transaction_timeout_ms }
+    LimitsPatch {
+        idle_lease_timeout, max_size_bytes, statement_timeout_ms, idle_in_transaction_timeout_ms,
+    }
     SettingsPatch {
         idle_timeout_ms, session_state, max_sessions, concurrency_control, is_autoscaled,
         retention_ms,
         // Applying it must yield what `has_initial_policy` reads from a later snapshot.
         resets_session_state since 2 = session_state == Some(SessionStatePolicy::Pin),
         default_isolation since 5,
+        limits since 5,
     }
 
     Assignment { writer, grant, serving_term, lost_writer, failed_start_count, candidate, stop }

@@ -45,6 +45,16 @@ pub fn list_commands() -> Vec<(&'static str, Command)> {
         ("set_default_session_state", Command::SetDefaultSessionState(SessionStatePolicy::Migrate)),
         ("set_repeatable_read", Command::SetDefaultIsolation(IsolationLevel::RepeatableRead)),
         ("set_read_committed", Command::SetDefaultIsolation(IsolationLevel::ReadCommitted)),
+        ("set_idle_lease_timeout", Command::SetIdleLeaseTimeout(601)),
+        ("update_limits", Command::Database(DatabaseId(602), DatabaseCommand::UpdateSettings(SettingsPatch {
+            limits: LimitsPatch {
+                idle_lease_timeout: Some(IdleLeaseTimeout { timeout_ms: 603, is_explicit: true }),
+                max_size_bytes: Some(604.try_into().ok()),
+                statement_timeout_ms: Some(None),
+                idle_in_transaction_timeout_ms: Some(605),
+            },
+            ..SettingsPatch::default()
+        }))),
         ("set_build", Command::SetBuild {
             node: "g1".into(), incarnation: Revision(306),
             build: Build { name: "0.2.0".into(), versions: VersionRange::new(2, 3) },
@@ -304,6 +314,7 @@ fn build_catalog() -> Catalog {
         cluster_id: Some(37),
         default_session_state: SessionStatePolicy::Pin,
         default_isolation: IsolationLevel::Serializable,
+        idle_lease_timeout_ms: 0,
         version: None,
         usage_clock: None,
         clock_steps: Vec::new(),
@@ -392,6 +403,8 @@ fn build_settings(concurrency_control: ConcurrencyControl) -> DatabaseSettings {
         max_sessions: 1000,
         concurrency_control,
         default_isolation: DefaultIsolation::default(),
+        idle_lease_timeout: Default::default(),
+        limits: Default::default(),
     }
 }
 
@@ -403,6 +416,7 @@ fn build_settings_patch() -> SettingsPatch {
         max_sessions: Some(51),
         concurrency_control: Some(ConcurrencyControl::Lock),
         default_isolation: None,
+        limits: LimitsPatch::default(),
         is_autoscaled: Some(true),
         retention_ms: Some(52),
     }
