@@ -112,19 +112,61 @@ async fn a_sequence_repeats_no_value_under_schema_changes_handoffs_and_a_failove
 }
 
 #[tokio::test]
-#[should_panic(expected = "DROP TYPE must fail")]
-async fn known_issue_a_temp_table_of_another_session_keeps_its_type() {
+async fn a_temp_table_of_another_session_keeps_its_type() {
     let (cluster, database) = start_default_shop().await;
-    let owner = cluster.connect(&database).await;
-    for sql in [
-        "CREATE TYPE mood AS ENUM ('ok')",
-        "CREATE TEMP TABLE moods (mood mood)",
+    let (owner, other) = tokio::join!(cluster.connect(&database), cluster.connect(&database));
+    let check_drop = async |expected_state| {
+        let result = other.batch_execute("BEGIN; DROP TYPE mood").await;
+        assert_eq!(get_sqlstate(&result), expected_state);
+        other.batch_execute("ROLLBACK").await.unwrap();
+    };
+    for (sql, expected_state) in [
+        (
+            "CREATE TYPE mood AS ENUM ('ok'); CREATE DOMAIN rank AS int; CREATE TYPE pair AS (a int)",
+            None,
+        ),
+        ("BEGIN; CREATE TEMP TABLE t (m mood[])", Some("2BP01")),
+        ("ROLLBACK", None),
+        ("CREATE TEMP VIEW v AS SELECT 'ok'::mood", Some("2BP01")),
+        ("BEGIN; DROP VIEW v", Some("2BP01")),
+        ("COMMIT", None),
+        (
+            "DO $$ BEGIN CREATE TEMP TABLE t (m mood); END $$",
+            Some("2BP01"),
+        ),
+        ("DISCARD TEMP", None),
+        (
+            "CREATE TEMP TABLE t (m mood, r rank, p pair)",
+            Some("2BP01"),
+        ),
     ] {
+        println!("{sql}");
         owner.batch_execute(sql).await.unwrap();
+        check_drop(expected_state).await;
     }
-    let other = cluster.connect(&database).await;
-    let result = other.batch_execute("DROP TYPE mood").await;
-    assert_eq!(get_sqlstate(&result), Some("2BP01"), "DROP TYPE must fail");
+    for _ in 0..2 {
+        let path = cluster
+            .request_handoff("shop", json!({ "session_state": "migrate" }))
+            .await;
+        cluster.wait_for_handoff_state(&path, "completed").await;
+        check_drop(Some("2BP01")).await;
+    }
+    for sql in [
+        "DROP TYPE mood CASCADE",
+        "ALTER DOMAIN rank SET NOT NULL",
+        "ALTER TYPE pair ADD ATTRIBUTE b int",
+    ] {
+        assert_eq!(
+            get_sqlstate(&other.batch_execute(sql).await),
+            Some("0A000"),
+            "{sql}"
+        );
+    }
+    owner
+        .batch_execute("TABLE t; ALTER TABLE t DROP COLUMN m")
+        .await
+        .unwrap();
+    check_drop(None).await;
 }
 
 #[tokio::test]

@@ -5,6 +5,7 @@ use std::rc::Rc;
 use std::sync::Arc;
 
 use hashlink::LinkedHashMap;
+use tenure_protocol::statement::TypeOid;
 use tenure_sql::procedural::{NestedStatement, RowShape, StoredRoutine};
 use tenure_sql::{SearchPath, Type};
 
@@ -27,7 +28,7 @@ pub struct CompiledProgram<P> {
     /// By [`Sql::index`](crate::program::Sql::index). A text has one plan for each combination of its variables' types.
     pub plans: Vec<RefCell<Vec<Rc<PreparedSql<P>>>>>,
     /// The type that each variable declares, with the schema version in which its name was resolved.
-    pub declared_types: Vec<Cell<Option<(u64, Type)>>>,
+    pub declared_types: Vec<Cell<Option<(u64, VariableType)>>>,
     /// `None` unless the result is composite.
     pub result_shape: OnceCell<Option<Arc<RowShape>>>,
 }
@@ -74,3 +75,6 @@ impl<P> RoutineCache<P> {
         self.programs.insert(compiled.routine.oid, compiled);
     }
 }
+
+/// A type, and the domain whose base type it is.
+pub(crate) type VariableType = (Type, Option<TypeOid>);

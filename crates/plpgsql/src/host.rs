@@ -45,6 +45,9 @@ pub trait Host {
         function: impl FnOnce(Schema<'_>) -> Result<T, SqlError>,
     ) -> Result<T, SqlError>;
 
+    /// Runs `convert`, which may evaluate a domain's check that calls a routine.
+    fn run_conversion<T>(&mut self, convert: impl FnOnce() -> T) -> T;
+
     fn prepare_plan(&mut self, translation: Translation) -> Result<Self::Plan, SqlError>;
 
     fn run_plan(

@@ -1,8 +1,10 @@
 //! Translates the expressions, queries and trigger statements that a schema definition contains.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use tenure_protocol::SqlError;
+use tenure_protocol::statement::TypeOid;
 
 use crate::errors::create_unsupported_error;
 use crate::generate::Naming;
@@ -30,6 +32,8 @@ pub(crate) struct CompiledQuery {
     pub columns: Vec<(Identifier, Type)>,
     /// The indexes of the columns that have the `"C"` collation.
     pub ascii_columns: Vec<usize>,
+    /// The domain of each column that has one, by index.
+    pub domain_oids: BTreeMap<usize, TypeOid>,
     /// The tables and views that it names, once for each use.
     pub relations: Vec<Arc<Relation>>,
 }
@@ -116,6 +120,9 @@ pub(crate) fn compile_stored_query(
         .collect(),
         ascii_columns: (0..query.columns.len())
             .filter(|index| query.columns[*index].has_ascii_collation)
+            .collect(),
+        domain_oids: (query.columns.iter().enumerate())
+            .filter_map(|(index, it)| Some((index, it.domain_oid?)))
             .collect(),
         relations: resolver.read_relations,
     })

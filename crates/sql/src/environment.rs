@@ -69,6 +69,16 @@ pub trait Environment {
         Err(create_no_database_error())
     }
 
+    /// Like [`Self::query_rows`] with a client's privileges, for a query that reads no table.
+    fn query_has_row(&self, _sql: &str, _parameter: &Value<'_>) -> Result<bool, SqlError> {
+        Err(create_no_database_error())
+    }
+
+    /// Returns whether a temp object of another session uses the type `type_oid`.
+    fn is_type_used_by_other_session(&self, _type_oid: TypeOid) -> bool {
+        false
+    }
+
     /// Calls `action` once, unless the current statement cannot run routines.
     fn use_routine_runner(
         &self,

@@ -4,15 +4,18 @@
 //! argument is an expression, all of them replace their parameters in the text instead. One that contains a
 //! name moves into a `WITH` clause, where it sees no column of the statement and is evaluated only once.
 
+use std::collections::{BTreeMap, BTreeSet};
+
 use bytes::Bytes;
 use tenure_protocol::statement::{Execution, TypeOid};
 use tenure_protocol::{SqlError, SqlState};
 
 use crate::cursor::Cursor;
+use crate::errors::create_type_error;
 use crate::lexer::{Kind, Lexer};
 use crate::parameters::ParameterNumbering;
 use crate::quoting::decode_string;
-use crate::types::{get_type_name, oid};
+use crate::types::{format_bound_qualifier, get_type_name, oid, split_user_oid};
 use crate::value::decode_utf8;
 
 /// Marks an argument in the text, which the resolver then converts as it would a parameter.
@@ -79,6 +82,10 @@ pub fn bind_arguments(
         let cast = get_declared_type(index).map(|type_oid| match type_oid {
             // `character` would mean a length of 1.
             oid::BPCHAR => "::bpchar".to_owned(),
+            _ if let Some((element_oid, is_array)) = split_user_oid(type_oid) => {
+                let suffix = if is_array { "[]" } else { "" };
+                format!("::{}element{suffix}", format_bound_qualifier(element_oid))
+            }
             _ => format!("::{}", get_type_name(type_oid)),
         });
         substituted.extend([
@@ -103,6 +110,31 @@ pub fn bind_arguments(
     }
     execution.sql = substituted.into();
     Ok(execution)
+}
+
+/// Casts each use of a parameter whose index is in `type_names`. Only the engine can resolve a user's type.
+pub(crate) fn cast_parameters(
+    sql: &str,
+    type_names: &BTreeMap<usize, &str>,
+) -> Result<String, SqlError> {
+    let (mut numbering, mut output, mut copied_end) =
+        (ParameterNumbering::default(), String::new(), 0);
+    let mut unused_indexes = BTreeSet::from_iter(type_names.keys());
+    for token in Lexer::new(sql).filter(|token| token.kind == Kind::Parameter) {
+        let index = numbering.assign_number(token.text)? - 1;
+        if let Some(type_name) = type_names.get(&index) {
+            let cast = format!("({ARGUMENT_FUNCTION}({})::{type_name})", token.text);
+            output.extend([&sql[copied_end..token.start], &cast]);
+            copied_end = token.get_end_offset();
+            unused_indexes.remove(&index);
+            check_substituted_length(output.len())?;
+        }
+    }
+    match unused_indexes.first() {
+        Some(index) => Err(create_type_error(type_names[index])
+            .with_hint("An unused parameter must have a built-in type.")),
+        None => Ok(output + &sql[copied_end..]),
+    }
 }
 
 fn check_substituted_length(length: usize) -> Result<(), SqlError> {

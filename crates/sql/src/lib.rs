@@ -20,6 +20,7 @@ mod datetime;
 mod ddl;
 mod decimal;
 mod directives;
+mod domain_checks;
 mod environment;
 mod error_position;
 mod errors;
@@ -106,7 +107,7 @@ pub use template::{Literals, Template};
 pub use translate::{ParameterSource, Translation, is_definition, translate};
 pub use types::{
     Domain, DomainCheck, EnumLabel, Field, JSONB_COLLATION, NUMERIC_COLLATION, NumericModifier,
-    RecordType, Type, TypeBody, UserType, VOID, get_type_size, oid,
+    RecordType, Type, TypeBody, UserType, VOID, get_type_size, iter_used_types, oid,
 };
 pub use value::Value;
 pub use violations::describe_violation;

@@ -113,3 +113,21 @@ CREATE TYPE undone AS ENUM ('a');
 SELECT 'a'::undone;
 ROLLBACK;
 SELECT to_regtype('undone') IS NULL;
+
+-- A definition converts a label when it runs.
+CREATE TYPE mood AS ENUM ('sad', 'ok');
+CREATE TYPE entry AS (m mood);
+CREATE DOMAIN label AS text DEFAULT 'ok'::mood::text CHECK (VALUE = 'ok'::mood::text);
+CREATE TABLE t (id int, a text DEFAULT 'ok'::mood::text CHECK (a = 'ok'::mood::varchar), b text DEFAULT 'ok'::mood, c text DEFAULT '{ok}'::mood[]::text, d text DEFAULT '(ok)'::entry::text, e label, m mood DEFAULT 'ok');
+CREATE VIEW v AS SELECT 'ok'::mood::text AS a, 'ok'::mood || '!' AS b, concat('ok'::mood) AS c, to_jsonb('ok'::mood) AS d, '{ok}'::mood[]::text[] AS e;
+CREATE VIEW w AS SELECT 'ok'::text::mood;
+CREATE FUNCTION set_id() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN NEW.id := 5; RETURN NEW; END $$;
+CREATE TRIGGER set_id BEFORE INSERT ON t FOR EACH ROW WHEN (NEW.m = 'ok') EXECUTE FUNCTION set_id();
+CREATE INDEX ON t (id) WHERE a = 'ok'::mood::text;
+INSERT INTO t (id) VALUES (1);
+ALTER TABLE t ADD f text DEFAULT 'ok'::mood::text;
+ALTER TYPE mood RENAME VALUE 'ok' TO 'fine';
+INSERT INTO t (id) VALUES (2);
+TABLE t;
+TABLE v;
+TABLE w;

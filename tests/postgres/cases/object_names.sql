@@ -114,3 +114,26 @@ DROP TABLE a.t;
 DROP TABLE b.t;
 DROP TABLE a.t, a.defaults;
 RESET search_path;
+
+-- A definition keeps the type of a regtype literal.
+CREATE SCHEMA other;
+CREATE TYPE mood AS ENUM ('ok');
+CREATE TYPE other.mood AS ENUM ('ok');
+CREATE DOMAIN rank AS int;
+CREATE TABLE other.t (id int);
+CREATE TABLE t (id int, name text DEFAULT 'mood'::regtype::text);
+CREATE VIEW v AS SELECT 'mood'::regtype::text AS a, CAST('mood[]' AS regtype)::text AS b, '_mood'::regtype::text AS c, 'rank[]'::regtype::text AS d, 't'::regtype::text AS e, 't[]'::regtype::text AS f, 'int4'::regtype::text AS g;
+CREATE VIEW w AS SELECT 'missing'::regtype::text;
+SET search_path = other, public;
+TABLE v;
+INSERT INTO public.t (id) VALUES (1) RETURNING name;
+CREATE VIEW public.w AS SELECT 'mood'::regtype::text AS a, 't'::regtype::text AS b;
+RESET search_path;
+TABLE w;
+ALTER TYPE mood RENAME TO feeling;
+TABLE v;
+SELECT position($$'feeling'::regtype$$ IN column_default) > 0 FROM information_schema.columns WHERE column_name = 'name' AND table_name = 't';
+DROP DOMAIN rank;
+DROP TYPE feeling CASCADE;
+INSERT INTO t (id) VALUES (2) RETURNING name;
+DROP SCHEMA other CASCADE;

@@ -103,7 +103,9 @@ impl Connection {
 
     fn roll_back_sqlite_transaction(&mut self) -> Result<(), SqlError> {
         self.savepoints = SqliteSavepoints::default();
-        self.temp.may_have_new_objects = false;
+        if std::mem::take(&mut self.temp.may_have_new_objects) || self.temp.has_objects {
+            self.handle.temp_types.uncommitted.take();
+        }
         match self.handle.is_autocommit() {
             true => Ok(()),
             false => self.handle.execute_cached("ROLLBACK"),

@@ -3,10 +3,14 @@
 //! The authorizer cannot tell reliably whether a statement creates a temp object, so the connection
 //! looks in `sqlite_temp_schema` after each commit that changed the temp database.
 
+use std::collections::BTreeSet;
+
 use tenure_protocol::SqlError;
 use tenure_protocol::page::PageImage;
+use tenure_sql::iter_used_types;
 
 use super::Connection;
+use crate::coroutine::with_current_task;
 use crate::sqlite::TempCopy;
 
 /// The tables that SQLite creates for itself outlive the client's objects.
@@ -29,6 +33,7 @@ pub struct TempState {
 
 impl Connection {
     pub(super) fn refresh_temp_state(&mut self) {
+        self.commit_temp_types();
         let version = self.handle.get_temp_version();
         if version == self.temp.version {
             return;
@@ -56,6 +61,42 @@ impl Connection {
         };
     }
 
+    fn commit_temp_types(&self) {
+        let types = &self.handle.temp_types;
+        let mut uncommitted = types.uncommitted.take();
+        if !uncommitted.is_empty() {
+            // The union stays if the query fails, and applies while it is suspended.
+            types.committed.borrow_mut().append(&mut uncommitted);
+            if let Ok(type_oids) = self.read_temp_types() {
+                types.committed.replace(type_oids);
+            }
+        }
+    }
+
+    /// Follows a schema change that may have altered a temp object.
+    fn publish_temp_types(&self) -> Result<(), SqlError> {
+        let (types, mut type_oids) = (&self.handle.temp_types, self.read_temp_types()?);
+        // The commit then also notices a type that is no longer used.
+        type_oids.extend(types.committed.borrow().iter());
+        if !type_oids.is_empty() {
+            types.uncommitted.borrow_mut().append(&mut type_oids);
+            with_current_task(|task| task.context.temp_types.register_types(types));
+        }
+        Ok(())
+    }
+
+    fn read_temp_types(&self) -> Result<BTreeSet<u32>, SqlError> {
+        self.handle.run_trusted(|connection| {
+            let mut type_oids = BTreeSet::new();
+            let mut statement =
+                connection.prepare("SELECT sql FROM sqlite_temp_schema WHERE sql IS NOT NULL")?;
+            for sql in statement.query_map([], |row| row.get::<_, String>(0))? {
+                type_oids.extend(iter_used_types(&sql?).map(|it| it.0));
+            }
+            Ok(type_oids)
+        })
+    }
+
     /// Runs the schema change `change`, and notes whether it leaves a temp object. SQLite also opens the
     /// temp database for writing to alter a table of the main one.
     pub fn track_temp_objects<T>(
@@ -63,7 +104,8 @@ impl Connection {
         change: impl FnOnce(&mut Self) -> Result<T, SqlError>,
     ) -> Result<T, SqlError> {
         let had_objects = self.begin_temp_tracking();
-        change(self).inspect(|_| self.finish_temp_tracking(had_objects))
+        let output = change(self)?;
+        self.finish_temp_tracking(had_objects).map(|()| output)
     }
 
     /// Returns the argument for [`Self::finish_temp_tracking`].
@@ -71,7 +113,7 @@ impl Connection {
         std::mem::replace(&mut self.temp.may_have_new_objects, true)
     }
 
-    pub fn finish_temp_tracking(&mut self, had_objects: bool) {
+    pub fn finish_temp_tracking(&mut self, had_objects: bool) -> Result<(), SqlError> {
         let find_object = |connection: &rusqlite::Connection| {
             connection
                 .prepare("SELECT 1 FROM sqlite_temp_schema")?
@@ -80,6 +122,10 @@ impl Connection {
         self.temp.may_have_new_objects = had_objects
             || self.has_uncommitted_temp_writes()
                 && self.handle.run_trusted(find_object).unwrap_or(true);
+        if self.has_uncommitted_temp_writes() {
+            self.publish_temp_types()?;
+        }
+        Ok(())
     }
 
     /// Drops the temp objects within the open transaction.

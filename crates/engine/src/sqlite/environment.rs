@@ -7,12 +7,14 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use rusqlite::ffi;
+use rusqlite::types::ValueRef;
 use tenure_protocol::statement::{IntervalStyle, Settings, TypeOid};
 use tenure_protocol::{SessionIsolation, SqlError, SqlState};
 use tenure_sql::procedural::RoutineRunner;
 use tenure_sql::schema::{Row, SchemaSource, load_user_type};
 use tenure_sql::{
-    Environment, NoEnvironment, SystemCatalog, TimeZone, UserType, load_catalog, load_time_zone,
+    Environment, NoEnvironment, SystemCatalog, TimeZone, UserType, Value, load_catalog,
+    load_time_zone,
 };
 
 use super::Handle;
@@ -83,6 +85,30 @@ impl Environment for SystemEnvironment {
             Some(handle) => handle.query_rows(sql, parameters),
             None => NoEnvironment.query_rows(sql, parameters),
         }
+    }
+
+    fn query_has_row(&self, sql: &str, parameter: &Value<'_>) -> Result<bool, SqlError> {
+        let Some(handle) = find_current_handle() else {
+            return NoEnvironment.query_has_row(sql, parameter);
+        };
+        let parameter = match parameter {
+            Value::Null => ValueRef::Null,
+            Value::Integer(integer) => ValueRef::Integer(*integer),
+            Value::Real(real) => ValueRef::Real(*real),
+            Value::Text(text) => ValueRef::Text(text.as_bytes()),
+            Value::Blob(blob) => ValueRef::Blob(blob),
+        };
+        handle.query_has_row(sql, parameter)
+    }
+
+    fn is_type_used_by_other_session(&self, type_oid: TypeOid) -> bool {
+        find_current_handle().and_then(|handle| {
+            with_current_task(|task| {
+                task.context
+                    .temp_types
+                    .has_other_user(type_oid, &handle.temp_types)
+            })
+        }) == Some(true)
     }
 
     fn use_routine_runner(

@@ -48,6 +48,7 @@ pub struct Handle {
     authorizer: Rc<Authorizer>,
     /// Belongs to the schema that the connection's statements were translated for.
     pub catalog_cache: RefCell<CatalogCache>,
+    pub temp_types: Rc<super::TempTypes>,
     tree_hook: Rc<TreeHook>,
     /// That of the last client statement that failed.
     pub(super) conflict_action: Cell<ConflictAction>,
@@ -73,6 +74,7 @@ impl Handle {
             routine_runner: Cell::new(None),
             key_pointers: Cell::default(),
             catalog_cache: RefCell::default(),
+            temp_types: Rc::default(),
         };
         let (raw, authorizer) = (
             handle.get_raw(),
@@ -123,6 +125,18 @@ impl Handle {
     ) -> Result<T, SqlError> {
         self.run_as(Origin::Engine, || function(&self.connection))
             .map_err(convert_error)
+    }
+
+    /// Runs a query with a client's privileges, and returns whether it has a row.
+    pub fn query_has_row(
+        &self,
+        sql: &str,
+        parameter: impl rusqlite::ToSql,
+    ) -> Result<bool, SqlError> {
+        self.run_as(Origin::Client, || {
+            self.connection.prepare_cached(sql)?.exists([parameter])
+        })
+        .map_err(convert_error)
     }
 
     pub fn execute_trusted(&self, sql: &str) -> Result<(), SqlError> {

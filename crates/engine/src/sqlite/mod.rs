@@ -27,6 +27,7 @@ mod slow_functions;
 mod statement;
 mod temp_copy;
 mod temp_file;
+mod temp_types;
 #[cfg(test)]
 mod tests;
 mod text_functions;
@@ -50,6 +51,7 @@ pub use rows::read_rows;
 pub use statement::{ConflictAction, Statement, StepResult};
 pub use temp_copy::{PageSet, TempCopy};
 pub use temp_file::TempSpace;
+pub use temp_types::{TempTypeRegistry, TempTypes};
 pub use trees::{ClauseOutcome, ClauseRow, KeyLookup, SCHEMA_TREE, TreeAccess};
 pub use vfs::{BufferStamp, File};
 

@@ -12,7 +12,7 @@ use crate::locks::Locks;
 use crate::memory::{MemoryAccount, SqliteAccount};
 use crate::sequences::Sequences;
 use crate::spill_file::SpillSpace;
-use crate::sqlite::TempSpace;
+use crate::sqlite::{TempSpace, TempTypeRegistry};
 use crate::stall_budget::StallBudget;
 
 pub struct TaskContext {
@@ -27,6 +27,7 @@ pub struct TaskContext {
     pub memory_account: Arc<MemoryAccount>,
     pub sqlite_account: Rc<SqliteAccount>,
     pub temp_space: Rc<TempSpace>,
+    pub temp_types: TempTypeRegistry,
     pub spill_space: Rc<SpillSpace>,
     pub max_value_size_bytes: usize,
     pub database_name: RefCell<String>,
@@ -48,6 +49,7 @@ impl TaskContext {
             translation_queue: Arc::new(Semaphore::new(1)),
             function_queue: Arc::new(Semaphore::new(1)),
             temp_space: Rc::new(TempSpace::new(&memory_account, limits)),
+            temp_types: TempTypeRegistry::default(),
             spill_space: Rc::new(SpillSpace::new(config)),
             sqlite_account: SqliteAccount::new(&memory_account),
             memory_account,

@@ -4,6 +4,7 @@
 //! changed since. A change restarts a copy, so too many changed pages postpone the freeze. See
 //! `journal/decisions/handoff/handoff-temp-objects.md`.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -40,6 +41,8 @@ pub(super) struct Contents {
 
 /// A candidate must get the parts in order.
 pub struct TempPart {
+    /// In the last part of a copy, the OIDs of the user's types that the objects use follow the `Contents`, unless
+    /// there are none. No such type exists before cluster version 5.
     pub contents: Bytes,
     /// Set in the last part of a copy.
     pub completed_copy: Option<(SessionId, StateId)>,
@@ -68,6 +71,7 @@ struct Export {
     sent_page_count: Option<u32>,
     /// Present once every page has been sent.
     unimported_page_count: Option<u32>,
+    type_oids: BTreeSet<u32>,
 }
 
 impl TempExporter {
@@ -189,6 +193,7 @@ impl Export {
             id,
             sent_page_count: None,
             unimported_page_count: None,
+            type_oids: BTreeSet::new(),
         }
     }
 
@@ -204,8 +209,10 @@ impl Export {
             ..Contents::default()
         };
         if self.unimported_page_count.is_none() {
-            let export =
-                |it: &mut Connection| it.export_temp_pages(contents.is_first, max_page_count);
+            let export = |it: &mut Connection| {
+                self.type_oids = it.handle.temp_types.committed.borrow().clone();
+                it.export_temp_pages(contents.is_first, max_page_count)
+            };
             let Some((pages, is_last)) = database
                 .with_temp_connection(self.session, self.id, export)
                 .transpose()?
@@ -224,12 +231,14 @@ impl Export {
                 max_page_count
             };
         }
+        let is_last = self.unimported_page_count == Some(0);
+        let encoding = match is_last && !self.type_oids.is_empty() {
+            true => postcard::to_vec(&(contents, &self.type_oids)),
+            false => postcard::to_vec(&contents),
+        };
         Ok(Some(TempPart {
-            contents: postcard::to_vec(&contents)
-                .expect("a part has an encoding")
-                .into(),
-            completed_copy: (self.unimported_page_count == Some(0))
-                .then_some((self.session, self.id)),
+            contents: encoding.expect("a part has an encoding").into(),
+            completed_copy: is_last.then_some((self.session, self.id)),
         }))
     }
 }
@@ -254,8 +263,8 @@ impl TempImporter {
                 format!("a copy of temp objects is {reason}"),
             )
         };
-        let contents: Contents =
-            postcard::from_bytes(&part.contents).map_err(|_| create_error("malformed"))?;
+        let (contents, rest): (Contents, _) =
+            postcard::take_from_bytes(&part.contents).map_err(|_| create_error("malformed"))?;
         let Self {
             mut pages,
             mut import,
@@ -290,6 +299,13 @@ impl TempImporter {
             .filter(|_| is_complete)
             .ok_or_else(|| create_error("incomplete"))?;
         connection.finish_temp_import(copy);
+        if !rest.is_empty() {
+            let types = &connection.handle.temp_types;
+            types
+                .committed
+                .replace(postcard::from_bytes(rest).map_err(|_| create_error("malformed"))?);
+            task.context.temp_types.register_types(types);
+        }
         // The session's first request would otherwise parse the schema. It repeats what fails here.
         if !contents.is_final {
             connection.view.open_snapshot();

@@ -113,7 +113,7 @@ impl Session {
                 parameter_types,
                 sql,
             } => {
-                self.prepare_statement(&name, sql, parameter_types).await?;
+                self.prepare_statement(&name, &sql, parameter_types).await?;
                 "PREPARE"
             }
             Statement::Deallocate(name) => {

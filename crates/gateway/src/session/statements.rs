@@ -84,8 +84,9 @@ impl Session {
                 }
                 _ if !follows_commit => continue,
                 Err(error) if is_grammar_error(&error) => return Err(error.into()),
-                Ok(Statement::Engine(_)) => text,
-                Ok(Statement::Prepare { sql, .. } | Statement::Declare { sql, .. }) => sql,
+                Ok(Statement::Engine(_)) => text.into(),
+                Ok(Statement::Prepare { sql, .. }) => sql,
+                Ok(Statement::Declare { sql, .. }) => sql.into(),
                 _ => continue,
             };
 

@@ -175,6 +175,7 @@ impl<H: Host> Frame<'_, H> {
                 };
                 let evaluate_argument = |it| {
                     Ok(Slot {
+                        domain_oid: None,
                         datum: self.evaluate_expression(it)?.expand_row(self.environment)?,
                         ..Slot::UNDECLARED
                     })

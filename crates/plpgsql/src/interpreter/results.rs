@@ -29,7 +29,10 @@ impl<'a, H: Host> Frame<'a, H> {
     fn add_result(&mut self, datum: Datum) -> Result<()> {
         let environment = self.environment;
         let row = match self.get_result_shape()? {
-            Some(shape) => match datum.into_fields_of(shape, environment)? {
+            Some(shape) => match self
+                .host
+                .run_conversion(|| datum.into_fields_of(shape, environment))?
+            {
                 fields if self.expands_result => fields.unwrap_or_default(),
                 fields => vec![Datum::Row(shape.clone(), fields).into_value(environment)?],
             },
@@ -180,7 +183,9 @@ impl<'a, H: Host> Frame<'a, H> {
         for row in (0..).map_while(|index| result.rows.take_row(index)) {
             let mut datum = create_datum(shape, row, target_shape.is_some());
             if let Some(target_shape) = target_shape {
-                datum = datum.convert_fields(target_shape, self.environment)?;
+                datum = self
+                    .host
+                    .run_conversion(|| datum.convert_fields(target_shape, self.environment))?;
             }
             if !returns_set {
                 self.returned = Some(datum);

@@ -59,7 +59,9 @@ pub fn call_trigger<H: Host>(host: &mut H, event: TriggerEvent<'_>) -> Result<Op
         Some(_) if definition.timing == TriggerTiming::After || !definition.is_for_each_row => {
             Ok(None)
         }
-        Some(datum) => datum.into_fields_of(shape, frame.environment),
+        Some(datum) => frame
+            .host
+            .run_conversion(|| datum.into_fields_of(shape, frame.environment)),
     })
 }
 

@@ -3,12 +3,14 @@
 use std::sync::Arc;
 
 use tenure_protocol::SqlState;
+use tenure_protocol::statement::TypeOid;
 use tenure_sql::procedural::{Datum, RowShape};
 use tenure_sql::schema::Row;
 use tenure_sql::{Type, Value};
 
 use super::{Frame, Result, fail};
 use crate::Host;
+use crate::cache::VariableType;
 use crate::program::{
     Accessor, Block, Declaration, DeclaredType, FOUND_SLOT, Statement, StatementKind, Target,
 };
@@ -17,18 +19,21 @@ use crate::program::{
 pub(super) struct Slot {
     /// [`Type::RECORD`] accepts a row of any type.
     pub declared_type: Type,
+    pub domain_oid: Option<TypeOid>,
     pub datum: Datum,
 }
 
 impl Slot {
     pub const UNDECLARED: Self = Self {
         declared_type: Type::RECORD,
+        domain_oid: None,
         datum: Datum::Value(Type::RECORD, Value::Null),
     };
 
     pub fn from_value(data_type: Type, value: Value<'static>) -> Self {
         Self {
             declared_type: data_type,
+            domain_oid: None,
             datum: Datum::Value(data_type, value),
         }
     }
@@ -51,7 +56,8 @@ impl<H: Host> Frame<'_, H> {
 
     pub(super) fn run_declaration(&mut self, declaration: &Declaration) -> Result<()> {
         self.location = (declaration.line_number, "variable initialization");
-        let data_type = self.resolve_declared_type(declaration)?;
+        let (data_type, domain_oid) = self.resolve_declared_type(declaration)?;
+        self.slots[declaration.slot].domain_oid = domain_oid;
         let default = declaration
             .default
             .as_ref()
@@ -81,7 +87,7 @@ impl<H: Host> Frame<'_, H> {
         .try_for_each(|it| self.resolve_declared_type(it).map(drop))
     }
 
-    fn resolve_declared_type(&mut self, declaration: &Declaration) -> Result<Type> {
+    fn resolve_declared_type(&mut self, declaration: &Declaration) -> Result<VariableType> {
         let (cached, version) = (
             &self.compiled.declared_types[declaration.slot],
             self.host.get_schema_version(),
@@ -90,15 +96,21 @@ impl<H: Host> Frame<'_, H> {
             (DeclaredType::OfVariable(Target { slot, path }), _) => match path.first() {
                 Some(Accessor::Field(name)) => {
                     let variable_name = &self.compiled.program.variables[*slot].name;
-                    Ok(self.slots[*slot].datum.find_field(variable_name, name)?.1)
+                    Ok((
+                        self.slots[*slot].datum.find_field(variable_name, name)?.1,
+                        None,
+                    ))
                 }
-                _ => Ok(self.slots[*slot].declared_type),
+                _ => Ok((
+                    self.slots[*slot].declared_type,
+                    self.slots[*slot].domain_oid,
+                )),
             },
             (_, Some((cached_version, data_type))) if cached_version == version => Ok(data_type),
             (DeclaredType::Name(name), _) => {
                 let data_type = self
                     .host
-                    .read_schema(|schema| schema.resolve_declared_type(name))?;
+                    .read_schema(|schema| schema.resolve_variable_type(name))?;
                 cached.set(Some((version, data_type)));
                 Ok(data_type)
             }
@@ -106,7 +118,12 @@ impl<H: Host> Frame<'_, H> {
     }
 
     pub(super) fn assign_slot(&mut self, slot: usize, datum: Datum) -> Result<()> {
-        let datum = datum.convert_to(self.slots[slot].declared_type, self.environment)?;
+        let convert = || datum.convert_to(self.slots[slot].declared_type, self.environment);
+        let datum = self.host.run_conversion(convert)?;
+        if let Some(domain_oid) = self.slots[slot].domain_oid {
+            self.host
+                .run_conversion(|| datum.check_domain(domain_oid, self.environment))?;
+        }
         let variable = &self.compiled.program.variables[slot];
         if variable.is_not_null && datum.is_null() {
             let message = format!(
@@ -149,9 +166,12 @@ impl<H: Host> Frame<'_, H> {
         match path {
             [] => Ok(part),
             [Accessor::Field(field_name), rest @ ..] => {
-                container.replace_field(name, field_name, environment, |field| {
+                let datum = container.replace_field(name, field_name, environment, |field| {
                     self.replace_part(field_name, field, rest, part)
-                })
+                })?;
+                self.host
+                    .run_conversion(|| datum.check_field(field_name, environment))?;
+                Ok(datum)
             }
             [Accessor::Subscript(subscript), rest @ ..] => {
                 let subscript = self.evaluate_expression(subscript)?;

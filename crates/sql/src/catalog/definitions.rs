@@ -9,11 +9,11 @@ use super::view_text::ViewText;
 use crate::environment::Environment;
 use crate::lexer::Lexer;
 use crate::quoting::quote_name;
-use crate::schema::definition::DOMAIN_VALUE_NAME;
 use crate::schema::definition::{
     Expression, IndexDefinition, KeyOperand, TableDefinition, format_name, join_items,
 };
 use crate::schema::format_stored_name;
+use crate::types::DOMAIN_VALUE_NAME;
 use crate::types::Type;
 use crate::value::Value;
 

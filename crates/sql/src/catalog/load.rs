@@ -362,7 +362,11 @@ impl Loader<'_> {
                         .column_names
                         .iter()
                         .zip(types)
-                        .map(|(name, it)| ColumnEntry::new(name, it))
+                        .enumerate()
+                        .map(|(index, (name, it))| ColumnEntry {
+                            domain_oid: view.domain_oids.get(&index).map(|it| it.0),
+                            ..ColumnEntry::new(name, it)
+                        })
                         .collect(),
                     None => self.list_sqlite_columns(object)?,
                 };

@@ -11,7 +11,7 @@ use crate::cursor::Cursor;
 use crate::environment::Environment;
 use crate::errors::{abbreviate_text, create_unsupported_error};
 use crate::lexer::Lexer;
-use crate::quoting::quote_string;
+use crate::quoting::{quote_string, unquote_text};
 use crate::schema::definition::format_name;
 use crate::schema::stored_catalog::{ARRAY_TYPE_OFFSET, FIRST_USER_OID, ROW_TYPE_OFFSET};
 use crate::search_path::{SearchPath, parse_names};
@@ -330,25 +330,36 @@ impl<'a> Names<'a> {
     /// Replaces each name of a type or sequence that a stored definition has bound with the present one.
     pub fn replace_bound_names(&self, text: &str) -> String {
         let (mut output, mut copied_end) = (String::new(), 0);
-        for [qualifier, dot, name] in Vec::from_iter(Lexer::new(text)).array_windows() {
-            if dot.text == "."
-                && qualifier.start >= copied_end
-                && let Some(type_name) = parse_bound_qualifier(qualifier.text)
-                    .and_then(|it| self.format_type(it.0, None))
-            {
-                output.extend([&text[copied_end..qualifier.start], &type_name]);
-                copied_end = name.get_end_offset();
-            } else if name.is_string()
-                && let Some(sequence) = self.find_by_counter(name.text.trim_matches('\''))
-            {
-                output.extend([
-                    &text[copied_end..name.start],
-                    &quote_string(&self.format_relation(sequence)),
-                ]);
-                copied_end = name.get_end_offset();
-            }
+        let tokens = Vec::from_iter(Lexer::new(text));
+        for (index, first) in tokens.iter().enumerate() {
+            let (replacement, last) = match &tokens[index + 1..] {
+                _ if first.start < copied_end => continue,
+                [dot, name, ..]
+                    if dot.text == "."
+                        && let Some(type_name) = parse_bound_qualifier(first.text)
+                            .and_then(|it| self.format_type(it.0, None)) =>
+                {
+                    (type_name, name)
+                }
+                _ if first.is_string()
+                    && let Some(name) = self.format_bound_literal(&unquote_text(first.text)) =>
+                {
+                    (quote_string(&name), first)
+                }
+                _ => continue,
+            };
+            output.extend([&text[copied_end..first.start], &replacement]);
+            copied_end = last.get_end_offset();
         }
         output + &text[copied_end..]
+    }
+
+    fn format_bound_literal(&self, text: &str) -> Option<String> {
+        if let Some(sequence) = self.find_by_counter(text) {
+            return Some(self.format_relation(sequence));
+        }
+        let type_oid = parse_bound_qualifier(text.split_once('.')?.0)?;
+        Some(self.format_type(type_oid.0, None)? + if text.ends_with("[]") { "[]" } else { "" })
     }
 
     pub fn format_types(&self, oids: &[u32], separator: &str) -> String {

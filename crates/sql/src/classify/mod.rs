@@ -11,6 +11,8 @@ mod setting_calls;
 use std::fmt;
 use std::num::NonZeroU32;
 
+use std::borrow::Cow;
+
 use tenure_protocol::statement::{TransactionMode, TypeOid};
 use tenure_protocol::{IsolationName, SqlError};
 
@@ -58,7 +60,8 @@ pub enum Statement<'a> {
     Prepare {
         name: String,
         parameter_types: Vec<TypeOid>,
-        sql: &'a str,
+        /// A parameter with a user's type has a cast here, and no type in `parameter_types`.
+        sql: Cow<'a, str>,
     },
     /// [`bind_arguments`](crate::bind_arguments) turns `arguments` into an execution.
     Execute {

@@ -1,10 +1,14 @@
 //! Parses the statements that act on the session: transactions, parameters and prepared statements.
 
-use tenure_protocol::{IsolationName, SqlError};
+use std::collections::BTreeMap;
+
+use tenure_protocol::statement::TypeOid;
+use tenure_protocol::{IsolationName, SqlError, SqlState};
 
 use super::{CommandTag, Statement, TransactionOptions, cursors, engine};
 use crate::cursor::Cursor;
 use crate::errors::{create_syntax_error, create_unsupported_error};
+use crate::execute::cast_parameters;
 use crate::lexer::Token;
 use crate::schema::definition::format_name;
 use crate::search_path::SEARCH_PATH_PARAMETER;
@@ -250,7 +254,19 @@ fn parse_prepare<'a>(cursor: &mut Cursor<'a>) -> ParseResult<'a> {
     if name == "transaction" && cursor.peek().is_some_and(|token| token.is_string()) {
         return Err(create_two_phase_commit_error());
     }
-    let parameter_types = cursor.take_optional_list(Cursor::take_type)?;
+    let types = cursor.take_optional_list(|cursor| {
+        let mut start = cursor.clone();
+        match cursor.take_type() {
+            Err(error) if error.state == SqlState::UNDEFINED_OBJECT => {
+                Ok((TypeOid::UNSPECIFIED, Some(start.take_until(&[",", ")"])?)))
+            }
+            result => Ok((result?, None)),
+        }
+    })?;
+    let parameter_types = types.iter().map(|(type_oid, _)| *type_oid).collect();
+    let user_type_names: BTreeMap<_, _> = (types.into_iter().enumerate())
+        .filter_map(|(index, (_, name))| Some((index, name?)))
+        .collect();
     cursor.expect("AS")?;
     let mut body = cursor.clone();
     let command = body.take_if(|token| {
@@ -259,10 +275,14 @@ fn parse_prepare<'a>(cursor: &mut Cursor<'a>) -> ParseResult<'a> {
         ])
     })?;
     engine::classify_command(command, &mut body)?;
+    let sql = cursor.take_until(&[])?;
     Ok(Statement::Prepare {
         name,
         parameter_types,
-        sql: cursor.take_until(&[])?,
+        sql: match user_type_names.is_empty() {
+            true => sql.into(),
+            false => cast_parameters(sql, &user_type_names)?.into(),
+        },
     })
 }
 

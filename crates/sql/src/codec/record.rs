@@ -3,6 +3,8 @@
 //! The stored form is a JSON array of a header and the fields' stored forms. The header has the fields' type codes, so
 //! a collation needs no schema. After a semicolon it has the OID of a named type, or a JSON array of the fields' names.
 
+use std::sync::Arc;
+
 use bytes::{Buf, BufMut};
 use tenure_protocol::statement::{Format, TypeOid};
 use tenure_protocol::{SqlError, SqlState};
@@ -11,6 +13,7 @@ use super::array::{self, build_array, decode_element};
 use super::decode::{self, create_binary_error};
 use super::encode::write_field;
 use super::{format_value, is_space, take_field};
+use crate::domain_checks::check_domain_value;
 use crate::environment::Environment;
 use crate::errors::{abbreviate_text, create_unsupported_error};
 use crate::functions::cast_value;
@@ -55,6 +58,18 @@ impl Record {
         }
     }
 
+    /// Returns the stored form of a value of `user_type`, unless one of `values` violates its field's domain.
+    pub(crate) fn encode_fields(
+        user_type: &UserType,
+        values: Vec<Value<'static>>,
+        environment: &dyn Environment,
+    ) -> Result<Value<'static>, SqlError> {
+        for (value, field) in values.iter().zip(user_type.get_fields()) {
+            check_domain_value(value, field.domain_oid, environment)?;
+        }
+        Self::new(user_type, values).encode(environment)
+    }
+
     /// `value` is not NULL.
     pub fn decode(value: &Value<'_>, environment: &dyn Environment) -> Result<Self, SqlError> {
         let header = read_header(value, environment)?;
@@ -82,10 +97,19 @@ impl Record {
         )
     }
 
+    /// Returns `None` for an anonymous record.
+    fn find_user_type(
+        &self,
+        environment: &dyn Environment,
+    ) -> Result<Option<Arc<UserType>>, SqlError> {
+        let (_, names) = self.header.split_once(';').unwrap_or_default();
+        let type_oid = names.parse().ok().map(TypeOid);
+        type_oid.map(|it| environment.get_user_type(it)).transpose()
+    }
+
     pub fn list_names(&self, environment: &dyn Environment) -> Result<Vec<String>, SqlError> {
         let (_, names) = self.header.split_once(';').unwrap_or_default();
-        if let Ok(type_oid) = names.parse() {
-            let user_type = environment.get_user_type(TypeOid(type_oid))?;
+        if let Some(user_type) = self.find_user_type(environment)? {
             return Ok(user_type
                 .get_fields()
                 .iter()
@@ -140,7 +164,7 @@ pub(super) fn parse_text(
         .zip(fields)
         .map(parse_field)
         .collect::<Result<_, _>>()?;
-    Record::new(&user_type, values).encode(environment)
+    Record::encode_fields(&user_type, values, environment)
 }
 
 /// Returns the text of exactly `count` fields, with `None` for NULL.
@@ -200,7 +224,15 @@ pub(super) fn parse_binary(
     )?;
     for field in user_type.get_fields() {
         let source = field.data_type.without_modifier();
-        expect_word(&mut rest, "field type OID", source.get_oid().0)?;
+        // PostgreSQL also accepts the OID of a domain's base type.
+        let domain_oid = field
+            .domain_oid
+            .filter(|it| rest.starts_with(&it.0.to_be_bytes()));
+        expect_word(
+            &mut rest,
+            "field type OID",
+            domain_oid.unwrap_or(source.get_oid()).0,
+        )?;
         let bytes = take_field(&mut rest).ok_or_else(create_error)?;
         let value = bytes.map_or(Ok(Value::Null), |it| {
             decode::parse_binary(source, it, environment)
@@ -213,10 +245,10 @@ pub(super) fn parse_binary(
             environment,
         )?);
     }
-    rest.is_empty()
-        .then(|| Record::new(&user_type, values))
-        .ok_or_else(create_error)?
-        .encode(environment)
+    if !rest.is_empty() {
+        return Err(create_error());
+    }
+    Record::encode_fields(&user_type, values, environment)
 }
 
 fn get_named_oid(record_type: RecordType) -> Result<TypeOid, SqlError> {
@@ -258,10 +290,13 @@ pub(super) fn write_binary(
     environment: &dyn Environment,
     output: &mut Vec<u8>,
 ) -> Result<(), SqlError> {
-    let fields = Record::decode(record, environment)?.fields;
-    output.put_u32(fields.len() as u32);
-    fields.iter().try_for_each(|(value, data_type)| {
-        output.put_u32(data_type.get_oid().0);
+    let record = Record::decode(record, environment)?;
+    let user_type = record.find_user_type(environment)?;
+    let mut definitions = user_type.iter().flat_map(|it| it.get_fields());
+    output.put_u32(record.fields.len() as u32);
+    record.fields.iter().try_for_each(|(value, data_type)| {
+        let domain_oid = definitions.next().and_then(|it| it.domain_oid);
+        output.put_u32(domain_oid.unwrap_or(data_type.get_oid()).0);
         write_field(value, *data_type, Format::Binary, environment, output)
     })
 }

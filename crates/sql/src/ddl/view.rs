@@ -75,7 +75,11 @@ pub(super) fn create_view(
     }) {
         script.require_stored_catalog("a column of this type")?;
     }
-    let columns = Column::list_for_view(query.columns.iter().cloned(), &query.ascii_columns);
+    let columns = Column::list_for_view(
+        query.columns.iter().cloned(),
+        &query.ascii_columns,
+        &query.domain_oids,
+    );
     let kind = RelationKind::View {
         query_sql: query.sql.clone(),
         source_sql: Some(source.to_owned()),
@@ -90,6 +94,7 @@ pub(super) fn create_view(
         column_names,
         column_types: Some(column_types),
         ascii_columns: query.ascii_columns,
+        domain_oids: query.domain_oids,
         revision: ViewDefinition::CURRENT_REVISION,
         query: Expression {
             sql: query.sql,

@@ -6,10 +6,11 @@ use super::sets::{RowsResult, create_rows};
 use super::{FunctionResult, cast_value, get_type_argument};
 use crate::codec::array::{ArrayBuilder, check_dimensions, list_elements};
 use crate::codec::{Record, format_value};
+use crate::domain_checks::check_domain_value;
 use crate::environment::Environment;
 use crate::errors::{create_argument_error, create_input_error, create_unsupported_error};
 use crate::json;
-use crate::types::{RecordType, Type};
+use crate::types::{RecordType, Type, parse_bound_qualifier};
 use crate::value::{Row, Value};
 
 fn get_type_name(document: &str) -> &'static str {
@@ -87,6 +88,7 @@ pub(super) fn generate_members(
 }
 
 /// The arguments are an array of objects, and an array with the name, type code and modifier of each column in turn.
+/// A domain's bound qualifier replaces the modifier. An integer instead of the objects yields one row of NULL.
 pub(super) fn generate_records(
     arguments: &[Value<'_>],
     environment: &dyn Environment,
@@ -96,13 +98,24 @@ pub(super) fn generate_records(
         Vec::new(),
         0,
     );
+    if matches!(arguments[0], Value::Integer(_)) {
+        return Ok(Box::new([vec![Value::Null; columns.len() / 3]].into_iter()));
+    }
     for object in list_children(&format_value(&arguments[0]), "array", environment)? {
         list_children(&object, "object", environment)?;
         let row = columns.as_chunks().0.iter().map(|[name, code, modifier]| {
-            let target = get_type_argument(code)?.with_modifier(modifier.get_integer()? as i32);
+            let domain_oid = match modifier {
+                Value::Text(qualifier) => parse_bound_qualifier(qualifier),
+                _ => None,
+            };
+            let target = match domain_oid {
+                Some(type_oid) => environment.get_user_type(type_oid)?.get_type(),
+                None => get_type_argument(code)?.with_modifier(modifier.get_integer()? as i32),
+            };
             let member =
                 json::find_member(&object, &format_value(name), environment)?.unwrap_or("null");
             let value = convert_member(member, &Value::Null, target, environment)?;
+            check_domain_value(&value, domain_oid, environment)?;
             size += size_of::<usize>() + value.get_size();
             environment.check_value_size(size).map(|()| value)
         });
@@ -176,7 +189,7 @@ fn convert_object(
             None => default,
         });
     }
-    Record::new(&user_type, values).encode(environment)
+    Record::encode_fields(&user_type, values, environment)
 }
 
 fn convert_member(

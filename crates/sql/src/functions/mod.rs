@@ -335,6 +335,7 @@ static VERSION_5_FUNCTIONS: &[Function] = &[
     define_deterministic(WHOLE_ROW_FUNCTION, -1, clauses::create_array),
     define_deterministic("pg_test_fields", 2, records::test_fields),
     define_deterministic("pg_set_field", 3, records::set_field),
+    define_volatile("tenure_is_type_used_by_other_session", 1, records::is_type_used_by_other_session),
     define_volatile("pg_populate_record", 3, json_sets::populate_record),
     define_volatile("pg_populate_records", 3, json_sets::populate_records),
     define_volatile("pg_enum_range", 3, records::list_labels),

@@ -1,5 +1,7 @@
 //! Functions on composite values and enums.
 
+use tenure_protocol::statement::TypeOid;
+
 use super::{FunctionResult, get_type_argument};
 use crate::codec::Record;
 use crate::codec::array::build_array;
@@ -47,4 +49,13 @@ pub(super) fn list_labels(
         keys.filter(|key| range.contains(key)).map(Value::Real),
         environment,
     )
+}
+
+/// The argument is the type's OID.
+pub(super) fn is_type_used_by_other_session(
+    arguments: &[Value<'_>],
+    environment: &dyn Environment,
+) -> FunctionResult {
+    let type_oid = TypeOid(arguments[0].get_integer()? as u32);
+    Ok(environment.is_type_used_by_other_session(type_oid).into())
 }

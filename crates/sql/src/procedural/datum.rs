@@ -2,11 +2,13 @@
 
 use std::sync::Arc;
 
+use tenure_protocol::statement::TypeOid;
 use tenure_protocol::{SqlError, SqlState};
 
 use super::row_set::{RowSet, measure_row};
 use crate::codec::array::{build_array, find_element, find_lower_bound, visit_elements};
 use crate::codec::{FieldNames, Record, format_header, format_text};
+use crate::domain_checks::check_domain_value;
 use crate::environment::Environment;
 use crate::errors::create_unsupported_error;
 use crate::functions::{cast_value, set_element};
@@ -34,11 +36,8 @@ impl RowShape {
     pub(crate) fn from_fields(fields: impl IntoIterator<Item = (String, Type)>) -> Self {
         let create_field = |(name, data_type)| match data_type {
             // Its number has a meaning only in one statement.
-            Type::Record(RecordType::Anonymous(_)) => Field {
-                name,
-                data_type: Type::RECORD,
-            },
-            _ => Field { name, data_type },
+            Type::Record(RecordType::Anonymous(_)) => Field::new(name, Type::RECORD),
+            _ => Field::new(name, data_type),
         };
         Self {
             data_type: Type::RECORD,
@@ -231,11 +230,14 @@ impl Datum {
             return Ok(Self::Row(target.clone(), None));
         };
         let mut sources = row.into_iter().zip(&shape.fields);
-        let convert_field = |field: &Field| match sources.next() {
-            Some((value, source)) => {
-                convert_value(value, source.data_type, field.data_type, environment)
-            }
-            None => Ok(Value::Null),
+        let convert_field = |field: &Field| {
+            let value = match sources.next() {
+                Some((value, source)) => {
+                    convert_value(value, source.data_type, field.data_type, environment)?
+                }
+                None => Value::Null,
+            };
+            check_domain_value(&value, field.domain_oid, environment).map(|()| value)
         };
         Ok(Self::Row(
             target.clone(),
@@ -317,6 +319,20 @@ impl Datum {
             .into_value_of(data_type, environment)?;
         }
         Ok(datum)
+    }
+
+    pub fn check_domain(&self, domain_oid: TypeOid, environment: &dyn Environment) -> Result<()> {
+        check_domain_value(&self.to_value(environment)?, Some(domain_oid), environment)
+    }
+
+    /// Fails if the field `name` violates its domain.
+    pub fn check_field(&self, name: &str, environment: &dyn Environment) -> Result<()> {
+        let Self::Row(shape, Some(row)) = self else {
+            return Ok(());
+        };
+        (shape.fields.iter().zip(row))
+            .filter(|(field, _)| field.domain_oid.is_some() && field.name == name)
+            .try_for_each(|(field, value)| check_domain_value(value, field.domain_oid, environment))
     }
 
     pub fn replace_element(

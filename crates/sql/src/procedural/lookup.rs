@@ -6,6 +6,7 @@ use std::cell::{OnceCell, RefCell};
 use std::collections::HashMap;
 use std::sync::Arc;
 
+use tenure_protocol::statement::TypeOid;
 use tenure_protocol::{SqlError, SqlState};
 
 use super::StoredRoutine;
@@ -173,6 +174,11 @@ impl Schema<'_> {
 
     /// Resolves the name of a type, `table.column%TYPE` or `table%ROWTYPE`.
     pub fn resolve_declared_type(&self, text: &str) -> Result<Type, SqlError> {
+        Ok(self.resolve_variable_type(text)?.0)
+    }
+
+    /// Like [`Self::resolve_declared_type`], but also returns the domain of a column.
+    pub fn resolve_variable_type(&self, text: &str) -> Result<(Type, Option<TypeOid>), SqlError> {
         let mut cursor = Cursor::new(text);
         let mut path = vec![cursor.take_identifier()?];
         while cursor.accept(".") {
@@ -186,7 +192,8 @@ impl Schema<'_> {
                 .ok_or_else(|| create_relation_error(&path))?;
             return relation
                 .find_column(&column_name)
-                .map(|index| relation.columns[index].data_type)
+                .map(|index| &relation.columns[index])
+                .map(|column| (column.data_type, column.domain_oid))
                 .ok_or_else(|| {
                     let message = format!(
                         "column \"{}\" of relation \"{}\" does not exist",
@@ -196,12 +203,22 @@ impl Schema<'_> {
                     SqlError::new(SqlState::UNDEFINED_COLUMN, message)
                 });
         }
+        Ok((self.resolve_named_type(text, &path, cursor)?, None))
+    }
+
+    /// `cursor` has consumed `path` from `text`.
+    fn resolve_named_type(
+        &self,
+        text: &str,
+        path: &[Identifier],
+        mut cursor: Cursor<'_>,
+    ) -> Result<Type, SqlError> {
         let user_type =
             self.find_user_type(&Vec::from_iter(path.iter().map(|it| it.text.clone())))?;
         if cursor.accept("% ROWTYPE") {
             return user_type
                 .map(|it| it.get_type())
-                .ok_or_else(|| create_relation_error(&path));
+                .ok_or_else(|| create_relation_error(path));
         } else if user_type
             .as_ref()
             .and_then(|it| it.as_domain())

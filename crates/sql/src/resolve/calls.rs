@@ -7,6 +7,7 @@ use sqlparser::ast::{
 use tenure_protocol::SqlState;
 
 use super::coercion::{check_comparable, list_types};
+use super::domains::find_result_domain;
 use super::expressions::refuse_expression;
 use super::names::{fold_alias, fold_builtin_name, fold_path};
 use super::select::split_outputs;
@@ -79,11 +80,7 @@ impl Resolver<'_> {
             "jsonb_set" => self.resolve_operands(sources.iter().copied())?,
             _ => self.resolve_each(sources.iter().copied())?,
         };
-        if let ("pg_typeof", [source], [value]) = (&*name, &sources[..], &arguments[..])
-            && let Some(type_oid) = self.find_domain_oid(source, value)?
-        {
-            return Ok(Expression::from_constant(type_oid.0.into(), Type::REGTYPE));
-        } else if name == "row" {
+        if name == "row" {
             if whole_row.is_some() {
                 arguments = split_outputs(self.expand_record(&arguments[0])?).1;
             }
@@ -122,6 +119,7 @@ impl Resolver<'_> {
         };
         let has_clauses =
             is_distinct || !order.is_empty() || call.filter.is_some() || call.over.is_some();
+        let domain_oid = find_result_domain(&name, &arguments);
         let routine = match routines::resolve_function(&name, &list_types(&arguments)) {
             Ok(routine) if matches!(routine.kind, RoutineKind::Aggregate | RoutineKind::Window) => {
                 routine
@@ -134,7 +132,11 @@ impl Resolver<'_> {
                 let message = format!("{name} is not an aggregate or window function");
                 return fail(SqlState::WRONG_OBJECT_TYPE, message);
             }
-            _ => return self.call_function(&name, arguments),
+            _ => {
+                return Ok(self
+                    .call_function(&name, arguments)?
+                    .with_domain(domain_oid));
+            }
         };
         if routine.kind == RoutineKind::Window && call.over.is_none() {
             let message = format!("window function {name} requires an OVER clause");
@@ -200,7 +202,7 @@ impl Resolver<'_> {
             (true, data_type) => {
                 Expression::from_syntax(&["pg_array_stack(", ", 1)"], [value], data_type)
             }
-            (false, _) => value,
+            (false, _) => value.with_domain(domain_oid),
         })
     }
 
@@ -315,7 +317,7 @@ impl Resolver<'_> {
                 let type_oid = if value.data_type == Type::Unknown {
                     UNKNOWN
                 } else {
-                    value.data_type.get_oid()
+                    value.domain_oid.unwrap_or(value.data_type.get_oid())
                 };
                 let type_oid = Expression::from_constant(type_oid.0.into(), Type::REGTYPE);
                 let operands = [type_oid, self.apply_default_type(arguments.remove(0))?];

@@ -9,7 +9,6 @@ use super::ascii_collation::{ASCII_COLLATION, UNICODE_COLLATION};
 use super::names::fold_builtin_name;
 use super::{Resolver, Result, fail, refuse};
 use crate::errors::abbreviate_text;
-use crate::parse::parse_custom_type;
 use crate::routines::CastContext;
 use crate::tree::Expression;
 use crate::types::{Type, TypeBody, UserType, is_ascii_collation};
@@ -34,7 +33,7 @@ impl Resolver<'_> {
         )?;
         match self.find_named_type(data_type)? {
             Some(user_type) => self.check_domain(value, &user_type),
-            None => Ok(value),
+            None => Ok(value.with_domain(None)),
         }
     }
 
@@ -43,10 +42,7 @@ impl Resolver<'_> {
         &self,
         data_type: &ast::DataType,
     ) -> Result<Option<Arc<UserType>>> {
-        let user_type = parse_custom_type(data_type)
-            .map(|it| self.schema.find_user_type(&it.path))
-            .transpose()?
-            .flatten();
+        let user_type = self.schema.find_named_type(data_type)?;
         if self.stored_in.is_some()
             && user_type
                 .as_ref()
@@ -91,6 +87,7 @@ impl Resolver<'_> {
                 return refuse(&feature, "Use \"C\", NOCASE or RTRIM.");
             }
         };
-        Ok(Expression::from_syntax(syntax, [operand], data_type))
+        let domain_oid = operand.domain_oid;
+        Ok(Expression::from_syntax(syntax, [operand], data_type).with_domain(domain_oid))
     }
 }

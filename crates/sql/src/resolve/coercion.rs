@@ -2,14 +2,14 @@
 
 use tenure_protocol::{SqlError, SqlState};
 
+use super::domains::find_common_domain;
 use super::{ParameterCast, Resolver, Result, fail};
-use crate::bound_names::{BOUND_NAME_PREFIX, qualify_relation_name};
 use crate::datetime::ClockLiteral;
 use crate::routines::{
     CastContext, Routine, Volatility, convert_constant_with, find_cast, find_common_type,
 };
 use crate::tree::{Expression, ExpressionKind, Query, QueryBody};
-use crate::types::{RecordType, Type};
+use crate::types::{FIRST_USER_OID, RecordType, Type};
 use crate::value::Value;
 
 impl Resolver<'_> {
@@ -53,19 +53,24 @@ impl Resolver<'_> {
         };
         if cast.is_identity() || expression.as_constant() == Some(&Value::Null) {
             expression.data_type = target;
-            return Ok(expression);
+            return Ok(expression.with_domain(None));
         }
-        if (source, target) == (Type::Unknown, Type::REGCLASS)
-            && self.stored_in.is_some()
+        if source == Type::Unknown
             && let Some(Value::Text(name)) = expression.as_constant()
-            && name != "-"
-            && name.parse::<u32>().is_err()
+            && let Some(object) = self.bind_object_name(name, target)?
         {
-            return self.bind_relation(name);
+            return Ok(object);
         }
+        self.allow_domain_calls(target.get_element_oid())?;
+        // `ALTER TYPE` can change the labels after a definition is stored.
+        let reads_labels = self.stored_in.is_some()
+            && source != Type::Unknown
+            && [source, target]
+                .iter()
+                .any(|it| it.get_element_oid().0 >= FIRST_USER_OID);
         if let Some(value) = expression
             .as_constant()
-            .filter(|_| !(source.is_string() && target == Type::REGCLASS))
+            .filter(|_| !(reads_labels || source.is_string() && target == Type::REGCLASS))
         {
             // PostgreSQL evaluates a cast of a typed constant in order with the other constant expressions.
             // With a table, the cast must also fail for no row, so it cannot wait for execution.
@@ -122,20 +127,6 @@ impl Resolver<'_> {
                 false => call,
             },
         )
-    }
-
-    /// A definition keeps the relation that `name` denotes under this session's `search_path`.
-    fn bind_relation(&self, name: &str) -> Result<Expression> {
-        let qualified_name = qualify_relation_name(self.schema, name)?;
-        let operand = Expression::from_constant(qualified_name, Type::Text);
-        let template = [BOUND_NAME_PREFIX, "{0})"].concat();
-        let mut routine = Routine::new(vec![Type::Text], Type::REGCLASS, template);
-        routine.volatility = Volatility::Stable;
-        Ok(Expression::new(
-            ExpressionKind::Call(routine.into()),
-            vec![operand],
-            Type::REGCLASS,
-        ))
     }
 
     pub(super) fn coerce_expression(
@@ -245,7 +236,10 @@ impl Resolver<'_> {
     ) -> Result<(Vec<Expression>, Type)> {
         let values = self.adapt_flags(values)?;
         let common_type = find_common_type(construct, &list_types(&values))?;
-        Ok((self.coerce_each(values, common_type)?, common_type))
+        let mut values = self.coerce_each(values, common_type)?;
+        let domain_oid = find_common_domain(&values);
+        values.iter_mut().for_each(|it| it.domain_oid = domain_oid);
+        Ok((values, common_type))
     }
 
     pub(super) fn coerce_each(
@@ -300,6 +294,7 @@ impl Resolver<'_> {
         routine: Routine,
         arguments: Vec<Expression>,
     ) -> Result<Expression> {
+        self.allow_domain_calls(routine.result_type.get_element_oid())?;
         let (arguments, data_type) = (
             self.coerce_arguments(&routine, arguments)?,
             routine.result_type,
@@ -353,6 +348,7 @@ impl Resolver<'_> {
             for (index, output) in std::mem::take(&mut select.outputs).into_iter().enumerate() {
                 let output = convert(self, index, output)?;
                 query.columns[index].data_type = output.data_type;
+                query.columns[index].domain_oid = output.domain_oid;
                 select.outputs.push(output);
             }
         }

@@ -1,29 +1,27 @@
-//! Casts to a domain.
+//! Casts to a domain, and the expressions that keep one.
 
-use sqlparser::ast::Expr;
 use tenure_protocol::statement::TypeOid;
 
 use super::{NODE_WORK, Resolver, Result, refuse};
-use crate::parse::{parse_expression, strip_parentheses};
+use crate::lexer::Lexer;
+use crate::parse::parse_expression;
+use crate::procedural::is_routine_function;
 use crate::tree::{Expression, ExpressionKind};
-use crate::types::{Type, UserType};
+use crate::types::{FIRST_USER_OID, Type, UserType};
 
 impl Resolver<'_> {
-    /// Returns the domain of a table's column or of a cast. `value` is the resolved form of `source`.
-    pub(super) fn find_domain_oid(
-        &self,
-        source: &Expr,
-        value: &Expression,
-    ) -> Result<Option<TypeOid>> {
-        Ok(match strip_parentheses(source) {
-            Expr::Cast { data_type, .. } => self
-                .find_named_type(data_type)?
-                .filter(|it| it.as_domain().is_some())
-                .map(|it| it.oid),
-            _ => value
-                .as_column()
-                .and_then(|it| self.find_definition(it)?.domain_oid),
-        })
+    /// Lets the statement call the stored functions in the check of a domain, or of a row type's domains.
+    pub(super) fn allow_domain_calls(&mut self, type_oid: TypeOid) -> Result<()> {
+        if type_oid.0 < FIRST_USER_OID {
+            return Ok(());
+        }
+        let user_type = self.schema.get_user_type(type_oid)?;
+        for check in user_type.as_domain().iter().flat_map(|it| &it.checks) {
+            self.nested.has_call |=
+                Lexer::for_stored(&check.sql).any(|it| is_routine_function(it.text));
+        }
+        (user_type.get_fields().iter().filter_map(|it| it.domain_oid))
+            .try_for_each(|it| self.allow_domain_calls(it))
     }
 
     /// Makes `value`, which has the base type, fail if it violates a constraint of `user_type`, if that is a domain.
@@ -52,8 +50,9 @@ impl Resolver<'_> {
             };
             operands.extend([test, Expression::from_error(error.state, &error.message)]);
         }
+        let domain_oid = user_type.get_domain_oid();
         if operands.is_empty() {
-            return Ok(value);
+            return Ok(value.with_domain(domain_oid));
         } else if value.is_volatile() {
             return refuse(
                 "a cast of a volatile value to a domain with constraints",
@@ -66,6 +65,25 @@ impl Resolver<'_> {
             ExpressionKind::Case { has_subject: false },
             operands,
             data_type,
-        ))
+        )
+        .with_domain(domain_oid))
+    }
+}
+
+/// The alternatives of a construct such as `CASE` keep a domain only if all of them have it.
+pub(super) fn find_common_domain(values: &[Expression]) -> Option<TypeOid> {
+    let domain_oid = values.first()?.domain_oid;
+    domain_oid.filter(|_| values.iter().all(|it| it.domain_oid == domain_oid))
+}
+
+/// Returns the domain that the built-in function `name` passes from its `arguments` to its result.
+pub(super) fn find_result_domain(name: &str, arguments: &[Expression]) -> Option<TypeOid> {
+    match (name, arguments) {
+        ("coalesce" | "greatest" | "least", _) => find_common_domain(arguments),
+        ("lag" | "lead", [value, _, default]) if value.domain_oid != default.domain_oid => None,
+        ("lag" | "lead" | "first_value" | "last_value" | "nth_value", [value, ..]) => {
+            value.domain_oid
+        }
+        _ => None,
     }
 }

@@ -15,8 +15,8 @@ use super::{Resolver, Result, fail, refuse};
 use crate::errors::{abbreviate_text, create_syntax_error};
 use crate::parse::strip_parentheses;
 use crate::routines::parse_number_literal;
-use crate::schema::definition::DOMAIN_VALUE_NAME;
 use crate::tree::{Expression, ExpressionKind, Query};
+use crate::types::DOMAIN_VALUE_NAME;
 use crate::types::Type;
 use crate::value::Value;
 
@@ -354,6 +354,7 @@ impl Resolver<'_> {
         }
         self.record_foldable_branches(&conditions, &results);
         let (mut results, data_type) = self.unify_types("CASE", results)?;
+        let domain_oid = results[0].domain_oid;
         let mut operands = Vec::new();
         if let Some(subject) = subject {
             operands.extend(extract_subject(&mut conditions));
@@ -368,11 +369,10 @@ impl Resolver<'_> {
         let pairs = conditions.into_iter().zip(results.drain(1..));
         operands.extend(pairs.flat_map(<[Expression; 2]>::from));
         operands.append(&mut results);
-        Ok(Expression::new(
-            ExpressionKind::Case { has_subject },
-            operands,
-            data_type,
-        ))
+        Ok(
+            Expression::new(ExpressionKind::Case { has_subject }, operands, data_type)
+                .with_domain(domain_oid),
+        )
     }
 
     /// Records the types of `branches` if one of `conditions` may be constant, which needs a constant
@@ -419,6 +419,7 @@ impl Resolver<'_> {
 
     /// Returns a subquery that fails with `21000` on a second row, which SQLite would ignore.
     pub(super) fn require_single_row(&mut self, mut query: Query) -> Result<Expression> {
+        let domain_oid = query.columns.first().and_then(|it| it.domain_oid);
         if !self.has_at_most_one_row(&query) {
             query = self.wrap_query(query)?;
             query = self.map_outputs(query, |_, _, output| {
@@ -430,7 +431,7 @@ impl Resolver<'_> {
                 ))
             })?;
         }
-        Ok(Expression::from_query(query))
+        Ok(Expression::from_query(query).with_domain(domain_oid))
     }
 }
 

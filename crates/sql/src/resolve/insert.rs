@@ -285,6 +285,7 @@ impl Resolver<'_> {
             Some((_, sql)) => Expression {
                 kind: ExpressionKind::Stored(sql.as_str().into()),
                 data_type: value.data_type,
+                domain_oid: None,
                 operands: vec![value; 2],
             },
             None => value,

@@ -147,7 +147,11 @@ impl Resolver<'_> {
                 }
                 JoinKind::Inner | JoinKind::Left => values.remove(0),
                 JoinKind::Right => values.remove(1),
-                JoinKind::Full => self.call_function("coalesce", values)?,
+                JoinKind::Full => {
+                    let domain_oid = values[0].domain_oid;
+                    self.call_function("coalesce", values)?
+                        .with_domain(domain_oid)
+                }
             };
             self.get_scope()
                 .columns

@@ -27,6 +27,7 @@ mod legacy_values;
 mod locking;
 mod membership;
 mod names;
+mod object_names;
 mod operands;
 mod operators;
 mod ordered_scans;

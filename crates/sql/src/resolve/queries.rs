@@ -259,6 +259,9 @@ impl Resolver<'_> {
         for (index, (column, other)) in columns.iter_mut().zip(&right.columns).enumerate() {
             let common_type = find_common_type(operator, &[column.data_type, other.data_type])?;
             column.is_not_null &= other.is_not_null;
+            column
+                .domain_oid
+                .take_if(|it| Some(*it) != other.domain_oid);
             column.has_ascii_collation |= other.has_ascii_collation;
             column.data_type = match &recursive_types {
                 Some(types) => check_recursive_type(types[index], common_type)?,
@@ -319,11 +322,13 @@ impl Resolver<'_> {
         for fields in fields_by_column {
             let (fields, data_type) = self.unify_types("VALUES", fields)?;
             let has_ascii_collation = fields.iter().any(|it| self.has_ascii_collation(it));
+            let domain_oid = fields.first().and_then(|it| it.domain_oid);
             rows.iter_mut()
                 .zip(fields)
                 .for_each(|(row, field)| row.push(field));
             columns.push(Column {
                 has_ascii_collation,
+                domain_oid,
                 ..Column::new(format!("column{}", columns.len() + 1), data_type)
             });
         }

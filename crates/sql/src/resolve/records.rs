@@ -10,7 +10,7 @@ use crate::codec::{FieldNames, format_header};
 use crate::errors::abbreviate_text;
 use crate::functions::WHOLE_ROW_FUNCTION;
 use crate::identifier::Identifier;
-use crate::routines::{CastContext, Routine};
+use crate::routines::{CastContext, Routine, find_cast};
 use crate::schema::Column;
 use crate::tree::{Expression, ExpressionKind, SourceId};
 use crate::types::{RecordType, Type, UserType};
@@ -41,7 +41,10 @@ impl Resolver<'_> {
                 user_type
                     .get_fields()
                     .iter()
-                    .map(|it| Column::new(&it.name, it.data_type))
+                    .map(|it| Column {
+                        domain_oid: it.domain_oid,
+                        ..Column::new(&it.name, it.data_type)
+                    })
                     .collect()
             }
         };
@@ -92,7 +95,16 @@ impl Resolver<'_> {
         let fields = pairs.map(|(value, field)| {
             self.descend(|resolver| resolver.cast_expression(value, field.data_type, context))
         });
-        create_named_record(target, fields.collect::<Result<_>>()?)
+        let fields: Vec<_> = fields.collect::<Result<_>>()?;
+        let needs_check = (fields.iter().zip(target.get_fields())).any(|(value, field)| {
+            field.domain_oid.is_some() && field.domain_oid != value.domain_oid
+        });
+        let record = create_named_record(target, fields)?;
+        // The general cast checks the domains of the fields.
+        match find_cast(Type::RECORD, target.get_type(), context).filter(|_| needs_check) {
+            Some(cast) => self.create_call(cast, vec![record]),
+            None => Ok(record),
+        }
     }
 
     /// Resolves a table's name, or `name.*`, as one value.
@@ -165,12 +177,12 @@ impl Resolver<'_> {
         Ok(create_native_call(WHOLE_ROW_FUNCTION, fields, data_type))
     }
 
-    /// Returns the index and the type of the field `name` of a value of `data_type`.
+    /// Returns the index and the definition of the field `name` of a value of `data_type`.
     pub(super) fn find_field(
         &mut self,
         data_type: Type,
         name: &Identifier,
-    ) -> Result<(usize, Type)> {
+    ) -> Result<(usize, Column)> {
         let Type::Record(record_type) = data_type else {
             let message = format!(
                 "column notation .{name} applied to type {data_type}, which is not a composite type"
@@ -179,7 +191,7 @@ impl Resolver<'_> {
         };
         let columns = self.list_record_columns(record_type)?;
         match columns.iter().position(|column| column.matches_name(name)) {
-            Some(index) => Ok((index, columns[index].data_type)),
+            Some(index) => Ok((index, columns[index].clone())),
             None if data_type == Type::RECORD => refuse(
                 "a field of a record whose fields vary",
                 "Cast the record to a named type.",
@@ -199,8 +211,9 @@ impl Resolver<'_> {
         record: &Expression,
         name: &Identifier,
     ) -> Result<Expression> {
-        let (index, data_type) = self.find_field(record.data_type, name)?;
-        self.read_field(record, index, data_type)
+        let (index, column) = self.find_field(record.data_type, name)?;
+        let value = self.read_field(record, index, column.data_type)?;
+        Ok(value.with_domain(column.domain_oid))
     }
 
     fn read_field(
@@ -243,7 +256,7 @@ impl Resolver<'_> {
         };
         let read_output = |(index, column): (usize, &Column)| {
             let value = self.read_field(record, index, column.data_type)?;
-            Ok(self.create_output(&column.name, value))
+            Ok(self.create_output(&column.name, value.with_domain(column.domain_oid)))
         };
         columns.iter().enumerate().map(read_output).collect()
     }

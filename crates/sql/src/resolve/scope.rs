@@ -229,8 +229,10 @@ impl Resolver<'_> {
 
     pub(super) fn create_reference(&self, source: SourceId, index: usize) -> Expression {
         let reference = ColumnReference { source, index };
-        let data_type = (self.find_definition(reference)).map_or(Type::Int8, |it| it.data_type);
+        let definition = self.find_definition(reference);
+        let data_type = definition.map_or(Type::Int8, |it| it.data_type);
         Expression::new(ExpressionKind::Column(reference), Vec::new(), data_type)
+            .with_domain(definition.and_then(|it| it.domain_oid))
     }
 
     pub(super) fn create_rowid_reference(&self, source: SourceId) -> Option<Expression> {
@@ -252,6 +254,7 @@ impl Resolver<'_> {
 
     pub(super) fn create_output(&self, name: &str, value: Expression) -> Output {
         let mut column = Column::new(name, value.data_type);
+        column.domain_oid = value.domain_oid;
         column.is_not_null = self.is_never_null(&value);
         column.has_ascii_collation = self.has_ascii_collation(&value);
         column.is_constant = self.foldable_branch_types.is_some() && self.is_constant(&value);

@@ -15,7 +15,7 @@ use crate::row_source::SELECT_LIST_SOURCE;
 use crate::row_source::{ROW_SOURCE_ARGUMENT_COUNT, ROW_SOURCE_COLUMN_COUNT};
 use crate::schema::Column;
 use crate::tree::{Expression, ExpressionKind, FromItem, Origin, Query, Select, SortKey, SourceId};
-use crate::types::{RecordType, Type};
+use crate::types::{RecordType, Type, format_bound_qualifier};
 
 /// A call passes at most this many arguments besides its own.
 const MAX_ADDED_ARGUMENT_COUNT: usize = 3;
@@ -101,7 +101,7 @@ impl Resolver<'_> {
             let document =
                 self.cast_expression(document.clone(), data_type, CastContext::Implicit)?;
             let syntax = if kind == "record" {
-                &["('[' || coalesce(", ", '{}') || ']')"]
+                &["coalesce('[' || ", " || ']', 0)"]
             } else {
                 &["", ""]
             };
@@ -213,13 +213,20 @@ impl Resolver<'_> {
             .iter()
             .filter_map(|it| Some((fold_alias(&it.name).text, it.data_type.as_ref()?)))
         {
+            let user_type = self.schema.find_named_type(data_type)?;
+            let domain_oid = user_type.and_then(|it| it.get_domain_oid());
             let data_type = self.schema.resolve_type(data_type)?;
             definitions.extend([
                 json!(name),
                 json!(data_type.get_code()),
-                json!(data_type.get_modifier()),
+                domain_oid.map_or(json!(data_type.get_modifier()), |it| {
+                    json!(format_bound_qualifier(it))
+                }),
             ]);
-            columns.push(Column::new(name, data_type));
+            columns.push(Column {
+                domain_oid,
+                ..Column::new(name, data_type)
+            });
         }
         if columns.len() < alias.columns.len().max(1) {
             return fail(

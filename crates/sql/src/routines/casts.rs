@@ -310,6 +310,11 @@ impl Environment for PlanEnvironment<'_> {
         NoEnvironment.get_catalog()
     }
 
+    fn query_has_row(&self, sql: &str, parameter: &Value<'_>) -> Result<bool, SqlError> {
+        self.is_used.set(true);
+        NoEnvironment.query_has_row(sql, parameter)
+    }
+
     fn fill_random(&self, _: &mut [u8]) {
         self.is_used.set(true);
     }

@@ -1,5 +1,6 @@
 //! A table or view with its columns and keys.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use tenure_protocol::statement::TypeOid;
@@ -176,9 +177,11 @@ impl Column {
     pub(crate) fn list_for_view(
         columns: impl Iterator<Item = (Identifier, Type)>,
         ascii_columns: &[usize],
+        domain_oids: &BTreeMap<usize, TypeOid>,
     ) -> Vec<Self> {
         Vec::from_iter(columns.enumerate().map(|(index, (name, data_type))| Self {
             has_ascii_collation: ascii_columns.contains(&index),
+            domain_oid: domain_oids.get(&index).copied(),
             ..Self::from_identifier(name, data_type)
         }))
     }

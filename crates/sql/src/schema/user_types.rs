@@ -17,7 +17,7 @@ use crate::cursor::Cursor;
 use crate::errors::create_unsupported_error;
 use crate::identifier::Identifier;
 use crate::parse::{parse_custom_type, resolve_builtin_type};
-use crate::quoting::{quote_name, quote_string};
+use crate::quoting::{decode_string, quote_name, quote_string};
 use crate::search_path::PUBLIC_SCHEMA;
 use crate::type_syntax::TypeSyntax;
 use crate::types::{
@@ -115,6 +115,16 @@ impl UserType {
     }
 }
 
+fn is_at_regtype_cast(mut cursor: Cursor<'_>) -> bool {
+    let casts = [
+        ":: regtype",
+        ":: pg_catalog . regtype",
+        "AS regtype )",
+        "AS pg_catalog . regtype )",
+    ];
+    cursor.accept_any(&casts)
+}
+
 impl<'a> Schema<'a> {
     fn get_declared_types(&self) -> Result<&'a DeclaredTypes, SqlError> {
         let declared = &self.cache.catalog.user_types.declared;
@@ -180,6 +190,7 @@ impl<'a> Schema<'a> {
             let fields = columns.map(|it| Field {
                 name: it.name.clone(),
                 data_type: it.data_type,
+                domain_oid: it.domain_oid,
             });
             Arc::new(UserType {
                 oid,
@@ -233,6 +244,33 @@ impl<'a> Schema<'a> {
         relation.map_or(Ok(None), |relation| self.find_row_type(&relation))
     }
 
+    /// Returns the user's type that `data_type` names, or whose array it names.
+    pub(crate) fn find_named_type(
+        &self,
+        data_type: &ast::DataType,
+    ) -> Result<Option<Arc<UserType>>, SqlError> {
+        parse_custom_type(data_type).map_or(Ok(None), |it| self.find_user_type(&it.path))
+    }
+
+    /// Returns the user's type in the `regtype` literal `text`, and whether `text` names its array.
+    pub(crate) fn find_literal_type(
+        &self,
+        text: &str,
+    ) -> Result<Option<(Arc<UserType>, bool)>, SqlError> {
+        let mut cursor = Cursor::new(text);
+        let (Ok(mut syntax), None) = (cursor.take_type_syntax(), cursor.peek()) else {
+            return Ok(None);
+        };
+        if let Some(user_type) = self.find_user_type(&syntax.path)? {
+            return Ok(Some((user_type, syntax.is_array)));
+        }
+        let Some(name) = syntax.path.last_mut().filter(|it| it.starts_with('_')) else {
+            return Ok(None);
+        };
+        name.remove(0);
+        Ok(self.find_user_type(&syntax.path)?.map(|it| (it, true)))
+    }
+
     /// A domain resolves to its base type.
     pub(crate) fn resolve_type(&self, data_type: &ast::DataType) -> Result<Type, SqlError> {
         match parse_custom_type(data_type) {
@@ -248,13 +286,26 @@ impl<'a> Schema<'a> {
         Type::from_any_oid(type_oid, |it| self.get_user_type(it))
     }
 
-    /// Gives each declared type to which `source` casts a value, and the sequence in each `nextval`, the spelling
-    /// that a stored definition needs.
+    /// Gives each declared type in a cast or a `regtype` literal of `source`, and the sequence in each `nextval`,
+    /// the spelling that a stored definition needs.
     pub(crate) fn bind_names(&self, source: &str) -> Result<String, SqlError> {
         let (mut cursor, mut output, mut copied_end) = (Cursor::new(source), String::new(), 0);
         // Whether each open parenthesis follows `CAST`.
         let (mut are_casts, mut follows_cast, mut follows_next_value) = (Vec::new(), false, false);
+        let mut follows_regtype = false;
         while let Some(token) = cursor.advance() {
+            if token.is_string()
+                && (follows_regtype || is_at_regtype_cast(cursor.clone()))
+                && let Some((user_type, is_array)) =
+                    self.find_literal_type(&decode_string(&token)?)?
+                && !matches!(user_type.body, TypeBody::Row(_))
+            {
+                let name = format_bound_qualifier(user_type.oid) + &quote_name(&user_type.name);
+                let literal = quote_string(&(name + if is_array { "[]" } else { "" }));
+                output.extend([&source[copied_end..token.start], &literal]);
+                copied_end = token.get_end_offset();
+            }
+            follows_regtype = token.matches_text("regtype");
             match token.text {
                 "(" => are_casts.push(follows_cast),
                 ")" => _ = are_casts.pop(),

@@ -9,6 +9,7 @@ use std::rc::Rc;
 use std::sync::Arc;
 
 use tenure_protocol::SqlState;
+use tenure_protocol::statement::TypeOid;
 
 use crate::errors::{HINT_SEPARATOR, create_unsupported_error};
 use crate::routines::Routine;
@@ -50,6 +51,8 @@ pub(crate) struct Expression {
     pub kind: ExpressionKind,
     pub operands: Vec<Expression>,
     pub data_type: Type,
+    /// `data_type` is then the base type.
+    pub domain_oid: Option<TypeOid>,
 }
 
 #[derive(Clone, Debug, PartialEq)]
@@ -281,7 +284,13 @@ impl Expression {
             kind,
             operands,
             data_type,
+            domain_oid: None,
         }
+    }
+
+    #[must_use]
+    pub fn with_domain(self, domain_oid: Option<TypeOid>) -> Self {
+        Self { domain_oid, ..self }
     }
 
     pub fn from_constant(value: Value<'static>, data_type: Type) -> Self {

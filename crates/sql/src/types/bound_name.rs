@@ -13,13 +13,28 @@ pub(crate) fn format_bound_qualifier(type_oid: TypeOid) -> String {
     format!("{PREFIX}{}.", type_oid.0)
 }
 
+/// The dot is optional.
 pub(crate) fn parse_bound_qualifier(qualifier: &str) -> Option<TypeOid> {
     qualifier
+        .trim_end_matches('.')
         .strip_prefix(PREFIX)?
         .parse()
         .ok()
         .filter(|oid| *oid >= FIRST_USER_OID)
         .map(TypeOid)
+}
+
+/// Returns the user's types whose bound qualifier or code the stored `text` has.
+pub fn iter_used_types(text: &str) -> impl Iterator<Item = TypeOid> {
+    let named_types =
+        (text.split(PREFIX).skip(1)).filter_map(|rest| rest.split_once('.')?.0.parse().ok());
+    let coded_types = text
+        .split(|it: char| !it.is_ascii_digit())
+        .filter_map(|number| number.parse().ok())
+        .filter_map(|code| Type::from_user_code(code).filter(|it| it.get_code() == code));
+    named_types
+        .map(TypeOid)
+        .chain(coded_types.map(Type::get_element_oid))
 }
 
 impl Type {

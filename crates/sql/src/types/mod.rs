@@ -15,6 +15,7 @@ use std::sync::Arc;
 use tenure_protocol::SqlError;
 use tenure_protocol::statement::TypeOid;
 
+pub use self::bound_name::iter_used_types;
 pub(crate) use self::bound_name::{format_bound_qualifier, parse_bound_qualifier};
 pub(crate) use self::oids::*;
 pub use self::oids::{VOID, oid};
@@ -24,7 +25,7 @@ pub(crate) use self::registry::{
     find_type_definition, get_type_name, is_extension_type,
 };
 pub use self::registry::{RegisteredType, Representation, get_type_size};
-pub(crate) use self::user::create_missing_oid_error;
+pub(crate) use self::user::{DOMAIN_VALUE_NAME, create_missing_oid_error};
 pub use self::user::{Domain, DomainCheck, EnumLabel, Field, TypeBody, UserType};
 
 /// The collation of `numeric`. The `sqlite3` shell has one with this name and order.
@@ -174,6 +175,14 @@ static BASE_TYPE_INDEXES: [u8; oid::JSONB.0 as usize + 1] = {
     indexes
 };
 
+/// Returns the user's type that has `type_oid` or whose array does, and whether the array does.
+pub(crate) fn split_user_oid(type_oid: TypeOid) -> Option<(TypeOid, bool)> {
+    let is_array =
+        type_oid.0.checked_sub(FIRST_USER_OID)? % (ROW_TYPE_OFFSET + 1) == ARRAY_TYPE_OFFSET;
+    let offset = u32::from(is_array) * (ROW_TYPE_OFFSET - ARRAY_TYPE_OFFSET);
+    Some((TypeOid(type_oid.0.wrapping_add(offset)), is_array))
+}
+
 impl Type {
     pub const NUMERIC: Self = Self::Numeric(None);
     pub const RECORD: Self = Self::Record(RecordType::Anonymous(0));
@@ -231,13 +240,9 @@ impl Type {
         type_oid: TypeOid,
         get_user_type: impl Fn(TypeOid) -> Result<Arc<UserType>, SqlError>,
     ) -> Result<Option<Self>, SqlError> {
-        Ok(match type_oid.0.checked_sub(FIRST_USER_OID) {
+        Ok(match split_user_oid(type_oid) {
             None => Self::from_oid(type_oid),
-            Some(offset) if offset % (ROW_TYPE_OFFSET + 1) == ARRAY_TYPE_OFFSET => get_user_type(
-                TypeOid(type_oid.0.wrapping_add(ROW_TYPE_OFFSET - ARRAY_TYPE_OFFSET)),
-            )?
-            .get_type()
-            .to_array(),
+            Some((element_oid, true)) => get_user_type(element_oid)?.get_type().to_array(),
             Some(_) => Some(get_user_type(type_oid)?.get_type()),
         })
     }

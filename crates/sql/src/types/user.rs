@@ -8,6 +8,9 @@ use super::{RecordType, Type};
 use crate::errors::abbreviate_text;
 use crate::value::Value;
 
+/// The column that stands for `VALUE` in the text of a domain's check.
+pub(crate) const DOMAIN_VALUE_NAME: &str = "value";
+
 #[derive(Clone, Debug, PartialEq)]
 pub struct UserType {
     pub oid: TypeOid,
@@ -46,9 +49,22 @@ pub struct Field {
     pub name: String,
     #[serde(rename = "type")]
     pub data_type: Type,
+    /// Only in a row type. `data_type` is then the base type.
+    #[serde(skip)]
+    pub domain_oid: Option<TypeOid>,
 }
 
-/// An expression has the base type. The constraints apply where a value is cast or stored.
+impl Field {
+    pub(crate) fn new(name: String, data_type: Type) -> Self {
+        Self {
+            name,
+            data_type,
+            domain_oid: None,
+        }
+    }
+}
+
+/// Operators see the base type. The constraints apply where a value is cast or stored.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Domain {
     pub base_type: Type,
@@ -125,6 +141,11 @@ impl UserType {
             TypeBody::Domain(domain) => Some(domain),
             _ => None,
         }
+    }
+
+    /// Returns `None` unless this is a domain.
+    pub(crate) fn get_domain_oid(&self) -> Option<TypeOid> {
+        self.as_domain().map(|_| self.oid)
     }
 
     /// Returns the stored form of the label `name`.

@@ -10,10 +10,10 @@ use rusqlite::{Connection, config::DbConfig};
 use tenure_protocol::SqlError;
 use tenure_protocol::statement::{Column, Format, TypeOid};
 use tenure_sql::schema::{
-    CatalogCache, Row, Schema, SchemaCache, SchemaSource, update_stored_catalog,
+    CatalogCache, Row, Schema, SchemaCache, SchemaSource, load_user_type, update_stored_catalog,
 };
 use tenure_sql::{
-    Environment, FUNCTIONS, NoEnvironment, RowWriter, SystemCatalog, Translation, Value,
+    Environment, FUNCTIONS, NoEnvironment, RowWriter, SystemCatalog, Translation, UserType, Value,
     classify_statement, decode_parameter, describe_violation, encode_function_error, load_catalog,
     map_error, split_statements, translate,
 };
@@ -40,20 +40,33 @@ thread_local! {
 /// The time is 2024-05-06 07:08:09.5 UTC.
 struct FixedEnvironment;
 
+fn get_current_database() -> (Database, CatalogCache) {
+    let (connection, cache) = CURRENT_DATABASE.with_borrow(Clone::clone);
+    let database = Database {
+        connection: connection.upgrade().unwrap(),
+        query_count: Cell::new(0),
+    };
+    (database, cache)
+}
+
 impl Environment for FixedEnvironment {
     fn get_unix_time_micros(&self) -> i64 {
         1_714_979_289_500_000
     }
 
     fn get_catalog(&self) -> Result<Arc<dyn SystemCatalog>, SqlError> {
-        let (connection, cache) = CURRENT_DATABASE.with_borrow(Clone::clone);
-        load_catalog(
-            &Database {
-                connection: connection.upgrade().unwrap(),
-                query_count: Cell::new(0),
-            },
-            &cache,
-        )
+        let (database, cache) = get_current_database();
+        load_catalog(&database, &cache)
+    }
+
+    fn get_user_type(&self, type_oid: TypeOid) -> Result<Arc<UserType>, SqlError> {
+        let (database, cache) = get_current_database();
+        load_user_type(&database, &cache, type_oid)
+    }
+
+    fn query_has_row(&self, sql: &str, parameter: &Value<'_>) -> Result<bool, SqlError> {
+        let sql = sql.replacen("?1", &parameter.to_sql_literal(), 1);
+        Ok(!get_current_database().0.query_rows(&sql, &[])?.is_empty())
     }
 
     fn fill_random(&self, bytes: &mut [u8]) {

@@ -21,8 +21,7 @@ fn a_renamed_label_is_quoted_in_an_array_literal() {
 }
 
 #[test]
-#[should_panic(expected = "actual:   ok")]
-fn known_issue_a_label_cast_to_text_follows_its_rename() {
+fn a_label_cast_to_text_follows_its_rename() {
     check_steps(
         "",
         &[
@@ -36,8 +35,7 @@ fn known_issue_a_label_cast_to_text_follows_its_rename() {
 }
 
 #[test]
-#[should_panic(expected = "actual:   0")]
-fn known_issue_a_derived_column_keeps_its_domain() {
+fn a_derived_column_keeps_its_domain() {
     check_steps(
         "",
         &[

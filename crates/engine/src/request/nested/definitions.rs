@@ -41,7 +41,7 @@ impl NestedRunner<'_> {
         self.connection.begin_schema_change();
         let had_temp_objects = self.connection.begin_temp_tracking();
         let output = run_statement(self, plan)?;
-        self.connection.finish_temp_tracking(had_temp_objects);
+        self.connection.finish_temp_tracking(had_temp_objects)?;
         // A routine that the statement has called may have loaded a half of the change.
         self.connection.clear_plans();
         Ok(output)

@@ -57,6 +57,10 @@ impl Host for NestedRunner<'_> {
         run_undivided(|| function(self.connection.get_session_schema()))
     }
 
+    fn run_conversion<T>(&mut self, convert: impl FnOnce() -> T) -> T {
+        self.serve_calls(convert)
+    }
+
     fn prepare_plan(&mut self, translation: Translation) -> Result<NestedPlan> {
         self.connection.prepare_nested_plan(translation)
     }

@@ -131,7 +131,12 @@ fn create_table_from_query(
             false => alias.clone(),
         });
     }
-    TableEditor::create(script, new_name.get_namespace(), table).finish()?;
+    let mut editor = TableEditor::create(script, new_name.get_namespace(), table);
+    for (index, domain_oid) in query.domain_oids {
+        editor.set_domain(index, Some(domain_oid))?;
+        editor.translate_default(index)?;
+    }
+    editor.finish()?;
     if source.has_data {
         script.add_statement(format!(
             "WITH tenure_rows ({}) AS ({}) INSERT INTO {} SELECT {} FROM tenure_rows",

@@ -2,7 +2,7 @@
 
 use tenure_protocol::{SqlError, SqlState};
 
-use super::drop::Dependents;
+use super::drop::{Dependents, refuse_if_used_by_other_session};
 use crate::ddl::drop::accept_cascade;
 use crate::ddl::names::create_missing_error;
 use crate::ddl::routine::check_no_stored_result;
@@ -23,10 +23,10 @@ pub(super) fn take_fields(parser: &mut Parser<'_>) -> Result<TypeBody, SqlError>
 }
 
 fn take_field(parser: &mut Parser<'_>) -> Result<Field, SqlError> {
-    Ok(Field {
-        name: parser.take_new_name()?.text,
-        data_type: parser.take_component_type()?,
-    })
+    Ok(Field::new(
+        parser.take_new_name()?.text,
+        parser.take_component_type()?,
+    ))
 }
 
 fn check_distinct_names(fields: &[Field]) -> Result<(), SqlError> {
@@ -42,7 +42,7 @@ fn check_distinct_names(fields: &[Field]) -> Result<(), SqlError> {
 
 pub(super) fn alter_fields(
     parser: &mut Parser<'_>,
-    script: &Script<'_>,
+    script: &mut Script<'_>,
     user_type: &UserType,
     fields: &mut Vec<Field>,
 ) -> Result<(), SqlError> {
@@ -59,6 +59,7 @@ pub(super) fn alter_fields(
         return Err(SqlError::new(SqlState::INVALID_TABLE_DEFINITION, message));
     }
     check_no_stored_result(script.schema, user_type.oid)?;
+    refuse_if_used_by_other_session(script, user_type, "changing");
     match Dependents::find(script.schema, &[user_type.oid])?.describe_first() {
         Some(dependent) => Err(create_unsupported_error(
             &format!("changing the attributes of a type that {dependent} uses"),

@@ -2,7 +2,7 @@
 
 use tenure_protocol::{SqlError, SqlState};
 
-use super::drop::Dependents;
+use super::drop::{Dependents, refuse_if_used_by_other_session};
 use super::{add_type, take_new_name};
 use crate::compile::compile_table_expression;
 use crate::ddl::drop::accept_cascade;
@@ -11,11 +11,13 @@ use crate::ddl::script::{Script, render_error};
 use crate::ddl::table::TableEditor;
 use crate::errors::create_unsupported_error;
 use crate::quoting::quote_name;
-use crate::schema::definition::{ColumnDomain, DOMAIN_VALUE_NAME, Parser, generate_names};
+use crate::schema::definition::{ColumnDomain, Parser, ViewDefinition, generate_names};
 use crate::schema::{
     Column, Namespace, ObjectKind, Relation, RelationKind, Schema, split_stored_name,
 };
-use crate::types::{Domain, DomainCheck, Type, TypeBody, UserType, format_bound_qualifier};
+use crate::types::{
+    DOMAIN_VALUE_NAME, Domain, DomainCheck, Type, TypeBody, UserType, format_bound_qualifier,
+};
 
 pub(in crate::ddl) fn create_domain(
     parser: &mut Parser<'_>,
@@ -174,6 +176,13 @@ pub(super) fn alter_domain(
         },
     }
     let changes_check = describe_domain(user_type, domain).check != old_check;
+    if changes_check
+        || user_type
+            .as_domain()
+            .is_some_and(|it| it.default != domain.default)
+    {
+        refuse_if_used_by_other_session(script, user_type, "changing");
+    }
     for object in Dependents::find(script.schema, &[user_type.oid])?.objects {
         let mut has_cast = true;
         if object.kind == ObjectKind::Table {
@@ -185,6 +194,9 @@ pub(super) fn alter_domain(
                     .matches(&format_bound_qualifier(user_type.oid))
                     .count();
             editor.finish()?;
+        } else if object.kind == ObjectKind::View {
+            let source = ViewDefinition::parse_stored(&object.sql)?.query.source;
+            has_cast = source.is_none_or(|it| it.contains(&format_bound_qualifier(user_type.oid)));
         }
         if has_cast && changes_check {
             let feature =

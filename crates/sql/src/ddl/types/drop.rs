@@ -9,19 +9,18 @@ use super::{find_type, get_type, take_path};
 use crate::ddl::dependencies::create_dependency_error;
 use crate::ddl::drop::{accept_cascade, add_dependent_views, drop_object};
 use crate::ddl::routine::drop_routines_where;
-use crate::ddl::script::Script;
+use crate::ddl::script::{Script, render_error};
 use crate::ddl::table::TableEditor;
 use crate::errors::create_unsupported_error;
 use crate::schema::definition::{Parser, QualifiedName};
 use crate::schema::{Namespace, ObjectKind, Schema, StoredObject};
-use crate::types::{UserType, format_bound_qualifier};
+use crate::types::{UserType, iter_used_types};
+
+const OTHER_SESSION_OBJECT: &str = "a temp object of another session";
 
 /// The definitions that use any of a set of types.
 pub(super) struct Dependents {
-    /// The bound qualifier of each type in the set.
-    qualifiers: Vec<String>,
-    /// The codes of those types and of their arrays.
-    codes: Vec<String>,
+    type_oids: Vec<TypeOid>,
     pub objects: Vec<StoredObject>,
     /// Other than those in the set.
     types: Vec<Arc<UserType>>,
@@ -29,25 +28,10 @@ pub(super) struct Dependents {
 
 impl Dependents {
     pub fn find(schema: Schema<'_>, type_oids: &[TypeOid]) -> Result<Self, SqlError> {
-        let (targets, mut types): (Vec<_>, Vec<_>) = schema
-            .list_declared_types()?
-            .iter()
-            .cloned()
-            .partition(|it| type_oids.contains(&it.oid));
-        let value_types = targets
-            .iter()
-            .filter(|it| it.as_domain().is_none())
-            .map(|it| it.get_type());
+        let mut types = schema.list_declared_types()?.to_vec();
+        types.retain(|it| !type_oids.contains(&it.oid));
         let dependents = Self {
-            qualifiers: type_oids
-                .iter()
-                .copied()
-                .map(format_bound_qualifier)
-                .collect(),
-            codes: value_types
-                .flat_map(|it| it.to_array().into_iter().chain([it]))
-                .map(|it| it.get_code().to_string())
-                .collect(),
+            type_oids: type_oids.to_vec(),
             objects: Vec::new(),
             types: Vec::new(),
         };
@@ -67,18 +51,39 @@ impl Dependents {
 
     /// Returns whether the stored `text` uses one of the types.
     fn has_type(&self, text: &str) -> bool {
-        self.qualifiers
-            .iter()
-            .any(|qualifier| text.contains(qualifier))
-            || text
-                .split(|it: char| !it.is_ascii_digit())
-                .any(|number| self.codes.iter().any(|code| code == number))
+        iter_used_types(text).any(|it| self.type_oids.contains(&it))
     }
 
     pub fn describe_first(&self) -> Option<String> {
         (self.objects.first().map(StoredObject::to_string))
             .or_else(|| self.types.first().map(|it| format!("type \"{}\"", it.name)))
     }
+}
+
+/// A script can be cached, so only its execution can tell what other sessions have created.
+fn fail_if_used_by_other_session(script: &mut Script<'_>, type_oid: TypeOid, error: &SqlError) {
+    script.final_statements.push(format!(
+        "SELECT {} WHERE tenure_is_type_used_by_other_session({})",
+        render_error(error.state, &error.message),
+        type_oid.0
+    ));
+}
+
+/// No session can read or edit the temp objects of another.
+pub(super) fn refuse_if_used_by_other_session(
+    script: &mut Script<'_>,
+    user_type: &UserType,
+    action: &str,
+) {
+    let feature = format!(
+        "{action} type \"{}\" while {OTHER_SESSION_OBJECT} uses it",
+        user_type.name
+    );
+    fail_if_used_by_other_session(
+        script,
+        user_type.oid,
+        &create_unsupported_error(&feature, ""),
+    );
 }
 
 pub(in crate::ddl) fn drop_types(
@@ -175,6 +180,15 @@ pub(in crate::ddl) fn drop_with_dependents(
         editor.finish()?;
     }
     for user_type in types {
+        if cascades {
+            refuse_if_used_by_other_session(script, &user_type, "dropping");
+        } else {
+            let error = create_dependency_error(
+                &format!("type \"{}\"", user_type.name),
+                OTHER_SESSION_OBJECT,
+            );
+            fail_if_used_by_other_session(script, user_type.oid, &error);
+        }
         script.edit_catalog(Namespace::Main, user_type.get_entry_key().render_deletion());
     }
     // The other statements may change only the temp database.

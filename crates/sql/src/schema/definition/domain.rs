@@ -5,10 +5,7 @@ use tenure_protocol::statement::TypeOid;
 
 use crate::lexer::Lexer;
 use crate::quoting::quote_name;
-use crate::types::parse_bound_qualifier;
-
-/// The column that stands for `VALUE` in the text of a domain's check.
-pub(crate) const DOMAIN_VALUE_NAME: &str = "value";
+use crate::types::{DOMAIN_VALUE_NAME, parse_bound_qualifier};
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct ColumnDomain {
@@ -22,7 +19,7 @@ pub(crate) struct ColumnDomain {
 
 impl ColumnDomain {
     pub fn get_oid(&self) -> TypeOid {
-        parse_bound_qualifier(self.qualifier.trim_end_matches('.')).unwrap_or(TypeOid::UNSPECIFIED)
+        parse_bound_qualifier(&self.qualifier).unwrap_or(TypeOid::UNSPECIFIED)
     }
 
     pub fn render_check(&self, column_name: &str) -> Option<String> {

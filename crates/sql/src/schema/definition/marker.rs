@@ -27,6 +27,9 @@ pub(crate) struct Marker {
     /// After a view's name: the indexes of the columns that have the `"C"` collation.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub ascii_columns: Vec<usize>,
+    /// After a view's name: the index of each column that has a domain, and that domain's bound qualifier.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub domain_columns: Vec<(usize, String)>,
     /// After a column's name: its PostgreSQL type.
     #[serde(rename = "type", skip_serializing_if = "Option::is_none")]
     pub type_name: Option<String>,

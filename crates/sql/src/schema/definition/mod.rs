@@ -25,7 +25,7 @@ pub(crate) use self::column::{ColumnDefinition, Identity};
 pub(crate) use self::constraint::{
     Constraint, ConstraintKind, ForeignKey, Key, KeyKind, PROVISIONAL_KEY_NAME, generate_names,
 };
-pub(crate) use self::domain::{ColumnDomain, DOMAIN_VALUE_NAME};
+pub(crate) use self::domain::ColumnDomain;
 pub(crate) use self::index::{IndexDefinition, IndexKey, KeyOperand};
 pub(crate) use self::index_options::{IndexOptions, KeyOptions};
 pub(crate) use self::marker::{MARKER_PREFIX, Marker, Placeholder};

@@ -227,7 +227,7 @@ impl Parser<'_> {
             .flatten();
         let name = match (user_type, &syntax.path[..]) {
             (Some(it), _) if !matches!(it.body, TypeBody::Row(_)) => TypeName {
-                domain_oid: it.as_domain().map(|_| it.oid),
+                domain_oid: it.get_domain_oid(),
                 ..TypeName::from_type(it.apply_syntax(&syntax)?)?
             },
             (Some(it), _) if find_type(&it.name).is_none() && !it.name.contains("serial") => {

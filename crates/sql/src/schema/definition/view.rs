@@ -1,12 +1,15 @@
 //! The definition of a view.
 
+use std::collections::BTreeMap;
+
 use tenure_protocol::SqlError;
+use tenure_protocol::statement::TypeOid;
 
 use super::type_name::{decode_type, encode_type};
 use super::{Expression, Marker, Parser, join_names};
 use crate::identifier::Identifier;
 use crate::quoting::quote_name;
-use crate::types::Type;
+use crate::types::{Type, format_bound_qualifier, parse_bound_qualifier};
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub(crate) struct ViewDefinition {
@@ -17,6 +20,8 @@ pub(crate) struct ViewDefinition {
     pub column_types: Option<Vec<Type>>,
     /// The indexes of the columns that have the `"C"` collation.
     pub ascii_columns: Vec<usize>,
+    /// The domain of each column that has one, by index.
+    pub domain_oids: BTreeMap<usize, TypeOid>,
     pub query: Expression,
     /// Of the translator that generated `query`. The first one, which was 0, did not record it.
     pub revision: u8,
@@ -43,6 +48,9 @@ impl ViewDefinition {
             column_names,
             column_types: marker.type_names.map(decode_types).transpose()?,
             ascii_columns: marker.ascii_columns,
+            domain_oids: (marker.domain_columns.iter())
+                .filter_map(|(index, it)| Some((*index, parse_bound_qualifier(it)?)))
+                .collect(),
             revision: marker.revision.unwrap_or_default(),
             query: parser.take_expression(&[";"])?,
         })
@@ -57,6 +65,9 @@ impl ViewDefinition {
                 .filter(|index| self.column_names[*index].ignores_case)
                 .collect(),
             ascii_columns: self.ascii_columns.clone(),
+            domain_columns: (self.domain_oids.iter())
+                .map(|(index, it)| (*index, format_bound_qualifier(*it)))
+                .collect(),
             revision: Some(self.revision).filter(|revision| *revision > 0),
             type_names: self.column_types.as_ref().map(encode_types),
             ..Marker::default()

@@ -1,0 +1,40 @@
+//! Checks a domain's constraints on a value that a function or codec has produced, such as a field of a row.
+
+use tenure_protocol::SqlError;
+use tenure_protocol::statement::TypeOid;
+
+use crate::environment::Environment;
+use crate::types::DOMAIN_VALUE_NAME;
+use crate::value::Value;
+
+/// `value` has the stored form of the domain's base type.
+pub(crate) fn check_domain_value(
+    value: &Value<'_>,
+    domain_oid: Option<TypeOid>,
+    environment: &dyn Environment,
+) -> Result<(), SqlError> {
+    let user_type = domain_oid
+        .map(|it| environment.get_user_type(it))
+        .transpose()?;
+    if let Some(user_type) = user_type
+        && let Some(domain) = user_type.as_domain()
+    {
+        let collation = domain.base_type.get_collation().unwrap_or("BINARY");
+        for (check, error) in domain.list_violations(&user_type.name) {
+            let is_violated = match check {
+                None => *value == Value::Null,
+                Some(check) => {
+                    let sql = format!(
+                        "SELECT 1 FROM (SELECT ?1 COLLATE {collation} AS {DOMAIN_VALUE_NAME}) WHERE NOT {}",
+                        check.sql
+                    );
+                    environment.query_has_row(&sql, value)?
+                }
+            };
+            if is_violated {
+                return Err(error);
+            }
+        }
+    }
+    Ok(())
+}

@@ -1,0 +1,114 @@
+//! `regclass` and `regtype` literals, which in a definition must not follow the `search_path` of its reader.
+
+use super::{Resolver, Result, refuse};
+use crate::bound_names::{BOUND_NAME_PREFIX, qualify_relation_name};
+use crate::codec::array::list_elements;
+use crate::codec::format_value;
+use crate::cursor::Cursor;
+use crate::environment::NoEnvironment;
+use crate::errors::create_type_error;
+use crate::functions::cast_value;
+use crate::quoting::quote_name;
+use crate::routines::{Routine, Volatility};
+use crate::schema::stored_catalog::ROW_TYPE_OFFSET;
+use crate::tree::{Expression, ExpressionKind};
+use crate::types::{FIRST_USER_OID, RecordType, Type, TypeBody};
+use crate::value::Value;
+
+impl Resolver<'_> {
+    /// Returns `None` unless the literal `name` of type `target` needs binding.
+    pub(super) fn bind_object_name(&self, name: &str, target: Type) -> Result<Option<Expression>> {
+        match target {
+            Type::REGCLASS | Type::REGTYPE if name == "-" || name.parse::<u32>().is_ok() => {
+                Ok(None)
+            }
+            Type::REGTYPE => self.bind_type(name),
+            _ if self.stored_in.is_none() => Ok(None),
+            Type::REGCLASS => self.bind_relation(name).map(Some),
+            Type::Array(element) if element.get_type() == Type::REGTYPE => {
+                self.check_built_in_types(name).map(|()| None)
+            }
+            _ => Ok(None),
+        }
+    }
+
+    /// A definition keeps the relation that `name` denotes under this session's `search_path`.
+    fn bind_relation(&self, name: &str) -> Result<Expression> {
+        let qualified_name = qualify_relation_name(self.schema, name)?;
+        let operand = Expression::from_constant(qualified_name, Type::Text);
+        let template = [BOUND_NAME_PREFIX, "{0})"].concat();
+        let mut routine = Routine::new(vec![Type::Text], Type::REGCLASS, template);
+        routine.volatility = Volatility::Stable;
+        Ok(Expression::new(
+            ExpressionKind::Call(routine.into()),
+            vec![operand],
+            Type::REGCLASS,
+        ))
+    }
+
+    fn bind_type(&self, name: &str) -> Result<Option<Expression>> {
+        let Some((user_type, is_array)) = self.schema.find_literal_type(name)? else {
+            if self.stored_in.is_some() {
+                let rows = self
+                    .schema
+                    .query_rows("SELECT tenure_catalog('to_regtype', ?1)", &[name])?;
+                if !matches!(rows.concat()[..], [Value::Integer(oid)] if oid < FIRST_USER_OID.into())
+                {
+                    return Err(create_type_error(name));
+                }
+            }
+            return Ok(None);
+        };
+        // The OID of an array follows from that of its element, whatever kind of type that is.
+        let array_type = Type::Record(RecordType::Named(user_type.oid)).to_array();
+        let type_oid = array_type
+            .filter(|_| is_array)
+            .map_or(user_type.oid, Type::get_oid);
+        if !matches!(user_type.body, TypeBody::Row(_)) {
+            return Ok(Some(Expression::from_constant(
+                type_oid.0.into(),
+                Type::REGTYPE,
+            )));
+        } else if self.stored_in.is_none() {
+            return Ok(None);
+        }
+        let path = Cursor::new(name).take_type_syntax()?.path;
+        let names = path[..path.len() - 1].iter().chain([&user_type.name]);
+        let relation =
+            self.bind_relation(&Vec::from_iter(names.map(|it| quote_name(it))).join("."))?;
+        let offset = type_oid.0 + ROW_TYPE_OFFSET - user_type.oid.0;
+        let operands = [
+            relation,
+            Expression::from_constant(offset.into(), Type::Int8),
+        ];
+        Ok(Some(Expression::from_syntax(
+            &["(", " + ", ")"],
+            operands,
+            Type::REGTYPE,
+        )))
+    }
+
+    fn check_built_in_types(&self, array_literal: &str) -> Result<()> {
+        let array_type = Type::Text.to_array().unwrap_or(Type::Text);
+        let array = cast_value(
+            &array_literal.into(),
+            Type::Text,
+            array_type,
+            false,
+            &NoEnvironment,
+        )?;
+        for name in list_elements(&array, Type::Text, &NoEnvironment)? {
+            if self
+                .schema
+                .find_literal_type(&format_value(&name))?
+                .is_some()
+            {
+                return refuse(
+                    "a user's type in a regtype[] literal of a definition",
+                    "Write ARRAY['name'::regtype].",
+                );
+            }
+        }
+        Ok(())
+    }
+}
