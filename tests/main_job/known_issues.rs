@@ -15,10 +15,7 @@ use crate::support::{TestCluster, TestDatabase};
 const SCHEMA: &str = "
     CREATE TABLE t (id int PRIMARY KEY, v int);
     INSERT INTO t VALUES (1, 1), (2, 2), (3, 3), (4, 4);
-    CREATE TABLE calls (id serial PRIMARY KEY, argument int);
-    CREATE FUNCTION log_call(int) RETURNS int LANGUAGE sql AS
-        'INSERT INTO calls (argument) VALUES ($1) RETURNING argument'";
-const CALLS_QUERY: &str = "SELECT string_agg(argument::text, ',' ORDER BY id) FROM calls";
+    CREATE TABLE calls (id serial PRIMARY KEY, argument int)";
 
 /// Starts a cluster, and runs `SCHEMA` and then `script` in its database `shop`.
 async fn start_with_script(script: &str) -> (TestCluster, TestDatabase, Client) {
@@ -75,40 +72,6 @@ async fn known_issue_function_in_an_upsert_sees_earlier_rows() {
         CREATE FUNCTION count_rows() RETURNS bigint LANGUAGE sql AS 'SELECT count(*) FROM t';
         INSERT INTO t SELECT n, count_rows() FROM generate_series(5, 6) n ON CONFLICT (id) DO UPDATE SET v = excluded.v RETURNING id";
     assert_result_after_script(script, "SELECT v FROM t WHERE id = 6", "5").await;
-}
-
-#[tokio::test]
-#[should_panic(expected = "the result is [1,2,3,4]")]
-async fn known_issue_outer_filter_precedes_volatile_calls_of_a_subquery() {
-    let script = "SELECT id FROM (SELECT id, log_call(id) FROM t) s WHERE id = 2";
-    assert_result_after_script(script, CALLS_QUERY, "2").await;
-}
-
-#[tokio::test]
-#[should_panic(expected = "the result is [4]")]
-async fn known_issue_distinct_on_precedes_volatile_calls() {
-    let script = "SELECT DISTINCT ON (v % 2) log_call(id) FROM t ORDER BY v % 2, id";
-    assert_result_after_script(script, "SELECT count(*) FROM calls", "2").await;
-}
-
-#[tokio::test]
-#[should_panic(expected = "the result is [4]")]
-async fn known_issue_limit_precedes_volatile_calls_of_a_scalar_subquery() {
-    let script = "SELECT (SELECT log_call(t.id)) FROM t ORDER BY v DESC LIMIT 1";
-    assert_result_after_script(script, "SELECT count(*) FROM calls", "1").await;
-}
-
-#[tokio::test]
-#[should_panic(expected = "the result is [6,5]")]
-async fn known_issue_insert_calls_functions_in_column_order() {
-    let script = "INSERT INTO t VALUES (log_call(5), log_call(6))";
-    assert_result_after_script(script, CALLS_QUERY, "5,6").await;
-}
-
-#[tokio::test]
-#[should_panic(expected = "the result is [42703]")]
-async fn known_issue_row_constructor_expands_a_composite_value() {
-    assert_result_after_script("", "SELECT ROW((t).*)::text FROM t WHERE id = 1", "(1,1)").await;
 }
 
 #[tokio::test]

@@ -51,13 +51,21 @@ int tenure_count_running_writes(sqlite3 *db){
   return db->nVdbeWrite;
 }
 
+static int findFromClause(Walker *pWalker, Select *p){
+  return p->pSrc->nSrc ? WRC_Abort : WRC_Continue;
+}
+
 /* Returns whether p is a query of `resolve/late_calls.rs`, which has read all its tables before its first row. */
 static int tenureHasLateCalls(Select *p){
   if( !p || p->pPrior || p->pSrc->nSrc!=1 ) return 0;
+  Walker finder = {.xExprCallback = sqlite3ExprWalkNoop, .xSelectCallback = findFromClause};
+  if( sqlite3WalkExprList(&finder, p->pEList) || sqlite3WalkExpr(&finder, p->pWhere) ) return 0;
   SrcItem *pItem = p->pSrc->a;
   if( pItem->fg.isSubquery ) return tenureHasLateCalls(pItem->u4.pSubq->pSelect);
   if( p->pWith && sqlite3_stricmp(pItem->zName, "tenure_volatile")==0 ) return tenureHasLateCalls(p->pWith->a[0].pSelect);
-  return pItem->zName && sqlite3_strglob("tenure_input_*", pItem->zName)==0;
+  if( !p->pWith || sqlite3_strglob("tenure_input_*", pItem->zName) ) return 0;
+  Cte *pInput = &p->pWith->a[p->pWith->nCte-1];
+  return pInput->eM10d==M10d_Yes || tenureHasLateCalls(pInput->pSelect);
 }
 
 /* Returns whether an INSERT must store each row of its compiled query before it computes the next, because a volatile

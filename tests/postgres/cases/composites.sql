@@ -89,3 +89,15 @@ SELECT column_name, data_type, domain_name, udt_name, character_maximum_length, 
 SELECT domain_name, data_type, character_maximum_length, domain_default FROM information_schema.domains WHERE domain_schema = 'public';
 DROP DOMAIN code;
 DROP DOMAIN code CASCADE;
+
+-- A row constructor and VALUES expand a composite value.
+CREATE TYPE pair AS (a int, b text);
+CREATE TABLE t (id int PRIMARY KEY, p pair);
+CREATE TABLE u (a int, b text);
+INSERT INTO t VALUES (1, (1, 'x')), (2, (2, NULL)), (3, NULL);
+SELECT ROW((t).*)::text, ROW(0, (p).*, id)::text, ((p).*, 5)::text, (t.*, 5)::text FROM t;
+SELECT id, ROW((p).*) = ROW(2, 'x'), ROW((p).*) IS NULL, ROW((p).*) IS NOT NULL, ROW((p).*)::pair FROM t;
+SELECT id, ROW((p).*) IN ((1, 'x'), (2, 'y')), to_json(ROW((p).*)), (t.*) IS NOT NULL FROM t;
+SELECT v.* FROM t, LATERAL (VALUES ((t.p).*, 1), ((t.p).*, 2)) v;
+INSERT INTO u VALUES (('(7,y)'::pair).*) RETURNING *;
+SELECT ROW((id).*) FROM t;

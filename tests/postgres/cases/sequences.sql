@@ -157,22 +157,20 @@ SELECT g, nextval('t_id_seq') FROM (SELECT g FROM generate_series(1, 5) g ORDER 
 INSERT INTO t VALUES (currval('t_id_seq'), lastval()) RETURNING *;
 SELECT setval('t_id_seq', id) FROM t ORDER BY id DESC LIMIT 1;
 SELECT nextval('t_id_seq');
--- refused
 SELECT g, nextval('t_id_seq') FROM generate_series(1, 3) g ORDER BY -g;
 
 CREATE TABLE t (id serial PRIMARY KEY, n bigint);
 INSERT INTO t (n) VALUES (0);
--- refused
 INSERT INTO t (n) VALUES (currval('t_id_seq')) RETURNING *;
 
 CREATE TABLE t (id serial PRIMARY KEY, n bigint);
 INSERT INTO t (n) VALUES (0);
--- refused
 INSERT INTO t VALUES (DEFAULT, lastval()) RETURNING *;
+-- refused
+INSERT INTO t (n) VALUES (lastval()), (lastval()) RETURNING *;
 
 CREATE TABLE t (id serial PRIMARY KEY, n bigint);
 INSERT INTO t (n) VALUES (0);
--- refused
 INSERT INTO t VALUES (nextval('t_id_seq'), currval('t_id_seq')) RETURNING *;
 
 -- A call runs although the outer query does not use its column.

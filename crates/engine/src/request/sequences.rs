@@ -28,7 +28,7 @@ pub fn is_stale_sequence_error(scope: &TransactionScope<'_>, error: &SqlError) -
             .is_some_and(|it| it.get_version().lsn < scope.context.get_sequences().removal_lsn)
 }
 
-/// SQLite computes a row's id after its other columns, and PostgreSQL in the order of the columns.
+/// SQLite can compute all rows of a write before the first row's id, and PostgreSQL computes one row at a time.
 pub fn check_read_order(task: &Task) -> Result<(), SqlError> {
     if !task
         .environment

@@ -2,7 +2,7 @@
 
 use super::{Generator, Naming, append_clause, join_list};
 use crate::quoting::quote_name;
-use crate::routines::render_parameter;
+use crate::routines::{Routine, render_parameter};
 use crate::tree::{Aggregate, ColumnReference, Expression, ExpressionKind, SortKey, Window};
 
 /// Precedes the direction of a sort key that has no `NULLS` clause because it is `NOT NULL`. With the clause,
@@ -40,6 +40,11 @@ impl Generator<'_> {
                 ))
             }
             ExpressionKind::Output(index) => (index + 1).to_string(),
+            ExpressionKind::Call(routine)
+                if let Some(sql) = self.render_ordered_call(routine, operands) =>
+            {
+                sql
+            }
             ExpressionKind::Call(routine) | ExpressionKind::Comparison(_, routine) => {
                 routine.render(&self.render_each(operands))
             }
@@ -73,6 +78,46 @@ impl Generator<'_> {
             ExpressionKind::Subquery(query) => {
                 format!("({})", self.render_query(query, Naming::Unnamed))
             }
+        })
+    }
+
+    /// Returns `None` unless the plain text of the call would reorder the side effects of `operands`.
+    fn render_ordered_call(&self, routine: &Routine, operands: &[Expression]) -> Option<String> {
+        // Only `450-call-order.patch` has these functions, so no stored text may call them.
+        if self.stored_in.is_some() || operands.len() < 2 {
+            return None;
+        }
+        // A chain of operators nests in its first operand, which is therefore visited last.
+        let last_index = operands[1..]
+            .iter()
+            .rposition(Expression::has_side_effect)?
+            + 1;
+        operands[..last_index]
+            .iter()
+            .rfind(|it| it.has_side_effect())?;
+        let mut indexes = Vec::from_iter(0..operands.len());
+        // PostgreSQL computes an array, which is the last operand, then its upper bounds, and then its lower bounds.
+        let is_slice = routine.is_call_of("pg_array_slice");
+        if is_slice || routine.is_call_of("pg_array_subscript") {
+            indexes.sort_by_key(|it| (it + 1 < operands.len(), is_slice && it % 2 == 0));
+        }
+        let mut names = vec![String::new(); operands.len()];
+        for (position, index) in indexes.iter().enumerate() {
+            names[*index] = format!("tenure_operand({position})");
+        }
+        let body = routine.render(&names);
+        let is_in_order = indexes
+            .iter()
+            .filter_map(|it| body.find(&names[*it]))
+            .is_sorted()
+            && !body.contains(" LIKE ")
+            && !body.contains(" GLOB ");
+        // SQLite would take a subquery of the body for a constant.
+        (!is_in_order && !body.contains("SELECT ")).then(|| {
+            format!(
+                "tenure_bind({}, {body})",
+                self.render_list(indexes.iter().map(|it| &operands[*it]))
+            )
         })
     }
 

@@ -151,7 +151,10 @@ impl Generator<'_> {
         });
         sql += if outputs.is_empty() { "NULL" } else { &outputs };
         if let Some(from) = &select.from {
-            append_clause(&mut sql, "FROM", &self.render_from(from));
+            let item = self
+                .render_lazy_values(from)
+                .unwrap_or_else(|| self.render_from(from));
+            append_clause(&mut sql, "FROM", &item);
         }
         match select.from {
             Some(FromItem::Source(source, _)) if !query.stage_starts.is_empty() => {
@@ -173,6 +176,24 @@ impl Generator<'_> {
         append_clause(&mut sql, "GROUP BY", &keys);
         append_clause(&mut sql, "HAVING", &self.render_list(&select.having));
         sql
+    }
+
+    /// Returns `None` unless `from` is only a `VALUES` with side effects. Nothing scans it twice, so it needs no
+    /// materialization, which would compute rows that are never read.
+    fn render_lazy_values(&self, from: &FromItem) -> Option<String> {
+        if let FromItem::Source(source, origin) = from
+            && let Origin::Subquery(query) = &**origin
+            && matches!(&query.body, QueryBody::Values(rows) if rows.len() > 1)
+            && query.has_expression(Expression::has_side_effect)
+        {
+            let rows = self.render_query(query, Naming::Positional);
+            let sql = keep_unused_columns(&format!("SELECT * FROM ({rows}) LIMIT -1 OFFSET 0"));
+            return Some(format!(
+                "{sql} AS {}",
+                quote_name(self.sources[*source].qualifier.as_ref()?)
+            ));
+        }
+        None
     }
 
     pub(super) fn render_from(&self, item: &FromItem) -> String {

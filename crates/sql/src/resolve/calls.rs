@@ -77,6 +77,7 @@ impl Resolver<'_> {
         }
         let mut arguments = match &*name {
             _ if let Some(table) = whole_row => vec![self.resolve_whole_row(&fold_path(table))?],
+            "row" => self.resolve_fields(sources.iter().copied())?,
             "jsonb_set" => self.resolve_operands(sources.iter().copied())?,
             _ => self.resolve_each(sources.iter().copied())?,
         };
@@ -238,46 +239,6 @@ impl Resolver<'_> {
         Ok(fields
             .map(|field| field.unwrap_or(Expression::from_constant(Value::Integer(0), Type::Int4)))
             .into())
-    }
-
-    /// For a select list that changes a sequence. PostgreSQL evaluates it after the sort, and SQLite before.
-    pub(super) fn check_sequence_order(
-        &self,
-        source: &sqlparser::ast::Select,
-        outputs: &[super::scope::Output],
-        order: &[crate::tree::SortKey],
-    ) -> Result<()> {
-        let is_sort_key = |index| {
-            order
-                .iter()
-                .any(|it| it.key.kind == ExpressionKind::Output(index))
-        };
-        let is_rowid = |key: &Expression| {
-            let key = match key.kind {
-                ExpressionKind::Output(index) => &outputs[index].value,
-                _ => key,
-            };
-            key.as_column().is_some_and(|it| {
-                self.sources[it.source].relation.kind == crate::schema::RelationKind::Table
-                    && self.find_definition(it).is_none_or(|it| it.is_rowid)
-            })
-        };
-        let is_table_order = matches!(order, [term] if is_rowid(&term.key))
-            && matches!(&source.from[..], [table] if table.joins.is_empty())
-            && source.selection.is_none();
-        if order.is_empty()
-            || is_table_order
-            || outputs
-                .iter()
-                .enumerate()
-                .all(|(index, it)| !it.value.is_volatile() || is_sort_key(index))
-        {
-            return Ok(());
-        }
-        refuse(
-            "nextval or setval in the select list of a sorted query",
-            "Sort the rows in a subquery.",
-        )
     }
 
     /// Calls a scalar function.

@@ -138,12 +138,14 @@ impl Resolver<'_> {
     /// Resolves the other tables of an `UPDATE` or `DELETE`, which cannot see the target, and its `WHERE`.
     fn resolve_search(
         &mut self,
+        target: SourceId,
         tables: &[ast::TableWithJoins],
         filter: Option<&Expr>,
     ) -> Result<(Option<FromItem>, Option<Expression>)> {
         let start = self.get_scope().get_end();
-        let from = self.run_from_position(start, |resolver| resolver.resolve_from(tables))?;
-        let filter = self.resolve_filter(filter)?;
+        let mut from = self.run_from_position(start, |resolver| resolver.resolve_from(tables))?;
+        let mut filter = self.resolve_filter(filter)?;
+        self.push_down_filters(from.as_mut(), &mut filter, Some(target))?;
         Ok((from, filter))
     }
 
@@ -157,8 +159,13 @@ impl Resolver<'_> {
             }
             None => &[],
         };
-        let (mut from, filter) = self.resolve_search(tables, update.selection.as_ref())?;
-        let assignments = self.resolve_assignments(target.source, &update.assignments)?;
+        let (mut from, filter) =
+            self.resolve_search(target.source, tables, update.selection.as_ref())?;
+        let mut assignments = self.resolve_assignments(target.source, &update.assignments)?;
+        // PostgreSQL computes the values in column order. With a FROM clause, SQLite uses that of SET.
+        if self.may_have_side_effect() {
+            assignments.sort_by_key(|it| it.column_indexes.iter().min().copied());
+        }
         // A subquery must not see the statement's own changes. With a FROM clause, SQLite computes
         // every new value before it changes the first row.
         let reads_tables = |value: &Expression| {
@@ -209,7 +216,7 @@ impl Resolver<'_> {
         };
         let target = self.resolve_scanned_target(targets, None)?;
         let tables = delete.using.as_deref().unwrap_or_default();
-        let filter = match self.resolve_search(tables, delete.selection.as_ref())? {
+        let filter = match self.resolve_search(target.source, tables, delete.selection.as_ref())? {
             (None, filter) if self.must_search_first(filter.as_ref()) => {
                 let from = self.add_snapshot_item()?;
                 Some(self.create_semi_join(target.source, from, filter))

@@ -16,7 +16,14 @@ use crate::types::Type;
 impl Resolver<'_> {
     /// Returns the fields of a row value, or the one value of any other expression.
     pub(super) fn resolve_row(&mut self, source: &Expr) -> Result<Vec<Expression>> {
-        self.resolve_each(list_row_fields(source)?)
+        let sources = list_row_fields(source)?;
+        if std::ptr::eq(sources[0], source) {
+            return self.resolve_each(sources);
+        }
+        match self.resolve_fields(sources)? {
+            fields if fields.is_empty() => self.resolve_each([source]),
+            fields => Ok(fields),
+        }
     }
 
     pub(super) fn resolve_comparison(

@@ -86,7 +86,7 @@ impl Resolver<'_> {
                 Ok(array)
             }
             Expr::Tuple(fields) => self
-                .resolve_each(fields)
+                .resolve_fields(fields)
                 .and_then(|fields| self.create_anonymous_record(fields)),
             Expr::Identifier(name) if is_keyword(name, "default") => fail(
                 SqlState::SYNTAX_ERROR,

@@ -8,7 +8,6 @@ use sqlparser::ast::{self, Expr, SetExpr};
 use tenure_protocol::SqlState;
 
 use super::assignments::{check_value_count, create_default, is_default};
-use super::names::fold_path;
 use super::queries::check_row_lengths;
 use super::scope::Clause;
 use super::{Resolver, Result, fail, refuse};
@@ -143,22 +142,12 @@ impl Resolver<'_> {
         ))
     }
 
-    /// Replaces each `name.*` in the rows of `VALUES` with its columns.
+    /// Replaces each `table.*` and `(record).*` in the rows of `VALUES` with its columns.
     pub(super) fn expand_row_wildcards<'r>(&mut self, rows: &'r [Row]) -> Result<Cow<'r, [Row]>> {
         let mut expanded = Cow::Borrowed(rows);
         for (row_index, row) in rows.iter().enumerate() {
             for (index, value) in row.content.iter().enumerate().rev() {
-                if let ast::Expr::QualifiedWildcard(name, _) = value {
-                    let qualifier = fold_path(name);
-                    let columns = self.expand_star(&qualifier)?.into_iter().map(|output| {
-                        let path = qualifier
-                            .iter()
-                            .map(|it| it.text.clone())
-                            .chain([output.column.name]);
-                        ast::Expr::CompoundIdentifier(
-                            path.map(|it| ast::Ident::with_quote('"', it)).collect(),
-                        )
-                    });
+                if let Some(columns) = self.expand_wildcard_syntax(value)? {
                     expanded.to_mut()[row_index]
                         .content
                         .splice(index..=index, columns);

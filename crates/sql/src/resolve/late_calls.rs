@@ -3,14 +3,19 @@
 //! PostgreSQL makes them after the sort and only up to the limit, and SQLite before. The inner query is also complete
 //! before the first call, so it sees none of their writes.
 
+use super::distinct_on::append_key_outputs;
+use super::filter_pushdown::{list_source_ids, reads_any_source};
 use super::{Resolver, Result};
 use crate::routines::Volatility;
 use crate::schema::Column;
 use crate::tree::{
-    CommonTable, Expression, ExpressionKind, FromItem, Origin, Query, QueryBody, Select, SourceId,
+    CommonTable, Expression, ExpressionKind, FromItem, Origin, Query, QueryBody, Select, SortKey,
+    SourceId,
 };
 use crate::types::Type;
 use crate::value::Value;
+
+const INPUT_NAME_PREFIX: &str = "tenure_input_";
 
 /// The outer query's select list.
 pub(super) struct LateOutputs {
@@ -19,6 +24,7 @@ pub(super) struct LateOutputs {
     offset_source: Option<SourceId>,
     columns: Vec<Column>,
     outputs: Vec<Expression>,
+    has_several_key_calls: bool,
 }
 
 pub(super) fn is_stored_call(part: &Expression, volatility: Volatility) -> bool {
@@ -29,45 +35,134 @@ fn is_volatile_call(part: &Expression) -> bool {
     is_stored_call(part, Volatility::Volatile)
 }
 
-/// Returns whether the inner query must compute all of `part`. A subquery or a row can be a part of its parent's syntax.
-fn is_inner_value(part: &Expression, group_keys: &[Expression]) -> bool {
-    let is_syntax =
-        |it: &Expression| matches!(it.kind, ExpressionKind::Subquery(_) | ExpressionKind::Row);
-    group_keys.contains(part)
-        || match part.kind {
-            ExpressionKind::Column(_)
-            | ExpressionKind::Aggregate(_)
-            | ExpressionKind::Subquery(_) => true,
-            ExpressionKind::Call(_) => false,
-            ExpressionKind::Syntax([first, ..]) if first.contains("count(*)") => true,
-            _ => part.operands.iter().any(is_syntax),
+/// Divides a select list between the inner and the outer query.
+pub(super) struct OutputSplit {
+    sources: Vec<SourceId>,
+    group_keys: Vec<Expression>,
+    /// The [`crate::tree::Source::level`] of the query.
+    level: usize,
+    /// PostgreSQL postpones a subquery past a sort only for its cost, and so only under a limit.
+    has_late_subqueries: bool,
+}
+
+impl OutputSplit {
+    pub(super) fn new(select: &Select, level: usize, has_late_subqueries: bool) -> Self {
+        let sources = Vec::from_iter(select.from.iter().flat_map(list_source_ids));
+        Self {
+            level,
+            sources,
+            group_keys: select.group_keys.clone().unwrap_or_default(),
+            has_late_subqueries,
         }
+    }
+
+    /// Returns whether the inner query must compute all of `part`. A subquery or a row can be a part of its parent's syntax.
+    fn is_inner_value(&self, part: &Expression) -> bool {
+        let is_syntax =
+            |it: &Expression| matches!(it.kind, ExpressionKind::Subquery(_) | ExpressionKind::Row);
+        let is_late = || {
+            let mut has_call = false;
+            part.visit(&mut |it| {
+                has_call |= is_volatile_call(it);
+                self.has_late_subqueries || !matches!(it.kind, ExpressionKind::Subquery(_))
+            });
+            has_call
+        };
+        self.group_keys.contains(part)
+            || match part.kind {
+                ExpressionKind::Column(_) | ExpressionKind::Aggregate(_) => true,
+                ExpressionKind::Subquery(_) => !is_late(),
+                ExpressionKind::Call(_) => false,
+                ExpressionKind::Syntax([first, ..]) if first.contains("count(*)") => true,
+                _ => part.operands.iter().any(is_syntax) && !is_late(),
+            }
+    }
+
+    /// Returns whether `part` of a subquery is a value of the query's own rows.
+    fn is_correlated_value(&self, part: &Expression) -> bool {
+        match &part.kind {
+            ExpressionKind::Column(column) => self.sources.contains(&column.source),
+            ExpressionKind::Aggregate(call) => call.level <= self.level,
+            _ => self.group_keys.contains(part) && reads_any_source(part, &self.sources),
+        }
+    }
+
+    /// Replaces what `part` reads with columns of `source`, and appends their values to `inner_outputs`.
+    /// Returns the number of the volatile calls that remain outside subqueries.
+    pub(super) fn move_inner_values(
+        &self,
+        part: &mut Expression,
+        source: SourceId,
+        inner_outputs: &mut Vec<Expression>,
+    ) -> usize {
+        let mut move_value = |value: &mut Expression| {
+            let column = create_column(source, inner_outputs.len(), value.data_type);
+            inner_outputs.push(std::mem::replace(value, column));
+        };
+        if self.is_inner_value(part) {
+            move_value(part);
+            return 0;
+        }
+        let is_subquery = |it: &Expression| matches!(it.kind, ExpressionKind::Subquery(_));
+        let is_call = matches!(part.kind, ExpressionKind::Call(_));
+        if is_subquery(part) || !is_call && part.operands.iter().any(is_subquery) {
+            part.rewrite(&mut |value| {
+                let is_correlated = self.is_correlated_value(value);
+                if is_correlated {
+                    move_value(value);
+                }
+                !is_correlated
+            });
+            return 0;
+        }
+        let operands = part.operands.iter_mut();
+        let call_count: usize = operands
+            .map(|it| self.move_inner_values(it, source, inner_outputs))
+            .sum();
+        call_count + usize::from(is_volatile_call(part))
+    }
+}
+
+pub(super) fn is_sort_key<'k>(index: usize, keys: impl IntoIterator<Item = &'k SortKey>) -> bool {
+    keys.into_iter()
+        .any(|it| it.key.kind == ExpressionKind::Output(index))
 }
 
 impl Resolver<'_> {
+    /// Returns `false` if nothing that is resolved so far has a side effect.
+    pub(super) fn may_have_side_effect(&self) -> bool {
+        self.nested.has_volatile_call || self.sequence_change_count > 0
+    }
+
     /// Leaves in `query` what its volatile calls read. [`Self::add_late_outputs`] must follow.
     pub(super) fn split_late_outputs(&mut self, query: &mut Query) -> Result<Option<LateOutputs>> {
-        let QueryBody::Select(select) = &mut query.body else {
+        let (QueryBody::Select(select), true) = (&mut query.body, self.may_have_side_effect())
+        else {
             return Ok(None);
         };
         let is_late = |index: usize, output: &Expression| {
-            output.contains(is_volatile_call)
-                && query
-                    .order
-                    .iter()
-                    .all(|it| it.key.kind != ExpressionKind::Output(index))
+            output.has_side_effect() && !is_sort_key(index, &query.order)
         };
-        if !self.nested.has_volatile_call
-            || select.is_distinct
-            || select.from.is_none()
-            || !select
-                .outputs
-                .iter()
-                .enumerate()
-                .any(|(index, it)| is_late(index, it))
+        // A sequence function reads no table, so only a sort or an offset requires it to move.
+        let requires_split = |(index, output): (usize, &Expression)| {
+            is_late(index, output)
+                && (output.contains(is_volatile_call)
+                    || query.offset.is_some()
+                    || !query.order.is_empty())
+        };
+        let sort_values = query.order.iter().map(|it| it.get_value(select));
+        let has_several_key_calls = sort_values.filter(|it| it.has_side_effect()).count() > 1;
+        if select.is_distinct
+            || select.from.is_none() && query.order.is_empty()
+            || !(has_several_key_calls || select.outputs.iter().enumerate().any(requires_split))
         {
             return Ok(None);
         }
+        let split = OutputSplit::new(
+            select,
+            self.get_level() + 1,
+            query.order.is_empty() || query.limit.is_some(),
+        );
         let source =
             self.run_in_scope(|resolver| resolver.add_derived_source("input", Vec::new()))?;
         let mut outputs = Vec::new();
@@ -79,7 +174,11 @@ impl Resolver<'_> {
                     &mut select.outputs[index],
                     Expression::from_constant(Value::Null, Type::Text),
                 );
-                self.move_inner_values(&mut output, source, select);
+                let call_count = split.move_inner_values(&mut output, source, &mut select.outputs);
+                self.nested.interleaved_call_count = self
+                    .nested
+                    .interleaved_call_count
+                    .saturating_sub(call_count);
             }
             outputs.push(output);
         }
@@ -99,20 +198,22 @@ impl Resolver<'_> {
             offset_source: query.offset.as_ref().map(add_source).transpose()?,
             columns: std::mem::replace(&mut query.columns, inner_columns),
             outputs,
+            has_several_key_calls,
         }))
     }
 
-    fn move_inner_values(&mut self, part: &mut Expression, source: SourceId, inner: &mut Select) {
-        if is_inner_value(part, inner.group_keys.as_deref().unwrap_or_default()) {
-            let column = create_column(source, inner.outputs.len(), part.data_type);
-            return inner.outputs.push(std::mem::replace(part, column));
-        } else if is_volatile_call(part) {
-            self.nested.interleaved_call_count =
-                self.nested.interleaved_call_count.saturating_sub(1);
-        }
-        part.operands
-            .iter_mut()
-            .for_each(|operand| self.move_inner_values(operand, source, inner));
+    /// Computes the sort keys of `query` in the order of its select list. SQLite uses that of `ORDER BY`.
+    fn sort_in_outer_query(&mut self, mut query: Query) -> Result<Query> {
+        let mut order = std::mem::take(&mut query.order);
+        let (limit, offset) = (query.limit.take(), query.offset.take());
+        query.stage_starts.clear();
+        append_key_outputs(&mut query, &mut order);
+        Ok(Query {
+            order,
+            limit,
+            offset,
+            ..self.wrap_query(query)?
+        })
     }
 
     pub(super) fn add_late_outputs(
@@ -123,16 +224,18 @@ impl Resolver<'_> {
             offset_source,
             columns,
             outputs,
+            has_several_key_calls,
         }: LateOutputs,
-    ) -> Query {
+    ) -> Result<Query> {
+        if has_several_key_calls && self.requested_locks.clauses.is_empty() {
+            inner = self.sort_in_outer_query(inner)?;
+        }
         // PostgreSQL also makes the calls for the rows before the offset. With an offset of its own, SQLite keeps the
         // inner query's order.
         inner.limit = inner.create_row_count();
-        let offset = inner
-            .offset
-            .replace(Expression::from_constant(Value::Integer(0), Type::Int8));
+        let offset = inner.offset.replace(create_zero_offset());
         let Some(offset_source) = offset_source else {
-            return select_from_query(inner, source, outputs, columns);
+            return Ok(select_from_query(inner, source, outputs, columns));
         };
         let copy_output = |(index, output): (usize, &Expression)| match output.data_type {
             Type::Unknown => output.clone(),
@@ -145,21 +248,65 @@ impl Resolver<'_> {
             outputs,
             self.sources[offset_source].relation.columns.clone(),
         );
-        Query {
+        let calls = Query {
+            offset: Some(create_zero_offset()),
+            ..calls
+        };
+        Ok(Query {
             offset,
             ..select_from_query(calls, offset_source, copies, columns)
-        }
+        })
     }
 }
 
-/// `inner` is `source`, and runs to its end first.
+pub(super) fn create_zero_offset() -> Expression {
+    Expression::from_constant(Value::Integer(0), Type::Int8)
+}
+
+/// Returns the inner query and its source, if `query` is an outer one.
+pub(super) fn find_late_input(query: &mut Query) -> Option<(SourceId, &mut Query)> {
+    match (&query.body, &mut query.common_tables[..]) {
+        (QueryBody::Select(select), [.., table]) if table.name.starts_with(INPUT_NAME_PREFIX) => {
+            Some((list_source_ids(select.from.as_ref()?)[0], &mut table.query))
+        }
+        _ => None,
+    }
+}
+
+/// Returns whether `query` only passes on the rows of an outer query, so that later calls need not wait for its end.
+fn streams_late_rows(query: &mut Query) -> bool {
+    if find_late_input(query).is_some() {
+        return true;
+    }
+    let QueryBody::Select(select) = &mut query.body else {
+        return false;
+    };
+    let reads_tables = |it: &Expression| {
+        it.has_subquery() || it.contains(|part| is_stored_call(part, Volatility::Stable))
+    };
+    if !select
+        .outputs
+        .iter()
+        .chain(&select.filter)
+        .chain(&select.having)
+        .any(reads_tables)
+        && let Some(FromItem::Source(_, origin)) = &mut select.from
+        && let Origin::Subquery(subquery) = &mut **origin
+    {
+        return streams_late_rows(subquery);
+    }
+    false
+}
+
+/// `inner` is `source`, and reads its tables first.
 fn select_from_query(
-    inner: Query,
+    mut inner: Query,
     source: SourceId,
     outputs: Vec<Expression>,
     columns: Vec<Column>,
 ) -> Query {
-    let name = format!("tenure_input_{source}");
+    let name = format!("{INPUT_NAME_PREFIX}{source}");
+    let is_materialized = (!streams_late_rows(&mut inner)).then_some(true);
     let select = Select {
         outputs,
         from: Some(FromItem::Source(
@@ -172,7 +319,7 @@ fn select_from_query(
         common_tables: vec![CommonTable {
             name,
             query: inner,
-            is_materialized: Some(true),
+            is_materialized,
         }],
         ..Query::from_select(select, columns)
     }

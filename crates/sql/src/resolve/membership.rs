@@ -310,6 +310,17 @@ impl Resolver<'_> {
 
     fn search_array(&mut self, subject: Expression, array: Expression) -> Result<Expression> {
         let (array, element_type) = self.convert_to_candidates(subject.data_type, array)?;
+        if self.stored_in.is_none()
+            && array.has_side_effect()
+            && !array.has_subquery()
+            && let Ok(common_type) = find_common_type("ANY", &[subject.data_type, element_type])
+            && common_type != Type::Any
+            && let Some(array_type) = common_type.without_modifier().to_array()
+        {
+            let subject = self.coerce_expression(subject, common_type.without_modifier())?;
+            let array = self.coerce_expression(array, array_type)?;
+            return self.search_array_per_row(subject, array);
+        }
         let array_type = array.data_type;
         // A NULL array makes the result NULL, as one NULL element does.
         if let Some(constant) = array.as_constant() {
@@ -357,6 +368,32 @@ impl Resolver<'_> {
                 vec![array],
                 candidate_type,
             ),
+        ))
+    }
+
+    /// Searches without a subquery, which SQLite would evaluate before `subject`, and only once for all rows.
+    fn search_array_per_row(
+        &mut self,
+        subject: Expression,
+        array: Expression,
+    ) -> Result<Expression> {
+        let value = Expression::from_syntax(&["tenure_operand(0)"], [], subject.data_type);
+        let elements = Expression::from_syntax(&["tenure_operand(1)"], [], array.data_type);
+        let singleton = self.create_array(vec![value], subject.data_type)?;
+        let has_value = self.call_operator("@>", vec![elements.clone(), singleton])?;
+        // An array contains itself unless it has a NULL.
+        let has_no_null = self.call_operator("@>", vec![elements.clone(), elements])?;
+        let syntax = &[
+            "tenure_bind(",
+            ", ",
+            ", CASE WHEN ",
+            " THEN 1 WHEN tenure_operand(1) = '[]' OR tenure_operand(0) IS NOT NULL AND ",
+            " THEN 0 END)",
+        ];
+        Ok(Expression::from_syntax(
+            syntax,
+            [subject, array, has_value, has_no_null],
+            Type::Bool,
         ))
     }
 }

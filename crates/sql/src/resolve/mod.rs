@@ -17,12 +17,14 @@ mod comparisons;
 mod distinct_on;
 mod domains;
 mod expressions;
+mod filter_pushdown;
 mod from;
 mod grouping;
 mod insert;
 mod joins;
 mod key_changes;
 mod late_calls;
+mod lazy_tables;
 mod legacy_values;
 mod locking;
 mod membership;
@@ -201,7 +203,8 @@ impl<'a> Resolver<'a> {
             },
             statement => (None, statement),
         };
-        let change = self.resolve_change(with, statement, parsed)?;
+        let mut change = self.resolve_change(with, statement, parsed)?;
+        self.inline_inserted_tables(&mut change)?;
         Ok(Statement::Change(change.into()))
     }
 

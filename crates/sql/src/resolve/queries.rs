@@ -146,7 +146,8 @@ impl Resolver<'_> {
                     || !matches!(select.distinct, Some(ast::Distinct::On(_))) =>
             {
                 resolver.run_in_scope(|resolver| {
-                    let mut query = resolver.resolve_select(select, order)?;
+                    let mut query =
+                        resolver.resolve_select(select, order, clauses.limit.is_some())?;
                     row_keys = resolver.resolve_locks(&clauses.locks, &mut query)?;
                     Ok(query)
                 })
@@ -163,8 +164,11 @@ impl Resolver<'_> {
         if let Some(limit) = clauses.limit {
             query.limit = Some(self.resolve_row_count(limit, &["pg_limit(", ")"])?);
         }
+        if clauses.locks.is_empty() {
+            self.omit_repeated_sort(&mut query, is_result_query);
+        }
         // SQLite allows the recursive reference only in the outermost query of its term.
-        let is_recursive = self.has_unfinished_recursion();
+        let is_recursive = self.has_unfinished_recursion() && reads_common_table(&query);
         let late_outputs = if is_recursive {
             None
         } else {
@@ -177,12 +181,14 @@ impl Resolver<'_> {
         }
         query.common_tables.extend(common_tables);
         self.common_tables.truncate(outer_count);
+        self.inline_common_tables(&mut query)?;
         let can_recheck =
             is_result_query && late_outputs.is_none() && self.requested_locks.clauses.is_empty();
         self.lock_result_rows(&mut query, row_keys, can_recheck)?;
-        Ok(late_outputs
-            .into_iter()
-            .fold(query, |query, it| self.add_late_outputs(query, it)))
+        match late_outputs {
+            Some(outputs) => self.add_late_outputs(query, outputs),
+            None => Ok(query),
+        }
     }
 
     fn resolve_other_body(
@@ -334,6 +340,12 @@ impl Resolver<'_> {
         }
         Ok(Query::new(QueryBody::Values(rows), columns))
     }
+}
+
+fn reads_common_table(query: &Query) -> bool {
+    matches!(&query.body, QueryBody::Select(select)
+        if (select.from.iter().flat_map(FromItem::list_sources))
+            .any(|(_, origin)| matches!(origin, Origin::CommonTable(_))))
 }
 
 /// Returns the common length of the rows of `VALUES`.

@@ -1,8 +1,10 @@
 //! Composite values: whole rows, `ROW(...)`, named composite types and the results of functions with several columns.
 
+use sqlparser::ast::{AccessExpr, Expr, Ident};
 use tenure_protocol::SqlState;
 
 use super::coercion::{choose_default_type, list_types};
+use super::names::fold_path;
 use super::scope::Output;
 use super::select::split_outputs;
 use super::{NODE_WORK, Resolver, Result, fail, refuse};
@@ -10,6 +12,7 @@ use crate::codec::{FieldNames, format_header};
 use crate::errors::abbreviate_text;
 use crate::functions::WHOLE_ROW_FUNCTION;
 use crate::identifier::Identifier;
+use crate::parse::ALL_FIELDS_MARKER;
 use crate::routines::{CastContext, Routine, find_cast};
 use crate::schema::Column;
 use crate::tree::{Expression, ExpressionKind, SourceId};
@@ -259,6 +262,62 @@ impl Resolver<'_> {
             Ok(self.create_output(&column.name, value.with_domain(column.domain_oid)))
         };
         columns.iter().enumerate().map(read_output).collect()
+    }
+
+    /// Returns the columns for which `source` stands, if it is `table.*` or `(record).*`.
+    pub(super) fn expand_wildcard(&mut self, source: &Expr) -> Result<Option<Vec<Output>>> {
+        match source {
+            Expr::QualifiedWildcard(name, _) => self.expand_star(&fold_path(name)).map(Some),
+            Expr::CompoundFieldAccess { root, access_chain }
+                if let [accesses @ .., AccessExpr::Dot(Expr::Identifier(name))] =
+                    &access_chain[..]
+                    && name.value == ALL_FIELDS_MARKER =>
+            {
+                let record = self.descend(|it| it.resolve_subscripts(source, root, accesses))?;
+                self.expand_record(&record).map(Some)
+            }
+            _ => Ok(None),
+        }
+    }
+
+    /// Like [`Self::expand_wildcard`], but returns the syntax of each column.
+    pub(super) fn expand_wildcard_syntax(&mut self, source: &Expr) -> Result<Option<Vec<Expr>>> {
+        let Some(outputs) = self.expand_wildcard(source)? else {
+            return Ok(None);
+        };
+        self.charge_work(NODE_WORK * outputs.len() * source.to_string().len())?;
+        let quote = |name: String| Ident::with_quote('"', name);
+        let select_column = |output: Output| {
+            let (mut field, name) = (source.clone(), quote(output.column.name));
+            match &mut field {
+                Expr::CompoundFieldAccess { access_chain, .. } => {
+                    access_chain.pop();
+                    access_chain.push(AccessExpr::Dot(Expr::Identifier(name)));
+                }
+                Expr::QualifiedWildcard(table, _) => {
+                    let path = fold_path(table).into_iter().map(|it| quote(it.text));
+                    field = Expr::CompoundIdentifier(path.chain([name]).collect());
+                }
+                _ => {}
+            }
+            field
+        };
+        Ok(Some(outputs.into_iter().map(select_column).collect()))
+    }
+
+    /// Resolves the fields of a row constructor.
+    pub(super) fn resolve_fields<'e>(
+        &mut self,
+        sources: impl IntoIterator<Item = &'e Expr>,
+    ) -> Result<Vec<Expression>> {
+        let mut fields = Vec::new();
+        for source in sources {
+            match self.expand_wildcard(source)? {
+                Some(outputs) => fields.append(&mut split_outputs(outputs).1),
+                None => fields.push(self.resolve_expression(source)?),
+            }
+        }
+        Ok(fields)
     }
 
     /// Replaces a row constructor by its JSON object, which is faster than building the record first.

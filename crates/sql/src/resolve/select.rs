@@ -13,7 +13,6 @@ use super::ordered_scans::mark_filtered_keys;
 use super::scope::{Clause, Output};
 use super::{Resolver, Result, fail, refuse};
 use crate::errors::create_syntax_error;
-use crate::parse::ALL_FIELDS_MARKER;
 use crate::schema::Column;
 use crate::tree::{Expression, ExpressionKind, FromItem, Origin, Query, Select, SortKey};
 use crate::types::Type;
@@ -27,6 +26,7 @@ impl Resolver<'_> {
         &mut self,
         source: &ast::Select,
         order: &[OrderByExpr],
+        has_limit: bool,
     ) -> Result<Query> {
         if source.into.is_some() {
             return refuse("SELECT INTO", "Use CREATE TABLE ... AS SELECT.");
@@ -44,9 +44,7 @@ impl Resolver<'_> {
         self.define_windows(&source.named_window)?;
         self.set_clause(Clause::Output);
         self.get_scope().set_calls = Some(Default::default());
-        let change_count = self.sequence_change_count;
         let outputs = Rc::new(self.resolve_select_list(&source.projection)?);
-        let changes_sequence = self.sequence_change_count > change_count;
         let set_calls = self.get_scope().set_calls.take().unwrap_or_default();
         self.get_scope().outputs = outputs.clone();
         let filter = self.resolve_filter(source.selection.as_ref())?;
@@ -55,9 +53,6 @@ impl Resolver<'_> {
             .map(|it| self.resolve_condition(it, "HAVING"))
             .transpose()?;
         let mut order = self.resolve_query_order(order, &outputs)?;
-        if changes_sequence {
-            self.check_sequence_order(source, &outputs, &order)?;
-        }
         let distinct_keys = self.resolve_distinct_keys(source, &outputs)?;
         let group_keys = self.resolve_group_keys(&source.group_by)?;
 
@@ -85,12 +80,13 @@ impl Resolver<'_> {
             order.iter().chain(distinct_keys.iter().flatten()),
         )?;
         mark_filtered_keys(&select, &mut order);
+        self.push_down_filters(select.from.as_mut(), &mut select.filter, None)?;
         let query = Query {
             order,
             ..Query::from_select(select, columns)
         };
         match distinct_keys {
-            Some(keys) => self.keep_first_rows(query, keys),
+            Some(keys) => self.keep_first_rows(query, keys, has_limit),
             None => Ok(query),
         }
     }
@@ -167,16 +163,10 @@ impl Resolver<'_> {
         let mut outputs = Vec::new();
         for item in items {
             match item {
-                SelectItem::UnnamedExpr(
-                    source @ Expr::CompoundFieldAccess { root, access_chain },
-                ) if let [accesses @ .., ast::AccessExpr::Dot(Expr::Identifier(name))] =
-                    &access_chain[..]
-                    && name.value == ALL_FIELDS_MARKER =>
-                {
-                    let record = self.resolve_subscripts(source, root, accesses)?;
-                    outputs.append(&mut self.expand_record(&record)?);
-                }
-                SelectItem::UnnamedExpr(source) => outputs.push(self.resolve_output(source)?),
+                SelectItem::UnnamedExpr(source) => match self.expand_wildcard(source)? {
+                    Some(mut fields) => outputs.append(&mut fields),
+                    None => outputs.push(self.resolve_output(source)?),
+                },
                 SelectItem::ExprWithAlias { expr, alias } => {
                     let value = self.resolve_expression(expr)?;
                     if alias.quote_style == Some('[') && Self::ends_with_container(expr, &value) {

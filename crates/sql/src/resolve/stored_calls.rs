@@ -8,6 +8,7 @@ use super::stored_overloads::StoredCall;
 use super::variables::list_shape_columns;
 use super::{Resolver, Result, fail};
 use crate::errors::create_syntax_error;
+use crate::lexer::Lexer;
 use crate::procedural::calls::{ROUTINE_ROWS, get_call_function, render_routine_id};
 use crate::procedural::nested::DISCARDED_CALL;
 use crate::procedural::{RowShape, StoredRoutine};
@@ -72,6 +73,10 @@ impl Resolver<'_> {
             self.nested.interleaved_call_count +=
                 usize::from(self.scopes.iter().any(|scope| !scope.columns.is_empty()));
         }
+        // PostgreSQL lets any function use a sequence, and such a statement must run like a write.
+        self.nested.has_volatile_call = self.nested.has_volatile_call
+            || Lexer::new(&definition.body)
+                .any(|it| it.is_any(&["nextval", "setval", "currval", "lastval"]));
         let mut routine = Routine::new(types, result_type, template);
         (routine.kind, routine.volatility, routine.is_stored) = (kind, definition.volatility, true);
         Ok(routine)

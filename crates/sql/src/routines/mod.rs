@@ -115,6 +115,11 @@ impl Routine {
         self.template == IDENTITY_TEMPLATE
     }
 
+    /// Returns whether SQLite's text for this routine starts with a call of `function`.
+    pub(crate) fn is_call_of(&self, function: &str) -> bool {
+        (self.template.strip_prefix(function)).is_some_and(|it| it.starts_with('('))
+    }
+
     /// Makes a call of `unnest` on records return a column for each of their `field_count` fields.
     pub(crate) fn expand_fields(&mut self, field_count: usize) {
         self.template = self.template.replacen(

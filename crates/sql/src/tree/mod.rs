@@ -3,6 +3,7 @@
 //! [`crate::resolve`] builds it from a syntax tree and reports all errors. [`crate::generate`] then
 //! writes SQLite's text, in which no name is left for SQLite to search for.
 
+mod rewriting;
 mod traversal;
 
 use std::rc::Rc;

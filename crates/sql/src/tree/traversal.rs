@@ -2,6 +2,7 @@
 
 use super::{Expression, ExpressionKind, FromItem, Origin, Query, QueryBody, SourceId, Window};
 use crate::routines::Volatility;
+use crate::sequence_calls::{CURRENT_VALUE_FUNCTION, NEXT_VALUE_FUNCTION, SET_VALUE_FUNCTION};
 
 /// Returns whether to visit the parts of its argument too.
 type Visitor<'v, 'a> = &'v mut dyn FnMut(&'a Expression) -> bool;
@@ -61,6 +62,19 @@ impl Expression {
 
     pub fn is_volatile(&self) -> bool {
         self.get_volatility() == Volatility::Volatile
+    }
+
+    /// Returns whether the number or the order of its evaluations can be observed.
+    pub fn has_side_effect(&self) -> bool {
+        let sequence_functions = [
+            NEXT_VALUE_FUNCTION,
+            SET_VALUE_FUNCTION,
+            CURRENT_VALUE_FUNCTION,
+        ];
+        self.contains(|part| {
+            matches!(&part.kind, ExpressionKind::Call(routine) if routine.volatility == Volatility::Volatile
+                && (routine.is_stored || sequence_functions.iter().any(|it| routine.is_call_of(it))))
+        })
     }
 
     /// Returns the conditions that `AND` joins at the top of this one.

@@ -100,14 +100,17 @@ impl NestedRunner<'_> {
         let (context, translation) = (self.context, &plan.translation);
         let is_write =
             plan.needs_write_lock || translation.is_definition || plan.effects.changes_sequence;
-        if !is_write
+        let is_query = !plan.needs_write_lock
+            && !translation.is_definition
             && plan.is_read_only
             && plan.steps.is_empty()
-            && translation.locks.tables.is_none()
-        {
-            return Ok(());
-        }
-        let permission = self.get_permission()?;
+            && translation.locks.tables.is_none();
+        let permission = match self.permission {
+            _ if is_query && !is_write => return Ok(()),
+            // Even a function that is not volatile may change a sequence.
+            Some(permission) if is_query => permission,
+            _ => self.get_permission()?,
+        };
         if is_write && permission.is_read_only {
             return Err(create_read_only_error());
         }
