@@ -338,3 +338,38 @@ BEGIN READ ONLY;
 SELECT take_id();
 ROLLBACK;
 SELECT nextval('q');
+
+-- These rules keep the types of columns, and hold for parameters, views and a transaction that has changed the schema.
+CREATE TABLE t (id int PRIMARY KEY, v int);
+INSERT INTO t VALUES (1, 1), (2, 2), (3, 3), (4, 4);
+CREATE SEQUENCE q;
+CREATE TABLE calls (id serial PRIMARY KEY, argument int);
+CREATE FUNCTION log_call(int) RETURNS int LANGUAGE sql AS 'INSERT INTO calls (argument) VALUES ($1) RETURNING argument';
+CREATE FUNCTION take_calls(OUT list int[]) LANGUAGE plpgsql AS 'BEGIN list := ARRAY(SELECT argument FROM calls ORDER BY id); DELETE FROM calls; END';
+CREATE DOMAIN positive AS int CHECK (VALUE > 0);
+CREATE TABLE u (id serial PRIMARY KEY, n numeric, p positive);
+CREATE FUNCTION copy_value(int) RETURNS int LANGUAGE plpgsql AS 'BEGIN RETURN $1; END';
+INSERT INTO u (n, p) VALUES (10, 1), (9.0, 2), (9.00, 3), (NULL, 4);
+SELECT id, pg_typeof(p)::text FROM (SELECT id, n, p, log_call(id) FROM u) s WHERE n = 9 AND p > 2;
+SELECT take_calls();
+SELECT * FROM (SELECT n, id, log_call(id) FROM u ORDER BY n, id) s ORDER BY n::text, id;
+SELECT take_calls();
+SELECT DISTINCT ON (n) n, p, log_call(p) FROM u ORDER BY n, id DESC;
+SELECT take_calls();
+-- parameters: ["2"]
+SELECT * FROM (SELECT id, log_call(id) FROM t) s WHERE id = $1;
+SELECT take_calls();
+CREATE VIEW first_rows AS SELECT * FROM (SELECT DISTINCT ON (n) n, copy_value(id) FROM u ORDER BY n, id) s WHERE n > 1;
+ALTER TABLE u RENAME n TO amount;
+SELECT * FROM first_rows;
+INSERT INTO calls (argument) VALUES (log_call(1) + 1) RETURNING *;
+SELECT take_calls();
+BEGIN;
+CREATE TABLE w (n int);
+INSERT INTO calls (argument) VALUES (log_call(1) + 1) RETURNING *;
+SELECT take_calls();
+WITH c AS (SELECT id, log_call(id) FROM t) SELECT log_call(id + 10) FROM c LIMIT 2;
+SELECT take_calls();
+INSERT INTO t SELECT id + 10, (SELECT log_call(count(*)::int) FROM t u WHERE u.id > t.id) FROM t;
+SELECT take_calls();
+COMMIT;

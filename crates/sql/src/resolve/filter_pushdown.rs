@@ -279,6 +279,7 @@ impl Resolver<'_> {
                 charge_result = self.charge_work(measure_expression(&values[column.index]));
                 *part = Expression {
                     data_type: part.data_type,
+                    domain_oid: part.domain_oid,
                     ..values[column.index].clone()
                 };
             }

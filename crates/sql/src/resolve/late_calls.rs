@@ -96,7 +96,7 @@ impl OutputSplit {
         inner_outputs: &mut Vec<Expression>,
     ) -> usize {
         let mut move_value = |value: &mut Expression| {
-            let column = create_column(source, inner_outputs.len(), value.data_type);
+            let column = create_column(source, inner_outputs.len(), value);
             inner_outputs.push(std::mem::replace(value, column));
         };
         if self.is_inner_value(part) {
@@ -167,7 +167,7 @@ impl Resolver<'_> {
             self.run_in_scope(|resolver| resolver.add_derived_source("input", Vec::new()))?;
         let mut outputs = Vec::new();
         for index in 0..select.outputs.len() {
-            let mut output = create_column(source, index, select.outputs[index].data_type);
+            let mut output = create_column(source, index, &select.outputs[index]);
             // A literal or a parameter still gets its type from the query's context.
             if is_late(index, &select.outputs[index]) || output.data_type == Type::Unknown {
                 output = std::mem::replace(
@@ -239,7 +239,7 @@ impl Resolver<'_> {
         };
         let copy_output = |(index, output): (usize, &Expression)| match output.data_type {
             Type::Unknown => output.clone(),
-            data_type => create_column(offset_source, index, data_type),
+            _ => create_column(offset_source, index, output),
         };
         let copies = outputs.iter().enumerate().map(copy_output).collect();
         let calls = select_from_query(
@@ -325,10 +325,12 @@ fn select_from_query(
     }
 }
 
-fn create_column(source: SourceId, index: usize, data_type: Type) -> Expression {
+/// Returns a reference to the column of `source` that holds `value`.
+fn create_column(source: SourceId, index: usize, value: &Expression) -> Expression {
     Expression::new(
         ExpressionKind::Column(crate::tree::ColumnReference { source, index }),
         Vec::new(),
-        data_type,
+        value.data_type,
     )
+    .with_domain(value.domain_oid)
 }
