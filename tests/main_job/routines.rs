@@ -1,5 +1,9 @@
 //! Functions, triggers and writes in `WITH` through a handoff, a wake, a branch and a failover.
 
+use std::pin::pin;
+
+use bytes::Bytes;
+use futures::SinkExt;
 use serde_json::json;
 
 use crate::support::{query_integer, wait_until};
@@ -100,4 +104,44 @@ async fn failover_repeats_no_query_that_calls_a_function() {
             .iter()
             .all(|number| tags.contains(&format!("{number}!")))
     );
+}
+
+#[tokio::test]
+async fn copy_checks_keys_and_fires_triggers_after_its_last_row() {
+    const ROW_COUNT: i64 = 40_000;
+    let (cluster, database) = start_default_shop().await;
+    let client = cluster.connect(&database).await;
+    let schema = "
+        CREATE TABLE t (id int PRIMARY KEY, last_id int REFERENCES t);
+        CREATE TABLE calls (level text, max_id int);
+        CREATE FUNCTION log_max_id() RETURNS trigger LANGUAGE plpgsql AS
+            'BEGIN INSERT INTO calls SELECT TG_LEVEL, max(id) FROM t; RETURN NULL; END';
+        CREATE TRIGGER each_row AFTER INSERT ON t FOR EACH ROW WHEN (NEW.id % 1000 = 1) EXECUTE FUNCTION log_max_id();
+        CREATE TRIGGER each_statement AFTER INSERT ON t EXECUTE FUNCTION log_max_id()";
+    client.batch_execute(schema).await.unwrap();
+    let mut sink = pin!(client.copy_in("COPY t FROM STDIN").await.unwrap());
+    for id in 1..=ROW_COUNT {
+        let row = Bytes::from(format!("{id}\t{ROW_COUNT}\n"));
+        sink.feed(row).await.unwrap();
+        if id == ROW_COUNT / 2 {
+            sink.flush().await.unwrap();
+            let path = cluster
+                .request_handoff("shop", json!({ "session_state": "migrate" }))
+                .await;
+            cluster.wait_for_handoff_state(&path, "completed").await;
+        }
+    }
+    assert_eq!(sink.finish().await.unwrap(), ROW_COUNT as u64);
+    for (condition, expected_count) in [
+        ("level = 'ROW'", ROW_COUNT / 1000),
+        ("level = 'STATEMENT'", 1),
+        (&format!("max_id < {ROW_COUNT}"), 0),
+    ] {
+        let sql = format!("SELECT count(*) FROM calls WHERE {condition}");
+        assert_eq!(
+            query_integer(&client, &sql).await.unwrap(),
+            expected_count,
+            "{condition}"
+        );
+    }
 }

@@ -141,6 +141,11 @@ impl<'a> TreeWrites<'a> {
         self.iter_versions(*self.keys?.get(key)?).next()
     }
 
+    /// Returns the index of the last write of `key` in [`WriteBuffer::get_writes`].
+    pub fn find_write_position(self, key: &Key) -> Option<usize> {
+        self.iter_version_indexes(*self.keys?.get(key)?).next()
+    }
+
     /// Returns the last write of the first key from `start` on in `direction`.
     pub fn find_next_write(self, start: Bound<&Key>, direction: Direction) -> Option<&'a RowWrite> {
         let find_version = |(_, index): (_, &usize)| self.iter_versions(*index).next();
@@ -179,10 +184,13 @@ impl<'a> TreeWrites<'a> {
 
     /// Yields the writes of the key whose last one is at `last_index`, from the newest to the oldest.
     fn iter_versions(self, last_index: usize) -> impl Iterator<Item = &'a RowWrite> {
+        (self.iter_version_indexes(last_index)).map(|index| &self.buffer.writes[index])
+    }
+
+    fn iter_version_indexes(self, last_index: usize) -> impl Iterator<Item = usize> + use<'a> {
         let get_previous = |index: &usize| self.buffer.entries[*index].previous_index;
         std::iter::successors(Some(last_index), get_previous)
             .skip_while(move |index| *index >= self.length)
-            .map(|index| &self.buffer.writes[index])
     }
 }
 

@@ -57,3 +57,43 @@ COPY t FROM STDIN;
 COPY t FROM STDIN CSV;
 -- data: "l\n\\."
 COPY t FROM STDIN;
+
+-- Foreign keys and AFTER triggers follow the last row.
+CREATE TABLE p (id int PRIMARY KEY);
+CREATE TABLE t (id int PRIMARY KEY, next int REFERENCES t, p int REFERENCES p);
+-- data: "1,2\n2,3\n3,1\n"
+COPY t (id, next) FROM STDIN CSV;
+BEGIN;
+SAVEPOINT s;
+-- data: "4,5\n5,6\n"
+COPY t (id, next) FROM STDIN CSV;
+ROLLBACK TO s;
+-- data: "4,1\n"
+COPY t (id, p) FROM STDIN CSV;
+ROLLBACK TO s;
+-- data: "4,1\n4,1\n"
+COPY t (id, p) FROM STDIN CSV;
+ROLLBACK TO s;
+COMMIT;
+CREATE TABLE events (position bigint, name text, id int, row_count bigint);
+CREATE FUNCTION log_event() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN INSERT INTO events SELECT count(*), TG_NAME, NEW.id, (SELECT count(*) FROM t) FROM events; RETURN NEW; END $$;
+CREATE FUNCTION insert_parent() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN INSERT INTO p VALUES (NEW.p); RETURN NULL; END $$;
+CREATE TRIGGER "A" AFTER INSERT ON t FOR EACH ROW WHEN (NEW.p > 0) EXECUTE FUNCTION insert_parent();
+CREATE TRIGGER b AFTER INSERT ON t FOR EACH ROW EXECUTE FUNCTION log_event();
+CREATE TRIGGER c AFTER INSERT ON t FOR EACH ROW EXECUTE FUNCTION log_event();
+CREATE CONSTRAINT TRIGGER d AFTER INSERT ON t INITIALLY DEFERRED FOR EACH ROW EXECUTE FUNCTION log_event();
+CREATE TRIGGER e AFTER INSERT ON t EXECUTE FUNCTION log_event();
+CREATE TRIGGER f BEFORE INSERT ON t EXECUTE FUNCTION log_event();
+BEGIN;
+-- data: "4,5,4\n5,4,5\n"
+COPY t FROM STDIN CSV;
+SAVEPOINT s;
+-- data: "6,1\n7,1\n8,1\n9,1\n1,1\n"
+COPY t (id, next) FROM STDIN CSV;
+ROLLBACK TO s;
+-- data: "6,100\n"
+COPY t (id, next) FROM STDIN CSV;
+ROLLBACK TO s;
+-- data: "6,1\n"
+COPY t (id, next) FROM STDIN CSV;
+COMMIT;

@@ -205,6 +205,7 @@ static void tenureCodeDispatch(Parse *pParse, int isStatementEnd){
     sqlite3VdbeLinkSubProgram(pTop, pProgram->pDispatcher);
   }
   int lblEnd = sqlite3VdbeMakeLabel(pParse);
+  if( isStatementEnd ) pProgram->addrLastDispatch = sqlite3VdbeCurrentAddr(v);
   codeKeyOp(pParse, KEY_OP_START_DISPATCH, isStatementEnd, lblEnd, 0);
   sqlite3VdbeAddOp4(
       v, OP_Program, 0, lblEnd, ++pParse->nMem, (const char*)pProgram->pDispatcher, P4_SUBPROGRAM);

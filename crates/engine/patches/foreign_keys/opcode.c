@@ -30,6 +30,38 @@ void tenure_set_deferred_checks(sqlite3 *db, void *pChecks, void *pEvents){
   db->pDeferredEvents = pEvents;
 }
 
+/* The next execution leaves the events at its end to tenure_release_events(), which must follow its reset. */
+void tenure_hold_events(sqlite3_stmt *pStmt){
+  KeyProgram *pProgram = ((Vdbe*)pStmt)->pKeyProgram;
+  if( pProgram ) pProgram->holdsEvents = 1;
+}
+
+/* Unless isUndone, executes the statement from its last dispatch on. Returns the result of sqlite3_step(). */
+int tenure_release_events(sqlite3_stmt *pStmt, _Bool isUndone){
+  Vdbe *p = (Vdbe*)pStmt;
+  KeyProgram *pProgram = p->pKeyProgram;
+  if( !pProgram ) return SQLITE_DONE;
+  void *pQueue = pProgram->pHeldQueue;
+  pProgram->holdsEvents = 0;
+  pProgram->pHeldQueue = 0;
+  if( !pQueue ) return SQLITE_DONE;
+  if( isUndone ){
+    tenure_free_key_queue(pQueue);
+    return SQLITE_DONE;
+  }
+  /* The last instruction ends the prologue, which opens the transaction. Unlike sqlite3_step(), sqlite3Step() never
+  ** compiles the statement again, which would repeat its writes. */
+  VdbeOp *pStart = &p->aOp[p->nOp-1];
+  assert( pStart->opcode==OP_Goto && pStart->p2==1 );
+  pStart->p2 = pProgram->addrLastDispatch;
+  p->pKeyQueue = pQueue;
+  int rc = sqlite3Step(p);
+  pStart->p2 = 1;
+  if( p->pKeyQueue ) tenure_free_key_queue(p->pKeyQueue);
+  p->pKeyQueue = 0;
+  return rc;
+}
+
 /* Follows each execution. OR FAIL cannot keep rows whose events have not run. */
 static void tenureResetKeyQueue(Vdbe *p){
   if( tenure_free_key_queue(p->pKeyQueue) && p->errorAction==OE_Fail ) p->errorAction = OE_Abort;
@@ -114,6 +146,7 @@ static int tenureRunKeyOp(Vdbe *p, VdbeOp *pOp, int *pJump){
           createEvent(p, pOp, aArg+1), aArg->u.i, pHandler->eKind==HANDLER_CHILD_CHECK);
       return rc==SQLITE_CONSTRAINT ? reportKeyViolation(p, &pKey->description) : rc;
     case KEY_OP_START_DISPATCH:
+      if( pProgram->holdsEvents && pOp->p1 ) SWAP(void*, pProgram->pHeldQueue, *ppQueue);
       isJump = !*ppQueue
           || !tenure_start_dispatch(*ppQueue, p->nFrame, pOp->p1, pProgram->hasTriggerEvents);
       break;

@@ -79,6 +79,9 @@ typedef struct KeyProgram {
   KeyHandler **apHandler;
   SubProgram *pDispatcher;
   u8 hasTriggerEvents;
+  int addrLastDispatch;  /* The KEY_OP_START_DISPATCH at the end of the statement */
+  u8 holdsEvents;        /* That instruction only moves the queue to pHeldQueue */
+  void *pHeldQueue;
 } KeyProgram;
 
 /* The addresses of these are the SubProgram.token of the dispatcher and of each action. */

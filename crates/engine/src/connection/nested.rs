@@ -105,6 +105,18 @@ impl Plan {
         }
     }
 
+    /// Makes its next run leave the actions of foreign keys and the `AFTER` triggers to [`Self::release_events`].
+    pub fn hold_events(&self) {
+        if let Some(statement) = &self.statement {
+            statement.borrow_mut().hold_events();
+        }
+    }
+
+    /// Runs the held events, unless the statement `is_undone`.
+    pub fn release_events(&self, is_undone: bool) -> Result<(), SqlError> {
+        (self.statement.iter()).try_for_each(|it| it.borrow_mut().release_events(is_undone))
+    }
+
     /// Keeps [`Connection::choose_idle_copy`] from returning it while `function` runs.
     pub fn run_exclusively<T>(&self, function: impl FnOnce() -> T) -> T {
         self.is_running.set(true);

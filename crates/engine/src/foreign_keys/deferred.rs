@@ -123,6 +123,9 @@ pub struct DeferredChecks {
     /// `PRAGMA defer_foreign_keys`. As in SQLite, a rollback to a savepoint keeps it.
     defers_all: bool,
     size: usize,
+    /// The table into which a part of a `COPY` is inserting. A later part can supply a row's missing parent.
+    #[serde(skip)]
+    pub copy_table: Option<String>,
     #[serde(skip)]
     charge: MemoryCharge,
 }
@@ -162,7 +165,7 @@ impl DeferredChecks {
         for key in self.keys.values_mut() {
             let range = ranges.next().unwrap_or_default();
             key.changes.truncate(range.end);
-            key.checked_length = range.start;
+            key.checked_length = range.start.min(key.changes.len());
         }
         self.modes.truncate(position.mode_count);
     }

@@ -1,5 +1,6 @@
 //! The events of deferred constraint triggers. [`DeferredChecks`] keeps each trigger's like the changes of a key.
 
+use serde::de::DeserializeOwned;
 use tenure_protocol::{SqlError, SqlState};
 use tenure_sql::schema::{ConstraintMode, Row};
 
@@ -59,17 +60,22 @@ impl DeferredChecks {
                 [std::mem::replace(&mut trigger.checked_length, trigger.changes.len())..];
             while !rest.is_empty() {
                 crate::coroutine::record_instructions(1)?;
-                let event;
-                (event, rest) = postcard::take_from_bytes(rest).map_err(|error| {
-                    SqlError::new(
-                        SqlState::INTERNAL_ERROR,
-                        format!("a deferred trigger event is malformed: {error}"),
-                    )
-                })?;
-                events.push(event);
+                events.push(take_event(&mut rest)?);
             }
         }
         events.sort_by_key(|(order, _)| *order);
         Ok(events.into_iter().map(|(_, event)| event).collect())
     }
+}
+
+/// Decodes a value from the start of `bytes`, and advances `bytes` past it.
+pub(super) fn take_event<T: DeserializeOwned>(bytes: &mut &[u8]) -> Result<T, SqlError> {
+    let event;
+    (event, *bytes) = postcard::take_from_bytes(bytes).map_err(|error| {
+        SqlError::new(
+            SqlState::INTERNAL_ERROR,
+            format!("a deferred trigger event is malformed: {error}"),
+        )
+    })?;
+    Ok(event)
 }

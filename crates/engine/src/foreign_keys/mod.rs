@@ -11,6 +11,7 @@
 //! - [`DeferredChecks`] holds the checks that wait for a transaction's commit.
 //! - `sqlite/key_hook.rs` connects both to SQLite.
 
+mod copy_events;
 mod deferred;
 mod deferred_triggers;
 mod event_list;

@@ -155,16 +155,26 @@ impl RawKey {
         if !self.is_deferrable && !checks.defers_all() {
             return None;
         }
+        self.describe_key()
+            .filter(|key| checks.is_deferred(key, kind))
+    }
+
+    /// Returns the key's description if a `COPY` is inserting its children.
+    fn describe_if_copied(&self, checks: &DeferredChecks) -> Option<KeyDescription<'_>> {
+        let table = checks.copy_table.as_deref()?;
+        self.describe_key().filter(|key| key.table_name == table)
+    }
+
+    fn describe_key(&self) -> Option<KeyDescription<'_>> {
         let convert_text = |text| unsafe { convert_string(text) }.map(Cow::Borrowed);
-        let key = KeyDescription {
+        Some(KeyDescription {
             signature: convert_text(self.signature)?,
             table_name: convert_text(self.table_name)?,
             name: convert_text(self.name),
             index: self.index,
             is_deferrable: self.is_deferrable,
             is_initially_deferred: self.is_initially_deferred,
-        };
-        checks.is_deferred(&key, kind).then_some(key)
+        })
     }
 }
 
@@ -244,7 +254,8 @@ extern "C" fn tenure_write_child(
         can_lose_parent,
     };
     if let Some(checks) = checks
-        && let Some(key) = key.describe_if_deferred(checks, CheckKind::Deferrable)
+        && let Some(key) = (key.describe_if_deferred(checks, CheckKind::Deferrable))
+            .or_else(|| key.describe_if_copied(checks))
     {
         return convert_result(checks.record_child_write(&key, &write));
     }
@@ -277,7 +288,12 @@ extern "C" fn tenure_report_violation(
         is_child,
         is_deferred: checks.is_none() && key.is_initially_deferred && kind == CheckKind::Deferrable,
     };
-    if let Some(checks) = checks.filter(|_| !is_child)
+    // The insert of one row reports a missing parent early. `tenure_write_child` follows, and records the check.
+    if is_child
+        && (checks.as_deref()).is_some_and(|checks| key.describe_if_copied(checks).is_some())
+    {
+        return ffi::SQLITE_OK;
+    } else if let Some(checks) = checks.filter(|_| !is_child)
         && let Some(key) = key.describe_if_deferred(checks, kind)
     {
         return convert_result(checks.record_parent_removal(&key, check.record));

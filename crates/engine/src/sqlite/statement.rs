@@ -33,6 +33,8 @@ pub enum ConflictAction {
 
 unsafe extern "C" {
     fn tenure_set_statement_snapshot(statement: *mut ffi::sqlite3_stmt, buffer_length: i64);
+    fn tenure_hold_events(statement: *mut ffi::sqlite3_stmt);
+    fn tenure_release_events(statement: *mut ffi::sqlite3_stmt, is_undone: bool) -> c_int;
     fn tenure_get_conflict_action(statement: *mut ffi::sqlite3_stmt) -> c_int;
 }
 
@@ -165,8 +167,25 @@ impl Statement {
         };
     }
 
+    /// Its next run keeps the events that are due at its end, until [`Self::release_events`].
+    pub fn hold_events(&mut self) {
+        unsafe { tenure_hold_events(self.raw.as_ptr()) };
+    }
+
+    /// Follows the reset. Runs the held events, or discards them if the statement `is_undone`.
+    pub fn release_events(&mut self, is_undone: bool) -> Result<(), SqlError> {
+        let result =
+            self.convert_step_code(unsafe { tenure_release_events(self.raw.as_ptr(), is_undone) });
+        self.reset();
+        result.map(drop)
+    }
+
     pub fn step(&mut self) -> Result<StepResult, SqlError> {
-        match unsafe { ffi::sqlite3_step(self.raw.as_ptr()) } {
+        self.convert_step_code(unsafe { ffi::sqlite3_step(self.raw.as_ptr()) })
+    }
+
+    fn convert_step_code(&self, code: c_int) -> Result<StepResult, SqlError> {
+        match code {
             ffi::SQLITE_ROW => Ok(StepResult::Row),
             ffi::SQLITE_DONE => Ok(StepResult::Done),
             _ => {

@@ -13,6 +13,18 @@ use crate::resolve::Resolver;
 use crate::schema::{Column, Namespace};
 use crate::translate::{Translation, translate_single_statement};
 
+/// `tenure_find_earlier_change(database_index, table, key, ...)` returns an [`EarlierChange`].
+pub const EARLIER_CHANGE_FUNCTION: &str = "tenure_find_earlier_change";
+
+/// What has last written a row during the earlier parts of the running statement.
+#[derive(Clone, Copy)]
+pub enum EarlierChange {
+    None,
+    ByPart,
+    /// A function or trigger that a part has called.
+    ByRoutine,
+}
+
 /// What a statement needs beyond its one SQLite statement.
 #[derive(Clone, Debug, Default, PartialEq)]
 pub struct NestedUse {

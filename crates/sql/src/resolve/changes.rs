@@ -51,6 +51,7 @@ impl Resolver<'_> {
                 });
             let outputs = resolver.resolve_returning(target.source, items.unwrap_or_default())?;
             resolver.mark_updated_rows(&mut action)?;
+            resolver.exclude_changed_rows(target.source, &mut action);
             let (columns, returning) = split_outputs(outputs);
             Ok(Change {
                 common_tables,

@@ -166,6 +166,17 @@ impl Resolver<'_> {
         if lock.is_some_and(|lock| lock.wait_policy == WaitPolicy::SkipLocked) {
             self.sources[source].qualifier = Some(format!("{UNVALIDATED_ALIAS_PREFIX}{source}"));
         }
+        let keys = self.list_stored_keys(source);
+        row_keys.tables.push(ClauseTable {
+            name: self.sources[source].relation.name.clone(),
+            key_count: keys.len(),
+            lock,
+        });
+        row_keys.keys.extend(keys);
+    }
+
+    /// Returns the rowid of the table `source`, or else the columns of its primary key.
+    pub(super) fn list_stored_keys(&self, source: SourceId) -> Vec<Expression> {
         let (relation, qualifier) = (
             &self.sources[source].relation,
             self.sources[source].qualifier.as_deref(),
@@ -184,19 +195,13 @@ impl Resolver<'_> {
             )
         };
         let primary_key = relation.unique_keys.iter().filter(|key| key.is_primary);
-        let keys = match self.create_rowid_reference(source) {
+        match self.create_rowid_reference(source) {
             Some(rowid) => vec![rowid],
             None => primary_key
                 .flat_map(|key| &key.column_indexes)
                 .map(read_stored_value)
                 .collect(),
-        };
-        row_keys.tables.push(ClauseTable {
-            name: relation.name.clone(),
-            key_count: keys.len(),
-            lock,
-        });
-        row_keys.keys.extend(keys);
+        }
     }
 
     /// Gives `subquery` a further column for each key, unless it has a limit, which must follow the locks.

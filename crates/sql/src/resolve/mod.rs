@@ -16,6 +16,7 @@ mod common_tables;
 mod comparisons;
 mod distinct_on;
 mod domains;
+mod earlier_parts;
 mod expressions;
 mod filter_pushdown;
 mod from;

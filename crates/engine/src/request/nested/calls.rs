@@ -33,7 +33,9 @@ impl RoutineRunner for NestedRunner<'_> {
         check_stack()?;
         let caller_count = self.callers.len();
         self.callers.extend(self.statement.plan.clone());
-        let result = tenure_plpgsql::call_routine(self, oid, arguments, expands_result);
+        let result = (self.connection.handle.clone()).track_routine_writes(|| {
+            tenure_plpgsql::call_routine(self, oid, arguments, expands_result)
+        });
         self.callers.truncate(caller_count);
         result
     }
@@ -59,7 +61,7 @@ impl RoutineRunner for NestedRunner<'_> {
     }
 
     fn fire_trigger(&mut self, call: TriggerCall<'_>) -> Result<TriggerOutcome> {
-        self.handle_trigger_event(call)
+        (self.connection.handle.clone()).track_routine_writes(|| self.handle_trigger_event(call))
     }
 
     fn announce_trigger(&mut self, call: TriggerCall<'_>) -> Result<()> {

@@ -4,12 +4,13 @@
 //! whole attempt, which `attempts` then undoes and repeats like any other.
 //!
 //! - `admission` gets a nested statement its locks, and refuses one that could not give PostgreSQL's result.
-//! - `definitions` runs schema changes, and `steps` the writes in `WITH`.
+//! - `definitions` runs schema changes, `steps` the writes in `WITH`, and `copy` the parts of a `COPY`.
 //! - `host` serves the interpreter, and `calls` the SQL functions that start it.
 //! - `triggers` fires, postpones or defers a trigger.
 
 mod admission;
 mod calls;
+mod copy;
 mod definitions;
 mod host;
 mod steps;
@@ -104,10 +105,10 @@ impl<'a> NestedRunner<'a> {
         execution: &Execution,
         run_main: impl FnOnce() -> Result<T>,
     ) -> Result<T> {
-        if !plan.has_nested_statements() {
+        if plan.translation.parameter_source == ParameterSource::CopyRows {
+            return self.run_copy_part(plan, execution, run_main);
+        } else if !plan.has_nested_statements() {
             return self.serve_calls(run_main);
-        } else if plan.translation.parameter_source == ParameterSource::CopyRows {
-            self.fire_copy_triggers(plan, execution)?;
         }
         let parameters = if plan.steps.is_empty() {
             Row::new()
@@ -139,8 +140,6 @@ impl<'a> NestedRunner<'a> {
         plan.set_snapshot(snapshot);
         let result = if !plan.steps.is_empty() {
             self.run_steps(plan, parameters, run_main)
-        } else if plan.translation.parameter_source == ParameterSource::CopyRows {
-            self.postpone_triggers(|runner| runner.serve_calls(run_main))
         } else {
             self.serve_calls(run_main)
         };

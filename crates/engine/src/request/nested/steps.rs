@@ -1,5 +1,5 @@
-//! Runs a statement with writes inside `WITH`. All of its parts read one snapshot, and the checks of foreign keys and
-//! the `AFTER` triggers follow the last.
+//! Runs a statement with writes inside `WITH`. All of its parts read one snapshot, and only the first one that
+//! reaches a row changes it. The actions and checks of foreign keys and the `AFTER` triggers follow the last part.
 
 use std::rc::Rc;
 
@@ -44,13 +44,18 @@ impl NestedRunner<'_> {
         let handle = self.connection.handle.clone();
         self.postpone_triggers(|runner| {
             handle.postpone_key_checks(|| {
-                let mut finished = Vec::new();
-                runner.run_step_group(plan, parameters, false, &mut finished)?;
-                runner.start_part(plan, &mut finished)?;
-                let output = runner.serve_calls(run_main)?;
-                runner
-                    .run_step_group(plan, parameters, true, &mut finished)
-                    .map(|()| output)
+                let mut parts = Vec::new();
+                let result = handle.track_statement_parts(|| {
+                    runner.run_step_group(plan, parameters, false, &mut parts)?;
+                    runner.start_part(plan, &mut parts)?;
+                    let output = runner.serve_calls(run_main)?;
+                    (runner.run_step_group(plan, parameters, true, &mut parts)).map(|()| output)
+                });
+                parts.iter().fold(result, |result, part| {
+                    let is_undone = result.is_err();
+                    let release_result = runner.serve_calls(|| part.release_events(is_undone));
+                    result.and_then(|output| release_result.map(|()| output))
+                })
             })
         })
     }
@@ -89,6 +94,10 @@ impl NestedRunner<'_> {
             .iter()
             .flat_map(|it| &it.translation.written_table);
         written_tables.try_for_each(|table| self.check_isolation_of(&part.translation, table))?;
+        let previous_table =
+            (earlier_parts.last()).and_then(|it| it.translation.written_table.clone());
+        self.connection.handle.start_statement_part(previous_table);
+        part.hold_events();
         earlier_parts.push(part.clone());
         self.statement.plan = Some(part.clone());
         Ok(())

@@ -2,9 +2,7 @@
 
 use std::borrow::Cow;
 
-use tenure_plpgsql::RunOptions;
 use tenure_plpgsql::{Host, TriggerEvent, call_trigger};
-use tenure_protocol::statement::Execution;
 use tenure_protocol::statement::Settings;
 use tenure_sql::procedural::{
     LoadedTrigger, RowSet, TriggerCall, TriggerOperation, TriggerOutcome, TriggerTiming,
@@ -14,7 +12,6 @@ use tenure_sql::{ParameterSource, Value};
 
 use super::calls::check_stack;
 use super::{NestedRunner, Result};
-use crate::connection::Plan;
 use crate::foreign_keys::DeferredChecks;
 use crate::foreign_keys::{CheckKind, KeyDescription, TRIGGER_INDEX};
 use crate::sqlite::SystemEnvironment;
@@ -69,15 +66,15 @@ impl NestedRunner<'_> {
             .connection
             .load_trigger(call.namespace, call.stored_name)?;
         let (definition, state) = (&trigger.definition, &mut self.statement.triggers);
-        if !definition.is_for_each_row
-            && self
-                .statement
-                .plan
-                .as_ref()
-                .is_some_and(|it| it.translation.parameter_source == ParameterSource::CopyRows)
-        {
-            // See `fire_copy_triggers`.
+        let is_copy = (self.statement.plan.as_ref())
+            .is_some_and(|it| it.translation.parameter_source == ParameterSource::CopyRows);
+        if is_copy && !definition.is_for_each_row {
+            // `copy.rs` fires them once.
             return Ok(TriggerOutcome::Unchanged);
+        } else if is_copy && definition.timing == TriggerTiming::After {
+            (self.connection.handle)
+                .use_deferred_checks(|checks| checks.record_copy_event(call))
+                .transpose()?;
         } else if let (TriggerTiming::After, Some(events)) =
             (definition.timing, &mut state.postponed_events)
         {
@@ -88,37 +85,6 @@ impl NestedRunner<'_> {
             return self.run_trigger(&trigger, call);
         }
         Ok(TriggerOutcome::Unchanged)
-    }
-
-    /// A `COPY` is one execution for each part of its rows. One with NULL precedes them, and one without rows follows.
-    pub(super) fn fire_copy_triggers(&mut self, plan: &Plan, execution: &Execution) -> Result<()> {
-        let timing = match &execution.parameters[..] {
-            [None] => TriggerTiming::Before,
-            [Some(rows)] if rows.is_empty() => TriggerTiming::After,
-            _ => return Ok(()),
-        };
-        let table = plan
-            .translation
-            .written_table
-            .iter()
-            .map(|(namespace, name)| (*namespace, &**name));
-        let calls = self
-            .connection
-            .get_session_schema()
-            .render_statement_trigger_calls(table, timing, TriggerOperation::Insert)?;
-        self.replace_settings(execution.settings.clone());
-        calls.into_iter().try_for_each(|sql| {
-            let call = self
-                .connection
-                .compile_own_statement(&plan.translation, &sql)?;
-            let options = RunOptions {
-                max_row_count: u64::MAX,
-                keeps_rows: false,
-                uses_outer_snapshot: false,
-            };
-            self.serve_calls(|| call.collect_rows(&[], options))
-                .map(drop)
-        })
     }
 
     fn run_trigger(

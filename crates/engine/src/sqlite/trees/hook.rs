@@ -12,6 +12,7 @@ use tenure_protocol::{SqlError, SqlState};
 use tenure_transaction::{Collation, FieldFormat, Removal, TreeId, TreeSchema};
 
 use super::TreeAccess;
+use super::earlier_parts::EarlierParts;
 use super::ffi::{self, HookMode, TreeDescription};
 use crate::sqlite::Handle;
 use crate::sqlite::statement::convert_string;
@@ -25,6 +26,8 @@ pub struct TreeHook {
     pub(super) statement_starts: RefCell<Vec<(c_int, usize)>>,
     /// The new key of the row that an update deletes next.
     pub(super) new_key: Cell<Option<Box<Bytes>>>,
+    /// Present while a part of a statement with writes inside `WITH` is the innermost running statement.
+    pub(super) earlier_parts: RefCell<Option<Box<EarlierParts>>>,
     /// The trees that have been used, and the version of the schema that describes them.
     schemas: RefCell<(u64, FxHashMap<TreeId, KnownTree>)>,
 }
@@ -43,6 +46,7 @@ impl TreeHook {
             access: Cell::new(None),
             statement_starts: RefCell::default(),
             new_key: Cell::new(None),
+            earlier_parts: RefCell::default(),
             schemas: RefCell::default(),
         }
     }

@@ -1,4 +1,4 @@
-//! The SQL functions to which `tenure_sql` translates locking clauses.
+//! The SQL functions to which `tenure_sql` translates locking clauses, and others that take the key of a row.
 
 use std::rc::Rc;
 
@@ -6,12 +6,15 @@ use rusqlite::Connection;
 use rusqlite::functions::{Context, FunctionFlags};
 use rusqlite::types::ValueRef;
 use tenure_protocol::SqlError;
+use tenure_sql::procedural::EARLIER_CHANGE_FUNCTION;
+use tenure_sql::schema::Namespace;
 use tenure_sql::{
     ClauseTable, IS_RECHECKED_FUNCTION, LOCK_ROWS_FUNCTION, LockingClause, RECHECK_VALUE_FUNCTION,
     RowLock, Value,
 };
 use tenure_transaction::{Key, KeyValue, RecordFields, RowLocation, TreeSchema, encode_field};
 
+use super::earlier_parts::find_earlier_change;
 use super::hook::TreeHook;
 use crate::clause_state::ClauseState;
 use crate::coroutine::with_current_task;
@@ -36,6 +39,7 @@ pub enum ClauseOutcome {
     Skipped,
 }
 
+#[derive(Clone, Copy)]
 struct HookPointer(*const TreeHook);
 
 // SAFETY: the connection that owns the function is not `Send`.
@@ -62,6 +66,19 @@ pub unsafe fn register_lock_functions(
     connection.create_scalar_function(LOCK_ROWS_FUNCTION, -1, flags, move |context| {
         load_arguments(context)?;
         decide_row(hook.get_hook(), context.get::<u32>(0)? as usize, context).map_err(encode_error)
+    })?;
+    connection.create_scalar_function(EARLIER_CHANGE_FUNCTION, -1, flags, move |context| {
+        load_arguments(context)?;
+        if context.len() < 3 {
+            return Err(rusqlite::Error::InvalidParameterCount(context.len(), 3));
+        }
+        let namespace = match context.get::<i64>(0)? {
+            0 => Namespace::Main,
+            _ => Namespace::Temp,
+        };
+        let table = (namespace, context.get_raw(1).as_str()?);
+        let change = find_earlier_change(hook.get_hook(), table, context).map_err(encode_error)?;
+        Ok(change as i64)
     })?;
     connection.create_scalar_function(IS_RECHECKED_FUNCTION, 0, flags, |_| {
         Ok(with_clause_state(|state| {
@@ -185,7 +202,7 @@ fn convert_field(field: KeyValue<'_>) -> ValueRef<'_> {
     }
 }
 
-fn encode_key(tree: &TreeSchema, values: &[ValueRef<'_>]) -> Key {
+pub(super) fn encode_key(tree: &TreeSchema, values: &[ValueRef<'_>]) -> Key {
     if let (&[ValueRef::Integer(rowid)], true) = (values, tree.has_rowid_keys()) {
         return Key::from_rowid(rowid);
     }

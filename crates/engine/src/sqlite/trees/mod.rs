@@ -7,6 +7,7 @@
 mod apply;
 mod callbacks;
 mod cursor;
+mod earlier_parts;
 mod ffi;
 mod filter;
 mod hook;
