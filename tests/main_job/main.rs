@@ -10,6 +10,7 @@ mod lifecycle;
 mod limit_settings;
 mod notifications;
 mod routines;
+mod sequences;
 mod transactions;
 mod user_types;
 

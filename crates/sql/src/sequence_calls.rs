@@ -16,9 +16,12 @@ pub const SET_VALUE_FUNCTION: &str = "tenure_setval";
 pub const CURRENT_VALUE_FUNCTION: &str = "tenure_currval";
 
 /// Starts the name of a counter that belongs to no table. In a default's source, that name stands for the sequence's.
-pub(crate) const COUNTER_NAME_PREFIX: &str = "sqlite_tenure_sequence_";
+pub const COUNTER_NAME_PREFIX: &str = "sqlite_tenure_sequence_";
 /// Precedes such a name in the marker that defines the counter.
 pub const COUNTER_DEFINITION_PREFIX: &str = r#""counter":{"name":""#;
+
+/// Starts the statement that derives a counter's next count from its current one.
+pub const COUNTER_CONVERSION_PREFIX: &str = "UPDATE /*tenure counter conversion*/";
 
 /// Returns the counters that the stored definition `sql` defines.
 pub fn iter_counter_names(sql: &str) -> impl Iterator<Item = &str> {
@@ -27,6 +30,12 @@ pub fn iter_counter_names(sql: &str) -> impl Iterator<Item = &str> {
         .skip(1)
         .filter_map(|rest| rest.split('"').next());
     names.filter(|name| name.starts_with(COUNTER_NAME_PREFIX))
+}
+
+/// Returns the SQL for the stored form of `count` if its sequence's `is_called` is false. That has the same value but
+/// is no integer, so only a change of the increment, which needs the difference, sees one.
+pub fn render_uncalled_count(count: &str) -> String {
+    format!("iif({count} < 1 << 53, CAST({count} AS REAL), CAST({count} AS TEXT))")
 }
 
 /// Defaults contain its JSON, which is therefore a stored format.
@@ -84,15 +93,7 @@ impl SequenceTarget {
         }
     }
 
-    /// Fails unless the counter of `old` can go on with these options.
-    pub(crate) fn check_continues(&self, old: &Self) -> Result<(), SqlError> {
-        match self.increment.signum() == old.increment.signum() {
-            true => Ok(()),
-            false => Err(self.create_restart_error("reversing the direction")),
-        }
-    }
-
-    fn create_restart_error(&self, action: &str) -> SqlError {
+    pub(crate) fn create_restart_error(&self, action: &str) -> SqlError {
         create_unsupported_error(
             &format!("{action} in sequence \"{}\"", self.name),
             "Use ALTER SEQUENCE with RESTART.",

@@ -3,12 +3,15 @@
 use tenure_protocol::statement::SessionState;
 use tenure_protocol::{Lsn, SessionId, SqlError, SqlState};
 use tenure_sql::schema::Namespace;
+use tenure_sql::sequence_calls::COUNTER_CONVERSION_PREFIX;
+use tenure_transaction::LockRequest;
 
 use super::marks::log_due_marks;
 use super::scope::{RequestContext, TransactionScope};
 use crate::sequences::{StatementSequences, StoredTables};
 use crate::sqlite::Handle;
 use crate::task::{Task, is_suspension_error};
+use crate::transaction::Restart;
 
 /// Lets the attempt of a write take values.
 pub fn enable_sequences(task: &Task, session: SessionId, snapshot_lsn: Lsn) {
@@ -18,14 +21,28 @@ pub fn enable_sequences(task: &Task, session: SessionId, snapshot_lsn: Lsn) {
         .snapshot_lsn = snapshot_lsn;
 }
 
-/// Returns whether `error` may be due to a sequence's redefinition, which the statement's next snapshot includes.
-pub fn is_stale_sequence_error(scope: &TransactionScope<'_>, error: &SqlError) -> bool {
-    let transaction = &*scope.transaction;
-    error.state == SqlState::SERIALIZATION_FAILURE
-        && transaction.has_statement_snapshots()
+/// Returns how the statement can go on if `error` may be due to another transaction's redefinition of a sequence.
+pub fn find_sequence_restart(scope: &TransactionScope<'_>, error: &SqlError) -> Option<Restart> {
+    if error.state != SqlState::SERIALIZATION_FAILURE {
+        return None;
+    }
+    let (context, transaction) = (scope.context, &*scope.transaction);
+    let awaited_counter = (context.task.environment.sequences.borrow_mut().as_mut())
+        .and_then(|it| it.awaited_counter.take());
+    if let Some(table) = awaited_counter {
+        // That transaction has the whole database until it ends.
+        let request = LockRequest::for_database(false);
+        let has_ended = !context
+            .get_sequences()
+            .has_pending_replacement(context.session, &table);
+        return (has_ended || !context.get_locks().try_acquire(context.session, &request))
+            .then_some(Restart::Wait(request));
+    }
+    let is_stale = transaction.has_statement_snapshots()
         && transaction.page_writes.is_none()
         && (transaction.snapshot.as_ref())
-            .is_some_and(|it| it.get_version().lsn < scope.context.get_sequences().removal_lsn)
+            .is_some_and(|it| it.get_version().lsn < context.get_sequences().removal_lsn);
+    is_stale.then_some(Restart::Stale)
 }
 
 /// SQLite can compute all rows of a write before the first row's id, and PostgreSQL computes one row at a time.
@@ -49,6 +66,7 @@ pub fn check_read_order(task: &Task) -> Result<(), SqlError> {
 pub struct Redefinition<'a> {
     context: &'a RequestContext<'a>,
     old_tables: Vec<(Namespace, StoredTables)>,
+    has_conversion: bool,
 }
 
 impl<'a> Redefinition<'a> {
@@ -56,6 +74,7 @@ impl<'a> Redefinition<'a> {
     pub fn start(
         context: &'a RequestContext<'a>,
         handle: &Handle,
+        statements: &[String],
         writes_pages: bool,
     ) -> Result<Self, SqlError> {
         let namespaces: &[_] = if writes_pages {
@@ -63,17 +82,27 @@ impl<'a> Redefinition<'a> {
         } else {
             &[Namespace::Temp]
         };
+        let has_conversion = statements
+            .iter()
+            .any(|it| it.starts_with(COUNTER_CONVERSION_PREFIX));
+        let mut redefinition = Self {
+            context,
+            old_tables: Vec::new(),
+            has_conversion,
+        };
+        if writes_pages {
+            let mut sequences = context.get_sequences();
+            sequences.redefining_session = Some(context.session);
+            sequences.is_converting = has_conversion;
+        }
         let store_values =
             |&namespace| Ok((namespace, store_exact_values(context, handle, namespace)?));
-        let old_tables = namespaces
+        redefinition.old_tables = namespaces
             .iter()
             .map(store_values)
             .collect::<Result<_, SqlError>>()?;
         set_redefined_namespaces(&context.task, namespaces);
-        Ok(Self {
-            context,
-            old_tables,
-        })
+        Ok(redefinition)
     }
 
     /// Records what the statement has done to the sequences.
@@ -83,7 +112,12 @@ impl<'a> Redefinition<'a> {
             if new_tables != *old_tables {
                 let mut sequences = self.context.get_sequences();
                 let (changes, counters) = sequences.get_changes(self.context.session, *namespace);
-                changes.record_redefinitions(counters, old_tables, &new_tables);
+                changes.record_redefinitions(
+                    counters,
+                    old_tables,
+                    &new_tables,
+                    self.has_conversion,
+                );
             }
         }
         Ok(())
@@ -93,6 +127,10 @@ impl<'a> Redefinition<'a> {
 impl Drop for Redefinition<'_> {
     fn drop(&mut self) {
         set_redefined_namespaces(&self.context.task, &[]);
+        let mut sequences = self.context.get_sequences();
+        if sequences.redefining_session == Some(self.context.session) {
+            sequences.is_converting = false;
+        }
     }
 }
 
@@ -118,7 +156,11 @@ fn store_exact_values(
         counters.resolve_floors(tables.iter().map(|(name, it)| (name, it.value)));
         changes.list_exact_values(counters)
     };
-    values.retain(|name, value| tables.get(name).is_some_and(|it| it.value != *value));
+    values.retain(|name, value| {
+        tables
+            .get(name)
+            .is_some_and(|it| it.value != value.value || value.is_called.is_some())
+    });
     if values.is_empty() {
         return Ok(tables);
     }

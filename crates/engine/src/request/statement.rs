@@ -24,7 +24,7 @@ use super::portal::{
 };
 use super::read_locks::{StatementKind, can_lock_reads, lock_attempt_reads, read_ahead};
 use super::scope::TransactionScope;
-use super::sequences::{Redefinition, enable_sequences, is_stale_sequence_error};
+use super::sequences::{Redefinition, enable_sequences, find_sequence_restart};
 use super::snapshots::{advance_snapshot, choose_snapshot};
 use super::table_locks::lock_tables;
 use super::write::run_write;
@@ -107,8 +107,8 @@ pub async fn start_statement(
     let result = loop {
         let stop = match run_attempt(scope, attempts, execution, first_part_size).await {
             Ok(statement) => break Ok(statement),
-            Err(Stop::Error(error)) if is_stale_sequence_error(scope, &error) => {
-                Stop::Restart(Restart::Stale)
+            Err(Stop::Error(error)) => {
+                find_sequence_restart(scope, &error).map_or(Stop::Error(error), Stop::Restart)
             }
             Err(stop) => stop,
         };
@@ -438,8 +438,14 @@ impl Attempt<'_> {
             if !(is_autocommit && plan.is_vacuum()) {
                 connection.begin_statement()?;
             }
-            let start_redefinition =
-                || Redefinition::start(context, &connection.handle, writes_pages);
+            let start_redefinition = || {
+                Redefinition::start(
+                    context,
+                    &connection.handle,
+                    &plan.translation.statements,
+                    writes_pages,
+                )
+            };
             let redefinition = plan
                 .can_redefine_sequences()
                 .then(start_redefinition)

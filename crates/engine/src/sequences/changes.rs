@@ -4,6 +4,7 @@
 use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
+use tenure_protocol::Lsn;
 
 use super::counter::Counter;
 use super::counters::{Counters, Marks, Values};
@@ -164,7 +165,7 @@ impl SequenceChanges {
     pub fn list_exact_values(&self, counters: &Counters) -> Values {
         let final_counters = self.iter_final_counters(counters, counters.iter_tables());
         final_counters
-            .map(|(table, counter)| (table.clone(), counter.value))
+            .map(|(table, counter)| (table.clone(), counter.to_stored_value(counter.value)))
             .collect()
     }
 
@@ -197,14 +198,24 @@ impl SequenceChanges {
         .find(|it| it.version == version)
     }
 
-    pub(super) fn removes_table(&self) -> bool {
+    pub(super) fn removes_counter(&self) -> bool {
         self.bindings
             .values()
-            .any(|(binding, _)| matches!(binding.source, Source::Dropped))
+            .any(|(binding, _)| matches!(binding.source, Source::Dropped | Source::Private(_)))
+    }
+
+    /// Returns whether the commit would discard the counter that the committed `table` has.
+    pub(super) fn replaces_counter(&self, table: &str) -> bool {
+        let is_renamed = |(binding, _): &(Binding, usize)| matches!(&binding.source, Source::Committed { table: name, .. } if name == table);
+        matches!(
+            self.get_binding(table).source,
+            Source::Dropped | Source::Private(_)
+        ) && !self.bindings.values().any(is_renamed)
     }
 
     /// Follows the transaction's commit, and precedes [`Counters::confirm_marks`].
-    pub(super) fn commit_to(self, counters: &mut Counters) {
+    pub(super) fn commit_to(mut self, counters: &mut Counters, lsn: Lsn) {
+        (self.private_counters.iter_mut()).for_each(|it| it.restart_lsn = lsn);
         let tables = self.bindings.keys();
         for (table, counter) in
             Vec::from_iter(tables.map(|it| (it, self.find_final_counter(counters, it))))

@@ -1,6 +1,7 @@
 //! The value and the mark of one sequence.
 
 use serde::{Deserialize, Serialize};
+use tenure_protocol::Lsn;
 
 /// The loss of a writer skips at most this many values, as a crash of PostgreSQL does.
 const MAX_BLOCK_SIZE: i64 = 32;
@@ -18,6 +19,18 @@ pub struct Counter {
     /// The log has at least this mark. `None` while it has an unknown one, which must be replaced.
     pub mark: Option<i64>,
     use_count: i64,
+    /// The value and the `is_called` that the last `setval` has left.
+    pub assignment: Option<(i64, bool)>,
+    /// The commit that has restarted it. An older snapshot may have other options for its sequence.
+    pub restart_lsn: Lsn,
+}
+
+/// What a row of `sqlite_sequence` must hold.
+#[derive(Clone, Copy, Default)]
+pub struct StoredValue {
+    pub value: i64,
+    /// If `None`, a row that already has `value` keeps its own, and any other gets true.
+    pub is_called: Option<bool>,
 }
 
 impl Counter {
@@ -29,6 +42,8 @@ impl Counter {
             value,
             mark: Some(value),
             use_count: 0,
+            assignment: None,
+            restart_lsn: Lsn::ZERO,
         }
     }
 
@@ -46,6 +61,12 @@ impl Counter {
     /// Makes the next mark equal to the value.
     pub fn discard_mark(&mut self) {
         (self.mark, self.use_count) = (None, 0);
+    }
+
+    /// `value` is the counter's own or its mark.
+    pub fn to_stored_value(self, value: i64) -> StoredValue {
+        let is_called = self.assignment.filter(|it| it.0 == value).map(|it| it.1);
+        StoredValue { value, is_called }
     }
 
     pub fn is_logged(&self) -> bool {

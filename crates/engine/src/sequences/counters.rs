@@ -4,10 +4,10 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 
-use super::counter::Counter;
+use super::counter::{Counter, StoredValue};
 
 /// Values for `sqlite_sequence`, by the name of their table.
-pub type Values = BTreeMap<String, i64>;
+pub type Values = BTreeMap<String, StoredValue>;
 
 /// The marks that one commit stores.
 #[derive(Default)]
@@ -20,7 +20,7 @@ pub struct Marks {
 impl Marks {
     pub(super) fn add_mark(&mut self, table: &str, counter: &Counter) {
         let mark = self.values.entry(table.to_owned()).or_default();
-        *mark = counter.choose_mark().max(*mark);
+        *mark = counter.to_stored_value(counter.choose_mark().max(mark.value));
         self.versions.insert(counter.version);
     }
 }
@@ -105,7 +105,7 @@ impl Counters {
             if let Some(counter) = self.counters.get_mut(&table)
                 && marks.versions.contains(&counter.version)
             {
-                counter.mark = Some(mark);
+                counter.mark = Some(mark.value);
             }
         }
         self.due_tables

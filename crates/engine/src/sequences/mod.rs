@@ -9,7 +9,8 @@
 //! 3. A writer that has exported its counters continues above their marks, since the candidate may have
 //!    given the values below them without logging anything.
 //!
-//! As in PostgreSQL, a restart creates another counter, which a rollback discards. Nothing here does I/O:
+//! As in PostgreSQL, a restart or a new increment creates another counter, which a rollback discards, and other
+//! sessions wait for that transaction. Nothing here does I/O:
 //! `sqlite/sequence_hook.rs` and `request/sequences.rs` connect it to SQLite and to the log.
 
 mod changes;

@@ -29,9 +29,11 @@ impl StoredTable {
         (self.root_page == 0) != (old.root_page == 0) && self.sequence_rowid == old.sequence_rowid
     }
 
-    fn continues_sequence_of(&self, old: &Self) -> bool {
+    fn continues_sequence_of(&self, old: &Self, has_conversion: bool) -> bool {
         match self.root_page == old.root_page {
             true => (self.sequence_rowid, self.value) == (old.sequence_rowid, old.value),
+            // Another increment gives the count another origin.
+            false if has_conversion && self.has_taken_row_of(old) => self.value == old.value,
             // The rows that a rebuild copies can raise the value.
             false => self.value >= old.value,
         }
@@ -39,12 +41,13 @@ impl StoredTable {
 }
 
 impl SequenceChanges {
-    /// Takes the tables before and after one statement.
+    /// Takes the tables before and after one statement, which `has_conversion` if it changes an increment.
     pub fn record_redefinitions(
         &mut self,
         counters: &mut Counters,
         old_tables: &StoredTables,
         new_tables: &StoredTables,
+        has_conversion: bool,
     ) {
         let removed_tables = old_tables
             .iter()
@@ -69,7 +72,7 @@ impl SequenceChanges {
                         .clone()
                         .find(|(_, old)| table.has_taken_row_of(old))
                 }) {
-                Some(old_entry) if table.continues_sequence_of(old_entry.1) => {
+                Some(old_entry) if table.continues_sequence_of(old_entry.1, has_conversion) => {
                     self.continue_sequence(counters, old_entry, (name, table))
                 }
                 old_entry => {

@@ -67,6 +67,11 @@ pub struct Sequences {
     pub counters: Counters,
     /// The last commit that took a name away from its counter.
     pub removal_lsn: Lsn,
+    /// The last session that has redefined a sequence of the main database. Only one transaction at a time can.
+    pub redefining_session: Option<SessionId>,
+    /// Its running statement derives a counter from the value that another had at the statement's start.
+    #[serde(skip)]
+    pub is_converting: bool,
     /// The pages in which marks were logged since a transaction last started to write pages.
     pub mark_pages: BTreeSet<PageNumber>,
     temp_counters: FxHashMap<SessionId, Counters>,
@@ -89,6 +94,20 @@ impl Sequences {
                 self.temp_counters.entry(session).or_default(),
             ),
         }
+    }
+
+    /// Returns whether another transaction than that of `session` has an uncommitted replacement for the counter of
+    /// `table`, which would give the values of the current one again.
+    pub fn has_pending_replacement(&self, session: SessionId, table: &str) -> bool {
+        (self.redefining_session.filter(|it| *it != session)).is_some_and(|session| {
+            self.is_converting
+                || (self.transactions.get(&session))
+                    .is_some_and(|it| it.main.replaces_counter(table))
+        })
+    }
+
+    pub fn has_restarted_after(&self, table: &str, lsn: Lsn) -> bool {
+        (self.counters.find_counter(table)).is_some_and(|it| it.restart_lsn > lsn)
     }
 
     /// Invalidates the positions after `last_savepoint`.
@@ -138,12 +157,12 @@ impl Sequences {
             let Some(changes) = self.transactions.remove(session) else {
                 continue;
             };
-            if changes.main.removes_table() {
+            if changes.main.removes_counter() {
                 self.removal_lsn = lsn;
             }
-            changes.main.commit_to(&mut self.counters);
+            changes.main.commit_to(&mut self.counters, lsn);
             if let Some(counters) = self.temp_counters.get_mut(session) {
-                changes.temp.commit_to(counters);
+                changes.temp.commit_to(counters, Lsn::ZERO);
             }
         }
         self.counters.confirm_marks(marks);

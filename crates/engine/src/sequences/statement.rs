@@ -39,7 +39,9 @@ pub struct StatementSequences {
     pub has_unlogged_value: bool,
     /// The attempt has taken a value after `currval` or `lastval` returned one of an earlier statement.
     pub has_outdated_read: bool,
-    /// The tables of those calls, or `None` for `lastval`.
+    /// The counter whose pending replacement has stopped the attempt.
+    pub awaited_counter: Option<String>,
+    /// The tables of the `currval` calls that returned such a value, or `None` for `lastval`.
     early_reads: Vec<EarlyRead>,
     uses: Vec<SequenceUse>,
     last_sequence: Option<SequenceId>,
@@ -72,6 +74,7 @@ impl StatementSequences {
             redefined_namespaces: &[],
             has_unlogged_value: false,
             has_outdated_read: false,
+            awaited_counter: None,
             early_reads: Vec::new(),
             uses: Vec::new(),
             last_sequence: None,
@@ -186,6 +189,7 @@ impl StatementSequences {
         }
         if !sequence_use.usage.record_assignment(last_value) {
             counter.assign_value(counters.create_version(), last_value);
+            counter.assignment = Some((last_value, is_called));
             sequence_use.usage.counter_version = counter.version;
             changes.update_counter(counters, row.table, counter);
             self.has_unlogged_value |= row.namespace == Namespace::Main;

@@ -6,8 +6,8 @@ use rusqlite::{Connection, Error};
 use tenure_protocol::{SqlError, SqlState};
 use tenure_sql::schema::Namespace;
 use tenure_sql::sequence_calls::{
-    CURRENT_VALUE_FUNCTION, DEFAULT_VALUE_FUNCTION, NEXT_VALUE_FUNCTION, SET_VALUE_FUNCTION,
-    SequenceTarget,
+    COUNTER_NAME_PREFIX, CURRENT_VALUE_FUNCTION, DEFAULT_VALUE_FUNCTION, NEXT_VALUE_FUNCTION,
+    SET_VALUE_FUNCTION, SequenceTarget,
 };
 
 use super::allocator::load_arguments;
@@ -102,13 +102,37 @@ fn find_row<'a>(
     if !target.is_temp
         && with_sequences(|statement, sequences| statement.snapshot_lsn < sequences.removal_lsn)?
     {
-        let message = format!(
-            "could not serialize access to sequence \"{name}\" due to a concurrent schema change"
-        );
-        return Err(create_error(SqlState::SERIALIZATION_FAILURE, message));
+        return Err(create_conflict_error(target));
     }
     row.stored_value = stored_table.value;
     Ok(row)
+}
+
+fn create_conflict_error(target: &SequenceTarget) -> Error {
+    let message = format!(
+        "could not serialize access to sequence \"{}\" due to a concurrent schema change",
+        target.name
+    );
+    create_error(SqlState::SERIALIZATION_FAILURE, message)
+}
+
+/// Fails if another transaction is replacing the counter of `target`, or may have changed its options after the snapshot.
+fn check_definition(target: &SequenceTarget) -> rusqlite::Result<()> {
+    let table = &target.table;
+    let has_conflict = !target.is_temp
+        && with_sequences(|statement, sequences| {
+            statement.awaited_counter = (sequences
+                .has_pending_replacement(statement.session, table))
+            .then(|| table.clone());
+            // A sequence of rowids has no options.
+            statement.awaited_counter.is_some()
+                || table.starts_with(COUNTER_NAME_PREFIX)
+                    && sequences.has_restarted_after(table, statement.snapshot_lsn)
+        })?;
+    match has_conflict {
+        true => Err(create_conflict_error(target)),
+        false => Ok(()),
+    }
 }
 
 fn take_next_value(
@@ -116,6 +140,7 @@ fn take_next_value(
     target: &SequenceTarget,
     row: SequenceRow<'_>,
 ) -> rusqlite::Result<i64> {
+    check_definition(target)?;
     let (first_value, last_value) = target.get_limits();
     let value = with_sequences(|statement, sequences| {
         let take_count = |statement: &mut StatementSequences, sequences: &mut Sequences| {
@@ -162,6 +187,7 @@ fn set_value(
     target: &SequenceTarget,
     row: SequenceRow<'_>,
 ) -> rusqlite::Result<i64> {
+    check_definition(target)?;
     let SequenceTarget {
         name,
         min_value,

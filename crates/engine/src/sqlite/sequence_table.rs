@@ -6,7 +6,9 @@ use std::collections::BTreeSet;
 use rusqlite::{Connection, Row};
 use tenure_protocol::SqlError;
 use tenure_sql::schema::Namespace;
-use tenure_sql::sequence_calls::{COUNTER_DEFINITION_PREFIX, iter_counter_names};
+use tenure_sql::sequence_calls::{
+    COUNTER_DEFINITION_PREFIX, iter_counter_names, render_uncalled_count,
+};
 
 use super::Handle;
 use crate::sequences::{StoredTable, StoredTables, Values};
@@ -33,20 +35,20 @@ impl Handle {
         let schema = namespace.get_sqlite_name();
         self.run_trusted(|connection| {
             let (mut rows, mut stored_names) = (Vec::new(), BTreeSet::new());
-            scan_sequence_rows(connection, schema, |rowid, name, stored_value| {
+            scan_sequence_rows(connection, schema, |rowid, name, stored_value, is_called| {
                 if let Some((name, value)) = values.get_key_value(name)
                     && stored_names.insert(name)
-                    && *value != stored_value
+                    && (value.value != stored_value || value.is_called == Some(!is_called))
                 {
-                    rows.push((Some(rowid), name, value));
+                    rows.push((Some(rowid), name, value.value, value.is_called));
                 }
             })?;
             let missing_values = values
                 .iter()
-                .filter(|(name, value)| **value != 0 && !stored_names.contains(name));
-            rows.extend(missing_values.map(|(name, value)| (None, name, value)));
+                .filter(|(name, value)| value.value != 0 && !stored_names.contains(name));
+            rows.extend(missing_values.map(|(name, value)| (None, name, value.value, value.is_called)));
             let sql = format!(
-                "REPLACE INTO {schema}.sqlite_sequence (rowid, name, seq) VALUES (?1, ?2, ?3)"
+                "REPLACE INTO {schema}.sqlite_sequence (rowid, name, seq) VALUES (?1, ?2, iif(NOT ?4, {}, ?3))", render_uncalled_count("?3")
             );
             rows.into_iter()
                 .try_for_each(|row| connection.prepare_cached(&sql)?.execute(row).map(drop))
@@ -86,7 +88,7 @@ pub(super) fn read_sequence_tables(
             iter_counter_names(&definition?).map(|name| (name.to_owned(), StoredTable::default())),
         );
     }
-    scan_sequence_rows(connection, schema, |rowid, name, value| {
+    scan_sequence_rows(connection, schema, |rowid, name, value, _| {
         if let Some(table) = tables
             .get_mut(name)
             .filter(|it| it.sequence_rowid.is_none())
@@ -101,19 +103,19 @@ fn read_text<'a>(row: &'a Row<'_>, index: usize) -> rusqlite::Result<Cow<'a, str
     Ok(String::from_utf8_lossy(row.get_ref(index)?.as_bytes()?))
 }
 
-/// Passes each row's rowid, name and value to `visit`. SQLite uses the first row with a table's name.
+/// Passes each row's rowid, name, value and `is_called` to `visit`. SQLite uses the first row with a table's name.
 fn scan_sequence_rows(
     connection: &Connection,
     schema: &str,
-    mut visit: impl FnMut(i64, &str, i64),
+    mut visit: impl FnMut(i64, &str, i64, bool),
 ) -> rusqlite::Result<()> {
     let sql = format!(
-        "SELECT name, rowid, ifnull(CAST(seq AS INTEGER), 0) FROM {schema}.sqlite_sequence WHERE typeof(name) = 'text'"
+        "SELECT name, rowid, ifnull(CAST(seq AS INTEGER), 0), typeof(seq) = 'integer' FROM {schema}.sqlite_sequence WHERE typeof(name) = 'text'"
     );
     let mut statement = connection.prepare_cached(&sql)?;
     let mut rows = statement.query([])?;
     while let Some(row) = rows.next()? {
-        visit(row.get(1)?, &read_text(row, 0)?, row.get(2)?);
+        visit(row.get(1)?, &read_text(row, 0)?, row.get(2)?, row.get(3)?);
     }
     Ok(())
 }

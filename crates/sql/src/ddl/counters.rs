@@ -8,7 +8,8 @@ use crate::quoting::quote_string;
 use crate::schema::Namespace;
 use crate::schema::definition::{Counter, Sequence};
 use crate::sequence_calls::{
-    COUNTER_DEFINITION_PREFIX, COUNTER_NAME_PREFIX, SequenceTarget, iter_counter_names,
+    COUNTER_CONVERSION_PREFIX, COUNTER_DEFINITION_PREFIX, COUNTER_NAME_PREFIX, SequenceTarget,
+    iter_counter_names, render_uncalled_count,
 };
 use crate::types::Type;
 
@@ -81,7 +82,8 @@ impl Script<'_> {
         target: &SequenceTarget,
         next_value: i64,
     ) -> Result<(), SqlError> {
-        let query = format!("SELECT {}", target.convert_to_count(next_value, false)?);
+        let count = target.convert_to_count(next_value, false)?;
+        let query = format!("SELECT {}", render_uncalled_count(&count.to_string()));
         self.restart_counter(get_namespace(target), &target.table, &query)
     }
 
@@ -102,37 +104,71 @@ impl Script<'_> {
         ))
     }
 
+    /// Gives the counter of `old` the count that has its `last_value` and `is_called` under the options of `new`.
+    /// `unused_count` means that `is_called` is false, even if it is stored as an integer.
+    pub fn convert_counter(
+        &mut self,
+        old: &SequenceTarget,
+        new: &SequenceTarget,
+        unused_count: i64,
+    ) -> Result<(), SqlError> {
+        let sequences = qualify_name(get_namespace(old), "sqlite_sequence");
+        let name = quote_string(&old.table);
+        self.add_statement(format!(
+            "INSERT INTO {sequences} SELECT {name}, 0 WHERE NOT EXISTS (SELECT 1 FROM {sequences} WHERE name = {name})"
+        ))?;
+        let is_called = format!("(typeof(seq) = 'integer' AND seq > 0 AND seq <> {unused_count})");
+        let last_value = format!(
+            "(({}) + ({}) * CASE WHEN {is_called} THEN min(seq, {}) WHEN seq + 0 > 0 THEN CAST(seq AS INTEGER) + {} ELSE 1 END)",
+            old.origin,
+            old.increment.signum(),
+            old.get_max_count(),
+            old.get_step()
+        );
+        let distance = format!(
+            "(({last_value} - ({})) * ({}))",
+            new.origin,
+            new.increment.signum()
+        );
+        let (min_value, max_value, step) = (new.min_value, new.max_value, new.get_step());
+        let bounds_error = render_error(
+            SqlState::INVALID_PARAMETER_VALUE,
+            &format!(
+                "the value of sequence \"{}\" must be between {min_value} and {max_value}",
+                new.name
+            ),
+        );
+        let refusal =
+            new.create_restart_error(&format!("continuing with increment {}", new.increment));
+        let refusal = render_error(refusal.state, &refusal.message);
+        let uncalled_count = render_uncalled_count(&format!("({distance} - {step})"));
+        self.add_statement(format!(
+            "{COUNTER_CONVERSION_PREFIX} {sequences} SET seq = CASE WHEN {last_value} NOT BETWEEN {min_value} AND {max_value} THEN {bounds_error} \
+             WHEN typeof({distance}) <> 'integer' OR {distance} < 1 THEN {refusal} WHEN {is_called} THEN {distance} \
+             WHEN {distance} = 1 THEN 0 WHEN {distance} > {step} THEN {uncalled_count} ELSE {refusal} END WHERE name = {name}"
+        ))
+    }
+
     /// Follows the edit that has turned the definition `old` into `new`. Each default has a copy of its sequence's options.
     pub fn update_sequence_uses(
         &mut self,
         old: &Sequence,
         new: &Sequence,
         column_type: Type,
-        is_restarted: bool,
     ) -> Result<(), SqlError> {
         let [old_target, new_target] = [old, new].map(|it| it.create_target(column_type));
         if new.counter.is_none() || old_target == new_target {
             return Ok(());
         }
-        if !is_restarted {
-            new_target.check_continues(&old_target)?;
-            // A sequence that has given no value yet still starts with its first one.
-            if let [Ok(old_count), new_count] =
-                [&old_target, &new_target].map(|it| it.convert_to_count(old.get_start(), false))
-                && new_count.as_ref() != Ok(&old_count)
-            {
-                let value = new_count.map_or_else(
-                    |error| render_error(error.state, &error.message),
-                    |count| count.to_string(),
-                );
-                let (namespace, name) =
-                    (get_namespace(&new_target), quote_string(&new_target.table));
-                let query = format!(
-                    "SELECT {value} FROM {} WHERE name = {name} AND seq = {old_count}",
-                    qualify_name(namespace, "sqlite_sequence")
-                );
-                self.restart_counter(namespace, &new_target.table, &query)?;
-            }
+        if old.counter.is_some() && old_target.increment != new_target.increment {
+            // As in PostgreSQL, a rollback then also undoes the values that the new increment has given.
+            let namespace = get_namespace(&new_target);
+            let query = format!(
+                "SELECT seq FROM {} WHERE name = {}",
+                qualify_name(namespace, "sqlite_sequence"),
+                quote_string(&new_target.table)
+            );
+            self.restart_counter(namespace, &new_target.table, &query)?;
         }
         self.verify_edited_tables()?;
         let [old_text, new_text] =

@@ -20,6 +20,7 @@ use crate::schema::definition::{
 };
 use crate::schema::stored_catalog::{EntryKey, EntryKind};
 use crate::schema::{Namespace, ObjectKind, Schema, StoredObject};
+use crate::sequence_calls::render_uncalled_count;
 use crate::types::VERSION_5_COLLATION_PREFIX;
 use crate::value::Value;
 
@@ -414,7 +415,10 @@ impl<'a> Script<'a> {
         self.restart_counter(
             table.namespace,
             &table.name,
-            &format!("SELECT {}", next_id - 1),
+            &format!(
+                "SELECT {}",
+                render_uncalled_count(&(next_id - 1).to_string())
+            ),
         )
     }
 

@@ -102,12 +102,15 @@ pub(super) fn alter_sequence(
                 "Drop it and create it again.",
             ));
         }
-        next_value
-            .map(|value| script.restart_target(&sequence.create_target(Type::Int8), value))
-            .transpose()?;
+        let [old_target, target] = [&old, &sequence].map(|it| it.create_target(Type::Int8));
+        if let Some(value) = next_value {
+            script.restart_target(&target, value)?;
+        } else if target.increment != old_target.increment {
+            script.convert_counter(&old_target, &target, 0)?;
+        }
         drop_object(script, &object)?;
         store_sequence(script, &stored_name, sequence.clone(), owner.flatten())?;
-        return script.update_sequence_uses(&old, &sequence, Type::Int8, next_value.is_some());
+        return script.update_sequence_uses(&old, &sequence, Type::Int8);
     };
     let mut editor = TableEditor::open(script, &object)?;
     match owner {
@@ -156,7 +159,7 @@ pub(super) fn rename_sequence(
     let mut sequence = old.clone();
     sequence.name = new_name;
     store_sequence(script, &stored_name, sequence.clone(), None)?;
-    script.update_sequence_uses(&old, &sequence, Type::Int8, false)
+    script.update_sequence_uses(&old, &sequence, Type::Int8)
 }
 
 fn take_sequence_change(

@@ -71,8 +71,12 @@ impl NestedRunner<'_> {
         {
             handle.require_page_writes()?;
         }
-        let redefinition =
-            Redefinition::start(self.context, &handle, handle.find_buffer_length().is_none())?;
+        let redefinition = Redefinition::start(
+            self.context,
+            &handle,
+            &plan.translation.statements,
+            handle.find_buffer_length().is_none(),
+        )?;
         let options = RunOptions {
             max_row_count: u64::MAX,
             keeps_rows: false,

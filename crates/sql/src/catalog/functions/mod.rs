@@ -199,7 +199,7 @@ fn read_last_value(names: &Names<'_>, oid: u32) -> Result<Option<i64>, SqlError>
         return Ok(None);
     };
     let sql = format!(
-        "SELECT seq FROM {}.sqlite_sequence WHERE name = ?1",
+        "SELECT CAST(seq AS INTEGER) FROM {}.sqlite_sequence WHERE name = ?1",
         if target.is_temp { "temp" } else { "main" }
     );
     let count = names

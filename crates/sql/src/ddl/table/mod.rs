@@ -68,8 +68,6 @@ pub(super) struct TableEditor<'a, 'schema> {
     has_dropped_not_null: bool,
     /// The value at which a sequence must continue, by the name of its column.
     next_values: HashMap<String, i64>,
-    /// The columns whose sequences got a new counter with a new value.
-    restarted_columns: Vec<String>,
     /// The sequences when the editor was opened, by the names of their columns.
     initial_sequences: HashMap<String, Sequence>,
     /// The names of the keys, indexes and sequence that the table had when the editor was opened.
@@ -104,7 +102,6 @@ impl<'a, 'schema> TableEditor<'a, 'schema> {
             needs_rebuild: false,
             has_dropped_not_null: false,
             next_values: HashMap::new(),
-            restarted_columns: Vec::new(),
             initial_sequences: HashMap::new(),
             initial_key_names: Vec::new(),
             validations: Vec::new(),

@@ -5,6 +5,7 @@ use tenure_protocol::{SqlError, SqlState};
 use super::TableEditor;
 use crate::errors::create_unsupported_error;
 use crate::quoting::quote_string;
+use crate::schema::Namespace;
 use crate::schema::definition::{
     Expression, Identity, Parser, Sequence, SequenceOptions, generate_names,
 };
@@ -120,6 +121,7 @@ impl TableEditor<'_, '_> {
         index: usize,
         options: &SequenceOptions,
     ) -> Result<(), SqlError> {
+        let generated_rowids = self.has_generated_rowids(index);
         let column = &mut self.current.table.columns[index];
         let Some(sequence) = &mut column.sequence else {
             let message = format!("column \"{}\" is not an identity column", column.name);
@@ -128,7 +130,24 @@ impl TableEditor<'_, '_> {
                 message,
             ));
         };
+        let (mut old_target, mut unused_count) = (sequence.create_target(column.data_type), 0);
+        if sequence.counter.is_none() {
+            old_target.table.clone_from(&self.object.name);
+            old_target.is_temp = self.object.namespace == Namespace::Temp;
+            // Earlier releases did not store `is_called`.
+            unused_count = sequence.get_start() - 1;
+        }
         let next_value = sequence.change_options(options, column.data_type)?;
+        let mut target = sequence.create_target(column.data_type);
+        if target.increment != old_target.increment
+            && next_value.is_none()
+            && !self.next_values.contains_key(&column.name)
+            && (sequence.counter.is_some() || generated_rowids)
+        {
+            target.origin = sequence.choose_origin(column.data_type, sequence.get_start());
+            self.script
+                .convert_counter(&old_target, &target, unused_count)?;
+        }
         self.next_values
             .extend(next_value.map(|value| (column.name.clone(), value)));
         Ok(())
@@ -157,6 +176,15 @@ impl TableEditor<'_, '_> {
             .is_none_or(|uses| uses.is_empty()))
     }
 
+    /// Returns whether the stored table takes its rowids from the sequence of the column at `index`.
+    fn has_generated_rowids(&self, index: usize) -> bool {
+        let name = &self.current.table.columns[index].name;
+        self.stored.as_ref().is_some_and(|stored| {
+            (stored.table.find_rowid_sequence())
+                .is_some_and(|(index, _)| stored.table.columns[index].name == *name)
+        })
+    }
+
     /// Moves the sequence of the column at `index` to the table's counter if it `generates_rowids`, and else to its own.
     pub(super) fn assign_counter(
         &mut self,
@@ -164,12 +192,9 @@ impl TableEditor<'_, '_> {
         generates_rowids: bool,
     ) -> Result<(), SqlError> {
         let (namespace, table) = (self.get_namespace(), self.get_qualified_name());
+        let generated_rowids = self.has_generated_rowids(index);
         let column = &mut self.current.table.columns[index];
         let stored_table = self.stored.as_ref().map(|it| &it.table);
-        let generated_rowids = stored_table.is_some_and(|it| {
-            it.find_rowid_sequence()
-                .is_some_and(|(index, _)| it.columns[index].name == column.name)
-        });
         let (uses_sequence, Some(sequence)) = (column.uses_sequence(), &mut column.sequence) else {
             return Ok(());
         };
@@ -189,7 +214,10 @@ impl TableEditor<'_, '_> {
             .next_values
             .remove(&column.name)
             .or((!generated_rowids).then_some(sequence.get_start()));
-        let origin = next_value.map_or(0, |value| sequence.choose_origin(column.data_type, value));
+        // With another increment, `change_sequence` has converted the count of the rowids to this origin.
+        let is_converted = sequence.create_target(column.data_type).increment != 1;
+        let origin = (next_value.or(is_converted.then_some(sequence.get_start())))
+            .map_or(0, |value| sequence.choose_origin(column.data_type, value));
         sequence.counter = Some(self.script.create_counter(namespace, origin)?);
         let target = sequence.create_target(column.data_type);
         let Some(start) = next_value else {
@@ -198,7 +226,6 @@ impl TableEditor<'_, '_> {
                 .rename_counter(namespace, &self.object.name, &target.table);
         };
         self.script.restart_target(&target, start)?;
-        self.restarted_columns.push(column.name.clone());
         if uses_sequence
             && stored_table.is_some_and(|it| it.find_stored_column(&column.name).is_none())
         {
@@ -249,10 +276,8 @@ impl TableEditor<'_, '_> {
                 .map(|value| self.script.restart_target(&target, value))
                 .transpose()?;
             if let Some(old) = self.initial_sequences.get(&column.name) {
-                let is_restarted =
-                    next_value.is_some() || self.restarted_columns.contains(&column.name);
                 self.script
-                    .update_sequence_uses(old, sequence, column.data_type, is_restarted)?;
+                    .update_sequence_uses(old, sequence, column.data_type)?;
             }
         }
         Ok(())

@@ -137,9 +137,24 @@ impl Sequence {
         options: &SequenceOptions,
         column_type: Type,
     ) -> Result<Option<i64>, SqlError> {
+        let old = self.create_target(column_type);
+        let increment = options
+            .options
+            .iter()
+            .rev()
+            .find_map(|option| match *option {
+                SequenceOption::Increment(value) => Some(value),
+                _ => None,
+            });
+        // The default limits depend on the direction, but an existing sequence keeps its own.
+        if increment.is_some_and(|it| it.signum() != old.increment.signum()) {
+            (self.min_value, self.max_value) = (Some(old.min_value), Some(old.max_value));
+        }
         let next_value = self.apply_options(options, column_type, false)?;
+        let has_new_increment = increment.is_some_and(|it| it != old.increment);
         if let (Some(origin), Some(counter)) = (
-            next_value.map(|it| self.choose_origin(column_type, it)),
+            (next_value.or(has_new_increment.then_some(self.get_start())))
+                .map(|it| self.choose_origin(column_type, it)),
             &mut self.counter,
         ) {
             counter.origin = origin;
@@ -154,9 +169,26 @@ impl Sequence {
         column_type: Type,
         is_new: bool,
     ) -> Result<Option<i64>, SqlError> {
+        let (old_min_value, old_max_value) = (self.min_value, self.max_value);
         for option in &options.options {
             match *option {
-                SequenceOption::Type(data_type) => self.data_type = Some(data_type),
+                SequenceOption::Type(data_type) => {
+                    let old_type = self.data_type.replace(data_type).unwrap_or(column_type);
+                    // A limit that was the old type's follows the type.
+                    let [old_maximum, maximum] = [old_type, data_type].map(get_maximum);
+                    if !is_new
+                        && self.max_value == Some(old_maximum)
+                        && self.max_value == old_max_value
+                    {
+                        self.max_value = Some(maximum);
+                    }
+                    if !is_new
+                        && self.min_value == Some(-old_maximum - 1)
+                        && self.min_value == old_min_value
+                    {
+                        self.min_value = Some(-maximum - 1);
+                    }
+                }
                 SequenceOption::Increment(value) => {
                     self.increment = Some(value).filter(|it| *it != 1)
                 }
