@@ -12,7 +12,7 @@ pub(crate) const HINT_SEPARATOR: &str = "\nHINT: ";
 
 /// The classes of SQLSTATE that survive the trip through SQLite. A message cannot select any other, so
 /// text that a user controls never passes for a connection or transaction failure.
-const FUNCTION_ERROR_CLASSES: [&str; 7] = ["0A", "21", "22", "23", "2B", "42", "54"];
+const FUNCTION_ERROR_CLASSES: [&str; 8] = ["0A", "21", "22", "23", "27", "2B", "42", "54"];
 
 /// `SQLITE_ERROR` covers many conditions, which only its message tells apart. The first match wins.
 const MESSAGE_PATTERNS: &[(&str, SqlState)] = &[

@@ -51,6 +51,59 @@ async fn lock_wait_repeats_no_write_or_notice_and_reaches_no_handler() {
     }
 }
 
+#[tokio::test]
+async fn with_statement_changes_a_row_without_a_rowid_once() {
+    let fixture = Fixture::create(
+        "CREATE TABLE t (a text COLLATE NOCASE, b int, value int, PRIMARY KEY (b, a)) WITHOUT ROWID;;
+        INSERT INTO t VALUES ('X', 1, 0), ('y', 2, 0), ('z', 3, 0)",
+    )
+    .await;
+    let [mut client] = fixture.connect();
+    let script =
+        "WITH other AS (UPDATE t SET value = value + 10) UPDATE t SET value = 1 WHERE b = 1;;
+        WITH other AS (DELETE FROM t) UPDATE t SET value = value WHERE b < 3;;
+        SELECT value FROM t ORDER BY b";
+    assert_eq!(client.query(script).await, ["1", "10"]);
+}
+
+#[tokio::test]
+async fn cascade_follows_the_last_part_after_a_lock_wait_or_a_recompilation() {
+    const MOVE_CHILDREN: &str = "WITH moved AS (UPDATE child SET parent = parent + 1 WHERE parent IN (SELECT id FROM parent))
+        DELETE FROM parent WHERE id = (SELECT min(id) FROM parent)";
+    let fixture = Fixture::create(
+        "CREATE TABLE parent (id int PRIMARY KEY);; INSERT INTO parent SELECT generate_series(1, 20);;
+        CREATE TABLE child (parent int REFERENCES parent ON DELETE CASCADE, value int);; INSERT INTO child VALUES (1)",
+    )
+    .await;
+    let [mut client, mut holder] = fixture.connect();
+    holder.query("BEGIN;; UPDATE child SET value = 1").await;
+    {
+        let mut statement = pin!(client.query(MOVE_CHILDREN));
+        assert_blocked(statement.as_mut()).await;
+        holder.query("COMMIT").await;
+        statement.await;
+    }
+    let preludes = [
+        "BEGIN;; CREATE TABLE other (n int);; ROLLBACK",
+        "ANALYZE",
+        "PRAGMA defer_foreign_keys = false",
+        "PRAGMA foreign_keys = true",
+        "CREATE TEMP TABLE first (n int)",
+        "CREATE INDEX ON first (n)",
+        "BEGIN;; CREATE INDEX ON first (n);; ROLLBACK",
+        "ANALYZE first",
+        "ANALYZE first",
+    ];
+    for (prelude, expected) in preludes.into_iter().zip(3..) {
+        let script = format!("{prelude};;{MOVE_CHILDREN};; SELECT parent FROM child");
+        assert_eq!(
+            client.query(&script).await,
+            [expected.to_string()],
+            "{prelude}"
+        );
+    }
+}
+
 #[tokio::test(start_paused = true)]
 async fn page_misses_after_a_wake_reach_no_handler() {
     let fixture = Fixture::create(SETUP).await.reopen(1000);

@@ -1,7 +1,8 @@
 //! A statement with a write inside `WITH`, which SQLite lacks.
 //!
 //! Each common table becomes a [`Step`]: a statement of its own, whose rows the engine keeps for the later ones. All
-//! read the same snapshot. As in PostgreSQL, a write that nothing reads runs after the main statement.
+//! read the same snapshot. As in PostgreSQL, they run in the order of their first uses, and a write that nothing reads
+//! runs after the main statement.
 
 use tenure_protocol::SqlError;
 
@@ -134,17 +135,19 @@ impl<'a> WithStatement<'a> {
             .chain(unread_writes.map(|index| (vec![index], true)));
         let steps = &mut main.nested_use.get_or_insert_default().steps;
         for (mut pending, follows_main_statement) in roots {
-            let start = steps.len();
+            pending.reverse();
             while let Some(index) = pending.pop() {
-                pending.append(&mut dependencies[index]);
+                if !dependencies[index].is_empty() {
+                    pending.push(index);
+                    pending.extend(dependencies[index].drain(..).rev());
+                    continue;
+                }
                 steps.extend(translations[index].take().map(|translation| Step {
                     index,
                     translation,
                     follows_main_statement,
                 }));
             }
-            // A step reads only earlier ones.
-            steps[start..].sort_by_key(|step| step.index);
         }
         Ok((main, columns))
     }

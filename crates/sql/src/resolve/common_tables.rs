@@ -157,10 +157,7 @@ impl Resolver<'_> {
     /// Ends one of several statements. Returns the definitions of the steps that it reads.
     pub fn take_read_step_tables(&mut self) -> Vec<CommonTable> {
         self.common_tables.truncate(self.nested.step_tables.len());
-        let entries = self.common_tables.iter_mut().enumerate();
-        self.nested.read_steps = entries
-            .filter_map(|(index, it)| (std::mem::take(&mut it.use_count) > 0).then_some(index))
-            .collect();
+        (self.common_tables.iter_mut()).for_each(|it| it.use_count = 0);
         self.nested
             .read_steps
             .iter()
@@ -197,11 +194,11 @@ impl Resolver<'_> {
         is_visible: bool,
     ) -> Result<Option<(String, Vec<Column>)>> {
         self.charge_work(self.common_tables.len())?;
-        let is_match = |entry: &&mut CommonTableEntry| {
+        let is_match = |(_, entry): &(usize, &mut CommonTableEntry)| {
             entry.is_visible == is_visible
                 && matches_name(&entry.name, entry.name.ignores_case, name)
         };
-        let Some(entry) = self.common_tables.iter_mut().rfind(is_match) else {
+        let Some((index, entry)) = self.common_tables.iter_mut().enumerate().rfind(is_match) else {
             return Ok(None);
         };
         let columns = match entry.columns.clone() {
@@ -221,6 +218,9 @@ impl Resolver<'_> {
                 );
             }
         };
+        if entry.use_count == 0 && index < self.nested.step_tables.len() {
+            self.nested.read_steps.push(index);
+        }
         entry.use_count += 1;
         self.common_table_use_count += 1;
         let (unique_name, read_range) = (entry.unique_name.clone(), entry.read_range.clone());
