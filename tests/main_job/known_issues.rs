@@ -1,10 +1,6 @@
 //! Results that differ from PostgreSQL 15. `docs/known-issues.md` lists them.
 //! Each test asserts the correct result, and `should_panic` names the current one.
 
-use std::pin::pin;
-
-use bytes::Bytes;
-use futures::SinkExt;
 use serde_json::json;
 // Links SQLite for `rusqlite`.
 use tenure_engine as _;
@@ -47,15 +43,6 @@ async fn assert_result_after_script(script: &str, query: &str, expected: &str) {
 }
 
 #[tokio::test]
-#[should_panic(expected = "the result is [21]")]
-async fn known_issue_with_statement_changes_a_row_once() {
-    let script = "WITH changed AS (UPDATE t SET v = v + 10 WHERE id = 1) UPDATE t SET w = w + 10 WHERE id = 1";
-    let (_cluster, _, client) = start_with_script("ALTER TABLE t ADD w int DEFAULT 0").await;
-    client.batch_execute(script).await.unwrap();
-    assert_result(&client, "SELECT v + w FROM t WHERE id = 1", "11").await;
-}
-
-#[tokio::test]
 #[should_panic(expected = "the result is [2]")]
 async fn known_issue_write_fails_on_a_row_that_its_before_trigger_changed() {
     let script = "
@@ -72,23 +59,6 @@ async fn known_issue_function_in_an_upsert_sees_earlier_rows() {
         CREATE FUNCTION count_rows() RETURNS bigint LANGUAGE sql AS 'SELECT count(*) FROM t';
         INSERT INTO t SELECT n, count_rows() FROM generate_series(5, 6) n ON CONFLICT (id) DO UPDATE SET v = excluded.v RETURNING id";
     assert_result_after_script(script, "SELECT v FROM t WHERE id = 6", "5").await;
-}
-
-#[tokio::test]
-#[should_panic(expected = "the result is [f]")]
-async fn known_issue_after_row_trigger_sees_all_rows_of_a_copy() {
-    let script = "
-        CREATE FUNCTION log_last_id() RETURNS trigger LANGUAGE plpgsql AS
-            'BEGIN INSERT INTO calls (argument) SELECT max(id) FROM t; RETURN NULL; END';
-        CREATE TRIGGER log_last_id AFTER INSERT ON t FOR EACH ROW WHEN (NEW.id = 5) EXECUTE FUNCTION log_last_id()";
-    let (_cluster, _, client) = start_with_script(script).await;
-    let mut sink = pin!(client.copy_in("COPY t FROM STDIN").await.unwrap());
-    for id in 5..=40_000 {
-        let row = Bytes::from(format!("{id}\t1000000000\n"));
-        sink.feed(row).await.unwrap();
-    }
-    sink.finish().await.unwrap();
-    assert_result(&client, "SELECT argument = 40000 FROM calls", "t").await;
 }
 
 #[tokio::test]

@@ -63,4 +63,3 @@ So a small deletion costs about 0.8 us more, presumably for allocating the queue
 
 - Events follow the order of the rows, which is physical in PostgreSQL and by rowid here.
 - PostgreSQL checks an unchanged key again if the transaction has written the row before. Tenure does so only within a statement, so it can accept a consistent update that PostgreSQL fails.
-- `COPY` is one statement for each row.
