@@ -54,7 +54,10 @@ impl Writer {
 
     fn finish_commit(&mut self) {
         if let Some(marks) = self.pending_marks.take() {
-            self.stored_value = marks.values.get("t").copied().unwrap_or(self.stored_value);
+            self.stored_value = marks
+                .values
+                .get("t")
+                .map_or(self.stored_value, |it| it.value);
             self.record_count += marks.values.len();
             self.sequences.confirm_commit(&[], marks, Lsn::ZERO);
         }
@@ -226,7 +229,7 @@ fn explicit_ids_count_unless_a_savepoint_undoes_them() {
         }
         let marks = sequences.list_commit_marks(&[SESSION]);
         assert_eq!(
-            marks.values.get("t").copied().unwrap_or(0),
+            marks.values.get("t").map_or(0, |it| it.value),
             largest_id,
             "seed {seed}"
         );
