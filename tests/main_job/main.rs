@@ -4,6 +4,7 @@ mod advisory_locks;
 mod clients;
 mod failover;
 mod handoff;
+mod idle_leases;
 mod isolation_settings;
 mod known_issues;
 mod lifecycle;

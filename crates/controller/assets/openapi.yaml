@@ -510,6 +510,7 @@ components:
         gateway: *string
         client_address: *string
         application_name: *string
+        has_lease: { type: boolean }
         pins: { type: array, items: *pin_reason }
     AcceptorLog:
       type: object

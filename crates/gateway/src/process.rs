@@ -263,7 +263,8 @@ fn merge_responses(first: GatewayResponse, second: GatewayResponse) -> GatewayRe
         }
         (GatewayResponse::Sessions(mut all), GatewayResponse::Sessions(sessions)) => {
             all.extend(sessions);
-            all.sort_by_key(|session| session.id);
+            // A session that has just moved may have a lease again in its new process.
+            all.sort_by_key(|session| (session.id, session.is_lease_released));
             all.dedup_by_key(|session| session.id);
             GatewayResponse::Sessions(all)
         }

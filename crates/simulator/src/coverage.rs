@@ -40,6 +40,7 @@ define_events! {
     TransactionTimedOut,
     GatewayRevoked,
     LeasesVerified,
+    IdleLeaseReleased,
 
     Woken,
     WokenUnsealed,

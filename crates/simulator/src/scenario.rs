@@ -89,10 +89,7 @@ impl Scenario {
             acceptor_count,
             zone_count,
             has_late_zone: zone_count == 3 && acceptor_count > 3 && draw_bool(30),
-            settings: build_settings(
-                draw_duration(10_000, 3_000_000).as_millis() as u64,
-                choose(&[SessionStatePolicy::Pin, SessionStatePolicy::Migrate]),
-            ),
+            settings: draw_settings(),
             replace_after: Duration::from_secs(choose(&[2, 10])),
             latency_us: choose(&[50, 200, 1_500]),
             max_sync_time_us: choose(&[400, 4_000, 20_000]),
@@ -114,6 +111,18 @@ impl Scenario {
             cluster_version: ClusterVersion::NEWEST,
         }
     }
+}
+
+fn draw_settings() -> DatabaseSettings {
+    let mut settings = build_settings(
+        draw_duration(10_000, 3_000_000).as_millis() as u64,
+        choose(&[SessionStatePolicy::Pin, SessionStatePolicy::Migrate]),
+    );
+    if settings.idle_timeout_ms.is_multiple_of(4) {
+        settings.idle_lease_timeout.is_explicit = true;
+        settings.idle_lease_timeout.timeout_ms = settings.idle_timeout_ms as u32 / 8;
+    }
+    settings
 }
 
 pub fn build_settings(idle_timeout_ms: u64, session_state: SessionStatePolicy) -> DatabaseSettings {

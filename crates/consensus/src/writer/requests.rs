@@ -165,6 +165,12 @@ impl Writer {
                 .and_then(|session| session.request);
             request.is_some_and(|request| request.id == id)
         };
+        // The gateway's previous process has released this lease, and its `Close` is late or lost.
+        if matches!(command, SessionCommand::Open(_))
+            && (self.sessions.table.get(&session_id)).is_some_and(|it| it.holder < holder)
+        {
+            self.close_sessions([session_id], now);
+        }
         // An `Execute` takes the lease for its holder below. Another holder's other commands are outdated.
         if !matches!(command, SessionCommand::Execute { .. })
             && (self.sessions.table.get(&session_id)).is_some_and(|it| it.holder != holder)

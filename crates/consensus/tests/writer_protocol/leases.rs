@@ -200,6 +200,40 @@ fn replaced_gateway_process_cannot_end_a_lease_of_its_successor() {
     assert_eq!(cluster.get_status(OLD).session_count, 0);
 }
 
+/// Counterexample: the previous process's `Close` is lost, and its lease blocks the session's `Open`.
+#[test]
+fn successor_of_a_gateway_process_reopens_a_released_lease() {
+    let mut cluster = Cluster::start();
+    let holder = LeaseHolder { shard: 1, ..HOLDER };
+    let sessions = Vec::new();
+    cluster.send_message(OLD, GatewayMessage::Attach { holder, sessions });
+    cluster.send_command(OLD, 1, SessionCommand::Open(RequestId(1)));
+    assert_eq!(
+        cluster.hosts[OLD].take_responses(),
+        [SessionResponse::Opened]
+    );
+}
+
+/// Counterexample: a list from the time between a release and a new lease ends that lease.
+#[test]
+fn verification_does_not_end_a_lease_that_was_acquired_again() {
+    let mut cluster = Cluster::start();
+    (cluster.hosts[OLD].writer).handle_link_closed(LINK, cluster.now);
+    cluster.advance_time(Duration::from_secs(3600));
+    let request = cluster.hosts[OLD].controller_calls.pop().unwrap();
+    cluster.attach_sessions(OLD, &[]);
+    cluster.send_command(OLD, 1, SessionCommand::Open(RequestId(1)));
+    (cluster.hosts[OLD].writer).handle_link_closed(LINK, cluster.now);
+    let response = ControllerResponse::Sessions {
+        down_gateways: Vec::new(),
+        sessions_without_locks: Vec::new(),
+        sessions: Vec::new(),
+        unreachable_gateways: Vec::new(),
+    };
+    (cluster.hosts[OLD].writer).handle_controller_response(&request, Ok(response), cluster.now);
+    assert_eq!(cluster.get_status(OLD).session_count, 1);
+}
+
 #[test]
 fn session_is_not_idle_while_its_reply_waits_at_the_gate() {
     let mut cluster = Cluster::start();

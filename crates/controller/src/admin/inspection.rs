@@ -42,6 +42,7 @@ pub(super) async fn list_sessions(
                 "client_address": session.client_address,
                 "application_name": session.application_name,
                 "pins": session.pins,
+                "has_lease": !session.is_lease_released,
             })
         }));
     }

@@ -63,7 +63,7 @@ async fn list_session_ids(leader: &impl Leader, id: DatabaseId) -> Decision {
     for (gateway, listed) in list_sessions(leader, id).await {
         match listed {
             Some(listed) => {
-                for session in listed {
+                for session in listed.iter().filter(|it| !it.is_lease_released) {
                     sessions.push(session.id);
                     sessions_without_locks
                         .extend(session.has_no_advisory_lock.then_some(session.id));

@@ -137,6 +137,7 @@ impl MockNode {
                     client_address: "127.0.0.1:5000".to_owned(),
                     application_name: "psql".to_owned(),
                     pins: vec![PinReason::TempObject],
+                    is_lease_released: false,
                     has_no_advisory_lock: true,
                 });
                 GatewayResponse::Sessions(session.into_iter().collect())

@@ -40,6 +40,7 @@ impl Router {
         let previous_writer = self.get_writer();
         let (writer, lost_writer) = (route.writer.id, route.lost_writer);
         self.successor.take_if(|successor| successor.id == writer);
+        self.last_route = None;
         self.attachment = Some(Attachment {
             route,
             phase: Phase::Detached,
@@ -74,7 +75,7 @@ impl Router {
                 let error = SqlError::new(SqlState::CANNOT_CONNECT_NOW, reason)
                     .with_hint("Retry in a few seconds.");
                 for id in self.find_sessions(|session| !session.has_lease) {
-                    self.terminate_session(id, error.clone(), now);
+                    self.fail_acquisition(id, error.clone(), now);
                 }
             }
             Err(_) => {}
@@ -176,7 +177,11 @@ impl Router {
         if let Some(recipient) = self.get_attached_recipient() {
             self.send_message(recipient, GatewayMessage::Detach);
         }
-        self.attachment = None;
+        self.last_route = self
+            .attachment
+            .take()
+            .map(|attachment| attachment.route)
+            .or(self.last_route.take());
         // A candidate may be waiting for this router's transactions to end.
         if let Some(successor) = self.successor.take() {
             self.send_message((&successor).into(), GatewayMessage::Detach);

@@ -11,6 +11,7 @@ use tenure_protocol::statement::{PragmaSet, Reply, Request};
 use tenure_protocol::{SessionId, SqlError, SqlState, WriterId};
 
 use super::attachment::Phase;
+use super::idle_leases::DeferredRequest;
 use super::interrupts::Interrupt;
 use super::partial_results::DeliveredSteps;
 use super::timeouts::{HOLD_TIMEOUT, RESEND_DELAY, STALL_TIMEOUT, SUPERSEDED_TIMEOUT};
@@ -23,9 +24,14 @@ pub(super) struct Session {
     /// The transaction that the current or next request continues.
     pub transaction: Option<TransactionVersion>,
     /// The id of the latest transmission. A response with any other is outdated.
-    request_id: RequestId,
+    pub request_id: RequestId,
     pub command: Option<Command>,
     pub notification_read: Option<NotificationRead>,
+    pub is_listening: bool,
+    pub is_lease_retained: bool,
+    /// When its last command ended.
+    pub idle_since: Duration,
+    pub deferred_request: Option<Box<DeferredRequest>>,
 }
 
 /// An `Open` until the session has its lease, and an `Execute` afterwards.
@@ -65,11 +71,27 @@ pub(super) enum Stage {
 }
 
 impl Session {
+    pub fn new() -> Self {
+        Self {
+            has_lease: false,
+            pins: Pins::default(),
+            transaction: None,
+            request_id: RequestId(0),
+            command: None,
+            notification_read: None,
+            is_listening: false,
+            is_lease_retained: false,
+            idle_since: Duration::ZERO,
+            deferred_request: None,
+        }
+    }
+
     fn adopt_state(&mut self, reply: &Reply) {
         self.pins.has_temp_object = reply.state.temp_objects.is_some();
         self.pins.set_advisory_locks(reply.state.advisory_locks);
         self.pins.has_pragma = reply.state.pragmas != PragmaSet::default();
         self.transaction = TransactionVersion::from_state(&reply.state);
+        self.is_listening = reply.state.listener.is_some();
     }
 
     pub fn get_recipient(&self) -> Option<&Recipient> {
@@ -83,15 +105,20 @@ impl Session {
 impl Router {
     /// Adds a session and acquires its lease, or terminates it with `57P03` after `timeout`.
     pub fn open_session(&mut self, id: SessionId, timeout: Duration, now: Duration) {
-        let command = self.create_command(id, SessionCommand::Open(RequestId(0)), timeout, now);
-        let session = Session {
-            has_lease: false,
-            pins: Pins::default(),
-            transaction: None,
-            request_id: RequestId(0),
-            command: Some(command),
-            notification_read: None,
-        };
+        self.acquire_lease(id, Session::new(), timeout, now);
+    }
+
+    pub(super) fn acquire_lease(
+        &mut self,
+        id: SessionId,
+        mut session: Session,
+        timeout: Duration,
+        now: Duration,
+    ) {
+        session.command = Some(Command {
+            is_cancelable: session.deferred_request.is_some(),
+            ..self.create_command(id, SessionCommand::Open(RequestId(0)), timeout, now)
+        });
         self.sessions.insert(id, session);
         self.dispatch_command(id, now);
         if self.get_phase() == Phase::Detached {
@@ -110,14 +137,12 @@ impl Router {
             has_lease: true,
             pins,
             transaction,
-            request_id: RequestId(0),
-            command: None,
-            notification_read: None,
+            ..Session::new()
         };
         self.sessions.insert(id, session);
     }
 
-    /// Submits the request of a session that has its lease and no other command. `may_commit` says
+    /// Submits the request of a session that has no other command. `may_commit` says
     /// whether running it can change the database durably.
     pub fn submit_request(
         &mut self,
@@ -127,7 +152,16 @@ impl Router {
         may_commit: bool,
         now: Duration,
     ) {
+        if self.is_lease_released(id) {
+            let request = DeferredRequest {
+                request,
+                has_prepared_statement,
+                may_commit,
+            };
+            return self.reacquire_lease(id, request, now);
+        }
         let transaction = TransactionVersion::from_state(&request.state);
+        let is_listening = request.state.listener.is_some();
         let interrupt = Interrupt::from_timeout(&request, now);
         let is_cancelable = !request.steps.is_empty();
         let execute = SessionCommand::Execute {
@@ -148,6 +182,7 @@ impl Router {
         assert!(session.command.is_none(), "session {id} has two commands");
         session.pins.has_prepared_statement = has_prepared_statement;
         session.transaction = transaction;
+        session.is_listening = is_listening;
         session.command = Some(command);
         self.dispatch_command(id, now);
         if interrupt.is_some() {
@@ -171,16 +206,21 @@ impl Router {
 
     /// Records whether the session has a named statement, after a change without a request.
     pub fn update_prepared_pin(&mut self, id: SessionId, has_prepared_statement: bool) {
+        if let Some(session) = self.released_sessions.get_mut(&id) {
+            session.pins.has_prepared_statement = has_prepared_statement;
+        }
         let Some(session) = self.sessions.get_mut(&id) else {
             return;
         };
         session.pins.has_prepared_statement = has_prepared_statement;
         self.state_pins(id);
+        self.schedule_release(id);
     }
 
     /// Removes a session and releases its lease.
     pub fn close_session(&mut self, id: SessionId, now: Duration) {
         let Some(session) = self.sessions.remove(&id) else {
+            self.released_sessions.remove(&id);
             return;
         };
         if let Some(command) = &session.command {
@@ -225,14 +265,11 @@ impl Router {
             return self.advance_termination(id, error, &response, now);
         }
         match response {
-            SessionResponse::Opened => {
-                session.has_lease = true;
-                self.finish_command(id, Delivery::Opened);
-            }
+            SessionResponse::Opened => self.finish_acquisition(id, now),
             SessionResponse::TooManySessions { max_sessions } => {
                 let message = format!("the database has reached max_sessions ({max_sessions})");
                 let error = SqlError::new(SqlState::TOO_MANY_CONNECTIONS, message);
-                self.terminate_session(id, error, now);
+                self.fail_acquisition(id, error, now);
             }
             SessionResponse::Partial(outputs) if outputs.is_empty() => {
                 if let Some(command) = &mut session.command {
@@ -257,7 +294,7 @@ impl Router {
                 if let Some(command) = &mut session.command {
                     command.prepend_earlier_result(&mut reply);
                 }
-                self.finish_command(id, Delivery::Reply(reply));
+                self.finish_command(id, Delivery::Reply(reply), now);
                 if previous_transaction.is_some() && self.get_writer() != Some(writer) {
                     self.state_transaction(id);
                 }
@@ -402,15 +439,21 @@ impl Router {
             && let Some(command) = session.command.take()
         {
             self.held.remove(&command.submission_index);
+            session.idle_since = now;
             let delivery = command.into_failure(error, session.transaction.is_some());
             self.actions.push_back(Action::Deliver(id, delivery));
+            self.schedule_release(id);
         }
     }
 
-    fn finish_command(&mut self, id: SessionId, delivery: Delivery) {
-        if let Some(command) = self.sessions.get_mut(&id).and_then(|it| it.command.take()) {
+    pub(super) fn finish_command(&mut self, id: SessionId, delivery: Delivery, now: Duration) {
+        if let Some(session) = self.sessions.get_mut(&id)
+            && let Some(command) = session.command.take()
+        {
+            session.idle_since = now;
             self.held.remove(&command.submission_index);
             self.actions.push_back(Action::Deliver(id, delivery));
+            self.schedule_release(id);
         }
     }
 

@@ -82,7 +82,7 @@ impl Router {
             return;
         };
         if !session.has_lease {
-            return self.terminate_session(id, create_no_writer_error(), now);
+            return self.fail_acquisition(id, create_no_writer_error(), now);
         }
         let error = match command.stage {
             Stage::Held if session.transaction.is_none() => create_no_writer_error(),
@@ -108,6 +108,7 @@ impl Router {
         if (self.sessions.get_mut(&id)).is_some_and(|session| session.transaction.take().is_some())
         {
             self.state_transaction(id);
+            self.schedule_release(id);
         }
     }
 

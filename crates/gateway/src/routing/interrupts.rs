@@ -97,11 +97,12 @@ impl Router {
 
     /// Ends the session's command if its interrupt is due, and otherwise schedules that.
     pub(super) fn check_interrupt(&mut self, id: SessionId, now: Duration) {
-        let command = self
-            .sessions
-            .get_mut(&id)
-            .and_then(|it| it.command.as_mut());
-        let Some(command) = command else { return };
+        let Some(session) = self.sessions.get_mut(&id) else {
+            return;
+        };
+        let Some(command) = &mut session.command else {
+            return;
+        };
         match command.get_interrupt_deadline() {
             None => return,
             Some(deadline) if deadline > now => return self.schedule_timeout(deadline),
@@ -110,6 +111,9 @@ impl Router {
         let Some(error) = command.interrupt.take().map(Interrupt::to_error) else {
             return;
         };
+        if !session.has_lease {
+            return self.fail_acquisition(id, error, now);
+        }
         // The session never repeats a rollback, so an interrupted one still ends the transaction.
         if command.stage != Stage::Held || command.is_rollback() {
             self.abort_late_read(id);

@@ -12,13 +12,14 @@
 //! - A request that may have committed fails with `08007`, and never with a retryable error.
 //!
 //! `attachment` follows the writer, `commands` follows each session's command, `resumption` carries
-//! it through a handoff, `failures` chooses its error, `termination` ends a session, and `timeouts` bounds
-//! every wait.
+//! it through a handoff, `failures` chooses its error, `termination` ends a session, `idle_leases` lets one
+//! outlast its lease, and `timeouts` bounds every wait.
 
 mod advisory_locks;
 mod attachment;
 mod commands;
 mod failures;
+mod idle_leases;
 mod interrupts;
 mod notifications;
 mod partial_results;
@@ -42,6 +43,7 @@ use tenure_rpc::Endpoint;
 use self::attachment::Attachment;
 use self::commands::Session;
 pub(crate) use self::failures::create_unknown_outcome_error;
+use self::idle_leases::ReleasedSession;
 pub(crate) use self::interrupts::create_cancel_error;
 use self::quiescence::Quiescence;
 use self::timeouts::Backoff;
@@ -82,12 +84,16 @@ pub enum Delivery {
 #[derive(Clone, Debug)]
 pub struct Router {
     holder: LeaseHolder,
+    /// The sessions that have a lease or are acquiring one.
     sessions: BTreeMap<SessionId, Session>,
+    released_sessions: BTreeMap<SessionId, ReleasedSession>,
     /// The sessions whose command is held, by the order of submission.
     held: BTreeMap<u64, SessionId>,
     submission_count: u64,
     /// The newest route, and how far the router is with its writer.
     attachment: Option<Attachment>,
+    /// The route of the attachment that ended for lack of leases.
+    last_route: Option<Route>,
     /// When the route first changed to another writer, if none has answered an `Attach` since.
     unanswered_since: Option<Duration>,
     /// The handoff candidate being watched.
@@ -111,9 +117,11 @@ impl Router {
         Self {
             holder,
             sessions: BTreeMap::new(),
+            released_sessions: BTreeMap::new(),
             held: BTreeMap::new(),
             submission_count: 0,
             attachment: None,
+            last_route: None,
             unanswered_since: None,
             successor: None,
             quiescence: None,
@@ -138,7 +146,10 @@ impl Router {
             }
             WriterMessage::Terminated(..) | WriterMessage::Settings(_)
                 if self.get_writer() != Some(writer) => {}
-            WriterMessage::Settings(settings) => self.settings = settings,
+            WriterMessage::Settings(settings) => {
+                self.settings = settings;
+                self.schedule_timeout(now);
+            }
             WriterMessage::Terminated(session, error)
                 if error.state == SqlState::CRASH_SHUTDOWN =>
             {
@@ -168,7 +179,10 @@ impl Router {
 
     /// Returns whether the router has nothing left to do and can be dropped.
     pub fn is_finished(&self) -> bool {
-        self.sessions.is_empty() && self.attachment.is_none() && !self.is_lookup_in_flight
+        self.sessions.is_empty()
+            && self.released_sessions.is_empty()
+            && self.attachment.is_none()
+            && !self.is_lookup_in_flight
     }
 
     /// Returns whether a message from `writer` can still matter.
@@ -179,7 +193,7 @@ impl Router {
             || recipients.any(|recipient| recipient.writer == writer)
     }
 
-    /// Returns every session, including those still acquiring their lease.
+    /// Returns the sessions that have a lease or are acquiring one.
     pub fn iter_sessions(&self) -> impl ExactSizeIterator<Item = (SessionId, Pins)> {
         self.sessions
             .iter()
@@ -187,11 +201,13 @@ impl Router {
     }
 
     pub fn has_session(&self, id: SessionId) -> bool {
-        self.sessions.contains_key(&id)
+        self.sessions.contains_key(&id) || self.is_lease_released(id)
     }
 
     pub fn get_pins(&self, id: SessionId) -> Pins {
-        self.sessions.get(&id).map(|it| it.pins).unwrap_or_default()
+        (self.sessions.get(&id).map(|it| it.pins))
+            .or_else(|| Some(self.released_sessions.get(&id)?.pins))
+            .unwrap_or_default()
     }
 
     pub fn get_settings(&self) -> GatewaySettings {
@@ -199,7 +215,7 @@ impl Router {
     }
 
     pub fn get_route(&self) -> Option<&Route> {
-        Some(&self.attachment.as_ref()?.route)
+        (self.attachment.as_ref().map(|it| &it.route)).or(self.last_route.as_ref())
     }
 
     fn send_message(&mut self, recipient: Recipient, message: GatewayMessage) {

@@ -31,24 +31,34 @@ impl Router {
     }
 
     pub fn request_all_terminations(&mut self, error: &SqlError, now: Duration) {
-        for id in self.find_sessions(|_| true) {
+        for id in self.list_all_sessions() {
             self.request_termination(id, error.clone(), now);
         }
     }
 
     /// Closes all sessions at once. None of their requests can commit any more.
     pub fn terminate_all_sessions(&mut self, error: &SqlError, now: Duration) {
-        for id in self.find_sessions(|_| true) {
+        for id in self.list_all_sessions() {
             self.terminate_session(id, error.clone(), now);
         }
     }
 
+    fn list_all_sessions(&self) -> Vec<SessionId> {
+        Vec::from_iter(
+            self.sessions
+                .keys()
+                .chain(self.released_sessions.keys())
+                .copied(),
+        )
+    }
+
     /// Closes a session at once with `error`, after `08007` if its request may have committed.
     pub(super) fn terminate_session(&mut self, id: SessionId, error: SqlError, now: Duration) {
-        let Some(session) = self.sessions.get(&id) else {
+        if !self.has_session(id) {
             return;
-        };
-        if (session.command.as_ref()).is_some_and(Command::may_have_committed) {
+        }
+        let command = self.sessions.get(&id).and_then(|it| it.command.as_ref());
+        if command.is_some_and(Command::may_have_committed) {
             let delivery = Delivery::Failed(create_unknown_outcome_error());
             self.actions.push_back(Action::Deliver(id, delivery));
         }

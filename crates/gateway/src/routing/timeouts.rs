@@ -63,6 +63,7 @@ impl Router {
             self.check_interrupt(id, now);
         }
         self.expire_unconfirmed_locks(now);
+        self.release_idle_leases(now);
         if self.get_phase() != Phase::Frozen {
             self.release_held_commands(now);
         }

@@ -16,6 +16,7 @@ mod failures;
 mod held_cursors;
 mod image;
 mod isolation;
+mod leases;
 mod local;
 mod notifications;
 mod parameters;
@@ -163,6 +164,7 @@ impl Session {
                 Ok(Event::Export) => match Box::pin(self.export()).await {
                     Some(session) => {
                         self = session;
+                        self.update_lease_retention();
                         Ok(())
                     }
                     None => return,
@@ -348,6 +350,7 @@ impl Session {
             self.is_prepared_pin_reported = self.statements.has_named();
             (self.handle).update_prepared_pin(self.is_prepared_pin_reported);
         }
+        self.update_lease_retention();
         self.client.is_copying_in = false;
         self.error_source = Default::default();
         (self.has_implicit_cursor, self.has_implicit_lock) = (false, false);

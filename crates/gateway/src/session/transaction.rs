@@ -159,6 +159,10 @@ impl Session {
     }
 
     pub(super) async fn begin_block(&mut self, options: TransactionOptions) -> Outcome {
+        self.handle.set_lease_retained(true);
+        if self.transaction == Transaction::Idle && self.handle.is_lease_released() {
+            Box::pin(self.reacquire_lease()).await?;
+        }
         self.wrap_lone_statement();
         self.set_isolation(options).await?;
         match self.transaction {

@@ -22,6 +22,8 @@ const LEASE_RETRY_DELAY: Duration = Duration::from_millis(50);
 impl Session {
     /// Returns the session if it stays with this process.
     pub(super) async fn export(self: Box<Self>) -> Option<Box<Self>> {
+        // The successor takes over the lease that the image states.
+        self.handle.set_lease_retained(true);
         let send = async {
             let (descriptor, relay_socket) = self.client.export_socket()?;
             let image = encode(&self.create_image());
@@ -60,7 +62,11 @@ impl Session {
             Ok(session) => Box::new(session),
             Err(error) => return responder.refuse(error).await,
         };
-        let outcome = session.take_lease().await;
+        session.update_lease_retention();
+        let outcome = match session.handle.is_lease_released() {
+            true => Ok(()),
+            false => session.take_lease().await,
+        };
         session.handle.read_notifications(session.notification_read);
         tenure_node::wait_at_failpoint("gateway-adopt-session").await;
         responder.respond(&Response::Done).await;

@@ -155,14 +155,19 @@ impl Shard {
         let Some(database) = state.databases.get(&database) else {
             return Vec::new();
         };
-        let sessions = database.router.iter_sessions().filter_map(|(id, pins)| {
+        let router = &database.router;
+        let sessions = router
+            .iter_sessions()
+            .chain(router.iter_released_sessions());
+        let sessions = sessions.filter_map(|(id, pins)| {
             let entry = state.sessions.get(&id)?;
             Some(SessionInfo {
                 id,
                 client_address: entry.client_address.to_string(),
                 application_name: entry.application_name.borrow().to_string(),
                 pins: pins.iter_reasons().collect(),
-                has_no_advisory_lock: database.router.has_no_advisory_lock(id),
+                has_no_advisory_lock: router.has_no_advisory_lock(id),
+                is_lease_released: router.is_lease_released(id),
             })
         });
         sessions.collect()

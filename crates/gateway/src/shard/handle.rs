@@ -18,7 +18,7 @@ use tenure_protocol::messages::gateway_control::CancelKey;
 use tenure_protocol::messages::session::{LeaseHolder, Pins, TransactionVersion};
 use tenure_protocol::notification::{NotificationBatch, NotificationRead};
 use tenure_protocol::statement::{Output, Request, SessionState};
-use tenure_protocol::version::ClusterVersion;
+use tenure_protocol::version::{ClusterVersion, FieldSince};
 use tenure_protocol::{DatabaseId, Route, SessionId, SqlError, SqlState};
 
 use super::{Database, Shard};
@@ -49,6 +49,7 @@ pub(super) struct SessionEntry {
     is_cancel_requested: Cell<bool>,
     pub cancel_sequence: Cell<u64>,
     is_export_requested: Cell<bool>,
+    is_lease_retained: Cell<bool>,
 }
 
 impl SessionEntry {
@@ -117,6 +118,8 @@ pub(crate) struct HandleImage {
     client_address: SocketAddr,
     pins: Pins,
     route: Option<Route>,
+    #[serde(default, with = "FieldSince::<5>")]
+    is_lease_released: bool,
 }
 
 /// Dropping it releases the session's lease.
@@ -149,6 +152,7 @@ impl SessionHandle {
             client_address,
             pins: Pins::default(),
             route: credentials.route,
+            is_lease_released: false,
         };
         let handle = Self::register(shard, &image, counted, limits);
         shard.update_router(handle.database, |router, now| {
@@ -174,6 +178,9 @@ impl SessionHandle {
         }
         let handle = Self::register(shard, &image, counted, limits);
         shard.update_router(handle.database, |router, now| {
+            if image.is_lease_released {
+                return router.adopt_released_session(image.id, image.pins, image.route);
+            }
             router.adopt_session(image.id, image.pins, TransactionVersion::from_state(state));
             if let Some(route) = image.route {
                 router.handle_route(route, now);
@@ -205,6 +212,7 @@ impl SessionHandle {
                 may_commit: Cell::new(false),
                 is_cancel_requested: Cell::new(false),
                 cancel_sequence: Cell::new(0),
+                is_lease_retained: Cell::new(false),
                 is_export_requested: Cell::new(shard.successor.borrow().is_some()),
             }),
         };
@@ -235,6 +243,31 @@ impl SessionHandle {
             client_address: self.entry.client_address,
             pins: router.map(|it| it.get_pins(self.id)).unwrap_or_default(),
             route: router.and_then(Router::get_route).cloned(),
+            is_lease_released: self.is_lease_released(),
+        }
+    }
+
+    pub fn is_lease_released(&self) -> bool {
+        let state = self.shard.state.borrow();
+        (state.databases.get(&self.database)).is_some_and(|it| it.router.is_lease_released(self.id))
+    }
+
+    pub fn set_lease_retained(&self, is_retained: bool) {
+        if self.entry.is_lease_retained.replace(is_retained) == is_retained {
+            return;
+        }
+        let has_new_deadline = (self
+            .shard
+            .state
+            .borrow_mut()
+            .databases
+            .get_mut(&self.database))
+        .is_some_and(|database| {
+            database.router.set_lease_retained(self.id, is_retained);
+            database.router.get_deadline() != database.deadline
+        });
+        if has_new_deadline {
+            self.shard.update_router(self.database, |_, _| {});
         }
     }
 

@@ -1,6 +1,7 @@
 //! Scripts for the routing state machine. Each line is an event and all the actions it causes.
 
 mod advisory_locks;
+mod idle_leases;
 mod quiescence;
 mod random;
 mod resumption;

@@ -5,6 +5,7 @@ use serde::{Deserialize, Serialize};
 
 use super::session::PinReason;
 use crate::service::define_service;
+use crate::version::FieldSince;
 use crate::{DatabaseId, Route, SessionId};
 
 define_service! {
@@ -15,7 +16,7 @@ define_service! {
 pub enum GatewayRequest {
     /// Announces failovers. A gateway that misses this finds the route by itself, only later.
     UpdateRoutes(Vec<(DatabaseId, Route)>),
-    /// Counts authenticated sessions, including those still acquiring their lease.
+    /// Counts the sessions that have a lease or are acquiring one.
     CountSessions(DatabaseId),
     ListSessions(DatabaseId),
     /// Closes the session with `57P01`.
@@ -52,6 +53,8 @@ pub struct SessionInfo {
     pub pins: Vec<PinReason>,
     /// Whether it has no session-level advisory lock, and awaits no reply that could grant one.
     pub has_no_advisory_lock: bool,
+    #[serde(default, with = "FieldSince::<5>")]
+    pub is_lease_released: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

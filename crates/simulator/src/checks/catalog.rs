@@ -80,7 +80,7 @@ impl Oracle {
     }
 
     fn check_no_session(&self, catalog: &Catalog, database: DatabaseId) {
-        let session = self.find_session(catalog, |session| session.database == database);
+        let session = self.find_session(catalog, |it| it.database == database && it.has_lease);
         check!(
             session.is_none(),
             "lease: database {database} stopped under session {session:?}"

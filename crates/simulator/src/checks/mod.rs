@@ -13,9 +13,12 @@ use std::time::Duration;
 use bytes::Bytes;
 use tenure_checker::{History, Value, check_history};
 use tenure_gateway::routing::Delivery;
-use tenure_protocol::{DatabaseId, Lsn, Role, SessionId, SqlState, Term, WriterId};
+use tenure_protocol::{
+    DatabaseId, Lsn, Role, SessionId, SessionStatePolicy, SqlState, Term, WriterId,
+};
 
 use crate::cluster::get_cluster;
+use crate::coverage::{Event, record_event};
 use crate::nodes::compute::Compute;
 use crate::runtime::{check, get_time};
 
@@ -40,6 +43,8 @@ pub struct Oracle {
 
 struct ConnectedSession {
     database: DatabaseId,
+    /// False from a release until the next result.
+    has_lease: bool,
     /// The writer that has acknowledged state which pins the session.
     pinned_writer: Option<WriterId>,
     /// That state is in the gateway, so it pins later writers too.
@@ -122,6 +127,7 @@ impl Oracle {
             Delivery::Opened => {
                 let entry = ConnectedSession {
                     database,
+                    has_lease: true,
                     pinned_writer: None,
                     is_pin_inherited: false,
                 };
@@ -137,7 +143,26 @@ impl Oracle {
             }
             // The request may have changed the temp objects, which the next one then finds lost.
             Delivery::Failed(_) => self.set_pin(session, None, false),
-            Delivery::Partial(_) | Delivery::Reply(_) => {}
+            Delivery::Partial(_) | Delivery::Reply(_) => {
+                if let Some(session) = self.sessions.borrow_mut().get_mut(&session) {
+                    session.has_lease = true;
+                }
+            }
+        }
+    }
+
+    pub fn record_lease_release(&self, id: SessionId) {
+        if let Some(session) = self.sessions.borrow_mut().get_mut(&id)
+            && std::mem::take(&mut session.has_lease)
+        {
+            record_event(Event::IdleLeaseReleased);
+            let settings = get_cluster().scenario.settings;
+            check!(
+                settings.idle_lease_timeout.timeout_ms > 0
+                    && (session.pinned_writer.take().is_none()
+                        || settings.session_state == SessionStatePolicy::Migrate),
+                "lease: session {id} released a lease that it must keep"
+            );
         }
     }
 

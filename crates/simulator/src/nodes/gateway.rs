@@ -147,6 +147,9 @@ impl Gateway {
                 }
             }
         }
+        for (session, _) in router.iter_released_sessions() {
+            get_cluster().oracle.record_lease_release(session);
+        }
         if router.get_deadline() != previous_deadline {
             self.deadline_changed.notify_all();
         }
@@ -272,6 +275,7 @@ impl Call for GatewayRequest {
                 application_name: String::new(),
                 pins: Vec::new(),
                 has_no_advisory_lock: true,
+                is_lease_released: false,
             };
             sessions.map(describe).collect()
         };

@@ -143,7 +143,13 @@ impl Session {
             "handoff wait: session {id} waited {wait:?} without any fault"
         );
         if let Err(error) = &result {
-            check_error(error);
+            // The oracle checks that the session had released its lease.
+            if !(error.state == SqlState::INVALID_CATALOG_NAME
+                && cluster.is_deleted(database)
+                && cluster.scenario.settings.idle_lease_timeout.timeout_ms > 0)
+            {
+                check_error(error);
+            }
             self.is_closed |= error.state.is_fatal();
         }
         result.map(|()| rows)
