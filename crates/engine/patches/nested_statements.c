@@ -9,12 +9,13 @@ void tenure_set_statement_snapshot(sqlite3_stmt *pStmt, i64 nWrite){
 typedef struct Subtransaction {
   int nSavepoint;
   int nStatement;
+  i64 nTrackedChange;
 } Subtransaction;
 
 /* Like SAVEPOINT, which SQLite refuses while a statement writes. The journals of the running statements count as
 ** savepoints until the subtransaction ends, since a B-tree opens only those at its first write. */
 int tenure_begin_subtransaction(sqlite3 *db, Subtransaction *p){
-  *p = (Subtransaction){db->nSavepoint, db->nStatement};
+  *p = (Subtransaction){db->nSavepoint, db->nStatement, db->nTrackedChange};
   int rc = sqlite3VtabSavepoint(db, SAVEPOINT_BEGIN, db->nSavepoint + db->nStatement);
   if( rc ) return rc;
   db->nSavepoint += db->nStatement + 1;
@@ -36,6 +37,7 @@ int tenure_end_subtransaction(sqlite3 *db, const Subtransaction *p, _Bool isUndo
   if( rc==SQLITE_OK ) rc = endSavepoint(db, SAVEPOINT_RELEASE, iSavepoint);
   db->nSavepoint = p->nSavepoint;
   db->nStatement = p->nStatement;
+  if( isUndone ) tenureUndoTrackedChanges(db, p->nTrackedChange);
   if( isUndone && hasSchemaChange ){
     sqlite3ResetAllSchemasOfConnection(db);
     db->mDbFlags |= DBFLAG_SchemaChange;

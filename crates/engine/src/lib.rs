@@ -22,6 +22,7 @@
 //! - `cpu_share`, `memory` and `release` divide the thread and the node between databases.
 
 mod caching_allocator;
+mod changed_rows;
 mod clause_state;
 mod config;
 mod connection;

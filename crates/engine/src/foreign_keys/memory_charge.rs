@@ -6,7 +6,7 @@ use crate::coroutine::with_current_task;
 use crate::memory::{MIN_RESERVED_SIZE, Reservation};
 
 #[derive(Default)]
-pub(super) struct MemoryCharge {
+pub struct MemoryCharge {
     reserved_size: usize,
     reservation: Option<Reservation>,
 }

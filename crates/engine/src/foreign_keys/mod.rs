@@ -20,4 +20,5 @@ mod queue;
 
 pub use self::deferred::{DeferredChecks, DeferredPosition, KeyChecker, KeyDescription};
 pub use self::deferred_triggers::TRIGGER_INDEX;
+pub use self::memory_charge::MemoryCharge;
 pub use self::queue::{CheckKind, ChildWrite, Event, EventQueue, NextEvent, Violation};

@@ -6,6 +6,7 @@
 mod aggregates;
 mod allocator;
 mod authorizer;
+mod changed_rows_hook;
 mod channel_functions;
 mod environment;
 mod functions;

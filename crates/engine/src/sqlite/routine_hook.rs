@@ -16,6 +16,7 @@ use super::Handle;
 pub struct RawSubtransaction {
     savepoint_count: c_int,
     statement_count: c_int,
+    tracked_change_count: i64,
 }
 
 unsafe extern "C" {

@@ -4,7 +4,9 @@ use tenure_protocol::SqlState;
 
 use super::queries::append_index_hint;
 use super::{Generator, Naming, append_clause, join_list};
+use crate::procedural::calls::get_call_function;
 use crate::quoting::quote_name;
+use crate::routines::Volatility;
 use crate::tree::{
     Action, Assignment, Change, ColumnReference, Expression, Query, QueryBody, SourceId, Target,
     Upsert,
@@ -117,8 +119,10 @@ impl Generator<'_> {
         }
         let mut checks =
             Vec::from_iter(self.render_id_check(source, column_indexes, rows, upserts));
+        // A volatile routine must see the earlier rows, so the engine finds the duplicates as it writes them.
         if let [upsert] = upserts
             && upsert.refuses_duplicates
+            && !query.contains(get_call_function(Volatility::Volatile))
         {
             checks.push(self.render_duplicate_check(source, column_indexes, upsert));
         }
