@@ -81,3 +81,66 @@ static int tenureMustInterleaveRows(Parse *pParse, Trigger *pTrigger, int hasLat
   int hasTrigger = pTrigger && (pTrigger->pNext || !pTrigger->bReturning);
   return hasCall && (hasLateCalls || !(readsTarget || (readsAnyTable && hasTrigger)));
 }
+
+/* ---- Moving running statements to a newer snapshot ---- */
+
+void tenure_add_tree(void *pTrees, Pgno);
+
+static int listProgramTrees(const VdbeOp *aOp, int nOp, void *pTrees){
+  for(const VdbeOp *pOp=aOp; pOp<aOp+nOp; pOp++){
+    if( (pOp->opcode==OP_OpenRead || pOp->opcode==OP_OpenWrite || pOp->opcode==OP_ReopenIdx) && pOp->p3==0 ){
+      tenure_add_tree(pTrees, (Pgno)pOp->p2);
+    }else if( pOp->p4type==P4_VTAB && pOp->p4.pVtab ){
+      const sqlite3_module *pModule = pOp->p4.pVtab->pMod->pModule;
+      if( pModule->iVersion>=3 && pModule->xShadowName ) return 0;
+    }
+  }
+  return 1;
+}
+
+/* Adds each tree of the main database that the statement can open. Returns false if a virtual table opens others. */
+_Bool tenure_list_statement_trees(sqlite3_stmt *pStmt, void *pTrees){
+  Vdbe *v = (Vdbe*)pStmt;
+  for(SubProgram *p=v->pProgram; p; p=p->pNext){
+    if( !listProgramTrees(p->aOp, p->nOp, pTrees) ) return 0;
+  }
+  return listProgramTrees(v->aOp, v->nOp, pTrees);
+}
+
+/* The same for all running statements. A virtual table that has been written keeps state until the outermost ends. */
+_Bool tenure_list_running_trees(sqlite3 *db, void *pTrees){
+  int nLeft = db->nVdbeActive;
+  for(Vdbe *v=db->pVdbe; v && nLeft>0; v=v->pVNext){
+    if( v->eVdbeState!=VDBE_RUN_STATE ) continue;
+    if( !tenure_list_statement_trees((sqlite3_stmt*)v, pTrees) ) return 0;
+    nLeft--;
+  }
+  return db->nVTrans==0;
+}
+
+static int isPageCurrent(MemPage *pPage, u8 *aBuffer){
+  Pager *pPager = pPage->pBt->pPager;
+  i64 iOffset = (pPage->pgno-1)*(i64)pPager->pageSize;
+  return sqlite3OsRead(pPager->fd, aBuffer, pPager->pageSize, iOffset)==SQLITE_OK
+      && memcmp(aBuffer, pPage->aData, pPager->pageSize)==0;
+}
+
+/* Follows a change of the main database's file, with the same schema, in a read transaction. Returns false if a read
+** fails or a cursor is on a page that has changed. The running statements must then end. */
+_Bool tenure_reload_pages(sqlite3 *db){
+  BtShared *pBt = db->aDb[0].pBt->pBt;
+  Pager *pPager = pBt->pPager;
+  changeDataVersion(db);
+  if( !pBt->pPage1 ) return pPager->eState==PAGER_OPEN;
+  sqlite3PagerShrink(pPager);
+  invalidateAllOverflowCache(pBt);
+  i64 nByte = 0;
+  if( readDbPage(pBt->pPage1->pDbPage) || sqlite3OsFileSize(pPager->fd, &nByte) ) return 0;
+  pBt->nPage = pPager->dbSize = (Pgno)(nByte/pPager->pageSize);
+  for(BtCursor *pCur=pBt->pCursor; pCur; pCur=pCur->pNext){
+    for(int i=0; i<=pCur->iPage; i++){
+      if( !isPageCurrent(i<pCur->iPage ? pCur->apPage[i] : pCur->pPage, (u8*)pPager->pTmpSpace) ) return 0;
+    }
+  }
+  return 1;
+}

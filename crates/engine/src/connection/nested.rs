@@ -10,6 +10,7 @@ use tenure_protocol::statement::Execution;
 use tenure_sql::procedural::LoadedTrigger;
 use tenure_sql::schema::{Namespace, Row, Schema};
 use tenure_sql::{SearchPath, Translation, Value};
+use tenure_transaction::TreeId;
 
 use super::{Connection, Plan};
 use crate::sqlite::{Statement, StepResult, SystemEnvironment};
@@ -115,6 +116,11 @@ impl Plan {
     /// Runs the held events, unless the statement `is_undone`.
     pub fn release_events(&self, is_undone: bool) -> Result<(), SqlError> {
         (self.statement.iter()).try_for_each(|it| it.borrow_mut().release_events(is_undone))
+    }
+
+    /// Returns the trees that its own SQLite statement can use, unless some are unknown. It must not be running.
+    pub fn list_trees(&self) -> Option<Vec<TreeId>> {
+        (self.statement.as_ref()).map_or(Some(Vec::new()), |it| it.borrow().list_trees())
     }
 
     /// Keeps [`Connection::choose_idle_copy`] from returning it while `function` runs.

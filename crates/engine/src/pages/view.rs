@@ -203,6 +203,13 @@ impl PageView {
         self.access.set(Access::Transaction { can_write });
     }
 
+    /// Moves from a transaction's snapshot to a newer one while SQLite reads. SQLite must then reload its pages.
+    pub fn replace_snapshot(&self, snapshot: &Rc<Snapshot>) {
+        self.open_transaction_snapshot(snapshot, false);
+        self.base_lsn.update(|it| it.and(Some(self.get_lsn())));
+        self.sqlite_cache_lsn.set(None);
+    }
+
     /// Moves to the head, under the write lock. SQLite must not be in a transaction on this file.
     pub fn allow_writes(&self) {
         if self.access.get() == Access::Write {

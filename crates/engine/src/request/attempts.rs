@@ -110,6 +110,7 @@ impl Attempts {
                 .for_each(|it| it.undo_attempt());
             task.environment.inputs.borrow_mut().rewind();
             task.environment.nested.borrow_mut().take_notices();
+            task.environment.nested.borrow_mut().has_slept = false;
             task.check_interrupt()?;
             context.shared.restart_count.update(|count| count + 1);
         }

@@ -428,6 +428,7 @@ impl Attempt<'_> {
             task.progress.is_vacuum.set(true);
         }
         let (permission, mut prerequisite) = (WritePermission::for_plan(scope, plan), None);
+        let mut newest_snapshot = None;
         let (mut conflict_action, mut awaited_lock) = (ConflictAction::Abort, None);
         let (locks, session) = (scope.context.get_locks(), scope.context.session);
         let page_changes = (scope.transaction.page_writes.as_ref())
@@ -455,6 +456,7 @@ impl Attempt<'_> {
             if is_autocommit && result.is_ok() && checks.has_trigger_event() {
                 result = runner.fire_commit_triggers(checks).and(result);
             }
+            newest_snapshot = runner.take_newest_snapshot();
             prerequisite = runner.prerequisite;
             if prerequisite.is_some() {
                 return Err(create_stop_error());
@@ -491,6 +493,9 @@ impl Attempt<'_> {
             flush_write(connection, task).map(|()| result)
         };
         let mut result = self.run(scope, options, write).await;
+        if newest_snapshot.is_some() {
+            scope.transaction.snapshot = newest_snapshot;
+        }
         if let (Some(prerequisite), Err(Stop::Error(_))) = (prerequisite, &result) {
             return Err(
                 match end_write(scope, Err::<(), _>(Stop::Restart(Restart::Repeat))) {

@@ -46,6 +46,7 @@ impl Environment for SystemEnvironment {
     }
 
     fn sleep(&self, duration: Duration) -> Result<(), SqlError> {
+        with_current_task(|task| task.environment.nested.borrow_mut().has_slept = true);
         suspend_until(async move { tokio::time::sleep(duration).await })
     }
 

@@ -1,13 +1,14 @@
 //! Lets the SQL functions of `tenure_sql::procedural` reach a [`RoutineRunner`], and wraps `patches/nested_statements.c`.
 
 use std::cell::Cell;
-use std::ffi::c_int;
+use std::ffi::{c_int, c_void};
 use std::ptr::NonNull;
 
 use rusqlite::ffi;
-use tenure_protocol::SqlError;
+use tenure_protocol::{Lsn, SqlError};
 use tenure_sql::map_error;
 use tenure_sql::procedural::RoutineRunner;
+use tenure_transaction::TreeId;
 
 use super::Handle;
 
@@ -20,6 +21,8 @@ pub struct RawSubtransaction {
 }
 
 unsafe extern "C" {
+    fn tenure_list_running_trees(connection: *mut ffi::sqlite3, trees: *mut c_void) -> bool;
+    fn tenure_reload_pages(connection: *mut ffi::sqlite3) -> bool;
     fn tenure_count_running_writes(connection: *mut ffi::sqlite3) -> c_int;
     fn tenure_begin_subtransaction(
         connection: *mut ffi::sqlite3,
@@ -31,6 +34,17 @@ unsafe extern "C" {
         is_undone: bool,
         has_schema_change: bool,
     ) -> c_int;
+}
+
+#[unsafe(no_mangle)]
+extern "C" fn tenure_add_tree(trees: &mut Vec<TreeId>, root_page: u32) {
+    trees.push(TreeId(root_page));
+}
+
+/// `list_trees` passes its argument to [`tenure_add_tree`], and returns whether the list is complete.
+pub(super) fn collect_trees(list_trees: impl FnOnce(*mut c_void) -> bool) -> Option<Vec<TreeId>> {
+    let mut trees = Vec::new();
+    list_trees((&raw mut trees).cast()).then_some(trees)
 }
 
 /// Holds a mutable borrow that nothing else is using.
@@ -98,6 +112,23 @@ impl Handle {
                 has_schema_change,
             )
         })
+    }
+
+    /// Returns the trees of the main database that the running statements use, unless some are unknown.
+    pub fn list_running_trees(&self) -> Option<Vec<TreeId>> {
+        // SAFETY: the connection is open.
+        collect_trees(|trees| unsafe { tenure_list_running_trees(self.get_raw(), trees) })
+    }
+
+    /// See [`TreeAccess::try_set_snapshot_lsn`](super::TreeAccess::try_set_snapshot_lsn).
+    pub fn try_set_snapshot_lsn(&self, lsn: Lsn) -> bool {
+        (self.get_tree_hook()).with_access(|access| access.try_set_snapshot_lsn(lsn)) == Some(true)
+    }
+
+    /// Follows the move of buffered statements to a newer snapshot. They must end if this returns false.
+    pub fn try_reload_pages(&self) -> bool {
+        // SAFETY: the connection is open.
+        unsafe { tenure_reload_pages(self.get_raw()) }
     }
 
     pub fn has_running_write(&self) -> bool {

@@ -10,8 +10,10 @@ use tenure_sql::describe_violation;
 use rusqlite::ffi;
 use tenure_protocol::{SqlError, SqlState};
 use tenure_sql::Value;
+use tenure_transaction::TreeId;
 
 use super::Handle;
+use super::routine_hook::collect_trees;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum StepResult {
@@ -32,6 +34,10 @@ pub enum ConflictAction {
 }
 
 unsafe extern "C" {
+    fn tenure_list_statement_trees(
+        statement: *mut ffi::sqlite3_stmt,
+        trees: *mut std::ffi::c_void,
+    ) -> bool;
     fn tenure_set_statement_snapshot(statement: *mut ffi::sqlite3_stmt, buffer_length: i64);
     fn tenure_hold_events(statement: *mut ffi::sqlite3_stmt);
     fn tenure_release_events(statement: *mut ffi::sqlite3_stmt, is_undone: bool) -> c_int;
@@ -92,6 +98,11 @@ impl Statement {
             return Err(SqlError::new(SqlState::SYNTAX_ERROR, message));
         }
         Ok(Some(statement))
+    }
+
+    /// Returns the trees of the main database that it can use, unless some are unknown.
+    pub fn list_trees(&self) -> Option<Vec<TreeId>> {
+        collect_trees(|trees| unsafe { tenure_list_statement_trees(self.raw.as_ptr(), trees) })
     }
 
     pub fn is_explain(&self) -> bool {

@@ -15,6 +15,10 @@ pub struct NestedRecord {
     pub advisory_results: Vec<(AdvisoryCall, i64, bool)>,
     /// The attempts that were repeated only for a newer snapshot.
     pub refresh_count: usize,
+    /// An earlier attempt has advanced to a snapshot at which it could not go on.
+    pub keeps_snapshot: bool,
+    /// The current attempt has called `pg_sleep`.
+    pub has_slept: bool,
 }
 
 impl NestedRecord {

@@ -95,6 +95,8 @@ pub struct StatementAccess<'a> {
     waiter: &'a LockWaiter,
     session: SessionId,
     options: AccessOptions,
+    /// Starts as that of `options`.
+    snapshot_lsn: Cell<Lsn>,
     initial_cpu_time: Duration,
     buffer: RefCell<WriteBuffer>,
     /// The size of the buffer that is counted against the node, and the part of it that this statement holds.
@@ -128,6 +130,7 @@ impl<'a> StatementAccess<'a> {
             waiter,
             session,
             options,
+            snapshot_lsn: Cell::new(options.snapshot_lsn),
             initial_cpu_time: task.usage.cpu_time.get(),
             reserved_growth: RefCell::new((buffer.get_size(), Vec::new())),
             buffer: RefCell::new(buffer),
@@ -190,7 +193,7 @@ impl<'a> StatementAccess<'a> {
         self.options.isolation == IsolationLevel::RepeatableRead
             && !self.options.can_refresh
             && !self.task.context.locks.is_waiting(self.session)
-            && self.is_stale(tree, key, mode, self.options.snapshot_lsn)
+            && self.is_stale(tree, key, mode, self.snapshot_lsn.get())
     }
 
     /// Returns whether a commit after the snapshot conflicts with the lock.
@@ -216,7 +219,7 @@ impl<'a> StatementAccess<'a> {
             LockMode::DuplicateCheck => LockMode::Write,
             _ => mode,
         };
-        Ok(self.is_stale(tree.id, &key, mode, self.options.snapshot_lsn))
+        Ok(self.is_stale(tree.id, &key, mode, self.snapshot_lsn.get()))
     }
 
     fn lock_key(&self, tree: &TreeSchema, key: Key, mode: LockMode) -> Result<(), SqlError> {
@@ -228,7 +231,7 @@ impl<'a> StatementAccess<'a> {
             LockMode::Insert | LockMode::DuplicateCheck => true,
             // If the row itself is unchanged, it has a new child.
             LockMode::Delete => {
-                !self.is_stale(tree.id, &key, LockMode::Write, self.options.snapshot_lsn)
+                !self.is_stale(tree.id, &key, LockMode::Write, self.snapshot_lsn.get())
             }
             _ => false,
         };
@@ -387,7 +390,7 @@ impl<'a> StatementAccess<'a> {
         if !self.options.can_restart {
             locks.check_memory(session)?;
         }
-        if !self.is_stale(tree, key, mode, self.options.snapshot_lsn) {
+        if !self.is_stale(tree, key, mode, self.snapshot_lsn.get()) {
             if row.lock.wait_policy == WaitPolicy::SkipLocked {
                 // A rollback to a savepoint ends the lock, but not what the client knows.
                 self.record_read(Read::new(tree, KeyRange::with_prefix(key)));
@@ -430,6 +433,15 @@ impl TreeAccess for StatementAccess<'_> {
 
     fn get_visible_length(&self) -> usize {
         self.options.visible_length
+    }
+
+    fn try_set_snapshot_lsn(&self, lsn: Lsn) -> bool {
+        // The buffer of a stale attempt does not apply to a newer snapshot.
+        let is_valid = self.outcome.borrow().restart.is_none();
+        if is_valid {
+            self.snapshot_lsn.set(lsn);
+        }
+        is_valid
     }
 
     fn must_merge_tree(&self, tree: TreeId) -> bool {
@@ -484,7 +496,7 @@ impl TreeAccess for StatementAccess<'_> {
                     table,
                     &Key::from_rowid(rowid),
                     LockMode::Write,
-                    self.options.snapshot_lsn,
+                    self.snapshot_lsn.get(),
                 )
             {
                 return self.handle_changed_key(true);
@@ -492,7 +504,7 @@ impl TreeAccess for StatementAccess<'_> {
         }
         if lookup == KeyLookup::ForeignKeyParent
             && !self.options.can_refresh
-            && self.is_stale(tree.id, &key, LockMode::Write, self.options.snapshot_lsn)
+            && self.is_stale(tree.id, &key, LockMode::Write, self.snapshot_lsn.get())
         {
             self.outcome.borrow_mut().has_found_outdated_row = true;
         }
@@ -502,7 +514,7 @@ impl TreeAccess for StatementAccess<'_> {
     fn check_parent_key(&self, tree: TreeId, key: &Key) -> Result<(), SqlError> {
         self.check_original_snapshot(tree, key, LockMode::KeyShare)?;
         self.check_durability(tree, key, LockMode::KeyShare);
-        match self.is_stale(tree, key, LockMode::KeyShare, self.options.snapshot_lsn) {
+        match self.is_stale(tree, key, LockMode::KeyShare, self.snapshot_lsn.get()) {
             true => self.handle_changed_key(false),
             false => Ok(()),
         }
@@ -518,7 +530,7 @@ impl TreeAccess for StatementAccess<'_> {
     }
 
     fn locate_row(&self, table: &TreeSchema, key: &Key) -> RowLocation {
-        (self.task.context.locks.commits.borrow()).locate_row(table, key, self.options.snapshot_lsn)
+        (self.task.context.locks.commits.borrow()).locate_row(table, key, self.snapshot_lsn.get())
     }
 
     fn write_entry(&self, tree: &TreeSchema, write: RowWrite) -> Result<(), SqlError> {

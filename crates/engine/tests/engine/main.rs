@@ -45,6 +45,7 @@ mod predictions;
 mod private_pages;
 mod ranking;
 mod restrictions;
+mod routine_snapshots;
 mod routines;
 mod rowids;
 mod sequences;

@@ -20,8 +20,8 @@ use crate::request::table_locks::acquire_table_locks;
 use crate::task::create_stop_error;
 use crate::transaction::Restart;
 
-/// A statement that has been repeated this often for a newer snapshot excludes all writers.
-const MAX_REFRESH_COUNT: usize = 8;
+/// A statement that has been repeated this often for a newer snapshot excludes all writers, or fails if it waits for one.
+pub(super) const MAX_REFRESH_COUNT: usize = 8;
 
 /// The transaction of a statement whose nested ones may write.
 #[derive(Clone, Copy)]
@@ -36,6 +36,8 @@ pub struct WritePermission {
 pub enum Prerequisite {
     Restart(Restart),
     AdvisoryLock(AdvisoryCall, i64),
+    /// No attempt follows, and no handler catches the error.
+    Failure(SqlError),
 }
 
 impl WritePermission {
@@ -63,6 +65,7 @@ impl Prerequisite {
     pub async fn into_stop(self, scope: &mut TransactionScope<'_>, attempts: &Attempts) -> Stop {
         let (call, key) = match self {
             Self::Restart(restart) => return Stop::Restart(restart),
+            Self::Failure(error) => return Stop::Error(error),
             Self::AdvisoryLock(call, key) => (call, key),
         };
         attempts.undo_writes(scope);
@@ -84,7 +87,7 @@ impl Prerequisite {
 
 impl NestedRunner<'_> {
     /// Returns the error that ends the attempt.
-    fn stop_for(&mut self, prerequisite: Prerequisite) -> SqlError {
+    pub(super) fn stop_for(&mut self, prerequisite: Prerequisite) -> SqlError {
         self.prerequisite = Some(prerequisite);
         create_stop_error()
     }
@@ -199,16 +202,15 @@ impl NestedRunner<'_> {
     }
 
     /// Under `READ COMMITTED`, PostgreSQL gives the statement after a lock a new snapshot, in which the previous holder
-    /// has committed. This attempt goes on to collect its other locks, and the next one starts with all of them.
-    pub(super) fn check_snapshot_after_locks(&mut self, earlier_position: LockPosition) {
+    /// has committed. At a pinned snapshot, this attempt goes on to collect its other locks for the next one.
+    pub(super) fn check_snapshot_after_locks(
+        &mut self,
+        earlier_position: LockPosition,
+    ) -> Result<()> {
         let (context, locks) = (self.context, self.context.get_locks());
-        let is_outdated = |it: WritePermission| {
-            it.isolation == IsolationLevel::ReadCommitted
-                && it.snapshot_lsn < context.shared.store.get_head().content_lsn
-        };
         if self.prerequisite.is_none()
-            && self.permission.is_some_and(is_outdated)
             && locks.get_position(context.session) != earlier_position
+            && !self.try_advance_snapshot()?
         {
             let refresh_count = &mut context.task.environment.nested.borrow_mut().refresh_count;
             *refresh_count += 1;
@@ -220,6 +222,7 @@ impl NestedRunner<'_> {
                 },
             ));
         }
+        Ok(())
     }
 
     /// The lock is requested between two attempts, so the routine's statements see what its last holder committed.

@@ -31,6 +31,7 @@ impl RoutineRunner for NestedRunner<'_> {
         expands_result: bool,
     ) -> Result<RowSet> {
         check_stack()?;
+        self.reset_poll_detection();
         let caller_count = self.callers.len();
         self.callers.extend(self.statement.plan.clone());
         let result = (self.connection.handle.clone()).track_routine_writes(|| {

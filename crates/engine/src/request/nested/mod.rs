@@ -1,11 +1,12 @@
 //! Runs the statements inside a client's statement: those of routines, triggers, scripts and writes in `WITH`.
 //!
-//! They use its connection, snapshot, buffer and locks, on its coroutine. Whatever one of them must wait for ends the
+//! They use its connection, buffer and locks, on its coroutine. Whatever one of them must wait for ends the
 //! whole attempt, which `attempts` then undoes and repeats like any other.
 //!
 //! - `admission` gets a nested statement its locks, and refuses one that could not give PostgreSQL's result.
 //! - `definitions` runs schema changes, `steps` the writes in `WITH`, and `copy` the parts of a `COPY`.
 //! - `host` serves the interpreter, and `calls` the SQL functions that start it.
+//! - `snapshots` lets a statement see the commits since the start of its caller.
 //! - `triggers` fires, postpones or defers a trigger.
 
 mod admission;
@@ -13,19 +14,21 @@ mod calls;
 mod copy;
 mod definitions;
 mod host;
+mod snapshots;
 mod steps;
 mod triggers;
 
 use std::rc::Rc;
 
 use tenure_plpgsql::{RunOptions, StatementResult};
-use tenure_protocol::SqlError;
 use tenure_protocol::statement::Execution;
+use tenure_protocol::{Lsn, SqlError};
 use tenure_sql::procedural::RowSet;
 use tenure_sql::schema::Row;
 use tenure_sql::{ParameterSource, Value};
 
 pub use self::admission::{Prerequisite, WritePermission};
+use self::snapshots::SnapshotState;
 use self::triggers::TriggerState;
 use super::scope::RequestContext;
 use super::sequences::check_read_order;
@@ -37,6 +40,8 @@ type Result<T> = std::result::Result<T, SqlError>;
 #[derive(Default)]
 struct StatementState {
     plan: Option<Rc<Plan>>,
+    /// That of its snapshot.
+    lsn: Option<Lsn>,
     /// How many writes of the buffer it sees.
     snapshot: Option<usize>,
     /// The rows of its finished steps, by their indexes.
@@ -53,6 +58,9 @@ pub struct NestedRunner<'a> {
     /// What the next attempt needs. The current one does not count once this is set.
     pub prerequisite: Option<Prerequisite>,
     statement: StatementState,
+    snapshots: SnapshotState,
+    /// How many of the running statements have writes inside `WITH`.
+    with_depth: usize,
     /// The running statements that are waiting for a function's result.
     callers: Vec<Rc<Plan>>,
     /// How many of the running statements belong to a function that is not volatile.
@@ -83,6 +91,8 @@ impl<'a> NestedRunner<'a> {
             permission,
             prerequisite: None,
             statement: StatementState::default(),
+            snapshots: SnapshotState::default(),
+            with_depth: 0,
             callers: Vec::new(),
             read_only_depth: 0,
             trigger_depth: 0,
@@ -133,16 +143,22 @@ impl<'a> NestedRunner<'a> {
     ) -> Result<T> {
         let state = StatementState {
             plan: Some(plan.clone()),
+            lsn: match self.read_only_depth {
+                0 => Some(self.connection.view.get_lsn()),
+                _ => self.statement.lsn,
+            },
             snapshot,
             ..StatementState::default()
         };
         let outer_state = std::mem::replace(&mut self.statement, state);
         plan.set_snapshot(snapshot);
+        self.with_depth += usize::from(!plan.steps.is_empty());
         let result = if !plan.steps.is_empty() {
             self.run_steps(plan, parameters, run_main)
         } else {
             self.serve_calls(run_main)
         };
+        self.with_depth -= usize::from(!plan.steps.is_empty());
         self.statement = outer_state;
         result
     }
@@ -154,6 +170,7 @@ impl<'a> NestedRunner<'a> {
         parameters: &[Value<'_>],
         options: RunOptions,
     ) -> Result<StatementResult> {
+        self.choose_snapshot(plan, parameters)?;
         let (task, translation) = (&self.context.task, &plan.translation);
         if plan.is_read_only
             && !plan.needs_write_lock
@@ -215,7 +232,7 @@ impl<'a> NestedRunner<'a> {
             .zip(outer_reads)
             .for_each(|(it, reads)| drop(it.replace_early_reads(reads)));
         if translation.needs_write_lock || translation.locks.tables.is_some() {
-            self.check_snapshot_after_locks(lock_position);
+            self.check_snapshot_after_locks(lock_position)?;
         }
         result
     }

@@ -93,6 +93,7 @@ impl NestedRunner<'_> {
         call: TriggerCall<'_>,
     ) -> Result<TriggerOutcome> {
         check_stack()?;
+        self.reset_poll_detection();
         let copy_row =
             |values: &[Value<'_>]| Row::from_iter(values.iter().map(|it| it.clone().into_owned()));
         let [old_values, new_values] = call.split_rows(trigger)?;

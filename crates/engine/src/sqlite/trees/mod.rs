@@ -18,7 +18,7 @@ mod tests;
 
 use std::cell::RefCell;
 
-use tenure_protocol::{SqlError, SqlState};
+use tenure_protocol::{Lsn, SqlError, SqlState};
 use tenure_transaction::{
     Key, LockMode, Read, RemovedRow, RowLocation, RowWrite, TreeId, TreeSchema, WriteBuffer,
 };
@@ -61,6 +61,11 @@ pub trait TreeAccess {
 
     /// Returns how many of the buffer's writes the statement sees.
     fn get_visible_length(&self) -> usize;
+
+    /// Returns whether the statement may go on at the newer snapshot `lsn`, which it then must.
+    fn try_set_snapshot_lsn(&self, _lsn: Lsn) -> bool {
+        false
+    }
 
     /// Returns false if a buffered statement may read `tree` with an ordinary cursor, which counts as a
     /// read of all its keys.

@@ -1,0 +1,135 @@
+//! Which concurrent commits the statements of a routine see.
+
+use std::pin::pin;
+use std::time::Duration;
+
+use futures::future::join_all;
+use tenure_protocol::{IsolationLevel, SqlState};
+
+use crate::support::*;
+
+const SETUP: &str =
+    "CREATE TABLE t (id serial PRIMARY KEY, value int, padding text);; CREATE INDEX ON t (value);;
+    INSERT INTO t (value) VALUES (0);;
+    CREATE TABLE other (id int PRIMARY KEY, result text);; INSERT INTO other VALUES (1), (2);;
+    CREATE FUNCTION count_stable() RETURNS bigint STABLE LANGUAGE sql AS 'SELECT count(*) FROM t';;
+    CREATE FUNCTION count_twice() RETURNS text LANGUAGE plpgsql AS $$
+    DECLARE first_count bigint := (SELECT count(*) FROM t);
+    BEGIN PERFORM pg_sleep(10); RETURN first_count || '>' || count_stable(); END $$";
+const INSERT_ROWS: &str =
+    "INSERT INTO t (value, padding) SELECT n, repeat('x', 500) FROM generate_series(1, 100) n";
+
+async fn connect_at<const COUNT: usize>(level: IsolationLevel) -> (Fixture, [Client; COUNT]) {
+    let fixture = Fixture::create(SETUP).await;
+    let mut clients = fixture.connect();
+    (clients.iter_mut()).for_each(|it| it.state.isolation.database = level);
+    (fixture, clients)
+}
+
+/// Returns the rows of `sql`, during whose first sleep another session commits [`INSERT_ROWS`].
+async fn query_beside_insert(level: IsolationLevel, sql: &str) -> Vec<String> {
+    let (_fixture, [mut client, mut writer]) = connect_at(level).await;
+    let insert_rows = async {
+        tokio::time::sleep(Duration::from_secs(5)).await;
+        writer.query(INSERT_ROWS).await;
+    };
+    tokio::join!(client.query(sql), insert_rows).0
+}
+
+#[tokio::test(start_paused = true)]
+async fn only_read_committed_gives_each_statement_a_snapshot() {
+    for (level, expected) in [
+        (IsolationLevel::ReadCommitted, "1>101"),
+        (IsolationLevel::RepeatableRead, "1>1"),
+        (IsolationLevel::Serializable, "1>1"),
+    ] {
+        for sql in [
+            "SELECT count_twice()",
+            "BEGIN;; SELECT * FROM count_twice()",
+        ] {
+            assert_eq!(query_beside_insert(level, sql).await, [expected], "{sql}");
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn calling_statement_goes_on_at_the_new_snapshot() {
+    for sql in [
+        "SELECT count_twice() FROM other",
+        "SELECT result FROM (SELECT id FROM other) ids, LATERAL (SELECT count_twice() result WHERE id > 0) calls",
+        "UPDATE other SET result = count_twice();; SELECT result FROM other",
+        "BEGIN;; INSERT INTO other VALUES (3, count_twice()), (4, count_twice()) RETURNING result;; COMMIT",
+    ] {
+        let rows = query_beside_insert(IsolationLevel::ReadCommitted, sql).await;
+        assert_eq!(rows, ["1>101", "101>101"], "{sql}");
+    }
+}
+
+/// The results are those of a statement that starts after the commit.
+#[tokio::test(start_paused = true)]
+async fn calling_statement_restarts_if_its_own_tables_have_changed() {
+    for (sql, expected) in [
+        (
+            "SELECT count_twice() || ' ' || (SELECT count(*) FROM t)",
+            "101>101 101",
+        ),
+        (
+            "SELECT count_twice() || ' ' || count_stable()",
+            "101>101 101",
+        ),
+        (
+            "UPDATE t SET padding = count_twice() WHERE id = 1 RETURNING padding",
+            "101>101",
+        ),
+    ] {
+        let rows = query_beside_insert(IsolationLevel::ReadCommitted, sql).await;
+        assert_eq!(rows, [expected], "{sql}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn writes_at_several_snapshots_commit_together() {
+    let (_fixture, mut clients) = connect_at::<4>(IsolationLevel::ReadCommitted).await;
+    let run_block = async |(index, client): (usize, &mut Client)| {
+        let sql = format!(
+            "DO $$ BEGIN {INSERT_ROWS}; PERFORM pg_sleep({index} + 1); UPDATE t SET value = value + 1000; END $$"
+        );
+        client.query(&sql).await
+    };
+    join_all(clients.iter_mut().enumerate().map(&run_block)).await;
+    let sql = "SELECT count(*) FROM t GROUP BY value / 1000 ORDER BY value / 1000;; PRAGMA integrity_check";
+    assert_eq!(
+        clients[0].query(sql).await,
+        ["100", "100", "100", "101", "ok"]
+    );
+}
+
+#[tokio::test]
+async fn loop_without_a_sleep_sees_the_commit_that_it_polls_for() {
+    for sql in [
+        "SELECT wait_for_rows()",
+        "SELECT wait_for_rows() FROM t WHERE id = 1",
+    ] {
+        let (_fixture, [mut client, mut writer]) = connect_at(IsolationLevel::ReadCommitted).await;
+        client.query("CREATE FUNCTION wait_for_rows() RETURNS bigint LANGUAGE plpgsql AS $$ BEGIN WHILE count_stable() = 1 LOOP END LOOP; RETURN count_stable(); END $$").await;
+        let mut call = pin!(client.query(sql));
+        assert_blocked(call.as_mut()).await;
+        assert_eq!(tokio::join!(call, writer.query(INSERT_ROWS)).0, ["101"]);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn wait_is_refused_if_the_callers_table_keeps_changing() {
+    let (_fixture, [mut client, mut writer]) = connect_at(IsolationLevel::ReadCommitted).await;
+    let insert_rows = async {
+        loop {
+            tokio::time::sleep(Duration::from_secs(3)).await;
+            writer.query("INSERT INTO t DEFAULT VALUES").await;
+        }
+    };
+    let sql = "SELECT count_twice() FROM t WHERE id = 1";
+    tokio::select! {
+        _ = client.expect_error(sql, SqlState::FEATURE_NOT_SUPPORTED) => {}
+        () = insert_rows => {}
+    }
+}
