@@ -144,7 +144,7 @@ static int tenureMustScanFirst(Parse *pParse, Table *pTab, int op, ExprList *pCh
   for(Trigger *p=pTab->pTrigger; p; p=p->pNext){
     if( isStub(p) && getStubTiming(p, op, pChanges, 0)==TRIGGER_BEFORE ) return 1;
   }
-  return pParse->hasVolatileCall && !pParse->nested;
+  return hasVolatileCall(pParse);
 }
 
 static int mayRunRoutine(Parse *pParse, Table *pTab, int op, ExprList *pChanges){

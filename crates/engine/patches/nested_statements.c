@@ -45,6 +45,16 @@ int tenure_end_subtransaction(sqlite3 *db, const Subtransaction *p, _Bool isUndo
   return rc;
 }
 
+/* PostgreSQL runs the action of a foreign key as a trigger, which counts for `pg_trigger_depth()`. */
+int tenure_count_running_actions(sqlite3 *db){
+  int nAction = 0, nLeft = db->nVdbeActive;
+  for(Vdbe *v=db->pVdbe; v && nLeft>0; v=v->pVNext){
+    nLeft -= v->eVdbeState==VDBE_RUN_STATE;
+    for(VdbeFrame *p=v->pFrame; p; p=p->pParent) nAction += p->token==&actionToken;
+  }
+  return nAction;
+}
+
 static int findVolatileCall(Walker *pWalker, Expr *pExpr){
   return pExpr->op==TK_FUNCTION && strcmp(pExpr->u.zToken, VOLATILE_CALL_NAME)==0 ? WRC_Abort : WRC_Continue;
 }
@@ -73,7 +83,7 @@ static int tenureHasLateCalls(Select *p){
 /* Returns whether an INSERT must store each row of its compiled query before it computes the next, because a volatile
 ** function sees the earlier rows. Neither those rows nor the writes of pTrigger may reach the query itself. */
 static int tenureMustInterleaveRows(Parse *pParse, Trigger *pTrigger, int hasLateCalls, int readsTarget){
-  int hasCall = 0, readsAnyTable = 0;
+  int hasCall = hasVolatileCall(pParse), readsAnyTable = 0;
   for(VdbeOp *pOp=pParse->pVdbe->aOp, *pEnd=pOp+pParse->pVdbe->nOp; pOp<pEnd; pOp++){
     hasCall |= pOp->p4type==P4_FUNCCTX && strcmp(pOp->p4.pCtx->pFunc->zName, VOLATILE_CALL_NAME)==0;
     readsAnyTable |= pOp->opcode==OP_OpenRead;

@@ -126,7 +126,7 @@ CREATE TABLE parents (id int PRIMARY KEY);
 INSERT INTO parents VALUES (1), (2);
 CREATE TABLE t (id int PRIMARY KEY, v int, parent_id int REFERENCES parents ON DELETE CASCADE ON UPDATE CASCADE);
 INSERT INTO t VALUES (1, 1, 1), (2, 2, 2), (3, 3, 2);
-CREATE FUNCTION run_argument() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN IF pg_trigger_depth() = 1 THEN EXECUTE TG_ARGV[0]; END IF; IF TG_OP = 'DELETE' THEN RETURN OLD; END IF; RETURN NEW; END $$;
+CREATE FUNCTION run_argument() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN IF pg_trigger_depth() = 2 THEN EXECUTE TG_ARGV[0]; END IF; IF TG_OP = 'DELETE' THEN RETURN OLD; END IF; RETURN NEW; END $$;
 CREATE OR REPLACE TRIGGER a BEFORE UPDATE OR DELETE ON t FOR EACH ROW EXECUTE FUNCTION run_argument('UPDATE t SET v = 0 WHERE v = 3');
 DELETE FROM parents WHERE id = 2;
 UPDATE parents SET id = 3 WHERE id = 2;
@@ -162,7 +162,8 @@ INSERT INTO t SELECT n, sum_values() FROM generate_series(11, 13) n ON CONFLICT 
 INSERT INTO t SELECT 14, sum_values() UNION ALL SELECT 15, sum_values() ON CONFLICT (id) DO UPDATE SET v = excluded.v RETURNING *;
 INSERT INTO t SELECT n, 1 FROM generate_series(16, 19) n WHERE sum_values() % 4 <> 3 ON CONFLICT (id) DO UPDATE SET v = excluded.v RETURNING *;
 INSERT INTO t SELECT * FROM (SELECT n, sum_values() FROM generate_series(20, 21) n) s ON CONFLICT (id) DO UPDATE SET v = excluded.v RETURNING *;
-WITH s AS (SELECT n, sum_values() FROM generate_series(22, 23) n) INSERT INTO t SELECT * FROM s ON CONFLICT (id) DO UPDATE SET v = excluded.v RETURNING *;
+CREATE FUNCTION list_sums(int) RETURNS SETOF bigint LANGUAGE sql AS 'SELECT sum(v) FROM t';
+INSERT INTO t SELECT n, total FROM generate_series(22, 23) n, list_sums(n) total ON CONFLICT (id) DO UPDATE SET v = excluded.v RETURNING *;
 INSERT INTO t VALUES (1, 0), (2, 0) ON CONFLICT (id) DO UPDATE SET v = sum_values() RETURNING *;
 INSERT INTO t VALUES (1, sum_values()), (1, sum_values()) ON CONFLICT (id) DO UPDATE SET v = excluded.v;
 INSERT INTO t SELECT 99, sum_values() FROM generate_series(1, 2) ON CONFLICT (id) DO UPDATE SET v = excluded.v;

@@ -64,14 +64,16 @@ impl Plan {
         sql: Option<&str>,
     ) -> Result<Self, SqlError> {
         let handle = &connection.handle;
+        let has_volatile_call =
+            (translation.nested_use.as_ref()).is_some_and(|it| it.has_volatile_call);
         let (mut statement, mut effects) = match sql {
-            Some(sql) => handle.prepare_client_statement(sql)?,
+            Some(sql) => handle.prepare_client_statement(sql, has_volatile_call)?,
             None => Default::default(),
         };
         if effects.reads_rowid
             && let Some(sql) = sql.and_then(format_with_initial_rowid)
         {
-            (statement, _) = handle.prepare_client_statement(&sql)?;
+            (statement, _) = handle.prepare_client_statement(&sql, has_volatile_call)?;
         }
         if statement.as_ref().is_some_and(Statement::is_explain) {
             effects = Effects::default();
@@ -82,7 +84,8 @@ impl Plan {
                 .is_some_and(|it| it.list_column_names() == ["defer_foreign_keys"])
             && with_current_task(|task| task.environment.defers_foreign_keys.get()) == Some(true)
         {
-            (statement, _) = handle.prepare_client_statement("SELECT 1 AS defer_foreign_keys")?;
+            (statement, _) =
+                handle.prepare_client_statement("SELECT 1 AS defer_foreign_keys", false)?;
         }
         let sqlite_columns = statement
             .as_ref()

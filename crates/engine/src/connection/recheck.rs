@@ -28,7 +28,7 @@ impl Plan {
             .clauses
             .iter()
             .find_map(|it| it.recheck_query.as_deref());
-        let (statement, _) = handle.prepare_client_statement(sql.unwrap_or_default())?;
+        let (statement, _) = handle.prepare_client_statement(sql.unwrap_or_default(), false)?;
         let statement = statement.ok_or_else(create_recheck_error)?;
         Ok(RecheckStatement {
             statement,

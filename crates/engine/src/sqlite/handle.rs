@@ -98,12 +98,15 @@ impl Handle {
     pub fn prepare_client_statement(
         self: &Rc<Self>,
         sql: &str,
+        has_volatile_call: bool,
     ) -> Result<(Option<Statement>, Effects), SqlError> {
         self.authorizer.effects.take();
         self.authorizer.table_use.take();
         // With the hook, SQLite would compile `DELETE FROM t` to visit and rewrite every page.
         set_row_hook(self, false);
-        let result = self.run_as(Origin::Client, || Statement::prepare(self, sql));
+        let result = self.run_as(Origin::Client, || {
+            Statement::prepare(self, sql, has_volatile_call)
+        });
         set_row_hook(self, true);
         Ok((result?, self.authorizer.effects.take()))
     }

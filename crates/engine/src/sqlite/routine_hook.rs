@@ -24,6 +24,7 @@ unsafe extern "C" {
     fn tenure_list_running_trees(connection: *mut ffi::sqlite3, trees: *mut c_void) -> bool;
     fn tenure_reload_pages(connection: *mut ffi::sqlite3) -> bool;
     fn tenure_count_running_writes(connection: *mut ffi::sqlite3) -> c_int;
+    fn tenure_count_running_actions(connection: *mut ffi::sqlite3) -> c_int;
     fn tenure_begin_subtransaction(
         connection: *mut ffi::sqlite3,
         output: &mut RawSubtransaction,
@@ -129,6 +130,12 @@ impl Handle {
     pub fn try_reload_pages(&self) -> bool {
         // SAFETY: the connection is open.
         unsafe { tenure_reload_pages(self.get_raw()) }
+    }
+
+    /// Counts the actions of foreign keys that are waiting for a trigger.
+    pub fn count_running_actions(&self) -> usize {
+        // SAFETY: the connection is open.
+        unsafe { tenure_count_running_actions(self.get_raw()) as usize }
     }
 
     pub fn has_running_write(&self) -> bool {

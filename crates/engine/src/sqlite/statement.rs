@@ -33,6 +33,9 @@ pub enum ConflictAction {
     Fail,
 }
 
+/// See `patches/routine_hooks.h`.
+const PREPARE_VOLATILE_CALL: u32 = 0x08;
+
 unsafe extern "C" {
     fn tenure_list_statement_trees(
         statement: *mut ffi::sqlite3_stmt,
@@ -53,7 +56,11 @@ pub struct Statement {
 
 impl Statement {
     /// Returns `None` if `sql` has only white space and comments.
-    pub(super) fn prepare(handle: &Rc<Handle>, sql: &str) -> Result<Option<Self>, SqlError> {
+    pub(super) fn prepare(
+        handle: &Rc<Handle>,
+        sql: &str,
+        has_volatile_call: bool,
+    ) -> Result<Option<Self>, SqlError> {
         let (mut raw, mut tail) = (ptr::null_mut(), ptr::null());
         let length = c_int::try_from(sql.len()).unwrap_or(c_int::MAX);
         let code = unsafe {
@@ -62,7 +69,8 @@ impl Statement {
                 sql.as_ptr().cast(),
                 length,
                 // Cached plans would otherwise occupy the lookaside slots that running ones need.
-                ffi::SQLITE_PREPARE_PERSISTENT,
+                ffi::SQLITE_PREPARE_PERSISTENT
+                    | (u32::from(has_volatile_call) * PREPARE_VOLATILE_CALL),
                 &mut raw,
                 &mut tail,
             )

@@ -21,7 +21,7 @@ fn authorizer_denies_files_and_transaction_control() {
         "SAVEPOINT s",
     ] {
         let result = handle
-            .prepare_client_statement(sql)
+            .prepare_client_statement(sql, false)
             .and_then(|(statement, _)| statement.unwrap().step());
         assert!(
             result

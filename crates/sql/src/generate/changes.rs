@@ -4,6 +4,7 @@ use tenure_protocol::SqlState;
 
 use super::queries::append_index_hint;
 use super::{Generator, Naming, append_clause, join_list};
+use crate::errors::create_unsupported_error;
 use crate::procedural::calls::get_call_function;
 use crate::quoting::quote_name;
 use crate::routines::Volatility;
@@ -122,11 +123,14 @@ impl Generator<'_> {
         // A volatile routine must see the earlier rows, so the engine finds the duplicates as it writes them.
         if let [upsert] = upserts
             && upsert.refuses_duplicates
-            && !query.contains(get_call_function(Volatility::Volatile))
+            && (!upsert.has_volatile_call || self.stored_in.is_some())
         {
             checks.push(self.render_duplicate_check(source, column_indexes, upsert));
         }
         checks.extend(self.render_legacy_key_checks(source, column_indexes));
+        if (has_parent_form || !checks.is_empty()) && self.stored_in.is_none() {
+            self.refuse_precomputed_calls(rows, &query);
+        }
         match upserts {
             _ if !checks.is_empty() => format!(
                 " ({names}) WITH tenure_rows({names}) AS MATERIALIZED ({query}) \
@@ -138,6 +142,21 @@ impl Generator<'_> {
                 format!(" ({names}) SELECT * FROM ({query}) WHERE 1")
             }
             _ => format!(" ({names}) {query}"),
+        }
+    }
+
+    /// `rows`, whose text is `query`, are all computed before the first write, which a volatile routine must see.
+    fn refuse_precomputed_calls(&self, rows: &Query, query: &str) {
+        let is_single_row = match &rows.body {
+            QueryBody::Values(rows) => rows.len() == 1,
+            QueryBody::Select(select) => select.from.is_none(),
+            _ => false,
+        };
+        if !is_single_row && query.contains(get_call_function(Volatility::Volatile)) {
+            let feature = "a volatile function in several rows that have a legacy key in another form, or in an upsert with an explicit id after a generated one";
+            (self.error).get_or_init(|| {
+                create_unsupported_error(feature, "Send one row in each statement.")
+            });
         }
     }
 

@@ -217,6 +217,7 @@ impl Resolver<'_> {
         }
         Ok(Upsert {
             refuses_duplicates,
+            has_volatile_call: self.nested.has_volatile_call,
             keys,
             predicate,
             assignments,

@@ -270,6 +270,8 @@ pub(crate) struct Upsert {
     pub filter: Option<Expression>,
     /// The statement fails if two of its rows have the same key.
     pub refuses_duplicates: bool,
+    /// The statement calls a volatile routine before this clause ends.
+    pub has_volatile_call: bool,
 }
 
 /// Types are ignored, because a cast that keeps the stored form changes nothing else.

@@ -77,6 +77,6 @@ impl RoutineRunner for NestedRunner<'_> {
     }
 
     fn get_trigger_depth(&self) -> usize {
-        self.trigger_depth
+        self.trigger_depth + self.connection.handle.count_running_actions()
     }
 }
