@@ -43,50 +43,6 @@ async fn assert_result_after_script(script: &str, query: &str, expected: &str) {
 }
 
 #[tokio::test]
-#[should_panic(expected = "the result is [2]")]
-async fn known_issue_write_fails_on_a_row_that_its_before_trigger_changed() {
-    let script = "
-        CREATE FUNCTION update_row() RETURNS trigger LANGUAGE plpgsql AS
-            'BEGIN UPDATE t SET v = 100 WHERE id = OLD.id; RETURN OLD; END';
-        CREATE TRIGGER update_row BEFORE DELETE ON t FOR EACH ROW EXECUTE FUNCTION update_row()";
-    assert_result_after_script(script, "DELETE FROM t WHERE id = 2 RETURNING id", "27000").await;
-}
-
-#[tokio::test]
-#[should_panic(expected = "the result is [4]")]
-async fn known_issue_function_in_an_upsert_sees_earlier_rows() {
-    let script = "
-        CREATE FUNCTION count_rows() RETURNS bigint LANGUAGE sql AS 'SELECT count(*) FROM t';
-        INSERT INTO t SELECT n, count_rows() FROM generate_series(5, 6) n ON CONFLICT (id) DO UPDATE SET v = excluded.v RETURNING id";
-    assert_result_after_script(script, "SELECT v FROM t WHERE id = 6", "5").await;
-}
-
-#[tokio::test]
-#[should_panic(expected = "the result is [57014]")]
-async fn known_issue_routine_statement_sees_a_concurrent_commit() {
-    let script = "
-        CREATE FUNCTION wait_for_insert() RETURNS boolean LANGUAGE plpgsql AS $$
-        DECLARE initial_count bigint := (SELECT count(*) FROM calls);
-        BEGIN
-            WHILE (SELECT count(*) FROM calls) = initial_count LOOP NULL; END LOOP;
-            RETURN true;
-        END $$;
-        SET default_transaction_isolation = 'read committed'; SET statement_timeout = '5s'";
-    let (cluster, database, reader) = start_with_script(script).await;
-    let writer = cluster.connect(&database).await;
-    let insert_rows = async {
-        loop {
-            let sql = "INSERT INTO calls (argument) VALUES (0)";
-            writer.batch_execute(sql).await.unwrap();
-        }
-    };
-    tokio::select! {
-        () = assert_result(&reader, "SELECT wait_for_insert()", "t") => {}
-        () = insert_rows => {}
-    }
-}
-
-#[tokio::test]
 #[should_panic(expected = "a stored function cannot run in this context")]
 async fn known_issue_import_converts_a_table_whose_check_calls_a_stored_function() {
     let script = "

@@ -145,3 +145,30 @@ async fn copy_checks_keys_and_fires_triggers_after_its_last_row() {
         );
     }
 }
+
+#[tokio::test]
+async fn routine_statement_sees_a_concurrent_commit() {
+    let script = "
+        CREATE TABLE calls (id serial PRIMARY KEY, argument int);
+        CREATE FUNCTION wait_for_insert() RETURNS boolean LANGUAGE plpgsql AS $$
+        DECLARE initial_count bigint := (SELECT count(*) FROM calls);
+        BEGIN
+            WHILE (SELECT count(*) FROM calls) = initial_count LOOP NULL; END LOOP;
+            RETURN true;
+        END $$;
+        SET default_transaction_isolation = 'read committed'; SET statement_timeout = '5s'";
+    let (cluster, database) = start_default_shop().await;
+    let reader = cluster.connect(&database).await;
+    reader.batch_execute(script).await.unwrap();
+    let writer = cluster.connect(&database).await;
+    let insert_rows = async {
+        loop {
+            let sql = "INSERT INTO calls (argument) VALUES (0)";
+            writer.batch_execute(sql).await.unwrap();
+        }
+    };
+    tokio::select! {
+        result = query_integer(&reader, "SELECT wait_for_insert()::int::bigint") => assert_eq!(result.unwrap(), 1),
+        () = insert_rows => {}
+    }
+}

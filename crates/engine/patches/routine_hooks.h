@@ -14,8 +14,9 @@ typedef struct StubEvent {
 #define VOLATILE_CALL_NAME "tenure_call_volatile"
 #define VOLATILE_CALL_FINDER (&(Walker){.xExprCallback = findVolatileCall, .xSelectCallback = sqlite3SelectWalkNoop})
 
-/* Whether the client's statement calls a volatile routine. The flag is `PREPARE_VOLATILE_CALL` in Rust. */
-#define hasVolatileCall(pParse) (((pParse)->prepFlags & 0x08) && !(pParse)->pToplevel && !(pParse)->nested)
+/* A flag of sqlite3_prepare_v3(): the statement calls a volatile routine. */
+#define PREPARE_VOLATILE_CALL 0x08
+#define hasVolatileCall(pParse) (((pParse)->prepFlags & PREPARE_VOLATILE_CALL) && !(pParse)->pToplevel && !(pParse)->nested)
 
 static int findVolatileCall(Walker*, Expr*);
 static int isStub(Trigger*);

@@ -121,6 +121,10 @@ impl Handle {
         collect_trees(|trees| unsafe { tenure_list_running_trees(self.get_raw(), trees) })
     }
 
+    pub fn is_read_committed(&self) -> bool {
+        (self.get_tree_hook()).with_access(|access| access.is_read_committed()) == Some(true)
+    }
+
     /// See [`TreeAccess::try_set_snapshot_lsn`](super::TreeAccess::try_set_snapshot_lsn).
     pub fn try_set_snapshot_lsn(&self, lsn: Lsn) -> bool {
         (self.get_tree_hook()).with_access(|access| access.try_set_snapshot_lsn(lsn)) == Some(true)

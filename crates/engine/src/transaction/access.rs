@@ -435,6 +435,10 @@ impl TreeAccess for StatementAccess<'_> {
         self.options.visible_length
     }
 
+    fn is_read_committed(&self) -> bool {
+        self.options.isolation == IsolationLevel::ReadCommitted
+    }
+
     fn try_set_snapshot_lsn(&self, lsn: Lsn) -> bool {
         // The buffer of a stale attempt does not apply to a newer snapshot.
         let is_valid = self.outcome.borrow().restart.is_none();

@@ -119,7 +119,7 @@ async fn loop_without_a_sleep_sees_the_commit_that_it_polls_for() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn wait_is_refused_if_the_callers_table_keeps_changing() {
+async fn wait_is_refused_in_a_view_or_if_the_callers_table_keeps_changing() {
     let (_fixture, [mut client, mut writer]) = connect_at(IsolationLevel::ReadCommitted).await;
     let insert_rows = async {
         loop {
@@ -127,9 +127,75 @@ async fn wait_is_refused_if_the_callers_table_keeps_changing() {
             writer.query("INSERT INTO t DEFAULT VALUES").await;
         }
     };
-    let sql = "SELECT count_twice() FROM t WHERE id = 1";
+    let expect_refusals = async {
+        client
+            .query("CREATE VIEW counts AS SELECT count_twice()")
+            .await;
+        for sql in [
+            "SELECT count_twice() FROM t WHERE id = 1",
+            "SELECT * FROM counts",
+        ] {
+            client
+                .expect_error(sql, SqlState::FEATURE_NOT_SUPPORTED)
+                .await;
+        }
+    };
     tokio::select! {
-        _ = client.expect_error(sql, SqlState::FEATURE_NOT_SUPPORTED) => {}
+        () = expect_refusals => {}
         () = insert_rows => {}
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn reply_waits_for_the_commit_that_a_routine_has_seen() {
+    let (fixture, [mut client, mut writer]) = connect_at(IsolationLevel::ReadCommitted).await;
+    (fixture.storage.durable_lsn).set(Some(fixture.database.get_head_lsn()));
+    let mut call = pin!(client.send_sql("BEGIN;; SELECT count_twice()"));
+    assert_blocked(call.as_mut()).await;
+    writer.query(INSERT_ROWS).await;
+    assert_eq!(call.await.gate_lsn, Some(fixture.database.get_head_lsn()));
+}
+
+#[tokio::test(start_paused = true)]
+async fn loop_gets_the_advisory_lock_that_it_polls_for() {
+    let (_fixture, [mut client, mut holder]) = connect_at(IsolationLevel::ReadCommitted).await;
+    holder
+        .query("BEGIN;; SELECT pg_advisory_xact_lock(1)")
+        .await;
+    let mut block = pin!(client.query(
+        "DO $$ BEGIN FOR n IN 1..10 LOOP IF pg_try_advisory_xact_lock(1) THEN RETURN; END IF; PERFORM pg_sleep(1); END LOOP; RAISE 'timeout'; END $$"
+    ));
+    assert_blocked(block.as_mut()).await;
+    tokio::join!(holder.query("COMMIT"), block);
+}
+
+/// Each row's value equals its number of children, while callers scan a table and the cache is too small.
+#[tokio::test(start_paused = true)]
+async fn concurrent_routines_lose_no_write_across_snapshots_and_page_misses() {
+    let fixture = Fixture::create(&format!(
+        "{SETUP};; {INSERT_ROWS};; UPDATE t SET value = 0;;
+        INSERT INTO other SELECT n, repeat('y', 900) FROM generate_series(3, 20) n;;
+        CREATE TABLE children (parent_id int REFERENCES t, padding text);; CREATE INDEX ON children (parent_id);;
+        CREATE FUNCTION add_child(row_id int) RETURNS boolean LANGUAGE plpgsql AS $$ BEGIN
+            PERFORM pg_sleep(row_id % 7 / 100.0);
+            UPDATE t SET value = value + 1 WHERE id = row_id;
+            INSERT INTO children VALUES (row_id, repeat('z', 700));
+            RETURN (SELECT sum(value) FROM t) = (SELECT count(*) FROM children);
+        END $$"
+    ))
+    .await
+    .reopen(16);
+    (fixture.storage.fetch_delay).set(Some(Duration::from_millis(1)));
+    let mut clients = fixture.connect::<6>();
+    let add_children = async |(index, client): (usize, &mut Client)| {
+        client.state.isolation.database = IsolationLevel::ReadCommitted;
+        for round in 0..5 {
+            let offset = (index + index * round) % 5;
+            let sql = format!("SELECT sum(id) FROM other WHERE add_child(5 * id - {offset})");
+            assert_eq!(client.query(&sql).await, ["210"]);
+        }
+    };
+    join_all(clients.iter_mut().enumerate().map(&add_children)).await;
+    let sql = "SELECT sum(value) FROM t WHERE value = (SELECT count(*) FROM children WHERE parent_id = id);; PRAGMA integrity_check";
+    assert_eq!(clients[0].query(sql).await, ["600", "ok"]);
 }

@@ -294,3 +294,19 @@ async fn cursor_calls_a_stable_function_at_its_own_snapshot() {
         ["0"]
     );
 }
+
+#[tokio::test]
+async fn statement_that_cannot_order_a_routines_writes_is_refused() {
+    let fixture = Fixture::create(SETUP).await;
+    let [mut client] = fixture.connect();
+    client.query("CREATE FUNCTION delete_rows() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN DELETE FROM t; RETURN NULL; END';;
+        CREATE TRIGGER a BEFORE UPDATE ON t EXECUTE FUNCTION delete_rows()").await;
+    for sql in [
+        "INSERT INTO calls VALUES (DEFAULT, 0), (0, increment_value(1)) ON CONFLICT DO NOTHING",
+        "BEGIN;; CREATE TABLE other (id int);; UPDATE t SET value = 1",
+    ] {
+        client
+            .expect_error(sql, SqlState::FEATURE_NOT_SUPPORTED)
+            .await;
+    }
+}

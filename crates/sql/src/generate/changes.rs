@@ -5,6 +5,7 @@ use tenure_protocol::SqlState;
 use super::queries::append_index_hint;
 use super::{Generator, Naming, append_clause, join_list};
 use crate::errors::create_unsupported_error;
+use crate::lexer::Lexer;
 use crate::procedural::calls::get_call_function;
 use crate::quoting::quote_name;
 use crate::routines::Volatility;
@@ -120,16 +121,19 @@ impl Generator<'_> {
         }
         let mut checks =
             Vec::from_iter(self.render_id_check(source, column_indexes, rows, upserts));
+        let call_name = get_call_function(Volatility::Volatile);
+        let has_volatile_row =
+            query.contains(call_name) && Lexer::new(&query).any(|it| it.is_any(&[call_name]));
         // A volatile routine must see the earlier rows, so the engine finds the duplicates as it writes them.
         if let [upsert] = upserts
             && upsert.refuses_duplicates
-            && (!upsert.has_volatile_call || self.stored_in.is_some())
+            && (!(has_volatile_row || upsert.has_volatile_call) || self.stored_in.is_some())
         {
             checks.push(self.render_duplicate_check(source, column_indexes, upsert));
         }
         checks.extend(self.render_legacy_key_checks(source, column_indexes));
-        if (has_parent_form || !checks.is_empty()) && self.stored_in.is_none() {
-            self.refuse_precomputed_calls(rows, &query);
+        if has_volatile_row && (has_parent_form || !checks.is_empty()) && self.stored_in.is_none() {
+            self.refuse_precomputed_calls(rows);
         }
         match upserts {
             _ if !checks.is_empty() => format!(
@@ -145,14 +149,14 @@ impl Generator<'_> {
         }
     }
 
-    /// `rows`, whose text is `query`, are all computed before the first write, which a volatile routine must see.
-    fn refuse_precomputed_calls(&self, rows: &Query, query: &str) {
+    /// `rows` are all computed before the first write, which a volatile routine must see.
+    fn refuse_precomputed_calls(&self, rows: &Query) {
         let is_single_row = match &rows.body {
             QueryBody::Values(rows) => rows.len() == 1,
             QueryBody::Select(select) => select.from.is_none(),
             _ => false,
         };
-        if !is_single_row && query.contains(get_call_function(Volatility::Volatile)) {
+        if !is_single_row {
             let feature = "a volatile function in several rows that have a legacy key in another form, or in an upsert with an explicit id after a generated one";
             (self.error).get_or_init(|| {
                 create_unsupported_error(feature, "Send one row in each statement.")

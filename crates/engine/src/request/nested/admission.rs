@@ -1,7 +1,6 @@
 //! What a nested statement needs before it runs.
 
 use tenure_protocol::ConcurrencyControl;
-use tenure_protocol::IsolationLevel;
 use tenure_protocol::{Lsn, SqlError};
 use tenure_sql::procedural::create_unsupported_error;
 use tenure_sql::schema::Namespace;
@@ -29,7 +28,6 @@ pub struct WritePermission {
     pub is_read_only: bool,
     /// Its first write locks the whole database.
     pub locks_database: bool,
-    pub isolation: IsolationLevel,
     pub snapshot_lsn: Lsn,
 }
 
@@ -54,7 +52,6 @@ impl WritePermission {
             is_read_only: transaction.is_read_only,
             locks_database: transaction.mode == ConcurrencyControl::Lock
                 && !transaction.is_autocommit,
-            isolation: transaction.isolation,
             snapshot_lsn,
         })
     }
@@ -242,9 +239,9 @@ impl NestedRunner<'_> {
             .rfind(|it| (it.0, it.1) == (call, key))
             .map(|it| it.2);
         match result {
-            // A statement gives up its locks before it waits for the whole database.
+            // A statement gives up its locks before it waits for the whole database, and a refused lock can become free.
             Some(is_granted)
-                if !is_granted || context.get_locks().try_acquire(context.session, &request) =>
+                if is_granted == context.get_locks().try_acquire(context.session, &request) =>
             {
                 Ok(is_granted)
             }

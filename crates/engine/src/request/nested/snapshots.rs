@@ -8,7 +8,7 @@
 use std::collections::HashMap;
 use std::rc::Rc;
 
-use tenure_protocol::{IsolationLevel, Lsn, SqlError};
+use tenure_protocol::{Lsn, SqlError};
 use tenure_sql::Value;
 use tenure_sql::procedural::create_unsupported_error;
 use tenure_sql::schema::Row;
@@ -79,7 +79,7 @@ impl NestedRunner<'_> {
 
     /// Returns false if a new statement should see a commit that the pinned snapshot lacks.
     pub(super) fn try_advance_snapshot(&mut self) -> Result<bool> {
-        if (self.permission).is_none_or(|it| it.isolation != IsolationLevel::ReadCommitted) {
+        if !self.connection.handle.is_read_committed() {
             return Ok(true);
         }
         let (store, task) = (&self.context.shared.store, &self.context.task);
@@ -92,6 +92,7 @@ impl NestedRunner<'_> {
             return Ok(false);
         }
         let is_pinned = head.schema_lsn != view.get_schema_lsn()
+            || self.permission.is_none()
             || self.prerequisite.is_some()
             || task.failure.has_error()
             || self.with_depth > 0
@@ -164,6 +165,14 @@ impl NestedRunner<'_> {
                 && !self.have_trees_changed(plan.list_trees(), view.get_lsn())
         {
             return Ok(());
+        }
+        if self.permission.is_none() {
+            let feature =
+                "waiting for another transaction's commit in a function that a view calls";
+            return Err(create_unsupported_error(
+                feature,
+                "Call the function directly.",
+            ));
         }
         record.refresh_count += 1;
         Err(self.stop_for(match record.refresh_count < MAX_REFRESH_COUNT {

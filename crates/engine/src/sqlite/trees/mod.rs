@@ -62,6 +62,10 @@ pub trait TreeAccess {
     /// Returns how many of the buffer's writes the statement sees.
     fn get_visible_length(&self) -> usize;
 
+    fn is_read_committed(&self) -> bool {
+        false
+    }
+
     /// Returns whether the statement may go on at the newer snapshot `lsn`, which it then must.
     fn try_set_snapshot_lsn(&self, _lsn: Lsn) -> bool {
         false
