@@ -10,6 +10,7 @@ all rows first.
 block undoes its entries. An upsert also tracks its own rows, and fails with `21000` when it meets one. Comparing the row's values
 would miss an update that changes none, and the write buffer covers neither temp tables nor page writes.
 
-The comparison also showed that `pg_trigger_depth()` must count the action of a foreign key.
+The comparison also showed that `pg_trigger_depth()` must count the action of a foreign key, and found a crash: patch 400 read the
+key of an `INSERT ... SELECT` with a volatile call and a `BEFORE` trigger from the absent list of `VALUES`.
 
 **Test.** `tests/postgres/cases/changed_rows.sql`.

@@ -165,6 +165,7 @@ INSERT INTO t SELECT * FROM (SELECT n, sum_values() FROM generate_series(20, 21)
 CREATE FUNCTION list_sums(int) RETURNS SETOF bigint LANGUAGE sql AS 'SELECT sum(v) FROM t';
 INSERT INTO t SELECT n, total FROM generate_series(22, 23) n, list_sums(n) total ON CONFLICT (id) DO UPDATE SET v = excluded.v RETURNING *;
 INSERT INTO t VALUES (1, 0), (2, 0) ON CONFLICT (id) DO UPDATE SET v = sum_values() RETURNING *;
+WITH s AS (SELECT n, sum_values() FROM generate_series(22, 23) n) INSERT INTO t SELECT * FROM s ON CONFLICT (id) DO UPDATE SET v = excluded.v RETURNING *;
 INSERT INTO t VALUES (1, sum_values()), (1, sum_values()) ON CONFLICT (id) DO UPDATE SET v = excluded.v;
 INSERT INTO t SELECT 99, sum_values() FROM generate_series(1, 2) ON CONFLICT (id) DO UPDATE SET v = excluded.v;
 CREATE FUNCTION run_argument() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN IF pg_trigger_depth() = 1 THEN EXECUTE TG_ARGV[0]; END IF; IF TG_OP = 'DELETE' THEN RETURN OLD; END IF; RETURN NEW; END $$;
