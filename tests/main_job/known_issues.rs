@@ -4,14 +4,13 @@
 use serde_json::json;
 // Links SQLite for `rusqlite`.
 use tenure_engine as _;
-use tokio_postgres::{Client, SimpleQueryMessage};
+use tokio_postgres::Client;
 
 use crate::support::{TestCluster, TestDatabase};
 
 const SCHEMA: &str = "
     CREATE TABLE t (id int PRIMARY KEY, v int);
-    INSERT INTO t VALUES (1, 1), (2, 2), (3, 3), (4, 4);
-    CREATE TABLE calls (id serial PRIMARY KEY, argument int)";
+    INSERT INTO t VALUES (1, 1), (2, 2), (3, 3), (4, 4)";
 
 /// Starts a cluster, and runs `SCHEMA` and then `script` in its database `shop`.
 async fn start_with_script(script: &str) -> (TestCluster, TestDatabase, Client) {
@@ -21,25 +20,6 @@ async fn start_with_script(script: &str) -> (TestCluster, TestDatabase, Client) 
     client.batch_execute(SCHEMA).await.unwrap();
     client.batch_execute(script).await.unwrap();
     (cluster, database, client)
-}
-
-/// Asserts that the first value of `query`, or its SQLSTATE if it fails, equals `expected`.
-async fn assert_result(client: &Client, query: &str, expected: &str) {
-    let result = client.simple_query(query).await;
-    let actual = match &result {
-        Ok(messages) => messages.iter().find_map(|message| match message {
-            SimpleQueryMessage::Row(row) => row.get(0),
-            _ => None,
-        }),
-        Err(error) => error.code().map(|state| state.code()),
-    };
-    let actual = actual.unwrap();
-    assert_eq!(actual, expected, "the result is [{actual}]");
-}
-
-async fn assert_result_after_script(script: &str, query: &str, expected: &str) {
-    let (_cluster, _, client) = start_with_script(script).await;
-    assert_result(&client, query, expected).await;
 }
 
 #[tokio::test]
