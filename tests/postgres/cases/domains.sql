@@ -82,3 +82,9 @@ EXECUTE p('no', 1, '{ok}', '(1,x)', 2);
 EXECUTE p(lower('OK')::mood, 1 + 1, ARRAY['sad'::mood], ROW(1, 'y')::pair, 2);
 PREPARE q(missing) AS SELECT $1;
 DEALLOCATE p;
+
+-- A routine copies a type that is a domain.
+CREATE DOMAIN positive AS int CHECK (VALUE > 0);
+CREATE TABLE t (n positive);
+-- refused
+CREATE FUNCTION f(t.n%TYPE) RETURNS int LANGUAGE sql AS 'SELECT 1';

@@ -137,3 +137,13 @@ DROP DOMAIN rank;
 DROP TYPE feeling CASCADE;
 INSERT INTO t (id) VALUES (2) RETURNING name;
 DROP SCHEMA other CASCADE;
+
+-- No literal of a definition follows the reader's search_path.
+CREATE TABLE t (n int);
+CREATE FUNCTION f() RETURNS int LANGUAGE sql AS 'SELECT 1';
+CREATE VIEW qualified AS SELECT 'public.f'::regproc::text;
+SELECT * FROM qualified;
+-- refused
+CREATE VIEW routine AS SELECT 'f()'::regprocedure::text;
+-- refused
+CREATE VIEW relations AS SELECT '{t}'::regclass[]::text;

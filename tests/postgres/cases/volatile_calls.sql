@@ -373,3 +373,11 @@ SELECT take_calls();
 INSERT INTO t SELECT id + 10, (SELECT log_call(count(*)::int) FROM t u WHERE u.id > t.id) FROM t;
 SELECT take_calls();
 COMMIT;
+
+-- A volatile array is evaluated for each row.
+CREATE FUNCTION draw() RETURNS int[] LANGUAGE sql AS 'SELECT ARRAY[(random() < 0.5)::int]';
+-- refused
+CREATE VIEW drawn AS SELECT count(*) NOT IN (0, 200) AS varies FROM generate_series(1, 200) n WHERE n / n = ANY (draw());
+-- refused
+SELECT count(*) NOT IN (0, 200) FROM generate_series(1, 200) n WHERE n / n > ANY (draw());
+SELECT count(*) NOT IN (0, 200) FROM generate_series(1, 200) n WHERE n / n = ANY (string_to_array(round(random())::text, ',')::int[]);

@@ -21,7 +21,7 @@ use crate::schema::definition::Placeholder;
 use crate::schema::stored_catalog::Entry;
 use crate::schema::{Namespace, Schema, join_stored_name, truncate_name};
 use crate::search_path::PUBLIC_SCHEMA;
-use crate::types::Type;
+use crate::types::{Type, UserType};
 
 /// The OID follows it in the name of a temp routine's view.
 pub(crate) const TEMP_ROUTINE_PREFIX: &str = "tenure routine ";
@@ -174,7 +174,11 @@ impl Schema<'_> {
 
     /// Resolves the name of a type, `table.column%TYPE` or `table%ROWTYPE`.
     pub fn resolve_declared_type(&self, text: &str) -> Result<Type, SqlError> {
-        Ok(self.resolve_variable_type(text)?.0)
+        let (data_type, domain_oid) = self.resolve_variable_type(text)?;
+        if let Some(domain_oid) = domain_oid {
+            refuse_domain_constraints(&*self.get_user_type(domain_oid)?)?;
+        }
+        Ok(data_type)
     }
 
     /// Like [`Self::resolve_declared_type`], but also returns the domain of a column.
@@ -219,15 +223,8 @@ impl Schema<'_> {
             return user_type
                 .map(|it| it.get_type())
                 .ok_or_else(|| create_relation_error(path));
-        } else if user_type
-            .as_ref()
-            .and_then(|it| it.as_domain())
-            .is_some_and(|it| it.is_not_null || !it.checks.is_empty())
-        {
-            return Err(create_unsupported_error(
-                "a variable or parameter of a domain with constraints",
-                "Declare it with the base type.",
-            ));
+        } else if let Some(user_type) = &user_type {
+            refuse_domain_constraints(user_type)?;
         }
         match &*path[path.len() - 1].text {
             "record" if user_type.is_none() && cursor.peek().is_none() => Ok(Type::RECORD),
@@ -249,5 +246,17 @@ impl Schema<'_> {
                 self.resolve_type(&syntax)
             }
         }
+    }
+}
+
+fn refuse_domain_constraints(user_type: &UserType) -> Result<(), SqlError> {
+    match user_type.as_domain() {
+        Some(domain) if domain.is_not_null || !domain.checks.is_empty() => {
+            Err(create_unsupported_error(
+                "a variable or parameter of a domain with constraints",
+                "Declare it with the base type.",
+            ))
+        }
+        _ => Ok(()),
     }
 }

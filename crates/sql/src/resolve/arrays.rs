@@ -183,6 +183,7 @@ impl Resolver<'_> {
             _ => {
                 let array = self.resolve_expression(collection)?;
                 let (array, _) = self.convert_to_candidates(subject.data_type, array)?;
+                super::membership::check_array_evaluation(&subject, &array)?;
                 // A NULL array makes the result NULL, as one NULL element does.
                 let array_type = array.data_type;
                 self.select_elements(Expression::from_syntax(

@@ -21,6 +21,19 @@ const MAX_EXPANDED_ROW_COUNT: usize = 100;
 const MAX_EXPANDED_VALUE_COUNT: usize = 900;
 pub(super) const MEMBERSHIP_TEST: &[&str] = &["(", " IN ", ")"];
 
+/// The elements of `array` will be read in a subquery, which SQLite runs only once unless it reads a column.
+pub(super) fn check_array_evaluation(subject: &Expression, array: &Expression) -> Result<()> {
+    let has_column =
+        |it: &Expression| it.contains(|part| matches!(part.kind, ExpressionKind::Column(_)));
+    match has_column(subject) && !has_column(array) && array.is_volatile() {
+        true => refuse(
+            "a volatile array in this ANY or ALL",
+            "Compute the array in a common table.",
+        ),
+        false => Ok(()),
+    }
+}
+
 impl Resolver<'_> {
     pub(super) fn resolve_in(&mut self, subject: &Expr, target: &InTarget) -> Result<Expression> {
         let (subject_source, mut subject) = (subject, self.resolve_row(subject)?);
@@ -311,7 +324,7 @@ impl Resolver<'_> {
     fn search_array(&mut self, subject: Expression, array: Expression) -> Result<Expression> {
         let (array, element_type) = self.convert_to_candidates(subject.data_type, array)?;
         if self.stored_in.is_none()
-            && array.has_side_effect()
+            && array.is_volatile()
             && !array.has_subquery()
             && let Ok(common_type) = find_common_type("ANY", &[subject.data_type, element_type])
             && common_type != Type::Any
@@ -321,6 +334,7 @@ impl Resolver<'_> {
             let array = self.coerce_expression(array, array_type)?;
             return self.search_array_per_row(subject, array);
         }
+        check_array_evaluation(&subject, &array)?;
         let array_type = array.data_type;
         // A NULL array makes the result NULL, as one NULL element does.
         if let Some(constant) = array.as_constant() {

@@ -15,6 +15,13 @@ use crate::tree::{Expression, ExpressionKind};
 use crate::types::{FIRST_USER_OID, RecordType, Type, TypeBody};
 use crate::value::Value;
 
+/// The meaning of their literals depends on the `search_path`.
+const PATH_DEPENDENT_TYPES: [Type; 3] = [
+    Type::REGCLASS,
+    Type::REGPROCEDURE,
+    Type::create_object_id(24),
+];
+
 impl Resolver<'_> {
     /// Returns `None` unless the literal `name` of type `target` needs binding.
     pub(super) fn bind_object_name(&self, name: &str, target: Type) -> Result<Option<Expression>> {
@@ -27,6 +34,13 @@ impl Resolver<'_> {
             Type::REGCLASS => self.bind_relation(name).map(Some),
             Type::Array(element) if element.get_type() == Type::REGTYPE => {
                 self.check_built_in_types(name).map(|()| None)
+            }
+            Type::Array(element) if PATH_DEPENDENT_TYPES.contains(&element.get_type()) => refuse(
+                &format!("a {target} literal in a definition"),
+                "Write ARRAY[...], and cast each element.",
+            ),
+            _ if PATH_DEPENDENT_TYPES.contains(&target) => {
+                self.check_routine_name(name).map(|()| None)
             }
             _ => Ok(None),
         }
@@ -86,6 +100,21 @@ impl Resolver<'_> {
             operands,
             Type::REGTYPE,
         )))
+    }
+
+    /// The name is looked up at each read, so a stored routine needs its schema.
+    fn check_routine_name(&self, text: &str) -> Result<()> {
+        let mut cursor = Cursor::new(text);
+        if let Ok(name) = cursor.take_identifier()
+            && !cursor.accept(".")
+            && !self.schema.list_visible_routines(&[name])?.is_empty()
+        {
+            return refuse(
+                "a routine's name without its schema in a literal of a definition",
+                "Add the schema.",
+            );
+        }
+        Ok(())
     }
 
     fn check_built_in_types(&self, array_literal: &str) -> Result<()> {
