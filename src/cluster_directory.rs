@@ -99,6 +99,11 @@ impl ClusterDirectory {
     pub fn get_password_path(&self, database_name: &str) -> PathBuf {
         self.0.join("passwords").join(database_name)
     }
+
+    /// The password of the last deleted database with that name, which an undeletion brings back.
+    pub fn get_deleted_password_path(&self, database_name: &str) -> PathBuf {
+        (self.get_password_path(database_name)).with_extension("deleted")
+    }
 }
 
 /// Returns `None` if the file does not exist.
@@ -145,6 +150,14 @@ pub fn write_text(path: &Path, text: &str) -> anyhow::Result<()> {
 
 pub fn write_json(path: &Path, value: &impl Serialize) -> anyhow::Result<()> {
     write_text(path, &serde_json::to_string_pretty(value)?)
+}
+
+/// Removes `destination` if `source` does not exist.
+pub fn move_file(source: &Path, destination: &Path) -> anyhow::Result<()> {
+    match fs::rename(source, destination) {
+        Err(error) if error.kind() == ErrorKind::NotFound => remove_file(destination),
+        result => result.with_context(|| format!("cannot move {}", source.display())),
+    }
 }
 
 pub fn remove_file(path: &Path) -> anyhow::Result<()> {

@@ -12,6 +12,7 @@ use indicatif::HumanBytes;
 use serde_json::{Value, json};
 
 use super::database_command::{DatabaseCommand, ListOptions, Settings};
+use super::login::run_login_command;
 use super::long_statements::format_long_statements;
 use super::output::{Column, add_formatted_durations, format_fields, format_table, format_value};
 use super::transfer::{export_database, import_database};
@@ -179,6 +180,17 @@ pub async fn run_database_command(invocation: Invocation<DatabaseCommand>) -> an
             output.print_result(&response, &format!("Resumed {name}."))
         }
         DatabaseCommand::Delete { name, yes } => delete_database(cluster, &name, yes).await,
+        DatabaseCommand::Undelete { name } => undelete_database(cluster, &name).await,
+        DatabaseCommand::Restore { name, position } => {
+            let path = ["databases", &name, "restore"];
+            let response = client.post(&path, &json!(position)).await?;
+            let text = format!(
+                "Restored {name} to its state at LSN {}. To undo that:\n  tenure db restore {name} --lsn {}",
+                response["restored_lsn"], response["previous_lsn"]
+            );
+            output.print_result(&response, &text)
+        }
+        DatabaseCommand::Login(command) => run_login_command(cluster, command).await,
         DatabaseCommand::Url { name } => {
             let (database, password) = get_credentials(cluster, &name).await?;
             let url = get_database_url(&database, password.as_deref())?;
@@ -343,11 +355,22 @@ async fn delete_database(cluster: &Cluster, name: &str, is_confirmed: bool) -> a
     }
     cluster.client.delete(&path).await?;
     if let Some(directory) = &cluster.directory {
-        cluster_directory::remove_file(&directory.get_password_path(name))?;
+        let destination = directory.get_deleted_password_path(name);
+        cluster_directory::move_file(&directory.get_password_path(name), &destination)?;
     }
     cluster
         .output
         .print_result(&json!({ "name": name }), &format!("Deleted {name}."))
+}
+
+async fn undelete_database(cluster: &Cluster, name: &str) -> anyhow::Result<()> {
+    let path = ["databases", name, "undelete"];
+    let database = cluster.client.post(&path, &json!({})).await?;
+    if let Some(directory) = &cluster.directory {
+        let source = directory.get_deleted_password_path(name);
+        cluster_directory::move_file(&source, &directory.get_password_path(name))?;
+    }
+    (cluster.output).print_result(&database, &format!("Undeleted {name}."))
 }
 
 async fn get_credentials(cluster: &Cluster, name: &str) -> anyhow::Result<(Value, Option<String>)> {

@@ -9,6 +9,8 @@ use bytesize::ByteSize;
 use clap::builder::{PossibleValue, PossibleValuesParser, TypedValueParser};
 use serde::{Serialize, Serializer};
 
+use super::login::LoginCommand;
+
 const SIZES: [&str; 3] = ["small", "medium", "large"];
 pub const POLICIES: [&str; 2] = ["pin", "migrate"];
 
@@ -134,6 +136,24 @@ Examples:
         #[arg(long, short)]
         yes: bool,
     },
+    /// Bring back a deleted database with its logins and settings, within the grace period
+    Undelete { name: String },
+    /// Return a database to a past state, keeping its name, logins and settings
+    ///
+    /// Its sessions are closed. It prints the command that undoes the restore.
+    #[command(after_help = "\
+Examples:
+  tenure db restore shop --at 10m
+  tenure db restore shop --at '2027-01-07 14:30:00+01'")]
+    #[command(mut_group("Position", |group| group.required(true)))]
+    Restore {
+        name: String,
+        #[command(flatten)]
+        position: Position,
+    },
+    /// Create, list or delete a database's logins
+    #[command(subcommand)]
+    Login(LoginCommand),
     /// Print a database's connection URL
     ///
     /// The URL includes the password only if this program generated it and saved it in --data-dir.
@@ -273,7 +293,7 @@ pub struct Settings {
     #[arg(long, value_name = "LEVEL", value_parser = create_isolation_parser(Some("default")))]
     #[serde(skip_serializing_if = "Option::is_none")]
     default_isolation: Option<String>,
-    /// How long past states stay available to branch and export, such as 10m or 7d (initially 24h)
+    /// How long past states stay available to restore, branch and export, such as 10m or 7d (initially 24h)
     #[arg(long, value_name = "DURATION", value_parser = humantime::parse_duration)]
     #[serde(rename = "retention_ms", serialize_with = "serialize_milliseconds")]
     #[serde(skip_serializing_if = "Option::is_none")]

@@ -10,6 +10,7 @@ mod database;
 mod database_command;
 mod diagnostics;
 mod handoff;
+mod login;
 mod long_statements;
 mod node;
 mod output;

@@ -29,8 +29,8 @@ function tightenSchemas(node, key) {
   for (const [childKey, child] of Object.entries(node)) tightenSchemas(child, childKey);
   if (!node.properties) return;
   node.required = Object.keys(node.properties).filter((name) => name !== "password");
-  // Settings is only ever a part of another schema.
-  if (key !== "Settings") node.unevaluatedProperties = false;
+  // These are only ever parts of other schemas.
+  if (key !== "Settings" && key !== "DatabaseFields") node.unevaluatedProperties = false;
 }
 
 test("the document has exactly the router's paths and methods", async () => {
@@ -59,7 +59,7 @@ test("every operation refuses an unknown field or query parameter", async () => 
     }
     for (const url of manifest.admin_urls) {
       for (const { query = "", body, expected } of inputs) {
-        const response = await fetch(url + path.replace("{name}", "strict").replace("{id}", "1") + query, { method, headers, body });
+        const response = await fetch(url + path.replace("{name}", "strict").replace(/{id}|{login}/, "1") + query, { method, headers, body });
         assert.deepEqual([operationId, response.status], [operationId, 400]);
         assert.match((await response.json()).error.message, expected, operationId);
       }
@@ -77,7 +77,7 @@ test("every operation's reply matches its schema", async () => {
   async function callOperation(operationId, { name = "shop", id, query, body, isRefused = false } = {}) {
     const { path, method, responses } = operations.get(operationId);
     uncalledIds.delete(operationId);
-    const url = `${adminUrl}${path.replace("{name}", name).replace("{id}", id)}?${new URLSearchParams(query)}`;
+    const url = `${adminUrl}${path.replace("{name}", name).replace(/{id}|{login}/, id)}?${new URLSearchParams(query)}`;
     const response = await fetch(url, { method, headers, body: Buffer.isBuffer(body) ? body : JSON.stringify(body) });
     const bytes = Buffer.from(await response.arrayBuffer());
     const description = `${operationId}: ${response.status} ${bytes.subarray(0, 2000)}`;
@@ -125,6 +125,11 @@ test("every operation's reply matches its schema", async () => {
   await callOperation("stopDatabase", { name: "copy" });
   for (const operationId of ["suspendDatabase", "resumeDatabase", "getCluster", "upgradeCluster"]) await callOperation(operationId);
   await callOperation("deleteDatabase", { name: "copy" });
+  await callOperation("undeleteDatabase", { name: "copy" });
+  await callOperation("restoreDatabase", { body: { lsn: position.lsn } });
+  await callOperation("createLogin", { body: { name: "analyst", access: "read_only" } });
+  await callOperation("listLogins");
+  await callOperation("deleteLogin", { id: "analyst" });
 
   for (const operationId of ["beginDrain", "endDrain"]) await callOperation(operationId, { id: "compute-large-1" });
   await callOperation("replaceProcess", { id: "gateway-1" });

@@ -86,6 +86,7 @@ async fn removed_acceptor_drops_its_records_if_it_returns() {
     let mut ledger = Ledger::create(&cluster, "ledger").await;
     let database_name = ledger.database.name.clone();
     let request = ControllerRequest::GetCredentials {
+        user: String::new(),
         database_name,
         gateway: None,
     };
@@ -139,6 +140,7 @@ async fn leader_serves_no_credentials_that_a_majority_has_not_confirmed() {
     let address = get_flag(&cluster, &ids[followers.pop().unwrap()], "--listen");
     let client = Client::<ControllerService>::new(Endpoint::new(address, 0), read_secret(&cluster));
     let request = ControllerRequest::GetCredentials {
+        user: String::new(),
         database_name: "ledger".into(),
         gateway: None,
     };

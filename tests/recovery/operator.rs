@@ -95,6 +95,14 @@ pub async fn call_acceptor(
     client.call(&request, TIMEOUT).await.unwrap()
 }
 
+/// Returns the id of the killed controller.
+pub async fn kill_leader(cluster: &TestCluster) -> String {
+    let index = list_controllers_by_role(cluster).await.pop().unwrap();
+    let id = cluster.list_node_ids("controller").remove(index);
+    cluster.kill_node(&id).await;
+    id
+}
+
 /// Returns the indexes of the controllers, the leader's last.
 pub async fn list_controllers_by_role(cluster: &TestCluster) -> Vec<usize> {
     let response = cluster.get("/v1/nodes").await.expect_status(200);

@@ -97,6 +97,7 @@ pub fn start_executions(
     session: SessionId,
     request: Request,
 ) -> usize {
+    engine.set_max_size_bytes(writer.get_limits().max_size_bytes.map(u64::from));
     let Some(next_request) = writer.poll_execution() else {
         start_execution(writer, credits, engine.clone(), session, request);
         return 1;
@@ -133,8 +134,10 @@ fn start_execution(
     credits: &Rc<Credits>,
     engine: Database,
     session: SessionId,
-    request: Request,
+    mut request: Request,
 ) {
+    // The gateway may not know of a new limit yet.
+    (writer.get_limits()).limit_timeouts(&mut request.timeouts);
     engine.set_concurrency_control(writer.get_concurrency_control());
     let mut sink = Sink {
         writer: Rc::clone(writer),

@@ -9,7 +9,9 @@ use tenure_engine::{Database, EngineError};
 use tenure_protocol::messages::compute_control::WriterSpec;
 use tenure_protocol::messages::page_server::LogSource;
 use tenure_protocol::statement::Request;
-use tenure_protocol::{ConcurrencyControl, DatabaseId, Lsn, Peer, SessionId, WriterId};
+use tenure_protocol::{
+    ConcurrencyControl, DatabaseId, Lsn, Peer, ResourceLimits, SessionId, WriterId,
+};
 use tokio::task::spawn_local;
 
 use crate::scheduler::Scheduler;
@@ -140,6 +142,10 @@ impl WriterHandle {
 
     pub fn get_page_servers(&self) -> Vec<Peer> {
         self.get_machine().get_config().page_servers.clone()
+    }
+
+    pub fn get_limits(&self) -> ResourceLimits {
+        self.get_machine().get_config().settings.limits
     }
 
     pub fn get_concurrency_control(&self) -> ConcurrencyControl {

@@ -166,6 +166,76 @@ paths:
                 properties:
                   acceptors: { type: array, items: { $ref: "#/components/schemas/AcceptorLog" } }
         default: *error
+  /v1/databases/{name}/logins:
+    parameters: [*name]
+    post:
+      operationId: createLogin
+      summary: Add a login
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [name, access]
+              properties:
+                name: *string
+                access: &access { type: string, enum: [read_only, read_write] }
+      responses:
+        "201":
+          description: The login, with its password
+          content:
+            application/json:
+              schema:
+                type: object
+                properties: { name: *string, user: *string, access: *access, password: *string, uri: *optional_string }
+        default: *error
+    get:
+      operationId: listLogins
+      summary: List the logins, the database's own first
+      responses:
+        "200":
+          description: The logins
+          content:
+            application/json:
+              schema:
+                type: object
+                properties:
+                  logins:
+                    type: array
+                    items: { type: object, properties: { name: *string, user: *string, access: *access } }
+        default: *error
+  /v1/databases/{name}/logins/{login}:
+    parameters: [*name, { name: login, in: path, required: true, schema: *string }]
+    delete:
+      operationId: deleteLogin
+      summary: Delete a login, and close its sessions with 57P01
+      responses: *empty_responses
+  /v1/databases/{name}/restore:
+    parameters: [*name]
+    post:
+      operationId: restoreDatabase
+      summary: Close a database's sessions with 57P01, and return it to the state at lsn or timestamp_us
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema: { type: object, properties: { lsn: *integer, timestamp_us: *integer } }
+      responses:
+        "200":
+          description: The database. A restore to previous_lsn undoes this one
+          content:
+            application/json:
+              schema:
+                allOf: [{ $ref: "#/components/schemas/DatabaseFields" }]
+                properties: { restored_lsn: *integer, previous_lsn: *integer }
+        default: *error
+  /v1/databases/{name}/undelete:
+    parameters: [*name]
+    post:
+      operationId: undeleteDatabase
+      summary: Bring back the last deleted database of this name, within the grace period
+      responses: *database_responses
   /v1/databases/{name}/snapshot:
     parameters: [*name]
     get:
@@ -437,12 +507,15 @@ components:
           required: [name]
           properties: { name: *string, lsn: *integer, timestamp_us: *integer }
     Database:
+      allOf: [{ $ref: "#/components/schemas/DatabaseFields" }]
+      properties:
+        password: { type: string, description: Only when it has just been generated }
+    DatabaseFields:
       allOf: [*settings]
       properties:
         id: { type: integer, description: Never reused }
         name: *string
         user: *string
-        password: { type: string, description: Only when it has just been generated }
         uri: *optional_string
         state: { $ref: "#/components/schemas/DatabaseState" }
         is_suspended: { type: boolean }

@@ -216,6 +216,11 @@ impl Database {
         self.shared.concurrency_control.set(mode);
     }
 
+    /// A later write that would use more pages than this, and than before it, fails with `53100`.
+    pub fn set_max_size_bytes(&self, max_size_bytes: Option<u64>) {
+        self.shared.task_context.max_size_bytes.set(max_size_bytes);
+    }
+
     /// Sets what `current_database()` returns.
     pub fn set_name(&self, name: &str) {
         self.shared

@@ -227,6 +227,11 @@ impl Handler {
                 context.write_exchange.report_last_write().await;
                 return Ok(PageServerResponse::Branched(borrowed_objects));
             }
+            PageServerRequest::CreateReplacement(index) => {
+                let borrowed_objects = creation::create_replacement(context, index).await?;
+                context.write_exchange.report_last_write().await;
+                return Ok(PageServerResponse::Branched(borrowed_objects));
+            }
             PageServerRequest::ImportPages {
                 database,
                 first_page_number,

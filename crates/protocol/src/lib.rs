@@ -9,6 +9,7 @@ mod diff;
 mod ids;
 mod isolation;
 mod limits;
+mod login;
 pub mod messages;
 pub mod notification;
 pub mod page;
@@ -31,6 +32,7 @@ pub use ids::{
 };
 pub use isolation::{DefaultIsolation, IsolationLevel, IsolationName, SessionIsolation};
 pub use limits::{GatewaySettings, IdleLeaseTimeout, ResourceLimits};
+pub use login::{Login, LoginAccess, LoginGrant};
 pub use service::{Service, ServiceKind};
 pub use sql_error::{ErrorFields, SqlError, SqlState};
 pub use store_owner::StoreOwner;

@@ -4,6 +4,8 @@ use std::num::{NonZeroU32, NonZeroU64};
 
 use serde::{Deserialize, Serialize};
 
+use crate::statement::Timeouts;
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct ResourceLimits {
     pub max_size_bytes: Option<NonZeroU64>,
@@ -19,6 +21,13 @@ impl ResourceLimits {
         statement_timeout_ms: None,
         idle_in_transaction_timeout_ms: 30_000,
     };
+
+    pub fn limit_timeouts(&self, timeouts: &mut Timeouts) {
+        if let Some(limit) = self.statement_timeout_ms {
+            let own_timeout = NonZeroU32::new(timeouts.statement_ms);
+            timeouts.statement_ms = own_timeout.map_or(limit, |it| it.min(limit)).get();
+        }
+    }
 }
 
 impl Default for ResourceLimits {

@@ -147,6 +147,9 @@ pub struct SessionState {
     /// The channels that the session listens to.
     #[serde(default, with = "FieldSince::<5>")]
     pub listener: Option<StateId>,
+    /// The session's login may change nothing. The gateway sets it for each request.
+    #[serde(default, with = "FieldSince::<5>")]
+    pub is_login_read_only: bool,
 }
 
 /// The session parameters that the writer enforces. Zero disables a timeout.

@@ -10,7 +10,7 @@
 //! | 2 | Version ranges, and transactions that move in a handoff |
 //! | 3 | Suspended databases |
 //! | 4 | Connections and calls that name the process which they are for |
-//! | 5 | Staged records. Peer directories in probes. Placements that the leader proposes. Page servers' last writes in the catalog. The stored SQL catalog, settings in statements, error diagnostics and column origins |
+//! | 5 | Staged records. Peer directories in probes. Placements that the leader proposes. Page servers' last writes in the catalog. The stored SQL catalog, settings in statements, error diagnostics and column origins. Logins and restores in place |
 
 use std::cell::Cell;
 use std::fmt;

@@ -268,7 +268,7 @@ pub fn parse_milliseconds(text: &str) -> Option<u32> {
     ((0.0..=f64::from(i32::MAX)).contains(&milliseconds)).then_some(milliseconds as u32)
 }
 
-fn format_milliseconds(milliseconds: u32) -> SmolStr {
+pub fn format_milliseconds(milliseconds: u32) -> SmolStr {
     let is_exact =
         |(_, factor): &&(_, u32)| milliseconds > 0 && milliseconds.is_multiple_of(*factor);
     let (unit, factor) = TIME_UNITS.iter().find(is_exact).unwrap_or(&("", 1));

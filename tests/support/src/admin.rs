@@ -110,6 +110,17 @@ impl TestCluster {
         serde_json::from_value(created).unwrap()
     }
 
+    /// Returns the database with the credentials of its new login `user`.
+    pub async fn create_login(&self, name: &str, user: &str, access: &str) -> TestDatabase {
+        let request = serde_json::json!({"name": user, "access": access});
+        let response = self
+            .post(&format!("/v1/databases/{name}/logins"), request)
+            .await;
+        let mut created = response.expect_status(201);
+        created["name"] = name.into();
+        serde_json::from_value(created).unwrap()
+    }
+
     pub async fn get_database(&self, name: &str) -> Value {
         self.get(&format!("/v1/databases/{name}"))
             .await

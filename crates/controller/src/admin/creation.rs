@@ -14,6 +14,7 @@ use axum::response::{IntoResponse, Response};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tenure_node::wait_at_failpoint;
+use tenure_protocol::messages::controller::ScramVerifier;
 use tenure_protocol::messages::page_server::{IMPORT_LSN, PageServerRequest, PageServerResponse};
 use tenure_protocol::page::PageNumber;
 use tenure_protocol::{DatabaseId, Lsn};
@@ -22,7 +23,7 @@ use super::credentials::generate_password;
 use super::databases::{CreateBody, build_new_database, describe_with_password};
 use super::snapshots::{
     Position, build_response_error, call_any_page_server, call_live_page_server, call_page_server,
-    fetch_page_count, resolve_position, retry_while_unavailable,
+    fetch_page_count, find_source, resolve_position, retry_while_unavailable,
 };
 use super::{ApiError, ApiResult, JsonBody};
 use crate::catalog::{Command, DatabaseCommand, HistoryCommand, NewDatabase};
@@ -66,6 +67,7 @@ pub(super) async fn create_branch(
     position: Position,
 ) -> ApiResult<DatabaseId> {
     let verifier = database.verifier.clone();
+    let ancestor = find_source(controller, ancestor, position)?;
     // No state of the ancestor expires while the creation is pending, so this comes first.
     let id = begin_creation(controller, database, Some(ancestor)).await?;
     let write_branch = async {
@@ -86,22 +88,34 @@ pub(super) async fn create_branch(
             .await
         };
         let response = retry_while_unavailable(write_index).await?;
-        let PageServerResponse::Branched(borrowed_objects) = response else {
-            return Err(build_response_error());
-        };
-        wait_at_failpoint("branch-indexed").await;
-        let command = HistoryCommand::FinishCreation {
-            verifier,
-            lsn,
-            borrowed_objects,
-        };
-        controller
-            .propose_command(Command::History(id, command))
-            .await?;
-        tokio::spawn(record_initial_size(Arc::clone(controller), id, lsn));
+        finish_branch(controller, id, verifier, lsn, response).await?;
         Ok(id)
     };
     abandon_on_error(controller, id, write_branch.await).await
+}
+
+/// `response` is that of the page server which has written the first index of `id`, ending at `lsn`.
+pub(super) async fn finish_branch(
+    controller: &Arc<Controller>,
+    id: DatabaseId,
+    verifier: ScramVerifier,
+    lsn: Lsn,
+    response: PageServerResponse,
+) -> ApiResult<()> {
+    let PageServerResponse::Branched(borrowed_objects) = response else {
+        return Err(build_response_error());
+    };
+    wait_at_failpoint("branch-indexed").await;
+    let command = HistoryCommand::FinishCreation {
+        verifier,
+        lsn,
+        borrowed_objects,
+    };
+    controller
+        .propose_command(Command::History(id, command))
+        .await?;
+    tokio::spawn(record_initial_size(Arc::clone(controller), id, lsn));
+    Ok(())
 }
 
 /// After a failure, the size is unknown until a writer reports it.
@@ -116,7 +130,8 @@ async fn record_initial_size(controller: Arc<Controller>, id: DatabaseId, lsn: L
 
 /// Returns once the log of `id` is in the object store through the committed `lsn`.
 async fn flush_log(controller: &Controller, id: DatabaseId, lsn: Lsn) -> ApiResult<()> {
-    let call = controller.read_database(id, |catalog, database| {
+    let call = controller.read_catalog(|catalog| {
+        let database = catalog.get_database(id)?;
         database.get_assignment()?;
         let nodes = catalog.get_nodes();
         Some(database.uploader.as_ref().map(|uploader| {
@@ -128,7 +143,7 @@ async fn flush_log(controller: &Controller, id: DatabaseId, lsn: Lsn) -> ApiResu
             };
             (nodes[&uploader.node].get_peer(), request)
         }))
-    })?;
+    });
     match call {
         // A sealed log is uploaded.
         None => Ok(()),
@@ -260,7 +275,7 @@ async fn call_importing_page_server(
 }
 
 /// If the creation did finish, the command has no effect.
-async fn abandon_on_error<T>(
+pub(super) async fn abandon_on_error<T>(
     controller: &Arc<Controller>,
     id: DatabaseId,
     result: ApiResult<T>,

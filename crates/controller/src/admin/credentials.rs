@@ -47,14 +47,19 @@ fn derive_verifier(password: &str, salt: [u8; 16]) -> ScramVerifier {
 }
 
 /// Returns `None` if no gateway has registered. Names and passwords need no escaping.
-pub(super) fn build_uri(catalog: &Catalog, name: &str, password: Option<&str>) -> Option<String> {
+pub(super) fn build_uri(
+    catalog: &Catalog,
+    name: &str,
+    user: &str,
+    password: Option<&str>,
+) -> Option<String> {
     let (_, address) = catalog
         .get_nodes()
         .iter_role(Role::Gateway)
         .filter_map(|gateway| Some((gateway, gateway.registration.sql_address.as_ref()?)))
         .min_by_key(|(gateway, _)| (gateway.health, gateway.is_draining))?;
     let password = password.map_or(String::new(), |password| format!(":{password}"));
-    Some(format!("postgresql://{name}{password}@{address}/{name}"))
+    Some(format!("postgresql://{user}{password}@{address}/{name}"))
 }
 
 #[cfg(test)]

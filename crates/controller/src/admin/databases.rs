@@ -262,7 +262,7 @@ pub(super) async fn describe_with_password(
 ) -> ApiResult<Json<DatabaseView>> {
     let mut view = describe_database(controller, id).await?;
     view.uri = controller.read_database(id, |catalog, database| {
-        build_uri(catalog, &database.name, Some(&password))
+        build_uri(catalog, &database.name, &database.name, Some(&password))
     })?;
     view.password = Some(password);
     Ok(Json(view))
@@ -314,7 +314,7 @@ pub(super) async fn update_database(
 }
 
 /// A valid name needs no escaping in a URI or a shell, and cannot pass for a command-line option.
-fn check_name(name: &str) -> ApiResult<()> {
+pub(super) fn check_name(name: &str) -> ApiResult<()> {
     let is_allowed = |byte: u8| byte.is_ascii_alphanumeric() || byte == b'_' || byte == b'-';
     if (1..=MAX_NAME_LENGTH).contains(&name.len())
         && name.bytes().all(is_allowed)

@@ -82,6 +82,9 @@ impl From<CatalogError> for ApiError {
             CatalogError::NodeUp(_) | CatalogError::NodeInUse { .. } => {
                 (StatusCode::CONFLICT, "node_in_use")
             }
+            CatalogError::UnknownLogin(_) => (StatusCode::NOT_FOUND, "login_not_found"),
+            CatalogError::LoginExists(_) => (StatusCode::CONFLICT, "login_exists"),
+            CatalogError::ReplacementInProgress => (StatusCode::CONFLICT, "restore_in_progress"),
             CatalogError::NotEmpty => (StatusCode::CONFLICT, "catalog_not_empty"),
             CatalogError::DatabaseExists(_) => (StatusCode::CONFLICT, "database_exists"),
             CatalogError::HandoffInProgress(_) => (StatusCode::CONFLICT, "handoff_in_progress"),
@@ -94,6 +97,7 @@ impl From<CatalogError> for ApiError {
             | CatalogError::UnsupportedVersion(_)
             | CatalogError::VersionLowered { .. }
             | CatalogError::Suspended
+            | CatalogError::TooManyLogins
             | CatalogError::SizeMismatch { .. }
             | CatalogError::InvalidRegistration => return Self::invalid(error),
             CatalogError::TooFewNodes { .. }

@@ -17,9 +17,11 @@ mod inspection;
 mod limits;
 mod listener;
 mod listing;
+mod logins;
 mod nodes;
 mod public;
 mod recovery;
+mod replacement;
 mod restore;
 mod snapshots;
 mod status;
@@ -74,6 +76,13 @@ pub(crate) fn build_api(controller: &Arc<Controller>) -> Router {
                 .delete(deletion::delete_database),
         )
         .route("/password", post(databases::rotate_password))
+        .route(
+            "/logins",
+            post(logins::create_login).get(logins::list_logins),
+        )
+        .route("/logins/{login}", delete(logins::delete_login))
+        .route("/restore", post(replacement::restore_database))
+        .route("/undelete", post(replacement::undelete_database))
         .route("/stop", post(stop::stop_database))
         .route("/suspend", post(suspension::suspend_database))
         .route("/resume", post(suspension::resume_database))

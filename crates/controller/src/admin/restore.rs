@@ -21,7 +21,7 @@ use super::backup::{Backup, MAX_BACKUP_SIZE, require_leadership};
 use super::databases::{RETENTION_RANGE_MS, build_new_database};
 use super::error::build_body_size_error;
 use super::{ApiError, ApiResult, parse_body};
-use crate::catalog::{Catalog, CatalogError, Command, RestoreStep};
+use crate::catalog::{Catalog, CatalogError, Command, RestoreStep, RestoredDatabase};
 use crate::driver::{Controller, InventoryError, StoreEndpoint};
 use crate::planner::{DamagedDatabase, Restoration, place_restored_databases, plan_restoration};
 use crate::requests::RequestError;
@@ -263,10 +263,15 @@ async fn prepare_restore(
     (controller.update_restore_test_records(&store, &inventory, &databases, epoch, ignores_nodes))
         .await?;
 
+    let has_known_name = |database: &RestoredDatabase| {
+        backup.get_database(database.id).is_some()
+            || (database.lineage.predecessor.is_some() && backup.get_entry(database.id).is_none())
+    };
     let list_names = |is_deleted, is_in_backup| {
         let databases = databases.iter().filter(|database| {
             database.log.is_deleted() == is_deleted
-                && backup.get_database(database.id).is_some() == is_in_backup
+                && database.lineage.successor.is_none()
+                && has_known_name(database) == is_in_backup
         });
         Vec::from_iter(databases.map(|database| &database.definition.name))
     };

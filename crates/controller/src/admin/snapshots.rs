@@ -7,23 +7,24 @@ use axum::Json;
 use axum::extract::{Query, State};
 use serde::{Deserialize, Serialize};
 use tenure_protocol::messages::page_server::{
-    LogSource, MAX_PAGES_PER_REQUEST, PageServerRequest, PageServerResponse, ReadClass,
+    LogSource, MAX_PAGES_PER_REQUEST, PageServerRequest, PageServerResponse, Predecessor, ReadClass,
 };
 use tenure_protocol::page::PageNumber;
-use tenure_protocol::{DatabaseId, Lsn, Peer};
+use tenure_protocol::{DatabaseId, Lsn, Peer, Role};
 use tenure_rpc::Backoff;
 use tokio::time::Instant;
 
 use super::databases::check_range;
 use super::{ApiError, ApiResult, NamedDatabase};
-use crate::catalog::CatalogError;
+use crate::catalog::{CatalogError, NodeEntry};
 use crate::driver::Controller;
 use crate::requests::fetch_head_lsn;
 
 /// A page server waits 5 s for ingest, and then says why.
-const READ_TIMEOUT: Duration = Duration::from_secs(8);
+pub(super) const READ_TIMEOUT: Duration = Duration::from_secs(8);
 /// It covers a failover of the writer or of the uploader.
 const RETRY_TIMEOUT: Duration = Duration::from_secs(5);
+const MAX_CALLED_PAGE_SERVER_COUNT: usize = 3;
 const HEALTH_POLL_INTERVAL: Duration = Duration::from_millis(100);
 
 /// With neither field, the newest committed state.
@@ -32,6 +33,13 @@ const HEALTH_POLL_INTERVAL: Duration = Duration::from_millis(100);
 pub(super) struct Position {
     pub lsn: Option<Lsn>,
     pub timestamp_us: Option<u64>,
+}
+
+/// A state of a database, or of the predecessor that it had before a restore in place.
+#[derive(Clone, Copy)]
+pub(super) struct StateLocation {
+    pub database: DatabaseId,
+    pub lsn: Lsn,
 }
 
 #[derive(Serialize)]
@@ -56,7 +64,7 @@ pub(super) async fn get_snapshot(
     NamedDatabase(id): NamedDatabase,
     Query(position): Query<Position>,
 ) -> ApiResult<Json<SnapshotView>> {
-    let lsn = resolve_position(&controller, id, position).await?;
+    let StateLocation { database: id, lsn } = locate_state(&controller, id, position).await?;
     Ok(Json(SnapshotView {
         database_id: id,
         lsn,
@@ -85,6 +93,11 @@ pub(super) async fn get_pages(
     NamedDatabase(id): NamedDatabase,
     Query(query): Query<PagesQuery>,
 ) -> ApiResult<Vec<u8>> {
+    let position = Position {
+        lsn: Some(query.lsn),
+        timestamp_us: None,
+    };
+    let id = find_source(&controller, id, position)?;
     if query.database_id != id {
         return Err(CatalogError::UnknownDatabase.into());
     }
@@ -123,7 +136,39 @@ fn check_lsn(lsn: Lsn, head_lsn: Lsn) -> ApiResult<()> {
     Ok(())
 }
 
-/// Returns a committed LSN. Whether it is still retained shows when it is read.
+/// Returns `id`, or the predecessor of it that has the state at `position`.
+pub(super) fn find_source(
+    controller: &Controller,
+    id: DatabaseId,
+    position: Position,
+) -> ApiResult<DatabaseId> {
+    let has_state = |predecessor: &Predecessor| {
+        position.lsn.is_some_and(|lsn| lsn <= predecessor.end_lsn)
+            || (position.timestamp_us).is_some_and(|time_us| time_us < predecessor.replaced_at_us)
+    };
+    controller.read_catalog(|catalog| {
+        (catalog.get_history_source(id)).ok_or(CatalogError::UnknownDatabase)?;
+        let source = catalog.find_history_source(id, has_state).ok_or_else(|| {
+            ApiError::not_retained(
+                "the position precedes a restore that is older than the retention period",
+            )
+        })?;
+        Ok(source.id)
+    })
+}
+
+pub(super) async fn locate_state(
+    controller: &Arc<Controller>,
+    id: DatabaseId,
+    position: Position,
+) -> ApiResult<StateLocation> {
+    let database = find_source(controller, id, position)?;
+    let lsn = resolve_position(controller, database, position).await?;
+    Ok(StateLocation { database, lsn })
+}
+
+/// Returns a committed LSN of `id`, which is a result of [`find_source`]. Whether it is still retained
+/// shows when it is read.
 pub(super) async fn resolve_position(
     controller: &Arc<Controller>,
     id: DatabaseId,
@@ -133,7 +178,10 @@ pub(super) async fn resolve_position(
         return Err(ApiError::invalid("give lsn or timestamp_us, not both"));
     }
     retry_while_unavailable(|| async {
-        let Some(head_lsn) = fetch_head_lsn(controller, id).await else {
+        let head_lsn = fetch_head_lsn(controller, id).await.or_else(|| {
+            controller.read_catalog(|it| it.get_history_source(id)?.get_lineage().deleted_lsn)
+        });
+        let Some(head_lsn) = head_lsn else {
             return resolve_without_writer(controller, id, position).await;
         };
         match (position.lsn, position.timestamp_us) {
@@ -151,6 +199,7 @@ async fn resolve_without_writer(
     id: DatabaseId,
     position: Position,
 ) -> ApiResult<Lsn> {
+    controller.read_database(id, |_, _| ())?;
     let build_request = |source| PageServerRequest::GetProgress(vec![source]);
     let response = call_any_page_server(controller, id, READ_TIMEOUT, build_request).await?;
     let PageServerResponse::Progress(reports) = response else {
@@ -181,7 +230,17 @@ async fn find_lsn(
     timestamp_us: u64,
     max_lsn: Lsn,
 ) -> ApiResult<Lsn> {
-    let retention_ms = controller.read_database(id, |_, database| database.history.retention_ms)?;
+    let retention_ms = controller.read_catalog(|catalog| {
+        let source = catalog.get_history_source(id)?;
+        Some(
+            catalog
+                .find_last_successor(source)
+                .unwrap_or(source)
+                .history
+                .retention_ms,
+        )
+    });
+    let retention_ms = retention_ms.ok_or(CatalogError::UnknownDatabase)?;
     let now_us = tenure_node::get_unix_time_us();
     let (now, retention) = (
         Duration::from_micros(now_us),
@@ -218,18 +277,26 @@ async fn find_lsn(
     }
 }
 
-/// Tries the database's page servers that are up, its uploader first.
+/// Tries the database's page servers that are up, its uploader first. A deleted database has none,
+/// so any other reads its objects.
 pub(super) async fn call_any_page_server(
     controller: &Controller,
     id: DatabaseId,
     timeout: Duration,
     build_request: impl FnOnce(LogSource) -> PageServerRequest,
 ) -> ApiResult<PageServerResponse> {
-    let (peers, request) = controller.read_database(id, |catalog, database| {
+    let (peers, request) = controller.read_catalog(|catalog| {
         let nodes = catalog.get_nodes();
-        let mut peers = nodes.resolve_config(database).page_servers;
+        let database = (catalog.get_database(id))
+            .or_else(|| catalog.get_entry(id).filter(|it| it.is_in_grace_period()))
+            .ok_or(CatalogError::UnknownDatabase)?;
+        let mut peers = match database.is_in_grace_period() {
+            true => Vec::from_iter(nodes.iter_role(Role::PageServer).map(NodeEntry::get_peer)),
+            false => nodes.resolve_config(database).page_servers,
+        };
         peers.retain(|peer| nodes[&peer.id].is_up());
-        (peers, build_request(nodes.resolve_log_source(database)))
+        peers.truncate(MAX_CALLED_PAGE_SERVER_COUNT);
+        ApiResult::Ok((peers, build_request(nodes.resolve_log_source(database))))
     })?;
     let mut result = Err(ApiError::unavailable(
         "no page server of the database is up",

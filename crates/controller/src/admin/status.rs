@@ -99,7 +99,7 @@ pub(super) fn get_state(catalog: &Catalog, database: &Database) -> DatabaseState
     match (database.get_assignment()).filter(|_| !database.is_seal_deferred()) {
         None if database.is_suspended => DatabaseState::Suspended,
         None => DatabaseState::Stopped,
-        Some(assignment) if assignment.stop.is_some() || database.is_suspended => {
+        Some(assignment) if assignment.stop.is_some() || database.must_stop() => {
             DatabaseState::Stopping
         }
         Some(_) => match catalog.get_nodes().get_usable_route(database) {
@@ -197,7 +197,7 @@ fn build_database_view(
         id: database.id,
         name: database.name.clone(),
         user: database.name.clone(),
-        uri: build_uri(catalog, &database.name, None),
+        uri: build_uri(catalog, &database.name, &database.name, None),
         password: None,
         state: get_state(catalog, database),
         is_suspended: database.is_suspended,

@@ -14,6 +14,8 @@ const CALLS_WITH_BODY: &[(&str, &str)] = &[
     ("POST", "/v1/databases"),
     ("PATCH", "/v1/databases/{name}"),
     ("POST", "/v1/databases/{name}/handoffs"),
+    ("POST", "/v1/databases/{name}/logins"),
+    ("POST", "/v1/databases/{name}/restore"),
     ("POST", "/v1/imports"),
     ("PUT", "/v1/imports/{id}/pages"),
     ("POST", "/v1/nodes/{id}/drain"),

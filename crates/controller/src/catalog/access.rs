@@ -1,5 +1,5 @@
-//! Has the object store record each change of a password or a suspension, which a restore of an
-//! older backup would otherwise undo.
+//! Has the object store record each change of a password, a login or a suspension, and each restore
+//! in place, which a restore of an older backup would otherwise undo.
 
 use tenure_protocol::messages::page_server::AccessRecord;
 use tenure_protocol::{ClusterVersion, DatabaseId, Revision, Role};
@@ -31,6 +31,8 @@ impl Database {
             verifier: self.verifier.clone(),
             is_suspended: self.is_suspended,
             is_deleted: self.lifecycle == Lifecycle::Deleted,
+            logins: self.logins.to_vec(),
+            predecessor: self.get_lineage().predecessor,
         })
     }
 }
@@ -52,10 +54,15 @@ impl Catalog {
         {
             let database = edited.id;
             self.last_recorded_access = Some(AccessChange { database, revision });
+            edited.update_lineage(|lineage| lineage.is_record_pending = false);
         }
-        let has_changed = self.get_entry(edited.id).is_some_and(|stored| {
-            (&stored.verifier, stored.is_suspended) != (&edited.verifier, edited.is_suspended)
-        });
+        let has_changed = match self.get_entry(edited.id) {
+            Some(stored) => {
+                (&stored.verifier, &stored.logins, stored.is_suspended)
+                    != (&edited.verifier, &edited.logins, edited.is_suspended)
+            }
+            None => edited.get_lineage().is_record_pending,
+        };
         // A deletion writes its record with the tombstone.
         if has_changed || edited.lifecycle == Lifecycle::Deleted {
             edited.cleanups.retain(|it| !it.is_access_record());

@@ -8,11 +8,12 @@ use tenure_protocol::messages::page_server::BorrowedObject;
 use tenure_protocol::messages::page_server::StoreWrite;
 use tenure_protocol::{
     Build, ClusterVersion, ConcurrencyControl, DatabaseId, DatabaseSettings, DefaultIsolation,
-    Epoch, HandoffId, IdleLeaseTimeout, IsolationLevel, Lsn, NodeId, ResourceLimits, Revision,
-    Role, Seal, SessionStatePolicy, Size, StoreOwner, Term, TermGrant, UnsupportedVersion,
-    WriterId,
+    Epoch, HandoffId, IdleLeaseTimeout, IsolationLevel, LoginAccess, Lsn, NodeId, ResourceLimits,
+    Revision, Role, Seal, SessionStatePolicy, Size, StoreOwner, Term, TermGrant,
+    UnsupportedVersion, WriterId,
 };
 
+use super::logins::MAX_LOGIN_COUNT;
 use super::{
     Cleanup, HandoffRequest, Health, HistoryCommand, LinkFaults, Placement, ProposalTime,
     RestoreStep, ShardUsage,
@@ -71,6 +72,13 @@ pub enum Command {
     BeginCreation {
         database: Box<NewDatabase>,
         ancestor: Option<DatabaseId>,
+    },
+    /// Starts a branch of `source` that will take the name of `replaced`, which stops meanwhile.
+    /// `source` is `replaced` or a predecessor of it. The command's revision is the new id.
+    BeginReplacement {
+        database: Box<NewDatabase>,
+        replaced: DatabaseId,
+        source: DatabaseId,
     },
     History(DatabaseId, HistoryCommand),
     /// Applies to every database that has no policy of its own.
@@ -208,6 +216,13 @@ pub enum DatabaseCommand {
     DeferSeal {
         stop: Revision,
     },
+    CreateLogin {
+        name: String,
+        verifier: ScramVerifier,
+        access: LoginAccess,
+    },
+    /// Also has the gateways close the login's sessions.
+    DeleteLogin(String),
 }
 
 pub type Outcome = Result<Effect, CatalogError>;
@@ -223,6 +238,8 @@ pub enum Effect {
     CandidateContested,
     /// These other databases have objects that no branch refers to any more.
     PinsReleased(Vec<DatabaseId>),
+    /// This other database must stop, may wake again, or may get its tombstone.
+    PredecessorChanged(DatabaseId),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -304,6 +321,14 @@ pub enum CatalogError {
     },
     #[error("the database is suspended")]
     Suspended,
+    #[error("the database is being restored")]
+    ReplacementInProgress,
+    #[error("login {0:?} already exists")]
+    LoginExists(String),
+    #[error("the database has no login {0:?}")]
+    UnknownLogin(String),
+    #[error("a database can have at most {MAX_LOGIN_COUNT} logins besides its own")]
+    TooManyLogins,
     #[error("no compute node is up")]
     NoComputeNode,
     #[error("{0}")]

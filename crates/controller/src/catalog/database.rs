@@ -3,21 +3,24 @@
 use serde::Serialize;
 use tenure_protocol::messages::acceptor_control::CatalogLog;
 use tenure_protocol::messages::controller::ScramVerifier;
+use tenure_protocol::messages::gateway_control::Revocation;
 use tenure_protocol::messages::handoff::PhaseDurations;
 use tenure_protocol::{
-    DatabaseId, DatabaseSettings, HandoffId, IsolationLevel, Lsn, NodeId, Revision, Route, Seal,
-    SessionStatePolicy, Size, Term, TermGrant, WriterId, WriterLocation,
+    DatabaseId, DatabaseSettings, HandoffId, IsolationLevel, Login, Lsn, NodeId, Revision, Route,
+    Seal, SessionStatePolicy, Size, Term, TermGrant, WriterId, WriterLocation,
 };
 use thin_vec::ThinVec;
 
-use super::{History, Usage};
+use super::{History, Lineage, Usage};
 
 /// The lists that are usually empty take one word each, so that an entry fits an allocation of 512 bytes.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Database {
     pub id: DatabaseId,
     pub name: String,
+    /// For the database's own login, which has its name.
     pub verifier: ScramVerifier,
+    pub logins: ThinVec<Login>,
     /// The requested size. The writer runs on another while no node of this size is up.
     pub size: Size,
     pub settings: DatabaseSettings,
@@ -40,6 +43,8 @@ pub struct Database {
     pub uploader: Option<Uploader>,
     pub lifecycle: Lifecycle,
     pub history: History,
+    /// `None` stands for the default.
+    pub lineage: Option<Box<Lineage>>,
     /// The most recent handoffs, oldest first. Only the last can be in progress.
     pub handoffs: ThinVec<Handoff>,
     pub cleanups: ThinVec<Cleanup>,
@@ -201,6 +206,11 @@ pub enum Cleanup {
         page_server: NodeId,
         revision: Revision,
     },
+    RevokeSessions {
+        gateway: NodeId,
+        incarnation: Revision,
+        revocation: Revocation,
+    },
 }
 
 impl Cleanup {
@@ -213,6 +223,7 @@ impl Cleanup {
             Self::Detach { page_server, .. }
             | Self::DeleteLayers { page_server, .. }
             | Self::RecordAccess { page_server, .. } => page_server,
+            Self::RevokeSessions { gateway, .. } => gateway,
         }
     }
 }

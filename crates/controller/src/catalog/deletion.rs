@@ -4,7 +4,8 @@
 //! *grace period*, the second releases the database's pins and has its objects deleted. Both steps
 //! wait for page servers in [`Cleanup::DeleteLayers`].
 
-use tenure_protocol::WriterId;
+use tenure_protocol::messages::gateway_control::Revocation;
+use tenure_protocol::{ClusterVersion, WriterId};
 
 use super::editor::{EditResult, Editor};
 use super::{CatalogError, Cleanup, Database, Effect, Lifecycle, Outcome};
@@ -22,9 +23,21 @@ impl Database {
 
 impl Editor<'_> {
     pub(super) fn mark_deleted(&mut self, stalled_writer: Option<WriterId>) -> EditResult {
+        if self.database.is_in_replacement() {
+            return Err(CatalogError::ReplacementInProgress);
+        }
         if let Some(writer) = stalled_writer {
             self.abandon_stalled_writer(writer)?;
         }
+        if self.version >= ClusterVersion(5) {
+            let lsn = self.database.get_last_sealed_lsn();
+            (self.database).update_lineage(|lineage| lineage.deleted_lsn = Some(lsn));
+            self.revoke_sessions(Revocation::Deletion);
+        }
+        self.begin_grace_period()
+    }
+
+    pub(super) fn begin_grace_period(&mut self) -> EditResult {
         let borrowed_objects = self.database.history.borrowed_objects.clone();
         self.delete_database()?;
         self.database.history.borrowed_objects = borrowed_objects;

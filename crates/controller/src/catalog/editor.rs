@@ -30,7 +30,14 @@ impl Editor<'_> {
         }
         let is_cleanup = matches!(command, DatabaseCommand::FinishCleanups(_));
         if self.database.lifecycle == Lifecycle::Deleted && !is_cleanup {
-            return Err(CatalogError::UnknownDatabase);
+            return Err(
+                match self.database.has_successor()
+                    && !matches!(command, DatabaseCommand::Writer(..))
+                {
+                    true => CatalogError::ReplacementInProgress,
+                    false => CatalogError::UnknownDatabase,
+                },
+            );
         }
         match command {
             DatabaseCommand::Writer(writer, request) => {
@@ -38,6 +45,12 @@ impl Editor<'_> {
             }
             DatabaseCommand::UpdateSettings(patch) => self.update_settings(&patch),
             DatabaseCommand::SetVerifier(verifier) => self.database.verifier = verifier,
+            DatabaseCommand::CreateLogin {
+                name,
+                verifier,
+                access,
+            } => self.create_login(name, verifier, access)?,
+            DatabaseCommand::DeleteLogin(name) => self.delete_login(name)?,
             DatabaseCommand::MarkDeleted(writer) => self.mark_deleted(writer)?,
             DatabaseCommand::Delete => self.delete_database()?,
             DatabaseCommand::SetSuspended(is_suspended) => self.set_suspended(is_suspended),

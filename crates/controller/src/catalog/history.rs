@@ -12,7 +12,7 @@ use tenure_protocol::messages::controller::ScramVerifier;
 use tenure_protocol::messages::page_server::{BorrowedObject, CollectionReport, Pins};
 use tenure_protocol::{ClusterVersion, DatabaseId, Lsn, Revision, Role};
 
-use super::editor::Editor;
+use super::editor::EditResult;
 use super::placement::NodeChooser;
 use super::{
     Catalog, CatalogError, Cleanup, Database, Effect, Lifecycle, NewDatabase, Nodes, Outcome,
@@ -56,6 +56,8 @@ pub struct Creation {
     pub database: Database,
     /// `None` for an import.
     pub ancestor: Option<DatabaseId>,
+    /// The database whose name it takes, in a restore in place or an undeletion.
+    pub replaced: Option<DatabaseId>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -132,19 +134,34 @@ impl Catalog {
         ancestor: Option<DatabaseId>,
         chooser: NodeChooser,
     ) -> Outcome {
-        self.check_creation(&new_database.name, ancestor)?;
+        self.check_name_is_free(&new_database.name, None)?;
+        self.check_ancestor(ancestor)?;
         let database = storage::place_database(&self.nodes, chooser, self.revision, new_database)?;
-        self.creations
-            .insert(database.id, Creation { database, ancestor });
+        self.creations.insert(
+            database.id,
+            Creation {
+                database,
+                ancestor,
+                replaced: None,
+            },
+        );
         Ok(Effect::Done)
     }
 
-    /// A deletion ignores pending branches, so a branch must not outlive its ancestor unfinished.
-    fn check_creation(&self, name: &str, ancestor: Option<DatabaseId>) -> Result<(), CatalogError> {
-        if self.ids_by_name.contains_key(name) {
-            return Err(CatalogError::DatabaseExists(name.to_owned()));
+    pub(super) fn check_name_is_free(
+        &self,
+        name: &str,
+        replaced: Option<DatabaseId>,
+    ) -> EditResult {
+        match self.ids_by_name.get(name) {
+            Some(&id) if Some(id) != replaced => Err(CatalogError::DatabaseExists(name.to_owned())),
+            _ => Ok(()),
         }
-        if ancestor.is_some_and(|id| self.get_database(id).is_none()) {
+    }
+
+    /// A deletion ignores pending branches, so a branch must not outlive its ancestor unfinished.
+    fn check_ancestor(&self, ancestor: Option<DatabaseId>) -> EditResult {
+        if ancestor.is_some_and(|id| self.get_history_source(id).is_none()) {
             return Err(CatalogError::UnknownDatabase);
         }
         Ok(())
@@ -156,6 +173,7 @@ impl Catalog {
         command: HistoryCommand,
         chooser: NodeChooser,
     ) -> Outcome {
+        let replaced = self.get_creation(id).and_then(|creation| creation.replaced);
         let database = match command {
             HistoryCommand::FinishCreation {
                 verifier,
@@ -163,8 +181,14 @@ impl Catalog {
                 borrowed_objects,
             } => {
                 let creation = self.get_creation(id).ok_or(CatalogError::Stale)?;
-                self.check_creation(&creation.database.name, creation.ancestor)?;
-                let mut database = self.take_creation(id)?;
+                self.check_name_is_free(&creation.database.name, replaced)?;
+                self.check_ancestor(creation.ancestor)?;
+                replaced.map_or(Ok(()), |replaced| self.check_is_fenced(replaced, lsn))?;
+                // From version 5 on, the creation outlasts an outdated placement.
+                let mut database = match self.get_version() >= ClusterVersion(5) {
+                    true => creation.database.clone(),
+                    false => self.take_creation(id)?,
+                };
                 // A drain ignores creations. No acceptor has this log yet, so nothing must move.
                 if self.get_version() >= ClusterVersion(4) {
                     database.acceptors = chooser.choose_first_acceptors(&self.nodes, &database)?;
@@ -175,6 +199,10 @@ impl Catalog {
                 database.newest_term = database.newest_term.next();
                 database.lifecycle = Lifecycle::Stopped { lsn };
                 database.history.borrowed_objects = borrowed_objects;
+                if let Some(replaced) = replaced {
+                    database = self.replace_database(replaced, database, chooser)?;
+                }
+                self.creations.remove(&id);
                 self.ids_by_name.insert(database.name.as_str().into(), id);
                 database
             }
@@ -182,14 +210,8 @@ impl Catalog {
                 let mut database = self.take_creation(id)?;
                 // No acceptor has heard of it.
                 database.acceptors.clear();
-                let mut editor = Editor {
-                    version: self.get_version(),
-                    time_us: self.time_us,
-                    nodes: &self.nodes,
-                    chooser,
-                    revision: self.revision,
-                    database,
-                };
+                replaced.inspect(|replaced| self.cancel_replacement(*replaced));
+                let mut editor = self.create_editor(database, chooser);
                 editor.delete_database()?;
                 editor.database
             }
@@ -207,7 +229,8 @@ impl Catalog {
                 database
             }
         };
-        Ok(self.store_database(database).unwrap_or(Effect::Done))
+        let effect = replaced.map_or(Effect::Done, Effect::PredecessorChanged);
+        Ok(self.store_database(database).unwrap_or(effect))
     }
 
     fn take_creation(&mut self, id: DatabaseId) -> Result<Database, CatalogError> {

@@ -1,25 +1,40 @@
 //! Wake, term renewal, failover, stop and suspension.
 
+use tenure_protocol::messages::gateway_control::Revocation;
 use tenure_protocol::messages::handoff::PhaseDurations;
 use tenure_protocol::{ClusterVersion, Lsn, Revision, Term, WriterId};
 
 use super::editor::{EditResult, Editor};
-use super::{Assignment, CatalogError, Cleanup, Effect, Lifecycle, Outcome, Stop};
+use super::{Assignment, CatalogError, Cleanup, Database, Effect, Lifecycle, Outcome, Stop};
+
+impl Database {
+    pub(super) fn cancel_wake_request(&mut self) {
+        if let Lifecycle::Awake(assignment) = &mut self.lifecycle
+            && let Some(stop) = &mut assignment.stop
+        {
+            stop.is_wake_requested = false;
+        }
+    }
+}
 
 impl Editor<'_> {
     pub(super) fn set_suspended(&mut self, is_suspended: bool) {
         self.database.is_suspended = is_suspended;
-        if let Ok(Assignment {
-            stop: Some(stop), ..
-        }) = self.get_assignment_mut()
-        {
-            stop.is_wake_requested &= !is_suspended;
+        if is_suspended {
+            self.database.cancel_wake_request();
+            // The planner closes the sessions of a database that is not stopping.
+            if (self.database.get_assignment()).is_none_or(|it| it.stop.is_some()) {
+                self.revoke_sessions(Revocation::Suspension);
+            }
         }
     }
 
     pub(super) fn wake_database(&mut self) -> EditResult {
         if self.database.is_suspended {
             return Err(CatalogError::Suspended);
+        }
+        if self.database.is_in_replacement() {
+            return Err(CatalogError::ReplacementInProgress);
         }
         if let Lifecycle::Awake(assignment) = &mut self.database.lifecycle {
             if let Some(stop) = &mut assignment.stop {

@@ -20,9 +20,11 @@ mod history;
 mod legacy_placement;
 mod lifecycle;
 mod links;
+mod logins;
 mod nodes;
 mod obsolescence;
 mod placement;
+mod replacement;
 mod restoration;
 mod storage;
 pub mod stored;
@@ -62,6 +64,7 @@ pub(crate) use links::{grade_alternative, grade_current, grade_majority};
 pub use nodes::{Health, NodeEntry, Nodes};
 use placement::NodeChooser;
 pub use placement::{ComputeShard, Placement, ReplicaChange};
+pub use replacement::Lineage;
 pub use restoration::{RestoreStep, RestoredDatabase, RestoredLog};
 pub use usage::{ShardUsage, Usage, UsageClock};
 
@@ -203,11 +206,23 @@ impl Catalog {
             Command::CreateDatabase(new_database) => self.create_database(*new_database, chooser),
             Command::Database(id, command) => {
                 let (database, effect) = self.edit_copy(revision, id, command, chooser)?;
+                let lineage = database.get_lineage();
+                let effect = match lineage.predecessor {
+                    Some(predecessor) if lineage.is_record_pending && effect == Effect::Done => {
+                        Effect::PredecessorChanged(predecessor.id)
+                    }
+                    _ => effect,
+                };
                 Ok(self.store_database(database).unwrap_or(effect))
             }
             Command::BeginCreation { database, ancestor } => {
                 self.begin_creation(*database, ancestor, chooser)
             }
+            Command::BeginReplacement {
+                database,
+                replaced,
+                source,
+            } => self.begin_replacement(*database, replaced, source, chooser),
             Command::History(id, command) => self.apply_history_command(id, command, chooser),
         }
     }
@@ -418,16 +433,21 @@ impl Catalog {
         chooser: NodeChooser,
     ) -> Result<(Database, Effect), CatalogError> {
         let database = self.get_entry(id).ok_or(CatalogError::UnknownDatabase)?;
-        let mut editor = Editor {
+        let mut editor = self.create_editor(database.clone(), chooser);
+        editor.revision = revision;
+        let effect = editor.apply_command(command)?;
+        Ok((editor.database, effect))
+    }
+
+    fn create_editor<'a>(&'a self, database: Database, chooser: NodeChooser<'a>) -> Editor<'a> {
+        Editor {
             version: self.get_version(),
             nodes: &self.nodes,
             chooser,
-            revision,
+            revision: self.revision,
             time_us: self.time_us,
-            database: database.clone(),
-        };
-        let effect = editor.apply_command(command)?;
-        Ok((editor.database, effect))
+            database,
+        }
     }
 
     /// Returns [`Effect::PinsReleased`] if that changed other entries too.

@@ -7,13 +7,15 @@
 
 use tenure_protocol::messages::controller::{ControllerRequest, Registration};
 use tenure_protocol::messages::page_server::{AcceptorRecord, BorrowedObject};
-use tenure_protocol::{CatalogId, ClusterVersion, DatabaseId, Epoch, Lsn, NodeId, Revision, Role};
+use tenure_protocol::{
+    CatalogId, ClusterVersion, DatabaseId, Epoch, Login, Lsn, NodeId, Revision, Role,
+};
 
-use super::editor::{EditResult, Editor};
+use super::editor::EditResult;
 use super::placement::NodeChooser;
 use super::{
-    Catalog, CatalogError, Database, Effect, Health, Lifecycle, NewDatabase, Outcome, Placement,
-    Usage, storage,
+    Catalog, CatalogError, Database, Effect, Health, Lifecycle, Lineage, NewDatabase, Outcome,
+    Placement, Usage, storage,
 };
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -48,6 +50,8 @@ pub struct RestoredDatabase {
     pub borrowed_objects: Vec<BorrowedObject>,
     pub is_suspended: bool,
     pub usage: Usage,
+    pub logins: Vec<Login>,
+    pub lineage: Lineage,
     /// `None` below cluster version 5.
     pub placement: Option<Placement>,
 }
@@ -224,6 +228,8 @@ impl Catalog {
         database.config_revision = self.revision;
         database.is_suspended = restored.is_suspended;
         database.usage = restored.usage;
+        database.logins = restored.logins.into();
+        database.update_lineage(|lineage| *lineage = restored.lineage);
         database.newest_term = self.revision.get_epoch().get_first_term();
         database.history.borrowed_objects = restored.borrowed_objects;
         let may_have_garbage = self.get_version() < ClusterVersion(5)
@@ -234,14 +240,7 @@ impl Catalog {
         {
             database.history.advanced_at = Some(self.revision);
         }
-        let mut editor = Editor {
-            version: self.get_version(),
-            time_us: self.time_us,
-            nodes: &self.nodes,
-            chooser,
-            revision: self.revision,
-            database,
-        };
+        let mut editor = self.create_editor(database, chooser);
         match restored.log {
             RestoredLog::Uploaded(lsn) => editor.database.lifecycle = Lifecycle::Stopped { lsn },
             RestoredLog::Open => {
@@ -251,7 +250,7 @@ impl Catalog {
                 // failover, which has a revision of its own, replaces it.
                 editor.assign_writer()?.writer.is_marked_lost = true;
             }
-            RestoredLog::MarkedDeleted => editor.mark_deleted(None)?,
+            RestoredLog::MarkedDeleted => editor.begin_grace_period()?,
             RestoredLog::Deleted => editor.delete_database()?,
         }
         Ok(editor.database)

@@ -30,6 +30,8 @@ pub(super) fn place_database(
         inherits_session_state: new_database.inherits_session_state,
         is_autoscaled: new_database.is_autoscaled,
         is_suspended: false,
+        logins: Default::default(),
+        lineage: None,
         usage: Usage::default(),
         config_revision: revision,
         newest_term: Term::ZERO,

@@ -115,7 +115,14 @@ impl Catalog {
                 continue;
             }
             *recorded_id = report.id;
-            for (id, change) in report.changes {
+            for (mut id, mut change) in report.changes {
+                // A writer's last report can follow the restore that has stopped it.
+                if let Some(successor) = self
+                    .get_entry(id)
+                    .and_then(|it| self.find_last_successor(it))
+                {
+                    (id, change.data_size) = (successor.id, None);
+                }
                 self.databases.update_entry(id, |database| {
                     database.usage = database.compute_usage(now);
                     database.usage.reported.add_change(change);

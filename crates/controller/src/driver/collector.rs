@@ -81,7 +81,15 @@ impl Schedule {
 pub(super) async fn run_collections(controller: Arc<Controller>) -> Infallible {
     let schedule = &controller.collection_schedule;
     *schedule.due_times.lock() = DueTimes::default();
+    let interrupted_ids = controller.read_catalog(|catalog| {
+        let replacements = catalog.iter_creations().filter(|it| it.replaced.is_some());
+        Vec::from_iter(replacements.map(|creation| creation.database.id))
+    });
     controller.schedule_all_collections();
+    // Their calls ended with the previous leader, and their databases cannot wake until they are abandoned.
+    for id in interrupted_ids {
+        schedule.set_time(id, |_| Instant::now());
+    }
     let mut tasks = JoinSet::new();
     let mut running_ids = FxHashSet::default();
     loop {
@@ -143,7 +151,8 @@ impl Controller {
             // The usage clock advances only with a command, so a short remainder can last for seconds.
             let delay = match remaining {
                 Duration::ZERO => remaining,
-                _ => remaining.max(MIN_INTERVAL),
+                // No change of the successor's retention period reschedules a predecessor.
+                _ => remaining.clamp(MIN_INTERVAL, MAX_RETRY_DELAY),
             };
             schedule.set_time(id, |_| now + delay);
         }
@@ -154,7 +163,13 @@ impl Controller {
         let database = catalog
             .get_entry(id)
             .filter(|entry| !entry.needs_tombstone())?;
-        Some((self.deletion_grace_period).saturating_sub(catalog.get_deletion_age(database)?))
+        // A predecessor has its successor's states from before the restore.
+        let successor = catalog.find_last_successor(database);
+        let retention = Duration::from_millis(successor.map_or(0, |it| it.history.retention_ms));
+        Some(
+            (self.deletion_grace_period.max(retention))
+                .saturating_sub(catalog.get_deletion_age(database)?),
+        )
     }
 
     /// Returns `None` if the work failed.

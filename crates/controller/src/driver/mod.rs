@@ -259,10 +259,12 @@ impl Controller {
                 Ok((revision, outcome)) => {
                     tracing::debug!(%revision, ?command, ?outcome, "applied");
                     controller.schedule_consequences(*revision, &command);
-                    if let Ok(Effect::PinsReleased(owners)) = outcome {
-                        owners
-                            .iter()
-                            .for_each(|id| controller.schedule_database(*id));
+                    match outcome {
+                        Ok(Effect::PinsReleased(owners)) => {
+                            (owners.iter()).for_each(|id| controller.schedule_database(*id))
+                        }
+                        Ok(Effect::PredecessorChanged(id)) => controller.schedule_database(*id),
+                        _ => {}
                     }
                 }
                 Err(ReplicaError::Unavailable) => controller.resynchronization.notify_one(),
@@ -325,7 +327,9 @@ impl Controller {
         }
         match command {
             Command::Database(id, _) | Command::History(id, _) => self.schedule_database(*id),
-            Command::BeginCreation { .. } => self.schedule_collection(DatabaseId(revision.0)),
+            Command::BeginCreation { .. } | Command::BeginReplacement { .. } => {
+                self.schedule_collection(DatabaseId(revision.0))
+            }
             Command::Restore(_, RestoreStep::Finish { .. }) => {
                 self.work_queue.request_scan();
                 self.schedule_all_collections();

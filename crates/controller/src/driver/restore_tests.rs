@@ -77,6 +77,8 @@ impl Controller {
                 verifier: database.definition.verifier.clone(),
                 is_suspended: database.is_suspended,
                 is_deleted: false,
+                logins: database.logins.clone(),
+                predecessor: database.lineage.predecessor,
             }))
         };
         let mut requests = Vec::from_iter(databases.iter().filter(has_record).map(build_request));

@@ -77,7 +77,9 @@ impl CommandGenerator {
         let database = match command {
             Command::Database(id, _) => catalog.get_entry(*id),
             Command::History(id, _) => catalog.get_creation(*id).map(|it| &it.database),
-            Command::CreateDatabase(_) | Command::BeginCreation { .. } => None,
+            Command::CreateDatabase(_)
+            | Command::BeginCreation { .. }
+            | Command::BeginReplacement { .. } => None,
             _ => return None,
         };
         let mut placement = self.draw_placement(catalog, database)?;
@@ -252,6 +254,8 @@ impl CommandGenerator {
                 placement: self.draw_placement(catalog, None),
                 usage: Usage::default(),
                 borrowed_objects: Vec::new(),
+                logins: Vec::new(),
+                lineage: Default::default(),
                 is_suspended: self.version >= ClusterVersion(3) && self.draw_bool(),
             }]),
             6 if self.version >= ClusterVersion(4) => {
@@ -362,6 +366,11 @@ impl CommandGenerator {
                 self.version.0 - 1 + self.draw_below(3) as u16,
             )),
             15..17 => Command::CreateDatabase(self.generate_definition().into()),
+            17 if self.version >= ClusterVersion(5) => Command::BeginReplacement {
+                database: database?.to_definition(3).into(),
+                replaced: database?.id,
+                source: database?.id,
+            },
             17..19 => Command::BeginCreation {
                 database: self.generate_definition().into(),
                 ancestor: self.choose_optional(database).map(|ancestor| ancestor.id),
@@ -407,6 +416,14 @@ impl CommandGenerator {
                 is_autoscaled: self.choose_optional([false, true]),
                 retention_ms: self.choose_optional(1..9),
             }),
+            30 if self.version >= ClusterVersion(5) => match database.logins.first() {
+                Some(login) => DatabaseCommand::DeleteLogin(login.name.clone()),
+                None => DatabaseCommand::CreateLogin {
+                    name: "analyst".into(),
+                    verifier: self.generate_definition().verifier,
+                    access: tenure_protocol::LoginAccess::ReadOnly,
+                },
+            },
             1 if self.draw_bool() => DatabaseCommand::SetInitialPageCount(1),
             1 => DatabaseCommand::SetVerifier(self.generate_definition().verifier),
             2 if self.draw_bool() => DatabaseCommand::MarkDeleted(writer),

@@ -6,6 +6,7 @@ use std::time::Duration;
 use tenure_protocol::Revision;
 use tenure_protocol::messages::acceptor_control::AcceptorRequest;
 use tenure_protocol::messages::compute_control::{ComputeRequest, WriterCommand};
+use tenure_protocol::messages::gateway_control::GatewayRequest;
 use tenure_protocol::messages::page_server::PageServerRequest;
 
 use super::Call;
@@ -21,7 +22,10 @@ const TOMBSTONE_HEDGE_DELAY: Duration = Duration::from_millis(500);
 
 impl Pass<'_> {
     pub(super) fn plan_cleanups(&mut self) {
-        if self.database.needs_tombstone() {
+        let successor = self.catalog.get_successor(self.database);
+        if self.database.needs_tombstone()
+            && successor.is_none_or(|successor| !successor.get_lineage().is_record_pending)
+        {
             self.plan_single_write(|cleanup| matches!(cleanup, Cleanup::DeleteLayers { .. }));
         } else if self.database.needs_access_record() {
             self.plan_single_write(Cleanup::is_access_record);
@@ -86,6 +90,9 @@ impl Pass<'_> {
             Cleanup::RemoveWriter { writer, .. } | Cleanup::CancelHandoff { writer, .. } => {
                 self.nodes.has_restarted(writer)
             }
+            Cleanup::RevokeSessions { incarnation, .. } => {
+                self.catalog.is_gateway_revoked(*incarnation)
+            }
             _ => false,
         }
     }
@@ -127,6 +134,9 @@ impl Pass<'_> {
             }
             Cleanup::Detach { revision, .. } => {
                 Call::PageServer(peer, PageServerRequest::Detach { database, revision })
+            }
+            Cleanup::RevokeSessions { revocation, .. } => {
+                Call::Gateway(peer, GatewayRequest::RevokeSessions((database, revocation)))
             }
             Cleanup::RecordAccess { revision, .. } => {
                 let record = self.database.build_access_record(revision);

@@ -145,7 +145,7 @@ impl Pass<'_> {
             return;
         }
         let requester = match (node.is_draining, has_link_fault) {
-            _ if self.database.is_suspended => return,
+            _ if self.database.must_stop() => return,
             (true, _) => HandoffRequester::Drain,
             (false, true) => HandoffRequester::LinkFault,
             (false, false) => return,

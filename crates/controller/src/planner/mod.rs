@@ -22,6 +22,7 @@ mod ownership;
 mod pass;
 mod placement;
 mod restoration;
+mod restored_lineages;
 mod stop;
 mod suspension;
 mod writer;

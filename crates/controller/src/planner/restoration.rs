@@ -2,7 +2,7 @@
 //!
 //! The backup supplies names, passwords and settings. Which databases exist, where their logs are
 //! and how far they go comes from the acceptors, all fenced first, and from the object store. That
-//! also has the passwords and suspensions that are newer than the backup.
+//! also has the passwords, logins, suspensions and restores in place that are newer than the backup.
 //!
 //! Only a tombstone or the backup shows that a database was deleted. Missing data is damage.
 
@@ -17,6 +17,7 @@ use tenure_protocol::messages::page_server::{
 use tenure_protocol::messages::usage::DataSize;
 use tenure_protocol::{DatabaseId, Epoch, Lsn, NodeId, Revision, Role, Term};
 
+use super::restored_lineages::RestoredLineages;
 use crate::catalog::{
     Catalog, Database, Lifecycle, NewDatabase, NodeEntry, RestoredDatabase, RestoredLog,
 };
@@ -315,14 +316,21 @@ pub fn plan_restoration(
 ) -> Restoration {
     let mut restoration = Restoration::default();
     let epochs = KnownEpochs::new(backup, inventory);
+    let lineages = RestoredLineages::new(backup, &inventory.access_records);
     for id in list_databases(backup, inventory) {
         let entry = backup.get_entry(id);
-        let mut definition = build_definition(id, entry, template);
-        let mut is_suspended = entry.is_some_and(|entry| entry.is_suspended);
+        let (mut lineage, origin) = (lineages.get_lineage(id), lineages.find_backup_entry(id));
+        let mut definition = build_definition(id, origin, template);
+        let mut is_suspended = origin.is_some_and(|entry| entry.is_suspended);
+        let mut logins = origin.map_or_else(Vec::new, |entry| entry.logins.to_vec());
         if let Some(record) = inventory.access_records.get(&id)
             && record.revision > backup.get_revision()
         {
             (definition.verifier, is_suspended) = (record.verifier.clone(), record.is_suspended);
+            logins.clone_from(&record.logins);
+            if record.is_deleted && inventory.tombstones.contains(&id) {
+                definition.name.clone_from(&record.name);
+            }
         }
         let mut logs = inventory.list_logs(id);
         // These records were discarded by a later term, whose acceptors may all be lost.
@@ -350,6 +358,10 @@ pub fn plan_restoration(
                 Err(Damage::CorruptDeletionRecord(id))
             }
             Some(log) => Ok(log),
+            // The tombstone follows the successor's record.
+            None if lineage.successor.is_some() && !inventory.is_undeleted(id) => {
+                Ok(RestoredLog::MarkedDeleted)
+            }
             None => {
                 if let Some(&revision) = inventory.corrupt_access_records.get(&id)
                     && revision > backup.get_revision()
@@ -371,16 +383,22 @@ pub fn plan_restoration(
                 }
             }
         });
-        let mut usage = (entry.map(|entry| backup.get_usage(entry))).unwrap_or_default();
+        let mut usage = (origin.map(|entry| backup.get_usage(entry))).unwrap_or_default();
         if let Some(page_count) = index.and_then(|index| index.page_count) {
             let term = Term::ZERO;
             usage.reported.data_size = Some(DataSize { term, page_count });
+        }
+        match result.as_ref().is_ok_and(|log| log.is_deleted()) {
+            true => lineage.is_record_pending = false,
+            false => (lineage.successor, lineage.deleted_lsn) = (None, None),
         }
         match result {
             Ok(log) => restoration.databases.push(RestoredDatabase {
                 id,
                 definition,
                 is_suspended,
+                logins,
+                lineage,
                 usage,
                 log,
                 placement: None,
@@ -432,7 +450,7 @@ fn collect_skipped_pins(
     pins
 }
 
-/// A name that was reused goes to the last of the undeleted databases that had it.
+/// A name that was reused goes to the last of the undeleted databases and successors that had it.
 fn name_undeleted_databases(
     restoration: &mut Restoration,
     inventory: &Inventory,
@@ -440,19 +458,19 @@ fn name_undeleted_databases(
 ) {
     let mut names = inventory.undeleted_names.clone();
     names.extend((inventory.iter_undeleted()).map(|it| (it.database, it.name.clone())));
-    for (id, name) in names {
-        let databases = restoration.databases.iter_mut();
-        let mut databases = Vec::from_iter(databases.filter(|it| !it.log.is_deleted()));
-        databases.retain(|it| it.id == id || it.definition.name == name);
-        if !databases.iter().any(|it| it.id == id) {
-            continue;
-        }
-        for database in databases {
-            database.definition.name = match database.id == id {
-                true => name.clone(),
-                false => build_definition(database.id, None, template).name,
-            };
-        }
+    let successors = (inventory.access_records.values()).filter(|it| it.predecessor.is_some());
+    names.extend(successors.map(|it| (it.database, it.name.clone())));
+    let databases = restoration.databases.iter_mut();
+    let databases = Vec::from_iter(databases.filter(|it| !it.log.is_deleted()));
+    let ids_by_name =
+        BTreeMap::from_iter((databases.iter()).filter_map(|it| Some((names.get(&it.id)?, it.id))));
+    for database in databases {
+        let name = names.get(&database.id).unwrap_or(&database.definition.name);
+        database.definition.name = match ids_by_name.get(name) {
+            None => continue,
+            Some(id) if *id == database.id => name.clone(),
+            Some(_) => build_definition(database.id, None, template).name,
+        };
     }
 }
 
@@ -585,19 +603,7 @@ fn build_definition(
     template: &NewDatabase,
 ) -> NewDatabase {
     match entry {
-        Some(entry) => NewDatabase {
-            name: entry.name.clone(),
-            verifier: entry.verifier.clone(),
-            size: entry.size,
-            settings: entry.settings,
-            inherits_session_state: entry.inherits_session_state,
-            is_autoscaled: entry.is_autoscaled,
-            retention_ms: entry.history.retention_ms,
-            acceptor_count: match entry.lifecycle {
-                Lifecycle::Deleted => template.acceptor_count,
-                _ => entry.get_target_acceptors().len(),
-            },
-        },
+        Some(entry) => entry.to_definition(template.acceptor_count),
         None => NewDatabase {
             name: format!("{}-{id}", template.name),
             ..template.clone()

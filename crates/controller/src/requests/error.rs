@@ -31,9 +31,10 @@ impl From<RequestError> for ControllerError {
             RequestError::Catalog(CatalogError::UnknownDatabase) => Self::UnknownDatabase,
             RequestError::Catalog(CatalogError::Deposed) => Self::Deposed,
             RequestError::GatewayRevoked => Self::GatewayRevoked,
-            RequestError::WakeQueueFull | RequestError::Catalog(CatalogError::Suspended) => {
-                Self::WakeRefused(error.to_string())
-            }
+            RequestError::WakeQueueFull
+            | RequestError::Catalog(
+                CatalogError::Suspended | CatalogError::ReplacementInProgress,
+            ) => Self::WakeRefused(error.to_string()),
             RequestError::Replica(ReplicaError::Unavailable)
             | RequestError::Timeout(_)
             | RequestError::Catalog(

@@ -5,6 +5,7 @@
 mod acceptor_disks;
 mod awake_commits;
 mod candidate_check;
+mod credentials;
 mod error;
 mod object_store;
 mod routes;
@@ -17,7 +18,7 @@ use std::time::Duration;
 
 use futures::future::{Either, select, try_join};
 use tenure_protocol::messages::controller::{
-    ControllerError, ControllerRequest, ControllerResponse, Credentials,
+    ControllerError, ControllerRequest, ControllerResponse,
 };
 use tenure_protocol::{DatabaseId, NodeId, Peer, Revision};
 
@@ -160,19 +161,9 @@ async fn decide_request(leader: &impl Leader, request: ControllerRequest) -> Dec
         ControllerRequest::GetCredentials {
             database_name,
             gateway,
-        } => {
-            // A successor may have replaced the password, or suspended or deleted the database.
-            leader.confirm_leadership().await?;
-            if gateway
-                .is_some_and(|it| leader.read_catalog(|catalog| catalog.is_gateway_revoked(it)))
-            {
-                return Err(RequestError::GatewayRevoked);
-            }
-            let credentials = leader.read_catalog(|it| find_credentials(it, &database_name));
-            Ok(ControllerResponse::Credentials(
-                credentials.ok_or(CatalogError::UnknownDatabase)?,
-            ))
-        }
+            user,
+        } => (credentials::get_credentials(leader, &database_name, &user, gateway).await)
+            .map(ControllerResponse::Credentials),
         ControllerRequest::GetRoute {
             database,
             unreachable_term,
@@ -211,16 +202,6 @@ async fn decide_request(leader: &impl Leader, request: ControllerRequest) -> Dec
     }
 }
 
-fn find_credentials(catalog: &Catalog, name: &str) -> Option<Credentials> {
-    catalog.find_database(name).map(|database| Credentials {
-        database: database.id,
-        user: database.name.clone(),
-        verifier: database.verifier.clone(),
-        route: catalog.get_nodes().get_usable_route(database),
-        is_suspended: database.is_suspended,
-    })
-}
-
 /// Returns `None` if database `id` does not exist, or `reader` does.
 fn read_database<T>(
     leader: &impl Leader,
@@ -240,7 +221,9 @@ async fn run_until<T>(timeout: impl Future, future: impl Future<Output = T>) -> 
 
 fn convert_effect(leader: &impl Leader, effect: Effect) -> Decision {
     match effect {
-        Effect::Done | Effect::PinsReleased(_) => Ok(ControllerResponse::Done),
+        Effect::Done | Effect::PinsReleased(_) | Effect::PredecessorChanged(_) => {
+            Ok(ControllerResponse::Done)
+        }
         Effect::Registered(incarnation) => Ok(ControllerResponse::Registered {
             incarnation,
             cluster_id: leader

@@ -232,6 +232,7 @@ impl Cluster {
         let database_name = name.to_owned();
         match self
             .call_leader(ControllerRequest::GetCredentials {
+                user: String::new(),
                 database_name,
                 gateway: None,
             })

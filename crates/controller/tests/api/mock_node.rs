@@ -142,7 +142,7 @@ impl MockNode {
                 });
                 GatewayResponse::Sessions(session.into_iter().collect())
             }
-            GatewayRequest::TerminateAllSessions(_) => {
+            GatewayRequest::TerminateAllSessions(_) | GatewayRequest::RevokeSessions(_) => {
                 state.session = None;
                 GatewayResponse::Done
             }

@@ -208,6 +208,8 @@ impl Fleet {
             holders: list_ids("acceptor", holders),
             borrowed_objects: Vec::new(),
             is_suspended: false,
+            logins: Vec::new(),
+            lineage: Default::default(),
             usage: Default::default(),
             placement: None,
         };

@@ -7,6 +7,7 @@
 //! SQLite keeps pages for as long as it holds its shared lock. The view records their version, and
 //! refuses every read, write and commit at another one.
 
+mod size_limit;
 mod spill;
 
 use std::cell::{Cell, RefCell};
@@ -17,6 +18,7 @@ use tenure_protocol::page::{PAGE_SIZE, Page, PageNumber, ZERO_PAGE};
 use tenure_protocol::{ClusterVersion, Lsn, SqlError, SqlState};
 use tenure_sql::schema::FormRecord;
 
+use self::size_limit::SizeLimit;
 use super::cache::Version;
 use super::fetch::PageMiss;
 use super::header::{
@@ -67,6 +69,8 @@ pub struct PageView {
     spilled_overlay: RefCell<Option<SpilledPages>>,
     /// How many pages of the overlay are not among the private pages.
     added_page_count: Cell<usize>,
+    /// Present from the first write of an overlay, if its task has a limit.
+    size_limit: Cell<Option<SizeLimit>>,
     overlay_reservation: RefCell<Option<Reservation>>,
     /// Present with [`Access::Transaction`].
     snapshot: RefCell<Option<Rc<Snapshot>>>,
@@ -91,6 +95,7 @@ impl PageView {
             overlay: RefCell::default(),
             spilled_overlay: RefCell::default(),
             added_page_count: Cell::new(0),
+            size_limit: Cell::new(None),
             overlay_reservation: RefCell::default(),
             snapshot: RefCell::default(),
             base_lsn: Cell::new(None),
@@ -499,6 +504,7 @@ impl File for PageView {
         };
         self.check_base()?;
         self.spill_excess_pages()?;
+        self.check_growth(number)?;
         self.check_write(number)?;
         let page = if number == HEADER_PAGE {
             self.observe_header(data);
@@ -551,6 +557,9 @@ impl File for PageView {
         let (true, Some(base_lsn)) = (self.can_write(), self.base_lsn.get()) else {
             return Err(create_access_error("commit", HEADER_PAGE));
         };
+        // Every changed page passes this point, whatever statement has written it.
+        with_current_task(Task::check_write_access).transpose()?;
+        self.check_final_size()?;
         let (mut pages, page_count) = (self.overlay.take(), self.version.get().page_count);
         let snapshot = self.snapshot.borrow().clone();
         let old_page_count =
@@ -583,6 +592,7 @@ impl File for PageView {
 
     fn end_write(&self) {
         self.added_page_count.set(0);
+        self.size_limit.set(None);
         self.overlay_reservation.take();
         self.overlay.take();
         if let Some(spilled) = self.spilled_overlay.take() {

@@ -143,8 +143,12 @@ fn find_batchable_plan(
     )?;
     let exclusion_count = &plan.batch_exclusion_count;
     let is_excluded = exclusion_count.replace(exclusion_count.get().saturating_sub(1)) > 0;
-    (!is_excluded && plan.is_plain_statement() && plan.check_execution(execution).is_ok())
-        .then_some(plan)
+    let is_permitted = plan.is_read_only || !state.is_login_read_only;
+    (!is_excluded
+        && is_permitted
+        && plan.is_plain_statement()
+        && plan.check_execution(execution).is_ok())
+    .then_some(plan)
 }
 
 /// After a method has returned `None`, SQLite's transaction must be rolled back.

@@ -99,6 +99,10 @@ fn confirm_marks(context: &RequestContext<'_>, marks: Marks) {
         .for_each(|it| it.has_unlogged_value = false);
 }
 
+pub fn are_all_deletions(changes: &[RowWrite]) -> bool {
+    changes.iter().all(|change| change.new_record.is_none())
+}
+
 async fn wait_for_log_capacity(context: &RequestContext<'_>) -> Result<(), SqlError> {
     let storage = &context.shared.store.storage;
     (context
@@ -156,10 +160,13 @@ async fn commit_buffer(
         );
         let marks = context.get_sequences().list_commit_marks(&[*session]);
         task.defer_preemption();
+        let was_limit_ignored = task.ignores_size_limit.get();
+        (task.ignores_size_limit).set(was_limit_ignored || are_all_deletions(changes));
         let result = connection
             .run(task, |it| it.commit_changes(changes, &marks))
             .await;
         task.set_miss_deferral(false);
+        task.ignores_size_limit.set(was_limit_ignored);
         let (Err(error), miss) = (result, task.take_deferred_miss()) else {
             shared.record_commit(
                 *session,

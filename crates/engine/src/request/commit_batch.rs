@@ -11,6 +11,7 @@ use tenure_protocol::SessionId;
 use tenure_protocol::statement::{Output, Request, SessionState, Step};
 use tenure_transaction::{RemovedRow, RowWrite};
 
+use super::commit::are_all_deletions;
 use super::running::RunningRequest;
 use crate::Completion;
 use crate::connection::Connection;
@@ -43,6 +44,7 @@ pub fn try_commit_changes(
     }
     let mut task = Task::new(shared.task_context.clone(), SessionState::default());
     task.usage.can_yield = false;
+    task.ignores_size_limit.set(are_all_deletions(changes));
     task.set_miss_deferral(true);
     connection.view.allow_writes();
     let marks = shared.get_sequences().list_commit_marks(sessions);
@@ -86,6 +88,7 @@ fn find_changes(
         == (state.transaction, state.step_count)
         && session.connection.is_none()
         && state.temp_objects.is_none()
+        && !state.is_login_read_only
         && session.advisory_locks.id == state.advisory_locks
         && transaction.page_writes.is_none()
         && transaction.deferred_checks.is_empty()

@@ -29,6 +29,7 @@ pub fn create_read_only_error() -> SqlError {
 }
 
 pub fn check_writable(scope: &TransactionScope<'_>) -> Result<(), SqlError> {
+    scope.context.task.check_write_access()?;
     if scope.transaction.is_read_only {
         return Err(create_read_only_error());
     }

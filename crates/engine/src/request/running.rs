@@ -8,7 +8,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use tenure_protocol::statement::{Output, PragmaSet, Reply, Request, SchemaId, SessionState, Step};
-use tenure_protocol::{SessionId, SqlError, SqlState};
+use tenure_protocol::{Revision, SessionId, SqlError, SqlState};
 
 use super::observation::{RequestObservation, can_observe_data};
 use super::output::OutputBuffer;
@@ -103,6 +103,7 @@ impl<'a> RunningRequest<'a> {
         }
         let task = Rc::new(Task::new(shared.task_context.clone(), request.state));
         task.environment.process_id.set(id.get_process_id());
+        task.ignores_size_limit.set(id.gateway == Revision::ZERO);
         let session = match shared.sessions.borrow_mut().entry(id) {
             Entry::Vacant(entry) => {
                 entry.insert(SessionSlot::Running(task.clone()));

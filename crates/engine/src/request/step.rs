@@ -46,11 +46,12 @@ pub async fn run_step(
     let transaction = match (&mut session.transaction, step) {
         (Some(transaction), _) => transaction,
         (slot, Step::Begin(mode)) => slot.insert(Box::new(Transaction {
-            is_read_only: *mode == TransactionMode::ReadOnly,
+            is_read_only: *mode == TransactionMode::ReadOnly || context.task.is_login_read_only,
             ..create_transaction()
         })),
         _ => own_transaction.insert(Transaction {
             is_autocommit: true,
+            is_read_only: context.task.is_login_read_only,
             ..create_transaction()
         }),
     };

@@ -2,7 +2,7 @@
 
 use tenure_protocol::{SqlError, SqlState};
 use tenure_sql::TableLocks;
-use tenure_transaction::LockRequest;
+use tenure_transaction::{LockRequest, TableMode};
 
 use super::attempts::Stop;
 use super::scope::RequestContext;
@@ -36,6 +36,9 @@ pub fn acquire_table_locks(
     handle: &Handle,
     tables: &TableLocks,
 ) -> Result<(), Stop> {
+    if tables.mode != TableMode::AccessShare {
+        context.task.check_write_access()?;
+    }
     context.suspend_if_frozen()?;
     for (name, tree) in tables
         .names

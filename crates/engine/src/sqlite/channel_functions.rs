@@ -45,6 +45,7 @@ pub(super) fn register_channel_functions(connection: &Connection) -> rusqlite::R
 }
 
 fn create_notification(channel: &str, payload: &str) -> Result<Notification, SqlError> {
+    with_current_task(|task| task.check_write_access()).transpose()?;
     let message = if channel.is_empty() {
         "channel name cannot be empty"
     } else if channel.len() > MAX_CHANNEL_LENGTH {

@@ -54,6 +54,10 @@ fn create_error(state: SqlState, message: String) -> Error {
     encode_error(SqlError::new(state, message))
 }
 
+fn check_write_access() -> rusqlite::Result<()> {
+    with_current_task(|task| task.check_write_access().map_err(encode_error)).unwrap_or(Ok(()))
+}
+
 fn with_sequences<T>(
     function: impl FnOnce(&mut StatementSequences, &mut Sequences) -> T,
 ) -> rusqlite::Result<T> {
@@ -140,6 +144,7 @@ fn take_next_value(
     target: &SequenceTarget,
     row: SequenceRow<'_>,
 ) -> rusqlite::Result<i64> {
+    check_write_access()?;
     check_definition(target)?;
     let (first_value, last_value) = target.get_limits();
     let value = with_sequences(|statement, sequences| {
@@ -187,6 +192,7 @@ fn set_value(
     target: &SequenceTarget,
     row: SequenceRow<'_>,
 ) -> rusqlite::Result<i64> {
+    check_write_access()?;
     check_definition(target)?;
     let SequenceTarget {
         name,

@@ -1,6 +1,6 @@
 //! What the tasks of one database share.
 
-use std::cell::RefCell;
+use std::cell::{Cell, RefCell};
 use std::rc::Rc;
 use std::sync::Arc;
 
@@ -31,6 +31,7 @@ pub struct TaskContext {
     pub spill_space: Rc<SpillSpace>,
     pub max_value_size_bytes: usize,
     pub database_name: RefCell<String>,
+    pub max_size_bytes: Cell<Option<u64>>,
 }
 
 impl TaskContext {
@@ -42,6 +43,7 @@ impl TaskContext {
         ));
         Self {
             database_name: RefCell::default(),
+            max_size_bytes: Cell::new(None),
             locks: Locks::new(&memory_account),
             sequences: RefCell::default(),
             cpu_share: CpuShare::new(config.time_slice),

@@ -17,8 +17,8 @@ mod usage;
 use std::cell::Cell;
 use std::rc::Rc;
 
-use tenure_protocol::SqlError;
 use tenure_protocol::statement::SessionState;
+use tenure_protocol::{SqlError, SqlState};
 
 pub use self::context::TaskContext;
 pub use self::control::Interrupt;
@@ -40,6 +40,9 @@ pub struct Task {
     pub failure: CallbackFailure,
     pub progress: StepProgress,
     pub usage: ResourceUsage,
+    pub is_login_read_only: bool,
+    /// Set for the engine's own writes, and for a commit that only deletes.
+    pub ignores_size_limit: Cell<bool>,
     misses: MissDeferral,
     /// SQLite polls for an interrupt once more after a commit, and would report it as a failure.
     is_committing: Cell<bool>,
@@ -60,6 +63,8 @@ impl Task {
                 can_yield: true,
                 ..Default::default()
             },
+            is_login_read_only: state.is_login_read_only,
+            ignores_size_limit: Cell::new(false),
             misses: MissDeferral::default(),
             is_committing: Cell::new(false),
         }
@@ -82,6 +87,21 @@ impl Task {
             true => Err(create_stop_error()),
             false => Ok(()),
         }
+    }
+
+    /// Precedes each effect that outlasts the session, or that other sessions can observe.
+    pub fn check_write_access(&self) -> Result<(), SqlError> {
+        match self.is_login_read_only {
+            true => Err(SqlError::new(
+                SqlState::READ_ONLY_SQL_TRANSACTION,
+                "cannot write with a read-only login",
+            )),
+            false => Ok(()),
+        }
+    }
+
+    pub fn get_max_size_bytes(&self) -> Option<u64> {
+        (self.context.max_size_bytes.get()).filter(|_| !self.ignores_size_limit.get())
     }
 
     /// Passes the point after which the current step can no longer be interrupted.

@@ -74,6 +74,7 @@ fn grow_descriptor_table(descriptor: impl AsFd, count: usize) {
 /// Any answer shows that this build and its secret are accepted by the cluster.
 async fn check_controller(process: &Process) -> Result<(), ReplacementError> {
     let request = ControllerRequest::GetCredentials {
+        user: String::new(),
         database_name: String::new(),
         gateway: None,
     };

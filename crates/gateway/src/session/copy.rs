@@ -35,7 +35,11 @@ impl Session {
     pub(super) async fn copy_from_client(&mut self, sql: &Bytes, options: CopyOptions) -> Outcome {
         // A cancel that arrived earlier was meant for another statement.
         self.handle.take_cancel_request();
-        let timeout = Duration::from_millis(self.parameters.get_timeouts().statement_ms.into());
+        let mut timeouts = self.parameters.get_timeouts();
+        self.handle
+            .get_resource_limits()
+            .limit_timeouts(&mut timeouts);
+        let timeout = Duration::from_millis(timeouts.statement_ms.into());
         let mut timer = (!timeout.is_zero()).then(|| Box::pin(sleep(timeout)));
         let statement = Prepared::new(
             decode_sql(sql)?,

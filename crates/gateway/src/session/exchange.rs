@@ -118,7 +118,9 @@ impl Session {
         };
         self.is_prepared_pin_reported = self.statements.has_named();
         let may_commit = take(&mut self.batch.may_commit);
-        (self.handle).submit_request(request, self.is_prepared_pin_reported, may_commit);
+        let limits =
+            (self.handle).submit_request(request, self.is_prepared_pin_reported, may_commit);
+        self.parameters.set_resource_limits(limits);
     }
 
     /// Checks a reply without an error. If it had ended the transaction unasked, the remaining

@@ -108,7 +108,8 @@ enum Event {
 }
 
 impl Session {
-    pub fn new(client: Client, handle: SessionHandle, parameters: Parameters) -> Self {
+    pub fn new(client: Client, handle: SessionHandle, mut parameters: Parameters) -> Self {
+        parameters.add_database_defaults(handle.get_resource_limits(), handle.is_login_read_only());
         let limits = handle.get_limits();
         Self {
             statements: PreparedStatements::new(limits.create_charge()),

@@ -4,7 +4,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use tenure_protocol::messages::gateway_control::{
-    CancelKey, CancelTarget, GatewayRequest, GatewayResponse, SessionInfo,
+    CancelKey, CancelTarget, GatewayRequest, GatewayResponse, Revocation, SessionInfo,
 };
 use tenure_protocol::{DatabaseId, Revision, SqlError, SqlState};
 use tokio::task::spawn_local;
@@ -47,11 +47,11 @@ impl Shard {
                 response
             }
             GatewayRequest::TerminateAllSessions(database) => {
-                let message = "terminating connection because the database was suspended";
-                let error = SqlError::new(SqlState::ADMIN_SHUTDOWN, message);
-                self.update_router(*database, |router, now| {
-                    router.request_all_terminations(&error, now)
-                });
+                self.revoke_sessions(*database, Revocation::Suspension);
+                GatewayResponse::Done
+            }
+            GatewayRequest::RevokeSessions((database, revocation)) => {
+                self.revoke_sessions(*database, *revocation);
                 GatewayResponse::Done
             }
             GatewayRequest::CancelStatement(key) => {
@@ -75,6 +75,33 @@ impl Shard {
             },
             GatewayRequest::ReplaceProcess => unreachable!("the main thread answers it"),
         }
+    }
+
+    fn revoke_sessions(self: &Rc<Self>, database: DatabaseId, revocation: Revocation) {
+        self.revocation_count.update(|count| count + 1);
+        let reason = match revocation {
+            Revocation::Restore => "the database is being restored to an earlier state",
+            Revocation::Suspension => "the database was suspended",
+            Revocation::Deletion => "the database was deleted",
+            Revocation::LoginDeletion(_) => "its login was deleted",
+        };
+        let message = format!("terminating connection because {reason}");
+        let error = SqlError::new(SqlState::ADMIN_SHUTDOWN, message);
+        let Revocation::LoginDeletion(login) = revocation else {
+            return self.update_router(database, |router, now| {
+                router.request_all_terminations(&error, now)
+            });
+        };
+        let ids = Vec::from_iter(
+            (self.state.borrow().sessions.iter())
+                .filter(|(_, entry)| entry.login.is_some_and(|it| it.id == login))
+                .map(|(id, _)| *id),
+        );
+        self.update_router(database, |router, now| {
+            for id in ids {
+                router.request_termination(id, error.clone(), now);
+            }
+        });
     }
 
     fn find_cancel_target(&self, key: CancelKey) -> Option<CancelTarget> {

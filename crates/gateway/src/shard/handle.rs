@@ -19,7 +19,9 @@ use tenure_protocol::messages::session::{LeaseHolder, Pins, TransactionVersion};
 use tenure_protocol::notification::{NotificationBatch, NotificationRead};
 use tenure_protocol::statement::{Output, Request, SessionState};
 use tenure_protocol::version::{ClusterVersion, FieldSince};
-use tenure_protocol::{DatabaseId, Route, SessionId, SqlError, SqlState};
+use tenure_protocol::{
+    DatabaseId, LoginAccess, LoginGrant, ResourceLimits, Route, SessionId, SqlError, SqlState,
+};
 
 use super::{Database, Shard};
 use crate::drain::{CountedSession, create_shutdown_error};
@@ -39,6 +41,7 @@ fn generate_cancel_key(session: SessionId) -> CancelKey {
 pub(super) struct SessionEntry {
     pub client_address: SocketAddr,
     pub application_name: RefCell<SmolStr>,
+    pub login: Option<LoginGrant>,
     limits: Arc<DatabaseLimits>,
     /// Bounded by the writer's window of partial results.
     mailbox: RefCell<VecDeque<(Delivery, Option<MemoryCharge>)>>,
@@ -120,6 +123,8 @@ pub(crate) struct HandleImage {
     route: Option<Route>,
     #[serde(default, with = "FieldSince::<5>")]
     is_lease_released: bool,
+    #[serde(default, with = "FieldSince::<5>")]
+    login: Option<LoginGrant>,
 }
 
 /// Dropping it releases the session's lease.
@@ -152,6 +157,7 @@ impl SessionHandle {
             client_address,
             pins: Pins::default(),
             route: credentials.route,
+            login: credentials.login,
             is_lease_released: false,
         };
         let handle = Self::register(shard, &image, counted, limits);
@@ -205,6 +211,7 @@ impl SessionHandle {
             entry: Rc::new(SessionEntry {
                 client_address: image.client_address,
                 application_name: RefCell::default(),
+                login: image.login,
                 limits: limits.clone(),
                 mailbox: RefCell::new(VecDeque::with_capacity(1)),
                 notifications: RefCell::default(),
@@ -243,6 +250,7 @@ impl SessionHandle {
             client_address: self.entry.client_address,
             pins: router.map(|it| it.get_pins(self.id)).unwrap_or_default(),
             route: router.and_then(Router::get_route).cloned(),
+            login: self.entry.login,
             is_lease_released: self.is_lease_released(),
         }
     }
@@ -316,6 +324,18 @@ impl SessionHandle {
         self.entry.cancel_sequence.update(|sequence| sequence + 1);
     }
 
+    pub fn get_resource_limits(&self) -> ResourceLimits {
+        let state = self.shard.state.borrow();
+        let database = state.databases.get(&self.database);
+        database.map_or(ResourceLimits::DEFAULT, |it| {
+            it.router.get_settings().limits
+        })
+    }
+
+    pub fn is_login_read_only(&self) -> bool {
+        (self.entry.login).is_some_and(|login| login.access == LoginAccess::ReadOnly)
+    }
+
     pub fn get_cancel_key(&self) -> CancelKey {
         self.cancel_key
     }
@@ -324,11 +344,22 @@ impl SessionHandle {
         self.entry.application_name.replace(name.into());
     }
 
-    pub fn submit_request(&self, request: Request, has_prepared_statement: bool, may_commit: bool) {
+    /// Returns the database's limits, which it has applied to `request`.
+    pub fn submit_request(
+        &self,
+        mut request: Request,
+        has_prepared_statement: bool,
+        may_commit: bool,
+    ) -> ResourceLimits {
+        let mut limits = ResourceLimits::DEFAULT;
+        request.state.is_login_read_only = self.is_login_read_only();
         self.entry.may_commit.set(may_commit);
         self.shard.update_router(self.database, |router, now| {
+            limits = router.get_settings().limits;
+            limits.limit_timeouts(&mut request.timeouts);
             router.submit_request(self.id, request, has_prepared_statement, may_commit, now);
         });
+        limits
     }
 
     pub fn continue_request(&self) {

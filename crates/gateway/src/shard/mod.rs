@@ -72,6 +72,8 @@ pub(crate) struct Shard {
     number: u32,
     pub node: Node,
     pub controller: ControllerClient,
+    /// The number of [`GatewayRequest::RevokeSessions`] that it has answered.
+    pub revocation_count: Cell<u64>,
     incarnation: watch::Sender<Option<Revision>>,
     /// Becomes `incarnation` once the previous one's sessions have ended.
     next_incarnation: Cell<Option<Revision>>,
@@ -115,6 +117,7 @@ pub(crate) async fn run_shard(
         number,
         controller: node.create_controller_client(),
         node,
+        revocation_count: Cell::new(0),
         incarnation: watch::Sender::default(),
         next_incarnation: Cell::new(None),
         started_at: Instant::now(),

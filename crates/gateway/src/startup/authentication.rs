@@ -41,7 +41,7 @@ pub(crate) async fn authenticate_client(
 
     let verifier = match &credentials {
         Some(credentials) => credentials.verifier.clone(),
-        None => create_mock_verifier(config, &startup.database),
+        None => create_mock_verifier(config, startup),
     };
     let secret = ScramSecret::Verifier {
         salt: verifier.salt.into(),
@@ -57,9 +57,7 @@ pub(crate) async fn authenticate_client(
 
     match (scram.on_client_final_message(&client_final), credentials) {
         // The other kind of final message, `e=`, reports a failure.
-        (Ok(server_final), Some(credentials))
-            if server_final.starts_with("v=") && credentials.user == startup.user =>
-        {
+        (Ok(server_final), Some(credentials)) if server_final.starts_with("v=") => {
             Ok((credentials, server_final))
         }
         _ => Err(create_password_error(startup)),
@@ -88,9 +86,11 @@ async fn exchange_messages(
     }
 }
 
-fn create_mock_verifier(config: &StartupConfig, database_name: &str) -> ScramVerifier {
+fn create_mock_verifier(config: &StartupConfig, startup: &StartupRequest) -> ScramVerifier {
     let hasher = Sha256::new_with_prefix(config.mock_salt_key);
-    let digest = hasher.chain_update(database_name).finalize();
+    let digest = hasher
+        .chain_update(format!("{}\0{}", startup.database, startup.user))
+        .finalize();
     ScramVerifier {
         salt: std::array::from_fn(|index| digest[index]),
         iteration_count: SCRAM_ITERATIONS as u32,

@@ -43,7 +43,7 @@ pub(crate) struct StartupConfig {
     pub login_throttle: LoginThrottle,
     pub tls: Option<Tls>,
     pub is_tls_required: bool,
-    /// Derives a stable salt for a database that does not exist.
+    /// Derives a stable salt for a database or login that does not exist.
     pub mock_salt_key: [u8; 32],
     pub cancel_requests: mpsc::Sender<CancelRequest>,
 }
@@ -85,7 +85,7 @@ async fn admit_client(
     let deadline = Instant::now() + HOLD_TIMEOUT;
     let (throttle, host) = (&config.login_throttle, address.ip());
     throttle.check_delay(host, &startup.database, Instant::now().into_std())?;
-    let credentials = fetch_credentials(shard, &startup.database, deadline).await?;
+    let credentials = fetch_credentials(shard, &startup.database, &startup.user, deadline).await?;
     let outcome = authentication::authenticate_client(client, config, &startup, credentials).await;
     if let Err(Interrupt::Disconnected) = outcome {
         return Err(Interrupt::Disconnected);
@@ -98,7 +98,8 @@ async fn admit_client(
     let (proven_credentials, server_final) = outcome?;
     // The client chooses when it sends its proof, and the catalog may have changed until then.
     let deadline = deadline.max(Instant::now() + MIN_ADMISSION_TIMEOUT);
-    let credentials = (fetch_credentials(shard, &startup.database, deadline).await?)
+    let credentials = (fetch_credentials(shard, &startup.database, &startup.user, deadline)
+        .await?)
         .filter(|credentials| credentials.verifier == proven_credentials.verifier)
         .ok_or_else(|| authentication::create_password_error(&startup))?;
     client.slot.assign_database(credentials.database);
@@ -142,10 +143,12 @@ async fn admit_client(
     Ok((handle, parameters))
 }
 
-/// Returns `None` if there is no such database.
+/// Returns `None` if there is no such database or login. A session that opens before the caller's next
+/// `await` misses no revocation.
 async fn fetch_credentials(
     shard: &Shard,
     database_name: &str,
+    user: &str,
     deadline: Instant,
 ) -> Outcome<Option<Credentials>> {
     let create_timeout_error = |_| create_refusal("no controller is reachable");
@@ -156,12 +159,16 @@ async fn fetch_credentials(
         let request = ControllerRequest::GetCredentials {
             database_name: database_name.to_owned(),
             gateway,
+            user: user.to_owned(),
         };
+        let revocation_count = shard.revocation_count.get();
         let response = timeout_at(deadline, shard.controller.call(&request)).await;
         match response.map_err(create_timeout_error)? {
+            // The response may be older than that revocation.
+            Ok(_) if shard.revocation_count.get() != revocation_count => {}
             Ok(ControllerResponse::Credentials(credentials)) => {
                 shard.node.bind_to_cluster();
-                return Ok(Some(credentials));
+                return Ok((credentials.user == user).then_some(credentials));
             }
             Ok(_) => return Err(create_refusal("the controller sent no credentials")),
             Err(ControllerError::GatewayRevoked) => revoked_incarnation = gateway,

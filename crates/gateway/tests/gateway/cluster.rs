@@ -183,6 +183,7 @@ impl Catalog {
             {
                 "shop" | "blog" => Ok(ControllerResponse::Credentials(Credentials {
                     is_suspended: false,
+                    login: None,
                     database: DATABASE,
                     verifier: create_verifier(&format!(
                         "password of {database_name}{}",

@@ -1,12 +1,14 @@
 //! A branch starts with its ancestor's stack at one LSN, and so copies no page.
 
-use tenure_protocol::messages::page_server::{BorrowedObject, PageServerError};
+use tenure_protocol::messages::page_server::{BorrowedObject, PageServerError, ReplacementIndex};
 use tenure_protocol::{DatabaseId, Lsn};
+use tokio::task::spawn_blocking;
 
 use super::FIRST_INDEX_VERSION;
 use crate::StorageError;
 use crate::context::Context;
 use crate::index::{Index, split_pending_layers};
+use crate::layer::{Commit, Layer, LayerKind};
 use crate::storage::Storage;
 
 /// How often the search starts over because the ancestor replaced the index that it had found.
@@ -19,13 +21,61 @@ pub async fn create_branch(
     ancestor: DatabaseId,
     lsn: Lsn,
 ) -> Result<Vec<BorrowedObject>, PageServerError> {
-    let mut retry_count = 0;
-    let mut index = loop {
-        match build_branch_index(&context.storage, ancestor, lsn).await {
-            Err(error) if error.is_not_found() && retry_count < MAX_RETRY_COUNT => retry_count += 1,
-            result => break result??,
-        }
+    let index = find_branch_index(&context.storage, ancestor, lsn).await?;
+    write_first_index(context, database, index).await
+}
+
+/// Like [`create_branch`]. An empty layer skips the LSNs that the replaced database has used.
+pub async fn create_replacement(
+    context: &Context,
+    request: ReplacementIndex,
+) -> Result<Vec<BorrowedObject>, PageServerError> {
+    let (start_lsn, end_lsn) = (request.source_lsn, request.first_lsn);
+    if end_lsn <= start_lsn {
+        let message = format!("first_lsn {end_lsn} does not exceed source_lsn {start_lsn}");
+        return Err(PageServerError::InvalidRequest(message));
+    }
+    let mut index = find_branch_index(&context.storage, request.source, start_lsn).await?;
+    let writer = (context.storage).create_writer(request.database, FIRST_INDEX_VERSION);
+    let object = spawn_blocking(|| writer.finish()).await;
+    let newest_layer = index.layers.as_slice().last();
+    let end_commit = Commit {
+        timestamp_us: request.timestamp_us,
+        page_count: newest_layer.map_or(0, |layer| layer.end_commit.page_count),
     };
+    index.layers.insert(Layer {
+        object: object.map_err(StorageError::from)??,
+        start_lsn,
+        end_lsn,
+        end_commit,
+        net_size: 0,
+        page_tree: None,
+        kind: LayerKind::Summary,
+    });
+    index.oldest_lsn = end_lsn;
+    write_first_index(context, request.database, index).await
+}
+
+async fn find_branch_index(
+    storage: &Storage,
+    ancestor: DatabaseId,
+    lsn: Lsn,
+) -> Result<Index, PageServerError> {
+    let mut retry_count = 0;
+    loop {
+        match build_branch_index(storage, ancestor, lsn).await {
+            Err(error) if error.is_not_found() && retry_count < MAX_RETRY_COUNT => retry_count += 1,
+            result => return result?,
+        }
+    }
+}
+
+async fn write_first_index(
+    context: &Context,
+    database: DatabaseId,
+    mut index: Index,
+) -> Result<Vec<BorrowedObject>, PageServerError> {
+    let lsn = index.get_end_lsn();
     match context.storage.write_index(database, &index).await {
         // An earlier call has taken effect. Its index has the same state, maybe in other layers.
         Err(StorageError::ObjectStore(object_store::Error::AlreadyExists { .. })) => {

@@ -9,7 +9,7 @@ mod import;
 use tenure_protocol::Revision;
 
 use crate::index::IndexVersion;
-pub use branch::create_branch;
+pub use branch::{create_branch, create_replacement};
 pub use import::{Imports, finish_import, import_pages};
 
 /// It sorts below the index of every uploader.

@@ -225,6 +225,10 @@ impl Database {
         source: &LogSource,
         required_lsn: Lsn,
     ) -> Result<Snapshot, PageServerError> {
+        // A replaced database has no log whose trim would reveal that the index is outdated.
+        if source.acceptors.is_empty() {
+            (self.wait_for_index_through(required_lsn, context.config.wait_timeout)).await?;
+        }
         let take_snapshot = |state: &mut State| match state.is_ingest_paused {
             true => state.take_snapshot(Lsn::ZERO),
             false => state.take_snapshot(required_lsn),

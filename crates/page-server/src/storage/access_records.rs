@@ -6,7 +6,8 @@ use std::sync::Arc;
 use object_store::PutMode;
 use object_store::path::Path;
 use tenure_protocol::messages::page_server::AccessRecord;
-use tenure_protocol::{DatabaseId, Revision};
+use tenure_protocol::version::with_message_version;
+use tenure_protocol::{ClusterVersion, DatabaseId, Revision};
 
 use super::Storage;
 use super::envelope::{Envelope, encode_envelope};
@@ -14,7 +15,8 @@ use crate::StorageError;
 
 const PREFIX: &str = "access";
 const MAGIC: &[u8; 4] = b"TNAC";
-const FORMAT_VERSION: u16 = 1;
+/// The cluster version whose message encoding each format version, from 1 on, has.
+const ENCODINGS: [ClusterVersion; 2] = [ClusterVersion(4), ClusterVersion(5)];
 
 impl Storage {
     /// Returns once every later restore will find `record` or a newer one.
@@ -22,10 +24,7 @@ impl Storage {
         self: &Arc<Self>,
         record: &AccessRecord,
     ) -> Result<(), StorageError> {
-        let (id, contents) = (
-            record.database,
-            encode_envelope(MAGIC, FORMAT_VERSION, record),
-        );
+        let (id, contents) = (record.database, encode_record(record));
         let path = get_path(id, record.revision);
         (self
             .with_reserve()
@@ -54,8 +53,7 @@ impl Storage {
         };
         let path = get_path(id, revision);
         let bytes = self.client.read_object(&path).await?;
-        let envelope = Envelope::parse(&path, &bytes, MAGIC, FORMAT_VERSION);
-        match envelope.and_then(|envelope| envelope.decode_body()) {
+        match decode_record(&path, &bytes) {
             Err(StorageError::Corrupt(_)) => Ok(Err(revision)),
             result => Ok(Ok(Some(result?))),
         }
@@ -90,6 +88,21 @@ impl Storage {
     }
 }
 
+/// Uses format version 2 only for the fields that need it, which are empty before cluster version 5.
+fn encode_record(record: &AccessRecord) -> Vec<u8> {
+    let version = 1 + u16::from(!record.logins.is_empty() || record.predecessor.is_some());
+    with_message_version(ENCODINGS[usize::from(version) - 1], || {
+        encode_envelope(MAGIC, version, record)
+    })
+}
+
+fn decode_record(path: &Path, bytes: &[u8]) -> Result<AccessRecord, StorageError> {
+    let envelope = Envelope::parse(path, bytes, MAGIC, ENCODINGS.len() as u16)?;
+    with_message_version(ENCODINGS[usize::from(envelope.version) - 1], || {
+        envelope.decode_body()
+    })
+}
+
 pub(super) fn get_access_prefix(id: DatabaseId) -> String {
     format!("{PREFIX}/{id}")
 }
@@ -101,12 +114,14 @@ fn get_path(id: DatabaseId, revision: Revision) -> Path {
 #[cfg(test)]
 mod tests {
     use tenure_protocol::messages::controller::ScramVerifier;
+    use tenure_protocol::messages::page_server::Predecessor;
+    use tenure_protocol::{Login, LoginAccess, LoginGrant, Lsn};
 
     use super::*;
 
     #[test]
     fn an_access_record_has_its_golden_bytes() {
-        let record = AccessRecord {
+        let mut record = AccessRecord {
             database: DatabaseId(1),
             revision: Revision(2),
             name: "a".into(),
@@ -118,6 +133,8 @@ mod tests {
             },
             is_suspended: true,
             is_deleted: false,
+            logins: Vec::new(),
+            predecessor: None,
         };
         let expected: [&[u8]; _] = [
             &[1, 2, 1, b'a'],
@@ -127,6 +144,30 @@ mod tests {
             &[6; 32],
             &[1, 0],
         ];
-        assert_eq!(postcard::to_vec(&record).unwrap(), expected.concat());
+        assert_encoding(&record, 1, &expected.concat());
+
+        record.logins.push(Login {
+            name: "b".into(),
+            verifier: record.verifier.clone(),
+            grant: LoginGrant {
+                id: Revision(7),
+                access: LoginAccess::ReadWrite,
+            },
+        });
+        record.predecessor = Some(Predecessor {
+            id: DatabaseId(8),
+            first_id: DatabaseId(9),
+            end_lsn: Lsn(10),
+            replaced_at_us: 11,
+        });
+        let (prefix, verifier) = (expected.concat(), expected[1..5].concat());
+        let expected: [&[u8]; _] = [&prefix, &[1, 1, b'b'], &verifier, &[7, 1, 1, 8, 9, 10, 11]];
+        assert_encoding(&record, 2, &expected.concat());
+    }
+
+    fn assert_encoding(record: &AccessRecord, version: u8, body: &[u8]) {
+        let bytes = encode_record(record);
+        assert_eq!(bytes[4..bytes.len() - 4], [&[version, 0], body].concat());
+        assert_eq!(decode_record(&"path".into(), &bytes).unwrap(), *record);
     }
 }

@@ -11,9 +11,10 @@ use super::acceptor_control::{CatalogLog, DiskStatus};
 use super::handoff::PhaseDurations;
 use super::page_server::{Pins, StoreStatus, StoreWrite};
 use crate::service::define_service;
+use crate::version::FieldSince;
 use crate::{
-    Build, CatalogId, DatabaseId, Epoch, Lsn, NodeId, Peer, Revision, Role, Route, SessionId, Size,
-    Term, TermGrant, WriterId,
+    Build, CatalogId, DatabaseId, Epoch, LoginGrant, Lsn, NodeId, Peer, Revision, Role, Route,
+    SessionId, Size, Term, TermGrant, WriterId,
 };
 
 define_service! {
@@ -96,6 +97,9 @@ pub enum ControllerRequest {
         database_name: String,
         /// The incarnation that would hold the session, which may not know yet that it is revoked.
         gateway: Option<Revision>,
+        /// The response is for the database's own login, unless another one has this name.
+        #[serde(with = "FieldSince::<5>")]
+        user: String,
     },
     /// Returns the database's route, waking it if it is stopped and waiting a bounded time for its
     /// writer. If `unreachable_term` is still the route's term, the controller probes that writer's
@@ -217,6 +221,9 @@ pub struct Credentials {
     pub route: Option<Route>,
     /// The gateway tells this only to a client that has authenticated.
     pub is_suspended: bool,
+    /// `None` for the database's own login.
+    #[serde(with = "FieldSince::<5>")]
+    pub login: Option<LoginGrant>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -5,8 +5,8 @@ use serde::{Deserialize, Serialize};
 
 use super::session::PinReason;
 use crate::service::define_service;
-use crate::version::FieldSince;
-use crate::{DatabaseId, Route, SessionId};
+use crate::version::{FieldSince, VariantSince};
+use crate::{DatabaseId, Revision, Route, SessionId};
 
 define_service! {
     GatewayControlService: GatewayControl, GatewayRequest => GatewayResponse
@@ -31,6 +31,19 @@ pub enum GatewayRequest {
     /// has given up, and the client has sent another statement.
     FindCancelTarget(CancelKey),
     CancelTarget(CancelTarget),
+    /// Closes the affected sessions with `57P01`, and admits none with credentials from before.
+    #[serde(with = "VariantSince::<5>")]
+    RevokeSessions((DatabaseId, Revocation)),
+}
+
+/// Why a database's sessions end.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Revocation {
+    Restore,
+    Suspension,
+    Deletion,
+    /// Affects only the sessions that have this [`LoginGrant::id`](crate::LoginGrant::id).
+    LoginDeletion(Revision),
 }
 
 /// Names the messages that a session is processing.

@@ -8,8 +8,8 @@ use super::append::TermHistory;
 use super::controller::ScramVerifier;
 use crate::page::{PageNumber, StartupImage};
 use crate::service::define_service;
-use crate::version::VariantSince;
-use crate::{CatalogId, DatabaseId, Epoch, Lsn, NodeId, Peer, Revision, StoreOwner};
+use crate::version::{FieldSince, VariantSince};
+use crate::{CatalogId, DatabaseId, Epoch, Login, Lsn, NodeId, Peer, Revision, StoreOwner};
 
 define_service! {
     /// A request comes with the caller's catalog, which must own the page server's object store.
@@ -190,6 +190,32 @@ pub enum PageServerRequest {
     /// Asks for the databases of that request in the epoch.
     #[serde(with = "VariantSince::<5>")]
     ReadFenceList(Epoch),
+    /// Like [`Self::CreateBranch`], for a database that takes the name of another.
+    #[serde(with = "VariantSince::<5>")]
+    CreateReplacement(ReplacementIndex),
+}
+
+/// The first index of `database`, which has at `first_lsn` the state that `source` had at `source_lsn`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ReplacementIndex {
+    pub database: DatabaseId,
+    pub source: DatabaseId,
+    pub source_lsn: Lsn,
+    /// Must exceed `source_lsn`.
+    pub first_lsn: Lsn,
+    /// The Unix time of the commit at `first_lsn`.
+    pub timestamp_us: u64,
+}
+
+/// The database whose name another one has taken, in a restore in place or an undeletion.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Predecessor {
+    pub id: DatabaseId,
+    /// The first database of the chain of predecessors.
+    pub first_id: DatabaseId,
+    pub end_lsn: Lsn,
+    /// A Unix time.
+    pub replaced_at_us: u64,
 }
 
 /// The addresses and disks that an acceptor has had as of `revision`, the current ones last. The
@@ -210,6 +236,10 @@ pub struct AccessRecord {
     pub verifier: ScramVerifier,
     pub is_suspended: bool,
     pub is_deleted: bool,
+    #[serde(with = "FieldSince::<5>")]
+    pub logins: Vec<Login>,
+    #[serde(with = "FieldSince::<5>")]
+    pub predecessor: Option<Predecessor>,
 }
 
 /// A page server's use of the object store since its process started. Sizes are in bytes.

@@ -36,6 +36,7 @@ impl Session {
     /// Returns `None` if the connection is refused.
     pub async fn open(gateway: &Rc<Gateway>, database: DatabaseId) -> Option<Self> {
         let request = ControllerRequest::GetCredentials {
+            user: String::new(),
             database_name: format_database_name(database),
             gateway: None,
         };

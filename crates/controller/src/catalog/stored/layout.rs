@@ -3,15 +3,17 @@
 
 use tenure_protocol::messages::acceptor_control::DiskStatus;
 use tenure_protocol::messages::controller::{Registration, ScramVerifier, WriterRequest};
+use tenure_protocol::messages::gateway_control::Revocation;
 use tenure_protocol::messages::handoff::PhaseDurations;
 use tenure_protocol::messages::page_server::{
-    AcceptorRecord, BorrowedObject, CollectionReport, StoreWrite,
+    AcceptorRecord, BorrowedObject, CollectionReport, Predecessor, StoreWrite,
 };
 use tenure_protocol::messages::usage::{DataSize, UsageChange, UsageReport, UsageReportId};
 use tenure_protocol::{
     Build, CatalogId, ConcurrencyControl, ConsumedSeal, DatabaseSettings, DefaultIsolation,
-    IdleLeaseTimeout, IsolationLevel, Membership, Peer, ResourceLimits, Role, Seal,
-    SessionStatePolicy, Size, StoreOwner, TermGrant, VersionRange, WriterLocation,
+    IdleLeaseTimeout, IsolationLevel, Login, LoginAccess, LoginGrant, Membership, Peer,
+    ResourceLimits, Role, Seal, SessionStatePolicy, Size, StoreOwner, TermGrant, VersionRange,
+    WriterLocation,
 };
 
 use super::codec::{
@@ -44,6 +46,7 @@ store_enums! {
         41 since 4 => SetAcceptorDisk { node, incarnation, disk },
         42 since 4 => FinishAcceptorRecord(node, revision),
         43 since 5 => RecordStoreWrite(node, write),
+        60 since 5 => BeginReplacement { database, replaced, source },
     }
     DatabaseCommand {
         0 => UpdateSettings(patch),
@@ -70,6 +73,8 @@ store_enums! {
         21 => SetInitialPageCount(page_count),
         30 since 4 => DeferSeal { stop },
         50 since 5 => SpreadStorage,
+        60 since 5 => CreateLogin { name, verifier, access },
+        61 since 5 => DeleteLogin(name),
     }
     WriterRequest {
         0 => RenewTerm { held_term, is_final_lsn_outstanding },
@@ -111,7 +116,10 @@ store_enums! {
         4 => Detach { page_server, revision },
         5 => DeleteLayers { page_server, revision },
         6 since 4 => RecordAccess { page_server, revision },
+        7 since 5 => RevokeSessions { gateway, incarnation, revocation },
     }
+    Revocation { 0 => Restore, 1 => Suspension, 2 => Deletion, 3 => LoginDeletion(login) }
+    LoginAccess { 0 => ReadOnly, 1 => ReadWrite }
 
     HandoffRequester { 0 => Operator, 1 => Drain, 2 => Autoscaler, 3 => LinkFault }
     HandoffState { 0 => InProgress, 1 => Cancelling, 2 => Completed, 3 => Cancelled, 4 => Failed }
@@ -172,8 +180,10 @@ store_structs! {
         id, name, verifier, size, settings, is_autoscaled, config_revision, newest_term, acceptors,
         next_acceptors, leaving_acceptors, page_servers, uploader, lifecycle, history, handoffs,
         cleanups, inherits_session_state since 2 = has_initial_policy(settings),
-        usage since 2, is_suspended since 3,
+        usage since 2, is_suspended since 3, logins since 5, lineage since 5,
     }
+    Login { name, verifier, grant }
+    LoginGrant { id, access }
     NewDatabase {
         name, verifier, size, settings, is_autoscaled, retention_ms, acceptor_count,
         inherits_session_state since 2 = has_initial_policy(settings),
@@ -219,10 +229,12 @@ store_structs! {
     History { retention_ms, borrowed_objects, changed_at, deleted_at_us since 2, advanced_at since 4 }
     BorrowedObject { owner, nonce }
     CollectionReport { borrowed_objects, is_complete }
-    Creation { database, ancestor }
+    Creation { database, ancestor, replaced since 5 }
+    Lineage { predecessor, is_record_pending, successor, deleted_lsn }
+    Predecessor { id, first_id, end_lsn, replaced_at_us }
     RestoredDatabase {
         id, definition, log, holders, borrowed_objects, usage since 2, is_suspended since 3,
-        placement since 5,
+        placement since 5, logins since 5, lineage since 5,
     }
 
     Usage { reported, awake_time, page_time, updated_at }

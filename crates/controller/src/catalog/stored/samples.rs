@@ -8,9 +8,10 @@ use std::time::Duration;
 
 use tenure_protocol::messages::acceptor_control::DiskStatus;
 use tenure_protocol::messages::controller::{Registration, ScramVerifier, WriterRequest};
+use tenure_protocol::messages::gateway_control::Revocation;
 use tenure_protocol::messages::handoff::PhaseDurations;
 use tenure_protocol::messages::page_server::{
-    AcceptorRecord, BorrowedObject, CollectionReport, StoreWrite,
+    AcceptorRecord, BorrowedObject, CollectionReport, Predecessor, StoreWrite,
 };
 use tenure_protocol::messages::usage::{DataSize, UsageChange, UsageReport, UsageReportId};
 use tenure_protocol::*;
@@ -185,6 +186,7 @@ pub fn list_catalogs() -> Vec<(&'static str, Catalog)> {
                 ..Catalog::default()
             },
         ),
+        ("catalog_with_replacement", build_catalog_with_replacement()),
         ("catalog_with_usage", build_catalog_with_usage()),
         (
             "catalog_with_access_record",
@@ -221,6 +223,61 @@ fn build_catalog_with_access_record() -> Catalog {
     }];
     Catalog {
         databases: [(database.id, database)].into_iter().collect(),
+        ..Catalog::default()
+    }
+}
+
+fn build_catalog_with_replacement() -> Catalog {
+    let lineage = Lineage {
+        predecessor: Some(Predecessor {
+            id: DatabaseId(610),
+            first_id: DatabaseId(611),
+            end_lsn: Lsn(612),
+            replaced_at_us: 613,
+        }),
+        is_record_pending: true,
+        successor: Some(DatabaseId(614)),
+        deleted_lsn: Some(Lsn(615)),
+    };
+    let login = Login {
+        name: "analyst".into(),
+        verifier: VERIFIER,
+        grant: LoginGrant {
+            id: Revision(616),
+            access: LoginAccess::ReadOnly,
+        },
+    };
+    let build_cleanup = |revocation| Cleanup::RevokeSessions {
+        gateway: "g1".into(),
+        incarnation: Revision(617),
+        revocation,
+    };
+    let revocations = [
+        Revocation::Restore,
+        Revocation::Suspension,
+        Revocation::Deletion,
+        Revocation::LoginDeletion(Revision(618)),
+    ];
+    let database = Database {
+        logins: thin_vec![login.clone()],
+        lineage: Some(lineage.into()),
+        cleanups: revocations.map(build_cleanup).into(),
+        ..build_database(619, Lifecycle::Deleted)
+    };
+    let creation = Creation {
+        database: build_database(614, Lifecycle::Stopped { lsn: Lsn::ZERO }),
+        ancestor: Some(DatabaseId(610)),
+        replaced: Some(database.id),
+    };
+    let restored = RestoredDatabase {
+        logins: vec![login],
+        lineage,
+        ..list_restored_databases().remove(0)
+    };
+    Catalog {
+        databases: [(database.id, database)].into_iter().collect(),
+        creations: [(creation.database.id, creation)].into(),
+        restored_databases: Some(vec![restored].into()),
         ..Catalog::default()
     }
 }
@@ -307,6 +364,7 @@ fn build_catalog() -> Catalog {
     let creation = Creation {
         database: build_database(34, Lifecycle::Stopped { lsn: Lsn::ZERO }),
         ancestor: Some(DatabaseId(30)),
+        replaced: None,
     };
     Catalog {
         revision: Epoch(1).build_revision(35),
@@ -445,6 +503,8 @@ fn build_database(id: u64, lifecycle: Lifecycle) -> Database {
         inherits_session_state: true,
         is_autoscaled: true,
         is_suspended: false,
+        logins: thin_vec![],
+        lineage: None,
         config_revision: Revision(54),
         newest_term: Term(55),
         acceptors: vec!["a1".into(), "a2".into()],
@@ -573,6 +633,13 @@ pub fn list_placed_commands() -> Vec<(&'static str, Command, Option<Placement>)>
     });
     let restored = RestoredDatabase { placement: placement.clone(), ..list_restored_databases().remove(0) };
     vec![
+        ("begin_replacement", Command::BeginReplacement {
+            database: build_definition().into(), replaced: DatabaseId(600), source: DatabaseId(601),
+        }, placement.clone()),
+        ("create_login", Command::Database(DatabaseId(602), DatabaseCommand::CreateLogin {
+            name: "app".into(), verifier: VERIFIER, access: LoginAccess::ReadWrite,
+        }), None),
+        ("delete_login", Command::Database(DatabaseId(603), DatabaseCommand::DeleteLogin("app".into())), None),
         ("spread_storage", Command::Database(DatabaseId(503), DatabaseCommand::SpreadStorage), placement),
         ("restore_placed_database", Command::Restore(Epoch(1), RestoreStep::AddDatabases(vec![restored])), None),
     ]
@@ -586,6 +653,8 @@ fn list_restored_databases() -> Vec<RestoredDatabase> {
         holders: vec!["a1".into()],
         placement: None,
         is_suspended: false,
+        logins: Vec::new(),
+        lineage: Lineage::default(),
         usage: Usage::default(),
         borrowed_objects: vec![BORROWED_OBJECT],
     };

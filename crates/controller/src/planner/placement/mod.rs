@@ -164,7 +164,9 @@ fn place_command(
     };
     match command {
         _ if !catalog.requires_placements() => return Ok(None),
-        Command::CreateDatabase(database) | Command::BeginCreation { database, .. } => {
+        Command::CreateDatabase(database)
+        | Command::BeginCreation { database, .. }
+        | Command::BeginReplacement { database, .. } => {
             placement.acceptors = Some(fleet.choose_new_acceptors(database.acceptor_count)?);
             placement.page_servers = Some(fleet.choose_new_page_servers()?);
         }

@@ -11,7 +11,7 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 use smol_str::SmolStr;
 use tenure_protocol::statement::{IntervalStyle, Settings, Step, TimeZoneId, Timeouts};
-use tenure_protocol::{ClusterVersion, IsolationName, SqlError, SqlState};
+use tenure_protocol::{ClusterVersion, IsolationName, ResourceLimits, SqlError, SqlState};
 
 use super::image::SharedValues;
 use crate::limits::{ALLOWANCE_SIZE, DatabaseLimits, MemoryCharge};
@@ -82,6 +82,9 @@ pub(crate) struct Parameters {
     reported: Option<Rc<Values>>,
     /// The values before the transaction's first change, and at each savepoint since then.
     snapshots: Vec<(Option<String>, Rc<Values>)>,
+    resource_limits: ResourceLimits,
+    /// The `statement_timeout` in effect, if the database's limit overrides the session's value.
+    limited_statement_timeout: Option<SmolStr>,
     /// Derived from `current`, since every request needs them.
     timeouts: Timeouts,
     time_zone: TimeZoneId,
@@ -122,6 +125,8 @@ impl ParametersImage {
             snapshots: snapshots
                 .map(|(name, index)| Some((name, get_values(index)?)))
                 .collect::<Option<_>>()?,
+            resource_limits: ResourceLimits::DEFAULT,
+            limited_statement_timeout: None,
             timeouts: Timeouts::default(),
             time_zone: TimeZoneId::default(),
             interval_style: Default::default(),
@@ -150,6 +155,8 @@ impl Parameters {
             current: Rc::new(values),
             reported: None,
             snapshots: Vec::new(),
+            resource_limits: ResourceLimits::DEFAULT,
+            limited_statement_timeout: None,
             timeouts: Timeouts::default(),
             time_zone: TimeZoneId::default(),
             interval_style: IntervalStyle::default(),
@@ -165,6 +172,37 @@ impl Parameters {
         parameters.initial = parameters.current.clone();
         parameters.update_derived_values();
         Ok(parameters)
+    }
+
+    /// Gives the parameters that the startup packet has not set their initial values for this database and login.
+    pub(super) fn add_database_defaults(
+        &mut self,
+        limits: ResourceLimits,
+        is_login_read_only: bool,
+    ) {
+        let timeout_ms = limits.idle_in_transaction_timeout_ms;
+        let defaults = [
+            (timeout_ms != ResourceLimits::DEFAULT.idle_in_transaction_timeout_ms).then(|| {
+                (
+                    IDLE_IN_TRANSACTION_TIMEOUT,
+                    settings::format_milliseconds(timeout_ms),
+                )
+            }),
+            is_login_read_only.then(|| (DEFAULT_READ_ONLY, "on".into())),
+        ];
+        for (name, value) in defaults.into_iter().flatten() {
+            let values = Rc::make_mut(&mut self.current);
+            values.session.entry(name.into()).or_insert(value);
+            self.initial = self.current.clone();
+            self.update_derived_values();
+        }
+        self.set_resource_limits(limits);
+    }
+
+    pub(super) fn set_resource_limits(&mut self, limits: ResourceLimits) {
+        if std::mem::replace(&mut self.resource_limits, limits) != limits {
+            self.update_derived_values();
+        }
     }
 
     pub(super) fn create_image(&self) -> ParametersImage {
@@ -239,7 +277,10 @@ impl Parameters {
     }
 
     pub(super) fn get_value(&self, name: &str) -> Result<&str, SqlError> {
-        let value = self.current.get(get_canonical_name(name));
+        let value = match (get_canonical_name(name), &self.limited_statement_timeout) {
+            (STATEMENT_TIMEOUT, Some(value)) => Some(value.as_str()),
+            (name, _) => self.current.get(name),
+        };
         value.ok_or_else(|| settings::create_unknown_error(name))
     }
 
@@ -358,6 +399,10 @@ impl Parameters {
             lock_ms: get_timeout(LOCK_TIMEOUT).unwrap_or(0),
             idle_in_transaction_ms: get_timeout(IDLE_IN_TRANSACTION_TIMEOUT).unwrap_or(0),
         };
+        let mut limited = self.timeouts;
+        self.resource_limits.limit_timeouts(&mut limited);
+        self.limited_statement_timeout =
+            (limited != self.timeouts).then(|| settings::format_milliseconds(limited.statement_ms));
         let parsed_zone =
             tenure_sql::parse_time_zone(self.current.get(TIME_ZONE).unwrap_or_default());
         self.time_zone = parsed_zone.unwrap_or_default().0;
@@ -366,8 +411,9 @@ impl Parameters {
             _ => IntervalStyle::Postgres,
         };
         let entries = self.current.local.iter().chain(&self.current.session);
-        self.settings = entries
-            .map(|(name, value)| (name.as_str(), value.as_str()))
+        self.settings = (self.limited_statement_timeout.iter())
+            .map(|value| (STATEMENT_TIMEOUT, value.as_str()))
+            .chain(entries.map(|(name, value)| (name.as_str(), value.as_str())))
             .collect();
         // A transaction has the mode that was the default when it began.
         let committed = self

@@ -1,0 +1,351 @@
+//! A restore in place, its undo and an undeletion, also with faults at each step.
+
+use std::cell::Cell;
+
+use reqwest::Method;
+use serde_json::{Value, json};
+use tenure_node::get_unix_time_us;
+
+use crate::disasters::*;
+use crate::ledger::Ledger;
+use crate::operator::*;
+use crate::start_cluster;
+use crate::support::{TestCluster, wait_for_value, wait_until};
+
+const RESTORE_PATH: &str = "/v1/databases/shop/restore";
+const UNDELETE_PATH: &str = "/v1/databases/shop/undelete";
+
+async fn get_lsn(cluster: &TestCluster) -> u64 {
+    let snapshot = cluster.get("/v1/databases/shop/snapshot").await;
+    snapshot.expect_status(200)["lsn"].as_u64().unwrap()
+}
+
+/// Returns `previous_lsn`.
+async fn restore_position(cluster: &TestCluster, position: Value) -> u64 {
+    let response = cluster
+        .post(RESTORE_PATH, position)
+        .await
+        .expect_status(200);
+    let previous_lsn = response["previous_lsn"].as_u64().unwrap();
+    assert!(response["commit_lsn"].as_u64() > Some(previous_lsn));
+    previous_lsn
+}
+
+/// Returns the ledger `shop` and its LSN before some later inserts, and the ledger after those.
+async fn create_history(cluster: &TestCluster) -> (Ledger, u64, Ledger) {
+    let earlier = Ledger::create(cluster, "shop").await;
+    let (lsn, mut later) = (get_lsn(cluster).await, earlier.clone());
+    later.insert_rows(&earlier.connect(cluster).await, 5).await;
+    (earlier, lsn, later)
+}
+
+#[tokio::test]
+async fn restore_keeps_the_logins_settings_and_earlier_states() {
+    let cluster = TestCluster::start(&["--compute", "small=2"]).await;
+    let earlier = Ledger::create(&cluster, "shop").await;
+    let (lsn, time_us) = (get_lsn(&cluster).await, get_unix_time_us());
+    let (session, mut later) = (earlier.connect(&cluster).await, earlier.clone());
+    later.insert_rows(&session, 5).await;
+    later.database = cluster.create_login("shop", "app", "read_write").await;
+    expect_success(&cluster, &["db", "update", "shop", "--max-sessions", "7"]).await;
+    session
+        .batch_execute("CREATE TEMP TABLE pin (x)")
+        .await
+        .unwrap();
+    let handoff = cluster.request_handoff("shop", json!({})).await;
+    cluster.wait_for_handoff_state(&handoff, "postponed").await;
+    let before = wait_for_value("usage is recorded", async || {
+        Some(cluster.get_database("shop").await).filter(|it| it["cpu_time_us"] != 0)
+    })
+    .await;
+
+    let previous_lsn = restore_position(&cluster, json!({"timestamp_us": time_us})).await;
+    assert_eq!(previous_lsn, before["commit_lsn"]);
+    assert!(session.batch_execute("SELECT 1").await.is_err());
+    let after = cluster.get_database("shop").await;
+    assert_eq!(after["max_sessions"], 7);
+    for field in ["term", "awake_time_ms", "cpu_time_us"] {
+        assert!(after[field].as_u64() >= before[field].as_u64(), "{field}");
+    }
+    let mut restored = earlier.clone();
+    restored.assert_complete(&cluster).await;
+    cluster.move_writer("shop").await;
+    restored.assert_complete(&cluster).await;
+
+    let undo = ["db", "restore", "shop", "--lsn", &previous_lsn.to_string()];
+    let output = expect_success(&cluster, &undo).await;
+    later.assert_complete(&cluster).await;
+    let redo = Vec::from_iter(output.lines().last().unwrap().split_whitespace().skip(1));
+    expect_success(&cluster, &redo).await;
+    restored.assert_complete(&cluster).await;
+
+    for (name, ancestor) in [
+        ("by-lsn", json!({"name": "shop", "lsn": lsn})),
+        ("by-time", json!({"name": "shop", "timestamp_us": time_us})),
+    ] {
+        let mut branch = earlier.clone();
+        branch.database = cluster
+            .create_database(name, json!({"ancestor": ancestor}))
+            .await;
+        branch.assert_complete(&cluster).await;
+    }
+    let path = cluster.get_data_path().join("export.db");
+    let export = [
+        "db",
+        "export",
+        "shop",
+        path.to_str().unwrap(),
+        "--lsn",
+        &lsn.to_string(),
+    ];
+    expect_success(&cluster, &export).await;
+
+    restore_position(&cluster, json!({"lsn": 0})).await;
+    for sql in ["CREATE TABLE entries (id integer)", "DROP TABLE entries"] {
+        (earlier.connect(&cluster).await.batch_execute(sql).await).unwrap();
+        earlier.stop(&cluster).await;
+    }
+}
+
+#[tokio::test]
+async fn invalid_position_closes_no_session() {
+    let cluster = start_cluster(&[]).await;
+    let mut ledger = Ledger::create(&cluster, "shop").await;
+    let session = ledger.connect(&cluster).await;
+    for (position, status) in [
+        (json!({}), 400),
+        (json!({"lsn": 1_000_000}), 400),
+        (json!({"lsn": 1, "timestamp_us": 1}), 400),
+        (json!({"timestamp_us": u64::MAX}), 400),
+        (json!({"timestamp_us": 1}), 410),
+    ] {
+        cluster
+            .post(RESTORE_PATH, position)
+            .await
+            .expect_status(status);
+    }
+    expect_failure(&cluster, &["db", "restore", "shop"], "--lsn").await;
+    ledger.insert_rows(&session, 1).await;
+}
+
+#[tokio::test]
+async fn undo_has_every_commit_that_raced_with_the_restore() {
+    let cluster = TestCluster::start(&["--compute", "small=2"]).await;
+    let (_, lsn, mut ledger) = create_history(&cluster).await;
+    for _ in 0..3 {
+        let (session, insert_count) = (ledger.connect(&cluster).await, Cell::new(0));
+        let insert_rows = async {
+            while ledger.insert_row(&session).await.is_ok() {
+                insert_count.update(|count| count + 1);
+            }
+        };
+        let restore = async {
+            wait_until("the load runs", async || insert_count.get() > 10).await;
+            cluster.request_handoff("shop", json!({})).await;
+            restore_position(&cluster, json!({ "lsn": lsn })).await
+        };
+        let ((), previous_lsn) = tokio::join!(insert_rows, restore);
+        restore_position(&cluster, json!({ "lsn": previous_lsn })).await;
+        ledger.assert_complete(&cluster).await;
+    }
+}
+
+#[tokio::test]
+async fn loss_of_the_leader_before_the_last_step_leaves_the_old_state() {
+    let cluster = start_cluster(&[]).await;
+    let (mut earlier, lsn, mut later) = create_history(&cluster).await;
+    let position = json!({ "lsn": lsn });
+    for name in ["restore-fenced", "branch-indexed"] {
+        let failpoint = cluster.arm_failpoint(name);
+        let restore = cluster.call_controller(0, Method::POST, RESTORE_PATH, Some(&position));
+        let interrupt = async {
+            failpoint.wait_until_reached().await;
+            cluster
+                .post(RESTORE_PATH, position.clone())
+                .await
+                .expect_status(409);
+            cluster
+                .delete("/v1/databases/shop")
+                .await
+                .expect_status(409);
+            kill_leader(&cluster).await
+        };
+        let (response, leader) = tokio::join!(restore, interrupt);
+        assert!(response.ok().is_none_or(|it| it.status == 503));
+        later.assert_complete(&cluster).await;
+        cluster.start_node(&leader);
+        cluster.wait_for_node_state(&leader, "up").await;
+    }
+    restore_position(&cluster, position).await;
+    earlier.assert_complete(&cluster).await;
+}
+
+/// Restores `shop` to `lsn` in the catalog, and kills the only page server before it can record that.
+async fn restore_without_record(cluster: &TestCluster, lsn: u64) {
+    let id = cluster.get_database("shop").await["id"].clone();
+    let (failpoint, position) = (
+        cluster.arm_failpoint("branch-indexed"),
+        json!({ "lsn": lsn }),
+    );
+    let interrupt = async {
+        failpoint.wait_until_reached().await;
+        cluster.kill_node("page-server-1").await;
+        drop(failpoint);
+        wait_until("the catalog has the successor", async || {
+            cluster.get_database("shop").await["id"] != id
+        })
+        .await;
+    };
+    tokio::select! {
+        response = cluster.post(RESTORE_PATH, position) => drop(response.expect_status(503)),
+        () = interrupt => {}
+    }
+}
+
+#[tokio::test]
+async fn next_leader_records_a_committed_restore() {
+    let cluster = start_cluster(&["--page-servers", "1"]).await;
+    let (mut earlier, lsn, _) = create_history(&cluster).await;
+    restore_without_record(&cluster, lsn).await;
+    kill_leader(&cluster).await;
+    cluster.start_node("page-server-1");
+    earlier.assert_complete(&cluster).await;
+}
+
+#[tokio::test]
+async fn loss_of_the_catalog_before_the_record_leaves_the_old_state() {
+    let cluster = start_cluster(&["--page-servers", "1"]).await;
+    let (_, lsn, mut later) = create_history(&cluster).await;
+    create_backup(&cluster).await;
+    restore_without_record(&cluster, lsn).await;
+    wipe_nodes(&cluster, "controller").await;
+    cluster.start_node("page-server-1");
+    restore_backup(&cluster, ACCEPTORS).await;
+    later.assert_complete(&cluster).await;
+}
+
+#[tokio::test]
+async fn older_backup_loses_no_commit_after_a_restore_or_an_undeletion() {
+    let cluster = start_cluster(&[]).await;
+    let (mut earlier, lsn, mut later) = create_history(&cluster).await;
+    expect_success(&cluster, &["db", "update", "shop", "--max-sessions", "7"]).await;
+    create_backup(&cluster).await;
+    let previous_lsn = restore_position(&cluster, json!({ "lsn": lsn })).await;
+    earlier.assert_complete(&cluster).await;
+    earlier.stop(&cluster).await;
+    expect_success(&cluster, &["db", "delete", "shop", "--yes"]).await;
+    expect_success(&cluster, &["db", "undelete", "shop"]).await;
+    earlier.assert_complete(&cluster).await;
+
+    wipe_nodes(&cluster, "controller").await;
+    let report = restore_backup(&cluster, ACCEPTORS).await;
+    assert_eq!(report["database_count"], 2);
+    for field in ["recovered_databases", "deleted_databases"] {
+        assert_eq!(report[field], json!([]));
+    }
+    earlier.assert_complete(&cluster).await;
+    assert_eq!(cluster.get_database("shop").await["max_sessions"], 7);
+    restore_position(&cluster, json!({ "lsn": previous_lsn })).await;
+    later.assert_complete(&cluster).await;
+}
+
+#[tokio::test]
+async fn undo_outlasts_the_grace_period() {
+    let cluster = start_cluster(&["--deletion-grace-seconds", "0"]).await;
+    let (_, lsn, mut later) = create_history(&cluster).await;
+    let previous_lsn = restore_position(&cluster, json!({ "lsn": lsn })).await;
+    Ledger::create(&cluster, "other").await.stop(&cluster).await;
+    let directory = get_object_directory(&cluster, "other").await;
+    expect_success(&cluster, &["db", "delete", "other", "--yes"]).await;
+    wait_until("a later deletion ends", async || !directory.exists()).await;
+    expect_failure(&cluster, &["db", "undelete", "other"], "grace period").await;
+    restore_position(&cluster, json!({ "lsn": previous_lsn })).await;
+    later.assert_complete(&cluster).await;
+}
+
+#[tokio::test]
+async fn expiry_of_the_earlier_states_keeps_the_restored_one() {
+    let cluster = start_cluster(&["--deletion-grace-seconds", "0"]).await;
+    let mut ledger = Ledger::create(&cluster, "shop").await;
+    ledger.stop(&cluster).await;
+    expect_success(&cluster, &["db", "update", "shop", "--retention", "1s"]).await;
+    create_backup(&cluster).await;
+    let marker_path = format!("created/{}", cluster.get_database("shop").await["id"]);
+    let marker_path = get_store_path(&cluster).join(marker_path);
+    assert!(marker_path.exists());
+    let position = json!({"lsn": get_lsn(&cluster).await});
+    restore_position(&cluster, position.clone()).await;
+    wait_until("the predecessor is deleted", async || !marker_path.exists()).await;
+    cluster
+        .post(RESTORE_PATH, position)
+        .await
+        .expect_status(410);
+
+    wipe_nodes(&cluster, "page-server").await;
+    ledger.assert_complete(&cluster).await;
+    wipe_nodes(&cluster, "controller").await;
+    restore_backup(&cluster, ACCEPTORS).await;
+    ledger.assert_complete(&cluster).await;
+}
+
+#[tokio::test]
+async fn undeletion_brings_back_the_last_database_of_a_name() {
+    let cluster = start_cluster(&[]).await;
+    cluster
+        .post(UNDELETE_PATH, json!({}))
+        .await
+        .expect_status(404);
+    expect_success(&cluster, &["db", "create", "shop"]).await;
+    let url = expect_success(&cluster, &["db", "url", "shop"]).await;
+    expect_success(&cluster, &["db", "delete", "shop", "--yes"]).await;
+    expect_success(&cluster, &["db", "undelete", "shop"]).await;
+    assert_eq!(expect_success(&cluster, &["db", "url", "shop"]).await, url);
+    expect_success(&cluster, &["db", "delete", "shop", "--yes"]).await;
+
+    let mut ledger = Ledger::create(&cluster, "shop").await;
+    ledger.database = cluster.create_login("shop", "app", "read_write").await;
+    cluster
+        .post(UNDELETE_PATH, json!({}))
+        .await
+        .expect_status(409);
+    ledger.stop(&cluster).await;
+    expect_success(&cluster, &["db", "delete", "shop", "--yes"]).await;
+    kill_leader(&cluster).await;
+    cluster
+        .post(UNDELETE_PATH, json!({}))
+        .await
+        .expect_status(200);
+    ledger.assert_complete(&cluster).await;
+
+    ledger.stop(&cluster).await;
+    let directory = get_object_directory(&cluster, "shop").await;
+    cluster
+        .delete("/v1/databases/shop")
+        .await
+        .expect_status(204);
+    std::fs::remove_dir_all(directory).unwrap();
+    cluster
+        .post(UNDELETE_PATH, json!({}))
+        .await
+        .expect_status(410);
+}
+
+#[tokio::test]
+async fn commits_after_a_restore_survive_the_loss_of_a_zone() {
+    let cluster = start_cluster(&["--zones", "3", "--acceptors", "6"]).await;
+    let (mut earlier, lsn, _) = create_history(&cluster).await;
+    restore_position(&cluster, json!({ "lsn": lsn })).await;
+    earlier.assert_complete(&cluster).await;
+    let acceptors = cluster.get_database("shop").await["acceptors"].clone();
+    let get_zone = |id: &Value| get_flag(&cluster, id.as_str().unwrap(), "--failure-domain");
+    let mut zones =
+        std::collections::BTreeSet::from_iter(acceptors.as_array().unwrap().iter().map(get_zone));
+    assert_eq!(zones.len(), 3);
+    let lost_zone = zones.pop_last().unwrap();
+    for node in cluster.read_manifest().unwrap().nodes {
+        if node.argv.contains(&lost_zone) {
+            cluster.kill_node(&node.id).await;
+        }
+    }
+    earlier.assert_complete(&cluster).await;
+}
