@@ -10,10 +10,20 @@ use super::output::{Column, format_table};
 const COLUMNS: &[Column] = &[
     ("SESSION", "/session_id"),
     ("RUN TIME", "/run_time"),
+    ("INDEX BUILD", "/index_build"),
     ("READ", "/read"),
     ("CHANGED", "/changed"),
     ("COMMIT", "/commit"),
 ];
+
+fn format_index_build(build: &Value) -> Option<String> {
+    Some(format!(
+        "{}, {} entries, {} rows behind",
+        build["phase"].as_str()?.replace('_', " "),
+        build["loaded_entry_count"],
+        build["changed_row_count"]
+    ))
+}
 
 /// Returns `None` if `database` has none.
 pub fn format_long_statements(database: &Value) -> Option<String> {
@@ -23,6 +33,7 @@ pub fn format_long_statements(database: &Value) -> Option<String> {
         json!({
             "session_id": statement["session_id"],
             "run_time": humantime::format_duration(run_time).to_string(),
+            "index_build": format_index_build(&statement["index_build"]),
             "read": format_size("read_bytes"),
             "changed": format_size("changed_bytes"),
             "commit": statement["commit_percent"].as_u64().map(|percent| format!("{percent}%")),

@@ -7,6 +7,7 @@ mod generated_schemas;
 mod handoffs;
 mod imported_definitions;
 mod imported_values;
+mod index_builds;
 mod large_transactions;
 mod legacy_forms;
 mod outages;

@@ -12,6 +12,7 @@ use futures::future::LocalBoxFuture;
 use tenure_consensus::writer::Timestamp;
 use tenure_engine::{Database, DatabaseConfig, EngineError, Migration, Storage};
 use tenure_node::{FailureTracker, wait_at_failpoint};
+use tenure_protocol::messages::compute_control::IndexPhase;
 use tenure_protocol::messages::page_server::{PageServerRequest, PageServerResponse};
 use tenure_protocol::notification::NotificationBatch;
 use tenure_protocol::page::{PageNumber, StartupImage};
@@ -228,6 +229,26 @@ impl Storage for WriterStorage {
         Box::pin(async move {
             wait_at_failpoint(&failpoint).await;
             poll_fn(poll_capacity).await
+        })
+    }
+
+    fn wait_for_index_turn(
+        self: Rc<Self>,
+        lsn: Lsn,
+        phase: Option<IndexPhase>,
+    ) -> LocalBoxFuture<'static, ()> {
+        let poll_durability = move |context: &mut Context<'_>| {
+            if self.get_durable_lsn() < lsn {
+                self.add_capacity_waiter(context.waker());
+                return Poll::Pending;
+            }
+            Poll::Ready(())
+        };
+        Box::pin(async move {
+            if let Some(phase) = phase {
+                wait_at_failpoint(&format!("before-index-commit-{phase:?}")).await;
+            }
+            poll_fn(poll_durability).await
         })
     }
 

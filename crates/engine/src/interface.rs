@@ -6,6 +6,7 @@ use std::task::{Context, Poll};
 
 use bytes::Bytes;
 use futures::future::LocalBoxFuture;
+use tenure_protocol::messages::compute_control::IndexPhase;
 use tenure_protocol::notification::NotificationBatch;
 use tenure_protocol::page::PageNumber;
 use tenure_protocol::record::RecordError;
@@ -40,6 +41,19 @@ pub trait Storage: 'static {
     /// Precedes each record of a staged commit.
     fn wait_for_staging_capacity(self: Rc<Self>, _kind: RecordKind) -> LocalBoxFuture<'static, ()> {
         Box::pin(poll_fn(move |context| self.poll_write_capacity(context)))
+    }
+
+    /// Precedes each turn of an index build, whose previous commit has `lsn`.
+    fn wait_for_index_turn(
+        self: Rc<Self>,
+        lsn: Lsn,
+        _phase: Option<IndexPhase>,
+    ) -> LocalBoxFuture<'static, ()> {
+        Box::pin(async move {
+            while self.get_durable_lsn() < lsn {
+                tokio::task::yield_now().await;
+            }
+        })
     }
 
     /// Returns whether every gateway has closed the sessions whose advisory locks a lost writer held.

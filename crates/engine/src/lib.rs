@@ -13,7 +13,7 @@
 //! - `request` runs the steps of one request.
 //! - `shared` is the state that the requests of one database share.
 //! - `session` and `transaction` are what is left between requests.
-//! - `locks` makes transactions wait for each other.
+//! - `locks` makes transactions wait for each other, and a `row_tracker` tells an index build what they have changed.
 //! - `connection` is a pooled SQLite connection with its statement cache.
 //! - `sqlite` wraps the C interface, and `coroutine` lets a call into it wait, on a `coroutine_stack`.
 //!   Only these and `caching_allocator`, the process's allocator, use `unsafe`.
@@ -42,6 +42,7 @@ mod pages;
 mod prefetch;
 mod release;
 mod request;
+mod row_tracker;
 mod sequences;
 mod session;
 mod shared;

@@ -21,13 +21,15 @@ impl Database {
             };
             let progress = &task.progress;
             let (run_time, commit) = (progress.get_run_time(), progress.commit.get());
-            if run_time >= MIN_RUN_TIME || commit.is_some() {
+            let index = progress.index.get();
+            if run_time >= MIN_RUN_TIME || commit.is_some() || index.is_some() {
                 statements.push(LongStatement {
                     session,
                     run_time,
                     read_page_count: progress.read_page_count.get(),
                     changed_page_count: progress.changed_page_count.get(),
                     commit,
+                    index,
                 });
             }
         }

@@ -19,7 +19,7 @@ impl FieldSet {
     }
 
     /// A field that either record lacks counts as different.
-    fn has_difference(self, old_record: &[u8], new_record: &[u8]) -> bool {
+    pub fn has_difference(self, old_record: &[u8], new_record: &[u8]) -> bool {
         let [mut old_fields, mut new_fields] = [old_record, new_record].map(RecordFields::new);
         (0..u64::BITS - self.0.leading_zeros()).any(|index| {
             match (old_fields.take_raw_field(), new_fields.take_raw_field()) {

@@ -7,7 +7,7 @@ use futures::future::join_all;
 use serde::{Deserialize, Serialize};
 use tenure_protocol::messages::acceptor_control::{AcceptorRequest, AcceptorResponse, LogStatus};
 use tenure_protocol::messages::compute_control::{
-    ComputeRequest, ComputeResponse, LongStatement, WriterCommand, WriterStatus,
+    ComputeRequest, ComputeResponse, IndexProgress, LongStatement, WriterCommand, WriterStatus,
 };
 use tenure_protocol::page::PAGE_SIZE;
 use tenure_protocol::{
@@ -78,6 +78,7 @@ struct LongStatementView {
     read_bytes: u64,
     changed_bytes: u64,
     commit_percent: Option<u64>,
+    index_build: Option<IndexProgress>,
 }
 
 impl From<&LongStatement> for LongStatementView {
@@ -91,6 +92,7 @@ impl From<&LongStatement> for LongStatementView {
             changed_bytes: changed_count * PAGE_SIZE as u64,
             commit_percent: commit
                 .map(|it| it.staged_page_count * 100 / it.total_page_count.max(1)),
+            index_build: statement.index,
         }
     }
 }

@@ -148,6 +148,17 @@ impl LockWaiter {
             .ok_or_else(create_lock_timeout_error)
     }
 
+    /// Like [`Self::wait_within_lock_timeout`], for a wait that has already lasted for `earlier_time`.
+    pub async fn continue_wait<T>(
+        &self,
+        task: &Task,
+        earlier_time: Duration,
+        future: impl Future<Output = T>,
+    ) -> Result<T, SqlError> {
+        self.earlier_wait_time.set(earlier_time);
+        self.wait_within_lock_timeout(task, future).await
+    }
+
     /// Returns `None` once the step has waited for `limit`.
     async fn wait_within<T>(
         &self,

@@ -139,6 +139,7 @@ impl PageStore {
         resident_pages: impl IntoIterator<Item = (PageNumber, StampedPage)>,
     ) -> Result<(), SqlError> {
         run.check_position()?;
+        self.index_pages.record_writes(|| run.pages.iter_pages());
         let (record, mut cache) = (commit.builder.finish(), self.cache.borrow_mut());
         let lsn = cache.get_head().lsn.next();
         let mut pages = BTreeMap::from_iter(resident_pages);

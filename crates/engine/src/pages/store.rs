@@ -14,6 +14,7 @@ use tokio::task::yield_now;
 use super::cache::{PageCache, Version};
 use super::fetch::{FetchTable, PageMiss, PageRequest};
 use super::header::{HEADER_PAGE, read_form_record, write_form_record};
+use super::index_pages::IndexPages;
 use super::staging::StagedRun;
 use super::stamped_page::{StampedPage, copy_page};
 use crate::coroutine::{record_work, with_current_task};
@@ -44,6 +45,7 @@ pub struct PageStore {
     pub(super) last_staged_lsn: Cell<Option<Lsn>>,
     /// A larger commit is staged.
     pub(super) max_record_size: usize,
+    pub index_pages: IndexPages,
     fetches: FetchTable,
 }
 
@@ -57,6 +59,7 @@ impl PageStore {
             is_staging: Cell::new(false),
             last_staged_lsn: Cell::new(None),
             max_record_size: limits.spill_threshold_bytes / 8,
+            index_pages: IndexPages::default(),
             fetches: FetchTable::default(),
         }
     }
@@ -196,6 +199,7 @@ impl PageStore {
     ) -> Result<(), SqlError> {
         let head = self.get_head();
         head.check_base(commit.base_lsn)?;
+        (self.index_pages).record_writes(|| commit.changed_pages.iter().copied());
         if let Some(run) = commit.staged_run.take() {
             return self.publish_staged_commit(commit, *run, pages);
         }

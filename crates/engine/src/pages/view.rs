@@ -536,6 +536,10 @@ impl File for PageView {
         u64::from(self.version.get().page_count) * PAGE_SIZE as u64
     }
 
+    fn is_trunk_reserved(&self, number: PageNumber) -> bool {
+        self.store.index_pages.is_trunk_reserved(number)
+    }
+
     fn begin_read(&self) {
         self.base_lsn.set(Some(self.get_lsn()));
     }

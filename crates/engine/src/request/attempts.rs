@@ -9,6 +9,7 @@ use tenure_transaction::{LockPosition, LockTarget, ReadSet};
 
 use super::exclusive::{become_exclusive, release_locks_after, start_page_writes};
 use super::head_attempts::{restore_original_snapshot, start_head_attempts};
+use super::index_change::{IndexPreparation, IndexTarget};
 use super::scope::TransactionScope;
 use super::snapshots::{refresh_stale_snapshot, try_advance_reader};
 use crate::foreign_keys::DeferredPosition;
@@ -25,6 +26,8 @@ pub enum Stop {
     Restart(Restart),
     /// Old snapshots miss often, and would otherwise hold all of the pool's connections.
     Miss(PageMiss),
+    /// Most of its work can precede its exclusive lock.
+    IndexChange(Box<IndexTarget>),
 }
 
 impl From<SqlError> for Stop {
@@ -48,6 +51,7 @@ pub struct Attempts {
     pub conflict_count: usize,
     /// That of a [`Restart::RunAtHead`].
     pub is_constraint_check: bool,
+    pub index_preparation: IndexPreparation,
 }
 
 impl Attempts {
@@ -67,6 +71,7 @@ impl Attempts {
             miss_count: 0,
             conflict_count: 0,
             is_constraint_check: false,
+            index_preparation: IndexPreparation::default(),
         }
     }
 
@@ -116,6 +121,9 @@ impl Attempts {
         }
         match stop {
             Stop::Error(error) => Err(error),
+            Stop::IndexChange(target) => {
+                Box::pin(self.index_preparation.prepare_change(scope, &target)).await
+            }
             Stop::Miss(miss) => {
                 self.miss_count += 1;
                 scope.release_connection();

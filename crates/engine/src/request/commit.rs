@@ -3,8 +3,6 @@
 //! One that has written nothing is serialized at its snapshot. Any other is serialized at its commit: its
 //! locks have kept the keys that it writes unchanged, and under `SERIALIZABLE` its reads are validated.
 
-use std::future::poll_fn;
-
 use tenure_protocol::SqlError;
 use tenure_protocol::statement::Execution;
 use tenure_sql::schema::Namespace;
@@ -56,7 +54,7 @@ pub async fn commit_transaction(
         if scope.transaction.page_writes.is_none()
             && scope.transaction.buffer.iter_changes().next().is_none()
         {
-            wait_for_log_capacity(context).await?;
+            context.wait_for_log_capacity().await?;
             context.suspend_if_frozen()?;
             context.task.begin_commit()?;
         }
@@ -103,15 +101,6 @@ pub fn are_all_deletions(changes: &[RowWrite]) -> bool {
     changes.iter().all(|change| change.new_record.is_none())
 }
 
-async fn wait_for_log_capacity(context: &RequestContext<'_>) -> Result<(), SqlError> {
-    let storage = &context.shared.store.storage;
-    (context
-        .task
-        .control
-        .wait(poll_fn(|context| storage.poll_write_capacity(context))))
-    .await
-}
-
 async fn commit_buffer(
     scope: &mut TransactionScope<'_>,
     changes: &[RowWrite],
@@ -134,7 +123,7 @@ async fn commit_buffer(
             scope.release_connection();
         }
         let write_guard = waiter.acquire_write_lock(task).await?;
-        wait_for_log_capacity(context).await?;
+        context.wait_for_log_capacity().await?;
         if context.get_locks().get_table().is_overtaken(*session) {
             continue;
         } else if scope.transaction.is_serializable() && !are_reads_current(scope) {
@@ -198,7 +187,7 @@ async fn commit_pages(
 ) -> Result<(), SqlError> {
     let context @ RequestContext { shared, task, .. } = scope.context;
     context.suspend_if_frozen()?;
-    wait_for_log_capacity(context).await?;
+    context.wait_for_log_capacity().await?;
     let snapshot = scope.get_snapshot();
     let removed_rows = scope.transaction.list_removed_rows();
     let connection = scope.open_connection(&snapshot).await?;

@@ -12,7 +12,7 @@ use tenure_transaction::{LockMode, LockPosition, LockRequest, TableMode};
 use tokio::time::timeout;
 
 use super::portal::finish_private_queries;
-use super::scope::TransactionScope;
+use super::scope::{RequestContext, TransactionScope};
 use super::snapshots::advance_snapshot;
 use crate::connection::Connection;
 use crate::pages::Snapshot;
@@ -57,6 +57,15 @@ pub async fn become_exclusive(
         context.get_locks().release_statement_locks(context.session);
     }
     scope.release_connection();
+    acquire_database(context, overtake_delay).await
+}
+
+/// Takes the exclusive lock. After `overtake_delay`, it no longer waits for the transactions that were open.
+pub async fn acquire_database(
+    context: &RequestContext<'_>,
+    overtake_delay: Option<Duration>,
+) -> Result<(), SqlError> {
+    let request = LockRequest::for_database(true);
     let mut acquisition = pin!(context.waiter.acquire(&context.task, &request));
     if let Some(delay) = overtake_delay {
         match timeout(delay, &mut acquisition).await {

@@ -9,6 +9,7 @@
 //! - `observation` finds the commits that a reply reveals.
 //! - `sequences` gives a statement their values, and `marks` logs those that no commit has stored.
 //! - `attempts` undoes a statement that must restart, and waits for what it lacked.
+//! - `index_change` does the long part of `CREATE INDEX` and `DROP INDEX` beside other commits.
 //! - `exclusive` gives a transaction the whole database, and `snapshots` chooses what it sees.
 //! - `portal` produces and sends the rows of a query, and `recheck` updates those that it has locked.
 //! - `scope` gives a transaction a connection, and `output` collects what the client gets.
@@ -20,6 +21,7 @@ mod commit;
 mod commit_batch;
 mod exclusive;
 mod head_attempts;
+mod index_change;
 mod marks;
 mod nested;
 mod notifications;

@@ -1,6 +1,7 @@
 //! A transaction while one of its steps runs, and the connection that it uses meanwhile.
 
 use std::cell::RefMut;
+use std::future::poll_fn;
 use std::rc::Rc;
 
 use bytes::Bytes;
@@ -45,6 +46,12 @@ impl<'a> RequestContext<'a> {
             .control
             .wait(self.get_locks().mark_lock.acquire(self.session))
             .await
+    }
+
+    pub async fn wait_for_log_capacity(&self) -> Result<(), SqlError> {
+        let storage = &self.shared.store.storage;
+        let capacity = poll_fn(|context| storage.poll_write_capacity(context));
+        self.task.control.wait(capacity).await
     }
 
     /// A long read that the freeze let finish may not go on to another step, a lock or a write.

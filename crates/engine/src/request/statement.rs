@@ -139,7 +139,7 @@ async fn run_attempt(
     let is_shown = match &result {
         Ok(_) => true,
         Err(Stop::Error(_)) => scope.context.task.control.get_interrupt().is_none(),
-        Err(Stop::Restart(_) | Stop::Miss(_)) => false,
+        Err(Stop::Restart(_) | Stop::Miss(_) | Stop::IndexChange(_)) => false,
     };
     if shows_schema && is_shown {
         record_schema_read(scope);
@@ -192,6 +192,16 @@ async fn run_plan(
         Box::pin(assign_pragma(scope, assignment)).await?;
         Portal::create_empty()
     } else {
+        if translation.is_definition
+            && let Some(target) = Box::pin(
+                attempts
+                    .index_preparation
+                    .find_target(scope, &plan, execution),
+            )
+            .await?
+        {
+            return Err(Stop::IndexChange(target));
+        }
         admit_statement(scope, &plan)?;
         if translation.is_definition && translation.statements.is_empty() {
             Portal::with_rows(Default::default(), Some(CommandTag::SKIPPED_ROW_COUNT))
@@ -426,6 +436,7 @@ impl Attempt<'_> {
         if let (Some(page_writes), true) = (&mut scope.transaction.page_writes, plan.is_vacuum()) {
             page_writes.changes.has_rewritten_database = true;
             task.progress.is_vacuum.set(true);
+            task.context.row_trackers.record_rewrite(None);
         }
         let (permission, mut prerequisite) = (WritePermission::for_plan(scope, plan), None);
         let mut newest_snapshot = None;

@@ -56,6 +56,11 @@ pub trait File {
         self.write(offset, data)
     }
 
+    /// Returns whether an index build uses the free list from its trunk page `number` on.
+    fn is_trunk_reserved(&self, _number: u32) -> bool {
+        false
+    }
+
     /// Precedes the first read of a transaction.
     fn begin_read(&self) {}
 
@@ -357,9 +362,14 @@ unsafe extern "C" fn check_reserved_lock(
 unsafe extern "C" fn control_file(
     file: *mut ffi::sqlite3_file,
     operation: c_int,
-    _: *mut c_void,
+    argument: *mut c_void,
 ) -> c_int {
+    /// From `patches/index_builds.c`. Its argument points to a page number.
+    const TEST_RESERVED_TRUNK: c_int = 0x7E01;
     match operation {
+        TEST_RESERVED_TRUNK if unsafe { get_file(file).is_trunk_reserved(*argument.cast()) } => {
+            ffi::SQLITE_OK
+        }
         // An I/O error makes SQLite discard its cache, which holds the uncommitted pages.
         ffi::SQLITE_FCNTL_COMMIT_PHASETWO => {
             let result = unsafe { get_file(file) }.commit();

@@ -10,6 +10,7 @@ use crate::DatabaseConfig;
 use crate::cpu_share::CpuShare;
 use crate::locks::Locks;
 use crate::memory::{MemoryAccount, SqliteAccount};
+use crate::row_tracker::RowTrackers;
 use crate::sequences::Sequences;
 use crate::spill_file::SpillSpace;
 use crate::sqlite::{TempSpace, TempTypeRegistry};
@@ -18,6 +19,7 @@ use crate::stall_budget::StallBudget;
 pub struct TaskContext {
     pub locks: Locks,
     pub sequences: RefCell<Sequences>,
+    pub row_trackers: RowTrackers,
     pub cpu_share: CpuShare,
     pub stall_budget: StallBudget,
     /// Admits one translation at a time to a background thread.
@@ -46,6 +48,7 @@ impl TaskContext {
             max_size_bytes: Cell::new(None),
             locks: Locks::new(&memory_account),
             sequences: RefCell::default(),
+            row_trackers: RowTrackers::default(),
             cpu_share: CpuShare::new(config.time_slice),
             stall_budget: StallBudget::default(),
             translation_queue: Arc::new(Semaphore::new(1)),

@@ -9,7 +9,7 @@ use tenure_transaction::ChannelActions;
 
 use super::nested::NestedRecord;
 use crate::sequences::StatementSequences;
-use crate::sqlite::Handle;
+use crate::sqlite::{Handle, PreparedIndexChange};
 use crate::step_inputs::StepInputs;
 
 #[derive(Default)]
@@ -26,6 +26,8 @@ pub struct StatementEnvironment {
     pub handle: RefCell<Weak<Handle>>,
     /// Present from the first attempt of a write until its statement ends.
     pub sequences: RefCell<Option<StatementSequences>>,
+    /// Present while a `CREATE INDEX` or `DROP INDEX` that has prepared its work excludes other commits.
+    pub index_change: RefCell<Option<Weak<dyn PreparedIndexChange>>>,
     /// The transaction's, while a write runs.
     pub channel_actions: RefCell<Option<ChannelActions>>,
     /// The transaction's `PRAGMA defer_foreign_keys`, for a statement that reads it.

@@ -4,7 +4,7 @@ use std::cell::Cell;
 use std::time::Duration;
 
 use tenure_protocol::Lsn;
-use tenure_protocol::messages::compute_control::CommitProgress;
+use tenure_protocol::messages::compute_control::{CommitProgress, IndexProgress};
 use tenure_protocol::statement::StateId;
 use tokio::time::Instant;
 
@@ -74,6 +74,7 @@ pub struct StepProgress {
     pub read_page_count: Cell<u64>,
     pub changed_page_count: Cell<u64>,
     pub commit: Cell<Option<CommitProgress>>,
+    pub index: Cell<Option<IndexProgress>>,
     /// One for each attempt, each later part of a query, and each query of a built-in function.
     pub access_count: Cell<u32>,
     pub observation: Cell<Option<StatementObservation>>,
@@ -93,6 +94,7 @@ impl StepProgress {
         self.work_time.take();
         self.read_page_count.set(0);
         self.changed_page_count.set(0);
+        self.index.set(None);
         self.access_count.set(0);
         self.observation.set(None);
         self.page_wait_time.take();

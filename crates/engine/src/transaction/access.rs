@@ -606,6 +606,7 @@ impl TreeAccess for StatementAccess<'_> {
         if !is_whole_tree {
             return Ok(());
         }
+        self.task.context.row_trackers.record_rewrite(Some(tree));
         (self.outcome.borrow_mut().page_removals.unknown_trees).insert(tree);
         self.wait_until_available(LockRequest::for_table(tree, TableMode::Exclusive))
     }
@@ -615,7 +616,8 @@ impl TreeAccess for StatementAccess<'_> {
     }
 
     fn checks_page_entries(&self) -> bool {
-        self.task.context.locks.has_other_writer(self.session)
+        let context = &self.task.context;
+        context.locks.has_other_writer(self.session) || !context.row_trackers.is_empty()
     }
 
     fn check_page_entry(
@@ -624,6 +626,9 @@ impl TreeAccess for StatementAccess<'_> {
         key: Key,
         mode: LockMode,
     ) -> Result<(), SqlError> {
+        if mode != LockMode::KeyShare {
+            self.task.context.row_trackers.record_key(tree.id, &key);
+        }
         self.wait_until_available(LockRequest::for_key(tree.table, tree.id, key, mode))
     }
 }

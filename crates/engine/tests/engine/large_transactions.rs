@@ -61,7 +61,7 @@ async fn every_kind_of_large_statement_commits() {
     let [mut client] = fixture.connect();
     for sql in [
         UPDATE,
-        "CREATE INDEX t_padding ON t(padding)",
+        "BEGIN;; CREATE INDEX t_padding ON t(padding);; COMMIT",
         "ALTER TABLE t ADD COLUMN noise TEXT DEFAULT (hex(randomblob(200)))",
         "ALTER TABLE t ADD UNIQUE (noise, id)",
         "DROP INDEX t_padding;; ALTER TABLE t DROP COLUMN padding",

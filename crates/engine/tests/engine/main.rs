@@ -18,6 +18,7 @@ mod foreign_key_locks;
 mod foreign_keys;
 mod functions;
 mod handoff;
+mod index_changes;
 mod interleaving;
 mod interrupts;
 mod isolation;

@@ -152,6 +152,25 @@ pub struct LongStatement {
     /// Those of its whole transaction, once it has written one.
     pub changed_page_count: u64,
     pub commit: Option<CommitProgress>,
+    pub index: Option<IndexProgress>,
+}
+
+/// How far an index that is built beside other commits has come.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct IndexProgress {
+    pub phase: IndexPhase,
+    pub loaded_entry_count: u64,
+    /// The rows whose entries it has yet to replace.
+    pub changed_row_count: u64,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum IndexPhase {
+    Sorting,
+    Loading,
+    CatchingUp,
+    WaitingForWriters,
 }
 
 /// How far a [staged commit](crate::staging) has come.

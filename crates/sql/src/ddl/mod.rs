@@ -14,6 +14,7 @@ mod expressions;
 mod extension;
 mod function_trigger;
 mod index;
+mod index_change;
 mod maintenance;
 mod migration;
 mod names;
@@ -33,6 +34,7 @@ mod whole_rows;
 use tenure_protocol::SqlError;
 
 pub(crate) use self::expressions::render_conversion;
+pub use self::index_change::{IndexAction, IndexChange, find_index_change};
 pub use self::migration::{
     MIGRATION_STATEMENT, MigrationCursor, MigrationOutcome, is_migration_step, run_migration_step,
 };

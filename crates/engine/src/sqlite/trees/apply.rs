@@ -12,7 +12,7 @@ use tenure_transaction::{RowWrite, TreeId};
 use super::ffi::{self, BtCursor, KeyInfo};
 use super::hook::KnownTree;
 use super::stored::{CodeResult, StoredTree, check_code};
-use crate::coroutine::record_work;
+use crate::coroutine::{record_work, with_current_task};
 use crate::sqlite::Handle;
 use crate::sqlite::statement::convert_string;
 
@@ -56,6 +56,7 @@ impl Handle {
     }
 
     fn apply_to_tree(&self, tree: TreeId, changes: &[RowWrite]) -> Result<(), SqlError> {
+        with_current_task(|task| task.context.row_trackers.record_writes(tree, changes));
         let KnownTree { schema, index_name } =
             self.get_tree_hook().with_tree(tree, KnownTree::clone)?;
         let mut cursor = WriteCursor {

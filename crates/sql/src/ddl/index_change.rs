@@ -1,0 +1,60 @@
+//! Finds the statements whose work the engine can do beside other commits.
+
+use super::script::is_catalog_update;
+use crate::cursor::Cursor;
+use crate::translate::Translation;
+
+/// A `CREATE INDEX` or `DROP INDEX` in the main database. Its names are SQLite's.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct IndexChange {
+    pub has_concurrently: bool,
+    pub action: IndexAction,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum IndexAction {
+    Create {
+        index_name: String,
+        table_name: String,
+        /// One of the translation's.
+        statement: String,
+    },
+    Drop {
+        index_names: Vec<String>,
+    },
+}
+
+/// `translation` is that of the client's statement `sql`.
+pub fn find_index_change(sql: &str, translation: &Translation) -> Option<IndexChange> {
+    let mut cursor = Cursor::new(sql);
+    let mut statements = (translation.statements.iter()).filter(|it| !is_catalog_update(it));
+    let action = if cursor.accept_any(CREATE_PHRASES) {
+        // Any earlier statement could change the table.
+        let statement = statements.next()?.clone();
+        let (index_name, mut rest) = take_index_name(&statement, CREATE_PHRASES)?;
+        let table_name = rest.accept("ON").then(|| rest.take_name().ok())??;
+        IndexAction::Create {
+            index_name,
+            table_name,
+            statement,
+        }
+    } else if cursor.accept("DROP INDEX") {
+        let names = statements.filter_map(|it| Some(take_index_name(it, &["DROP INDEX"])?.0));
+        let index_names = Vec::from_iter(names);
+        (!index_names.is_empty()).then_some(IndexAction::Drop { index_names })?
+    } else {
+        return None;
+    };
+    Some(IndexChange {
+        has_concurrently: cursor.accept("CONCURRENTLY"),
+        action,
+    })
+}
+
+const CREATE_PHRASES: &[&str] = &["CREATE INDEX", "CREATE UNIQUE INDEX"];
+
+fn take_index_name<'a>(statement: &'a str, phrases: &[&str]) -> Option<(String, Cursor<'a>)> {
+    let mut cursor = Cursor::for_stored(statement);
+    (cursor.accept_any(phrases) && cursor.accept("main .")).then_some(())?;
+    Some((cursor.take_name().ok()?, cursor))
+}
