@@ -3,7 +3,7 @@
 //! A statement that waits has no defined position. Tenure restarts it where PostgreSQL checks one
 //! row again, and PostgreSQL wakes its waiters in any order. So a difference is accepted if PostgreSQL
 //! agrees once the waiting statements arrive later. The servers can then hold different locks, which
-//! ends the comparison.
+//! ends the comparison. So does a `40001` of a transaction to which PostgreSQL shows two rows with one key.
 
 use std::collections::BTreeSet;
 
@@ -18,6 +18,15 @@ pub async fn compare_steps(
     reference.reset_database().await;
     for (index, (step, actual)) in transcript.0.iter().enumerate() {
         let expected = reference.run_step(step).await;
+        let (steps, mut actual) = (&transcript.0[..=index], actual.clone());
+        let mut reusing_sessions = Vec::new();
+        for (&session, status) in &mut actual {
+            if *status == Status::Failed(KEY_REUSE_FAILURE.into()) {
+                *status = Status::Failed("40001".into());
+                reusing_sessions.push(session);
+            }
+        }
+        let actual = &actual;
         if expected == *actual {
             continue;
         }
@@ -27,12 +36,14 @@ pub async fn compare_steps(
                 .values()
                 .any(|status| *status == Status::Failed(label.into()))
         };
-        if has_failure(&expected, "40P01") && has_failure(actual, "40P01")
-            || has_failure(actual, KEY_REUSE_FAILURE)
-        {
+        if has_failure(&expected, "40P01") && has_failure(actual, "40P01") {
             return Ok(index);
         }
-        let steps = &transcript.0[..=index];
+        for session in reusing_sessions {
+            if has_reused_key(reference, steps, session).await {
+                return Ok(index);
+            }
+        }
         let pairs = actual
             .keys()
             .map(|&session| BTreeSet::from([step.session, session]));
@@ -47,6 +58,24 @@ pub async fn compare_steps(
         ));
     }
     Ok(transcript.0.len())
+}
+
+/// Returns whether PostgreSQL has shown two rows with one key to the last transaction of `session`.
+async fn has_reused_key(
+    reference: &mut Server,
+    steps: &[(Step, Outcomes)],
+    session: usize,
+) -> bool {
+    reference.reset_database().await;
+    let mut has_duplicate = false;
+    for (step, _) in steps {
+        has_duplicate &= step.session != session || !["COMMIT", "ROLLBACK"].contains(&&*step.sql);
+        // A statement with a row count has already taken the snapshot.
+        if let Some(Status::Done(_, 1..)) = reference.run_step(step).await.get(&session) {
+            has_duplicate |= reference.has_duplicate_key(session).await;
+        }
+    }
+    has_duplicate
 }
 
 /// Splits off the last statement of each of `sessions`, and returns each order of them.

@@ -203,3 +203,28 @@ async fn checks_detect_a_wrong_level_or_lock() {
         }
     }
 }
+
+#[tokio::test]
+async fn key_reuse_failure_is_accepted_only_after_a_reused_key() {
+    let mut harness = Harness::start(&[RepeatableRead], "hybrid").await;
+    for (inserted_id, is_accepted) in [(1, true), (2, false)] {
+        harness.tenure.reset_database().await;
+        let mut transcript = Transcript::default();
+        for (session, sql) in [
+            (0, "BEGIN"),
+            (0, "SELECT * FROM card"),
+            (1, "DELETE FROM card WHERE id = 1"),
+            (0, &format!("INSERT INTO card VALUES ({inserted_id}, 2)")),
+        ] {
+            let sql = sql.into();
+            let step = Step { session, sql };
+            let outcomes = harness.tenure.run_step(&step).await;
+            transcript.0.push((step, outcomes));
+        }
+        let failure = Status::Failed(server::KEY_REUSE_FAILURE.into());
+        let query = transcript.0[1].0.clone();
+        transcript.0.push((query, [(0, failure)].into()));
+        let result = harness.check_schedule(&transcript).await;
+        assert_eq!(result.is_ok(), is_accepted, "{result:?}");
+    }
+}

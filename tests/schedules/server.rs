@@ -10,7 +10,7 @@ use tokio::time::timeout;
 use tokio_postgres::{Client, NoTls, SimpleQueryMessage};
 
 use crate::generator::Step;
-use crate::statements::{READ_ALL, RESET, SCHEMA};
+use crate::statements::{READ_ALL, READ_DUPLICATE_KEYS, RESET, SCHEMA};
 use crate::support::{TIMEOUT, query_integer};
 
 pub const SESSION_COUNT: usize = 3;
@@ -116,6 +116,11 @@ impl Server {
     /// Returns the rows that an idle `session` sees.
     pub async fn read_all_rows(&self, session: usize) -> Status {
         run_sql(&self.clients[session], READ_ALL).await
+    }
+
+    pub async fn has_duplicate_key(&self, session: usize) -> bool {
+        let status = run_sql(&self.clients[session], READ_DUPLICATE_KEYS).await;
+        matches!(status, Status::Done(_, 1..))
     }
 
     pub async fn run_step(&mut self, step: &Step) -> Outcomes {

@@ -18,6 +18,11 @@ pub const RESET: &str = "
     INSERT INTO entry VALUES ('1', 1), ('2', 2);
     INSERT INTO card VALUES (1, 1)";
 pub const READ_ALL: &str = "SELECT * FROM account; SELECT * FROM entry; SELECT * FROM card";
+pub const READ_DUPLICATE_KEYS: &str = "
+    SELECT 1 FROM account GROUP BY id HAVING count(*) > 1
+    UNION SELECT 1 FROM account GROUP BY code HAVING count(code) > 1
+    UNION SELECT 1 FROM entry GROUP BY name HAVING count(*) > 1
+    UNION SELECT 1 FROM card GROUP BY id HAVING count(*) > 1";
 
 /// In these templates, `#` is a key, `@` a lock strength and `?` a wait policy.
 const QUERIES: &[&str] = &[
