@@ -16,7 +16,7 @@ A model that wrote none of those changes compared these tests with those of 48f2
 | `random_transactions_never_see_one_id_on_two_rows` | `40001` after `CREATE VIEW` | Narrowed to a `CREATE VIEW` that `ROLLBACK TO` has undone with all other writes |
 | `upgrades.rs` | No refusal before the cluster version rises | Restored, with `default_isolation` |
 | `batched_updates_take_a_bounded_number_of_locks` | 300,000 locks instead of 11,000; a claim beside 25,000 rows instead of 60,000 | Not restored. A lock for each row is PostgreSQL's behavior. Excluding other writers from 8 MiB on is a regression for this load |
-| `lock_waiter_whose_buffer_cannot_be_sent_ahead_moves_with_the_final_part` | No limit of 30 kB on the final part | Not restored. A waiting request owns its buffer, so up to 32 MiB move during the freeze. That is a regression in time |
+| `lock_waiter_whose_buffer_cannot_be_sent_ahead_moves_with_the_final_part` | No limit of 30 kB on the final part | Restored later, as `buffer_of_a_lock_waiter_goes_ahead_of_the_freeze` |
 | `catalog_is_restored_while_the_bucket_is_full` | The bucket accepts writes once the reserve is deleted | Accepted. It was an expected failure, and a quota behaves that way. A bucket that refuses every write has no test of a restore |
 | 31aab213 | Retries a freeze | The test's race. A freeze may be refused during a commit, and a handoff retries it |
 | d89b60cc | Retries a probe | Accepted by reading. A probe may fail while its node registers, and the test still requires a newer incarnation |

@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use tenure_protocol::page::PAGE_SIZE;
 use tenure_protocol::{IsolationLevel, Lsn, SessionId};
+use tokio::sync::oneshot;
 
 use crate::Database;
 use crate::session::{Session, SessionSlot};
@@ -175,6 +176,29 @@ impl Database {
         (self.shared.pool.get_scan_cache())
             .remove_expired_scans(self.shared.store.get_head().schema_lsn);
         self.shared.store.cache.borrow().get_oldest_snapshot_lsn()
+    }
+
+    /// Asks a request that waits for a lock to put its transaction into `paused_transactions`, until the
+    /// result is dropped. Returns `None` unless `slot` has such a request, and a freeze could undo its step.
+    pub(crate) fn pause_lock_waiter(
+        &self,
+        session: SessionId,
+        slot: &SessionSlot,
+    ) -> Option<oneshot::Sender<()>> {
+        let SessionSlot::Running(task) = slot else {
+            return None;
+        };
+        let can_pause = task.progress.is_waiting_for_lock.get()
+            && !task.progress.is_late.get()
+            && task.control.get_interrupt().is_none()
+            && self.is_waiting_for_lock(session)
+            && matches!(self.choose_freeze_action(session, slot), FreezeAction::Move);
+        can_pause.then(|| {
+            let (sender, receiver) = oneshot::channel();
+            task.control.pause_end.set(Some(receiver));
+            task.control.interrupt(Interrupt::Suspend);
+            sender
+        })
     }
 
     fn choose_freeze_action(&self, session: SessionId, slot: &SessionSlot) -> FreezeAction {

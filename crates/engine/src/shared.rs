@@ -16,11 +16,13 @@ use crate::pages::{PageStore, Version};
 use crate::sequences::{Marks, Sequences};
 use crate::session::{Session, SessionSlot, SessionTable};
 use crate::task::TaskContext;
-use crate::transaction::{Portal, Stream};
+use crate::transaction::{Portal, Stream, Transaction};
 
 pub struct Shared {
     pub config: DatabaseConfig,
     pub sessions: RefCell<SessionTable>,
+    /// Those of running requests that have paused, so that a handoff can send them ahead.
+    pub paused_transactions: RefCell<FxHashMap<SessionId, Box<Transaction>>>,
     pub pool: ConnectionPool,
     pub store: Rc<PageStore>,
     pub concurrency_control: Cell<ConcurrencyControl>,
@@ -48,6 +50,7 @@ impl Shared {
         Self {
             config,
             sessions: RefCell::default(),
+            paused_transactions: RefCell::default(),
             last_mark_lsn: Cell::new(store.get_head().lsn),
             pool: ConnectionPool::new(store.clone(), config.limits),
             store,

@@ -34,4 +34,6 @@ A batch takes 256 KiB, and a transaction under 16 KiB is left for the final part
 - Waiters keep their positions in the queues, but those behind an exclusive transaction all get the database at once, and the first to resume then
   got the row. That transaction's end now waits up to 500 ms for them.
 
-**Not done.** A request owns its transaction while it runs, so a waiter's buffer cannot go ahead. It goes in the final part, up to 32 MiB for all waiters.
+**Lock waiters.** A request owns its transaction while it runs, so at first a waiter's buffer went in the final part, up to 32 MiB for all waiters.
+The exporter now suspends such a step as a freeze would. The request lends its transaction, stays in the lock's queue, and repeats the step once the copy
+is complete or the wait ends. Lending at each wait instead would need a change at every place that waits, some of which are inside a running statement.

@@ -2,9 +2,11 @@
 
 use std::cell::Cell;
 use std::future::poll_fn;
+use std::pin::pin;
 use std::task::Poll;
 use std::time::Duration;
 
+use futures::future::select;
 use tenure_protocol::{SessionId, SqlError, SqlState};
 use tenure_transaction::{LockKind, LockMode, LockRequest, WaitOutcome};
 use tokio::time::{Instant, sleep_until, timeout};
@@ -185,6 +187,17 @@ impl LockWaiter {
         })
     }
 
+    /// Stays in the queue of a suspended step until `pause_end` at most. The repeated step finds the outcome
+    /// of the wait, and any interrupt or timeout.
+    pub async fn continue_wait(&self, task: &Task, pause_end: impl Future + Unpin) {
+        let (started_at, earlier_time) = (Instant::now(), self.earlier_wait_time.get());
+        let read_timeout = task.control.get_remaining_time().map(|time| time / 2);
+        let limit = self.lock_timeout.into_iter().chain(read_timeout).min();
+        let wait = wait_in_queue(&task.context.locks, self.session, LockKind::Transaction);
+        let _ = (self.wait_within(task, limit, select(pin!(wait), pause_end))).await;
+        (self.earlier_wait_time).set(earlier_time + started_at.elapsed());
+    }
+
     /// A suspended step keeps its locks and its position in a queue, for the request that resumes it.
     pub fn finish_step(&self, locks: &Locks, is_suspended: bool) {
         let (session, wait_time) = (self.session, self.earlier_wait_time.take());
@@ -209,8 +222,14 @@ impl LockWaiter {
     }
 }
 
-/// Dropping the future leaves `session` in its queue.
 async fn wait_for_outcome(locks: &Locks, session: SessionId, kind: LockKind) -> WaitOutcome {
+    wait_in_queue(locks, session, kind).await;
+    // Without an outcome, the caller requests the lock again.
+    (locks.state.borrow_mut().table.take_outcome(session)).unwrap_or(WaitOutcome::Granted)
+}
+
+/// Dropping the future leaves `session` in its queue.
+async fn wait_in_queue(locks: &Locks, session: SessionId, kind: LockKind) {
     struct Registration<'a>(&'a Locks, SessionId);
     impl Drop for Registration<'_> {
         fn drop(&mut self) {
@@ -226,7 +245,7 @@ async fn wait_for_outcome(locks: &Locks, session: SessionId, kind: LockKind) -> 
             .timeouts
             .start_wait(session, progress, state.wakers.is_empty());
     });
-    let mut timer = std::pin::pin!(sleep_until(Instant::now()));
+    let mut timer = pin!(sleep_until(Instant::now()));
     poll_fn(|context| {
         locks.update_state(|state| {
             state.wakers.insert(session, context.waker().clone());
@@ -240,13 +259,7 @@ async fn wait_for_outcome(locks: &Locks, session: SessionId, kind: LockKind) -> 
             }
             match state.table.is_waiting(session) {
                 true => Poll::Pending,
-                // Without an outcome, the caller requests the lock again.
-                false => Poll::Ready(
-                    state
-                        .table
-                        .take_outcome(session)
-                        .unwrap_or(WaitOutcome::Granted),
-                ),
+                false => Poll::Ready(()),
             }
         })
     })

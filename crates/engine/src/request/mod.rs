@@ -2,6 +2,7 @@
 //!
 //! - `batch` and `commit_batch` run the short requests of several sessions together.
 //! - `running` takes a session out of the table, and runs the steps of its request in order.
+//! - `pause` lets a handoff copy the transaction of a step that waits for a lock.
 //! - `step` runs one step, in the session's transaction or in one of its own.
 //! - `commit` and `savepoint` end a transaction or a part of it.
 //! - `statement` runs one statement. `write`, `advisory`, `table_locks` and `read_locks` are parts of that.
@@ -27,6 +28,7 @@ mod nested;
 mod notifications;
 mod observation;
 mod output;
+mod pause;
 mod portal;
 mod read_locks;
 mod recheck;

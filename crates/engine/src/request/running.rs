@@ -12,6 +12,7 @@ use tenure_protocol::{Revision, SessionId, SqlError, SqlState};
 
 use super::observation::{RequestObservation, can_observe_data};
 use super::output::OutputBuffer;
+use super::pause::finish_pause;
 use super::portal::get_max_row_count;
 use super::scope::RequestContext;
 use super::step::run_step;
@@ -200,8 +201,12 @@ impl<'a> RunningRequest<'a> {
                 (&reservation, step)
             {
                 return Err(error.clone());
-            } else if !self.try_run_step(request, index, outputs).await? {
-                return Ok(Some(index));
+            }
+            while !self.try_run_step(request, index, outputs).await? {
+                let (context, session) = (&mut self.context, &mut self.session);
+                if !Box::pin(finish_pause(context, session, request.timeouts.lock_ms)).await {
+                    return Ok(Some(index));
+                }
             }
         }
         Ok(None)

@@ -7,6 +7,7 @@ use std::task::{Poll, Waker};
 use std::time::{Duration, Instant};
 
 use tenure_protocol::{SqlError, SqlState};
+use tokio::sync::oneshot;
 
 use super::errors::{create_suspension_error, create_timeout_error};
 
@@ -29,11 +30,18 @@ pub struct TaskControl {
     waker: Cell<Option<Waker>>,
     deadline: Cell<Option<Instant>>,
     pub is_deadline_paused: Cell<bool>,
+    /// Present if [`Interrupt::Suspend`] only pauses the step, until the sender is dropped.
+    pub pause_end: Cell<Option<oneshot::Receiver<()>>>,
+    /// The next step repeats the previous one, within its deadline.
+    is_step_repeated: Cell<bool>,
 }
 
 impl TaskControl {
     /// A `timeout_ms` of zero disables the timeout.
     pub(super) fn set_timeout(&self, timeout_ms: u32) {
+        if self.is_step_repeated.take() {
+            return;
+        }
         let timeout = (timeout_ms > 0).then(|| Duration::from_millis(timeout_ms.into()));
         self.deadline
             .set(timeout.map(|timeout| Instant::now() + timeout));
@@ -65,6 +73,12 @@ impl TaskControl {
         if let Some(waker) = self.waker.take() {
             waker.wake();
         }
+    }
+
+    /// Lets a suspended step run again in the same request.
+    pub fn revoke_suspension(&self) {
+        (self.interrupt).update(|it| it.filter(|it| *it != Interrupt::Suspend));
+        self.is_step_repeated.set(true);
     }
 
     pub fn get_interrupt(&self) -> Option<Interrupt> {

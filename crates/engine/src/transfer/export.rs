@@ -5,6 +5,7 @@ use rustc_hash::FxHashMap;
 use tenure_protocol::page::{PAGE_SIZE, PageNumber};
 use tenure_protocol::{Lsn, SessionId};
 use tenure_transaction::LockExporter;
+use tokio::sync::oneshot;
 
 use super::delta::SentTransaction;
 use super::image::TransactionImage;
@@ -21,8 +22,6 @@ const MIN_AHEAD_SIZE: usize = 16 << 10;
 const MIN_AHEAD_KEY_COUNT: usize = 64;
 /// If the transactions have more than this to send, they postpone the freeze.
 const MAX_FINAL_SIZE: usize = 4 << 20;
-/// The same for those that wait for a lock. Nothing is sent ahead during a request, and a wait can be long.
-const MAX_WAITING_FINAL_SIZE: usize = 32 << 20;
 /// The candidate keeps the page versions of a younger snapshot without being told of it.
 const MIN_AHEAD_SNAPSHOT_AGE: u64 = 128;
 /// The successor fetches any others from a page server.
@@ -32,6 +31,8 @@ const MAX_SUPERSEDED_PAGE_COUNT: usize = 1024;
 pub struct TransactionExporter {
     database: Database,
     transactions: FxHashMap<SessionId, SentTransaction>,
+    /// Each keeps a lock waiter paused.
+    pauses: FxHashMap<SessionId, oneshot::Sender<()>>,
     locks: LockExporter,
     /// The candidate has the recent commits through this LSN.
     commit_lsn: Lsn,
@@ -50,6 +51,7 @@ impl Database {
         TransactionExporter {
             database: self.clone(),
             transactions: FxHashMap::default(),
+            pauses: FxHashMap::default(),
             locks: LockExporter::default(),
             commit_lsn: Lsn::ZERO,
             start_lsn: None,
@@ -96,26 +98,22 @@ impl TransactionExporter {
 
     /// Returns the sessions whose transactions the candidate lacks, if that is too much for a freeze.
     pub fn list_blockers(&self) -> Vec<SessionId> {
-        let (mut blockers, mut total_size, mut waiting_size) = (Vec::new(), 0, 0);
+        let (mut blockers, mut total_size) = (Vec::new(), 0);
+        let mut paused_transactions = self.database.shared.paused_transactions.borrow_mut();
         for (&session, slot) in self.database.shared.sessions.borrow_mut().iter_mut() {
-            let size = match slot.get_idle_transaction() {
+            let paused_transaction = paused_transactions.get_mut(&session).map(Box::as_mut);
+            let size = match slot.get_idle_transaction().or(paused_transaction) {
                 Some(transaction) => self.measure_unsent(session, transaction, MAX_FINAL_SIZE),
-                None => (slot.get_mobility().size)
-                    .saturating_sub(self.transactions.get(&session).map_or(0, |it| it.size)),
+                None => self.estimate_unsent(session, slot),
             };
             if size >= MIN_AHEAD_SIZE
                 || !self.unsent_data.is_empty() && self.transactions.contains_key(&session)
             {
                 blockers.push(session);
-                match self.database.is_waiting_for_lock(session) {
-                    true => waiting_size += size,
-                    false => total_size += size,
-                }
+                total_size += size;
             }
         }
-        if total_size + self.unsent_data.len() < MAX_FINAL_SIZE
-            && waiting_size < MAX_WAITING_FINAL_SIZE
-        {
+        if total_size + self.unsent_data.len() < MAX_FINAL_SIZE {
             blockers.clear();
         }
         blockers
@@ -212,11 +210,23 @@ impl TransactionExporter {
         }
         batch.locks =
             (self.locks).export_delta(&locks.get_table(), MIN_AHEAD_KEY_COUNT, &mut remaining_size);
+        let mut paused_transactions = shared.paused_transactions.borrow_mut();
+        self.pauses.retain(|_, pause| !pause.is_closed());
         for (&session, slot) in sessions.iter_mut() {
-            if let Some(transaction) = slot.get_idle_transaction()
-                && remaining_size > 0
-                && self.measure_unsent(session, transaction, MIN_AHEAD_SIZE) >= MIN_AHEAD_SIZE
-            {
+            let paused_transaction = paused_transactions.get_mut(&session).map(Box::as_mut);
+            let Some(transaction) = slot.get_idle_transaction().or(paused_transaction) else {
+                if self.estimate_unsent(session, slot) >= MIN_AHEAD_SIZE {
+                    let pause = self.database.pause_lock_waiter(session, slot);
+                    self.pauses.extend(pause.map(|pause| (session, pause)));
+                }
+                continue;
+            };
+            if self.measure_unsent(session, transaction, MIN_AHEAD_SIZE) < MIN_AHEAD_SIZE {
+                self.pauses.remove(&session);
+                if let Some(sent) = self.transactions.get_mut(&session) {
+                    sent.size = transaction.get_transfer_size();
+                }
+            } else if remaining_size > 0 {
                 let sent = (self.transactions.entry(session))
                     .or_insert_with(|| SentTransaction::new(transaction.id));
                 batch
@@ -249,6 +259,12 @@ impl TransactionExporter {
                 *remaining_size = remaining_size.saturating_sub(PAGE_SIZE);
             }
         }
+    }
+
+    /// For a transaction that a request owns. The size is as of the start of its step.
+    fn estimate_unsent(&self, session: SessionId, slot: &SessionSlot) -> usize {
+        let sent_size = self.transactions.get(&session).map_or(0, |it| it.size);
+        slot.get_mobility().size.saturating_sub(sent_size)
     }
 
     fn measure_unsent(

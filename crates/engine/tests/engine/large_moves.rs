@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use futures::future::maybe_done;
 use tenure_engine::{BlockReason, DatabaseConfig, EngineError, NodeMemory};
-use tenure_protocol::ConcurrencyControl;
+use tenure_protocol::{ConcurrencyControl, SqlState};
 
 use crate::moves::{hand_off, open_candidate};
 use crate::optimistic::{INCREMENT, SELECT_FIRST, create_fixture};
@@ -246,26 +246,78 @@ async fn known_issue_transaction_with_a_slow_cursor_can_move() {
 }
 
 #[tokio::test]
-async fn lock_waiter_whose_buffer_cannot_be_sent_ahead_moves_with_the_final_part() {
-    let fixture = create_fixture(ConcurrencyControl::Hybrid).await;
-    let [mut holder, mut waiter] = fixture.connect();
-    let (lock, mut exporter) = (
-        format!("{SELECT_FIRST} FOR UPDATE"),
-        fixture.database.create_exporter(),
-    );
-    holder.query(&format!("BEGIN;; {lock}")).await;
-    waiter
-        .query("BEGIN;; INSERT INTO file VALUES (1, zeroblob(5000000))")
-        .await;
+async fn buffer_of_a_lock_waiter_goes_ahead_of_the_freeze() {
+    let (fixture, [mut holder, mut waiter, mut later_waiter]) = create_large_waiter().await;
+    let (successor, mut exporter) = (open_candidate(&fixture), fixture.database.create_exporter());
     {
-        let mut request = pin!(waiter.send_sql(&lock));
+        let (id, mut request) = (waiter.id, pin!(waiter.send_sql(INCREMENT)));
+        let mut later_request = pin!(later_waiter.send_sql(INCREMENT));
         assert_blocked(request.as_mut()).await;
+        assert_blocked(later_request.as_mut()).await;
+        for _ in 0..2 {
+            assert_eq!(exporter.list_blockers(), [id]);
+            send_ahead(&mut exporter, &successor, usize::MAX);
+            assert_blocked(request.as_mut()).await;
+        }
         assert_eq!(exporter.list_blockers(), []);
         fixture.database.try_freeze().unwrap();
-        request.await;
+        futures::join!(request, later_request);
     }
     let final_part = exporter.export_final();
-    waiter.database = open_candidate(&fixture);
-    waiter.database.install_transactions(&final_part).unwrap();
-    assert_eq!(waiter.query("COMMIT;; SELECT id FROM file").await, ["1"]);
+    assert!(final_part.len() < 30_000);
+    successor.install_transactions(&final_part).unwrap();
+    for client in [&mut holder, &mut waiter, &mut later_waiter] {
+        client.database = successor.clone();
+    }
+    holder.query("COMMIT").await;
+    let mut later_request = pin!(later_waiter.send_sql(INCREMENT));
+    assert_blocked(later_request.as_mut()).await;
+    let sql = format!("{INCREMENT};; {SELECT_FIRST};; COMMIT;; SELECT id FROM file");
+    assert_eq!(waiter.query(&sql).await, ["12", "1"]);
+}
+
+/// The first client has locked the row of `INCREMENT`, and the second has a buffer of 5 MB.
+async fn create_large_waiter() -> (Fixture, [Client; 3]) {
+    let fixture = create_fixture(ConcurrencyControl::Hybrid).await;
+    let mut clients = fixture.connect();
+    clients[0].query(&format!("BEGIN;; {INCREMENT}")).await;
+    let insert = "BEGIN;; INSERT INTO file VALUES (1, zeroblob(5000000));; SAVEPOINT s";
+    clients[1].query(insert).await;
+    (fixture, clients)
+}
+
+#[tokio::test]
+async fn stalled_candidate_does_not_prolong_the_wait_of_a_paused_request() {
+    for (event, expected_state) in [
+        ("grant", None),
+        ("cancel", Some(SqlState::QUERY_CANCELED)),
+        ("statement timeout", Some(SqlState::QUERY_CANCELED)),
+        ("lock timeout", Some(SqlState::LOCK_NOT_AVAILABLE)),
+    ] {
+        let (fixture, [mut holder, mut waiter, _]) = create_large_waiter().await;
+        let (id, mut exporter) = (waiter.id, fixture.database.create_exporter());
+        match event {
+            "statement timeout" => waiter.timeouts.statement_ms = 3000,
+            "lock timeout" => waiter.timeouts.lock_ms = 3000,
+            _ => {}
+        }
+        {
+            let mut request = pin!(waiter.send_sql(INCREMENT));
+            assert_blocked(request.as_mut()).await;
+            exporter.export_ahead(1);
+            assert_blocked(request.as_mut()).await;
+            match event {
+                "grant" => drop(holder.query("COMMIT").await),
+                "cancel" => fixture.database.cancel(id),
+                _ => {}
+            }
+            let completion = request.await;
+            assert_eq!(completion.resume_step, None, "{event}");
+            let state = completion.reply.error.map(|error| error.state);
+            assert_eq!(state, expected_state, "{event}");
+        }
+        waiter.timeouts = Default::default();
+        let sql = "ROLLBACK TO s;; COMMIT;; SELECT id FROM file";
+        assert_eq!(waiter.query(sql).await, ["1"], "{event}");
+    }
 }
