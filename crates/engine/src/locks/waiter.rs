@@ -189,7 +189,7 @@ impl LockWaiter {
 
     /// Stays in the queue of a suspended step until `pause_end` at most. The repeated step finds the outcome
     /// of the wait, and any interrupt or timeout.
-    pub async fn continue_wait(&self, task: &Task, pause_end: impl Future + Unpin) {
+    pub async fn wait_during_pause(&self, task: &Task, pause_end: impl Future + Unpin) {
         let (started_at, earlier_time) = (Instant::now(), self.earlier_wait_time.get());
         let read_timeout = task.control.get_remaining_time().map(|time| time / 2);
         let limit = self.lock_timeout.into_iter().chain(read_timeout).min();

@@ -32,6 +32,9 @@ pub async fn finish_pause(
     (context.shared.paused_transactions.borrow_mut())
         .extend(transaction.map(|it| (context.session, it)));
     let _loan = Loan(context, session);
-    context.waiter.continue_wait(&context.task, pause_end).await;
+    context
+        .waiter
+        .wait_during_pause(&context.task, pause_end)
+        .await;
     true
 }
