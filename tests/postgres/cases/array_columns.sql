@@ -71,3 +71,9 @@ SELECT m || 1 FROM t;
 SELECT m || '{1}' FROM t;
 SELECT array_remove(m, 1) FROM t;
 SELECT array_agg(m) FROM t;
+
+-- Single elements of long arrays.
+CREATE TABLE t (a int[], s text[]);
+INSERT INTO t VALUES (ARRAY(SELECT nullif(n * n % 1001, 4) FROM generate_series(1, 2000) n), '[0:1]={"a,[","]"}'), ('{}', '{}'), (NULL, NULL);
+UPDATE t SET a[1] = -1, a[700] = NULL, a[2000] = 5, a[2001] = 6, s[0] = 'x[', s[2] = 'y,', s[1] = NULL;
+SELECT md5(string_agg(a[n]::text, ',' ORDER BY n)), array_append(s, '"'), md5(array_append(a, 1)::text) FROM t, generate_series(0, 2002) n GROUP BY a, s ORDER BY 1;

@@ -9,6 +9,7 @@ use crate::codec::array::{
     ArrayBuilder, Dimension, check_dimensions, find_element, find_lower_bound, format_dimensions,
     list_dimensions, list_elements, visit_elements,
 };
+use crate::codec::array::{append_element, try_set_element};
 use crate::codec::format_value;
 use crate::environment::Environment;
 use crate::errors::create_argument_error;
@@ -151,6 +152,12 @@ pub(crate) fn set_element(
     let [array, value, subscripts @ ..] = arguments else {
         return Err(create_argument_error("the array or the value is missing"));
     };
+    if let ([Value::Integer(subscript)], Some(bound)) = (subscripts, find_lower_bound(array))
+        && (bound..i32::MAX.into()).contains(subscript)
+        && let Some(result) = try_set_element(array, subscript - bound, value, environment)?
+    {
+        return Ok(result);
+    }
     let bounds = Vec::from_iter(subscripts.iter().flat_map(|it| [it.clone(), it.clone()]));
     assign_slice(
         array,
@@ -278,13 +285,11 @@ pub(super) fn push_element(
             "argument must be empty or one-dimensional array",
         )
     })?;
+    if arguments[2] != Value::Integer(1) {
+        return append_element(&arguments[0], &arguments[1], environment);
+    }
     let mut elements = list_elements(&arguments[0], Type::Any, environment)?;
-    let index = if arguments[2] == Value::Integer(1) {
-        0
-    } else {
-        elements.len()
-    };
-    elements.insert(index, arguments[1].as_borrowed());
+    elements.insert(0, arguments[1].as_borrowed());
     ArrayBuilder::with_lower_bound(lower_bound, environment).finish_with(elements)
 }
 

@@ -3,11 +3,13 @@
 //! A comment, which SQLite's JSON functions skip, precedes it unless the array has one dimension that starts at 1.
 //! That is the lower bound, as in `/*0*/`, or each dimension's lower bound and length, as in `/*1:2,1:3*/`.
 
+mod elements;
 mod formats;
 
 use std::fmt::Write;
 use std::ops::Range;
 
+pub(crate) use self::elements::{append_element, find_element, try_set_element};
 use tenure_protocol::{SqlError, SqlState};
 
 pub(crate) use self::formats::{format_dimensions, join_nested, parse_text};
@@ -80,7 +82,7 @@ impl<'a> ArrayBuilder<'a> {
     }
 
     pub fn push(&mut self, element: &Value<'_>) -> Result<(), SqlError> {
-        if self.json.len() > 1 {
+        if !self.json.ends_with('[') {
             self.json.push(',');
         }
         let needs_escape = |byte: u8| matches!(byte, ..0x20 | b'"' | b'\\');
@@ -230,19 +232,6 @@ pub(crate) fn visit_elements(
     json::visit_elements(split_header(&format_value(array)).1, environment, |token| {
         visit(&decode_element(token, element_type)?)
     })
-}
-
-/// Returns NULL if `array` has no element at `index`, which counts from 0 in row-major order.
-pub(crate) fn find_element(
-    array: &Value<'_>,
-    index: i64,
-    element_type: Type,
-    environment: &dyn Environment,
-) -> Result<Value<'static>, SqlError> {
-    match json::find_element(split_header(&format_value(array)).1, index, environment)? {
-        Some(token) if index >= 0 => decode_element(token, element_type).map(Value::into_owned),
-        _ => Ok(Value::Null),
-    }
 }
 
 pub(super) fn decode_element(token: &str, element_type: Type) -> Result<Value<'_>, SqlError> {
