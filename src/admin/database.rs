@@ -77,6 +77,12 @@ const DATABASE_FIELDS: &[Column] = &[
     ("Retention", "/retention"),
     ("Latest handoff", "/handoff"),
 ];
+const STATEMENT_COLUMNS: &[Column] = &[
+    ("TOTAL MS", "/total_time_ms"),
+    ("CALLS", "/call_count"),
+    ("ROWS", "/row_count"),
+    ("QUERY", "/query"),
+];
 const SESSION_COLUMNS: &[Column] = &[
     ("ID", "/id"),
     ("CLIENT", "/client_address"),
@@ -207,15 +213,13 @@ pub async fn run_database_command(invocation: Invocation<DatabaseCommand>) -> an
             psql_arguments,
         } => execute_psql(cluster, &name, psql_arguments).await,
         DatabaseCommand::Sessions { name } => {
-            let response = client.get(&["databases", &name, "sessions"]).await?;
-            let table = format_table(get_list(&response, "sessions"), SESSION_COLUMNS);
-            for gateway in get_list(&response, "unreachable_gateways") {
-                let gateway = format_value(Some(gateway));
-                output.print_progress(&format!(
-                    "{gateway} does not answer, so its sessions are missing."
-                ));
-            }
-            output.print_result(&response, &table)
+            print_gateway_list(cluster, &name, "sessions", SESSION_COLUMNS).await
+        }
+        DatabaseCommand::Statements { name } => {
+            print_gateway_list(cluster, &name, "statements", STATEMENT_COLUMNS).await
+        }
+        DatabaseCommand::Migrate(options) => {
+            super::migration::migrate_databases(cluster, options).await
         }
         DatabaseCommand::EndSession { name, session } => {
             client
@@ -285,6 +289,26 @@ pub async fn fetch_databases(
         query.retain(|(name, _)| *name != "cursor");
         query.push(("cursor", cursor.to_owned()));
     }
+}
+
+/// Prints `resource`, which the controller collects from all gateways.
+async fn print_gateway_list(
+    cluster: &Cluster,
+    name: &str,
+    resource: &str,
+    columns: &[Column],
+) -> anyhow::Result<()> {
+    let response = cluster.client.get(&["databases", name, resource]).await?;
+    for gateway in get_list(&response, "unreachable_gateways") {
+        let gateway = format_value(Some(gateway));
+        cluster.output.print_progress(&format!(
+            "{gateway} does not answer, so its {resource} are missing."
+        ));
+    }
+    cluster.output.print_result(
+        &response,
+        &format_table(get_list(&response, resource), columns),
+    )
 }
 
 async fn list_databases(cluster: &Cluster, options: ListOptions) -> anyhow::Result<()> {

@@ -175,6 +175,11 @@ Examples:
     },
     /// List a database's sessions, and what makes each postpone a handoff
     Sessions { name: String },
+    /// List the statements on which a database has spent the most time
+    Statements { name: String },
+    /// Apply a SQL file once to every database, or to those with a prefix
+    #[command(after_help = "Example:\n  tenure db migrate 012-add-invoices.sql --prefix customer-")]
+    Migrate(super::migration::MigrationOptions),
     /// Close a session, rolling back its open transaction
     EndSession {
         name: String,

@@ -12,6 +12,7 @@ mod diagnostics;
 mod handoff;
 mod login;
 mod long_statements;
+mod migration;
 mod node;
 mod output;
 mod transfer;

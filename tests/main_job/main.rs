@@ -1,8 +1,10 @@
 //! The main job, as clients see it on a cluster of real processes.
 
+mod activity;
 mod advisory_locks;
 mod clients;
 mod failover;
+mod fleet_migration;
 mod handoff;
 mod idle_leases;
 mod isolation_settings;

@@ -217,6 +217,19 @@ test("a writer on another size shows both sizes", async (context) => {
   await waitForTexts(page, "#databases td:nth-child(3)", ["small (large requested)"]);
 });
 
+test("a statement appears as text, without its values", async (context) => {
+  const database = await Database.create();
+  const client = new Client({ connectionString: database.uri });
+  await client.connect();
+  await client.query(`SELECT 'secret' AS "<b>name</b>"`);
+  await client.end();
+  const page = await openPage(context);
+  await logIn(page);
+  await page.getByLabel("Search by name").fill(database.name);
+  await page.getByRole("link", { name: database.name }).click();
+  await waitForTexts(page, "#statements td:not(:first-child)", ["1", "1", 'SELECT ? AS "<b>name</b>"']);
+});
+
 test("a draining node counts as up", async (context) => {
   const page = await openPage(context);
   await logIn(page);

@@ -13,6 +13,7 @@ use crate::candidate_links::CandidateLinks;
 use crate::gateway_links::GatewayLinks;
 use crate::page_client::PageClient;
 use crate::scheduler::Scheduler;
+use crate::session_directory::SessionDirectory;
 use crate::size::Resources;
 use crate::usage::UsageBuffer;
 use crate::writer_handle::WriterDirectory;
@@ -26,6 +27,7 @@ pub struct ShardContext {
     pub directory: Rc<WriterDirectory>,
     pub controller: ControllerClient,
     pub gateways: GatewayLinks,
+    pub sessions: SessionDirectory,
     pub acceptors: Rc<AcceptorLinks>,
     pub candidates: CandidateLinks,
     /// Runs the connections of handoffs on other threads. Their system calls, encryption and page
@@ -50,6 +52,7 @@ impl ShardContext {
         Self {
             controller: node.create_controller_client(),
             gateways: GatewayLinks::default(),
+            sessions: SessionDirectory::new(node.clone()),
             acceptors: AcceptorLinks::new(node.get_secret().clone(), Rc::clone(&directory)),
             candidates: CandidateLinks::new(feed_runtime.clone()),
             feed_runtime,

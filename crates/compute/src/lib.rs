@@ -34,6 +34,7 @@ mod page_client;
 mod prefetch;
 mod scheduler;
 mod server;
+mod session_directory;
 mod shard;
 mod size;
 mod spill_options;

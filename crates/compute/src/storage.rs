@@ -10,8 +10,9 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::future::LocalBoxFuture;
 use tenure_consensus::writer::Timestamp;
-use tenure_engine::{Database, DatabaseConfig, EngineError, Migration, Storage};
+use tenure_engine::{Database, DatabaseConfig, EngineError, Migration, SessionSignal, Storage};
 use tenure_node::{FailureTracker, wait_at_failpoint};
+use tenure_protocol::messages::activity::SessionActivity;
 use tenure_protocol::messages::compute_control::IndexPhase;
 use tenure_protocol::messages::page_server::{PageServerRequest, PageServerResponse};
 use tenure_protocol::notification::NotificationBatch;
@@ -205,6 +206,27 @@ impl Storage for WriterStorage {
                 tracing::info!(database = %writer.database, ?migration, %error, "cannot migrate an earlier release's data");
             }
         });
+    }
+
+    fn list_sessions(self: Rc<Self>) -> LocalBoxFuture<'static, Vec<SessionActivity>> {
+        Box::pin(async move {
+            self.context
+                .sessions
+                .list_sessions(self.writer.database)
+                .await
+        })
+    }
+
+    fn signal_session(
+        self: Rc<Self>,
+        process_id: i32,
+        signal: SessionSignal,
+    ) -> LocalBoxFuture<'static, bool> {
+        Box::pin(async move {
+            (self.context.sessions)
+                .signal_session(self.writer.database, process_id, signal)
+                .await
+        })
     }
 
     fn confirm_sessions(&self) -> bool {

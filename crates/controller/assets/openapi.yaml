@@ -151,6 +151,47 @@ paths:
       operationId: terminateSession
       summary: Close a session with 57P01
       responses: *empty_responses
+  /v1/databases/{name}/statements:
+    parameters: [*name]
+    get:
+      operationId: listStatements
+      summary: List the 500 statements with the most total time, without their values
+      responses:
+        "200":
+          description: The statements
+          content:
+            application/json:
+              schema:
+                type: object
+                properties:
+                  statements:
+                    type: array
+                    items:
+                      type: object
+                      properties:
+                        query: *string
+                        call_count: { type: integer }
+                        total_time_ms: { type: number }
+                        row_count: { type: integer }
+                  unreachable_gateways: *strings
+        default: *error
+  /v1/operator-logins:
+    post:
+      operationId: createOperatorLogin
+      summary: Create a login that can connect to every database for 15 minutes
+      responses:
+        "201":
+          description: The login, and the addresses of the gateways that are up
+          content:
+            application/json:
+              schema:
+                type: object
+                properties:
+                  user: *string
+                  password: *string
+                  expires_at_us: { type: integer }
+                  gateways: *strings
+        default: *error
   /v1/databases/{name}/log:
     parameters: [*name]
     get:

@@ -5,6 +5,7 @@ const PAGE_SIZE = 25;
 const REFRESH_INTERVAL_MS = 1000;
 const REQUEST_TIMEOUT_MS = 5000;
 const MAX_BLOCKER_COUNT = 10;
+const MAX_STATEMENT_COUNT = 5;
 
 const getElement = (id) => document.getElementById(id);
 /** The cursors of the pages from the second to the current one. */
@@ -213,13 +214,19 @@ function createHandoff(handoff, sessions) {
 
 async function fetchDetails(name) {
   const path = `databases/${encodeURIComponent(name)}`;
-  const [database, { handoffs }] = await Promise.all([path, `${path}/handoffs`].map(fetchJson));
+  const paths = [path, `${path}/handoffs`, `${path}/statements`];
+  const [database, { handoffs }, { statements }] = await Promise.all(paths.map(fetchJson));
   const isBlocked = handoffs.some((handoff) => handoff.blocked_by.length > 0);
   const { sessions } = isBlocked ? await fetchJson(`${path}/sessions`) : { sessions: [] };
-  return { database, handoffs, sessions };
+  return { database, handoffs, sessions, statements };
 }
 
-function drawDetails({ database, handoffs, sessions }) {
+function createStatementRow({ query, total_time_ms, call_count, row_count }) {
+  const numbers = [formatDuration(total_time_ms), call_count, row_count];
+  return createElement("tr", {}, ...numbers.map(createNumberCell), createCell(query));
+}
+
+function drawDetails({ database, handoffs, sessions, statements }) {
   const articles = handoffs.map((handoff) => createHandoff(handoff, sessions));
   const totals = [
     `${formatDuration(database.awake_time_ms)} awake`,
@@ -228,6 +235,7 @@ function drawDetails({ database, handoffs, sessions }) {
   ];
   updateChildren("details-title", [new Text(database.name)]);
   updateChildren("usage", [new Text(`In total: ${totals.join(" · ")}`)]);
+  updateChildren("statements", statements.slice(0, MAX_STATEMENT_COUNT).map(createStatementRow));
   updateChildren("handoffs", articles.length ? articles : [createNote("None yet.")]);
 }
 

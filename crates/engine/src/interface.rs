@@ -6,6 +6,7 @@ use std::task::{Context, Poll};
 
 use bytes::Bytes;
 use futures::future::LocalBoxFuture;
+use tenure_protocol::messages::activity::SessionActivity;
 use tenure_protocol::messages::compute_control::IndexPhase;
 use tenure_protocol::notification::NotificationBatch;
 use tenure_protocol::page::PageNumber;
@@ -13,6 +14,7 @@ use tenure_protocol::record::RecordError;
 use tenure_protocol::staging::RecordKind;
 use tenure_protocol::statement::{Output, Reply, SnapshotId};
 use tenure_protocol::{ClusterVersion, Lsn, SessionId, SqlError};
+use tenure_sql::SessionSignal;
 use tenure_sql::schema::Migration;
 
 /// The log and the pages of one database. No method may call back into the [`Database`](crate::Database).
@@ -64,6 +66,20 @@ pub trait Storage: 'static {
 
     /// Answers [`Database::read_notifications`](crate::Database::read_notifications). The batch may reach the client once `gate_lsn` is durable.
     fn send_notifications(&self, _session: SessionId, _batch: NotificationBatch, _gate_lsn: Lsn) {}
+
+    /// Asks the gateways for the database's sessions.
+    fn list_sessions(self: Rc<Self>) -> LocalBoxFuture<'static, Vec<SessionActivity>> {
+        Box::pin(async { Vec::new() })
+    }
+
+    /// Returns false if no session of the database has `process_id`. It has no effect before it is polled.
+    fn signal_session(
+        self: Rc<Self>,
+        _process_id: i32,
+        _signal: SessionSignal,
+    ) -> LocalBoxFuture<'static, bool> {
+        Box::pin(async { false })
+    }
 
     /// Returns the version whose formats every other writer can read. It never falls.
     fn get_cluster_version(&self) -> ClusterVersion {

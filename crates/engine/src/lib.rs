@@ -71,5 +71,6 @@ pub use sqlite::{
     keeps_stored_forms, load_schema_with_limits, register_dialect_functions, register_row_source,
 };
 pub use task::BlockReason;
+pub use tenure_sql::SessionSignal;
 pub use tenure_sql::schema::Migration;
 pub use transfer::{TempExporter, TempImporter, TempPart, TransactionExporter, TransferFormat};

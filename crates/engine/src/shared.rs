@@ -47,6 +47,10 @@ pub struct Shared {
 
 impl Shared {
     pub fn new(config: DatabaseConfig, store: Rc<PageStore>) -> Self {
+        let task_context = TaskContext {
+            storage: Rc::downgrade(&store.storage).into(),
+            ..TaskContext::new(&config)
+        };
         Self {
             config,
             sessions: RefCell::default(),
@@ -60,7 +64,7 @@ impl Shared {
             is_frozen: Cell::new(false),
             late_readers: RefCell::default(),
             restart_count: Cell::new(0),
-            task_context: Rc::new(TaskContext::new(&config)),
+            task_context: Rc::new(task_context),
             is_closed: Cell::new(false),
             has_failed_exact_marks: Cell::new(false),
             notifications: RefCell::default(),

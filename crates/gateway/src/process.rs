@@ -261,6 +261,16 @@ fn merge_responses(first: GatewayResponse, second: GatewayResponse) -> GatewayRe
         (GatewayResponse::SessionCount(sum), GatewayResponse::SessionCount(count)) => {
             GatewayResponse::SessionCount(sum + count)
         }
+        (GatewayResponse::Activity(mut all), GatewayResponse::Activity(sessions)) => {
+            all.extend(sessions);
+            all.sort_by_key(|session| session.id);
+            all.dedup_by_key(|session| session.id);
+            GatewayResponse::Activity(all)
+        }
+        (GatewayResponse::Statements(mut all), GatewayResponse::Statements(statements)) => {
+            all.extend(statements);
+            GatewayResponse::Statements(all)
+        }
         (GatewayResponse::Sessions(mut all), GatewayResponse::Sessions(sessions)) => {
             all.extend(sessions);
             // A session that has just moved may have a lease again in its new process.

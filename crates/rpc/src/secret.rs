@@ -59,6 +59,14 @@ impl ClusterSecret {
         Self { tls_policy, ..self }
     }
 
+    /// Returns a key that only holders of the secret can compute, and that reveals nothing of it.
+    pub fn derive_key(&self, purpose: &str, message: &[u8]) -> [u8; 32] {
+        self.compute_mac(purpose, message)
+            .finalize()
+            .into_bytes()
+            .into()
+    }
+
     pub fn with_caller(self, caller: CallerId) -> Self {
         Self { caller, ..self }
     }

@@ -4,6 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use jiff::tz::TimeZone;
+use tenure_protocol::messages::activity::SessionActivity;
 use tenure_protocol::statement::{IntervalStyle, Settings, TypeOid};
 use tenure_protocol::{SessionIsolation, SqlError, SqlState};
 
@@ -43,6 +44,24 @@ pub trait Environment {
     /// Returns the process ids of the sessions for whose locks the one with `process_id` waits.
     fn list_blocking_processes(&self, _process_id: i64) -> Vec<i32> {
         Vec::new()
+    }
+
+    /// Unlike the statement's time, it advances.
+    fn read_clock_micros(&self) -> i64 {
+        self.get_unix_time_micros()
+    }
+
+    fn list_locks(&self) -> Vec<LockStatus> {
+        Vec::new()
+    }
+
+    fn list_sessions(&self) -> Result<Vec<SessionActivity>, SqlError> {
+        Ok(Vec::new())
+    }
+
+    /// Returns false if no session of the database has `process_id`.
+    fn signal_session(&self, _process_id: i32, _signal: SessionSignal) -> Result<bool, SqlError> {
+        Ok(false)
     }
 
     fn get_isolation(&self) -> SessionIsolation {
@@ -194,4 +213,30 @@ impl Environment for NoEnvironment {
     fn fill_random(&self, bytes: &mut [u8]) {
         bytes.fill(0);
     }
+}
+
+#[derive(Clone, Copy)]
+pub enum SessionSignal {
+    Cancel,
+    Terminate,
+}
+
+/// A row of `pg_locks`.
+pub struct LockStatus {
+    pub process_id: i32,
+    pub object: LockObject,
+    pub mode: &'static str,
+    pub is_granted: bool,
+}
+
+pub enum LockObject {
+    Table {
+        root_page: u32,
+    },
+    Advisory {
+        number: i64,
+        is_pair: bool,
+    },
+    /// The end of another session's transaction.
+    Transaction,
 }

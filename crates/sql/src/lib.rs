@@ -38,6 +38,7 @@ pub mod portable;
 mod pragma;
 pub mod procedural;
 mod quoting;
+mod redaction;
 mod resolve;
 pub mod routines;
 mod row_source;
@@ -75,7 +76,9 @@ pub use ddl::{
     find_index_change, is_catalog_update, is_migration_step, is_schema_edit, run_migration_step,
 };
 pub use directives::{EMPTY_PATH_DIRECTIVE, SYNTAX_CHECK_DIRECTIVE, is_grammar_error};
-pub use environment::{Environment, NoEnvironment, SystemCatalog};
+pub use environment::{
+    Environment, LockObject, LockStatus, NoEnvironment, SessionSignal, SystemCatalog,
+};
 pub use error_position::{MAX_POSITION_TEXT_SIZE, find_error_position};
 pub use errors::{encode_function_error, is_transient, map_error};
 pub use execute::bind_arguments;
@@ -93,6 +96,7 @@ pub use locking::{
     RECHECK_VALUE_FUNCTION, RequestedLocks, RowLock, TableLocks, WaitPolicy,
 };
 pub use parse::estimate_tree_size;
+pub use redaction::redact_statement;
 pub use row_source::{
     ROW_SOURCE_ARGUMENT_COUNT, ROW_SOURCE_TABLES, RowCursor, declare_row_source, plan_row_source,
 };

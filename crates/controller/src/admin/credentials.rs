@@ -24,15 +24,19 @@ pub(super) async fn generate_password() -> ApiResult<(String, ScramVerifier)> {
     let _permit = DERIVATION_PERMITS.acquire().await;
     let task = tokio::task::spawn_blocking(|| {
         let password = Alphanumeric.sample_string(&mut rand::rng(), PASSWORD_LENGTH);
-        let verifier = derive_verifier(&password, rand::random());
+        let verifier = derive_verifier(&password, rand::random(), ITERATION_COUNT);
         (password, verifier)
     });
     task.await.map_err(ApiError::unavailable)
 }
 
-fn derive_verifier(password: &str, salt: [u8; 16]) -> ScramVerifier {
+pub(super) fn derive_verifier(
+    password: &str,
+    salt: [u8; 16],
+    iteration_count: u32,
+) -> ScramVerifier {
     let salted_password =
-        pbkdf2::pbkdf2_hmac_array::<Sha256, 32>(password.as_bytes(), &salt, ITERATION_COUNT);
+        pbkdf2::pbkdf2_hmac_array::<Sha256, 32>(password.as_bytes(), &salt, iteration_count);
     let derive_key = |label: &str| {
         let mac = Hmac::<Sha256>::new_from_slice(&salted_password);
         let mac = mac.expect("HMAC takes a key of any length");
@@ -40,7 +44,7 @@ fn derive_verifier(password: &str, salt: [u8; 16]) -> ScramVerifier {
     };
     ScramVerifier {
         salt,
-        iteration_count: ITERATION_COUNT,
+        iteration_count,
         stored_key: Sha256::digest(derive_key("Client Key")).into(),
         server_key: derive_key("Server Key").into(),
     }
@@ -73,6 +77,7 @@ mod tests {
         let verifier = derive_verifier(
             "pencil",
             0x5b6d99689d12358eeca04b141236fa81_u128.to_be_bytes(),
+            ITERATION_COUNT,
         );
         assert_eq!(
             format_hex(verifier.stored_key),

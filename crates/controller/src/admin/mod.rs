@@ -19,11 +19,13 @@ mod listener;
 mod listing;
 mod logins;
 mod nodes;
+pub(crate) mod operator_logins;
 mod public;
 mod recovery;
 mod replacement;
 mod restore;
 mod snapshots;
+mod statements;
 mod status;
 mod stop;
 mod store_usage;
@@ -94,6 +96,7 @@ pub(crate) fn build_api(controller: &Arc<Controller>) -> Router {
             "/handoffs/{id}",
             get(handoffs::get_handoff).delete(handoffs::cancel_handoff),
         )
+        .route("/statements", get(statements::list_statements))
         .route("/sessions", get(inspection::list_sessions))
         .route("/sessions/{id}", delete(inspection::terminate_session))
         .route("/snapshot", get(snapshots::get_snapshot))
@@ -111,6 +114,10 @@ pub(crate) fn build_api(controller: &Arc<Controller>) -> Router {
         )
         .route("/v1/cluster/upgrade", post(cluster::upgrade_cluster))
         .route("/v1/store-usage", get(store_usage::list_store_usage))
+        .route(
+            "/v1/operator-logins",
+            post(operator_logins::create_operator_login),
+        )
         .route("/v1/imports", post(creation::begin_import))
         .route(
             "/v1/imports/{id}",

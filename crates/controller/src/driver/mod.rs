@@ -81,7 +81,7 @@ pub(crate) struct Controller {
     process_nonce: u64,
     started_at: Instant,
     deletion_grace_period: Duration,
-    node: Node,
+    pub(crate) node: Node,
     replace_after: Duration,
     scale_down_after: Duration,
     failure_detector: Mutex<FailureDetector>,

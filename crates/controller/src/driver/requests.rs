@@ -3,6 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use tenure_protocol::messages::controller::ScramVerifier;
 use tenure_protocol::messages::controller::{
     ControllerError, ControllerRequest, ControllerResponse,
 };
@@ -11,6 +12,7 @@ use tenure_protocol::{CatalogId, ClusterVersion, DatabaseId, NodeId, Peer, Revis
 
 use super::Controller;
 use super::clients::CALL_TIMEOUT;
+use crate::admin::operator_logins::find_operator_verifier;
 use crate::catalog::{Catalog, Command, Effect};
 use crate::planner::{Call, Reply};
 use crate::requests::{self, RequestError, Watchers};
@@ -117,6 +119,10 @@ impl requests::Leader for Arc<Controller> {
 
     fn list_validated_ids(&self) -> Vec<DatabaseId> {
         self.validated_ids.lock().clone()
+    }
+
+    fn find_operator_verifier(&self, user: &str) -> Option<ScramVerifier> {
+        find_operator_verifier(self.node.get_secret(), user)
     }
 
     fn get_watchers(&self) -> &Watchers {

@@ -25,10 +25,15 @@ pub(super) async fn get_credentials(
             return Err(RequestError::Timeout("the restore of the database"));
         }
         let login = database.find_login(user);
+        let (user, verifier) = match (login, leader.find_operator_verifier(user)) {
+            (Some(login), _) => (user, login.verifier.clone()),
+            (None, Some(verifier)) => (user, verifier),
+            (None, None) => (&*database.name, database.verifier.clone()),
+        };
         Ok(Credentials {
             database: database.id,
-            user: login.map_or(&database.name, |it| &it.name).clone(),
-            verifier: login.map_or(&database.verifier, |it| &it.verifier).clone(),
+            user: user.to_owned(),
+            verifier,
             route: catalog.get_nodes().get_usable_route(database),
             is_suspended: database.is_suspended,
             login: login.map(|login| login.grant),

@@ -17,6 +17,7 @@ use std::pin::pin;
 use std::time::Duration;
 
 use futures::future::{Either, select, try_join};
+use tenure_protocol::messages::controller::ScramVerifier;
 use tenure_protocol::messages::controller::{
     ControllerError, ControllerRequest, ControllerResponse,
 };
@@ -26,7 +27,7 @@ pub use error::RequestError;
 pub(crate) use object_store::fetch_released_lsn;
 pub use snapshots::{fetch_head_lsn, fetch_oldest_snapshot};
 pub use watchers::Watchers;
-pub(crate) use writers::list_sessions;
+pub(crate) use writers::{call_all_gateways, list_sessions};
 
 use crate::catalog::{Catalog, CatalogError, Command, Database, Effect};
 use crate::planner::{Call, Reply};
@@ -61,6 +62,11 @@ pub trait Leader {
     /// Returns the databases whose generations this controller has validated last, as before a trim.
     fn list_validated_ids(&self) -> Vec<DatabaseId> {
         Vec::new()
+    }
+
+    /// Returns `None` unless `user` is a current login for every database.
+    fn find_operator_verifier(&self, _user: &str) -> Option<ScramVerifier> {
+        None
     }
 
     fn get_watchers(&self) -> &Watchers;

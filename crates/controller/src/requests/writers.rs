@@ -88,16 +88,31 @@ pub(crate) async fn list_sessions(
     leader: &impl Leader,
     id: DatabaseId,
 ) -> Vec<(NodeEntry, Option<Vec<SessionInfo>>)> {
+    let responses = call_all_gateways(leader, &GatewayRequest::ListSessions(id)).await;
+    Vec::from_iter(
+        responses
+            .into_iter()
+            .map(|(gateway, response)| match response {
+                Some(GatewayResponse::Sessions(sessions)) => (gateway, Some(sessions)),
+                _ => (gateway, None),
+            }),
+    )
+}
+
+pub(crate) async fn call_all_gateways(
+    leader: &impl Leader,
+    request: &GatewayRequest,
+) -> Vec<(NodeEntry, Option<GatewayResponse>)> {
     let gateways: Vec<NodeEntry> = leader.read_catalog(|catalog| {
         let gateways = catalog.get_nodes().iter_role(Role::Gateway);
         let unrevoked = gateways.filter(|gateway| gateway.health != Health::Expired);
         unrevoked.cloned().collect()
     });
     join_all(gateways.into_iter().map(|gateway| async move {
-        let call = Call::Gateway(gateway.get_peer(), GatewayRequest::ListSessions(id));
+        let call = Call::Gateway(gateway.get_peer(), request.clone());
         let reply = run_until(leader.sleep(LIST_SESSIONS_TIMEOUT), leader.call_node(call));
         match reply.await.flatten() {
-            Some(Reply::Gateway(GatewayResponse::Sessions(sessions))) => (gateway, Some(sessions)),
+            Some(Reply::Gateway(response)) => (gateway, Some(response)),
             _ => (gateway, None),
         }
     }))

@@ -9,6 +9,7 @@ mod predictions;
 mod reads;
 mod release_history;
 mod state;
+mod status;
 mod timeouts;
 mod transfer;
 mod waiter;

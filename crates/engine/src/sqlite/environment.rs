@@ -8,13 +8,15 @@ use std::time::Duration;
 
 use rusqlite::ffi;
 use rusqlite::types::ValueRef;
+use tenure_protocol::ClusterVersion;
+use tenure_protocol::messages::activity::SessionActivity;
 use tenure_protocol::statement::{IntervalStyle, Settings, TypeOid};
 use tenure_protocol::{SessionIsolation, SqlError, SqlState};
 use tenure_sql::procedural::RoutineRunner;
 use tenure_sql::schema::{Row, SchemaSource, load_user_type};
 use tenure_sql::{
-    Environment, NoEnvironment, SystemCatalog, TimeZone, UserType, Value, load_catalog,
-    load_time_zone,
+    Environment, LockStatus, NoEnvironment, SessionSignal, SystemCatalog, TimeZone, UserType,
+    Value, load_catalog, load_time_zone,
 };
 
 use super::Handle;
@@ -22,6 +24,7 @@ use crate::config::create_limit_error;
 use crate::coroutine::{
     record_uninterruptible_work, record_work, report_failure, suspend_until, with_current_task,
 };
+use crate::interface::Storage;
 use crate::memory::{MIN_RESERVED_SIZE, Reservation};
 use crate::task::create_stop_error;
 use crate::task::{Task, get_unix_time_us};
@@ -31,6 +34,14 @@ pub struct SystemEnvironment;
 
 fn find_current_handle() -> Option<Rc<Handle>> {
     with_current_task(|task| task.environment.handle.borrow().upgrade())?
+}
+
+/// Returns the host that can ask the gateways about sessions.
+fn get_session_source() -> Result<Rc<dyn Storage>, SqlError> {
+    let storage = with_current_task(|task| task.context.storage.as_ref()?.upgrade()).flatten();
+    let message = "listing or interrupting sessions needs cluster version 5";
+    (storage.filter(|it| it.get_cluster_version() >= ClusterVersion(5)))
+        .ok_or_else(|| SqlError::new(SqlState::FEATURE_NOT_SUPPORTED, message))
 }
 
 impl Environment for SystemEnvironment {
@@ -146,6 +157,26 @@ impl Environment for SystemEnvironment {
     fn list_blocking_processes(&self, process_id: i64) -> Vec<i32> {
         with_current_task(|task| task.context.locks.list_blocking_processes(process_id))
             .unwrap_or_default()
+    }
+
+    fn read_clock_micros(&self) -> i64 {
+        get_unix_time_us() as i64
+    }
+
+    fn list_locks(&self) -> Vec<LockStatus> {
+        with_current_task(|task| task.context.locks.list_statuses()).unwrap_or_default()
+    }
+
+    fn list_sessions(&self) -> Result<Vec<SessionActivity>, SqlError> {
+        suspend_until(get_session_source()?.list_sessions())
+    }
+
+    fn signal_session(&self, process_id: i32, signal: SessionSignal) -> Result<bool, SqlError> {
+        if with_current_task(|task| task.environment.state.get().is_login_read_only) == Some(true) {
+            let message = "a read-only login cannot interrupt a session";
+            return Err(SqlError::new(SqlState::INSUFFICIENT_PRIVILEGE, message));
+        }
+        suspend_until(get_session_source()?.signal_session(process_id, signal))
     }
 
     fn get_isolation(&self) -> SessionIsolation {

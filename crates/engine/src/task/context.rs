@@ -1,13 +1,14 @@
 //! What the tasks of one database share.
 
 use std::cell::{Cell, RefCell};
-use std::rc::Rc;
+use std::rc::{Rc, Weak};
 use std::sync::Arc;
 
 use tokio::sync::Semaphore;
 
 use crate::DatabaseConfig;
 use crate::cpu_share::CpuShare;
+use crate::interface::Storage;
 use crate::locks::Locks;
 use crate::memory::{MemoryAccount, SqliteAccount};
 use crate::row_tracker::RowTrackers;
@@ -17,6 +18,7 @@ use crate::sqlite::{TempSpace, TempTypeRegistry};
 use crate::stall_budget::StallBudget;
 
 pub struct TaskContext {
+    pub storage: Option<Weak<dyn Storage>>,
     pub locks: Locks,
     pub sequences: RefCell<Sequences>,
     pub row_trackers: RowTrackers,
@@ -44,6 +46,7 @@ impl TaskContext {
             limits.max_memory_bytes,
         ));
         Self {
+            storage: None,
             database_name: RefCell::default(),
             max_size_bytes: Cell::new(None),
             locks: Locks::new(&memory_account),

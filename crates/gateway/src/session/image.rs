@@ -257,6 +257,8 @@ impl SessionImage {
         client.restore_buffers(&self.input, &self.output);
         // Nothing may fail after this, because dropping the handle would end the lease.
         let handle = SessionHandle::adopt(shard, self.handle, &self.state, counted, &limits)?;
+        handle.set_user(parameters.get_user());
+        handle.set_transaction_status(self.transaction.get_status());
         handle.set_application_name(parameters.get_application_name());
         Ok(Session {
             error_source: Default::default(),

@@ -110,6 +110,7 @@ enum Event {
 impl Session {
     pub fn new(client: Client, handle: SessionHandle, mut parameters: Parameters) -> Self {
         parameters.add_database_defaults(handle.get_resource_limits(), handle.is_login_read_only());
+        handle.set_user(parameters.get_user());
         let limits = handle.get_limits();
         Self {
             statements: PreparedStatements::new(limits.create_charge()),
@@ -355,6 +356,8 @@ impl Session {
         self.client.is_copying_in = false;
         self.error_source = Default::default();
         (self.has_implicit_cursor, self.has_implicit_lock) = (false, false);
+        self.handle
+            .set_transaction_status(self.transaction.get_status());
         backend::write_ready_for_query(&mut self.client.output, self.transaction.get_status());
         self.client.charge_output()?;
         if std::mem::take(&mut self.has_unreported_commit) {

@@ -1,8 +1,9 @@
 //! What the controller and cancel requests do to a shard's sessions.
 
 use std::rc::Rc;
-use std::time::Duration;
+use std::time::{Duration, Instant, SystemTime};
 
+use tenure_protocol::messages::activity::SessionActivity;
 use tenure_protocol::messages::gateway_control::{
     CancelKey, CancelTarget, GatewayRequest, GatewayResponse, Revocation, SessionInfo,
 };
@@ -73,6 +74,12 @@ impl Shard {
                 }
                 _ => GatewayResponse::UnknownSession,
             },
+            GatewayRequest::ListActivity((database, process_id)) => {
+                GatewayResponse::Activity(self.list_activity(*database, *process_id))
+            }
+            GatewayRequest::ListStatements(database) => {
+                GatewayResponse::Statements(self.statistics.borrow().list_statements(*database))
+            }
             GatewayRequest::ReplaceProcess => unreachable!("the main thread answers it"),
         }
     }
@@ -175,6 +182,36 @@ impl Shard {
         }
         self.incarnation.send_replace(self.next_incarnation.get());
         true
+    }
+
+    fn list_activity(&self, database: DatabaseId, process_id: Option<i32>) -> Vec<SessionActivity> {
+        let (now, unix_time) = (
+            Instant::now(),
+            SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default(),
+        );
+        let convert_time = |time| unix_time.saturating_sub(now - time).as_micros() as u64;
+        let state = self.state.borrow();
+        let describe_session = |session: SessionInfo| {
+            let entry = &state.sessions[&session.id];
+            let activity = entry.activity.borrow();
+            Some(SessionActivity {
+                id: session.id,
+                cancel_target: self.find_cancel_target(entry.cancel_key)?,
+                user: activity.user.to_string(),
+                application_name: session.application_name,
+                client_address: entry.client_address,
+                state: activity.state,
+                query: (activity.query.utf8_chunks().map(|it| it.valid())).collect(),
+                session_start_us: convert_time(activity.session_start),
+                transaction_start_us: activity.transaction_start.map(convert_time),
+                query_start_us: activity.query_start.map(convert_time),
+                state_change_us: convert_time(activity.state_change),
+            })
+        };
+        (self.list_sessions(database).into_iter())
+            .filter(|session| process_id.is_none_or(|it| it == session.id.get_process_id()))
+            .filter_map(describe_session)
+            .collect()
     }
 
     fn list_sessions(&self, database: DatabaseId) -> Vec<SessionInfo> {

@@ -23,11 +23,13 @@ use tenure_protocol::{
     DatabaseId, LoginAccess, LoginGrant, ResourceLimits, Route, SessionId, SqlError, SqlState,
 };
 
+use super::activity::Activity;
 use super::{Database, Shard};
 use crate::drain::{CountedSession, create_shutdown_error};
 use crate::limits::{ALLOWANCE_SIZE, DatabaseLimits, MemoryCharge};
 use crate::replacement::{self, ReplacementError};
 use crate::routing::{Delivery, Router, create_unknown_outcome_error};
+use crate::wire::backend::TransactionStatus;
 use crate::wire::{Client, Interrupt, Outcome, abbreviate_error};
 
 const SESSION_GAUGE: &str = "tenure_gateway_sessions";
@@ -41,6 +43,8 @@ fn generate_cancel_key(session: SessionId) -> CancelKey {
 pub(super) struct SessionEntry {
     pub client_address: SocketAddr,
     pub application_name: RefCell<SmolStr>,
+    pub cancel_key: CancelKey,
+    pub activity: RefCell<Activity>,
     pub login: Option<LoginGrant>,
     limits: Arc<DatabaseLimits>,
     /// Bounded by the writer's window of partial results.
@@ -57,6 +61,7 @@ pub(super) struct SessionEntry {
 
 impl SessionEntry {
     pub fn deliver(&self, mut delivery: Delivery) {
+        self.activity.borrow_mut().record_delivery(&delivery);
         let mut mailbox = self.mailbox.borrow_mut();
         match charge_delivery(&mut delivery, &self.limits) {
             Ok(charge) => mailbox.push_back((delivery, charge)),
@@ -211,6 +216,8 @@ impl SessionHandle {
             entry: Rc::new(SessionEntry {
                 client_address: image.client_address,
                 application_name: RefCell::default(),
+                cancel_key: image.cancel_key,
+                activity: Activity::new().into(),
                 login: image.login,
                 limits: limits.clone(),
                 mailbox: RefCell::new(VecDeque::with_capacity(1)),
@@ -340,6 +347,14 @@ impl SessionHandle {
         self.cancel_key
     }
 
+    pub fn set_user(&self, user: &str) {
+        self.entry.activity.borrow_mut().user = user.into();
+    }
+
+    pub fn set_transaction_status(&self, status: TransactionStatus) {
+        self.entry.activity.borrow_mut().set_status(status);
+    }
+
     pub fn set_application_name(&self, name: &str) {
         self.entry.application_name.replace(name.into());
     }
@@ -354,6 +369,11 @@ impl SessionHandle {
         let mut limits = ResourceLimits::DEFAULT;
         request.state.is_login_read_only = self.is_login_read_only();
         self.entry.may_commit.set(may_commit);
+        (self.entry.activity.borrow_mut()).start_request(
+            &mut self.shard.statistics.borrow_mut(),
+            self.database,
+            &request,
+        );
         self.shard.update_router(self.database, |router, now| {
             limits = router.get_settings().limits;
             limits.limit_timeouts(&mut request.timeouts);

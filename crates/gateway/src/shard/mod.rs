@@ -4,10 +4,12 @@
 //! out the resulting actions before it returns. So a request reaches the connection's buffer, and a
 //! reply the session's mailbox, with no channel or task in between.
 
+mod activity;
 mod control;
 mod export;
 mod handle;
 mod link;
+mod statistics;
 
 use std::cell::{Cell, RefCell};
 use std::collections::BTreeSet;
@@ -84,6 +86,7 @@ pub(crate) struct Shard {
     successor: RefCell<Option<Channel>>,
     /// The sessions that the successor has yet to confirm.
     transit_count: watch::Sender<usize>,
+    statistics: RefCell<statistics::StatementStatistics>,
     relays: RefCell<JoinSet<()>>,
 }
 
@@ -126,6 +129,7 @@ pub(crate) async fn run_shard(
         is_closing: Cell::new(false),
         successor: RefCell::default(),
         transit_count: watch::Sender::default(),
+        statistics: RefCell::default(),
         relays: RefCell::default(),
     });
     spawn_local(shard.clone().run_timeouts());

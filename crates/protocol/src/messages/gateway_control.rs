@@ -3,6 +3,7 @@
 
 use serde::{Deserialize, Serialize};
 
+use super::activity::{SessionActivity, StatementTotals};
 use super::session::PinReason;
 use crate::service::define_service;
 use crate::version::{FieldSince, VariantSince};
@@ -34,6 +35,11 @@ pub enum GatewayRequest {
     /// Closes the affected sessions with `57P01`, and admits none with credentials from before.
     #[serde(with = "VariantSince::<5>")]
     RevokeSessions((DatabaseId, Revocation)),
+    /// With a process id, lists only that session.
+    #[serde(with = "VariantSince::<5>")]
+    ListActivity((DatabaseId, Option<i32>)),
+    #[serde(with = "VariantSince::<5>")]
+    ListStatements(DatabaseId),
 }
 
 /// Why a database's sessions end.
@@ -79,6 +85,11 @@ pub enum GatewayResponse {
     /// After an error, the old process serves on.
     Replaced(Result<Replacement, String>),
     CancelTarget(CancelTarget),
+    #[serde(with = "VariantSince::<5>")]
+    Activity(Vec<SessionActivity>),
+    /// A statement occurs once for each shard that has run it.
+    #[serde(with = "VariantSince::<5>")]
+    Statements(Vec<(String, StatementTotals)>),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -14,6 +14,7 @@
 //! Every call is idempotent: a caller that gets no response repeats it.
 
 pub mod acceptor_control;
+pub mod activity;
 pub mod append;
 pub mod compute_control;
 pub mod controller;

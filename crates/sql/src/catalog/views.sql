@@ -85,3 +85,19 @@ FROM pg_roles;
 CREATE VIEW pg_views AS
 SELECT nspname AS schemaname, relname AS viewname, pg_get_userbyid(relowner) AS viewowner, pg_get_viewdef(c.oid) AS definition
 FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace WHERE relkind = 'v';
+
+CREATE VIEW pg_locks AS
+SELECT locktype, (SELECT oid FROM pg_database WHERE datname = current_database() AND locktype <> 'transactionid') AS database,
+  (SELECT c.oid FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace WHERE relname = table_name AND nspname = schema_name) AS relation,
+  NULL::integer AS page, NULL::smallint AS tuple, NULL::text AS virtualxid, NULL::xid AS transactionid, classid, objid, objsubid,
+  pid || '/0' AS virtualtransaction, pid, mode, granted, false AS fastpath, NULL::timestamptz AS waitstart
+FROM tenure_locks();
+
+CREATE VIEW pg_stat_activity AS
+WITH waits AS MATERIALIZED (SELECT pid, min(locktype) AS locktype FROM tenure_locks() WHERE NOT granted GROUP BY pid)
+SELECT (SELECT oid FROM pg_database WHERE datname = current_database()) AS datid, current_database() AS datname, pid, NULL::integer AS leader_pid,
+  (SELECT oid FROM pg_roles WHERE rolname = usename) AS usesysid, usename, application_name, client_addr::inet AS client_addr,
+  NULL::text AS client_hostname, client_port, backend_start, xact_start, query_start, state_change,
+  CASE WHEN locktype IS NOT NULL THEN 'Lock' END AS wait_event_type, locktype AS wait_event, state,
+  NULL::xid AS backend_xid, NULL::xid AS backend_xmin, NULL::bigint AS query_id, query, 'client backend'::text AS backend_type
+FROM tenure_sessions() LEFT JOIN waits USING (pid);

@@ -23,10 +23,11 @@ pub(super) fn get_transaction_time(
     _: &[Value<'_>],
     environment: &dyn Environment,
 ) -> FunctionResult {
-    create_value(
-        Type::TIMESTAMPTZ,
-        environment.get_transaction_time_micros() - EPOCH_UNIX_MICROS,
-    )
+    create_timestamp(environment.get_transaction_time_micros())
+}
+
+pub(super) fn create_timestamp(unix_time_micros: i64) -> FunctionResult {
+    create_value(Type::TIMESTAMPTZ, unix_time_micros - EPOCH_UNIX_MICROS)
 }
 
 pub(super) fn get_local_transaction_time(

@@ -3,6 +3,7 @@
 //! Clients do not call these by name: [`routines`](crate::routines) generates the calls. Stored
 //! schemas contain such calls, so neither a name nor its meaning can change.
 
+mod activity;
 mod aggregates;
 mod arithmetic;
 mod array_shapes;
@@ -250,6 +251,7 @@ static TYPED_FUNCTIONS: &[Function] = &[
     define_deterministic("pg_regexp", 2, strict!(|arguments, _| regexp::match_pattern(arguments, false))),
     define_deterministic("pg_iregexp", 2, strict!(|arguments, _| regexp::match_pattern(arguments, true))),
 
+    define_volatile("clock_timestamp", 0, |_, environment| datetime::create_timestamp(environment.read_clock_micros())),
     define_volatile("pg_now", 0, datetime::get_transaction_time),
     define_volatile("pg_local_now", 0, datetime::get_local_transaction_time),
     define_deterministic("pg_extract", 3, strict!(|arguments, _| datetime::extract_numeric(arguments, &NoEnvironment))),
@@ -349,6 +351,8 @@ static VERSION_5_FUNCTIONS: &[Function] = &[
     define_deterministic("pg_size_pretty", 1, strict!(system::format_size)),
     define_deterministic("pg_type_property", 3, strict!(system::get_type_property)),
     define_volatile("pg_backend_pid", 0, |_, environment| Ok(Value::Integer(environment.get_process_id().into()))),
+    define_volatile("pg_cancel_backend", 1, strict!(activity::cancel_backend)),
+    define_volatile("pg_terminate_backend", 1, strict!(activity::terminate_backend)),
     define_volatile("pg_blocking_pids", 1, strict!(settings::list_blocking_processes)),
 
     define_deterministic("pg_string", 4, strict!(strings::call_string_function)),

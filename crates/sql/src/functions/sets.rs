@@ -48,6 +48,8 @@ pub(crate) static SET_FUNCTIONS: &[SetFunction] = &[
     define_set("options", 2, split_options),
     define_set(calls::STEP_ROWS, 1, calls::start_step_rows),
     define_set("extensions", 0, |_, _| Ok(Box::new(super::EXTENSIONS.into_iter().map(|(name, version)| vec![name.into(), version.into()])))),
+    define_set("sessions", 0, super::activity::list_activity),
+    define_set("locks", 0, super::activity::list_locks),
     define_set("settings", 0, |_, environment| Ok(Box::new(settings::list_settings(environment)?.into_iter()))),
 ];
 

@@ -345,7 +345,10 @@ impl Resolver<'_> {
         {
             routine = routines::resolve_function(name, &vec![Type::Any; arguments.len()])?;
         }
-        if name == "pg_notify" {
+        if matches!(
+            name,
+            "pg_notify" | "pg_cancel_backend" | "pg_terminate_backend"
+        ) {
             (routine.is_stored, self.nested.has_volatile_call) = (true, true);
         }
         let mut call = self.create_call(routine, arguments)?;

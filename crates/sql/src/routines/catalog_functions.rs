@@ -27,6 +27,15 @@ pub(super) static CATALOG_FUNCTIONS: &[Signature] = &[
     define_native("pg_is_in_recovery", &[], BOOL),
     define_native("pg_backend_pid pg_trigger_depth", &[], INT4).stable(),
     define_native("pg_blocking_pids", &[INT4], Exact(Type::INT4_ARRAY)).volatile(),
+    define_native("pg_cancel_backend pg_terminate_backend", &[INT4], BOOL).volatile(),
+    define("tenure_sessions", &[], ANY, "'sessions', 11").returning_rows(&[
+        ("pid", INT4), ("usename", NAME), ("application_name", TEXT), ("client_addr", TEXT), ("client_port", INT4), ("backend_start", TIMESTAMPTZ),
+        ("xact_start", TIMESTAMPTZ), ("query_start", TIMESTAMPTZ), ("state_change", TIMESTAMPTZ), ("state", TEXT), ("query", TEXT),
+    ]).stable(),
+    define("tenure_locks", &[], ANY, "'locks', 9").returning_rows(&[
+        ("locktype", TEXT), ("pid", INT4), ("mode", TEXT), ("granted", BOOL), ("schema_name", NAME), ("table_name", NAME),
+        ("classid", OID), ("objid", OID), ("objsubid", INT2),
+    ]).stable(),
     define("current_database current_catalog", &[], NAME, "current_database()").stable(),
     define("current_user current_role session_user user", &[], NAME, "pg_current_user()").stable(),
     define_lookup("current_schema", &[], NAME),

@@ -79,6 +79,7 @@ pub(super) static POSTGRES_FUNCTIONS: &[Signature] = &[
     define("quote_literal", &[CastToText], TEXT, "pg_quote_literal({0})"),
 
     define("now current_timestamp transaction_timestamp", &[], TIMESTAMPTZ, "pg_now()").stable(),
+    define_native("clock_timestamp", &[], TIMESTAMPTZ).volatile(),
     define_native("statement_timestamp", &[], TIMESTAMPTZ).stable(),
     define("localtimestamp", &[], TIMESTAMP, "pg_local_now()").stable(),
     define("current_date", &[], DATE, "substr(pg_local_now(), 1, 10)").stable(),

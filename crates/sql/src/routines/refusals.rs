@@ -10,7 +10,6 @@ use crate::types::Type;
 const FUNCTION_HINTS: &[(&str, &str)] = &[
     ("generate_series", "Call generate_series in FROM."),
     ("date_trunc", "Pass a unit and a timestamp or interval, and use AT TIME ZONE for another zone."),
-    ("clock_timestamp", "Use statement_timestamp()."),
     ("current_time", "Use localtime."),
     ("like", "Use the LIKE operator."),
     ("regexp_*", "Use regexp_match, regexp_matches or regexp_replace."),

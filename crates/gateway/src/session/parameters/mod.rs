@@ -272,6 +272,10 @@ impl Parameters {
             .with_hint("List only public, and qualify the names in other schemas."))
     }
 
+    pub(super) fn get_user(&self) -> &str {
+        self.current.get(SESSION_AUTHORIZATION).unwrap_or_default()
+    }
+
     pub(super) fn get_application_name(&self) -> &str {
         self.current.get(APPLICATION_NAME).unwrap_or_default()
     }

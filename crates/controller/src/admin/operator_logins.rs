@@ -1,0 +1,77 @@
+//! Logins that are valid for every database, for a short time.
+//!
+//! Nothing is stored: the user's name has the expiry time, and the password is derived from that name and the cluster's secret.
+
+use std::sync::Arc;
+use std::time::{Duration, SystemTime};
+
+use axum::Json;
+use axum::extract::State;
+use axum::http::StatusCode;
+use serde_json::{Value, json};
+use tenure_protocol::Role;
+use tenure_protocol::messages::controller::ScramVerifier;
+use tenure_rpc::ClusterSecret;
+
+use super::ApiResult;
+use super::credentials::derive_verifier;
+use crate::driver::Controller;
+
+const USER_PREFIX: &str = "operator.";
+const LIFETIME: Duration = Duration::from_secs(15 * 60);
+/// A password has 128 secret bits, and every connection derives its verifier.
+const ITERATION_COUNT: u32 = 1;
+
+fn get_unix_time() -> Duration {
+    SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default()
+}
+
+fn derive_password(secret: &ClusterSecret, user: &str) -> String {
+    let key = secret.derive_key("operator login", user.as_bytes());
+    key[..16].iter().map(|byte| format!("{byte:02x}")).collect()
+}
+
+/// Returns `None` unless `user` is an operator login that has not expired.
+pub(crate) fn find_operator_verifier(secret: &ClusterSecret, user: &str) -> Option<ScramVerifier> {
+    let expiry_s: u64 = user.strip_prefix(USER_PREFIX)?.parse().ok()?;
+    let salt = u128::from(expiry_s).to_be_bytes();
+    (get_unix_time().as_secs() < expiry_s)
+        .then(|| derive_verifier(&derive_password(secret, user), salt, ITERATION_COUNT))
+}
+
+pub(super) async fn create_operator_login(
+    State(controller): State<Arc<Controller>>,
+) -> ApiResult<(StatusCode, Json<Value>)> {
+    let expiry_s = (get_unix_time() + LIFETIME).as_secs();
+    let user = format!("{USER_PREFIX}{expiry_s}");
+    let gateways = controller.read_catalog(|catalog| {
+        let gateways = catalog
+            .get_nodes()
+            .iter_role(Role::Gateway)
+            .filter(|it| it.is_up() && !it.is_draining);
+        Vec::from_iter(gateways.filter_map(|it| it.registration.sql_address.clone()))
+    });
+    let login = json!({
+        "password": derive_password(controller.node.get_secret(), &user),
+        "user": user,
+        "expires_at_us": expiry_s * 1_000_000,
+        "gateways": gateways,
+    });
+    Ok((StatusCode::CREATED, Json(login)))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_login_expires_and_belongs_to_one_cluster() {
+        let find_verifier =
+            |secret, user| find_operator_verifier(&ClusterSecret::new(secret), user);
+        assert_eq!(find_verifier("a", "operator.1"), None);
+        assert_ne!(
+            find_verifier("a", "operator.99999999999").unwrap(),
+            find_verifier("b", "operator.99999999999").unwrap()
+        );
+    }
+}

@@ -1,0 +1,51 @@
+//! Sums the gateways' statistics of a database's statements.
+
+use std::cmp::Reverse;
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use axum::Json;
+use axum::extract::State;
+use serde_json::{Value, json};
+use tenure_protocol::messages::activity::StatementTotals;
+use tenure_protocol::messages::gateway_control::{GatewayRequest, GatewayResponse};
+
+use super::NamedDatabase;
+use crate::driver::Controller;
+use crate::requests::call_all_gateways;
+
+const MAX_STATEMENT_COUNT: usize = 500;
+
+pub(super) async fn list_statements(
+    State(controller): State<Arc<Controller>>,
+    NamedDatabase(id): NamedDatabase,
+) -> Json<Value> {
+    let (mut sums, mut unreachable_gateways) = (BTreeMap::<_, StatementTotals>::new(), Vec::new());
+    for (gateway, response) in
+        call_all_gateways(&controller, &GatewayRequest::ListStatements(id)).await
+    {
+        let Some(GatewayResponse::Statements(statements)) = response else {
+            unreachable_gateways.push(gateway.get_id().clone());
+            continue;
+        };
+        for (query, totals) in statements {
+            *sums.entry(query).or_default() += totals;
+        }
+    }
+    let mut sums = Vec::from_iter(sums);
+    sums.sort_by_key(|(_, totals)| Reverse(totals.total_time));
+    let statements = sums
+        .iter()
+        .take(MAX_STATEMENT_COUNT)
+        .map(|(query, totals)| {
+            json!({
+                "query": query,
+                "call_count": totals.call_count,
+                "total_time_ms": totals.total_time.as_micros() as f64 / 1e3,
+                "row_count": totals.row_count,
+            })
+        });
+    Json(
+        json!({"statements": Value::from_iter(statements), "unreachable_gateways": unreachable_gateways}),
+    )
+}

@@ -1,0 +1,118 @@
+//! Connects to any database with an operator login.
+
+use std::cell::Cell;
+use std::net::IpAddr;
+use std::path::PathBuf;
+use std::time::{Duration, Instant};
+
+use anyhow::Context;
+use rustls_platform_verifier::ConfigVerifierExt;
+use serde_json::{Value, json};
+use tokio::sync::Mutex;
+use tokio_postgres::config::SslMode;
+use tokio_postgres::{Client, Config};
+use tokio_postgres_rustls::MakeRustlsConnect;
+use tokio_rustls::rustls::pki_types::CertificateDer;
+use tokio_rustls::rustls::pki_types::pem::PemObject;
+use tokio_rustls::rustls::{ClientConfig, RootCertStore};
+
+use crate::admin::{AdminClient, get_list, get_text};
+
+/// A login also lists the gateways that are up.
+const LOGIN_RENEWAL_INTERVAL: Duration = Duration::from_secs(10);
+const CONNECT_TIMEOUT: Duration = Duration::from_secs(20);
+
+#[derive(Debug, clap::Args)]
+pub struct ConnectionOptions {
+    /// A PEM file with the certificates to trust for the gateways [default: the system's]
+    #[arg(long, value_name = "FILE")]
+    gateway_ca_file: Option<PathBuf>,
+    /// Connect to the gateways without TLS. That is the default only for a loopback address
+    #[arg(long, conflicts_with = "gateway_ca_file")]
+    no_tls: bool,
+}
+
+pub struct Connector<'a> {
+    admin: &'a AdminClient,
+    options: &'a ConnectionOptions,
+    tls: MakeRustlsConnect,
+    login: Mutex<(Value, Instant)>,
+    connection_count: Cell<usize>,
+}
+
+async fn create_login(admin: &AdminClient) -> anyhow::Result<(Value, Instant)> {
+    Ok((
+        admin.post(&["operator-logins"], &json!({})).await?,
+        Instant::now(),
+    ))
+}
+
+fn load_tls_config(options: &ConnectionOptions) -> anyhow::Result<ClientConfig> {
+    let mut roots = RootCertStore::empty();
+    if let Some(path) = &options.gateway_ca_file {
+        for certificate in CertificateDer::pem_file_iter(path)? {
+            roots.add(certificate?)?;
+        }
+    } else if let Ok(config) = ClientConfig::with_platform_verifier() {
+        return Ok(config);
+    }
+    Ok(ClientConfig::builder()
+        .with_root_certificates(roots)
+        .with_no_client_auth())
+}
+
+impl<'a> Connector<'a> {
+    pub async fn new(
+        admin: &'a AdminClient,
+        options: &'a ConnectionOptions,
+    ) -> anyhow::Result<Self> {
+        Ok(Self {
+            admin,
+            options,
+            tls: MakeRustlsConnect::new(
+                load_tls_config(options).context("cannot read --gateway-ca-file")?,
+            ),
+            login: Mutex::new(create_login(admin).await?),
+            connection_count: Cell::new(0),
+        })
+    }
+
+    /// Each call uses the next gateway.
+    pub async fn connect(&self, database_name: &str) -> anyhow::Result<Client> {
+        let mut config = self.build_config().await?;
+        let connecting = config.dbname(database_name).connect(self.tls.clone());
+        let result = tokio::time::timeout(CONNECT_TIMEOUT, connecting).await;
+        let (client, connection) = result.context("the gateway does not answer")??;
+        tokio::spawn(connection);
+        Ok(client)
+    }
+
+    async fn build_config(&self) -> anyhow::Result<Config> {
+        let (login, created_at) = &mut *self.login.lock().await;
+        if created_at.elapsed() > LOGIN_RENEWAL_INTERVAL {
+            (*login, *created_at) = create_login(self.admin).await?;
+        }
+        self.connection_count.update(|count| count + 1);
+        let gateways = get_list(login, "gateways");
+        let index = self.connection_count.get().checked_rem(gateways.len());
+        let address = index.and_then(|index| gateways[index].as_str()?.rsplit_once(':'));
+        let (host, port) = address.context("no gateway is up")?;
+        let host = host.trim_matches(['[', ']']);
+        let is_loopback =
+            host == "localhost" || host.parse().is_ok_and(|it: IpAddr| it.is_loopback());
+        let is_plaintext =
+            self.options.no_tls || is_loopback && self.options.gateway_ca_file.is_none();
+        let mut config = Config::new();
+        (config.host(host).port(port.parse()?))
+            .ssl_mode(if is_plaintext {
+                SslMode::Disable
+            } else {
+                SslMode::Require
+            })
+            .user(get_text(login, "user")?)
+            .password(get_text(login, "password")?)
+            .application_name("tenure db migrate")
+            .keepalives_idle(CONNECT_TIMEOUT);
+        Ok(config)
+    }
+}
