@@ -9,7 +9,7 @@ use rustc_hash::FxBuildHasher;
 use tenure_protocol::DatabaseId;
 use tenure_protocol::messages::activity::StatementTotals;
 use tenure_protocol::statement::{Output, Request, Step};
-use tenure_sql::redact_statement;
+use tenure_sql::{CommandTag, redact_statement};
 
 /// For one database. When it is reached, the half with the least total time is dropped.
 const MAX_STATEMENT_COUNT: usize = 256;
@@ -135,8 +135,11 @@ impl RequestCounters {
     pub fn record_outputs(&mut self, outputs: &[Output]) {
         for output in outputs {
             let row_count = match output {
+                Output::Done {
+                    row_count: CommandTag::SKIPPED_ROW_COUNT,
+                }
+                | Output::Suspended => 0,
                 Output::Done { row_count } => *row_count,
-                Output::Suspended => 0,
                 _ => continue,
             };
             if let Some(Some(counter)) = self.counters.get(self.finished_step_count) {
