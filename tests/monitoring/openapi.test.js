@@ -108,6 +108,8 @@ test("every operation's reply matches its schema", async () => {
   await callOperation("cancelHandoff", postponed);
   await callOperation("updateDatabase", { body: { max_sessions: 5 } });
   await callOperation("updateCluster", { body: { default_session_state: "pin" } });
+  await callOperation("listStatements");
+  await callOperation("createOperatorLogin");
   const { sessions } = await callOperation("listSessions");
   await callOperation("terminateSession", sessions[0]);
   await pollOperation("getDatabase", {}, ({ session_count }) => session_count === 0);
