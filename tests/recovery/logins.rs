@@ -2,13 +2,14 @@
 
 use reqwest::Method;
 use serde_json::json;
+use tokio::time::timeout;
 use tokio_postgres::NoTls;
 
 use crate::disasters::*;
 use crate::ledger::Ledger;
 use crate::operator::*;
 use crate::start_cluster;
-use crate::support::{TestCluster, TestDatabase, get_sqlstate, wait_until};
+use crate::support::{TIMEOUT, TestCluster, TestDatabase, get_sqlstate, wait_until};
 
 const LOGINS_PATH: &str = "/v1/databases/shop/logins";
 
@@ -146,4 +147,38 @@ async fn catalog_restore_undoes_no_creation_or_deletion() {
         .batch_execute("DELETE FROM entries"))
     .await;
     assert_eq!(get_sqlstate(&result), Some("25006"));
+}
+
+#[tokio::test]
+async fn each_revocation_ends_a_session_that_has_released_its_lease() {
+    let cluster = start_cluster(&[]).await;
+    for (name, command, reason) in [
+        ("first", "login delete first app", "login was deleted"),
+        ("second", "restore second --lsn 0", "restored"),
+        ("third", "suspend third", "suspended"),
+        ("fourth", "delete fourth --yes", "database was deleted"),
+    ] {
+        cluster
+            .create_database(name, json!({"idle_lease_timeout_ms": 10}))
+            .await;
+        let login = cluster.create_login(name, "app", "read_only").await;
+        let (session, connection) = tokio_postgres::connect(&login.uri, NoTls).await.unwrap();
+        let connection = tokio::spawn(connection);
+        (session
+            .batch_execute("SET default_transaction_read_only = off")
+            .await)
+            .unwrap();
+        cluster.stop_writer(name).await;
+        let result = session
+            .batch_execute("CREATE TABLE items (id integer)")
+            .await;
+        assert_eq!(get_sqlstate(&result), Some("25006"));
+        cluster.stop_writer(name).await;
+
+        let arguments = Vec::from_iter(["db"].into_iter().chain(command.split(' ')));
+        expect_success(&cluster, &arguments).await;
+        let result = timeout(TIMEOUT, connection).await.unwrap().unwrap();
+        assert_eq!(get_sqlstate(&result), Some("57P01"));
+        assert!(format!("{result:?}").contains(reason), "{result:?}");
+    }
 }

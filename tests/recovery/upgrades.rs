@@ -192,6 +192,21 @@ async fn assert_new_setting_refused(cluster: &TestCluster) {
         let body = response.expect_status(409).to_string();
         assert!(body.contains("needs cluster version 5"), "{body}");
     }
+    for (call, body) in [
+        ("restore", serde_json::json!({"lsn": 0})),
+        (
+            "logins",
+            serde_json::json!({"name": "analyst", "access": "read_only"}),
+        ),
+    ] {
+        let response = cluster
+            .post(&format!("/v1/databases/tenant/{call}"), body)
+            .await;
+        assert_eq!(
+            response.expect_status(409)["error"]["code"],
+            "cluster_version_too_old"
+        );
+    }
 }
 
 async fn expect_refused_start(cluster: &TestCluster, id: &str, build: Build, expected: &str) {

@@ -16,6 +16,7 @@ mod ownership;
 mod placement;
 mod proposed_placements;
 mod random_schedules;
+mod replacement;
 mod restoration;
 mod script;
 mod storage;
