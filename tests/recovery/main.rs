@@ -12,6 +12,7 @@ mod disasters;
 mod empty_acceptors;
 mod epochs;
 mod failed_restores;
+mod fence_lists;
 #[cfg(target_os = "linux")]
 mod full_disks;
 mod idle_connections;

@@ -12,7 +12,6 @@ use tenure_protocol::{DatabaseId, Lsn};
 use tokio::sync::watch;
 use tokio::time::timeout;
 
-use crate::PageServer;
 use crate::bundles::{self, BundleWriter, HeaderCache};
 use crate::context::{Context, Permits, Shutdown};
 use crate::creation::{self, Imports};
@@ -30,6 +29,7 @@ use crate::ticks::run_ticks;
 use crate::validator::Validator;
 use crate::verifier::Verifier;
 use crate::write_exchange::WriteExchange;
+use crate::{PageServer, StorageError};
 
 /// A collection may have to delete thousands of objects.
 const COLLECTION_TIMEOUT: Duration = Duration::from_secs(25);
@@ -281,8 +281,10 @@ impl Handler {
             }
             PageServerRequest::WriteFenceList(ids) => storage.write_fence_list(ids).await?,
             PageServerRequest::ReadFenceList(epoch) => {
-                let ids = storage.read_fence_list(epoch).await?;
-                return Ok(PageServerResponse::StoredIds(ids.to_vec()));
+                return Ok(match storage.read_fence_list(epoch).await {
+                    Err(StorageError::Corrupt(_)) => PageServerResponse::CorruptFenceList(()),
+                    result => PageServerResponse::StoredIds(result?.to_vec()),
+                });
             }
             PageServerRequest::GetStoreUsage => {
                 return Ok(PageServerResponse::StoreUsage(*storage.client.usage.lock()));

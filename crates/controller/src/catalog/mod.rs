@@ -96,7 +96,7 @@ pub struct Catalog {
     pin_counts: history::PinCounts,
     skipped_pins: history::SkippedPins,
     acceptor_records: AcceptorRecords,
-    /// The change of a password or suspension that the object store recorded last.
+    /// The change of a password, login or suspension that the object store recorded last.
     last_recorded_access: Option<AccessChange>,
     last_store_writes: BTreeMap<NodeId, StoreWrite>,
     /// Set during a restore.

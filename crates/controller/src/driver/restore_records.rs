@@ -1,7 +1,7 @@
 //! Reads what the object store has recorded about fences, branches, terms and deleted names for a restore.
 
-use tenure_protocol::Epoch;
 use tenure_protocol::messages::page_server::{PageServerRequest, PageServerResponse};
+use tenure_protocol::{DatabaseId, Epoch};
 
 use super::{Controller, InventoryError, StoreEndpoint};
 use crate::planner::Inventory;
@@ -15,8 +15,10 @@ impl Controller {
     ) -> Result<(), InventoryError> {
         if let Some(catalog) = store.catalog.filter(|_| self.has_fence_lists()) {
             for epoch in (1..catalog.epoch.0).map(Epoch) {
-                let request = PageServerRequest::ReadFenceList(epoch);
-                let ids = self.list_stored_ids(store, request).await?.into_iter();
+                let ids = self
+                    .read_fence_list(store, epoch, inventory)
+                    .await?
+                    .into_iter();
                 inventory.fence_epochs.extend(ids.map(|id| (id, epoch)));
             }
         }
@@ -47,5 +49,28 @@ impl Controller {
         let request = PageServerRequest::ListUndeletedNames(());
         (inventory.undeleted_names).extend(self.query_store(store, request, extract_names).await?);
         Ok(())
+    }
+
+    /// In place of a corrupt list, it returns the databases whose logs show that the restore in `epoch` kept them.
+    async fn read_fence_list(
+        &self,
+        store: &StoreEndpoint,
+        epoch: Epoch,
+        inventory: &Inventory,
+    ) -> Result<Vec<DatabaseId>, InventoryError> {
+        let was_kept = |id: &DatabaseId| {
+            let mut logs = inventory.list_logs(*id).into_iter();
+            id.get_epoch() < epoch
+                && logs.any(|(_, log)| id.get_term_epoch(log.position.term) >= epoch)
+        };
+        let extract_ids = |response| match response {
+            PageServerResponse::StoredIds(ids) => Some(ids),
+            PageServerResponse::CorruptFenceList(()) => {
+                tracing::error!("`fences/{epoch}` is corrupt; restoring without it");
+                Some(inventory.logs.keys().copied().filter(was_kept).collect())
+            }
+            _ => None,
+        };
+        (self.query_store(store, PageServerRequest::ReadFenceList(epoch), extract_ids)).await
     }
 }

@@ -101,9 +101,9 @@ impl Storage {
         let Some(mut version) = self.list_stored_indexes(id).await?.into_iter().max() else {
             return Ok(StoredDatabase::NoIndex);
         };
-        let fence_epoch =
-            (self.find_fence_epoch(id, version.generation.get_epoch(), max_epoch)).await?;
         let describe_index = async {
+            let fence_epoch =
+                (self.find_fence_epoch(id, version.generation.get_epoch(), max_epoch)).await?;
             let index = match fence_epoch {
                 Some(epoch) => {
                     (version.generation, version.sequence) = (epoch.build_revision(0), 0);

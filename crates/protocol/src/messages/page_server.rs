@@ -377,6 +377,8 @@ pub enum PageServerResponse {
     /// The commit's LSN and Unix time in microseconds.
     #[serde(with = "VariantSince::<5>")]
     IngestedCommit(Option<(Lsn, u64)>),
+    #[serde(with = "VariantSince::<5>")]
+    CorruptFenceList(()),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
