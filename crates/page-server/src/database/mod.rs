@@ -226,8 +226,9 @@ impl Database {
         required_lsn: Lsn,
     ) -> Result<Snapshot, PageServerError> {
         // A replaced database has no log whose trim would reveal that the index is outdated.
-        if source.acceptors.is_empty() {
-            (self.wait_for_index_through(required_lsn, context.config.wait_timeout)).await?;
+        if source.acceptors.is_empty() && self.state.lock().memory.get_end_lsn() < required_lsn {
+            self.state.lock().is_listing_required = true;
+            self.refresh_requested.notify_one();
         }
         let take_snapshot = |state: &mut State| match state.is_ingest_paused {
             true => state.take_snapshot(Lsn::ZERO),
