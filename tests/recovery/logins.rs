@@ -152,11 +152,21 @@ async fn catalog_restore_undoes_no_creation_or_deletion() {
 #[tokio::test]
 async fn each_revocation_ends_a_session_that_has_released_its_lease() {
     let cluster = start_cluster(&[]).await;
-    for (name, command, reason) in [
-        ("first", "login delete first app", "login was deleted"),
-        ("second", "restore second --lsn 0", "restored"),
-        ("third", "suspend third", "suspended"),
-        ("fourth", "delete fourth --yes", "database was deleted"),
+    for (name, command, sqlstate, reason) in [
+        (
+            "first",
+            "login delete first app",
+            "57P01",
+            "login was deleted",
+        ),
+        ("second", "restore second --lsn 0", "57P01", "restored"),
+        ("third", "suspend third", "57P01", "suspended"),
+        (
+            "fourth",
+            "delete fourth --yes",
+            "3D000",
+            "database was deleted",
+        ),
     ] {
         cluster
             .create_database(name, json!({"idle_lease_timeout_ms": 10}))
@@ -178,7 +188,7 @@ async fn each_revocation_ends_a_session_that_has_released_its_lease() {
         let arguments = Vec::from_iter(["db"].into_iter().chain(command.split(' ')));
         expect_success(&cluster, &arguments).await;
         let result = timeout(TIMEOUT, connection).await.unwrap().unwrap();
-        assert_eq!(get_sqlstate(&result), Some("57P01"));
+        assert_eq!(get_sqlstate(&result), Some(sqlstate));
         assert!(format!("{result:?}").contains(reason), "{result:?}");
     }
 }

@@ -35,6 +35,7 @@ fn name_passes_only_from_the_seal_that_precedes_the_first_lsn() {
     assert!(script.has_call("gateway-1 RevokeSessions"));
     assert_eq!(finish_replacement(script, id, 1), Err(CatalogError::Stale));
     script.stop_writer(Lsn(9));
+    script.acknowledge_all();
     assert_eq!(
         script.edit_database(DatabaseCommand::Wake),
         Err(CatalogError::ReplacementInProgress)

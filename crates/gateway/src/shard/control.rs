@@ -86,14 +86,7 @@ impl Shard {
 
     fn revoke_sessions(self: &Rc<Self>, database: DatabaseId, revocation: Revocation) {
         self.revocation_count.update(|count| count + 1);
-        let reason = match revocation {
-            Revocation::Restore => "the database is being restored to an earlier state",
-            Revocation::Suspension => "the database was suspended",
-            Revocation::Deletion => "the database was deleted",
-            Revocation::LoginDeletion(_) => "its login was deleted",
-        };
-        let message = format!("terminating connection because {reason}");
-        let error = SqlError::new(SqlState::ADMIN_SHUTDOWN, message);
+        let error = revocation.to_error();
         let Revocation::LoginDeletion(login) = revocation else {
             return self.update_router(database, |router, now| {
                 router.request_all_terminations(&error, now)

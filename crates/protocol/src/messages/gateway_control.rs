@@ -7,7 +7,7 @@ use super::activity::{SessionActivity, StatementTotals};
 use super::session::PinReason;
 use crate::service::define_service;
 use crate::version::{FieldSince, VariantSince};
-use crate::{DatabaseId, Revision, Route, SessionId};
+use crate::{DatabaseId, Revision, Route, SessionId, SqlError, SqlState};
 
 define_service! {
     GatewayControlService: GatewayControl, GatewayRequest => GatewayResponse
@@ -32,7 +32,7 @@ pub enum GatewayRequest {
     /// has given up, and the client has sent another statement.
     FindCancelTarget(CancelKey),
     CancelTarget(CancelTarget),
-    /// Closes the affected sessions with `57P01`, and admits none with credentials from before.
+    /// Closes the affected sessions, and admits none with credentials from before.
     #[serde(with = "VariantSince::<5>")]
     RevokeSessions((DatabaseId, Revocation)),
     /// With a process id, lists only that session.
@@ -50,6 +50,21 @@ pub enum Revocation {
     Deletion,
     /// Affects only the sessions that have this [`LoginGrant::id`](crate::LoginGrant::id).
     LoginDeletion(Revision),
+}
+
+impl Revocation {
+    pub fn to_error(self) -> SqlError {
+        let reason = match self {
+            Self::Restore => "the database is being restored to an earlier state",
+            Self::Suspension => "the database was suspended",
+            Self::Deletion => {
+                return SqlError::new(SqlState::INVALID_CATALOG_NAME, "the database was deleted");
+            }
+            Self::LoginDeletion(_) => "its login was deleted",
+        };
+        let message = format!("terminating connection because {reason}");
+        SqlError::new(SqlState::ADMIN_SHUTDOWN, message)
+    }
 }
 
 /// Names the messages that a session is processing.

@@ -12,7 +12,9 @@ use tenure_gateway::routing::{Action, Delivery, Envelope, HOLD_TIMEOUT, Router};
 use tenure_protocol::messages::controller::{
     ControllerError, ControllerRequest, ControllerResponse, Credentials,
 };
-use tenure_protocol::messages::gateway_control::{GatewayRequest, GatewayResponse, SessionInfo};
+use tenure_protocol::messages::gateway_control::{
+    GatewayRequest, GatewayResponse, Revocation, SessionInfo,
+};
 use tenure_protocol::messages::probe::LiveGateways;
 use tenure_protocol::messages::session::{GatewayMessage, LeaseHolder};
 use tenure_protocol::{DatabaseId, Revision, Role, SessionId, SqlError, SqlState, Term, WriterId};
@@ -291,6 +293,12 @@ impl Call for GatewayRequest {
                 GatewayResponse::SessionCount(list_sessions(id).len() as u32)
             }
             Self::ListSessions(id) => GatewayResponse::Sessions(list_sessions(id)),
+            Self::RevokeSessions((id, revocation @ Revocation::Deletion)) => {
+                gateway.update_router(id, |router, now| {
+                    router.request_all_terminations(&revocation.to_error(), now)
+                });
+                GatewayResponse::Done
+            }
             request => unreachable!("the simulated controller never sends {request:?}"),
         }
     }
