@@ -26,6 +26,8 @@ pub struct ClusterManifest {
     pub admin_urls: Vec<String>,
     pub admin_token: String,
     pub gateways: Vec<String>,
+    #[serde(default)]
+    pub http_urls: Vec<String>,
     pub nodes: Vec<NodeManifest>,
 }
 

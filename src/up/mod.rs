@@ -180,6 +180,7 @@ async fn supervise_cluster(directory: &ClusterDirectory, options: Options) -> an
 
     let mut manifest = ClusterManifest {
         admin_urls: plan.admin_urls.clone(),
+        http_urls: plan.http_urls.clone(),
         admin_token,
         gateways: plan.gateways.clone(),
         nodes: supervisor.list_nodes(),
@@ -247,10 +248,11 @@ fn print_summary(plan: &ClusterPlan, directory: &ClusterDirectory, demo_url: Opt
     let _ = writeln!(
         std::io::stdout(),
         "Tenure is up with {} nodes. Press Ctrl-C to stop them.\n\n  \
-         SQL          {}\n  admin API    {}\n  status page  {}/ (its token is in {})\n  \
-         data         {}\n\n{first_step}\n",
+         SQL          {}\n  POST /sql    {}\n  admin API    {}\n  \
+         status page  {}/ (its token is in {})\n  data         {}\n\n{first_step}\n",
         plan.nodes.len(),
         plan.gateways.join(" "),
+        plan.http_urls.join(" "),
         plan.admin_urls.join(" "),
         plan.admin_urls[0],
         directory.get_admin_token_path().display(),

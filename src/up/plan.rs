@@ -5,7 +5,7 @@
 //! | 0-9 | SQL ports of the first ten gateways |
 //! | 10-19 | admin APIs |
 //! | 20-29, 30-59, 60-79 | controllers, acceptors, page servers |
-//! | 80-199 | compute nodes and gateways in the order of their creation, then monitoring |
+//! | 80-199 | compute nodes and gateways in the order of their creation, then `POST /sql`, then monitoring |
 //!
 //! The nodes with a disk have fixed offsets, so changing one count moves none of them.
 
@@ -113,6 +113,7 @@ pub struct ClusterPlan {
     pub nodes: Vec<NodePlan>,
     pub admin_urls: Vec<String>,
     pub gateways: Vec<String>,
+    pub http_urls: Vec<String>,
 }
 
 pub fn plan_cluster(
@@ -203,7 +204,15 @@ pub fn plan_cluster(
         plan.gateways.push(address.to_string());
         plan.nodes.push(node);
     }
-    // Monitoring takes the ports that are left, which in a very large cluster are too few.
+    // HTTP and monitoring take the ports that are left, which in a very large cluster are too few.
+    let gateways = plan
+        .nodes
+        .iter_mut()
+        .filter(|node| node.role == Role::Gateway);
+    for (node, address) in gateways.zip(shared_offsets.by_ref().map(get_address)) {
+        node.add_address("--http-listen", address);
+        plan.http_urls.push(format!("http://{address}"));
+    }
     for (node, address) in plan.nodes.iter_mut().zip(shared_offsets.map(get_address)) {
         node.add_address("--monitoring-listen", address);
         node.monitoring_url = Some(format!("http://{address}"));

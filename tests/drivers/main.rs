@@ -5,6 +5,7 @@ mod copy;
 mod cursors;
 mod errors;
 mod gateway_lists;
+mod http;
 mod locking_cursors;
 mod migrations;
 mod outcomes;

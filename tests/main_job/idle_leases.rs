@@ -148,6 +148,21 @@ async fn released_session_never_reaches_a_new_database_of_the_same_name() {
 }
 
 #[tokio::test]
+async fn suspension_and_restore_of_a_stopped_database_close_its_released_sessions() {
+    let (cluster, database) = start_with_options(json!({"idle_lease_timeout_ms": 20})).await;
+    let lsn = cluster.get_database("shop").await["commit_lsn"].clone();
+    for (operation, body) in [("restore", json!({"lsn": lsn})), ("suspend", json!({}))] {
+        let client = cluster.connect(&database).await;
+        cluster.stop_writer("shop").await;
+        cluster
+            .post(&format!("{PATH}/{operation}"), body)
+            .await
+            .expect_status(200);
+        wait_until("the session is closed", async || client.is_closed()).await;
+    }
+}
+
+#[tokio::test]
 async fn writes_run_once_while_releases_race_stops_handoffs_replacements_and_a_failover() {
     let options = json!({"idle_lease_timeout_ms": 1, "idle_timeout_ms": 1, "autoscale": false});
     let (cluster, database) = start_with_options(options).await;

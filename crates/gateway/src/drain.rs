@@ -118,12 +118,16 @@ impl SessionCounter {
     /// The count rises before the check, so a refusing gateway that reports zero stays empty.
     pub fn admit_session(self: &Arc<Self>, node: &Node) -> Result<CountedSession, SqlError> {
         let session = self.count_session();
-        if self.is_refusing.load(SeqCst) {
+        if self.is_refusing() {
             let message = format!("gateway {} is draining", node.get_peer().id);
             return Err(SqlError::new(SqlState::CANNOT_CONNECT_NOW, message)
                 .with_hint("Connect through another gateway."));
         }
         Ok(session)
+    }
+
+    pub fn is_refusing(&self) -> bool {
+        self.is_refusing.load(SeqCst)
     }
 
     pub fn count_session(self: &Arc<Self>) -> CountedSession {

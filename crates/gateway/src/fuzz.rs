@@ -24,6 +24,7 @@ fn create_client(input: &[u8], limits: &Arc<Limits>) -> Client {
 /// Returns whether `input` is a startup that fails only for its password.
 pub async fn read_startup(input: &[u8]) -> bool {
     let config = StartupConfig {
+        http: crate::http::HttpConfig::new(false, 0, 1),
         login_throttle: LoginThrottle::new(),
         session_counter: Arc::default(),
         limits: Limits::new(1, 1 << 20),

@@ -7,12 +7,13 @@
 //! Each connection belongs to one shard, a thread that shares nothing with the others. There it
 //! passes through `startup` and then runs as a `session`, which turns protocol messages into
 //! requests. The shard's [`routing::Router`] for the database decides where and when they go.
-//! A `replacement` moves all of it to a new process.
+//! A `replacement` moves all of it to a new process. An `http` request is a session with one transaction.
 
 mod cancel;
 mod drain;
 #[doc(hidden)]
 pub mod fuzz;
+mod http;
 mod limits;
 mod listeners;
 mod options;

@@ -51,6 +51,7 @@ impl Limits {
         let slot = ConnectionSlot {
             limits: self.create_database_limits(),
             is_admitted: previous_count < self.max_connection_count,
+            is_counted: true,
         };
         (previous_count < self.max_connection_count + self.max_refused_count).then_some(slot)
     }
@@ -61,6 +62,7 @@ impl Limits {
         ConnectionSlot {
             limits: self.create_database_limits(),
             is_admitted: true,
+            is_counted: true,
         }
     }
 
@@ -128,9 +130,19 @@ pub(crate) struct ConnectionSlot {
     /// The connection's own until it has logged in.
     pub limits: Arc<DatabaseLimits>,
     is_admitted: bool,
+    is_counted: bool,
 }
 
 impl ConnectionSlot {
+    /// Returns the slot of one of this connection's HTTP requests, which does not count as another connection.
+    pub fn create_request_slot(&self) -> Self {
+        Self {
+            limits: self.limits.clone(),
+            is_admitted: self.is_admitted,
+            is_counted: false,
+        }
+    }
+
     pub fn assign_database(&mut self, database: DatabaseId) {
         self.limits = self.limits.gateway.find_database_limits(database);
     }
@@ -147,7 +159,9 @@ impl ConnectionSlot {
 
 impl Drop for ConnectionSlot {
     fn drop(&mut self) {
-        self.limits.gateway.connection_count.fetch_sub(1, Relaxed);
+        if self.is_counted {
+            self.limits.gateway.connection_count.fetch_sub(1, Relaxed);
+        }
     }
 }
 

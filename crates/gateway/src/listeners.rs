@@ -8,6 +8,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
+use futures::future::OptionFuture;
 use socket2::{SockRef, TcpKeepalive};
 use tenure_node::{Node, NodeListener, register_listener};
 use tenure_protocol::messages::controller::Registration;
@@ -27,17 +28,26 @@ const CLIENT_KEEPALIVE: TcpKeepalive = TcpKeepalive::new()
     .with_time(Duration::from_secs(60))
     .with_interval(Duration::from_secs(10));
 /// The size of each generation's range of session ids.
-const SEQUENCES_PER_GENERATION: u64 = 1_000_000_000_000;
+pub(crate) const SEQUENCES_PER_GENERATION: u64 = 1_000_000_000_000;
 
-pub(crate) async fn bind_sql_listener(options: &Options) -> Result<std::net::TcpListener, Error> {
+#[derive(Clone, Copy)]
+pub(crate) enum ClientProtocol {
+    Wire,
+    Http,
+}
+
+/// `address` is the value of `flag`.
+pub(crate) async fn bind_client_listener(
+    options: &Options,
+    flag: &'static str,
+    address: &str,
+) -> Result<std::net::TcpListener, Error> {
     let convert_error = |source| Error::Listen {
-        address: options.sql_listen.clone(),
+        address: address.to_owned(),
         source,
     };
-    let address = resolve_address(&options.sql_listen)
-        .await
-        .map_err(convert_error)?;
-    options.check_sql_listener(address)?;
+    let address = resolve_address(address).await.map_err(convert_error)?;
+    options.tls.check_listener(flag, address)?;
     bind_listener(address).map_err(convert_error)
 }
 
@@ -58,12 +68,13 @@ pub(crate) async fn serve_listeners(
         let _ = is_accepting.wait_for(|it| *it).await;
         let mut node_listener = node.start_listener(&sockets.node)?;
         let sql_listener = register_listener(&sockets.sql)?;
+        let http_listener = sockets.http.as_ref().map(register_listener).transpose()?;
         tokio::select! {
             biased;
             _ = is_accepting.wait_for(|it| !it) => {}
             result = maintain_registration(process, &sql_address) => return result,
             never = serve_nodes(process, &mut node_listener, &mut control_connections) => return Ok(never),
-            never = accept_clients(process, &sql_listener) => return Ok(never),
+            never = accept_clients(process, &sql_listener, http_listener.as_ref()) => return Ok(never),
         }
     }
 }
@@ -99,14 +110,22 @@ async fn maintain_registration(
 }
 
 /// Cancellation loses no connection.
-async fn accept_clients(process: &Process, listener: &TcpListener) -> Infallible {
+async fn accept_clients(
+    process: &Process,
+    sql_listener: &TcpListener,
+    http_listener: Option<&TcpListener>,
+) -> Infallible {
     loop {
         let count = process.accepted_count.load(Relaxed) + 1;
         let Ok(shard) = process.shards.select(count).reserve().await else {
             // `Shards::wait_for_exit` ends the process.
             return std::future::pending().await;
         };
-        let accepted = listener.accept().await.and_then(|(socket, address)| {
+        let (protocol, accepted) = tokio::select! {
+            accepted = sql_listener.accept() => (ClientProtocol::Wire, accepted),
+            Some(accepted) = OptionFuture::from(http_listener.map(TcpListener::accept)) => (ClientProtocol::Http, accepted),
+        };
+        let accepted = accepted.and_then(|(socket, address)| {
             configure_socket(&socket)?;
             Ok((socket.into_std()?, address))
         });
@@ -118,6 +137,7 @@ async fn accept_clients(process: &Process, listener: &TcpListener) -> Infallible
                 process.accepted_count.store(count, Relaxed);
                 let sequence = u64::from(process.generation) * SEQUENCES_PER_GENERATION + count;
                 shard.send(ShardCommand::Serve {
+                    protocol,
                     socket,
                     slot,
                     address,

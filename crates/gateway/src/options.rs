@@ -1,12 +1,14 @@
 //! The gateway's command line, and the errors that end its process.
 
 use std::io;
-use std::net::SocketAddr;
 
 use tenure_node::{MemoryOptions, NodeError, NodeOptions, TlsError, TlsOptions};
 
 use crate::ReplacementError;
 use crate::process::MAX_SHARD_COUNT;
+
+pub(crate) const SQL_LISTEN_FLAG: &str = "--sql-listen";
+pub(crate) const HTTP_LISTEN_FLAG: &str = "--http-listen";
 
 #[derive(Clone, Debug, clap::Args)]
 pub struct Options {
@@ -18,6 +20,9 @@ pub struct Options {
     /// The address that clients use, for connection URIs [default: the listening address]
     #[arg(long, value_name = "HOST:PORT")]
     pub sql_advertise: Option<String>,
+    /// The address to listen on for `POST /sql` [default: none]
+    #[arg(long, value_name = "HOST:PORT")]
+    pub http_listen: Option<String>,
     /// The number of threads that serve sessions
     #[arg(long, default_value_t = 2, value_parser = clap::value_parser!(u16).range(1..=i64::from(MAX_SHARD_COUNT)))]
     pub threads: u16,
@@ -61,13 +66,6 @@ pub struct DrainOptions {
         default_value_t = 20
     )]
     pub shutdown_timeout_seconds: u32,
-}
-
-impl Options {
-    /// Returns whether clients at `address` must use TLS.
-    pub(crate) fn check_sql_listener(&self, address: SocketAddr) -> Result<bool, TlsError> {
-        self.tls.check_listener("--sql-listen", address)
-    }
 }
 
 #[derive(Debug, thiserror::Error)]

@@ -16,7 +16,9 @@ use tokio::sync::{mpsc, oneshot, watch};
 
 use crate::cancel::CancelRequest;
 use crate::drain::SessionCounter;
+use crate::http::HttpConfig;
 use crate::limits::Limits;
+use crate::options::{HTTP_LISTEN_FLAG, SQL_LISTEN_FLAG};
 use crate::replacement::main_process::MainProcessLink;
 use crate::replacement::predecessor::ResultSender;
 use crate::replacement::{Channel, ReplacementError, Request, Responder, Response};
@@ -33,6 +35,7 @@ const QUEUE_LENGTH: usize = 1024;
 pub(crate) struct Sockets {
     pub main_process: MainProcessLink,
     pub sql: TcpListener,
+    pub http: Option<TcpListener>,
     pub node: NodeSockets,
 }
 
@@ -45,18 +48,29 @@ impl Sockets {
         ];
         let all = required
             .into_iter()
+            .chain(self.http.as_ref().map(AsFd::as_fd))
             .chain(self.node.monitoring.as_ref().map(AsFd::as_fd));
         all.map(|descriptor| descriptor.try_clone_to_owned())
             .collect()
     }
 
-    pub fn from_descriptors(descriptors: Vec<OwnedFd>) -> Option<Self> {
+    /// `options` are also those of the sender.
+    pub fn from_descriptors(descriptors: Vec<OwnedFd>, options: &Options) -> Option<Self> {
         let mut descriptors = descriptors.into_iter();
+        let (main_process, sql, node) = (
+            descriptors.next()?,
+            descriptors.next()?,
+            descriptors.next()?,
+        );
         Some(Self {
-            main_process: MainProcessLink(descriptors.next()?.into()),
-            sql: descriptors.next()?.into(),
+            main_process: MainProcessLink(main_process.into()),
+            sql: sql.into(),
+            http: match options.http_listen {
+                Some(_) => Some(descriptors.next()?.into()),
+                None => None,
+            },
             node: NodeSockets {
-                node: descriptors.next()?.into(),
+                node: node.into(),
                 monitoring: descriptors.next().map(Into::into),
             },
         })
@@ -113,12 +127,18 @@ impl Process {
         let (exit_guard, shard_exits) = mpsc::channel(1);
         let session_counter = Arc::new(SessionCounter::default());
         node.set_load_source(session_counter.clone());
+        let requires_tls = |flag, listener: &TcpListener| -> Result<_, Error> {
+            Ok(options.tls.check_listener(flag, listener.local_addr()?)?)
+        };
+        let is_https_required =
+            (sockets.http.as_ref()).map_or(Ok(false), |it| requires_tls(HTTP_LISTEN_FLAG, it))?;
         let config = Arc::new(StartupConfig {
             session_counter,
             limits: Limits::new(options.max_connections, options.memory.get_limit_bytes()),
             login_throttle: LoginThrottle::new(),
             tls: Tls::load(options)?,
-            is_tls_required: options.check_sql_listener(sockets.sql.local_addr()?)?,
+            is_tls_required: requires_tls(SQL_LISTEN_FLAG, &sockets.sql)?,
+            http: HttpConfig::new(is_https_required, generation, options.threads),
             mock_salt_key,
             cancel_requests: cancel_sender,
         });

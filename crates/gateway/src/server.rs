@@ -8,7 +8,8 @@ use tokio::signal::unix::{SignalKind, signal};
 
 use crate::cancel::serve_cancel_requests;
 use crate::drain::run_drains;
-use crate::listeners::{bind_sql_listener, serve_listeners};
+use crate::listeners::{bind_client_listener, serve_listeners};
+use crate::options::{HTTP_LISTEN_FLAG, SQL_LISTEN_FLAG};
 use crate::process::{Origin, Process, Queues, Sockets};
 use crate::replacement::main_process::MainProcessLink;
 use crate::replacement::predecessor::serve_replacements;
@@ -53,7 +54,13 @@ impl Gateway {
             let (successors, main_process) = MainProcessLink::create_pair()?;
             let sockets = Sockets {
                 main_process,
-                sql: bind_sql_listener(options).await?,
+                sql: bind_client_listener(options, SQL_LISTEN_FLAG, &options.sql_listen).await?,
+                http: match &options.http_listen {
+                    Some(address) => {
+                        Some(bind_client_listener(options, HTTP_LISTEN_FLAG, address).await?)
+                    }
+                    None => None,
+                },
                 node: NodeSockets::bind(&options.node).await?,
             };
             let (process, queues) = Process::new(options, sockets, 0, rand::random())?;

@@ -19,7 +19,8 @@ use x509_cert::der::oid::db::rfc5912;
 use crate::{Error, Options};
 
 pub(crate) struct Tls {
-    acceptor: TlsAcceptor,
+    pub wire_acceptor: TlsAcceptor,
+    pub http_acceptor: TlsAcceptor,
     /// Binds a SCRAM exchange to the certificate, for `SCRAM-SHA-256-PLUS`.
     pub scram: Option<ScramServerAuth>,
     /// A handshake takes as much CPU as 50 requests, so on a shard a burst of connections would
@@ -29,12 +30,15 @@ pub(crate) struct Tls {
 
 impl Tls {
     pub fn load(options: &Options) -> Result<Option<Self>, Error> {
-        let (Some(mut config), Some(path)) =
-            (options.tls.load_config()?, &options.tls.tls_certificate)
+        let (Some(config), Some(path)) = (options.tls.load_config()?, &options.tls.tls_certificate)
         else {
             return Ok(None);
         };
-        config.alpn_protocols = vec![b"postgresql".to_vec()];
+        let create_acceptor = |protocol: &str| {
+            let mut config = config.clone();
+            config.alpn_protocols = vec![protocol.into()];
+            TlsAcceptor::from(Arc::new(config))
+        };
         let pem = read_text_file(path).map_err(TlsError::convert_from(path))?;
         let mut scram = ScramServerAuth::new();
         scram
@@ -46,14 +50,19 @@ impl Tls {
             .build()
             .map_err(NodeError::Runtime)?;
         Ok(Some(Self {
-            acceptor: Arc::new(config).into(),
+            wire_acceptor: create_acceptor("postgresql"),
+            http_acceptor: create_acceptor("http/1.1"),
             scram: supports_channel_binding(&pem).then_some(scram),
             handshake_runtime: Some(handshake_runtime),
         }))
     }
 
     /// `socket` stays registered with its shard. Cancellation ends the handshake and closes it.
-    pub async fn run_handshake<S>(&self, socket: S) -> io::Result<TlsStream<S>>
+    pub async fn run_handshake<S>(
+        &self,
+        acceptor: &TlsAcceptor,
+        socket: S,
+    ) -> io::Result<TlsStream<S>>
     where
         S: AsyncRead + AsyncWrite + Send + Unpin + 'static,
     {
@@ -62,7 +71,7 @@ impl Tls {
             .as_ref()
             .expect("only the drop takes it");
         let mut handshake = JoinSet::new();
-        handshake.spawn_on(self.acceptor.accept(socket), runtime.handle());
+        handshake.spawn_on(acceptor.accept(socket), runtime.handle());
         handshake.join_next().await.expect("the set has one task")?
     }
 }

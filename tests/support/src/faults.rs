@@ -84,7 +84,11 @@ impl TestCluster {
         for index in 1..argv.len() {
             match argv[index - 1].as_str() {
                 "--data-dir" => argv[index] = self.get_data_path().join(name).display().to_string(),
-                "--listen" | "--sql-listen" | "--admin-listen" | "--monitoring-listen" => {
+                "--listen"
+                | "--sql-listen"
+                | "--http-listen"
+                | "--admin-listen"
+                | "--monitoring-listen" => {
                     argv[index] = "127.0.0.1:0".into();
                 }
                 _ => {}

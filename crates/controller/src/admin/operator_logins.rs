@@ -9,12 +9,12 @@ use axum::Json;
 use axum::extract::State;
 use axum::http::StatusCode;
 use serde_json::{Value, json};
+use tenure_node::derive_verifier;
 use tenure_protocol::Role;
 use tenure_protocol::messages::controller::ScramVerifier;
 use tenure_rpc::ClusterSecret;
 
 use super::ApiResult;
-use super::credentials::derive_verifier;
 use crate::driver::Controller;
 
 const USER_PREFIX: &str = "operator.";

@@ -55,7 +55,7 @@ async fn answer_early_request(
             mock_salt_key,
             connection_count,
         } => {
-            let sockets = Sockets::from_descriptors(descriptors)
+            let sockets = Sockets::from_descriptors(descriptors, options)
                 .ok_or_else(|| ReplacementError::Malformed("a listener is missing".into()))?;
             grow_descriptor_table(&sockets.sql, connection_count + EXTRA_DESCRIPTOR_COUNT);
             let (process, queues) = Process::new(options, sockets, generation, mock_salt_key)?;

@@ -20,6 +20,7 @@ mod leases;
 mod local;
 mod notifications;
 mod parameters;
+mod pipeline;
 mod pool_reset;
 mod portals;
 mod prepared;
@@ -244,15 +245,7 @@ impl Session {
                     message,
                     Message::Sync | Message::Query(_) | Message::FunctionCall
                 );
-                // A full batch waits for the next message, since a `Sync` lets a lone statement commit by itself.
-                let mut outcome = match !is_sync_point && self.batch.is_full() {
-                    true => self.run_batch().await,
-                    false => Ok(()),
-                };
-                if outcome.is_ok() {
-                    outcome = self.plan_message(message).await;
-                }
-                if let Err(interrupt) = outcome {
+                if let Err(interrupt) = self.plan_next_message(message, is_sync_point).await {
                     Box::pin(self.handle_interrupt(interrupt)).await?;
                 }
                 if is_sync_point {
@@ -264,6 +257,14 @@ impl Session {
             }
             message = self.read_message().await?;
         }
+    }
+
+    async fn plan_next_message(&mut self, message: Message, is_sync_point: bool) -> Outcome {
+        // A full batch waits for the next message, since a `Sync` lets a lone statement commit by itself.
+        if !is_sync_point && self.batch.is_full() {
+            self.run_batch().await?;
+        }
+        self.plan_message(message).await
     }
 
     async fn handle_interrupt(&mut self, interrupt: Interrupt) -> Outcome {
@@ -320,14 +321,19 @@ impl Session {
         }
     }
 
-    /// Reports `error` after the responses that precede it, or an earlier error in its place.
-    async fn report_error(&mut self, error: SqlError) -> Outcome {
+    /// Writes the responses that precede `error`, and returns it, or an earlier error in its place.
+    async fn find_first_error(&mut self, error: SqlError) -> Outcome<SqlError> {
         let mut error = match self.run_batch().await {
             Ok(()) => error,
             Err(Interrupt::Error(earlier_error)) => earlier_error,
             Err(interrupt) => return Err(interrupt),
         };
         self.error_source.add_position(&mut error);
+        Ok(error)
+    }
+
+    async fn report_error(&mut self, error: SqlError) -> Outcome {
+        let error = self.find_first_error(error).await?;
         backend::write_error(&mut self.client.output, Severity::Error, &error);
         self.client.charge_output()?;
         self.has_unreported_commit &= error.state != SqlState::TRANSACTION_RESOLUTION_UNKNOWN;

@@ -22,6 +22,10 @@ impl Shard {
         self.successor.replace(successor);
     }
 
+    pub fn has_successor(&self) -> bool {
+        self.successor.borrow().is_some()
+    }
+
     async fn request_exports(self: Rc<Self>) {
         let entries: Vec<_> = self.state.borrow().sessions.values().cloned().collect();
         let mut transit_count = self.transit_count.subscribe();

@@ -36,7 +36,9 @@ use tokio::time::{Instant, timeout, timeout_at};
 use self::handle::SessionEntry;
 pub(crate) use self::handle::{HandleImage, SessionHandle};
 use self::link::Link;
+use crate::http;
 use crate::limits::ConnectionSlot;
+use crate::listeners::ClientProtocol;
 use crate::replacement::{Channel, Responder};
 use crate::routing::{Action, Router};
 use crate::session::Session;
@@ -47,6 +49,7 @@ const LOOKUP_TIMEOUT: Duration = ATTEMPT_TIMEOUT.saturating_mul(2);
 
 pub(crate) enum ShardCommand {
     Serve {
+        protocol: ClientProtocol,
         socket: std::net::TcpStream,
         slot: ConnectionSlot,
         address: SocketAddr,
@@ -136,6 +139,7 @@ pub(crate) async fn run_shard(
     while let Some(command) = commands.recv().await {
         match command {
             ShardCommand::Serve {
+                protocol,
                 socket,
                 slot,
                 address,
@@ -143,9 +147,14 @@ pub(crate) async fn run_shard(
             } => match tokio::net::TcpStream::from_std(socket) {
                 Ok(socket) => {
                     let (shard, config) = (shard.clone(), config.clone());
-                    spawn_local(startup::start_session(
-                        shard, config, socket, slot, address, sequence,
-                    ));
+                    match protocol {
+                        ClientProtocol::Wire => spawn_local(startup::start_session(
+                            shard, config, socket, slot, address, sequence,
+                        )),
+                        ClientProtocol::Http => spawn_local(http::serve_connection(
+                            shard, config, socket, slot, address,
+                        )),
+                    };
                 }
                 Err(error) => tracing::warn!(%error, "cannot register a client's socket"),
             },

@@ -64,7 +64,7 @@ pub(crate) async fn authenticate_client(
     }
 }
 
-pub(super) fn create_password_error(startup: &StartupRequest) -> Interrupt {
+pub(crate) fn create_password_error(startup: &StartupRequest) -> Interrupt {
     let message = format!(
         "password authentication failed for user {:?} of database {:?}",
         startup.user, startup.database

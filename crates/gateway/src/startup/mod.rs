@@ -4,6 +4,7 @@
 //! client without valid credentials wakes nothing.
 
 pub(crate) mod authentication;
+mod login;
 pub(crate) mod negotiation;
 pub(crate) mod throttle;
 
@@ -12,19 +13,16 @@ use std::rc::Rc;
 use std::sync::Arc;
 use std::time::Duration;
 
-use tenure_protocol::messages::controller::{
-    ControllerError, ControllerRequest, ControllerResponse, Credentials,
-};
-use tenure_protocol::{SqlError, SqlState};
 use tokio::net::TcpStream;
 use tokio::sync::mpsc;
-use tokio::time::{Instant, sleep, timeout, timeout_at};
+use tokio::time::timeout;
 
+pub(crate) use self::login::LoginAttempt;
 use self::throttle::LoginThrottle;
 use crate::cancel::CancelRequest;
 use crate::drain::SessionCounter;
+use crate::http::HttpConfig;
 use crate::limits::{ConnectionSlot, Limits};
-use crate::routing::{Delivery, HOLD_TIMEOUT};
 use crate::session::{Parameters, Session};
 use crate::shard::{SessionHandle, Shard};
 use crate::tls::Tls;
@@ -32,9 +30,7 @@ use crate::wire::backend::{self, Authentication};
 use crate::wire::{Client, Interrupt, Outcome};
 
 /// How long a client may take for its side of the startup.
-const STARTUP_TIMEOUT: Duration = Duration::from_secs(30);
-/// What is left for the gateway's side, however long the client has taken.
-const MIN_ADMISSION_TIMEOUT: Duration = Duration::from_millis(500);
+pub(crate) const STARTUP_TIMEOUT: Duration = Duration::from_secs(30);
 
 /// What all shards need to admit a client.
 pub(crate) struct StartupConfig {
@@ -43,6 +39,7 @@ pub(crate) struct StartupConfig {
     pub login_throttle: LoginThrottle,
     pub tls: Option<Tls>,
     pub is_tls_required: bool,
+    pub http: HttpConfig,
     /// Derives a stable salt for a database or login that does not exist.
     pub mock_salt_key: [u8; 32],
     pub cancel_requests: mpsc::Sender<CancelRequest>,
@@ -80,106 +77,17 @@ async fn admit_client(
     sequence: u64,
 ) -> Outcome<(SessionHandle, Parameters)> {
     let startup = negotiation::read_startup(client, config).await?;
-    client.slot.check_admission()?;
-    let counted = config.session_counter.admit_session(&shard.node)?;
-    let deadline = Instant::now() + HOLD_TIMEOUT;
-    let (throttle, host) = (&config.login_throttle, address.ip());
-    throttle.check_delay(host, &startup.database, Instant::now().into_std())?;
-    let credentials = fetch_credentials(shard, &startup.database, &startup.user, deadline).await?;
-    let outcome = authentication::authenticate_client(client, config, &startup, credentials).await;
-    if let Err(Interrupt::Disconnected) = outcome {
-        return Err(Interrupt::Disconnected);
-    }
-    let now = Instant::now().into_std();
-    let delay = throttle.record_attempt(host, &startup.database, outcome.is_ok(), now)?;
-    if !delay.is_zero() {
-        sleep(delay).await;
-    }
-    let (proven_credentials, server_final) = outcome?;
-    // The client chooses when it sends its proof, and the catalog may have changed until then.
-    let deadline = deadline.max(Instant::now() + MIN_ADMISSION_TIMEOUT);
-    let credentials = (fetch_credentials(shard, &startup.database, &startup.user, deadline)
-        .await?)
-        .filter(|credentials| credentials.verifier == proven_credentials.verifier)
-        .ok_or_else(|| authentication::create_password_error(&startup))?;
-    client.slot.assign_database(credentials.database);
+    let mut login = LoginAttempt::begin(shard, config, &client.slot, &startup, address)?;
+    let credentials = login.fetch_credentials().await?;
+    let (proof, server_final) =
+        match authentication::authenticate_client(client, config, &startup, credentials).await {
+            Ok((credentials, server_final)) => (Ok(credentials), server_final),
+            Err(interrupt) => (Err(interrupt), String::new()),
+        };
+    let credentials = login.confirm_credentials(proof, true).await?;
     backend::write_authentication(&mut client.output, Authentication::SaslFinal, &server_final);
     backend::write_authentication(&mut client.output, Authentication::Ok, "");
-    if credentials.is_suspended {
-        let message = format!("database {:?} is suspended", startup.database);
-        return Err(Interrupt::create_error(
-            SqlState::OBJECT_NOT_IN_PREREQUISITE_STATE,
-            message,
-        ));
-    }
-    let parameters = Parameters::new(&startup.user, &startup.settings, &client.slot.limits)?;
-    parameters.check_search_path(shard.node.get_secret().get_cluster_version())?;
-
-    let lease_timeout = deadline.saturating_duration_since(Instant::now());
-    let handle = SessionHandle::open(
-        shard,
-        credentials,
-        sequence,
-        address,
-        lease_timeout,
-        counted,
-        &client.slot.limits,
-    )
-    .ok_or_else(|| create_refusal("the gateway is not registered with the controller"))?;
-    // The wait may send a probe, which must not precede the end of the authentication.
-    client.flush().await?;
-    match handle.wait_for_delivery(client).await? {
-        Delivery::Opened => {}
-        // The gateway's leases were revoked, but a client without a session has lost nothing.
-        Delivery::Terminated(error) if error.state == SqlState::CRASH_SHUTDOWN => {
-            return Err(create_refusal(error.into_fields().message));
-        }
-        Delivery::Terminated(error) | Delivery::Failed(error) => return Err(error.into()),
-        Delivery::Partial(_) | Delivery::Reply(_) => {
-            return Err(create_refusal("the writer did not grant a lease"));
-        }
-    }
+    let (handle, parameters) = login.open_session(client, credentials, sequence).await?;
     backend::write_backend_key(&mut client.output, handle.get_cancel_key().0);
     Ok((handle, parameters))
-}
-
-/// Returns `None` if there is no such database or login. A session that opens before the caller's next
-/// `await` misses no revocation.
-async fn fetch_credentials(
-    shard: &Shard,
-    database_name: &str,
-    user: &str,
-    deadline: Instant,
-) -> Outcome<Option<Credentials>> {
-    let create_timeout_error = |_| create_refusal("no controller is reachable");
-    let mut revoked_incarnation = None;
-    loop {
-        let gateway = timeout_at(deadline, shard.wait_for_incarnation(revoked_incarnation));
-        let gateway = gateway.await.map_err(create_timeout_error)?;
-        let request = ControllerRequest::GetCredentials {
-            database_name: database_name.to_owned(),
-            gateway,
-            user: user.to_owned(),
-        };
-        let revocation_count = shard.revocation_count.get();
-        let response = timeout_at(deadline, shard.controller.call(&request)).await;
-        match response.map_err(create_timeout_error)? {
-            // The response may be older than that revocation.
-            Ok(_) if shard.revocation_count.get() != revocation_count => {}
-            Ok(ControllerResponse::Credentials(credentials)) => {
-                shard.node.bind_to_cluster();
-                return Ok((credentials.user == user).then_some(credentials));
-            }
-            Ok(_) => return Err(create_refusal("the controller sent no credentials")),
-            Err(ControllerError::GatewayRevoked) => revoked_incarnation = gateway,
-            Err(ControllerError::UnknownDatabase) => return Ok(None),
-            Err(error) => return Err(create_refusal(error.to_string())),
-        }
-    }
-}
-
-fn create_refusal(reason: impl Into<String>) -> Interrupt {
-    Interrupt::Fatal(
-        SqlError::new(SqlState::CANNOT_CONNECT_NOW, reason).with_hint("Retry shortly."),
-    )
 }

@@ -14,7 +14,7 @@ use crate::cancel::CancelRequest;
 use crate::wire::{Client, Interrupt, Outcome, backend};
 
 /// PostgreSQL's limit for a message from a client that has not authenticated.
-pub(super) const MAX_PACKET_SIZE: usize = 10_000;
+pub(crate) const MAX_PACKET_SIZE: usize = 10_000;
 /// A length, and a protocol version or a request code.
 const HEADER_SIZE: usize = 8;
 const PROTOCOL_VERSION: i32 = Startup::PROTOCOL_VERSION_3_0;
@@ -138,7 +138,7 @@ fn decode_startup(
 }
 
 /// Parses the `options` parameter, which has `-c name=value` and `--name=value` arguments.
-fn parse_options(options: &str) -> Outcome<Vec<(String, String)>> {
+pub(crate) fn parse_options(options: &str) -> Outcome<Vec<(String, String)>> {
     let mut arguments = split_arguments(options).into_iter();
     let mut settings = Vec::new();
     while let Some(argument) = arguments.next() {

@@ -106,8 +106,7 @@ pub(super) fn find_last_command_complete(output: &[u8]) -> Option<usize> {
 
 pub(crate) fn write_error(output: &mut Vec<u8>, severity: Severity, error: &SqlError) {
     if !matches!(severity, Severity::Notice(_) | Severity::Warning) {
-        metrics::counter!("tenure_gateway_errors_total", "sqlstate" => error.state.to_string())
-            .increment(1);
+        count_error(error);
     }
     let (tag, severity) = match severity {
         Severity::Notice(level) => (b'N', level.get_name()),
@@ -141,6 +140,11 @@ pub(crate) fn write_error(output: &mut Vec<u8>, severity: Severity, error: &SqlE
         }
         body.put_u8(0);
     });
+}
+
+pub(crate) fn count_error(error: &SqlError) {
+    metrics::counter!("tenure_gateway_errors_total", "sqlstate" => error.state.to_string())
+        .increment(1);
 }
 
 pub(crate) fn write_parameter_description(output: &mut Vec<u8>, types: &[TypeOid]) {

@@ -24,7 +24,7 @@ use crate::limits::{ALLOWANCE_SIZE, ConnectionSlot, MemoryCharge};
 use crate::tls::Tls;
 
 /// The largest message of an authenticated client.
-const MAX_MESSAGE_SIZE: usize = 32 << 20;
+pub(crate) const MAX_MESSAGE_SIZE: usize = 32 << 20;
 /// A type byte and a length that includes itself.
 const HEADER_SIZE: usize = 5;
 const READ_SIZE: usize = 64 << 10;
@@ -86,7 +86,7 @@ impl Client {
     pub async fn start_tls(&mut self, tls: &Tls) -> io::Result<()> {
         let plaintext = std::mem::replace(&mut self.socket, Box::new(tokio::io::empty()));
         self.input.clear();
-        self.socket = Box::new(tls.run_handshake(plaintext).await?);
+        self.socket = Box::new(tls.run_handshake(&tls.wire_acceptor, plaintext).await?);
         Ok(())
     }
 

@@ -5,7 +5,8 @@ mod client;
 pub(crate) mod frontend;
 mod socket;
 
-pub(crate) use client::Client;
+pub(crate) use client::{Client, MAX_MESSAGE_SIZE};
+pub(crate) use socket::Socket;
 use tenure_protocol::{SqlError, SqlState};
 
 /// An error can quote a value of any size, and a session holds its error without a charge.

@@ -3,7 +3,9 @@
 use std::os::fd::{AsFd, BorrowedFd};
 use std::time::Duration;
 
-use tokio::io::{AsyncRead, AsyncWrite, AsyncWriteExt, Empty, Join, copy, sink, split};
+use tokio::io::{
+    AsyncRead, AsyncWrite, AsyncWriteExt, DuplexStream, Empty, Join, copy, sink, split,
+};
 use tokio::net::{TcpStream, UnixStream};
 use tokio::time::timeout;
 use tokio_rustls::server::TlsStream;
@@ -32,6 +34,9 @@ impl Socket for UnixStream {
 }
 
 impl Socket for TlsStream<Box<dyn Socket>> {}
+
+/// Leads to the handler of an HTTP request.
+impl Socket for DuplexStream {}
 
 impl Socket for Empty {}
 

@@ -70,6 +70,7 @@ impl Cluster {
                 monitoring_listen: None,
                 failure_domain: None,
             },
+            http_listen: None,
             sql_listen: "127.0.0.1:0".to_owned(),
             sql_advertise: None,
             threads: 2,
