@@ -126,6 +126,8 @@ impl MockNode {
             }
             GatewayRequest::CancelStatement(_)
             | GatewayRequest::FindCancelTarget(_)
+            | GatewayRequest::ListActivity(_)
+            | GatewayRequest::ListStatements(_)
             | GatewayRequest::CancelTarget(_)
             | GatewayRequest::ReplaceProcess => GatewayResponse::UnknownSession,
             GatewayRequest::CountSessions(_) => {

@@ -61,8 +61,7 @@ pub(super) fn list_locks(_: &[Value<'_>], environment: &dyn Environment) -> Resu
                 let table = tables.iter().find(|row| row[0] == root_page.into());
                 if let Some([_, Value::Text(stored_name)]) = table.map(Vec::as_slice) {
                     let (schema, name) = split_stored_name(stored_name);
-                    names = [schema.as_deref().unwrap_or(PUBLIC_SCHEMA), &name]
-                        .map(|it| Some(it.to_owned()));
+                    names = [schema.unwrap_or(PUBLIC_SCHEMA), name].map(|it| Some(it.to_owned()));
                 }
                 "relation"
             }
