@@ -1,29 +1,35 @@
 //! An immutable page with an identity, which shows whether a copy of it is still current.
 
-use std::cell::Cell;
 use std::num::NonZeroU64;
 use std::ops::Deref;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
 
 use tenure_protocol::page::Page;
 
-/// Unique among the pages of one thread, and so of one database. It ascends.
+/// Unique in the process. It ascends.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct PageStamp(NonZeroU64);
 
 /// It keeps its stamp as it moves from an overlay to the private pages, the head and the history.
+/// Clones share the data.
+#[derive(Clone)]
 pub struct StampedPage {
     stamp: PageStamp,
-    data: Box<Page>,
+    /// With the reference counts in the same block, a page would take the allocator's next size, 5 KiB.
+    #[expect(clippy::redundant_allocation)]
+    data: Arc<Box<Page>>,
 }
 
-thread_local! {
-    static NEXT_STAMP: Cell<NonZeroU64> = const { Cell::new(NonZeroU64::MIN) };
-}
+static STAMP_COUNT: AtomicU64 = AtomicU64::new(0);
 
 impl StampedPage {
     pub fn new(data: Box<Page>) -> Self {
-        let stamp = PageStamp(NEXT_STAMP.replace(NEXT_STAMP.get().saturating_add(1)));
-        Self { stamp, data }
+        let earlier_count = STAMP_COUNT.fetch_add(1, Ordering::Relaxed);
+        Self {
+            stamp: PageStamp(NonZeroU64::MIN.saturating_add(earlier_count)),
+            data: Arc::new(data),
+        }
     }
 
     pub fn copy_from(page: &Page) -> Self {
@@ -31,7 +37,7 @@ impl StampedPage {
     }
 
     pub fn into_data(self) -> Box<Page> {
-        self.data
+        Arc::unwrap_or_clone(self.data)
     }
 
     pub fn get_stamp(&self) -> PageStamp {
