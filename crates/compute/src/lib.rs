@@ -1,7 +1,7 @@
 //! The compute role: hosts the writers of many databases.
 //!
 //! Each [shard](shard) is one thread that owns its writers and its own connections to gateways,
-//! acceptors and page servers, so a request never crosses threads. A writer is the
+//! acceptors and page servers, so only a long query crosses threads. A writer is the
 //! [`Writer`](tenure_consensus::writer::Writer) state machine, which makes every decision, joined
 //! to a [`Database`](tenure_engine::Database), which runs the SQL. This crate is the I/O between
 //! them and the network. It keeps nothing durable.
@@ -47,7 +47,7 @@ mod writer_handle;
 use std::num::{NonZeroU16, NonZeroU32};
 use std::time::Duration;
 
-use tenure_engine::{DatabaseConfig, NodeMemory};
+use tenure_engine::{DatabaseConfig, NodeMemory, WorkerConfig, WorkerPool};
 use tenure_node::{MemoryOptions, Node, NodeOptions, build_runtime, spawn_shard};
 use tenure_protocol::messages::controller::Registration;
 use tenure_protocol::{Role, Size};
@@ -61,6 +61,8 @@ use crate::watchdog::{CHECK_INTERVAL, Heartbeat};
 
 /// Connections beyond this many, waiting for one shard, are refused.
 const MAX_QUEUED_CONNECTIONS: usize = 1024;
+/// Repeating this much work on a worker costs little, and a shorter query gains little there.
+const MIN_WORKER_QUERY_TIME: Duration = Duration::from_millis(1);
 
 #[derive(Clone, Debug, clap::Args)]
 pub struct Options {
@@ -72,6 +74,9 @@ pub struct Options {
     /// The number of threads that host writers [default: 1, 2 or 4, by size]
     #[arg(long, value_name = "N")]
     pub threads: Option<NonZeroU16>,
+    /// The number of threads that run long queries. With 0, those run on the writers' threads [default: 2, 4 or 8, by size, and at least twice --threads]
+    #[arg(long, env = "TENURE_WORKERS", value_name = "N")]
+    pub workers: Option<u16>,
     /// Prefer other nodes beyond this many awake databases [default: 8192, 2048 or 512 for each thread, by size]
     #[arg(long, value_name = "N")]
     pub max_writers: Option<NonZeroU32>,
@@ -106,6 +111,15 @@ pub fn run(options: Options) -> Result<(), Error> {
         ..DatabaseConfig::default()
     };
     options.spill.apply_to(&mut engine_config);
+    let worker_count = options
+        .workers
+        .unwrap_or(resources.get_default_worker_count(shard_count));
+    let (pool, workers) = WorkerPool::new(worker_count.into());
+    engine_config.workers = (worker_count > 0).then(|| WorkerConfig {
+        pool: Box::leak(Box::new(pool)),
+        max_worker_count: resources.max_workers_per_database.into(),
+        min_query_time: MIN_WORKER_QUERY_TIME,
+    });
     let feed_runtime = (tokio::runtime::Builder::new_multi_thread())
         .worker_threads(shard_count.into())
         .thread_name("feeds")
@@ -126,6 +140,14 @@ pub fn run(options: Options) -> Result<(), Error> {
             })?;
             shards.push(sender);
         }
+        for (index, worker) in workers.into_iter().enumerate() {
+            let heartbeat = Heartbeat::default();
+            heartbeats.push(heartbeat.clone());
+            spawn_shard(format!("worker-{index}"), move || {
+                tokio::task::spawn_local(heartbeat.run(CHECK_INTERVAL));
+                worker.run_queries()
+            })?;
+        }
         // This thread only accepts connections and answers probes, so load cannot delay those.
         let accept_connections = async {
             loop {
@@ -145,7 +167,10 @@ pub fn run(options: Options) -> Result<(), Error> {
         tokio::select! {
             Err(error) = node.maintain_registration(create_registration) => Err(error),
             () = accept_connections => Ok(()),
-            index = watchdog::wait_for_stall(&heartbeats, CHECK_INTERVAL) => Err(Error::StalledShard(index)),
+            index = watchdog::wait_for_stall(&heartbeats, CHECK_INTERVAL) => Err(Error::StalledThread(match index.checked_sub(shards.len()) {
+                Some(index) => format!("worker-{index}"),
+                None => format!("shard-{index}"),
+            })),
         }
     })
 }

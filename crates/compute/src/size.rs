@@ -2,6 +2,7 @@
 //!
 //! A writer runs on one thread, and uses whatever time that thread's other writers leave. So a size
 //! sets the CPU share by limiting how many writers a thread hosts, and no CPU idles behind a quota.
+//! Its long queries run on the node's worker threads, of which it may use only a part.
 
 use std::time::Duration;
 
@@ -13,6 +14,8 @@ pub struct Resources {
     pub cache_size_bytes: usize,
     /// How long a statement runs before other work on its thread gets a turn.
     pub time_slice: Duration,
+    /// How many worker threads the queries of one database may use at the same time.
+    pub max_workers_per_database: u16,
     pub default_shard_count: u16,
     pub default_max_writers_per_shard: u32,
 }
@@ -27,8 +30,16 @@ impl Resources {
         Self {
             cache_size_bytes: size.get_cache_size_bytes() as usize,
             time_slice: Duration::from_micros(time_slice_us),
+            max_workers_per_database: default_shard_count,
             default_shard_count,
             default_max_writers_per_shard,
         }
+    }
+
+    /// Leaves other databases a free worker while one uses all that it may.
+    pub fn get_default_worker_count(&self, shard_count: u16) -> u16 {
+        shard_count
+            .max(self.max_workers_per_database)
+            .saturating_mul(2)
     }
 }

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use tenure_protocol::{ConcurrencyControl, SqlError, SqlState, WriterId};
 
-use crate::NodeMemory;
+use crate::{NodeMemory, WorkerConfig};
 
 /// A transaction whose buffer would be larger writes pages instead.
 const MAX_BUFFER_SIZE: usize = 8 << 20;
@@ -28,6 +28,8 @@ pub struct DatabaseConfig {
     pub max_repeated_cpu_time: Duration,
     pub concurrency_control: ConcurrencyControl,
     pub limits: Limits,
+    /// Without it, every statement runs on the thread of the database.
+    pub workers: Option<WorkerConfig>,
 }
 
 impl Default for DatabaseConfig {
@@ -41,6 +43,7 @@ impl Default for DatabaseConfig {
             max_repeated_cpu_time: Duration::from_millis(20),
             concurrency_control: ConcurrencyControl::default(),
             limits: Limits::default(),
+            workers: None,
         }
     }
 }

@@ -335,7 +335,8 @@ pub fn check_progress() -> Result<(), SqlError> {
             return Ok(());
         }
         frame.yield_if_slice_expired();
-        frame.task.check_interrupt()
+        frame.task.check_interrupt()?;
+        frame.task.check_work_limit()
     })
     .unwrap_or(Ok(()))
 }

@@ -30,7 +30,7 @@ pub struct Database {
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Statistics {
-    /// The time that the thread has spent in SQLite for this database.
+    /// The time that its thread and the workers have spent in SQLite for this database.
     pub cpu_time: Duration,
     /// Page reads that missed SQLite's own small cache and were served from the shared one.
     pub hit_count: u64,
@@ -44,6 +44,8 @@ pub struct Statistics {
     pub memory_bytes: usize,
     /// How often a statement has been undone and run again.
     pub restart_count: u64,
+    /// How many queries have started on worker threads.
+    pub worker_query_count: u64,
 }
 
 impl Database {
@@ -249,11 +251,13 @@ impl Database {
             store,
             task_context,
             pool,
+            workers,
             ..
         } = &*self.shared;
         Statistics {
-            cpu_time: task_context.cpu_share.get_total_time(),
-            hit_count: store.hit_count.get(),
+            cpu_time: task_context.cpu_share.get_total_time() + workers.get_cpu_time(),
+            worker_query_count: workers.query_count.get(),
+            hit_count: store.hit_count.get() + workers.get_hit_count(),
             miss_count: store.miss_count.get(),
             cached_page_count: store.cache.borrow().get_cached_page_count(),
             idle_connection_count: pool.get_idle_connection_count(),
@@ -261,7 +265,7 @@ impl Database {
             restart_count: self.shared.restart_count.get(),
             temp_size_bytes: task_context.temp_space.get_used_bytes(),
             spill_size_bytes: task_context.spill_space.get_used_bytes(),
-            memory_bytes: task_context.memory_account.get_sqlite_bytes(),
+            memory_bytes: task_context.sqlite_account.get_total_bytes(),
         }
     }
 

@@ -14,6 +14,7 @@
 //! - `shared` is the state that the requests of one database share.
 //! - `session` and `transaction` are what is left between requests.
 //! - `locks` makes transactions wait for each other, and a `row_tracker` tells an index build what they have changed.
+//! - `workers` runs long queries on other threads.
 //! - `connection` is a pooled SQLite connection with its statement cache.
 //! - `sqlite` wraps the C interface, and `coroutine` lets a call into it wait, on a `coroutine_stack`.
 //!   Only these and `caching_allocator`, the process's allocator, use `unsafe`.
@@ -53,6 +54,7 @@ mod step_inputs;
 mod task;
 mod transaction;
 mod transfer;
+mod workers;
 
 pub use caching_allocator::CachingAllocator;
 pub use config::{DatabaseConfig, Limits};
@@ -74,3 +76,4 @@ pub use task::BlockReason;
 pub use tenure_sql::SessionSignal;
 pub use tenure_sql::schema::Migration;
 pub use transfer::{TempExporter, TempImporter, TempPart, TransactionExporter, TransferFormat};
+pub use workers::{Worker, WorkerConfig, WorkerPool};

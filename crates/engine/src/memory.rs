@@ -6,6 +6,7 @@
 //! databases that caused it. Plans have an allowance beyond that budget, because an allocation cannot
 //! evict those of its own connection or of another thread.
 
+use std::cell::Cell;
 use std::rc::Rc;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
@@ -100,14 +101,19 @@ impl Drop for CacheShare {
     }
 }
 
+/// Has its own cache line, because every allocation on a worker thread reads the fields around it.
+#[derive(Default)]
+#[repr(align(64))]
+struct PaddedCounter(AtomicUsize);
+
 /// The working memory of one database. A [`Reservation`] may be dropped on any thread.
 pub(crate) struct MemoryAccount {
     node: &'static NodeMemory,
     max_sqlite_bytes: usize,
-    /// Written only by the [`SqliteAccount`].
+    /// The sum of the [`SqliteAccount`]s, each rounded down to whole units.
     sqlite_bytes: AtomicUsize,
     /// The sum of the [`Reservation`]s.
-    reserved_bytes: AtomicUsize,
+    reserved_bytes: PaddedCounter,
     /// The part of `sqlite_bytes` that plans hold.
     programs: ProgramBudget,
 }
@@ -118,12 +124,12 @@ impl MemoryAccount {
             node,
             max_sqlite_bytes,
             sqlite_bytes: AtomicUsize::new(0),
-            reserved_bytes: AtomicUsize::new(0),
+            reserved_bytes: PaddedCounter::default(),
             programs: ProgramBudget::new(max_sqlite_bytes),
         }
     }
 
-    pub fn get_sqlite_bytes(&self) -> usize {
+    fn get_sqlite_bytes(&self) -> usize {
         self.sqlite_bytes.load(Relaxed)
     }
 
@@ -136,13 +142,16 @@ impl MemoryAccount {
     /// Returns the node's limit for a growth of this database by `size` bytes, if that would exceed it.
     #[inline]
     fn find_exceeded_limit(&self, size: usize) -> Option<usize> {
-        let own_bytes = self.get_sqlite_bytes() + self.reserved_bytes.load(Relaxed) + size;
-        let mut limit = self.node.max_working_bytes;
-        if own_bytes > MAX_LIGHT_USE_BYTES {
-            limit -= limit / 4;
+        let is_exceeded = |limit: &usize| {
+            self.node.get_working_bytes() + size > self.node.programs.extend_limit(*limit)
+        };
+        let limit = self.node.max_working_bytes;
+        let heavy_use_limit = Some(limit - limit / 4).filter(is_exceeded)?;
+        let own_bytes = self.get_sqlite_bytes() + self.reserved_bytes.0.load(Relaxed) + size;
+        match own_bytes > MAX_LIGHT_USE_BYTES {
+            true => Some(heavy_use_limit),
+            false => Some(limit).filter(is_exceeded),
         }
-        (self.node.get_working_bytes() + size > self.node.programs.extend_limit(limit))
-            .then_some(limit)
     }
 
     /// Fails if the node has no room for `size` more bytes of this database.
@@ -155,49 +164,65 @@ impl MemoryAccount {
         Err(error.with_hint("Retry later, split the work, or move to a larger size."))
     }
 
-    /// Follows a change of one of the account's counters.
+    /// Follows a change of one of the account's counters. Returns the wrapping change in whole units.
     #[inline]
-    fn update_node(&self, old_bytes: usize, new_bytes: usize) {
+    fn update_node(&self, old_bytes: usize, new_bytes: usize) -> usize {
         let round_down = |size: usize| size - size % UNIT_SIZE;
         let change = round_down(new_bytes).wrapping_sub(round_down(old_bytes));
         if change != 0 {
             self.node.working_bytes.fetch_add(change, Relaxed);
         }
+        change
     }
 }
 
-/// Counts SQLite's blocks. It stays on the database's thread, so it needs no atomic updates.
-pub(crate) struct SqliteAccount(Arc<MemoryAccount>);
+/// Counts the blocks of one database on one thread. Only a change of whole units needs atomic updates.
+pub(crate) struct SqliteAccount {
+    account: Arc<MemoryAccount>,
+    own_bytes: Cell<usize>,
+}
 
 impl SqliteAccount {
     pub fn new(account: &Arc<MemoryAccount>) -> Rc<Self> {
-        Rc::new(Self(account.clone()))
+        Rc::new(Self {
+            account: account.clone(),
+            own_bytes: Cell::new(0),
+        })
+    }
+
+    /// Returns the size of the database's blocks on all threads.
+    pub fn get_total_bytes(&self) -> usize {
+        self.account.get_sqlite_bytes() + self.own_bytes.get() % UNIT_SIZE
     }
 
     #[inline]
     pub fn resize_block(&self, old_size: usize, new_size: usize) {
-        let old_bytes = self.0.get_sqlite_bytes();
+        let old_bytes = self.own_bytes.get();
         let new_bytes = old_bytes + new_size - old_size;
-        self.0.sqlite_bytes.store(new_bytes, Relaxed);
-        self.0.update_node(old_bytes, new_bytes);
+        self.own_bytes.set(new_bytes);
+        let change = self.account.update_node(old_bytes, new_bytes);
+        if change != 0 {
+            self.account.sqlite_bytes.fetch_add(change, Relaxed);
+        }
     }
 
     #[inline]
     pub fn has_room_for(&self, size: usize) -> bool {
-        self.is_within_limit(size) && self.0.find_exceeded_limit(size).is_none()
+        self.is_within_limit(size) && self.account.find_exceeded_limit(size).is_none()
     }
 
     pub fn check_growth(&self, size: usize) -> Result<(), SqlError> {
         if !self.is_within_limit(size) {
             let subject = "the memory of the database's statements and transactions";
-            let limit = self.0.max_sqlite_bytes as u64;
+            let limit = self.account.max_sqlite_bytes as u64;
             return Err(create_limit_error(SqlState::OUT_OF_MEMORY, subject, limit));
         }
-        self.0.check_growth(size)
+        self.account.check_growth(size)
     }
 
     fn is_within_limit(&self, size: usize) -> bool {
-        self.0.get_sqlite_bytes() + size <= self.0.programs.extend_limit(self.0.max_sqlite_bytes)
+        let account = &self.account;
+        self.get_total_bytes() + size <= account.programs.extend_limit(account.max_sqlite_bytes)
     }
 }
 
@@ -289,7 +314,7 @@ impl Reservation {
     pub fn resize(&mut self, size: usize) {
         let (account, old_size) = (&self.account, std::mem::replace(&mut self.size, size));
         let change = size.wrapping_sub(old_size);
-        let old_bytes = account.reserved_bytes.fetch_add(change, Relaxed);
+        let old_bytes = account.reserved_bytes.0.fetch_add(change, Relaxed);
         account.update_node(old_bytes, old_bytes.wrapping_add(change));
     }
 

@@ -44,6 +44,7 @@ impl Database {
         self.shared.is_closed.set(true);
         self.shared.store.is_staging.set(false);
         self.shared.store.cache.borrow_mut().discard_history();
+        self.shared.workers.release_replicas();
         let mut sessions = Vec::new();
         (self.shared.sessions.borrow_mut()).retain(|_, slot| {
             match slot {
@@ -62,6 +63,8 @@ impl Database {
     pub fn release_memory(&self) -> ReleasedMemory {
         let mut sessions = self.shared.sessions.borrow_mut();
         sessions.shrink_to_fit();
+        self.shared.workers.release_replicas();
+        self.shared.store.cache.borrow_mut().stop_publishing();
         for slot in sessions.values_mut() {
             if let SessionSlot::Idle(session) = slot
                 && let Some(connection) = &mut session.connection

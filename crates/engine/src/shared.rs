@@ -16,7 +16,8 @@ use crate::pages::{PageStore, Version};
 use crate::sequences::{Marks, Sequences};
 use crate::session::{Session, SessionSlot, SessionTable};
 use crate::task::TaskContext;
-use crate::transaction::{Portal, Stream, Transaction};
+use crate::transaction::{LocalStream, Portal, Stream, Transaction};
+use crate::workers::Dispatcher;
 
 pub struct Shared {
     pub config: DatabaseConfig,
@@ -25,6 +26,7 @@ pub struct Shared {
     pub paused_transactions: RefCell<FxHashMap<SessionId, Box<Transaction>>>,
     pub pool: ConnectionPool,
     pub store: Rc<PageStore>,
+    pub workers: Dispatcher,
     pub concurrency_control: Cell<ConcurrencyControl>,
     /// For each late read, an LSN at or before the snapshot of its transaction. The commits after it are
     /// kept until the session's next request, which brings that transaction.
@@ -58,6 +60,7 @@ impl Shared {
             last_mark_lsn: Cell::new(store.get_head().lsn),
             pool: ConnectionPool::new(store.clone(), config.limits),
             store,
+            workers: Dispatcher::default(),
             concurrency_control: Cell::new(config.concurrency_control),
             transit_snapshots: RefCell::default(),
             frozen_head: Cell::default(),
@@ -99,10 +102,10 @@ impl Shared {
     }
 
     pub fn close_stream(&self, stream: Option<Stream>) {
-        if let Some(Stream {
+        if let Some(Stream::Local(LocalStream {
             plan,
             connection: Some(connection),
-        }) = stream
+        })) = stream
         {
             drop(plan);
             self.return_connection(connection);

@@ -73,8 +73,8 @@ pub enum NodeError {
     MissingAdvertise(String),
     #[error("the controller refused the registration: {0}")]
     RegistrationRefused(String),
-    #[error("the thread of shard {0} is stuck; exiting so that its databases fail over")]
-    StalledShard(usize),
+    #[error("the thread {0} is stuck; exiting so that the databases of this node fail over")]
+    StalledThread(String),
     #[error("cannot record metrics: {0}")]
     Metrics(#[from] metrics_exporter_prometheus::BuildError),
     #[error("cannot start a thread or runtime: {0}")]

@@ -204,6 +204,36 @@ impl Connection {
         Ok(plan)
     }
 
+    /// Like [`Self::prepare_plan`], for a worker. The writer's thread has compiled the one statement of
+    /// `translation` at the same schema.
+    pub async fn prepare_translated_plan(
+        &mut self,
+        task: &Task,
+        translation: &Translation,
+    ) -> Result<Rc<Plan>, SqlError> {
+        let (sql, types) = (&translation.statements[0], &translation.parameter_types);
+        self.evict_excess_plans(task.context.memory_account.has_spare_memory());
+        let prepare_plan = |connection: &mut Self| {
+            connection.synchronize(task.environment.state.get().pragmas)?;
+            if let Some(plan) = connection
+                .plans
+                .get(sql.as_bytes(), types, &SearchPath::DEFAULT)
+                && plan.is_reusable()
+                && *plan.translation == *translation
+            {
+                return Ok(plan.clone());
+            }
+            let plan = Rc::new(Plan::compile_unchecked(
+                connection,
+                translation.clone().into(),
+                Some(sql),
+            )?);
+            (connection.plans).insert(sql.as_bytes(), types, &SearchPath::DEFAULT, plan.clone());
+            Ok(plan)
+        };
+        self.run(task, prepare_plan).await
+    }
+
     /// Returns whether it has loaded the schema that was committed at `schema_lsn`.
     pub fn has_schema(&self, schema_lsn: Lsn) -> bool {
         self.schema_lsn == Some(schema_lsn) && !self.has_invalid_schema

@@ -1,8 +1,9 @@
 //! A client's statement, translated and compiled, and the cache that keeps it.
 
-use std::cell::{Cell, RefCell};
+use std::cell::{Cell, OnceCell, RefCell};
 use std::hash::BuildHasher;
 use std::rc::Rc;
+use std::sync::Arc;
 
 use bytes::Bytes;
 use hashlink::LinkedHashMap;
@@ -18,6 +19,7 @@ use super::Connection;
 use crate::coroutine::with_current_task;
 use crate::memory::ProgramCharge;
 use crate::sqlite::{Effects, Statement, TableUse};
+use crate::task::Placement;
 
 /// A statement that is described without parameter types takes two entries.
 const MAX_CACHED_PLAN_COUNT: usize = 4096;
@@ -53,12 +55,28 @@ pub struct Plan {
     pub needs_write_lock: bool,
     /// How many more executions must not join a batch.
     pub batch_exclusion_count: Cell<u8>,
+    /// Where its last execution should have run.
+    pub placement: Cell<Placement>,
+    shared_translation: OnceCell<Arc<Translation>>,
     pub(super) is_running: Cell<bool>,
 }
 
 impl Plan {
     /// Compiles `sql`, which is one of the statements of `translation`.
     pub(super) fn compile(
+        connection: &Connection,
+        translation: Rc<Translation>,
+        sql: Option<&str>,
+    ) -> Result<Self, SqlError> {
+        let plan = Self::compile_unchecked(connection, translation, sql)?;
+        let schema = Schema::new(connection, &connection.relations.schema);
+        (plan.table_use.nested_names.iter())
+            .try_for_each(|name| schema.check_stored_query(name))?;
+        Ok(plan)
+    }
+
+    /// Does not check for views and triggers that an earlier release has stored.
+    pub(super) fn compile_unchecked(
         connection: &Connection,
         translation: Rc<Translation>,
         sql: Option<&str>,
@@ -115,7 +133,7 @@ impl Plan {
             .iter()
             .map(compile_step)
             .collect::<Result<_, _>>()?;
-        let plan = Self {
+        Ok(Self {
             needs_write_lock: translation.needs_write_lock
                 || steps.iter().any(|it| it.needs_write_lock)
                 || (!is_read_only && effects.writes_main_database),
@@ -133,12 +151,26 @@ impl Plan {
             table_use: Rc::new(handle.take_table_use()),
             is_read_only,
             batch_exclusion_count: Cell::new(0),
+            placement: Cell::default(),
+            shared_translation: OnceCell::new(),
             is_running: Cell::new(false),
-        };
-        let schema = Schema::new(connection, &connection.relations.schema);
-        (plan.table_use.nested_names.iter())
-            .try_for_each(|name| schema.check_stored_query(name))?;
-        Ok(plan)
+        })
+    }
+
+    /// Returns whether it is a query whose result the pages of its snapshot can determine.
+    pub fn can_run_on_worker(&self) -> bool {
+        self.is_read_only
+            && self.is_plain_statement()
+            && self.translation.locks.clauses.is_empty()
+            && !self.effects.reads_pragma_table
+            && !self.effects.reads_sequence_table
+    }
+
+    pub fn share_translation(&self) -> Arc<Translation> {
+        let copy_translation = || Arc::new(Translation::clone(&self.translation));
+        self.shared_translation
+            .get_or_init(copy_translation)
+            .clone()
     }
 
     /// Returns whether its result can depend on definitions other than those of the tables that it reads.

@@ -4,6 +4,9 @@
 //! that it replaces to the [`History`]. Nothing here is dirty, because a commit is in the log before
 //! anything can evict its pages, so the least recently used page can always go.
 
+use std::ops::RangeInclusive;
+use std::sync::Arc;
+
 use bytes::Bytes;
 use hashlink::LinkedHashMap;
 use hashlink::linked_hash_map::RawEntryMut;
@@ -13,10 +16,12 @@ use tenure_protocol::page::{PAGE_SIZE, Page, PageNumber, ZERO_PAGE};
 use tenure_protocol::record::{Base, Record, RecordError};
 use tenure_protocol::staging::{PageBitmap, RecordKind};
 use tenure_protocol::{Lsn, SqlError, SqlState};
+use tokio::sync::mpsc::UnboundedReceiver;
 
 use super::header::{HEADER_PAGE, has_schema_change};
 use super::history::{History, PageVersion};
 use super::last_written::LastWrittenLsns;
+use super::published::{PageDirectory, PagePublisher, SupersededPage};
 use super::stamped_page::{StampedPage, copy_page};
 use crate::DatabaseConfig;
 use crate::memory::{CacheShare, free_memory};
@@ -24,6 +29,8 @@ use crate::memory::{CacheShare, free_memory};
 const MIN_CAPACITY: usize = 8;
 /// A cache that is being filled then grows to its final size, since a rehash cannot yield.
 const MAX_REHASHED_PAGE_COUNT: usize = 10_000;
+/// Bounds the time of one eviction.
+const MAX_SPARED_PAGE_COUNT: usize = 64;
 
 /// The state of the database after one record.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
@@ -69,6 +76,8 @@ pub struct PageCache {
     /// For all pages, since there last was no open snapshot. A candidate extends it with that of its
     /// predecessor, and so knows which of its pages an older snapshot can read.
     recent_writes: LastWrittenLsns,
+    /// Present from the first query on a worker thread until the database is idle.
+    publisher: Option<Box<PagePublisher>>,
 }
 
 impl PageCache {
@@ -87,6 +96,7 @@ impl PageCache {
             history: History::new(capacity / 4),
             last_written_lsns: LastWrittenLsns::new(lsn),
             recent_writes: LastWrittenLsns::new(lsn),
+            publisher: None,
         }
     }
 
@@ -137,6 +147,64 @@ impl PageCache {
                 Some(&entry.into_mut().data)
             }
             _ => self.history.get(number, lsn),
+        }
+    }
+
+    /// Returns what a worker thread needs to read the snapshot at `lsn`.
+    pub(super) fn add_remote_reader(
+        &mut self,
+        lsn: Lsn,
+    ) -> (Arc<PageDirectory>, UnboundedReceiver<SupersededPage>) {
+        let publisher =
+            (self.publisher).get_or_insert_with(|| Box::new(PagePublisher::new(self.capacity)));
+        (publisher.directory.clone(), publisher.add_reader(lsn))
+    }
+
+    /// Gives the remote readers at `lsn` those of `numbers` that are cached.
+    pub(super) fn publish_pages(&self, numbers: RangeInclusive<PageNumber>, lsn: Lsn) {
+        let Some(publisher) = &self.publisher else {
+            return;
+        };
+        for number in numbers {
+            if let Some(page) = self.pages.get(&number) {
+                let first_lsn = page.first_lsn.min(self.recent_writes.get(number));
+                publisher
+                    .directory
+                    .insert_page(number, first_lsn, &page.data);
+                if first_lsn <= lsn {
+                    continue;
+                }
+            }
+            if let Some(page) = self.history.get(number, lsn) {
+                publisher.send_superseded_page(number, lsn..=lsn, page);
+            }
+        }
+    }
+
+    /// Frees the directory of published pages, unless a worker thread is reading it.
+    pub fn stop_publishing(&mut self) {
+        self.publisher.take_if(|publisher| !publisher.has_readers());
+    }
+
+    /// Follows the replacement or removal of `previous` by the record after the head.
+    fn republish_page(&self, number: PageNumber, previous: &CachedPage) {
+        let Some(publisher) =
+            (self.publisher.as_ref()).filter(|it| it.directory.remove_page(number))
+        else {
+            return;
+        };
+        let first_lsn = previous.first_lsn.min(self.recent_writes.get(number));
+        publisher.send_superseded_page(number, first_lsn..=self.head.lsn, &previous.data);
+        if let Some(page) = self.pages.get(&number) {
+            publisher
+                .directory
+                .insert_page(number, page.first_lsn, &page.data);
+        }
+    }
+
+    fn unpublish_page(&self, number: PageNumber) {
+        if let Some(publisher) = &self.publisher {
+            publisher.directory.remove_page(number);
         }
     }
 
@@ -277,6 +345,9 @@ impl PageCache {
                     self.pages.remove(&number)
                 }
             };
+            previous
+                .iter()
+                .for_each(|page| self.republish_page(number, page));
             if !has_snapshots {
                 self.recent_writes.reset(lsn);
                 continue;
@@ -303,6 +374,9 @@ impl PageCache {
                 .filter(|it| staged_pages.contains(*it)))
             .collect(),
         };
+        numbers
+            .iter()
+            .for_each(|number| self.unpublish_page(*number));
         let removed_pages = Vec::from_iter(numbers.iter().filter_map(|it| self.pages.remove(it)));
         let removed_count = removed_pages.len();
         free_memory(removed_pages, removed_count);
@@ -313,6 +387,7 @@ impl PageCache {
 
     pub fn evict_page(&mut self, number: PageNumber) {
         if let Some(page) = self.pages.remove(&number) {
+            self.unpublish_page(number);
             self.last_written_lsns.insert(number, page.first_lsn);
         }
     }
@@ -355,12 +430,19 @@ impl PageCache {
     pub fn evict_excess_pages(&mut self) {
         let max_count = self.get_max_page_count();
         self.history.set_capacity(max_count / 4);
+        let mut spared_count = 0;
         while self.get_cached_page_count() > max_count
             && let Some((number, page)) = self.pages.pop_front()
         {
             if number == HEADER_PAGE {
                 self.pages.insert(number, page);
+            } else if spared_count < MAX_SPARED_PAGE_COUNT.min(max_count / 4)
+                && (self.publisher.as_ref()).is_some_and(|it| it.directory.take_use(number))
+            {
+                spared_count += 1;
+                self.pages.insert(number, page);
             } else {
+                self.unpublish_page(number);
                 self.last_written_lsns.insert(number, page.first_lsn);
             }
         }

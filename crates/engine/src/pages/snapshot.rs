@@ -12,6 +12,7 @@ use tenure_protocol::page::PageNumber;
 
 use super::cache::Version;
 use super::private_pages::{PrivatePages, UndoPosition};
+use super::remote::{PageProvider, RemotePages};
 use super::spilled_pages::{SlotFile, SpilledPages};
 use super::stamped_page::StampedPage;
 use super::store::{PageStore, PreparedCommit};
@@ -39,6 +40,11 @@ impl Snapshot {
 
     pub fn get_version(&self) -> Version {
         self.version
+    }
+
+    /// Lets another thread read its committed pages. The result must not outlive it.
+    pub fn open_remote_pages(&self) -> (PageProvider, RemotePages) {
+        PageProvider::open(&self.store, self.version)
     }
 
     pub fn has_private_pages(&self) -> bool {

@@ -306,7 +306,13 @@ impl PageView {
             });
             check_progress()?;
         }
-        if !self.store.read_cached(number, version.lsn, copy_if_changed) {
+        if !self
+            .store
+            .read_cached(number, version.lsn, &mut copy_if_changed)
+        {
+            if let Some(pages) = with_current_task(|task| task.remote_pages.clone()).flatten() {
+                return pages.read_page(number).map(|page| copy_if_changed(&page));
+            }
             let miss = PageMiss {
                 number,
                 version,

@@ -13,6 +13,7 @@
 //! - `index_change` does the long part of `CREATE INDEX` and `DROP INDEX` beside other commits.
 //! - `exclusive` gives a transaction the whole database, and `snapshots` chooses what it sees.
 //! - `portal` produces and sends the rows of a query, and `recheck` updates those that it has locked.
+//! - `placement` chooses between the writer's thread and a worker for a query.
 //! - `scope` gives a transaction a connection, and `output` collects what the client gets.
 
 mod advisory;
@@ -29,6 +30,7 @@ mod notifications;
 mod observation;
 mod output;
 mod pause;
+mod placement;
 mod portal;
 mod read_locks;
 mod recheck;

@@ -10,6 +10,7 @@ use tenure_protocol::statement::{CursorId, Output, RowLimit};
 use tenure_protocol::{IsolationLevel, SqlError, SqlState};
 use tenure_sql::LockingClause;
 use tenure_sql::SearchPath;
+use tenure_transaction::ReadSet;
 
 use super::head_attempts::validate_newer_reads;
 use super::nested::serve_query_calls;
@@ -23,8 +24,10 @@ use crate::clause_state::ClauseState;
 use crate::config::create_limit_error;
 use crate::connection::{Connection, Progress, RunningPlan};
 use crate::transaction::{
-    AccessOptions, Portal, PortalQuery, Stream, WriteTarget, create_update_conflict_error,
+    AccessOptions, LocalStream, Portal, PortalQuery, Stream, WriteTarget,
+    create_update_conflict_error,
 };
+use crate::workers::{PartOptions, WorkerQuery};
 
 /// Holds a typical row without growing.
 pub const INITIAL_ROWS_CAPACITY: usize = 256;
@@ -107,7 +110,9 @@ pub fn keep_new_portal(
         || task.progress.check_count.get() <= MAX_CLOSED_STREAM_CHECK_COUNT;
     if let Some(query) = &mut portal.query {
         let is_closed = |stream: &mut Stream| {
-            query.definition.is_declared || is_cheap && !stream.plan.get_plan().needs_write_lock
+            query.definition.is_declared
+                || is_cheap
+                    && matches!(stream, Stream::Local(it) if !it.plan.get_plan().needs_write_lock)
         };
         shared.close_stream(query.stream.take_if(is_closed));
     }
@@ -274,8 +279,14 @@ async fn advance_stream(
     max_row_count: u64,
 ) -> Result<(Bytes, bool), SqlError> {
     let mut stream = match query.stream.take() {
-        Some(stream) => stream,
-        None => {
+        Some(Stream::Local(stream)) => stream,
+        other_stream => {
+            if let Some(Stream::Worker(stream)) = other_stream
+                && let Some(output) =
+                    advance_worker_stream(scope, query, stream, max_size, max_row_count).await?
+            {
+                return Ok(output);
+            }
             let task = &scope.context.task;
             let stream = task
                 .control
@@ -295,8 +306,11 @@ async fn advance_stream(
     };
     let result = continue_query(scope, query, stream.connection.as_deref_mut(), write_rows).await;
     match result {
-        Ok(Progress::Paused) => query.stream = Some(stream),
-        _ => scope.context.shared.close_stream(Some(stream)),
+        Ok(Progress::Paused) => query.stream = Some(Stream::Local(stream)),
+        _ => scope
+            .context
+            .shared
+            .close_stream(Some(Stream::Local(stream))),
     }
     let is_done = result? == Progress::Done;
     if !query
@@ -311,11 +325,43 @@ async fn advance_stream(
     Ok((scope.context.reserve_rows(rows), is_done))
 }
 
+/// Returns `None` if `query` must be opened again on the writer's thread.
+async fn advance_worker_stream(
+    scope: &mut TransactionScope<'_>,
+    query: &mut PortalQuery,
+    stream: WorkerQuery,
+    max_size: usize,
+    max_row_count: u64,
+) -> Result<Option<(Bytes, bool)>, SqlError> {
+    let (shared, task) = (scope.context.shared, &scope.context.task);
+    let options = PartOptions {
+        max_size,
+        max_row_count,
+        records_reads: scope.create_access_options(true).records_reads,
+    };
+    task.progress.count_access();
+    let inputs = &task.environment.inputs;
+    std::mem::swap(&mut query.definition.inputs, &mut inputs.borrow_mut());
+    let part = shared
+        .workers
+        .produce_part(&shared.config, task, &stream, options)
+        .await;
+    std::mem::swap(&mut query.definition.inputs, &mut inputs.borrow_mut());
+    let Some(part) = part? else {
+        return Ok(None);
+    };
+    add_fetched_reads(scope, query, part.reads)?;
+    let output = part.output?;
+    query.definition.produced_row_count += output.row_count;
+    query.stream = (!output.is_done).then_some(Stream::Worker(stream));
+    Ok(Some((output.rows, output.is_done)))
+}
+
 /// Starts `query` in the state of its first start, and skips the rows that it has produced.
 pub async fn open_stream(
     scope: &mut TransactionScope<'_>,
     query: &mut PortalQuery,
-) -> Result<Stream, SqlError> {
+) -> Result<LocalStream, SqlError> {
     let context = scope.context;
     let state = context
         .task
@@ -326,7 +372,7 @@ pub async fn open_stream(
     let result = restart_query(scope, query, &mut connection).await;
     context.task.environment.state.set(state);
     match result {
-        Ok(plan) => Ok(Stream { plan, connection }),
+        Ok(plan) => Ok(LocalStream { plan, connection }),
         Err(error) => {
             connection
                 .into_iter()
@@ -414,17 +460,29 @@ async fn continue_query<T>(
     );
     if outcome.restart.is_some() {
         return Err(create_update_conflict_error());
-    } else if let Some(lsn) = options.original_lsn {
-        validate_newer_reads(scope, &outcome.reads, lsn)?;
+    }
+    add_fetched_reads(scope, query, outcome.reads)?;
+    result
+}
+
+/// Fails if `reads` would differ at the transaction's snapshot, which may not be that of `query`.
+fn add_fetched_reads(
+    scope: &mut TransactionScope<'_>,
+    query: &PortalQuery,
+    reads: ReadSet,
+) -> Result<(), SqlError> {
+    let query_lsn = query.snapshot.get_version().lsn;
+    let transaction_lsn = scope.get_snapshot().get_version().lsn;
+    if transaction_lsn < query_lsn {
+        validate_newer_reads(scope, &reads, transaction_lsn)?;
     } else if scope.transaction.is_serializable() {
-        if options.snapshot_lsn < current.snapshot_lsn
-            && (context.get_locks().commits.borrow())
-                .has_changed(&outcome.reads, options.snapshot_lsn)
+        if query_lsn < transaction_lsn
+            && (scope.context.get_locks().commits.borrow()).has_changed(&reads, query_lsn)
         {
             return Err(abort_for_conflict(scope));
         }
-        lock_fetched_reads(scope, &definition.execution, &outcome.reads);
+        lock_fetched_reads(scope, &query.definition.execution, &reads);
     }
-    scope.transaction.read_set.append(outcome.reads);
-    result
+    scope.transaction.read_set.append(reads);
+    Ok(())
 }

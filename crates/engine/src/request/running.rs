@@ -314,7 +314,7 @@ impl<'a> RunningRequest<'a> {
             .iter_mut()
             .flat_map(|it| &mut it.portals);
         let connections =
-            portals.flat_map(|it| it.query.as_mut()?.stream.as_mut()?.connection.as_mut());
+            portals.flat_map(|it| it.query.as_mut()?.stream.as_mut()?.get_own_connection());
         connections
             .chain(&mut self.session.connection)
             .for_each(|it| it.release_pool_slot());

@@ -18,6 +18,7 @@ use super::head_attempts::{
 use super::nested::{NestedRunner, WritePermission, serve_query_calls};
 use super::observation::observe_statement;
 use super::output::describe_plan;
+use super::placement::{QueryThread, choose_thread, is_streamed, start_on_worker};
 use super::portal::{
     INITIAL_ROWS_CAPACITY, close_outdated_streams, create_row_limit_error, finish_private_queries,
     get_max_row_count, must_lock_all_rows,
@@ -30,11 +31,14 @@ use super::table_locks::lock_tables;
 use super::write::run_write;
 use crate::connection::{Connection, Plan, Progress, RunningPlan};
 use crate::foreign_keys::DeferredChecks;
+use crate::pages::PageMiss;
 use crate::sqlite::{ConflictAction, PragmaAssignment, SCHEMA_TREE};
-use crate::task::{Task, create_stop_error};
+use crate::task::{Placement, Task, create_stop_error};
 use crate::transaction::{
-    AccessOptions, Portal, PortalQuery, QueryDefinition, Restart, Stream, WriteTarget,
+    AccessOptions, AccessOutcome, LocalStream, Portal, PortalQuery, QueryDefinition, Restart,
+    Stream, WriteTarget,
 };
+use crate::workers::PartOptions;
 
 pub struct StartedStatement {
     /// Present if the client has not been told the result's columns.
@@ -297,6 +301,23 @@ impl Attempt<'_> {
         let (result, mut outcome) = scope.run_with_access(None, options, function).await;
         task.set_miss_deferral(false);
         let miss = task.take_deferred_miss().filter(|_| result.is_err());
+        if task.placement.work_limit.take().is_some()
+            && task.placement.decision.get() == Placement::Worker
+        {
+            outcome.restart = Some(Restart::Repeat);
+        }
+        self.accept_outcome(scope, options, result, outcome, miss)
+    }
+
+    fn accept_outcome<T>(
+        &self,
+        scope: &mut TransactionScope<'_>,
+        options: AccessOptions,
+        result: Result<T, SqlError>,
+        mut outcome: AccessOutcome,
+        miss: Option<PageMiss>,
+    ) -> Result<T, Stop> {
+        let (task, is_autocommit) = (&scope.context.task, scope.transaction.is_autocommit);
         validate_head_attempt(
             scope,
             &outcome,
@@ -358,12 +379,26 @@ impl Attempt<'_> {
         } else {
             first_part_size
         };
+        match choose_thread(scope, plan) {
+            QueryThread::Worker if max_row_count > 0 => {
+                let start = self.start_worker_query(scope, options, max_size, max_row_count);
+                return Box::pin(start).await;
+            }
+            QueryThread::Writer(Some(duration)) if max_row_count > 0 => {
+                let limit = context.task.progress.work_time.get() + duration;
+                context.task.placement.work_limit.set(Some(limit));
+            }
+            _ => {}
+        }
         let (mut rows, mut row_count) = (Vec::with_capacity(INITIAL_ROWS_CAPACITY), 0);
         let start = || {
             let mut plan = RunningPlan::start(plan.clone(), execution)?;
             let progress = plan.write_rows(&mut rows, max_size, &mut row_count, max_row_count)?;
             let (columns, is_paused) = (plan.get_columns(), progress == Progress::Paused);
-            if is_paused && reads_ahead {
+            let placement = &context.task.placement;
+            if is_streamed(!is_paused, rows.len()) && placement.work_limit.get().is_some() {
+                placement.decision.set(Placement::Worker);
+            } else if is_paused && reads_ahead {
                 return read_ahead(&context.task, plan).map(|()| (columns, is_paused, None));
             }
             Ok((columns, is_paused, is_paused.then_some(plan)))
@@ -384,32 +419,76 @@ impl Attempt<'_> {
             }
             let is_private = scope.transaction.page_writes.is_some()
                 || scope.get_connection().has_private_state();
-            let mut inputs = context.task.environment.inputs.take();
-            inputs
-                .clause_state
-                .iter_mut()
-                .for_each(|it| it.settle_rows());
-            portal.query = Some(Box::new(PortalQuery {
-                definition: QueryDefinition {
-                    execution: execution.clone(),
-                    state: context.task.environment.state.get(),
-                    inputs,
-                    buffer_length: scope.transaction.buffer.len(),
-                    produced_row_count: row_count,
-                    run_time: Default::default(),
-                    is_private,
-                    is_declared: false,
-                },
-                snapshot: scope.get_snapshot(),
-                stream: paused_plan.map(|plan| Stream {
-                    plan,
-                    connection: scope.connection.take_if(|_| !is_private),
-                }),
-            }));
+            let query = portal
+                .query
+                .insert(self.create_portal_query(scope, row_count, is_private));
+            query.stream = paused_plan.map(|plan| {
+                let connection = scope.connection.take_if(|_| !is_private);
+                Stream::Local(LocalStream { plan, connection })
+            });
         }
         Ok(StartedStatement {
             description: self.describe_result(&columns),
             portal: Ok(portal),
+        })
+    }
+
+    async fn start_worker_query(
+        &self,
+        scope: &mut TransactionScope<'_>,
+        options: AccessOptions,
+        max_size: usize,
+        max_row_count: u64,
+    ) -> Result<StartedStatement, Stop> {
+        let part_options = PartOptions {
+            max_size,
+            max_row_count,
+            records_reads: options.records_reads,
+        };
+        let (stream, part) = (start_on_worker(scope, self.plan, self.execution, part_options)
+            .await?)
+            .ok_or(Stop::Restart(Restart::Repeat))?;
+        let outcome = AccessOutcome {
+            reads: part.reads,
+            ..AccessOutcome::default()
+        };
+        let output = self.accept_outcome(scope, options, part.output, outcome, None)?;
+        let mut portal = Portal::with_rows(output.rows, None);
+        if !output.is_done {
+            let query =
+                portal
+                    .query
+                    .insert(self.create_portal_query(scope, output.row_count, false));
+            query.stream = Some(Stream::Worker(stream));
+        }
+        Ok(StartedStatement {
+            description: self.describe_result(&output.columns),
+            portal: Ok(portal),
+        })
+    }
+
+    fn create_portal_query(
+        &self,
+        scope: &mut TransactionScope<'_>,
+        produced_row_count: u64,
+        is_private: bool,
+    ) -> Box<PortalQuery> {
+        let environment = &scope.context.task.environment;
+        let mut inputs = environment.inputs.take();
+        (inputs.clause_state.iter_mut()).for_each(|it| it.settle_rows());
+        Box::new(PortalQuery {
+            definition: QueryDefinition {
+                execution: self.execution.clone(),
+                state: environment.state.get(),
+                inputs,
+                buffer_length: scope.transaction.buffer.len(),
+                produced_row_count,
+                run_time: Default::default(),
+                is_private,
+                is_declared: false,
+            },
+            snapshot: scope.get_snapshot(),
+            stream: None,
         })
     }
 

@@ -18,7 +18,7 @@ use super::statement::{StartedStatement, describe_statement, run_command, start_
 use crate::OutputSink;
 use crate::session::Session;
 use crate::task::is_suspension_error;
-use crate::transaction::{Portal, PortalQuery, Restart, Transaction};
+use crate::transaction::{Portal, PortalQuery, Restart, Stream, Transaction};
 
 /// An autocommit statement whose reads have changed this often before its commit excludes all writers.
 const MAX_CONFLICT_COUNT: usize = 8;
@@ -228,10 +228,11 @@ async fn open_declared_cursor(
     });
     (query.definition.execution, query.definition.is_declared) = (execution.clone(), false);
     let stream = open_stream(scope, &mut query).await?;
-    let plan = &query.stream.insert(stream).plan;
+    let description = (execution.result_types.is_none())
+        .then(|| describe_plan(stream.plan.get_plan(), &stream.plan.get_columns()));
+    query.stream = Some(Stream::Local(stream));
     Ok(StartedStatement {
-        description: (execution.result_types.is_none())
-            .then(|| describe_plan(plan.get_plan(), &plan.get_columns())),
+        description,
         portal: Ok(Portal {
             query: Some(query),
             ..Portal::create_empty()

@@ -38,10 +38,16 @@ fn find_current_handle() -> Option<Rc<Handle>> {
 
 /// Returns the host that can ask the gateways about sessions.
 fn get_session_source() -> Result<Rc<dyn Storage>, SqlError> {
+    require_writer_thread()?;
     let storage = with_current_task(|task| task.context.storage.as_ref()?.upgrade()).flatten();
     let message = "listing or interrupting sessions needs cluster version 5";
     (storage.filter(|it| it.get_cluster_version() >= ClusterVersion(5)))
         .ok_or_else(|| SqlError::new(SqlState::FEATURE_NOT_SUPPORTED, message))
+}
+
+/// An error ends the attempt even if the caller ignores it.
+fn require_writer_thread() -> Result<(), SqlError> {
+    with_current_task(Task::require_writer_thread).unwrap_or(Ok(()))
 }
 
 impl Environment for SystemEnvironment {
@@ -57,6 +63,7 @@ impl Environment for SystemEnvironment {
     }
 
     fn sleep(&self, duration: Duration) -> Result<(), SqlError> {
+        require_writer_thread()?;
         with_current_task(|task| task.environment.nested.borrow_mut().has_slept = true);
         suspend_until(async move { tokio::time::sleep(duration).await })
     }
@@ -75,6 +82,7 @@ impl Environment for SystemEnvironment {
     }
 
     fn get_catalog(&self) -> Result<Arc<dyn SystemCatalog>, SqlError> {
+        require_writer_thread()?;
         let Some(handle) = find_current_handle() else {
             return NoEnvironment.get_catalog();
         };
@@ -91,6 +99,7 @@ impl Environment for SystemEnvironment {
     }
 
     fn query_rows(&self, sql: &str, parameters: &[&str]) -> Result<Vec<Row>, SqlError> {
+        require_writer_thread()?;
         // It may read sizes or sequences, which no read set covers.
         with_current_task(|task| task.progress.count_access());
         match find_current_handle() {
@@ -127,6 +136,7 @@ impl Environment for SystemEnvironment {
         &self,
         action: &mut dyn FnMut(&mut dyn RoutineRunner),
     ) -> Result<(), SqlError> {
+        require_writer_thread()?;
         match find_current_handle().and_then(|handle| handle.use_routine_runner(&mut *action)) {
             Some(()) => Ok(()),
             // The statement then runs outside its batch.
@@ -155,6 +165,7 @@ impl Environment for SystemEnvironment {
     }
 
     fn list_blocking_processes(&self, process_id: i64) -> Vec<i32> {
+        let _ = require_writer_thread();
         with_current_task(|task| task.context.locks.list_blocking_processes(process_id))
             .unwrap_or_default()
     }
@@ -164,6 +175,7 @@ impl Environment for SystemEnvironment {
     }
 
     fn list_locks(&self) -> Vec<LockStatus> {
+        let _ = require_writer_thread();
         with_current_task(|task| task.context.locks.list_statuses()).unwrap_or_default()
     }
 

@@ -7,6 +7,7 @@ use std::cell::{Cell, OnceCell, RefCell};
 use std::ops::Range;
 use std::rc::Rc;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
 use tenure_protocol::page::{PAGE_SIZE, ZERO_PAGE};
 use tenure_protocol::{SqlError, SqlState};
@@ -24,16 +25,21 @@ const BLOCK_SIZE: usize = 16 << 10;
 
 /// The total memory of one database's temp files.
 pub struct TempSpace {
-    used_bytes: Cell<usize>,
+    /// On all threads. `reservation` covers the files of this one.
+    pub used_bytes: Arc<AtomicUsize>,
     max_bytes: usize,
     max_resident_file_size: usize,
     reservation: RefCell<Reservation>,
 }
 
 impl TempSpace {
-    pub fn new(account: &Arc<MemoryAccount>, limits: &Limits) -> Self {
+    pub fn new(
+        account: &Arc<MemoryAccount>,
+        used_bytes: Arc<AtomicUsize>,
+        limits: &Limits,
+    ) -> Self {
         Self {
-            used_bytes: Cell::new(0),
+            used_bytes,
             max_bytes: limits.max_temp_size_bytes,
             max_resident_file_size: limits.spill_threshold_bytes / 4,
             reservation: RefCell::new(Reservation::new(account, 0)),
@@ -41,11 +47,11 @@ impl TempSpace {
     }
 
     pub fn get_used_bytes(&self) -> usize {
-        self.used_bytes.get()
+        self.used_bytes.load(Relaxed)
     }
 
     fn check_growth(&self, size: usize) -> Result<(), SqlError> {
-        if self.used_bytes.get() + size > self.max_bytes {
+        if self.get_used_bytes() + size > self.max_bytes {
             let subject = "the space for temp tables and intermediate results";
             return Err(create_limit_error(
                 SqlState::DISK_FULL,
@@ -150,11 +156,10 @@ impl TempFile {
         if let Some(space) = &self.space {
             space
                 .used_bytes
-                .update(|used_bytes| used_bytes - previous_size + size);
-            space
-                .reservation
-                .borrow_mut()
-                .resize(space.used_bytes.get());
+                .fetch_add(size.wrapping_sub(previous_size), Relaxed);
+            let mut reservation = space.reservation.borrow_mut();
+            let reserved_size = reservation.get_size() - previous_size + size;
+            reservation.resize(reserved_size);
         }
         let block_count = size.div_ceil(BLOCK_SIZE);
         if size >= previous_size {

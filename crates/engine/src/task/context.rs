@@ -3,6 +3,7 @@
 use std::cell::{Cell, RefCell};
 use std::rc::{Rc, Weak};
 use std::sync::Arc;
+use std::sync::atomic::AtomicUsize;
 
 use tokio::sync::Semaphore;
 
@@ -38,13 +39,34 @@ pub struct TaskContext {
     pub max_size_bytes: Cell<Option<u64>>,
 }
 
+/// The limits that hold for all threads of one database together.
+pub struct SharedBudgets {
+    memory_account: Arc<MemoryAccount>,
+    temp_bytes: Arc<AtomicUsize>,
+    function_queue: Arc<Semaphore>,
+}
+
 impl TaskContext {
     pub fn new(config: &DatabaseConfig) -> Self {
-        let limits = &config.limits;
-        let memory_account = Arc::new(MemoryAccount::new(
-            config.node_memory,
-            limits.max_memory_bytes,
-        ));
+        let memory_account = MemoryAccount::new(config.node_memory, config.limits.max_memory_bytes);
+        let budgets = SharedBudgets {
+            memory_account: Arc::new(memory_account),
+            temp_bytes: Arc::default(),
+            function_queue: Arc::new(Semaphore::new(1)),
+        };
+        Self::with_budgets(config, budgets)
+    }
+
+    pub fn share_budgets(&self) -> SharedBudgets {
+        SharedBudgets {
+            memory_account: self.memory_account.clone(),
+            temp_bytes: self.temp_space.used_bytes.clone(),
+            function_queue: self.function_queue.clone(),
+        }
+    }
+
+    pub fn with_budgets(config: &DatabaseConfig, budgets: SharedBudgets) -> Self {
+        let (limits, memory_account) = (&config.limits, budgets.memory_account);
         Self {
             storage: None,
             database_name: RefCell::default(),
@@ -55,8 +77,8 @@ impl TaskContext {
             cpu_share: CpuShare::new(config.time_slice),
             stall_budget: StallBudget::default(),
             translation_queue: Arc::new(Semaphore::new(1)),
-            function_queue: Arc::new(Semaphore::new(1)),
-            temp_space: Rc::new(TempSpace::new(&memory_account, limits)),
+            function_queue: budgets.function_queue,
+            temp_space: Rc::new(TempSpace::new(&memory_account, budgets.temp_bytes, limits)),
             temp_types: TempTypeRegistry::default(),
             spill_space: Rc::new(SpillSpace::new(config)),
             sqlite_account: SqliteAccount::new(&memory_account),

@@ -11,6 +11,7 @@ mod errors;
 mod failure;
 mod misses;
 mod nested;
+mod placement;
 mod progress;
 mod usage;
 
@@ -20,7 +21,7 @@ use std::rc::Rc;
 use tenure_protocol::statement::SessionState;
 use tenure_protocol::{SqlError, SqlState};
 
-pub use self::context::TaskContext;
+pub use self::context::{SharedBudgets, TaskContext};
 pub use self::control::Interrupt;
 use self::control::TaskControl;
 use self::environment::StatementEnvironment;
@@ -28,10 +29,13 @@ pub use self::environment::get_unix_time_us;
 pub use self::errors::{create_stop_error, create_suspension_error, is_suspension_error};
 use self::failure::CallbackFailure;
 use self::misses::MissDeferral;
+pub use self::placement::Placement;
+use self::placement::StepPlacement;
 use self::progress::StepProgress;
 pub use self::progress::{BlockReason, Mobility, StatementObservation};
 use self::usage::ResourceUsage;
 use crate::cpu_share::EXEMPT_TIME;
+use crate::pages::RemotePages;
 
 pub struct Task {
     pub context: Rc<TaskContext>,
@@ -43,6 +47,9 @@ pub struct Task {
     pub is_login_read_only: bool,
     /// Set for the engine's own writes, and for a commit that only deletes.
     pub ignores_size_limit: Cell<bool>,
+    pub placement: StepPlacement,
+    /// Present on a worker thread.
+    pub remote_pages: Option<Rc<RemotePages>>,
     misses: MissDeferral,
     /// SQLite polls for an interrupt once more after a commit, and would report it as a failure.
     is_committing: Cell<bool>,
@@ -65,6 +72,8 @@ impl Task {
             },
             is_login_read_only: state.is_login_read_only,
             ignores_size_limit: Cell::new(false),
+            placement: StepPlacement::default(),
+            remote_pages: None,
             misses: MissDeferral::default(),
             is_committing: Cell::new(false),
         }
@@ -78,6 +87,7 @@ impl Task {
         self.environment.nested.take();
         self.failure.take_error();
         self.progress.restart();
+        self.placement.decision.take();
         self.check_interrupt()
     }
 
@@ -138,8 +148,10 @@ impl Task {
                 .can_continue(self.usage.cpu_time.get(), self.usage.has_priority.get())
     }
 
+    /// A worker has no short requests whose latency that would protect.
     pub fn must_pause_for_stalls(&self) -> bool {
         self.usage.can_yield
+            && self.remote_pages.is_none()
             && self.usage.has_large_value()
             && self.context.stall_budget.is_exceeded()
             && self.check_interrupt().is_ok()

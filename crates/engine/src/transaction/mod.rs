@@ -23,7 +23,7 @@ pub use self::access::{
 pub use self::errors::{create_conflict_error, create_update_conflict_error};
 pub use self::page_removals::PageRemovals;
 pub use self::page_writes::{PageChanges, PageWrites};
-pub use self::portal::{Portal, PortalQuery, QueryDefinition, Stream};
+pub use self::portal::{LocalStream, Portal, PortalQuery, QueryDefinition, Stream};
 use crate::foreign_keys::{DeferredChecks, DeferredPosition};
 use crate::memory::{MemoryAccount, Reservation, free_memory};
 use crate::pages::Snapshot;

@@ -10,6 +10,7 @@ use tenure_protocol::statement::{CursorId, Execution, SessionState};
 use crate::connection::{Connection, RunningPlan};
 use crate::pages::Snapshot;
 use crate::step_inputs::StepInputs;
+use crate::workers::WorkerQuery;
 
 pub struct Portal {
     pub id: CursorId,
@@ -47,10 +48,24 @@ pub struct QueryDefinition {
 }
 
 /// A suspended SQLite statement.
-pub struct Stream {
+pub enum Stream {
+    Local(LocalStream),
+    Worker(WorkerQuery),
+}
+
+pub struct LocalStream {
     pub plan: RunningPlan,
     /// `None` for the session's own connection.
     pub connection: Option<Box<Connection>>,
+}
+
+impl Stream {
+    pub fn get_own_connection(&mut self) -> Option<&mut Box<Connection>> {
+        match self {
+            Self::Local(stream) => stream.connection.as_mut(),
+            Self::Worker(_) => None,
+        }
+    }
 }
 
 impl Portal {

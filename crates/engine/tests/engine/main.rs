@@ -57,4 +57,5 @@ mod support;
 mod temp_triggers;
 mod transactions;
 mod values;
+mod workers;
 mod write_misses;

@@ -5,6 +5,7 @@ mod storage;
 
 use std::pin::Pin;
 use std::rc::Rc;
+use std::time::Duration;
 
 pub use client::{
     BlockedSink, Client, CollectingSink, GatedSink, create_describe_step, create_execution,
@@ -13,7 +14,7 @@ pub use client::{
 pub use router::{Router, copy_temp_objects, send_ahead};
 pub use schedule::run_schedule;
 pub use storage::MemoryStorage;
-use tenure_engine::{Database, DatabaseConfig, Limits};
+use tenure_engine::{Database, DatabaseConfig, Limits, Worker, WorkerConfig, WorkerPool};
 use tenure_protocol::WriterId;
 use tenure_protocol::page::PAGE_SIZE;
 use tenure_protocol::statement::TimeZoneId;
@@ -64,6 +65,31 @@ impl Fixture {
     pub fn connect<const COUNT: usize>(&self) -> [Client; COUNT] {
         std::array::from_fn(|index| Client::new(&self.database, index as u64 + 1))
     }
+}
+
+/// Every query that can run on the returned workers does so.
+pub fn create_workers(worker_count: usize) -> (WorkerConfig, Vec<Worker>) {
+    let (pool, workers) = WorkerPool::new(worker_count);
+    let config = WorkerConfig {
+        pool: Box::leak(Box::new(pool)),
+        max_worker_count: worker_count,
+        min_query_time: Duration::ZERO,
+    };
+    (config, workers)
+}
+
+pub fn spawn_worker(worker: Worker) {
+    std::thread::spawn(|| {
+        let mut builder = tokio::runtime::Builder::new_current_thread();
+        let runtime = builder.enable_time().build_local(Default::default());
+        runtime.unwrap().block_on(worker.run_queries());
+    });
+}
+
+pub fn start_workers(worker_count: usize) -> WorkerConfig {
+    let (config, workers) = create_workers(worker_count);
+    workers.into_iter().for_each(spawn_worker);
+    config
 }
 
 pub fn find_zone(name: &str) -> TimeZoneId {

@@ -1,0 +1,64 @@
+//! The worker threads that the databases of one node share.
+
+use std::time::Duration;
+
+use tokio::sync::mpsc;
+
+use super::messages::{LoadCounter, ReplicaSpec};
+use super::replica::run_replica;
+
+/// A writer then gets three quarters of a core that it shares with a worker.
+const NICE_INCREMENT: i32 = 5;
+
+#[derive(Clone, Copy, Debug)]
+pub struct WorkerConfig {
+    pub pool: &'static WorkerPool,
+    /// How many workers one database may use at the same time.
+    pub max_worker_count: usize,
+    /// A query moves to a worker after this much CPU time. With zero, every query that can do so starts there.
+    pub min_query_time: Duration,
+}
+
+#[derive(Debug)]
+pub(super) struct WorkerHandle {
+    pub replicas: mpsc::UnboundedSender<ReplicaSpec>,
+    pub load: LoadCounter,
+}
+
+#[derive(Debug)]
+pub struct WorkerPool {
+    pub(super) workers: Vec<WorkerHandle>,
+}
+
+/// The work of one thread.
+pub struct Worker {
+    replicas: mpsc::UnboundedReceiver<ReplicaSpec>,
+}
+
+impl WorkerPool {
+    /// The caller must give each [`Worker`] a thread of its own.
+    pub fn new(worker_count: usize) -> (Self, Vec<Worker>) {
+        let create_worker = |_| {
+            let (sender, replicas) = mpsc::unbounded_channel();
+            let handle = WorkerHandle {
+                replicas: sender,
+                load: LoadCounter::default(),
+            };
+            (handle, Worker { replicas })
+        };
+        let (workers, threads) = (0..worker_count).map(create_worker).unzip();
+        (Self { workers }, threads)
+    }
+}
+
+impl Worker {
+    /// Lowers the priority of the thread, and runs queries until the pool is dropped. It needs a Tokio runtime
+    /// with timers, on which `spawn_local` works.
+    pub async fn run_queries(mut self) {
+        // On Linux this sets the priority of one thread.
+        let _ = rustix::process::nice(NICE_INCREMENT);
+        while let Some(spec) = self.replicas.recv().await {
+            tokio::task::spawn_local(run_replica(spec));
+        }
+    }
+}
