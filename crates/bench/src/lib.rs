@@ -37,6 +37,7 @@ pub mod interactive;
 pub mod link_faults;
 mod load;
 mod local_nodes;
+pub mod long_queries;
 pub mod neighbours;
 mod options;
 pub mod postponed;

@@ -10,6 +10,7 @@ use tenure_bench::faults::Fault;
 use tenure_bench::fleet::Scenario;
 use tenure_bench::interactive::InteractiveOptions;
 use tenure_bench::link_faults::LinkFaultOptions;
+use tenure_bench::long_queries::LongQueryOptions;
 use tenure_bench::runaway::Runaway;
 use tenure_bench::{AdminClient, Error, Isolation, LoadOptions, LocalNodes, Process, Target};
 use tenure_protocol::Size;
@@ -79,6 +80,19 @@ pub enum Command {
         /// Handoffs of the busiest database
         #[arg(long = "rounds", value_name = "N", default_value = "2")]
         round_count: NonZeroUsize,
+        #[command(flatten)]
+        run: RunArguments,
+    },
+    /// Measure the load and its neighbours while sessions of its database repeat a long query
+    LongQueries {
+        /// Length of each window with queries, and of the one without before it
+        #[arg(long, value_name = "SECONDS", default_value = "2", value_parser = parse_seconds)]
+        duration: Duration,
+        /// Lightly loaded databases for each compute node of the load's size
+        #[arg(long = "neighbours", value_name = "N", default_value_t = 0)]
+        neighbour_count: usize,
+        #[command(flatten)]
+        options: LongQueryOptions,
         #[command(flatten)]
         run: RunArguments,
     },

@@ -24,6 +24,7 @@ use tenure_bench::fleet;
 use tenure_bench::handoff::{self, HandoffOptions};
 use tenure_bench::interactive::{measure_interactive, run_relay};
 use tenure_bench::link_faults::measure_link_fault;
+use tenure_bench::long_queries::measure_long_queries;
 use tenure_bench::neighbours::Neighbours;
 use tenure_bench::postponed::{self, PostponedOptions};
 use tenure_bench::runaway::{self, Runaway, RunawayOptions};
@@ -181,6 +182,28 @@ async fn run_command(Arguments { command, json }: Arguments) -> Result<bool> {
                         .iter()
                         .map(|round| round.create_report(&result.waits));
                     Figures::Postponed(reports.collect())
+                })
+            };
+            run_measurement(&target, &run, json, measure).await
+        }
+        Command::LongQueries {
+            duration,
+            neighbour_count,
+            options,
+            run,
+        } => {
+            let target = run.target.resolve_target()?;
+            let measure = async |load: &Load| {
+                let neighbours =
+                    Neighbours::start(&target, load, &[run.load.size], neighbour_count).await?;
+                let measurement = measure_long_queries(load, options, duration).await?;
+                let neighbour_waits = neighbours.stop(&target).await?;
+                Ok(move |result: &LoadResult| {
+                    Figures::LongQueries(
+                        measurement
+                            .create_report(&result.waits, &neighbour_waits)
+                            .into(),
+                    )
                 })
             };
             run_measurement(&target, &run, json, measure).await

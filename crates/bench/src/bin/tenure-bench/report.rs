@@ -8,6 +8,7 @@ use tenure_bench::commit::CommitReport;
 use tenure_bench::faults::FaultReport;
 use tenure_bench::handoff::HandoffReport;
 use tenure_bench::interactive::InteractiveReport;
+use tenure_bench::long_queries::LongQueryReport;
 use tenure_bench::postponed::RoundReport;
 use tenure_bench::runaway::RunawayReport;
 use tenure_bench::zones::outages::OutageReport;
@@ -19,6 +20,7 @@ use tenure_checker::Verdict;
 pub enum Figures {
     Commit(CommitReport),
     Handoff(Box<HandoffReport>),
+    LongQueries(Box<LongQueryReport>),
     Postponed(Vec<RoundReport>),
     Runaway(Vec<RunawayReport>),
     Faults(Vec<FaultReport>),
@@ -50,6 +52,7 @@ impl Display for Report {
         match &self.figures {
             Figures::Commit(report) => write_commit_rows(formatter, report)?,
             Figures::Handoff(report) => write_handoff_rows(formatter, report)?,
+            Figures::LongQueries(report) => write_long_query_rows(formatter, report)?,
             Figures::Postponed(reports) => write_postponed_rows(formatter, reports)?,
             Figures::Runaway(reports) => write_runaway_rows(formatter, reports)?,
             Figures::Faults(reports) => write_fault_rows(formatter, reports)?,
@@ -212,6 +215,28 @@ fn write_runaway_rows(formatter: &mut Formatter<'_>, reports: &[RunawayReport]) 
     for report in reports {
         write_percentiles(formatter, &format!("{:?}", report.runaway), report.latency)?;
         write_percentiles(formatter, "  without it", report.control_latency)?;
+    }
+    Ok(())
+}
+
+fn write_long_query_rows(formatter: &mut Formatter<'_>, report: &LongQueryReport) -> fmt::Result {
+    write_row(
+        formatter,
+        "queries",
+        format_args!("{:.1}/s", report.queries_per_second),
+    )?;
+    write_percentiles(formatter, "  latency", report.query_latency)?;
+    for (label, window) in [
+        ("commits beside them", &report.with_queries),
+        ("commits without them", &report.control),
+    ] {
+        write_row(
+            formatter,
+            label,
+            format_args!("{:.0}/s", window.commits_per_second),
+        )?;
+        write_percentiles(formatter, "  latency", window.latency)?;
+        write_percentiles(formatter, "  neighbours", window.neighbour_latency)?;
     }
     Ok(())
 }
