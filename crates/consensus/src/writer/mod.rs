@@ -34,6 +34,7 @@ mod quiescence;
 mod requests;
 mod sessions;
 mod stall;
+mod standby;
 mod timeline;
 mod tombstones;
 
@@ -57,6 +58,7 @@ use quiescence::Quiescence;
 pub use requests::answer_for_unknown_writer;
 use sessions::Sessions;
 use stall::Stall;
+use standby::Standby;
 pub use tombstones::Tombstones;
 
 use crate::log::{Backlog, ElectionMode, MessageError, Proposer, ProposerEvent};
@@ -101,6 +103,7 @@ pub struct Writer {
     gate: Gate,
     /// The first record since the last flush. No acceptor has it.
     first_unsent_lsn: Option<Lsn>,
+    standby: Standby,
     /// Set while the writer waits for acceptors.
     stall: Option<Stall>,
     handoff: Option<Handoff>,
@@ -145,6 +148,7 @@ impl Writer {
             quiescence: Quiescence::default(),
             gate: Gate::default(),
             first_unsent_lsn: None,
+            standby: Standby::default(),
             stall: None,
             handoff: None,
             abandoned_handoff: None,
@@ -297,16 +301,10 @@ impl Writer {
         }
         self.advance_retirement(now);
         self.request_term_if_needed();
-        self.first_unsent_lsn = None;
-        if let Some(proposer) = &mut self.proposer {
-            proposer.flush(|acceptor, message| {
-                self.actions
-                    .push_back(Action::SendToAcceptor(acceptor.clone(), message));
-            });
-            if proposer.needs_tick() && self.tick_at.is_none() {
-                let tick_ms = (now.as_millis() as u64 + 1).next_multiple_of(TICK_INTERVAL_MS);
-                self.tick_at = Some(Duration::from_millis(tick_ms));
-            }
+        self.flush_proposer(now);
+        if self.tick_at.is_none() && self.proposer.as_ref().is_some_and(Proposer::needs_tick) {
+            let tick_ms = (now.as_millis() as u64 + 1).next_multiple_of(TICK_INTERVAL_MS);
+            self.tick_at = Some(Duration::from_millis(tick_ms));
         }
     }
 
@@ -318,6 +316,7 @@ impl Writer {
     pub fn get_deadline(&self) -> Option<Timestamp> {
         let deadlines = [
             self.tick_at,
+            self.standby.get_deadline(),
             self.stall.as_ref().map(Stall::get_deadline),
             self.sessions
                 .get_deadline(self.get_idle_timeout())

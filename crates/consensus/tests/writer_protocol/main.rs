@@ -9,4 +9,5 @@ mod leases;
 mod output_gate;
 mod quiescence;
 mod stalls;
+mod standby;
 mod transactions;

@@ -5,20 +5,51 @@ use tenure_protocol::messages::append::{
 };
 use tenure_protocol::{Lsn, NodeId};
 
-use super::link::{Link, LinkState, Poll, Stream, find_quorum_value};
+use super::link::{Link, LinkState, Poll, Stream, find_quorum_value, has_majority};
 use super::{Phase, Proposer, ProposerEvent};
 
 impl Proposer {
     /// Passes every message that is due to `send`. Call it once in each turn of the event loop in
     /// which the proposer had an input.
-    pub fn flush(&mut self, mut send: impl FnMut(&NodeId, ProposerMessage)) {
+    pub fn flush(&mut self, send: impl FnMut(&NodeId, ProposerMessage)) {
+        self.flush_except(None, send);
+    }
+
+    /// Returns an acceptor without which a majority has every commit and confirmed round, preferably
+    /// that at `previous_index`. There is none while the membership changes.
+    pub fn find_standby_index(&self, previous_index: Option<usize>) -> Option<usize> {
+        if self.grant.membership.new_members.is_some() {
+            return None;
+        }
+        let is_current = |link: &Link| {
+            link.get_counted_lsn() >= Some(self.get_commit_lsn())
+                && (link.get_stream()).is_some_and(|it| it.confirmed_round >= self.confirmed_round)
+        };
+        let is_unneeded = |standby: &Link| {
+            let is_counted = |link: &Link| !std::ptr::eq(link, standby) && is_current(link);
+            !standby.is_recovering()
+                && (standby.get_stream()).is_some_and(|it| it.sent_lsn >= self.tail.get_base_lsn())
+                && has_majority(self.links.iter(), is_counted)
+        };
+        (previous_index.into_iter().chain(0..self.links.len()))
+            .find(|index| self.links.get(*index).is_some_and(is_unneeded))
+    }
+
+    /// Like [`Self::flush`], but leaves the appends of the acceptor at `skipped_index` to a later call.
+    pub fn flush_except(
+        &mut self,
+        skipped_index: Option<usize>,
+        mut send: impl FnMut(&NodeId, ProposerMessage),
+    ) {
         if self.phase == Phase::Diverged {
             return;
         }
         self.started_round = self.requested_round;
         for index in 0..self.links.len() {
             self.flush_handshake(index, &mut send);
-            self.flush_appends(index, &mut send);
+            if skipped_index != Some(index) {
+                self.flush_appends(index, &mut send);
+            }
         }
         for index in 0..self.links.len() {
             self.request_missing_records(index, &mut send);
