@@ -6,21 +6,21 @@
 
 use std::cell::{Cell, RefCell};
 use std::rc::Rc;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 
 use rustc_hash::FxHashMap;
 use tenure_consensus::log::{AcceptorLog, JournalEntry, LogMetadata};
 use tenure_node::SyncTimer;
 use tenure_protocol::messages::append::{AcceptorMessage, CONFIRMATION_VERSION, Round};
 use tenure_protocol::{DatabaseId, Epoch, NodeId, Revision};
-use tenure_rpc::Sender;
 use tokio::sync::{Notify, watch};
 
 use crate::disk_record::WriterAccess;
-use crate::journal::{Batch, Position};
+use crate::journal::Position;
 use crate::services::ChangeSet;
 use crate::store::{ReplayedLogs, Store, StoredLog};
-
-pub type ReplySender = Sender<(DatabaseId, AcceptorMessage)>;
+use crate::sync_gate::{Reply, ReplySender, SyncGate};
 
 pub struct Log {
     pub machine: AcceptorLog,
@@ -31,20 +31,12 @@ pub struct Log {
     last_round: Round,
 }
 
-struct PendingReply {
-    /// The entry that must be synced first.
-    entry: Position,
-    sender: ReplySender,
-    message: (DatabaseId, AcceptorMessage),
-}
-
 pub struct State {
     pub store: Store,
     pub logs: FxHashMap<DatabaseId, Box<Log>>,
     /// The feeds to tell when a log changes. A log need not exist to have one.
     pub subscribers: FxHashMap<DatabaseId, Vec<Rc<ChangeSet>>>,
     pub awaited_count: usize,
-    pending_replies: Vec<PendingReply>,
 }
 
 pub struct Acceptor {
@@ -54,11 +46,12 @@ pub struct Acceptor {
     pub compaction_needed: Notify,
     pub recovery_finished: Notify,
     pub log_removed: Notify,
+    pub sync_gate: Arc<SyncGate>,
     pub sync_timer: SyncTimer,
     /// Whether a writer has asked to confirm its term since the last batch was taken.
     pub has_new_round: Cell<bool>,
     /// Set while a batch waits for disk space.
-    pub is_write_blocked: Cell<bool>,
+    pub is_write_blocked: Arc<AtomicBool>,
     /// Set until a directory that started empty has caught up.
     pub is_disk_new: Cell<bool>,
     pub disk_id: u64,
@@ -70,7 +63,6 @@ pub struct Acceptor {
     pub node_incarnation: Cell<Revision>,
     /// For a log that is created now. The node has forgotten no term that was issued after it.
     incarnation: Cell<Revision>,
-    journal_synced: Notify,
 }
 
 impl Log {
@@ -100,16 +92,16 @@ impl Acceptor {
             logs: logs.collect(),
             subscribers: FxHashMap::default(),
             awaited_count: 0,
-            pending_replies: Vec::new(),
         };
         Self {
             id,
+            sync_gate: SyncGate::new(state.store.journal.get_synced_end()).into(),
             state: state.into(),
             journal_changed: Notify::new(),
             compaction_needed: Notify::new(),
             recovery_finished: Notify::new(),
             has_new_round: Cell::new(false),
-            is_write_blocked: Cell::new(false),
+            is_write_blocked: Arc::default(),
             is_disk_new: Cell::new(false),
             disk_id,
             writer_access: watch::Sender::new(WriterAccess::Denied),
@@ -118,7 +110,6 @@ impl Acceptor {
             incarnation: incarnation.into(),
             sync_timer: SyncTimer::default(),
             log_removed: Notify::new(),
-            journal_synced: Notify::new(),
         }
     }
 
@@ -183,7 +174,8 @@ impl Acceptor {
     }
 
     pub fn is_disk_full(&self) -> bool {
-        self.is_write_blocked.get() || self.state.borrow().store.journal.is_disk_full()
+        self.is_write_blocked.load(Ordering::Relaxed)
+            || self.state.borrow().store.journal.is_disk_full()
     }
 
     /// Sends `message` once `entry` is synced. A log's entries only advance, so its replies stay
@@ -194,45 +186,33 @@ impl Acceptor {
         sender: &ReplySender,
         message: (DatabaseId, AcceptorMessage),
     ) {
-        let mut state = self.state.borrow_mut();
-        let is_synced = entry < state.store.journal.get_synced_end();
+        let mut confirmation = None;
         if let (database, AcceptorMessage::Acknowledge(reply)) = message
-            && let Some(log) = state.logs.get_mut(&database)
+            && let Some(log) = self.state.borrow_mut().logs.get_mut(&database)
             && std::mem::replace(&mut log.last_round, reply.round) != reply.round
         {
             self.has_new_round.set(true);
-            if !is_synced
-                && sender.get_cluster_version() >= CONFIRMATION_VERSION
-                && let Some(confirmation) = reply.to_confirmation()
-            {
-                sender.send(&(database, AcceptorMessage::Confirm(confirmation)));
+            if sender.get_cluster_version() >= CONFIRMATION_VERSION {
+                confirmation = reply.to_confirmation().map(AcceptorMessage::Confirm);
             }
         }
-        if is_synced {
-            sender.send(&message);
-        } else {
-            state.pending_replies.push(PendingReply {
-                entry,
-                sender: sender.clone(),
-                message,
-            });
-        }
+        let reply = Reply {
+            entry,
+            sender: sender.clone(),
+            message,
+        };
+        self.sync_gate.send_reply(reply, confirmation);
     }
 
-    /// Records that `batch` is durable, and releases whatever waited for it.
-    pub fn finish_batch(&self, batch: &Batch) {
-        let mut state = self.state.borrow_mut();
-        state.store.journal.mark_synced(batch);
-        for reply in state
-            .pending_replies
-            .extract_if(.., |reply| reply.entry < batch.end)
-        {
-            reply.sender.send(&reply.message);
-        }
-        if state.store.needs_compaction() {
-            self.compaction_needed.notify_one();
-        }
-        self.journal_synced.notify_waiters();
+    /// Tells the journal how far it is synced, and returns that position.
+    pub fn update_synced_end(&self) -> Position {
+        let synced_end = self.sync_gate.get_synced_end();
+        self.state
+            .borrow_mut()
+            .store
+            .journal
+            .mark_synced(synced_end);
+        synced_end
     }
 
     pub async fn wait_until_synced(&self, entry: Position) {
@@ -252,14 +232,19 @@ impl Acceptor {
         const MAX_PENDING_REPLY_COUNT: usize = 1 << 16;
         self.wait_for_journal(|state| {
             state.store.journal.get_unsynced_size() <= max_size
-                && state.pending_replies.len() <= MAX_PENDING_REPLY_COUNT
+                && self.sync_gate.count_held_replies() <= MAX_PENDING_REPLY_COUNT
         })
         .await;
     }
 
     async fn wait_for_journal(&self, is_ready: impl Fn(&State) -> bool) {
-        while !is_ready(&self.state.borrow()) {
-            self.journal_synced.notified().await;
+        loop {
+            let journal_synced = self.sync_gate.journal_synced.notified();
+            self.update_synced_end();
+            if is_ready(&self.state.borrow()) {
+                return;
+            }
+            journal_synced.await;
         }
     }
 }

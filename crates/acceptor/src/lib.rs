@@ -18,6 +18,8 @@ mod obsolete_logs;
 mod recovery;
 mod services;
 mod store;
+mod sync_gate;
+mod sync_thread;
 mod tombstones;
 
 use std::convert::Infallible;

@@ -8,9 +8,11 @@
 //! The connection closes when its [`Receiver`] is dropped, on [`Sender::close`], when the peer is
 //! silent for five seconds, or when the peer leaves too much unread.
 
+use std::future::poll_fn;
 use std::marker::PhantomData;
 use std::sync::atomic::{AtomicBool, AtomicU32, Ordering};
-use std::sync::{Arc, LazyLock};
+use std::sync::{Arc, LazyLock, Weak};
+use std::task::{Context, Poll, Waker};
 use std::time::Duration;
 
 use bytes::{Buf, Bytes, BytesMut};
@@ -53,6 +55,7 @@ struct Outbox {
     checked_update_count: Option<u64>,
     /// The size of the batch that the socket has not fully accepted yet.
     writing_size: usize,
+    is_task_writing: bool,
     is_closed: bool,
 }
 
@@ -62,6 +65,8 @@ struct Shared {
     /// The versions that both ends support.
     versions: VersionRange,
     outbox: Mutex<Outbox>,
+    /// The connection's task owns it, and uses it alone while `is_task_writing` is set.
+    write_half: Weak<WriteHalf>,
     frames_queued: Notify,
     frames_written: Notify,
     close_requested: Notify,
@@ -71,8 +76,9 @@ struct Shared {
 }
 
 impl Shared {
-    fn new(secret: &ClusterSecret, versions: VersionRange) -> Self {
+    fn new(secret: &ClusterSecret, versions: VersionRange, write_half: Weak<WriteHalf>) -> Self {
         Self {
+            write_half,
             secret: secret.clone(),
             versions,
             outbox: Mutex::new(Outbox {
@@ -82,6 +88,7 @@ impl Shared {
                 received_marker: CommittedVersion::INITIAL,
                 checked_update_count: None,
                 writing_size: 0,
+                is_task_writing: false,
                 is_closed: false,
             }),
             frames_queued: Notify::new(),
@@ -112,9 +119,16 @@ impl Shared {
     }
 
     fn queue_frame(&self, message: &impl Serialize, payloads: &[Bytes]) {
+        if self.push_frame(message, payloads) {
+            self.frames_queued.notify_one();
+        }
+    }
+
+    /// Returns whether the frame is the first of its batch.
+    fn push_frame(&self, message: &impl Serialize, payloads: &[Bytes]) -> bool {
         let mut outbox = self.outbox.lock();
         if outbox.is_closed {
-            return;
+            return false;
         }
         let queued_size = outbox.frames.get_size();
         let update_count = self.secret.known_versions.get_update_count();
@@ -137,12 +151,31 @@ impl Shared {
             }
             outbox.frames = Frames::default();
             drop(outbox);
-            return self.close();
+            self.close();
+            return false;
         }
-        drop(outbox);
-        if queued_size == 0 {
-            self.frames_queued.notify_one();
+        queued_size == 0
+    }
+
+    /// Writes without waiting. Returns false if the connection's task has to write the rest.
+    fn try_write_frames(&self) -> bool {
+        let outbox = &mut *self.outbox.lock();
+        if outbox.frames.get_size() == 0 {
+            return true;
         }
+        let context = &mut Context::from_waker(Waker::noop());
+        if !outbox.is_task_writing
+            && let Some(bytes) = outbox.frames.get_contiguous_bytes()
+            && bytes.len() <= MAX_UNINTERRUPTED_SIZE
+            && let Some(write_half) = self.write_half.upgrade()
+            && let Poll::Ready(Ok(size)) = write_half.poll_write(context, bytes)
+        {
+            bytes.drain(..size);
+            self.frames_written.notify_waiters();
+            return bytes.is_empty()
+                && matches!(write_half.poll_flush(context), Poll::Ready(Ok(())));
+        }
+        false
     }
 }
 
@@ -156,7 +189,8 @@ pub(crate) fn open_channel<S, R>(
         write_half,
         versions,
     } = socket;
-    let shared = Arc::new(Shared::new(secret, versions));
+    let write_half = Arc::new(write_half);
+    let shared = Arc::new(Shared::new(secret, versions, Arc::downgrade(&write_half)));
     tokio::spawn(run_connection(write_half, Arc::clone(&shared)));
     let sender = Sender {
         shared: Arc::clone(&shared),
@@ -175,12 +209,12 @@ pub(crate) fn open_channel<S, R>(
     )
 }
 
-async fn run_connection(mut write_half: WriteHalf, shared: Arc<Shared>) {
+async fn run_connection(write_half: Arc<WriteHalf>, shared: Arc<Shared>) {
     // The keepalive has its own task so that waking this one for a batch polls no timer.
     let keepalive = tokio::spawn(run_keepalive(Arc::clone(&shared)));
     tokio::select! {
         biased;
-        _ = write_frames(&mut write_half, &shared) => {}
+        _ = write_frames(&write_half, &shared) => {}
         () = shared.close_requested.notified() => {}
     }
     keepalive.abort();
@@ -188,14 +222,14 @@ async fn run_connection(mut write_half: WriteHalf, shared: Arc<Shared>) {
     write_half.shut_down();
 }
 
-async fn write_frames(write_half: &mut WriteHalf, shared: &Shared) -> std::io::Result<()> {
+async fn write_frames(write_half: &WriteHalf, shared: &Shared) -> std::io::Result<()> {
     let mut batch = Frames::default();
     loop {
         shared.frames_queued.notified().await;
         {
             let mut outbox = shared.outbox.lock();
             std::mem::swap(&mut outbox.frames, &mut batch);
-            outbox.writing_size = batch.get_size();
+            (outbox.writing_size, outbox.is_task_writing) = (batch.get_size(), true);
         }
         for part in batch.iter_parts() {
             for (index, chunk) in part.chunks(MAX_UNINTERRUPTED_SIZE).enumerate() {
@@ -211,8 +245,11 @@ async fn write_frames(write_half: &mut WriteHalf, shared: &Shared) -> std::io::R
                 }
             }
         }
+        // `Sender::flush` may have left part of a TLS record.
+        poll_fn(|context| write_half.poll_flush(context)).await?;
         batch.clear(MAX_RETAINED_CAPACITY);
-        shared.outbox.lock().writing_size = 0;
+        let mut outbox = shared.outbox.lock();
+        (outbox.writing_size, outbox.is_task_writing) = (0, false);
         shared.frames_written.notify_waiters();
     }
 }
@@ -267,9 +304,22 @@ impl<M: Serialize> Sender<M> {
         }
         self.shared.queue_frame(message, payloads);
     }
+
+    /// Queues `message` without waking the connection's task. [`Self::flush`] must follow.
+    pub fn queue_message(&self, message: &M) {
+        self.shared.push_frame(message, &[]);
+    }
 }
 
 impl<M> Sender<M> {
+    /// Writes the queued messages on the calling thread, which may be any. What the socket does not accept at once is
+    /// left to the connection's task.
+    pub fn flush(&self) {
+        if !self.shared.try_write_frames() {
+            self.shared.frames_queued.notify_one();
+        }
+    }
+
     /// Returns the newest cluster version that the builds at both ends support, committed or not.
     pub fn get_newest_version(&self) -> ClusterVersion {
         self.shared.versions.newest

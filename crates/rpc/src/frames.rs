@@ -67,6 +67,11 @@ impl Frames {
             .filter(|part| !part.is_empty())
     }
 
+    /// Returns the bytes to send, from which the caller removes what it has written, unless a payload is shared.
+    pub fn get_contiguous_bytes(&mut self) -> Option<&mut Vec<u8>> {
+        self.shared_payloads.is_empty().then_some(&mut self.buffer)
+    }
+
     pub fn clear(&mut self, max_retained_capacity: usize) {
         self.buffer.clear();
         self.buffer.shrink_to(max_retained_capacity);

@@ -196,7 +196,7 @@ pub(crate) async fn connect_socket(
         if endpoint.node.is_some() && server_versions.newest < secret.get_cluster_version() {
             return Err(RpcError::OutdatedBuild(secret.get_cluster_version()));
         }
-        let mut socket = if transcript.requires_tls() {
+        let socket = if transcript.requires_tls() {
             Socket::from_tls(
                 Box::pin(secret.tls_identity.connect(socket)).await?,
                 versions,

@@ -5,12 +5,13 @@ use std::io;
 use std::net::Shutdown;
 use std::pin::{Pin, pin};
 use std::sync::Arc;
+use std::task::{Context, Poll};
 
 use bytes::BytesMut;
 use parking_lot::Mutex;
 use socket2::SockRef;
 use tenure_protocol::VersionRange;
-use tokio::io::{AsyncReadExt, AsyncWrite, AsyncWriteExt};
+use tokio::io::{AsyncReadExt, AsyncWrite};
 use tokio::net::TcpStream;
 use tokio::net::tcp::{OwnedReadHalf, OwnedWriteHalf};
 
@@ -28,7 +29,7 @@ impl Socket {
         let (read_half, write_half) = stream.into_split();
         Self {
             read_half: ReadHalf::Plaintext(read_half),
-            write_half: WriteHalf::Plaintext(write_half),
+            write_half: WriteHalf::Plaintext(write_half.into()),
             versions,
         }
     }
@@ -66,33 +67,43 @@ impl ReadHalf {
 }
 
 pub(crate) enum WriteHalf {
-    Plaintext(OwnedWriteHalf),
+    Plaintext(Mutex<OwnedWriteHalf>),
     Tls(SharedTlsStream),
 }
 
 impl WriteHalf {
+    /// Returns how many of `bytes` the stream has taken.
+    pub fn poll_write(&self, context: &mut Context<'_>, bytes: &[u8]) -> Poll<io::Result<usize>> {
+        match self {
+            Self::Plaintext(half) => Pin::new(&mut *half.lock()).poll_write(context, bytes),
+            Self::Tls(stream) => Pin::new(&mut *stream.0.lock()).poll_write(context, bytes),
+        }
+    }
+
+    /// Is ready once the kernel has accepted all that the stream has taken.
+    pub fn poll_flush(&self, context: &mut Context<'_>) -> Poll<io::Result<()>> {
+        match self {
+            Self::Plaintext(_) => Poll::Ready(Ok(())),
+            Self::Tls(stream) => Pin::new(&mut *stream.0.lock()).poll_flush(context),
+        }
+    }
+
     /// Returns once the kernel has accepted all of `bytes`.
-    pub async fn write_all(&mut self, mut bytes: &[u8]) -> io::Result<()> {
-        let stream = match self {
-            Self::Plaintext(half) => return half.write_all(bytes).await,
-            Self::Tls(stream) => stream,
-        };
+    pub async fn write_all(&self, mut bytes: &[u8]) -> io::Result<()> {
         while !bytes.is_empty() {
-            let write =
-                poll_fn(|context| Pin::new(&mut *stream.0.lock()).poll_write(context, bytes));
-            match write.await? {
+            match poll_fn(|context| self.poll_write(context, bytes)).await? {
                 0 => return Err(io::ErrorKind::WriteZero.into()),
                 written_size => bytes = &bytes[written_size..],
             }
         }
-        poll_fn(|context| Pin::new(&mut *stream.0.lock()).poll_flush(context)).await
+        poll_fn(|context| self.poll_flush(context)).await
     }
 
     /// Shuts down both directions, which also ends a pending read.
     pub fn shut_down(&self) {
         let shut_down = |socket: &TcpStream| drop(SockRef::from(socket).shutdown(Shutdown::Both));
         match self {
-            Self::Plaintext(half) => shut_down(half.as_ref()),
+            Self::Plaintext(half) => shut_down(half.lock().as_ref()),
             Self::Tls(stream) => shut_down(stream.0.lock().get_ref().0.get_ref()),
         }
     }

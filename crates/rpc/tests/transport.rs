@@ -5,7 +5,8 @@ use futures::FutureExt;
 use futures::future::join_all;
 use tenure_protocol::{Service, ServiceKind};
 use tenure_rpc::{
-    Client, ClusterSecret, Endpoint, FairSender, Listener, MAX_MESSAGE_SIZE, RpcError, connect,
+    Client, ClusterSecret, Endpoint, FairSender, Listener, MAX_MESSAGE_SIZE, RpcError, TlsPolicy,
+    connect,
 };
 use tokio::io::AsyncWriteExt;
 use tokio::net::TcpStream;
@@ -228,5 +229,36 @@ async fn peer_that_slowly_reads_a_large_message_keeps_its_connection() {
     for expected in [true, false] {
         assert_eq!(sender.take_transfer_progress(), expected);
         assert_eq!(slow_sender.take_transfer_progress(), expected);
+    }
+}
+
+#[tokio::test]
+async fn messages_flushed_by_another_thread_stay_in_order_past_a_full_socket() {
+    for policy in [TlsPolicy::Never, TlsPolicy::Always] {
+        let secret = create_secret().with_tls_policy(policy);
+        let mut listener = Listener::bind("127.0.0.1:0", secret.clone()).await.unwrap();
+        let endpoint = Endpoint::new(listener.get_local_address().unwrap().to_string(), 0);
+        let accept = async { listener.accept().await.accept_stream::<Echo>().await };
+        let (client, server) = tokio::join!(connect::<Echo>(&endpoint, &secret), accept);
+        let ((sender, _client_receiver), (_, mut receiver)) = (client.unwrap(), server.unwrap());
+
+        let messages = (0..1000).map(|index| vec![index as u8; index * 37]);
+        for is_runtime_blocked in [true, false] {
+            let (sender, sent_messages) = (sender.clone(), messages.clone());
+            let thread = std::thread::spawn(move || {
+                for message in sent_messages {
+                    sender.queue_message(&message);
+                    sender.flush();
+                }
+                sender.get_queued_size()
+            });
+            if is_runtime_blocked {
+                let total_size: usize = messages.clone().map(|message| message.len()).sum();
+                assert!((1..total_size).contains(&thread.join().unwrap()));
+            }
+            for expected in messages.clone() {
+                assert!(receiver.receive().await.unwrap() == expected);
+            }
+        }
     }
 }

@@ -9,7 +9,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant};
 
-use bytes::Bytes;
+use bytes::{Bytes, BytesMut};
 
 use super::format::{self, FRAME_SIZE, Frame, HEADER_SIZE, SegmentEnd, SegmentHeader};
 use super::replay::ReplayedSegments;
@@ -34,6 +34,25 @@ pub struct Batch {
 impl Batch {
     pub fn get_size(&self) -> usize {
         self.writes.iter().map(|(_, bytes)| bytes.len()).sum()
+    }
+
+    /// Adds the batch that was taken directly after this one.
+    pub fn merge_with(mut self, next: Self) -> Self {
+        for (start, bytes) in next.writes {
+            match self.writes.last_mut() {
+                Some((previous_start, previous)) if *previous_start == start => *previous = bytes,
+                Some((previous_start, previous)) if previous_start.segment == start.segment => {
+                    let mut merged = BytesMut::from(std::mem::take(previous));
+                    merged.truncate((start.offset - previous_start.offset) as usize);
+                    merged.extend_from_slice(&bytes);
+                    *previous = merged.freeze();
+                }
+                _ => self.writes.push((start, bytes)),
+            }
+        }
+        self.release_before = next.release_before.or(self.release_before);
+        self.end = next.end;
+        self
     }
 }
 
@@ -275,8 +294,8 @@ impl Appender {
         })
     }
 
-    pub fn mark_synced(&mut self, batch: &Batch) {
-        self.synced_end = batch.end;
+    pub fn mark_synced(&mut self, end: Position) {
+        self.synced_end = end;
     }
 
     fn get_image(&self, segment: u64) -> Option<&Image> {

@@ -37,7 +37,7 @@ impl TestJournal {
             .append_entry(payload.len(), |_, buffer| buffer.extend(payload));
         let batch = self.appender.take_batch().unwrap();
         self.writer.write_batch(&batch)?;
-        self.appender.mark_synced(&batch);
+        self.appender.mark_synced(batch.end);
         Ok(position)
     }
 }
@@ -216,7 +216,7 @@ fn oversized_entry_is_read_from_memory_only_until_its_sync() {
 
     let batch = appender.take_batch().unwrap();
     journal.writer.write_batch(&batch).unwrap();
-    appender.mark_synced(&batch);
+    appender.mark_synced(batch.end);
     assert!(!appender.is_in_memory(position.segment));
     let mut reader = appender.create_disk_reader(position.segment);
     assert_eq!(reader.read_entry(position).unwrap(), payload);
@@ -420,4 +420,25 @@ fn earlier_releases_directory_on_a_full_disk_still_releases_segments() {
     journal.appender.release_first_segment();
     journal.write_entry(b"3").unwrap();
     wait_until(|| !get_segment_path(path, 1).exists());
+}
+
+#[test]
+fn merged_batches_store_every_entry() {
+    let sizes = [10, 20, 5000, 30, 4000, 9000, 1, 40_000, 7, 8, 16_000, 300];
+    let entries = sizes.map(|size| Vec::from_iter((0..size).map(|index| (index % 251) as u8)));
+    for batch_count in 1..=entries.len() {
+        let directory = tempfile::tempdir().unwrap();
+        let mut journal = TestJournal::open(directory.path()).unwrap();
+        for entries in entries.chunks(batch_count) {
+            let batches = entries.iter().map(|entry| {
+                (journal.appender).append_entry(entry.len(), |_, buffer| buffer.extend(entry));
+                journal.appender.take_batch().unwrap()
+            });
+            let batch = batches.reduce(super::Batch::merge_with).unwrap();
+            assert_eq!(batch.end, journal.appender.get_end());
+            journal.writer.write_batch(&batch).unwrap();
+        }
+        drop(journal);
+        assert!(TestJournal::open(directory.path()).unwrap().replayed == entries);
+    }
 }

@@ -11,9 +11,10 @@ use tenure_rpc::Incoming;
 use tokio::task::JoinSet;
 
 use super::ServiceError;
-use crate::acceptor::{Acceptor, ReplySender};
+use crate::acceptor::Acceptor;
 use crate::disk_record::WriterAccess;
 use crate::journal::JournalError;
+use crate::sync_gate::ReplySender;
 
 // Past any of these limits the connection is not read, so TCP slows the writer.
 const MAX_UNSYNCED_SIZE: usize = 16 << 20;

@@ -72,7 +72,7 @@ impl TestStore {
     fn sync_journal(&mut self) {
         if let Some(batch) = self.store.journal.take_batch() {
             self.writer.write_batch(&batch).unwrap();
-            self.store.journal.mark_synced(&batch);
+            self.store.journal.mark_synced(batch.end);
         }
     }
 
