@@ -189,3 +189,41 @@ async fn a_time_before_an_outage_longer_than_the_retention_period_is_still_avail
     let path = format!("/v1/databases/shop/snapshot?timestamp_us={timestamp_us}");
     cluster.get(&path).await.expect_status(200);
 }
+
+#[tokio::test]
+async fn expired_load_takes_little_more_than_its_database() {
+    let (cluster, shop, client) = start_shop(&[], json!({})).await;
+    drop(client);
+    let directory = get_object_directory(&cluster, "shop").await;
+    for (is_stopped, expected_count) in [(true, 4000), (false, 8000)] {
+        let set_retention = async |period| {
+            let output = cluster
+                .run_cli(&["db", "update", "shop", "--retention", period])
+                .await;
+            assert!(output.status.success(), "{}", get_stderr(&output));
+        };
+        set_retention("1d").await;
+        let writer = cluster.connect(&shop).await;
+        insert_items(&writer, 4000).await;
+        writer
+            .batch_execute("UPDATE items SET payload = randomblob(1000)")
+            .await
+            .unwrap();
+        let sql = "SELECT page_count::bigint * 4096 FROM pragma_page_count()";
+        let max_size = query_integer(&writer, sql).await.unwrap() as u64 * 3 / 2;
+        drop(writer);
+        stop_database(&cluster, "shop").await;
+        assert!(measure_directory(&directory) > max_size);
+        let client = match is_stopped {
+            true => None,
+            false => Some(cluster.connect(&shop).await),
+        };
+        set_retention("1s").await;
+        wait_until("the store has shrunk", async || {
+            measure_directory(&directory) <= max_size
+        })
+        .await;
+        drop(client);
+        assert_eq!(count_stored_items(&cluster, &shop).await, expected_count);
+    }
+}

@@ -149,14 +149,20 @@ pub fn collect_hot_pages(page_numbers: impl Iterator<Item = PageNumber>) -> Vec<
     distinct_numbers.take(MAX_HOT_PAGE_COUNT).collect()
 }
 
-/// Layers ordered by end LSN, then by start LSN. The ranges of any two are disjoint or nested.
+/// Layers ordered by end LSN, then by start LSN, and a summary before its only input. The ranges of any two are disjoint or nested.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct LayerSet(Vec<Layer>);
 
 impl FromIterator<Layer> for LayerSet {
     fn from_iter<I: IntoIterator<Item = Layer>>(layers: I) -> Self {
         let mut layers = Vec::from_iter(layers);
-        layers.sort_by_key(|layer| (layer.end_lsn, layer.start_lsn));
+        layers.sort_by_key(|layer| {
+            (
+                layer.end_lsn,
+                layer.start_lsn,
+                layer.kind != LayerKind::Summary,
+            )
+        });
         Self(layers)
     }
 }

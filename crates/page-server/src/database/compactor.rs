@@ -17,7 +17,7 @@ use crate::context::Context;
 use crate::index::IndexVersion;
 use crate::layer::Layer;
 use crate::layer::merge::write_summary_layer;
-use crate::policy::plan_compaction;
+use crate::policy::{plan_compaction, plan_expired_compaction};
 
 /// A merge of more bytes than this counts as large.
 const MAX_SMALL_MERGE_SIZE: u64 = 128 << 20;
@@ -69,10 +69,15 @@ impl Compactor {
     }
 
     /// Starts a merge of part of `stack` if one is due, for the index `version` or a later one.
-    pub fn start_compaction(&mut self, stack: &[Layer], version: IndexVersion) {
+    pub fn start_compaction(&mut self, stack: &[Layer], oldest_lsn: Lsn, version: IndexVersion) {
         let min_start_lsn = self.running_end_lsns.last().copied().unwrap_or_default();
+        // A running merge may cover some of the expired layers.
+        let inputs = plan_compaction(stack, min_start_lsn).or_else(|| {
+            plan_expired_compaction(stack, oldest_lsn, self.shared.database.id)
+                .filter(|_| !self.is_busy())
+        });
         if Instant::now() >= self.retry_at
-            && let Some(inputs @ [.., newest]) = plan_compaction(stack, min_start_lsn)
+            && let Some(inputs @ [.., newest]) = inputs
         {
             let (shared, inputs, end_lsn) =
                 (Arc::clone(&self.shared), inputs.to_vec(), newest.end_lsn);

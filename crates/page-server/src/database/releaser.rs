@@ -24,7 +24,7 @@ use super::Database;
 use crate::StorageError;
 use crate::context::Context;
 use crate::index::{Index, IndexVersion};
-use crate::policy::plan_compaction;
+use crate::policy::{plan_compaction, plan_expired_compaction};
 use crate::storage::ObjectId;
 
 /// A durable index and the objects that it replaces.
@@ -220,7 +220,8 @@ impl Shared {
             is_complete: !pins.is_branch_pending
                 && index.oldest_lsn == index.get_visible_lsn()
                 && layers.as_slice() == stack
-                && plan_compaction(&stack, Lsn::ZERO).is_none(),
+                && plan_compaction(&stack, Lsn::ZERO).is_none()
+                && plan_expired_compaction(&stack, index.oldest_lsn, self.database.id).is_none(),
         })
     }
 }

@@ -299,8 +299,11 @@ impl Uploader {
             orphan_version: is_search_due.then_some(self.index.version),
             report_senders: Vec::from_iter(draft.collection.map(|request| request.report_sender)),
         });
-        self.compactor
-            .start_compaction(&self.index.get_stack()?, self.get_next_version());
+        self.compactor.start_compaction(
+            &self.index.get_stack()?,
+            self.index.oldest_lsn,
+            self.get_next_version(),
+        );
         Ok(())
     }
 

@@ -82,6 +82,12 @@ impl Layer {
         self.get_commit_tree().is_some()
     }
 
+    /// The root of the page tree is its last block.
+    pub fn estimate_object_size(&self) -> u64 {
+        self.page_tree
+            .map_or(0, |root| root.pointer.estimate_end_offset())
+    }
+
     pub fn is_staged(&self) -> bool {
         self.get_staged_pages().is_some()
     }

@@ -102,3 +102,34 @@ fn layers_under_a_running_merge_are_left_alone() {
     assert_eq!(plan_compaction(&stack, Lsn(4)), Some(&stack[4..]));
     assert_eq!(plan_compaction(&stack, Lsn(5)), None);
 }
+
+#[test]
+fn bulk_load_is_rewritten_few_times() {
+    for (upload_size, max_amplification) in [(14 * MIB, 4.0), (48 * MIB, 3.1)] {
+        let (mut stack, mut max_depth, mut written_size) = (Vec::new(), 0, 0);
+        let upload_count = 10_240 * MIB / upload_size;
+        for lsn in (0..upload_count).map(Lsn) {
+            let mut layer = create_layer(lsn, lsn.next(), upload_size);
+            layer.end_commit.page_count = (lsn.next().0 * upload_size / PAGE_SIZE as u64) as u32;
+            loop {
+                stack.push(layer);
+                (max_depth, written_size) =
+                    (max_depth.max(stack.len()), written_size + layer.net_size);
+                let Some(inputs) = plan_compaction(&stack, Lsn::ZERO) else {
+                    break;
+                };
+                (layer.start_lsn, layer.net_size) = (
+                    inputs[0].start_lsn,
+                    inputs.iter().map(|it| it.net_size).sum(),
+                );
+                stack.truncate(stack.len() - inputs.len());
+            }
+        }
+        let amplification = written_size as f64 / (upload_count * upload_size) as f64;
+        println!(
+            "{} MiB: depth {max_depth}, write amplification {amplification:.2}",
+            upload_size / MIB
+        );
+        assert!(max_depth <= 24 && amplification <= max_amplification);
+    }
+}

@@ -61,6 +61,13 @@ pub struct BlockPointer {
 }
 
 impl BlockPointer {
+    /// Assumes that the earlier parts of its object are full.
+    pub fn estimate_end_offset(self) -> u64 {
+        (self.offset >> 32) * writer::PART_SIZE as u64
+            + u64::from(self.offset as u32)
+            + u64::from(self.length)
+    }
+
     fn new(part_index: u32, offset: u32, block: &[u8]) -> Self {
         Self {
             offset: u64::from(part_index) << 32 | u64::from(offset),

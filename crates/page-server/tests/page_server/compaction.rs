@@ -230,3 +230,24 @@ async fn a_delta_that_misses_its_checksum_is_never_served() {
         cluster.commit_records(DATABASE, &[RecordBuilder::new(0, 1).finish()]);
     }
 }
+
+#[tokio::test]
+async fn a_single_expired_layer_is_replaced_by_its_summary() {
+    let (cluster, mut reference) = (Cluster::start().await, Reference::new(1));
+    let generation = cluster.controller.issue_generation();
+    cluster.commit_records(DATABASE, &reference.generate_records(8000));
+    let server = cluster.start_server(create_config()).await;
+    server.flush_database(generation, Lsn(8000)).await.unwrap();
+    for expected in [false, true] {
+        let report = server.collect_garbage(generation, Duration::ZERO).await;
+        assert_eq!(report.unwrap().is_complete, expected);
+        stop_database(&cluster, &server, generation).await;
+    }
+    let [path] = &cluster.list_objects("7/layers").await[..] else {
+        panic!("expected one layer");
+    };
+    let database_size = reference.get_pages(Lsn(8000)).len() * PAGE_SIZE;
+    assert!(cluster.store.head(path).await.unwrap().size < database_size as u64 * 3 / 2);
+    let cold = cluster.start_server(create_config()).await;
+    cold.check_state(&reference, Lsn(8000)).await.unwrap();
+}
