@@ -241,3 +241,21 @@ fn convert_error(error: io::Error) -> SqlError {
         "Split the work into several transactions, or ask the operator to check --spill-dir.",
     )
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn full_disk_fails_the_flush_and_keeps_its_blocks() {
+        let space = Rc::new(SpillSpace::new(&DatabaseConfig::default()));
+        let (file, mut block) = (SpillFile::new(&space), ZERO_PAGE);
+        let device = File::options().write(true).open("/dev/full").unwrap();
+        file.file.set(device).unwrap();
+        (0..1000).for_each(|index| file.write_block(index, Box::new([7; PAGE_SIZE])));
+        let error = file.flush_if_full().unwrap_err();
+        assert_eq!(error.state, SqlState::DISK_FULL, "{error}");
+        file.read_block(999, &mut block).unwrap();
+        assert_eq!((block, space.get_used_bytes()), ([7; PAGE_SIZE], 0));
+    }
+}
