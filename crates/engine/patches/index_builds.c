@@ -9,7 +9,7 @@
 
 #define FCNTL_TEST_RESERVED_TRUNK 0x7E01
 
-enum { QUERY_SORTED_ENTRIES, QUERY_ROW_ENTRY, QUERY_VIOLATION };
+enum { QUERY_ALL_ENTRIES, QUERY_ROW_ENTRY, QUERY_VIOLATION };
 enum { ENTRY_APPEND, ENTRY_INSERT, ENTRY_DELETE, ENTRY_SEEK };
 
 /* Makes a CREATE INDEX compile to a query. All fields but the first are results. */
@@ -150,47 +150,32 @@ static int adoptBuiltTree(BtShared *pBt, Pgno iTableRoot, const char *zDefinitio
 
 /* ---- Queries, whose rows are index records ---- */
 
-/* Stores the entry of the current row of iTable in regRecord. Jumps to *pSkipLabel if the row has none. */
-static void codeRowEntry(Parse *pParse, Index *pIndex, int iTable, int regRecord, int *pSkipLabel){
+/* Outputs the entry of the current row of iTable, if it has one. */
+static void codeRowEntry(Parse *pParse, Index *pIndex, int iTable){
   Vdbe *v = pParse->pVdbe;
-  int address = sqlite3VdbeCurrentAddr(v);
-  sqlite3GenerateIndexKey(pParse, pIndex, iTable, regRecord, 0, pSkipLabel, 0, 0);
+  int address = sqlite3VdbeCurrentAddr(v), regRecord = ++pParse->nMem, skipLabel;
+  sqlite3GenerateIndexKey(pParse, pIndex, iTable, regRecord, 0, &skipLabel, 0, 0);
   for(; address<sqlite3VdbeCurrentAddr(v); address++){
     VdbeOp *pOp = sqlite3VdbeGetOp(v, address);
     if( pOp->opcode==OP_Column && pOp->p1==iTable ) pParse->db->pIndexQuery->mField |= (u64)1<<MIN(pOp->p2, 63);
   }
+  sqlite3VdbeAddOp2(v, OP_ResultRow, regRecord, 1);
+  sqlite3ResolvePartIdxLabel(pParse, skipLabel);
 }
 
-static void codeSortedEntries(Parse *pParse, Index *pIndex, int iTable, int regRecord){
+static void codeTableScan(Parse *pParse, Index *pIndex, int iTable){
   Vdbe *v = pParse->pVdbe;
-  int iSorter = pParse->nTab++;
-  int endLabel = sqlite3VdbeMakeLabel(pParse), outputLabel = sqlite3VdbeMakeLabel(pParse), skipLabel;
-  int loopAddress;
-  sqlite3VdbeAddOp3(v, OP_SorterOpen, iSorter, 0, pIndex->nKeyCol);
-  sqlite3VdbeSetP4KeyInfo(pParse, pIndex);
-  loopAddress = sqlite3VdbeAddOp2(v, OP_Rewind, iTable, endLabel) + 1;
-  codeRowEntry(pParse, pIndex, iTable, regRecord, &skipLabel);
-  sqlite3VdbeAddOp2(v, OP_SorterInsert, iSorter, regRecord);
-  sqlite3ResolvePartIdxLabel(pParse, skipLabel);
-  sqlite3VdbeAddOp2(v, OP_Next, iTable, loopAddress);
-  sqlite3VdbeAddOp2(v, OP_SorterSort, iSorter, endLabel);
-  loopAddress = sqlite3VdbeGoto(v, outputLabel) + 1;
-  if( IsUniqueIndex(pIndex) ){
-    sqlite3VdbeAddOp4Int(v, OP_SorterCompare, iSorter, loopAddress-1, regRecord, pIndex->nKeyCol);
-    sqlite3UniqueConstraint(pParse, OE_Abort, pIndex);
-  }
-  sqlite3VdbeResolveLabel(v, outputLabel);
-  sqlite3VdbeAddOp3(v, OP_SorterData, iSorter, regRecord, iTable);
-  sqlite3VdbeAddOp2(v, OP_ResultRow, regRecord, 1);
-  sqlite3VdbeAddOp2(v, OP_SorterNext, iSorter, loopAddress);
-  sqlite3VdbeResolveLabel(v, endLabel);
+  int address = sqlite3VdbeAddOp1(v, OP_Rewind, iTable);
+  codeRowEntry(pParse, pIndex, iTable);
+  sqlite3VdbeAddOp2(v, OP_Next, iTable, address+1);
+  sqlite3VdbeJumpHere(v, address);
 }
 
 /* Its parameter is a rowid, or in a table without those a record that starts with the primary key. */
-static void codeRowLookup(Parse *pParse, Index *pIndex, int iTable, int regRecord){
+static void codeRowLookup(Parse *pParse, Index *pIndex, int iTable){
   Vdbe *v = pParse->pVdbe;
   int regRow = ++pParse->nMem;
-  int endLabel = sqlite3VdbeMakeLabel(pParse), skipLabel, i;
+  int endLabel = sqlite3VdbeMakeLabel(pParse), i;
   sqlite3VdbeAddOp2(v, OP_Variable, ++pParse->nVar, regRow);
   if( HasRowid(pIndex->pTable) ){
     sqlite3VdbeAddOp3(v, OP_SeekRowid, iTable, endLabel, regRow);
@@ -201,16 +186,14 @@ static void codeRowLookup(Parse *pParse, Index *pIndex, int iTable, int regRecor
     for(i=0; i<nKey; i++) sqlite3VdbeAddOp3(v, OP_Column, iRow, i, regKey+i);
     sqlite3VdbeAddOp4Int(v, OP_NotFound, iTable, endLabel, regKey, nKey);
   }
-  codeRowEntry(pParse, pIndex, iTable, regRecord, &skipLabel);
-  sqlite3VdbeAddOp2(v, OP_ResultRow, regRecord, 1);
-  sqlite3ResolvePartIdxLabel(pParse, skipLabel);
+  codeRowEntry(pParse, pIndex, iTable);
   sqlite3VdbeResolveLabel(v, endLabel);
 }
 
 /* Replaces the program of a CREATE INDEX in the main database. */
 static void codeIndexQuery(Parse *pParse, Index *pIndex, char *zDefinition){
   struct IndexQuery *pQuery = pParse->db->pIndexQuery;
-  int iTable = pParse->nTab++, regRecord = ++pParse->nMem;
+  int iTable = pParse->nTab++;
   sqlite3KeyInfoUnref(pQuery->pKeyInfo);
   sqlite3DbFree(pParse->db, pQuery->zDefinition);
   pQuery->pKeyInfo = sqlite3KeyInfoOfIndex(pParse, pIndex);
@@ -219,10 +202,10 @@ static void codeIndexQuery(Parse *pParse, Index *pIndex, char *zDefinition){
   sqlite3VdbeSetNumCols(pParse->pVdbe, 1);
   sqlite3CodeVerifySchema(pParse, 0);
   sqlite3OpenTable(pParse, iTable, 0, pIndex->pTable, OP_OpenRead);
-  if( pQuery->eKind==QUERY_SORTED_ENTRIES ){
-    codeSortedEntries(pParse, pIndex, iTable, regRecord);
+  if( pQuery->eKind==QUERY_ALL_ENTRIES ){
+    codeTableScan(pParse, pIndex, iTable);
   }else if( pQuery->eKind==QUERY_ROW_ENTRY ){
-    codeRowLookup(pParse, pIndex, iTable, regRecord);
+    codeRowLookup(pParse, pIndex, iTable);
   }else{
     sqlite3UniqueConstraint(pParse, OE_Abort, pIndex);
   }
@@ -262,6 +245,14 @@ struct IndexTree *tenure_create_index_tree(sqlite3 *db){
   p->pKeyInfo = sqlite3KeyInfoRef(db->pIndexQuery->pKeyInfo);
   p->nUniqueField = db->pIndexQuery->nUniqueField;
   return p;
+}
+
+/* Returns the collation of a field of the entries, or 0 after the last one. */
+const char *tenure_describe_index_field(struct IndexTree *p, int iField, int *pIsDescending){
+  KeyInfo *pKeyInfo = p->pKeyInfo;
+  if( iField>=pKeyInfo->nAllField ) return 0;
+  *pIsDescending = pKeyInfo->aSortFlags[iField] & KEYINFO_ORDER_DESC;
+  return pKeyInfo->aColl[iField] ? pKeyInfo->aColl[iField]->zName : sqlite3StrBINARY;
 }
 
 void tenure_free_index_tree(struct IndexTree *p){

@@ -8,9 +8,10 @@ use rusqlite::ffi::{SQLITE_CONSTRAINT, SQLITE_NOMEM, SQLITE_OK, sqlite3, sqlite3
 use tenure_protocol::page::PageNumber;
 use tenure_protocol::{SqlError, SqlState};
 use tenure_sql::map_error;
-use tenure_transaction::{FieldSet, TreeId};
+use tenure_transaction::{FieldFormat, FieldSet, TreeId};
 
 use super::statement::convert_string;
+use super::trees::find_collation;
 use super::{Handle, Statement};
 use crate::coroutine::with_current_task;
 
@@ -31,8 +32,8 @@ pub trait PreparedIndexChange {
 #[repr(C)]
 #[derive(Clone, Copy)]
 pub enum IndexQuery {
-    /// Fails at a duplicate of a unique key.
-    SortedEntries,
+    /// In the order of their rows.
+    AllEntries,
     /// Its parameter is a row's rowid, or its record in a table without rowids.
     RowEntry,
     /// Always fails as at a duplicate.
@@ -73,6 +74,11 @@ unsafe extern "C" {
     ) -> c_int;
     fn tenure_read_free_list(connection: *mut sqlite3) -> c_int;
     fn tenure_create_index_tree(connection: *mut sqlite3) -> *mut RawTree;
+    fn tenure_describe_index_field(
+        tree: *mut RawTree,
+        index: c_int,
+        is_descending: &mut c_int,
+    ) -> *const c_char;
     fn tenure_free_index_tree(tree: *mut RawTree);
     fn tenure_add_first_trunk(tree: *mut RawTree, trunk: &mut u32) -> c_int;
     fn tenure_open_index_tree(tree: *mut RawTree, is_write: c_int) -> c_int;
@@ -85,7 +91,14 @@ unsafe extern "C" {
     ) -> c_int;
 }
 
-/// A B-tree whose pages are on the free list. Each method starts a transaction on the main database, which
+#[derive(Clone)]
+pub struct IndexOrder {
+    pub fields: Vec<FieldFormat>,
+    /// How many of `fields` are unique unless one is NULL. Zero if there is no such constraint.
+    pub unique_field_count: usize,
+}
+
+/// A B-tree whose pages are on the free list. Each use of its pages starts a transaction on the main database, which
 /// the caller must end. After a rollback of any write, it must not be used again.
 // SAFETY, for all of this file: `raw` is live until the drop, and `handle` keeps its connection open.
 pub struct IndexTree {
@@ -95,6 +108,7 @@ pub struct IndexTree {
     pub definition: CString,
     /// Those of a row's record on which its entry depends.
     pub fields: FieldSet,
+    unique_field_count: usize,
 }
 
 impl Handle {
@@ -115,6 +129,7 @@ impl Handle {
                 _handle: self.clone(),
                 definition: unsafe { CStr::from_ptr(query.definition) }.into(),
                 fields: FieldSet(query.fields),
+                unique_field_count: query.unique_field_count as usize,
             })
         })
     }
@@ -173,6 +188,32 @@ impl Handle {
 }
 
 impl IndexTree {
+    pub fn describe_order(&self) -> Result<IndexOrder, SqlError> {
+        let (raw, mut fields, mut is_descending) = (self.raw.as_ptr(), Vec::new(), 0);
+        while let Some(name) = unsafe {
+            convert_string(tenure_describe_index_field(
+                raw,
+                fields.len() as c_int,
+                &mut is_descending,
+            ))
+        } {
+            let create_error = || {
+                SqlError::new(
+                    SqlState::INTERNAL_ERROR,
+                    format!("collation {name} has no sort key"),
+                )
+            };
+            fields.push(FieldFormat {
+                collation: find_collation(name).ok_or_else(create_error)?,
+                is_descending: is_descending != 0,
+            });
+        }
+        Ok(IndexOrder {
+            fields,
+            unique_field_count: self.unique_field_count,
+        })
+    }
+
     /// Precedes any other use. The file must report the result as reserved from then on.
     pub fn add_first_trunk(&self) -> Result<PageNumber, SqlError> {
         let mut trunk = 0;

@@ -45,7 +45,7 @@ pub use environment::SystemEnvironment;
 pub use functions::{convert_result, convert_value, register_dialect_functions};
 pub use handle::{Handle, TransactionState};
 pub use imported::{confine_definition, keeps_stored_forms, load_schema_with_limits};
-pub use index_build::{EntryOperation, IndexQuery, IndexTree, PreparedIndexChange};
+pub use index_build::{EntryOperation, IndexOrder, IndexQuery, IndexTree, PreparedIndexChange};
 pub use key_hook::enable_key_queue;
 pub use pragma::{PragmaAssignment, check_pragma_change, format_pragma_changes};
 pub use routine_hook::RawSubtransaction;

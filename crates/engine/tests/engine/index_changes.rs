@@ -504,3 +504,40 @@ async fn drop_reads_no_leaf_while_it_excludes_commits() {
     assert!(count_fetched_pages() < 40);
     assert_index_count(&fixture, "0").await;
 }
+
+#[tokio::test]
+async fn sort_has_the_order_of_sqlite_in_bounded_memory() {
+    let mut config = create_config(200);
+    config.limits.max_memory_bytes = 8 << 20;
+    let sql = format!(
+        "CREATE TABLE t(label, amount NUMERIC, span INTERVAL, name TEXT COLLATE NOCASE, long TEXT);;\
+         INSERT INTO t(label, amount, span, name, long) SELECT NULL, (i * 7919 % 1000 - 500)::numeric / 7, \
+           (i * 31 % 900) * interval '1 hour', CASE i % 2 WHEN 0 THEN upper(md5(i::text)) ELSE md5(i::text) END, \
+           CASE WHEN i % 20 = 0 THEN repeat(md5(i::text), 3000) END FROM {};;\
+         UPDATE t SET label = (rowid - 1500) * rowid * rowid * rowid WHERE rowid % 5 = 0;;\
+         UPDATE t SET label = (rowid - 1500) / 3.0 WHERE rowid % 5 = 1;;\
+         UPDATE t SET label = name WHERE rowid % 5 = 2;;\
+         UPDATE t SET label = randomblob(rowid % 4) WHERE rowid % 5 = 3",
+        format_series(3000)
+    );
+    let fixture = Fixture::create_with_config(config, &sql).await;
+    let [mut client] = fixture.connect();
+    for columns in [
+        "label",
+        "label DESC, amount",
+        "amount DESC, span",
+        "span, name DESC",
+        "long",
+    ] {
+        client
+            .query(&format!(
+                "DROP INDEX IF EXISTS t_label;; CREATE INDEX t_label ON t({columns})"
+            ))
+            .await;
+        assert_eq!(
+            client.query("PRAGMA integrity_check").await,
+            ["ok"],
+            "{columns}"
+        );
+    }
+}

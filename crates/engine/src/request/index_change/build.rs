@@ -14,6 +14,7 @@ use tenure_protocol::{Lsn, SqlError};
 use tenure_transaction::{LockRequest, TreeId};
 
 use super::entries::{EntryBatch, read_concurrently};
+use super::sorter::{SortedEntries, Sorter};
 use super::target::{IndexDefinition, find_schema_row};
 use crate::connection::Connection;
 use crate::coroutine::{self, record_work};
@@ -131,25 +132,51 @@ impl<'a> IndexBuild<'a> {
     }
 
     pub async fn load_entries(&mut self) -> Result<(), BuildError> {
-        let (task, handle) = (&self.context.task, self.reader.connection.handle.clone());
-        let prepare_query =
-            || handle.prepare_index_query(&self.definition.statement, IndexQuery::SortedEntries);
-        let (mut query, mut has_more) = (coroutine::run(task, prepare_query).await?, true);
+        let task = &self.context.task;
         self.report_progress(IndexPhase::Sorting, 0);
-        while has_more {
-            let mut batch = EntryBatch::default();
-            let fill_batch = || {
-                while has_more && !batch.is_full() {
-                    has_more = batch.read_entry(&mut query)?;
-                }
-                Ok(())
-            };
-            coroutine::run(task, fill_batch).await?;
+        let mut entries = coroutine::run(task, || self.sort_entries()).await?;
+        while let Some(batch) = coroutine::run(task, || entries.read_batch()).await? {
+            if batch.count_entries() == 0 {
+                return Ok(());
+            }
             self.commit_entries(EntryOperation::Append, &batch).await?;
             self.loaded_entry_count += batch.count_entries();
             self.report_progress(IndexPhase::Loading, 0);
         }
-        Ok(())
+        Err(self.create_violation_error().await)
+    }
+
+    /// Runs on a coroutine.
+    fn sort_entries(&self) -> Result<SortedEntries, SqlError> {
+        let (handle, order) = (
+            &self.reader.connection.handle,
+            self.index.tree.describe_order()?,
+        );
+        let mut query =
+            handle.prepare_index_query(&self.definition.statement, IndexQuery::AllEntries)?;
+        let (mut sorter, mut has_more) = (Sorter::new(&self.context.task.context, &order), true);
+        let max_size = self.context.shared.config.limits.spill_threshold_bytes;
+        while has_more {
+            let mut chunk = EntryBatch::default();
+            while has_more && chunk.get_size() <= max_size / 16 {
+                has_more = chunk.read_entry(&mut query)?;
+            }
+            sorter.add_chunk(chunk)?;
+        }
+        sorter.finish(max_size / 2)
+    }
+
+    /// Returns what an exclusive `CREATE UNIQUE INDEX` reports at a duplicate.
+    async fn create_violation_error(&self) -> BuildError {
+        let (handle, statement) = (&self.reader.connection.handle, &self.definition.statement);
+        let run_query = || {
+            handle
+                .prepare_index_query(statement, IndexQuery::Violation)?
+                .step()
+        };
+        (coroutine::run(&self.context.task, run_query).await)
+            .expect_err("the query always fails")
+            .into()
     }
 
     /// Runs rounds until the next one would be short.
@@ -301,13 +328,9 @@ impl<'a> IndexBuild<'a> {
     ) -> Result<(), BuildError> {
         self.acquire_write_lock().await?;
         let (task, index) = (&self.context.task, &mut self.index);
-        let (reader, statement) = (&self.reader.connection.handle, &self.definition.statement);
         let commit = |connection: &mut Connection| match change(index)? {
-            true => connection.handle.commit_main_database(),
-            false => (reader
-                .prepare_index_query(statement, IndexQuery::Violation)?
-                .step())
-            .map(drop),
+            true => connection.handle.commit_main_database().map(|()| true),
+            false => Ok(false),
         };
         self.writer.view.allow_writes();
         task.defer_preemption();
@@ -316,7 +339,10 @@ impl<'a> IndexBuild<'a> {
         let release_result = self.writer.release_snapshot();
         self.last_commit_lsn = self.context.shared.store.get_head().lsn;
         self.end_commit();
-        Ok(result.and(release_result)?)
+        match result? {
+            true => Ok(release_result?),
+            false => Err(self.create_violation_error().await),
+        }
     }
 
     /// Fails if the tree's pages may have been reused.

@@ -10,11 +10,11 @@ use crate::request::scope::RequestContext;
 use crate::sqlite::{Statement, StepResult};
 
 /// Bounds the time under the write lock, and the record behind which other commits queue.
-const MAX_BATCH_SIZE: usize = 128 << 10;
+const MAX_BATCH_SIZE: usize = 384 << 10;
 /// An item that has missed this often, as in a long overflow chain, waits for its further pages.
 const MAX_DEFERRED_MISS_COUNT: usize = 8;
 
-/// The index records of one commit.
+/// Index records. A full batch is enough for one commit.
 #[derive(Default)]
 pub struct EntryBatch {
     bytes: Vec<u8>,
@@ -26,8 +26,12 @@ impl EntryBatch {
         self.end_offsets.len()
     }
 
+    pub fn get_size(&self) -> usize {
+        self.bytes.len() + size_of_val(&self.end_offsets[..])
+    }
+
     pub fn is_full(&self) -> bool {
-        self.bytes.len() >= MAX_BATCH_SIZE
+        self.get_size() >= MAX_BATCH_SIZE
     }
 
     /// Adds the next row of `query`, and returns false if it has none. Runs on a coroutine.
@@ -41,15 +45,22 @@ impl EntryBatch {
                 "an index entry is not a record",
             ));
         };
-        self.bytes.extend_from_slice(&record);
-        self.end_offsets.push(self.bytes.len());
+        self.add_entry(&record);
         Ok(true)
     }
 
+    pub fn add_entry(&mut self, record: &[u8]) {
+        self.bytes.extend_from_slice(record);
+        self.end_offsets.push(self.bytes.len());
+    }
+
+    pub fn get_entry(&self, index: usize) -> &[u8] {
+        let start = index.checked_sub(1).map_or(0, |it| self.end_offsets[it]);
+        &self.bytes[start..self.end_offsets[index]]
+    }
+
     pub fn iter_entries(&self) -> impl Iterator<Item = &[u8]> {
-        (self.end_offsets.iter()).scan(0, |start, &end| {
-            Some(&self.bytes[std::mem::replace(start, end)..end])
-        })
+        (0..self.count_entries()).map(|index| self.get_entry(index))
     }
 }
 

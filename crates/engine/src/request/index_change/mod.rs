@@ -3,12 +3,13 @@
 //! The statement then runs like any schema change, and SQLite takes what was prepared.
 //!
 //! - `target` decides whether a statement is worth that.
-//! - `build` writes the entries of a new index, with the reads of `entries`.
+//! - `build` writes the entries of a new index, which `entries` reads and `sorter` orders.
 //! - `exclusion` finds a moment at which no transaction writes the table.
 
 mod build;
 mod entries;
 mod exclusion;
+mod sorter;
 mod target;
 
 use std::rc::{Rc, Weak};

@@ -123,7 +123,7 @@ impl TreeHook {
     }
 }
 
-fn find_collation(name: &str) -> Option<Collation> {
+pub fn find_collation(name: &str) -> Option<Collation> {
     let mut collations = tenure_sql::COLLATIONS.iter();
     let custom = collations.find(|it| it.name.eq_ignore_ascii_case(name));
     (custom.map(|it| Collation::Custom(it.create_sort_key))).or(Collation::find_built_in(name))

@@ -23,7 +23,7 @@ use tenure_transaction::{
     Key, LockMode, Read, RemovedRow, RowLocation, RowWrite, TreeId, TreeSchema, WriteBuffer,
 };
 
-pub(super) use self::hook::TreeHook;
+pub(super) use self::hook::{TreeHook, find_collation};
 pub(super) use self::lock_functions::register_lock_functions;
 pub use self::lock_functions::{ClauseOutcome, ClauseRow};
 
