@@ -80,3 +80,12 @@ The chain in memory has no images. The upload size bounds it, or the memory limi
 The cache is one file written as a ring and indexed in memory. Pointers carry checksums, so a torn,
 overwritten or corrupt block is a miss, and the cache needs no sync, lock or recovery, and one
 descriptor. It does not survive a restart, which costs a cold start on S3.
+
+## Bulk loads
+
+A merge needed four layers, so a load, a full `UPDATE` and a `VACUUM` left three copies for ever. A history layer on the stack also kept every delta,
+which `net_size` does not show. A collection now merges the expired layers whose objects exceed 1.4 times the database. A branch counts only its own
+layers, or it would copy its ancestor. The summary of a single layer must sort before that layer, or each collection would drop the summary instead.
+
+Merging layers of new pages frees nothing, and its inputs stay for the retention period. With a ratio of 7 for those, the model writes 3.45 bytes for
+each byte of a 10 GiB load in 14 MiB uploads, at a depth of at most 19, and 2.77 in commits of 48 MiB, at 17. A real load of 1 GB in such commits left 1.8 GB.

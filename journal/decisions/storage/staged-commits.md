@@ -60,3 +60,15 @@ The runs with 384 KiB directly followed those with 16 MiB, and may include their
 | While it commits | 4.6 / 4.4 / 4.3 | 154 / 176 / 113 |
 
 The cause was not isolated. Three acceptors, the object store and the spill shared the disk, so the next step is a run with separate disks.
+
+Two later runs with 340 MB, at a real scheduling priority and with unchanged pacing, did not settle it. Other work still shared the disk.
+
+| Neighbour's p99, ms | First run | Second run |
+| --- | --- | --- |
+| No large transaction | 12 / 14 / 13 | 169 / 136 / 12 |
+| While it commits | 14 / 12 / 55 | 181 / 122 / 231 |
+
+## A full disk
+
+On a spill volume of 240 MB, with a table of 290 MB, a full `UPDATE`, `CREATE INDEX`, `VACUUM` and an update after a savepoint each failed with `53100`,
+also while another process filled the volume. Each left the volume empty and the rows unchanged, and the node stayed below 200 MiB.
