@@ -319,6 +319,21 @@ static int seekIndexEntry(BtCursor *pCur, const u8 *pRecord, int nRecord, int nF
   return rc==SQLITE_DONE ? SQLITE_OK : rc;
 }
 
+/* Reads the pages among which balance_nonroot() would distribute the cells of the cursor's page. */
+static int readSiblingPages(BtCursor *pCur){
+  MemPage *pParent;
+  int rc = SQLITE_OK, iLast, i;
+  u32 unusedField;
+  if( pCur->iPage<=0 ) return SQLITE_OK;
+  pParent = pCur->apPage[pCur->iPage-1];
+  iLast = MIN(MAX(pCur->aiIdx[pCur->iPage-1]+1, 2), pParent->nCell);
+  for(i=MAX(iLast-2, 0); i<=iLast && rc==SQLITE_OK; i++){
+    const u8 *pChild = i<pParent->nCell ? findCell(pParent, i) : &pParent->aData[pParent->hdrOffset+8];
+    rc = readPageField(pCur->pBt, get4byte(pChild), 0, &unusedField);
+  }
+  return rc;
+}
+
 /* Returns SQLITE_CONSTRAINT, with no effect, if an insert would repeat a unique key. */
 int tenure_change_index_tree(struct IndexTree *p, int eOperation, const u8 *pRecord, int nRecord){
   BtCursor *pCur = &p->cursor;
@@ -333,7 +348,7 @@ int tenure_change_index_tree(struct IndexTree *p, int eOperation, const u8 *pRec
     if( rc || iOrder==0 ) return rc ? rc : SQLITE_CONSTRAINT;
   }
   rc = seekIndexEntry(pCur, pRecord, nRecord, p->pKeyInfo->nAllField, &iOrder);
-  if( rc || eOperation==ENTRY_SEEK ) return rc;
+  if( rc || eOperation==ENTRY_SEEK ) return rc ? rc : readSiblingPages(pCur);
   if( (iOrder==0)!=(eOperation==ENTRY_DELETE) ) return SQLITE_CORRUPT_INDEX;
   return iOrder==0 ? tenure_delete_stored(pCur) : tenure_insert_stored(pCur, 0, pRecord, nRecord, iOrder);
 }

@@ -47,7 +47,7 @@ pub enum EntryOperation {
     Append,
     Insert,
     Delete,
-    /// Only reads the pages that lead to the entry.
+    /// Only reads the pages that lead to the entry, and those that a split would need.
     Seek,
 }
 
