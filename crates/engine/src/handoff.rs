@@ -3,7 +3,6 @@
 //! A candidate runs no requests. It follows the log with [`Database::apply_record`] or
 //! [`Database::skip_to`], and takes pages that the old writer copied at the candidate's head.
 
-use std::iter::once;
 use std::sync::Arc;
 
 use bytes::BytesMut;
@@ -15,6 +14,8 @@ use tenure_protocol::page::{PAGE_SIZE, PageImage, PageNumber};
 use tenure_protocol::record::Record;
 use tenure_protocol::schema_pages::SchemaReferences;
 use tenure_protocol::statement::{PragmaSet, SessionState};
+use tenure_sql::Translation;
+use tokio::sync::mpsc::unbounded_channel;
 use tokio::task::yield_now;
 
 use crate::connection::Connection;
@@ -173,43 +174,73 @@ impl Database {
         }
         let statements = Arc::<[_]>::from(statements);
         self.load_schema_pages().await;
-        let Some(mut first_connection) = self.open_warm_connection().await else {
-            return;
+        let mut translator = match statements.len() >= MIN_BACKGROUND_STATEMENT_COUNT {
+            true => self.open_warm_connection().await,
+            false => None,
         };
+        let schema_lsn = translator.as_ref().map(|it| it.view.get_schema_lsn());
+        let other_count =
+            connection_count.min(WARM_STATEMENT_COUNTS.len()) - translator.iter().len();
+        let (translation_task, (sender, mut translations)) =
+            (self.create_task(), unbounded_channel());
         let translate = async {
-            if statements.len() >= MIN_BACKGROUND_STATEMENT_COUNT {
-                let translate = |it: &mut Connection| it.translate_hot_statements(&statements);
-                let _ = first_connection.run(&self.create_task(), translate).await;
+            let translate =
+                |it: &mut Connection| it.translate_hot_statements(statements.clone(), sender);
+            if let Some(translator) = &mut translator
+                && let Err(error) = translator.run(&translation_task, translate).await
+            {
+                // `run` has cleared it, and translations may still be queued.
+                translation_task.failure.report_error(error);
             }
         };
-        let open_others = stream::iter(1..connection_count.min(WARM_STATEMENT_COUNTS.len()))
-            .filter_map(|_| self.open_warm_connection())
-            .collect::<Vec<_>>();
-        let ((), other_connections) = join(translate, open_others).await;
-        let (connections, task) = (
-            once(first_connection).chain(other_connections),
-            self.create_task(),
-        );
-        for (mut connection, statement_count) in connections.zip(WARM_STATEMENT_COUNTS) {
-            for (index, statement) in statements.iter().enumerate().take(statement_count).rev() {
-                if index % STATEMENTS_PER_YIELD == 0 {
-                    yield_now().await;
-                }
-                if self.shared.is_closed.get() {
-                    return;
-                }
-                let _ = connection
-                    .prepare_plan(
-                        &task,
-                        &statement.sql,
-                        &statement.parameter_types,
-                        &Default::default(),
-                    )
+        let compile = async {
+            let connections =
+                stream::iter(0..other_count.max(1)).filter_map(|_| self.open_warm_connection());
+            let mut connections = connections.collect::<Vec<_>>().await.into_iter();
+            if let Some(connection) = connections.next() {
+                let has_same_schema = schema_lsn == Some(connection.view.get_schema_lsn());
+                // After a failed page read, a translation may lack the types of its columns.
+                let is_valid = |_: &_| has_same_schema && !translation_task.failure.has_error();
+                let receive_translation = async || translations.recv().await?.filter(is_valid);
+                self.compile_statements(connection, &statements, receive_translation)
                     .await;
             }
-            if connection.release_snapshot().is_ok() {
-                self.shared.pool.return_connection(connection, true);
+            connections
+        };
+        let ((), connections) = join(translate, compile).await;
+        for (connection, count) in connections
+            .chain(translator)
+            .zip(&WARM_STATEMENT_COUNTS[1..])
+        {
+            let statements = &statements[..statements.len().min(*count)];
+            self.compile_statements(connection, statements, async || None)
+                .await;
+        }
+    }
+
+    /// Compiles `statements` from the last to the first, and gives `connection` to the pool.
+    async fn compile_statements(
+        &self,
+        mut connection: Box<Connection>,
+        statements: &[HotStatement],
+        mut receive_translation: impl AsyncFnMut() -> Option<Translation>,
+    ) {
+        let task = self.create_task();
+        for (index, statement) in statements.iter().enumerate().rev() {
+            if index % STATEMENTS_PER_YIELD == 0 {
+                yield_now().await;
             }
+            if let Some(translation) = receive_translation().await {
+                connection.cache_translation(statement, translation);
+            }
+            if self.shared.is_closed.get() {
+                return;
+            }
+            let (sql, types) = (&statement.sql, &statement.parameter_types);
+            let _ = (connection.prepare_plan(&task, sql, types, &Default::default())).await;
+        }
+        if connection.release_snapshot().is_ok() {
+            self.shared.pool.return_connection(connection, true);
         }
     }
 

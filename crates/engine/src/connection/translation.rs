@@ -131,29 +131,31 @@ pub(super) fn translate_statement(
     })?
 }
 
-/// Returns the translation of each of `statements` that is short and valid, and adds the relations
-/// that they use to `cache`. Runs on a coroutine.
+/// Sends the translation of each of `statements` that is short and valid, from the last to the first, and
+/// adds the relations that they use to `cache`. Runs on a coroutine.
 pub(super) fn translate_batch(
     statements: Arc<[HotStatement]>,
+    translations: mpsc::UnboundedSender<Option<Translation>>,
     source: &dyn SchemaSource,
     cache: &SchemaCache,
-) -> Result<Vec<Option<Translation>>, SqlError> {
+) -> Result<(), SqlError> {
     static THREADS: Semaphore = Semaphore::const_new(MAX_BATCH_THREAD_COUNT);
     let permit = suspend_until(THREADS.acquire())?;
     // Each query from the other thread would wait for this one.
     let batch_cache = SchemaCache::default();
     Schema::new(source, &batch_cache).read_all_objects()?;
-    let (translations, batch_cache) = run_in_background(source, move |source| {
+    let batch_cache = run_in_background(source, move |source| {
         let (_permit, cache) = (permit, batch_cache);
         let translate_short = |statement: &HotStatement| {
             let sql = (str::from_utf8(&statement.sql).ok())
                 .filter(|sql| sql.len() < MIN_BACKGROUND_SQL_SIZE)?;
             translate(sql, &statement.parameter_types, Schema::new(source, &cache)).ok()
         };
-        (statements.iter().map(translate_short).collect(), cache)
+        let _ = (statements.iter().rev()).all(|it| translations.send(translate_short(it)).is_ok());
+        cache
     })?;
     cache.add_relations(batch_cache);
-    Ok(translations)
+    Ok(())
 }
 
 fn run_in_background<T: Send + 'static>(

@@ -4,34 +4,31 @@ use std::rc::Rc;
 use std::sync::Arc;
 
 use tenure_protocol::SqlError;
+use tenure_sql::{SearchPath, Translation};
+use tokio::sync::mpsc::UnboundedSender;
 
 use super::plan::PLANS_PER_DROP;
 use super::translation::translate_batch;
 use super::{Connection, HotStatement};
-use crate::coroutine::with_current_task;
 
 impl Connection {
-    /// Caches the translations of `statements`, the hottest of which is first. Runs on a coroutine.
+    /// See [`translate_batch`].
     pub fn translate_hot_statements(
         &self,
-        statements: &Arc<[HotStatement]>,
+        statements: Arc<[HotStatement]>,
+        translations: UnboundedSender<Option<Translation>>,
     ) -> Result<(), SqlError> {
-        let translations = translate_batch(statements.clone(), self, &self.relations.schema)?;
-        // After a failed page read, a translation may lack the types of its columns.
-        if with_current_task(|task| task.failure.has_error()) == Some(false) {
-            let mut cache = self.relations.translations.borrow_mut();
-            for (statement, translation) in statements.iter().zip(translations).rev() {
-                if let Some(translation) = translation {
-                    cache.insert(
-                        &statement.sql,
-                        &statement.parameter_types,
-                        &tenure_sql::SearchPath::DEFAULT,
-                        translation.into(),
-                    );
-                }
-            }
-        }
-        Ok(())
+        translate_batch(statements, translations, self, &self.relations.schema)
+    }
+
+    /// `translation` must be for this connection's schema.
+    pub fn cache_translation(&self, statement: &HotStatement, translation: Translation) {
+        self.relations.translations.borrow_mut().insert(
+            &statement.sql,
+            &statement.parameter_types,
+            &SearchPath::DEFAULT,
+            translation.into(),
+        );
     }
 
     /// Frees a bounded part of what dropping the connection would. Returns false if nothing was left.
