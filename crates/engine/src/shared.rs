@@ -4,7 +4,7 @@ use std::cell::{Cell, RefCell, RefMut};
 use std::rc::Rc;
 
 use rustc_hash::FxHashMap;
-use tenure_protocol::statement::StateId;
+use tenure_protocol::statement::{SchemaId, StateId};
 use tenure_protocol::{ConcurrencyControl, IsolationLevel, Lsn, SessionId};
 use tenure_transaction::{Key, LockMode, NotificationQueue, RemovedRow, RowWrite, TreeId};
 
@@ -31,6 +31,8 @@ pub struct Shared {
     /// For each late read, an LSN at or before the snapshot of its transaction. The commits after it are
     /// kept until the session's next request, which brings that transaction.
     pub transit_snapshots: RefCell<FxHashMap<SessionId, Lsn>>,
+    /// A `schema_lsn` of this writer, and the id under which an earlier one had that schema.
+    pub inherited_schema: Cell<Option<(Lsn, SchemaId)>>,
     pub is_frozen: Cell<bool>,
     /// The head at the last freeze. A thaw record after it is not in the successor's log.
     pub frozen_head: Cell<Version>,
@@ -63,6 +65,7 @@ impl Shared {
             workers: Dispatcher::default(),
             concurrency_control: Cell::new(config.concurrency_control),
             transit_snapshots: RefCell::default(),
+            inherited_schema: Cell::default(),
             frozen_head: Cell::default(),
             is_frozen: Cell::new(false),
             late_readers: RefCell::default(),
@@ -193,6 +196,17 @@ impl Shared {
         let mut snapshots = self.transit_snapshots.borrow_mut();
         if !snapshots.is_empty() {
             snapshots.remove(&session);
+        }
+    }
+
+    /// Gateways cache descriptions under it, so it outlasts a handoff.
+    pub fn get_schema_id(&self, schema_lsn: Lsn) -> SchemaId {
+        match self.inherited_schema.get() {
+            Some((lsn, id)) if lsn == schema_lsn => id,
+            _ => SchemaId {
+                writer: self.config.writer,
+                lsn: schema_lsn,
+            },
         }
     }
 

@@ -49,6 +49,7 @@ struct Entry {
     commit: Arc<Commit>,
     /// The `key_count` of the index before this commit.
     start_key_count: u64,
+    size: usize,
 }
 
 /// The commits after some LSN, as they move to another writer.
@@ -154,7 +155,8 @@ impl CommitIndex {
     fn add_commit(&mut self, commit: Arc<Commit>) {
         let start_key_count = self.key_count;
         self.key_count += (commit.writes.len() + commit.key_locks.len()) as u64;
-        self.size += commit.compute_size();
+        let size = commit.compute_size();
+        self.size += size;
         if let Some(filter) = &mut self.filter {
             (commit.writes.iter()).for_each(|write| filter.record_write(write, commit.lsn));
         } else if self.size >= WriteFilter::SIZE {
@@ -164,6 +166,7 @@ impl CommitIndex {
         self.entries.push_back(Entry {
             commit,
             start_key_count,
+            size,
         });
         self.shrink_to(MAX_SIZE);
         if self.count_keys_from(self.indexed_count) <= MAX_UNINDEXED_KEY_COUNT {
@@ -221,8 +224,8 @@ impl CommitIndex {
     }
 
     fn remove_oldest_commit(&mut self) -> Option<Arc<Commit>> {
-        let commit = self.entries.pop_front()?.commit;
-        self.size -= commit.compute_size();
+        let Entry { commit, size, .. } = self.entries.pop_front()?;
+        self.size -= size;
         if self.filter.take_if(|_| self.entries.is_empty()).is_some() {
             self.size -= WriteFilter::SIZE;
         }
@@ -370,12 +373,12 @@ impl CommitIndex {
             let evicted_lsn = first_lsn.map_or(self.removals.get_last_lsn(), |lsn| Lsn(lsn.0 - 1));
             *since = start_lsn.max(max_lsn.map_or(evicted_lsn, |lsn| lsn.min(evicted_lsn)));
         }
-        for Entry { commit, .. } in self.entries.range(self.find_first_index(*since)..) {
+        for Entry { commit, size, .. } in self.entries.range(self.find_first_index(*since)..) {
             let is_full = *remaining_size == 0 || max_lsn.is_some_and(|lsn| lsn <= *since);
             if is_full && commit.lsn > *since {
                 break;
             }
-            *remaining_size = remaining_size.saturating_sub(commit.compute_size());
+            *remaining_size = remaining_size.saturating_sub(*size);
             *since = commit.lsn;
             commits.push(commit.clone());
         }

@@ -11,7 +11,7 @@ use tenure_transaction::{
 
 use super::state::LockState;
 use super::{Predictions, ReleaseHistory, WriteLock};
-use crate::memory::{MemoryAccount, Reservation};
+use crate::memory::{MemoryAccount, Reservation, free_memory};
 
 /// A session with fewer locks is never refused for their memory.
 const MIN_CHECKED_LOCK_COUNT: usize = 128;
@@ -31,6 +31,13 @@ pub struct Locks {
     pub predictions: RefCell<Predictions>,
     pub advisory_releases: RefCell<ReleaseHistory>,
     account: Arc<MemoryAccount>,
+}
+
+impl Drop for Locks {
+    fn drop(&mut self) {
+        let key_count = self.commits.get_mut().count_keys_since(Lsn::ZERO);
+        free_memory(self.commits.take(), key_count as usize);
+    }
 }
 
 impl Locks {

@@ -294,10 +294,7 @@ impl<'a> RunningRequest<'a> {
         let is_shared = transaction.page_writes.is_none()
             && self.session.connection.is_none()
             && context.task.environment.state.get().pragmas == PragmaSet::default();
-        is_shared.then_some(SchemaId {
-            writer: context.shared.config.writer,
-            lsn: version.schema_lsn,
-        })
+        is_shared.then(|| context.shared.get_schema_id(version.schema_lsn))
     }
 
     pub fn finish(

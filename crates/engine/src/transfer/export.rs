@@ -9,7 +9,8 @@ use tokio::sync::oneshot;
 
 use super::delta::SentTransaction;
 use super::image::TransactionImage;
-use super::parts::{AheadPart, Batch, FinalPart, LatePart, encode_part};
+use super::parts::{AheadPart, Batch, FinalPart, LatePart, encode_part, get_part_version};
+use super::recent_commits::CommitExporter;
 use crate::Database;
 use crate::session::{SessionSlot, SessionTable};
 use crate::transaction::Transaction;
@@ -18,7 +19,7 @@ use crate::transaction::Transaction;
 const MAX_BATCH_SIZE: usize = 256 << 10;
 /// Less of a transaction is left for the final part, since most end before the freeze.
 const MIN_AHEAD_SIZE: usize = 16 << 10;
-/// The same for a session's locks, and for the keys of recent commits.
+/// The same for a session's locks.
 const MIN_AHEAD_KEY_COUNT: usize = 64;
 /// If the transactions have more than this to send, they postpone the freeze.
 const MAX_FINAL_SIZE: usize = 4 << 20;
@@ -34,8 +35,7 @@ pub struct TransactionExporter {
     /// Each keeps a lock waiter paused.
     pauses: FxHashMap<SessionId, oneshot::Sender<()>>,
     locks: LockExporter,
-    /// The candidate has the recent commits through this LSN.
-    commit_lsn: Lsn,
+    commits: CommitExporter,
     /// The head at the first part.
     start_lsn: Option<Lsn>,
     snapshot_lsns: Vec<Lsn>,
@@ -53,7 +53,7 @@ impl Database {
             transactions: FxHashMap::default(),
             pauses: FxHashMap::default(),
             locks: LockExporter::default(),
-            commit_lsn: Lsn::ZERO,
+            commits: CommitExporter::default(),
             start_lsn: None,
             snapshot_lsns: Vec::new(),
             unsent_versions: Vec::new(),
@@ -83,7 +83,10 @@ impl TransactionExporter {
     /// Returns about `max_size` bytes of what the candidate lacks, or `None` if that is little enough
     /// for the final part.
     pub fn export_ahead(&mut self, max_size: usize) -> Option<Bytes> {
-        if self.unsent_data.is_empty() {
+        // The candidate installs the final part during its election, but an earlier one before that.
+        if self.database.shared.is_frozen.get() && self.is_caught_up() {
+            return None;
+        } else if self.unsent_data.is_empty() {
             let batch = Some(self.create_ahead_batch()).filter(|batch| !batch.is_empty())?;
             self.unsent_data = encode_part(&self.database.shared, &batch);
         }
@@ -145,17 +148,12 @@ impl TransactionExporter {
                 ));
             }
         }
-        let commits = locks
-            .commits
-            .borrow()
-            .export_since(&mut self.commit_lsn, &mut { usize::MAX });
+        let commits = (self.commits).take_final(&locks.commits.borrow(), get_part_version(&shared));
         let part = FinalPart {
             remainder: (!self.unsent_data.is_empty()).then(|| self.take_ahead_part(usize::MAX)),
             head: shared.store.get_head(),
-            batch: Batch {
-                commits: Some(commits),
-                ..batch
-            },
+            schema: shared.get_schema_id(shared.store.get_head().schema_lsn),
+            batch: Batch { commits, ..batch },
             transactions,
             // This changes the table.
             locks: locks.export(),
@@ -204,10 +202,9 @@ impl TransactionExporter {
         let (mut sessions, locks) = (shared.sessions.borrow_mut(), shared.get_locks());
         let (mut batch, mut remaining_size) = (self.start_batch(&sessions), MAX_BATCH_SIZE);
         self.add_snapshots(&mut batch, &mut remaining_size);
-        let commits = locks.commits.borrow();
-        if commits.count_keys_since(self.commit_lsn) >= MIN_AHEAD_KEY_COUNT as u64 {
-            batch.commits = Some(commits.export_since(&mut self.commit_lsn, &mut remaining_size));
-        }
+        let commits = (self.commits).take_ahead(&locks.commits.borrow(), get_part_version(&shared));
+        remaining_size = remaining_size.saturating_sub(commits.as_ref().map_or(0, Bytes::len));
+        batch.commits.extend(commits);
         batch.locks =
             (self.locks).export_delta(&locks.get_table(), MIN_AHEAD_KEY_COUNT, &mut remaining_size);
         let mut paused_transactions = shared.paused_transactions.borrow_mut();
@@ -234,7 +231,7 @@ impl TransactionExporter {
                     .push((session, sent.take_delta(transaction, &mut remaining_size)));
             }
         }
-        self.was_batch_full = remaining_size == 0;
+        self.was_batch_full = remaining_size == 0 || self.commits.has_queued_deltas();
         batch
     }
 

@@ -4,11 +4,12 @@ use std::rc::Rc;
 
 use rustc_hash::FxHashMap;
 use tenure_protocol::SessionId;
-use tenure_transaction::{CommitIndex, LockTable};
+use tenure_transaction::LockTable;
 
 use super::delta::StagedTransaction;
 use super::image::TransactionImage;
 use super::parts::{AheadPart, Batch, FinalPart, LatePart, decode_part};
+use super::recent_commits::{CommitImporter, check_staged_size};
 use crate::Database;
 use crate::interface::{EngineError, create_transfer_error};
 use crate::locks::AdvisoryLocks;
@@ -18,8 +19,6 @@ use crate::session::{Session, SessionSlot, SessionTable};
 
 /// Above the largest row together with the most rows that a portal can hold.
 const MAX_ENCODED_BATCH_SIZE: usize = 256 << 20;
-/// Fewer locks and recent commits are no reason to refuse a handoff.
-const MIN_CHECKED_LOCK_SIZE: usize = 1 << 20;
 
 /// What was sent ahead. No request uses it.
 #[derive(Default)]
@@ -27,7 +26,7 @@ pub(crate) struct StagedTransactions {
     incomplete_batch: Vec<u8>,
     transactions: FxHashMap<SessionId, StagedTransaction>,
     lock_table: LockTable,
-    commits: CommitIndex,
+    commits: CommitImporter,
     /// They make the cache keep the page versions that the transactions read.
     snapshots: Vec<Rc<Snapshot>>,
 }
@@ -41,6 +40,14 @@ impl Database {
         )
     }
 
+    /// Waits for the thread that indexes the staged commits, for which the final part would otherwise block.
+    pub async fn wait_for_staged_commits(&self) {
+        let exit = self.staged_transactions.borrow_mut().commits.stop_indexer();
+        if let Some(mut exit) = exit {
+            let _ = exit.changed().await;
+        }
+    }
+
     /// Takes the part from [`export_final`](crate::TransactionExporter::export_final), after all records
     /// and temp objects and before any request. After an error, the database must not serve.
     pub fn install_transactions(&self, part: &[u8]) -> Result<(), EngineError> {
@@ -51,7 +58,9 @@ impl Database {
             self.stage_part(&mut staged, remainder)?;
         }
         self.stage_batch(&mut staged, part.batch)?;
-        shared.get_locks().commits.replace(staged.commits);
+        let commits = std::mem::take(staged.commits.join_indexer()?);
+        shared.get_locks().commits.replace(commits);
+        (shared.inherited_schema).set(Some((shared.store.get_head().schema_lsn, part.schema)));
         (staged.lock_table.import_image(part.lock_table))
             .and_then(|()| shared.get_locks().import(part.locks, staged.lock_table))
             .map_err(create_transfer_error)?;
@@ -151,16 +160,14 @@ impl Database {
                 .or_default()
                 .apply_delta(delta, account)?;
         }
-        let commits = &mut staged.commits;
-        (batch.commits.map_or(Ok(()), |delta| commits.import(delta)))
-            .and_then(|()| staged.lock_table.import_delta(batch.locks))
-            .map_err(create_transfer_error)?;
-        let lock_size = staged.lock_table.get_size() + commits.get_size();
-        if lock_size >= MIN_CHECKED_LOCK_SIZE {
-            account
-                .check_growth(lock_size)
-                .map_err(EngineError::TransferMemory)?;
+        for delta in batch.commits {
+            staged.commits.add_delta(delta, account)?;
         }
+        (staged.lock_table.import_delta(batch.locks)).map_err(create_transfer_error)?;
+        check_staged_size(
+            account,
+            staged.lock_table.get_size() + staged.commits.get_size(),
+        )?;
         if let Some(lsns) = batch.snapshot_lsns {
             let open_snapshot = |lsn| {
                 Snapshot::open(

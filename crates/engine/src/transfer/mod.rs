@@ -10,6 +10,7 @@
 //! | `parts` | What they exchange |
 //! | `image` | The small state of one transaction |
 //! | `delta`, `page_delta` | Its buffer, read set, unsent rows and private pages |
+//! | `recent_commits` | The commits since the oldest snapshot |
 //! | `released` | The final part of cluster version 4, for a node of the last release |
 //! | `temp_objects` | The sessions' temp databases |
 
@@ -19,6 +20,7 @@ mod image;
 mod import;
 mod page_delta;
 mod parts;
+mod recent_commits;
 mod released;
 mod temp_objects;
 
@@ -42,6 +44,7 @@ mod tests {
             } else {
                 schema.add_type::<parts::Batch>("ahead batch");
                 schema.add_type::<parts::FinalPart>("final part");
+                schema.add_type::<tenure_transaction::CommitDelta>("recent commits");
                 schema.add_type::<parts::LatePart>("late part");
             }
             schema.add_type::<temp_objects::Contents>("temp objects");

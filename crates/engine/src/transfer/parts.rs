@@ -3,9 +3,10 @@
 use bytes::Bytes;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
+use tenure_protocol::statement::SchemaId;
 use tenure_protocol::version::with_message_version;
 use tenure_protocol::{ClusterVersion, Lsn, SessionId};
-use tenure_transaction::{CommitDelta, LockDelta, LockTableImage, NotificationQueue};
+use tenure_transaction::{LockDelta, LockTableImage, NotificationQueue};
 
 use super::delta::TransactionDelta;
 use super::image::TransactionImage;
@@ -26,7 +27,8 @@ pub(super) struct Batch {
     /// The snapshots whose page versions the candidate must keep, if they have changed.
     pub snapshot_lsns: Option<Vec<Lsn>>,
     pub superseded_pages: Vec<PageVersion>,
-    pub commits: Option<CommitDelta>,
+    /// Each is an encoded [`CommitDelta`](tenure_transaction::CommitDelta).
+    pub commits: Vec<Bytes>,
     pub locks: LockDelta,
     pub ended_transactions: Vec<SessionId>,
     pub transactions: Vec<(SessionId, TransactionDelta)>,
@@ -44,6 +46,8 @@ pub(super) struct FinalPart {
     /// Completes a batch that the freeze interrupted.
     pub remainder: Option<AheadPart>,
     pub head: Version,
+    /// The id under which gateways know the schema of `head`.
+    pub schema: SchemaId,
     pub batch: Batch,
     pub transactions: Vec<TransactionImage>,
     pub lock_table: LockTableImage,
@@ -68,16 +72,19 @@ impl Batch {
         self.recent_writes.is_none()
             && self.snapshot_lsns.is_none()
             && self.superseded_pages.is_empty()
-            && self.commits.is_none()
+            && self.commits.is_empty()
             && self.locks.is_empty()
             && self.ended_transactions.is_empty()
             && self.transactions.is_empty()
     }
 }
 
+pub(super) fn get_part_version(shared: &Shared) -> ClusterVersion {
+    (shared.store.storage.get_cluster_version()).max(ClusterVersion::FIRST_WITH_WRITE_BUFFERS)
+}
+
 pub(super) fn encode_part(shared: &Shared, value: &impl Serialize) -> Bytes {
-    let version = shared.store.storage.get_cluster_version();
-    encode_with_version(version.max(ClusterVersion::FIRST_WITH_WRITE_BUFFERS), value)
+    encode_with_version(get_part_version(shared), value)
 }
 
 pub(super) fn encode_with_version(version: ClusterVersion, value: &impl Serialize) -> Bytes {

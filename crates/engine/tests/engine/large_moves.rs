@@ -321,3 +321,39 @@ async fn stalled_candidate_does_not_prolong_the_wait_of_a_paused_request() {
         assert_eq!(waiter.query(sql).await, ["1"], "{event}");
     }
 }
+
+#[tokio::test]
+async fn long_history_of_commits_moves_wherever_the_freeze_interrupts_it() {
+    for (part_count, awaits_index) in [(0, false), (3, false), (3, true), (usize::MAX, true)] {
+        let fixture = create_fixture(ConcurrencyControl::Optimistic).await;
+        let [mut writer, mut readers @ ..] = fixture.connect::<12>();
+        writer.query(&format_filled_table("item", 5100)).await;
+        for (index, reader) in readers.iter_mut().enumerate() {
+            let sql = format!("BEGIN;; SELECT value FROM item WHERE id = {index} * 500 + 1");
+            reader.query(&sql).await;
+        }
+        for index in 0..100 {
+            let sql = format!("UPDATE item SET value = 1 WHERE id / 50 = {index}");
+            writer.query(&sql).await;
+        }
+        let (successor, mut exporter) =
+            (open_candidate(&fixture), fixture.database.create_exporter());
+        send_ahead(&mut exporter, &successor, part_count);
+        if awaits_index {
+            successor.wait_for_staged_commits().await;
+        }
+        fixture.database.try_freeze().unwrap();
+        let final_part = exporter.export_final();
+        assert_eq!(final_part.len() < 30_000, part_count == usize::MAX);
+        successor.install_transactions(&final_part).unwrap();
+        for (index, reader) in readers.iter_mut().enumerate() {
+            reader.database = successor.clone();
+            let reply = reader
+                .send_sql(&format!("{INCREMENT};; COMMIT"))
+                .await
+                .reply;
+            let expected = (index < 10).then_some(SqlState::SERIALIZATION_FAILURE);
+            assert_eq!(reply.error.map(|error| error.state), expected, "{index}");
+        }
+    }
+}

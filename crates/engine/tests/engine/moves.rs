@@ -564,3 +564,19 @@ async fn waiter_keeps_its_turn_if_a_freeze_follows_its_grant() {
     });
     assert_eq!(values, ["10"], "the later waiter got the lock first");
 }
+
+#[tokio::test]
+async fn schema_keeps_its_id_until_it_changes() {
+    let fixture = create_fixture(ConcurrencyControl::Hybrid).await;
+    let [mut client] = fixture.connect();
+    let mut ids = Vec::new();
+    for sql in [INCREMENT, INCREMENT, INCREMENT, "CREATE TABLE other(x)"] {
+        client
+            .query(&format!("{sql};; BEGIN;; {SELECT_FIRST}"))
+            .await;
+        ids.push(client.state.schema.unwrap());
+        client.query("COMMIT").await;
+        hand_off(&fixture, [&mut client]);
+    }
+    assert!(ids[..3] == [ids[0]; 3] && ids[3] != ids[0], "{ids:?}");
+}
