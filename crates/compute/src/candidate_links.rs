@@ -30,6 +30,8 @@ type Inboxes = Rc<RefCell<FxHashMap<WriterId, mpsc::Sender<CandidateMessage>>>>;
 #[derive(Clone)]
 struct Link {
     sender: Sender<(WriterId, PredecessorMessage)>,
+    /// Another thread encodes these for `sender`. Each feed bounds what it has sent without an acknowledgement.
+    outbox: mpsc::UnboundedSender<(WriterId, PredecessorMessage)>,
     inboxes: Inboxes,
     window: Rc<Semaphore>,
 }
@@ -66,8 +68,11 @@ impl CandidateLinks {
                     (self.runtime.spawn(connect).await).map_err(|_| RpcError::Closed)??;
                 let inboxes = Inboxes::default();
                 tokio::task::spawn_local(dispatch_messages(receiver, Rc::clone(&inboxes)));
+                let (outbox, messages) = mpsc::unbounded_channel();
+                self.runtime.spawn(send_messages(messages, sender.clone()));
                 Link {
                     sender,
+                    outbox,
                     inboxes,
                     window: Rc::new(Semaphore::new(WINDOW_SIZE)),
                 }
@@ -83,6 +88,15 @@ impl CandidateLinks {
     }
 }
 
+async fn send_messages(
+    mut messages: mpsc::UnboundedReceiver<(WriterId, PredecessorMessage)>,
+    sender: Sender<(WriterId, PredecessorMessage)>,
+) {
+    while let Some(message) = messages.recv().await {
+        sender.send(&message);
+    }
+}
+
 async fn dispatch_messages(mut receiver: Receiver<(WriterId, CandidateMessage)>, inboxes: Inboxes) {
     while let Ok((candidate, message)) = receiver.receive().await {
         if let Some(inbox) = inboxes.borrow().get(&candidate) {
@@ -94,7 +108,7 @@ async fn dispatch_messages(mut receiver: Receiver<(WriterId, CandidateMessage)>,
 
 impl CandidateChannel {
     pub fn send(&self, message: PredecessorMessage) {
-        self.link.sender.send(&(self.candidate, message));
+        let _ = self.link.outbox.send((self.candidate, message));
     }
 
     pub fn get_transfer_format(&self) -> TransferFormat {

@@ -4,6 +4,7 @@ use std::cell::{Cell, RefCell};
 use std::rc::Rc;
 use std::time::Duration;
 
+use futures::FutureExt;
 use tenure_consensus::writer::{Action, Timestamp};
 use tenure_engine::{BlockReason, Database};
 use tenure_node::wait_at_failpoint;
@@ -13,7 +14,7 @@ use tenure_protocol::messages::handoff::CandidateMessage;
 use tenure_protocol::messages::session::PinReason;
 use tenure_protocol::{Lsn, Membership};
 use tenure_rpc::Backoff;
-use tokio::task::spawn_local;
+use tokio::task::{spawn_local, yield_now};
 
 use crate::context::ShardContext;
 use crate::execution::{Credits, start_executions};
@@ -77,6 +78,10 @@ impl HostedWriter {
 
     /// Runs the requests that have arrived, and then sends what they produced as one batch.
     pub fn run_turn(self: &Rc<Self>) {
+        if self.candidacy.final_part.start_turn(&self.handle) {
+            let handle = Rc::clone(&self.handle);
+            spawn_local(yield_now().map(move |()| handle.queue_turn()));
+        }
         self.perform_actions();
         self.handle.flush_events();
         self.perform_actions();
@@ -158,8 +163,10 @@ impl HostedWriter {
                     }
                     blockers => Err(blockers),
                 };
+                let feed = self.feed.borrow().clone().filter(|_| result.is_ok());
                 self.handle
                     .update(|machine, now| machine.handle_freeze_result(result, now));
+                feed.inspect(|feed| feed.handle_freeze());
             }),
             Action::ThawEngine => self.with_engine(|engine| engine.thaw()),
             Action::InstallTransaction(session, image) => self.with_engine(|engine| {
@@ -200,6 +207,7 @@ impl HostedWriter {
     }
 
     fn with_engine(&self, operation: impl FnOnce(Database)) {
+        self.candidacy.final_part.install_part(&self.handle);
         if let Some(engine) = self.handle.get_engine() {
             operation(engine);
         }

@@ -40,5 +40,4 @@ Testers and authors of staged commits, sequences and the output gate found these
 
 | Finding | Note |
 | --- | --- |
-| A corrupt `fences/N` fails every restore, even with `--skip-damaged` | Removing the object lets it proceed |
 | A restore without one zone, in which a second member's disk is lost too, can start a log without the omitted acceptor's commits | From reading. It exceeds the fault model |

@@ -47,6 +47,10 @@ impl HostedFeed {
         feed
     }
 
+    pub fn handle_freeze(&self) {
+        self.update_feed(|feed, _| feed.handle_freeze());
+    }
+
     pub fn send_final_state(&self, state: Box<FinalState>) {
         self.update_feed(|feed, _| feed.send_final_state(state));
         self.changed.notify_one();

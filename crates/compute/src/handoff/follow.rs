@@ -16,6 +16,7 @@ use tokio::sync::mpsc;
 use tokio::task::spawn_local;
 use tokio::time::timeout;
 
+use super::final_part::PostponedPart;
 use super::target::{EngineTarget, TargetError};
 use crate::storage::WriterStorage;
 
@@ -28,6 +29,7 @@ type Inbox = mpsc::UnboundedReceiver<PredecessorMessage>;
 /// A writer's role as the candidate of a handoff.
 pub struct Candidacy {
     storage: Rc<WriterStorage>,
+    pub final_part: Rc<PostponedPart>,
     /// Set from the start of the feed until the candidate serves or exits.
     predecessor: RefCell<Option<PredecessorSender>>,
 }
@@ -36,6 +38,7 @@ impl Candidacy {
     pub fn new(storage: &Rc<WriterStorage>) -> Self {
         Self {
             storage: Rc::clone(storage),
+            final_part: Rc::default(),
             predecessor: RefCell::default(),
         }
     }
@@ -57,7 +60,8 @@ impl Candidacy {
 
     async fn follow_writer(self: Rc<Self>, sender: PredecessorSender, inbox: Inbox) {
         let format = TransferFormat::for_peer(sender.get_newest_version());
-        let mut follower = Follower::new(EngineTarget::new(&self.storage, format));
+        let target = EngineTarget::new(&self.storage, format, self.final_part.clone());
+        let mut follower = Follower::new(target);
         let Err(error) = self.apply_messages(&mut follower, &sender, inbox).await;
         if !follower.is_complete() {
             self.storage.writer.fail(error.to_string());

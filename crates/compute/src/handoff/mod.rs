@@ -6,6 +6,7 @@
 //! | Candidate | `follow` | `target` |
 
 mod feed;
+mod final_part;
 mod follow;
 mod page_copy;
 mod source;

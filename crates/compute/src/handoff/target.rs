@@ -11,6 +11,7 @@ use tenure_protocol::page::{PAGE_SIZE, PageNumber, StartupImage};
 use tenure_protocol::{Lsn, SessionId, SqlError};
 use tokio::task::JoinSet;
 
+use super::final_part::{MAX_POSTPONED_SIZE, PostponedPart};
 use crate::storage::WriterStorage;
 
 const QUIESCENCE_POLL_INTERVAL: Duration = Duration::from_millis(5);
@@ -28,16 +29,22 @@ pub enum TargetError {
 pub struct EngineTarget {
     storage: Rc<WriterStorage>,
     format: TransferFormat,
+    final_part: Rc<PostponedPart>,
     temp_objects: TempImporter,
     /// The task that prepares statements. It ends with the feed.
     preparation: JoinSet<()>,
 }
 
 impl EngineTarget {
-    pub fn new(storage: &Rc<WriterStorage>, format: TransferFormat) -> Self {
+    pub fn new(
+        storage: &Rc<WriterStorage>,
+        format: TransferFormat,
+        final_part: Rc<PostponedPart>,
+    ) -> Self {
         Self {
             storage: Rc::clone(storage),
             format,
+            final_part,
             temp_objects: TempImporter::default(),
             preparation: JoinSet::new(),
         }
@@ -108,6 +115,7 @@ impl FeedTarget for EngineTarget {
             }
             StatePart::AwaitStatements => {
                 self.preparation.join_next().await;
+                engine.wait_for_staged_commits().await;
                 if self.format == TransferFormat::Released {
                     self.wait_for_quiescence().await?;
                 }
@@ -131,6 +139,9 @@ impl FeedTarget for EngineTarget {
                 engine.install_released_part(&part)?
             }
             StatePart::StagedTransactions(part) => engine.stage_transactions(&part)?,
+            StatePart::Transactions(part) if part.len() <= MAX_POSTPONED_SIZE => {
+                self.final_part.set_part(part)
+            }
             StatePart::Transactions(part) => engine.install_transactions(&part)?,
             StatePart::ScanResults(results) => engine.install_scan_results(results),
             StatePart::DeferredPages { lsn, pages } => {

@@ -247,6 +247,13 @@ impl<S: FeedSource> Feed<S> {
         }
     }
 
+    /// The engine has frozen. The candidate can apply its last records while the log commits them.
+    pub fn handle_freeze(&mut self) {
+        if let Stage::Following(_) = self.stage {
+            self.send_backlog();
+        }
+    }
+
     /// Performs [`Action::SendFinalState`](crate::writer::Action::SendFinalState).
     pub fn send_final_state(&mut self, state: Box<FinalState>) {
         if self.stage == Stage::Ended {

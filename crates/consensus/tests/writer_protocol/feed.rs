@@ -97,3 +97,13 @@ fn silent_candidate_becomes_unready_and_is_given_up() {
     assert_eq!(acknowledge_message(&mut feed, 20_000), "Failed(TooSlow)");
     assert!(feed.has_ended());
 }
+
+#[test]
+fn freeze_sends_the_last_records_before_their_round() {
+    let part_count = Cell::default();
+    let mut feed = start_ready_feed(&part_count);
+    feed.push_record(&Bytes::from_static(b"record"));
+    assert_eq!(advance_feed(&mut feed, 1), "");
+    feed.handle_freeze();
+    assert_eq!(advance_feed(&mut feed, 1), "Records");
+}

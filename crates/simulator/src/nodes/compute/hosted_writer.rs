@@ -193,7 +193,9 @@ impl HostedWriter {
             Action::FreezeEngine => {
                 self.update_oldest_snapshot();
                 let result = self.update_engine(Engine::try_freeze);
+                let feed = self.feed.borrow().clone().filter(|_| result.is_ok());
                 self.update(|machine, now| machine.handle_freeze_result(result, now));
+                feed.inspect(|feed| feed.update_feed(|feed| feed.handle_freeze()));
             }
             Action::ThawEngine => self.update_engine(|engine| engine.is_frozen = false),
             Action::InstallTransaction(_, image) => {
