@@ -45,7 +45,8 @@ pub(super) struct Gate {
 struct HeldReply {
     sequence: u64,
     condition: Condition,
-    action: Action,
+    /// Boxed, since a reply has hundreds of bytes and moves several times.
+    action: Box<Action>,
 }
 
 impl Gate {
@@ -56,9 +57,9 @@ impl Gate {
         let reply = HeldReply {
             sequence: self.reply_count,
             condition,
-            action,
+            action: action.into(),
         };
-        Some(self.hold_unless_safe(reply)?.action)
+        Some(*self.hold_unless_safe(reply)?.action)
     }
 
     /// Moves the replies whose condition `progress` implies to `actions`. Returns whether the longest wait
@@ -82,7 +83,7 @@ impl Gate {
             released.extend(self.hold_unless_safe(reply));
         }
         released.sort_by_key(|reply| reply.sequence);
-        actions.extend(released.into_iter().map(|reply| reply.action));
+        actions.extend(released.into_iter().map(|reply| *reply.action));
         has_advanced
     }
 

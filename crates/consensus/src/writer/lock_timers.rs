@@ -3,16 +3,17 @@
 //! They stand still during a freeze: a session whose next request is being held is not idle, and
 //! after the final LSN its transaction may be running on the successor.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::time::Duration;
 
+use rustc_hash::FxHashMap;
 use tenure_protocol::SessionId;
 
 use super::Timestamp;
 
 #[derive(Clone, Debug, Default)]
 pub(super) struct LockTimers {
-    timers: BTreeMap<SessionId, Timer>,
+    timers: FxHashMap<SessionId, Timer>,
     queue: BTreeSet<(Duration, SessionId)>,
     paused_at: Option<Timestamp>,
     total_pause: Duration,

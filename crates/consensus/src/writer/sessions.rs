@@ -7,6 +7,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
+use rustc_hash::FxHashMap;
 use tenure_protocol::messages::append::Round;
 use tenure_protocol::messages::handoff::Lease;
 use tenure_protocol::messages::session::{
@@ -107,7 +108,7 @@ impl Session {
 
 #[derive(Clone, Debug, Default)]
 pub(super) struct Sessions {
-    pub table: BTreeMap<SessionId, Session>,
+    pub table: FxHashMap<SessionId, Session>,
     /// The links that get notices, with their holder if they have attached.
     pub links: BTreeMap<LinkId, Option<LeaseHolder>>,
     /// The links whose holder may have left for a candidate without detaching.
@@ -166,7 +167,9 @@ impl Sessions {
             .table
             .iter()
             .filter(|(_, session)| session.holder == holder);
-        sessions.map(|(id, _)| *id).collect()
+        let mut ids = Vec::from_iter(sessions.map(|(id, _)| *id));
+        ids.sort_unstable();
+        ids
     }
 
     /// Returns whether session `id` fits within `max_sessions`. Those of a gateway that is down keep
@@ -197,6 +200,7 @@ impl Sessions {
         }
         if self.table.is_empty() {
             self.idle_timer = Some((now, now));
+            self.table.shrink_to_fit();
         }
         Some(session)
     }
@@ -213,7 +217,9 @@ impl Sessions {
             attach_timeout: (self.attach_deadlines.get(&session.holder))
                 .map(|deadline| deadline.saturating_sub(now)),
         };
-        self.table.iter().map(convert).collect()
+        let mut leases = Vec::from_iter(self.table.iter().map(convert));
+        leases.sort_unstable_by_key(|lease| lease.session);
+        leases
     }
 
     pub fn inherit_leases(&mut self, leases: &[Lease], are_complete: bool, now: Timestamp) {
