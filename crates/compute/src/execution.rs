@@ -6,7 +6,7 @@ use std::task::{Context, Waker};
 use std::time::Duration;
 
 use rustc_hash::FxHashMap;
-use tenure_consensus::writer::Execution;
+use tenure_consensus::writer::{Execution, Timestamp, Writer};
 use tenure_engine::{Completion, Database, OutputSink};
 use tenure_node::wait_at_failpoint;
 use tenure_protocol::statement::{Output, Request, SnapshotId};
@@ -105,26 +105,58 @@ pub fn start_executions(
     let mut requests = vec![(session, request), next_request];
     requests.extend(std::iter::from_fn(|| writer.poll_execution()));
     let request_count = requests.len();
+    let Some(batch) = engine.try_start_worker_batch(&mut requests) else {
+        start_batch(writer, credits, engine, requests);
+        return request_count;
+    };
+    let (writer, credits, engine) = (Rc::clone(writer), Rc::clone(credits), engine.clone());
+    tokio::task::spawn_local(async move {
+        let (completions, other_requests) = batch.wait_for_completions().await;
+        writer.update(|machine, now| {
+            for (session, completion) in completions {
+                report_batched_completion(machine, session, completion, now);
+            }
+        });
+        start_batch(&writer, &credits, &engine, other_requests);
+    });
+    request_count
+}
+
+fn report_batched_completion(
+    machine: &mut Writer,
+    session: SessionId,
+    completion: Completion,
+    now: Timestamp,
+) {
+    let execution = Execution {
+        session,
+        gate_lsn: completion.gate_lsn,
+        snapshot: completion.snapshot,
+        is_writing: false,
+    };
+    machine.handle_completion(execution, completion.reply, None, || None, now);
+}
+
+/// Runs `requests` in a batch on this thread, and starts those that it leaves.
+fn start_batch(
+    writer: &Rc<WriterHandle>,
+    credits: &Rc<Credits>,
+    engine: &Database,
+    mut requests: Vec<(SessionId, Request)>,
+) {
     let mut completions = engine.execute_batch(&requests).into_iter();
     writer.update(|machine, now| {
         requests.retain(|&(session, _)| {
             let Some(completion) = completions.next().flatten() else {
                 return true;
             };
-            let execution = Execution {
-                session,
-                gate_lsn: completion.gate_lsn,
-                snapshot: completion.snapshot,
-                is_writing: false,
-            };
-            machine.handle_completion(execution, completion.reply, None, || None, now);
+            report_batched_completion(machine, session, completion, now);
             false
         })
     });
     for (session, request) in requests {
         start_execution(writer, credits, engine.clone(), session, request);
     }
-    request_count
 }
 
 /// Runs `request` until it first waits, and only then gives it a task. Most requests never wait,

@@ -1,7 +1,7 @@
 //! The compute role: hosts the writers of many databases.
 //!
 //! Each [shard](shard) is one thread that owns its writers and its own connections to gateways,
-//! acceptors and page servers, so only a long query crosses threads. A writer is the
+//! acceptors and page servers, so only some reads cross threads. A writer is the
 //! [`Writer`](tenure_consensus::writer::Writer) state machine, which makes every decision, joined
 //! to a [`Database`](tenure_engine::Database), which runs the SQL. This crate is the I/O between
 //! them and the network. It keeps nothing durable.

@@ -13,7 +13,7 @@ use tenure_protocol::{ConcurrencyControl, Lsn, SessionId, SqlError};
 use crate::locks::Predictions;
 use crate::migration::Migrator;
 use crate::pages::{PageCache, PageStore};
-use crate::request::{execute_batch, execute_request, log_exact_marks};
+use crate::request::{WorkerBatch, execute_batch, execute_request, log_exact_marks};
 use crate::session::SessionSlot;
 use crate::shared::Shared;
 use crate::task::Interrupt;
@@ -44,7 +44,7 @@ pub struct Statistics {
     pub memory_bytes: usize,
     /// How often a statement has been undone and run again.
     pub restart_count: u64,
-    /// How many queries have started on worker threads.
+    /// How many queries and batches have started on worker threads.
     pub worker_query_count: u64,
 }
 
@@ -93,6 +93,15 @@ impl Database {
         self.preempt_migration();
         (requests.iter()).for_each(|(session, _)| self.shared.end_transit(*session));
         execute_batch(&self.shared, requests)
+    }
+
+    /// Takes all of `requests` if they are many short autocommit reads, and a worker is idle. Their sessions must differ.
+    pub fn try_start_worker_batch(
+        &self,
+        requests: &mut Vec<(SessionId, Request)>,
+    ) -> Option<WorkerBatch> {
+        self.preempt_migration();
+        WorkerBatch::try_start(&self.shared, requests)
     }
 
     /// Interrupts the session's running request, if any, with `57014`.
@@ -146,6 +155,7 @@ impl Database {
     }
 
     fn interrupt_session(&self, id: SessionId, interrupt: Interrupt) {
+        self.shared.workers.record_interrupt(id, interrupt);
         let mut sessions = self.shared.sessions.borrow_mut();
         match sessions.get_mut(&id) {
             Some(SessionSlot::Running(task)) => task.control.interrupt(interrupt),

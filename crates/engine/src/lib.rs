@@ -67,6 +67,7 @@ pub use memory::NodeMemory;
 pub use pages::{STORED_FORMS_FIELD, write_form_record};
 pub use prefetch::Prefetch;
 pub use release::ReleasedMemory;
+pub use request::WorkerBatch;
 pub use sqlite::initialize_sqlite;
 pub use sqlite::{
     StaticEnvironment, confine_definition, convert_result, convert_value, enable_key_queue,

@@ -95,7 +95,7 @@ pub fn execute_batch(
 }
 
 /// Returns the statement of a request that has only one, from a session without state on the writer.
-fn find_execution<'a>(
+pub fn find_execution<'a>(
     shared: &Shared,
     session: SessionId,
     request: &'a Request,
@@ -114,7 +114,7 @@ fn find_execution<'a>(
 }
 
 /// Returns only a connection that has loaded the head's schema.
-fn take_connection(shared: &Shared, state: &SessionState) -> Option<Box<Connection>> {
+pub fn take_connection(shared: &Shared, state: &SessionState) -> Option<Box<Connection>> {
     if shared.is_closed.get()
         || shared.is_frozen.get()
         || shared.pool.get_idle_connection_count() == 0
@@ -294,7 +294,7 @@ impl Batch<'_> {
 }
 
 /// Runs on a coroutine. Also fails if a transaction of the statement's own could end differently.
-fn execute_plan(
+pub fn execute_plan(
     connection: &Connection,
     task: &Task,
     plan: &Rc<Plan>,

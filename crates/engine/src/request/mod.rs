@@ -1,6 +1,6 @@
 //! Runs requests. Each module imports only those below it in this list.
 //!
-//! - `batch` and `commit_batch` run the short requests of several sessions together.
+//! - `worker_batch`, `batch` and `commit_batch` run the short requests of several sessions together.
 //! - `running` takes a session out of the table, and runs the steps of its request in order.
 //! - `pause` lets a handoff copy the transaction of a step that waits for a lock.
 //! - `step` runs one step, in the session's transaction or in one of its own.
@@ -42,8 +42,10 @@ mod snapshots;
 mod statement;
 mod step;
 mod table_locks;
+mod worker_batch;
 mod write;
 
 pub use self::batch::execute_batch;
 pub use self::marks::log_exact_marks;
 pub use self::running::execute_request;
+pub use self::worker_batch::WorkerBatch;

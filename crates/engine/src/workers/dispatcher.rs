@@ -1,21 +1,28 @@
 //! Chooses a worker for each query of one database.
 
 use std::cell::{Cell, RefCell};
+use std::rc::{Rc, Weak};
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
+use rustc_hash::FxHashMap;
+use tenure_protocol::SessionId;
 use tokio::sync::mpsc;
+use tokio::time::Instant;
 
-use super::messages::{LoadCounter, QueryJob, ReplicaSpec, WorkerUsage};
+use super::messages::{Job, LoadCounter, ReplicaSpec, WorkerUsage};
 use crate::DatabaseConfig;
-use crate::task::TaskContext;
+use crate::task::{Interrupt, TaskContext};
+
+/// The sessions of a batch have no task in the session table that could be interrupted.
+pub type InterruptLog = RefCell<FxHashMap<SessionId, Interrupt>>;
 
 /// The database's use of one worker.
 #[derive(Default)]
 struct ReplicaHandle {
     /// `None` while the worker has no replica that takes new jobs.
-    jobs: Option<mpsc::UnboundedSender<QueryJob>>,
+    jobs: Option<mpsc::UnboundedSender<Job>>,
     load: LoadCounter,
 }
 
@@ -24,6 +31,8 @@ pub struct Dispatcher {
     /// Empty, or one for each worker of the pool.
     replicas: RefCell<Vec<ReplicaHandle>>,
     usage: Arc<WorkerUsage>,
+    interrupt_logs: RefCell<Vec<Weak<InterruptLog>>>,
+    pub next_batch_at: Cell<Option<Instant>>,
     pub query_count: Cell<u64>,
 }
 
@@ -41,13 +50,8 @@ impl Dispatcher {
         (self.replicas.borrow_mut().iter_mut()).for_each(|replica| replica.jobs = None);
     }
 
-    /// Returns the index of the worker that gets `job`. `config` must have workers.
-    pub(super) fn send_job(
-        &self,
-        config: &DatabaseConfig,
-        context: &TaskContext,
-        job: QueryJob,
-    ) -> usize {
+    /// Returns the index of the least loaded worker that the database may use. `config` must have workers.
+    pub(super) fn choose_worker(&self, config: &DatabaseConfig) -> usize {
         let worker_config = config.workers.expect("the database has workers");
         let (workers, mut replicas) = (&worker_config.pool.workers, self.replicas.borrow_mut());
         replicas.resize_with(workers.len(), ReplicaHandle::default);
@@ -62,8 +66,48 @@ impl Dispatcher {
                 replicas[index].jobs.is_none(),
             )
         };
-        let index =
-            (indexes.into_iter().min_by_key(get_cost)).expect("the database may use a worker");
+        (indexes.into_iter().min_by_key(get_cost)).expect("the database may use a worker")
+    }
+
+    /// Returns the index of an idle worker, if the database may start a batch.
+    pub fn find_batch_worker(&self, config: &DatabaseConfig) -> Option<usize> {
+        let workers = &config.workers?.pool.workers;
+        (self
+            .next_batch_at
+            .get()
+            .is_none_or(|time| time <= Instant::now()))
+        .then(|| self.choose_worker(config))
+        .filter(|index| workers[*index].load.count_parts() == 0)
+    }
+
+    /// The result gets each interrupt until it is dropped.
+    pub fn open_interrupt_log(&self) -> Rc<InterruptLog> {
+        let (log, mut logs) = (Rc::default(), self.interrupt_logs.borrow_mut());
+        logs.retain(|log| log.strong_count() > 0);
+        logs.push(Rc::downgrade(&log));
+        log
+    }
+
+    pub fn record_interrupt(&self, session: SessionId, interrupt: Interrupt) {
+        for log in self
+            .interrupt_logs
+            .borrow()
+            .iter()
+            .filter_map(Weak::upgrade)
+        {
+            log.borrow_mut().insert(session, interrupt);
+        }
+    }
+
+    pub fn send_job(&self, config: &DatabaseConfig, context: &TaskContext, index: usize, job: Job) {
+        let (workers, mut replicas) = (
+            &config
+                .workers
+                .expect("the database has workers")
+                .pool
+                .workers,
+            self.replicas.borrow_mut(),
+        );
         let start_replica = || {
             let (sender, jobs) = mpsc::unbounded_channel();
             let _ = workers[index].replicas.send(ReplicaSpec {
@@ -80,11 +124,10 @@ impl Dispatcher {
             .get_or_insert_with(start_replica)
             .send(job);
         self.query_count.update(|count| count + 1);
-        index
     }
 
     /// Counts a part on the worker at `index`, until the result is dropped.
-    pub(super) fn add_load(&self, config: &DatabaseConfig, index: usize) -> [LoadCounter; 2] {
+    pub fn add_load(&self, config: &DatabaseConfig, index: usize) -> [LoadCounter; 2] {
         let pool = config.workers.expect("the database has workers").pool;
         [
             &pool.workers[index].load,

@@ -1,20 +1,22 @@
 //! What a writer's thread and a worker send each other.
 
+use std::rc::Rc;
 use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
 use std::time::Duration;
 
 use bytes::Bytes;
-use tenure_protocol::SqlError;
-use tenure_protocol::statement::{Column, Execution, SessionState};
+use tenure_protocol::statement::{Column, Execution, Output, Reply, Request, SessionState};
+use tenure_protocol::{SessionId, SqlError};
 use tenure_sql::Translation;
 use tenure_transaction::ReadSet;
-use tokio::sync::mpsc;
+use tokio::sync::{mpsc, oneshot};
 
 use crate::DatabaseConfig;
+use crate::connection::{Connection, Plan};
 use crate::pages::{RemotePages, Version};
 use crate::step_inputs::StepInputs;
-use crate::task::SharedBudgets;
+use crate::task::{SharedBudgets, Task};
 
 /// What one database has used on all workers.
 #[derive(Default)]
@@ -28,7 +30,34 @@ pub struct ReplicaSpec {
     pub config: DatabaseConfig,
     pub budgets: SharedBudgets,
     pub usage: Arc<WorkerUsage>,
-    pub jobs: mpsc::UnboundedReceiver<QueryJob>,
+    pub jobs: mpsc::UnboundedReceiver<Job>,
+}
+
+pub enum Job {
+    Query(Box<QueryJob>),
+    Batch(Box<BatchJob>),
+}
+
+type PlanExecutor = fn(&Connection, &Task, &Rc<Plan>, &Execution) -> Result<Vec<Output>, SqlError>;
+
+pub struct BatchedReads {
+    /// Each has one `Execute` step, and all have the same PRAGMAs.
+    pub requests: Vec<(SessionId, Request)>,
+    pub translations: Vec<Arc<Translation>>,
+    /// One for each request.
+    pub translation_indexes: Vec<usize>,
+    /// That of a batch on the writer's thread. Runs on a coroutine.
+    pub execute_plan: PlanExecutor,
+}
+
+pub struct BatchJob {
+    pub reads: Arc<BatchedReads>,
+    pub database_name: String,
+    pub version: Version,
+    pub pages: RemotePages,
+    /// Gets the replies to a prefix of the requests.
+    pub replies: oneshot::Sender<Vec<Reply>>,
+    pub load: [LoadCounter; 2],
 }
 
 /// The worker abandons the query when `parts` is closed.

@@ -7,9 +7,11 @@
 //! - `query` is the request's handle to a query on a worker.
 //! - `dispatcher` chooses the worker, within the database's limit.
 //! - `pool` is the node's threads.
-//! - `replica` runs one database's jobs on one of them, with `read_only` access.
+//! - `batch` runs short reads on a replica.
+//! - `replica` runs one database's queries on one thread, with `read_only` access.
 //! - `messages` is what the two sides send each other.
 
+mod batch;
 mod dispatcher;
 mod messages;
 mod pool;
@@ -17,7 +19,7 @@ mod query;
 mod read_only;
 mod replica;
 
-pub use self::dispatcher::Dispatcher;
-pub use self::messages::{Part, PartOptions};
+pub use self::dispatcher::{Dispatcher, InterruptLog};
+pub use self::messages::{BatchJob, BatchedReads, Job, Part, PartOptions};
 pub use self::pool::{Worker, WorkerConfig, WorkerPool};
 pub use self::query::WorkerQuery;

@@ -1,11 +1,12 @@
 //! The worker threads that the databases of one node share.
 
+use std::rc::Rc;
 use std::time::Duration;
 
 use tokio::sync::mpsc;
 
-use super::messages::{LoadCounter, ReplicaSpec};
-use super::replica::run_replica;
+use super::messages::{Job, LoadCounter, ReplicaSpec};
+use super::replica::Replica;
 
 /// A writer then gets three quarters of a core that it shares with a worker.
 const NICE_INCREMENT: i32 = 5;
@@ -60,5 +61,15 @@ impl Worker {
         while let Some(spec) = self.replicas.recv().await {
             tokio::task::spawn_local(run_replica(spec));
         }
+    }
+}
+
+async fn run_replica(mut spec: ReplicaSpec) {
+    let replica = Rc::new(Replica::new(&spec.config, spec.budgets, spec.usage));
+    while let Some(job) = spec.jobs.recv().await {
+        match job {
+            Job::Query(job) => tokio::task::spawn_local(replica.clone().run_query(job)),
+            Job::Batch(job) => tokio::task::spawn_local(replica.clone().run_batch(job)),
+        };
     }
 }

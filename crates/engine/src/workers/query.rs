@@ -7,7 +7,7 @@ use tenure_protocol::{SqlError, SqlState};
 use tokio::sync::mpsc;
 
 use super::Dispatcher;
-use super::messages::{Event, Part, PartOptions, PartRequest, QueryJob};
+use super::messages::{Event, Job, Part, PartOptions, PartRequest, QueryJob};
 use crate::DatabaseConfig;
 use crate::connection::Plan;
 use crate::pages::{PageProvider, Snapshot};
@@ -39,8 +39,10 @@ impl Dispatcher {
             version: snapshot.get_version(),
             parts: receiver,
         };
+        let worker_index = self.choose_worker(config);
+        self.send_job(config, &task.context, worker_index, Job::Query(job.into()));
         WorkerQuery {
-            worker_index: self.send_job(config, &task.context, job),
+            worker_index,
             snapshot,
             parts,
         }

@@ -13,25 +13,23 @@ use std::time::Duration;
 use tenure_protocol::{Lsn, SqlError};
 use tokio::sync::mpsc;
 
-use super::messages::{
-    Event, Part, PartOptions, PartOutput, PartRequest, QueryJob, ReplicaSpec, WorkerUsage,
-};
+use super::messages::{Event, Part, PartOptions, PartOutput, PartRequest, QueryJob, WorkerUsage};
 use super::read_only::{NoStorage, QueryAccess};
 use crate::DatabaseConfig;
 use crate::connection::{Connection, ConnectionPool, Progress, RunningPlan};
 use crate::memory::reserve_rows;
-use crate::pages::{PageCache, PageStore, Snapshot};
-use crate::task::{Placement, Task, TaskContext};
+use crate::pages::{PageCache, PageStore, Snapshot, Version};
+use crate::task::{Placement, SharedBudgets, Task, TaskContext};
 
 /// Well below the time after which a freeze lets a read finish.
 const PROGRESS_INTERVAL: Duration = Duration::from_millis(4);
 
-struct Replica {
-    context: Rc<TaskContext>,
+pub struct Replica {
+    pub context: Rc<TaskContext>,
     /// Its cache stays empty.
     store: Rc<PageStore>,
-    pool: ConnectionPool,
-    usage: Arc<WorkerUsage>,
+    pub pool: ConnectionPool,
+    pub usage: Arc<WorkerUsage>,
 }
 
 /// The fields are dropped in this order.
@@ -43,26 +41,19 @@ struct OpenQuery {
     run_time: Duration,
 }
 
-pub async fn run_replica(mut spec: ReplicaSpec) {
-    let cache = PageCache::new(Lsn::ZERO, 0, &DatabaseConfig::default());
-    let store = Rc::new(PageStore::new(
-        cache,
-        Rc::new(NoStorage),
-        &spec.config.limits,
-    ));
-    let replica = Rc::new(Replica {
-        context: Rc::new(TaskContext::with_budgets(&spec.config, spec.budgets)),
-        pool: ConnectionPool::new(store.clone(), spec.config.limits),
-        store,
-        usage: spec.usage,
-    });
-    while let Some(job) = spec.jobs.recv().await {
-        tokio::task::spawn_local(replica.clone().run_query(job));
-    }
-}
-
 impl Replica {
-    async fn run_query(self: Rc<Self>, mut job: QueryJob) {
+    pub fn new(config: &DatabaseConfig, budgets: SharedBudgets, usage: Arc<WorkerUsage>) -> Self {
+        let cache = PageCache::new(Lsn::ZERO, 0, &DatabaseConfig::default());
+        let store = Rc::new(PageStore::new(cache, Rc::new(NoStorage), &config.limits));
+        Self {
+            context: Rc::new(TaskContext::with_budgets(config, budgets)),
+            pool: ConnectionPool::new(store.clone(), config.limits),
+            store,
+            usage,
+        }
+    }
+
+    pub async fn run_query(self: Rc<Self>, mut job: Box<QueryJob>) {
         (self.context.database_name).replace(std::mem::take(&mut job.database_name));
         let mut query = OpenQuery::default();
         while let Some(request) = job.parts.recv().await {
@@ -87,9 +78,13 @@ impl Replica {
 
     fn close_query(&self, query: &mut OpenQuery) {
         query.plan = None;
-        if let Some(mut connection) = query.connection.take()
-            && connection.release_snapshot().is_ok()
-        {
+        if let Some(connection) = query.connection.take() {
+            self.return_connection(connection);
+        }
+    }
+
+    pub fn return_connection(&self, mut connection: Box<Connection>) {
+        if connection.release_snapshot().is_ok() {
             let has_spare_memory = self.context.memory_account.has_spare_memory();
             self.pool.return_connection(connection, has_spare_memory);
         }
@@ -148,17 +143,17 @@ impl Replica {
         .await
     }
 
-    async fn open_connection(
+    pub async fn open_connection(
         &self,
         task: &Task,
-        job: &QueryJob,
+        version: Version,
     ) -> Result<Box<Connection>, SqlError> {
-        let (pragmas, schema_lsn) = (task.environment.state.get().pragmas, job.version.schema_lsn);
+        let (pragmas, schema_lsn) = (task.environment.state.get().pragmas, version.schema_lsn);
         let connection = match self.pool.try_take_connection(pragmas, schema_lsn)? {
             Some(connection) => connection,
             None => self.pool.wait_for_connection(pragmas, schema_lsn).await?,
         };
-        let snapshot = Snapshot::open(&self.store, job.version);
+        let snapshot = Snapshot::open(&self.store, version);
         connection.view.open_transaction_snapshot(&snapshot, false);
         Ok(connection)
     }
@@ -174,7 +169,7 @@ impl Replica {
         let (connection, new_plan) = match &mut query.connection {
             Some(connection) => (connection, None),
             slot => {
-                let connection = slot.insert(self.open_connection(task, job).await?);
+                let connection = slot.insert(self.open_connection(task, job.version).await?);
                 let plan = connection
                     .prepare_translated_plan(task, &job.translation)
                     .await?;

@@ -5,10 +5,10 @@ use std::pin::{Pin, pin};
 use std::time::Duration;
 
 use futures::future::join_all;
-use tenure_engine::{Database, DatabaseConfig, Limits, WorkerConfig};
+use tenure_engine::{Database, DatabaseConfig, Limits, WorkerBatch, WorkerConfig};
 use tenure_protocol::page::PAGE_SIZE;
-use tenure_protocol::statement::{CursorId, Execution, RowLimit, Step};
-use tenure_protocol::{ConcurrencyControl, IsolationLevel, SqlState};
+use tenure_protocol::statement::{CursorId, Execution, Request, RowLimit, Step};
+use tenure_protocol::{ConcurrencyControl, IsolationLevel, SessionId, SqlState};
 
 use crate::moves::hand_off;
 use crate::support::*;
@@ -386,4 +386,91 @@ async fn cursor_keeps_its_snapshot_and_random_order_through_writes_and_a_handoff
     ids.sort_unstable();
     assert!(ids.into_iter().eq(1..=2000));
     assert_eq!(count_worker_queries(&fixture.database), 1);
+}
+
+/// The session at index `i` reads the row `i + 1`.
+fn create_point_reads(clients: &[Client], columns: &str) -> Vec<(SessionId, Request)> {
+    let create_read = |client: &Client| {
+        let execution = Execution {
+            parameters: vec![Some(client.id.sequence.to_string().into())],
+            ..create_execution(&format!("SELECT {columns} FROM t WHERE id = $1"))
+        };
+        let request = Request {
+            state: client.state,
+            timeouts: client.timeouts,
+            steps: vec![Step::Execute(execution)],
+        };
+        (client.id, request)
+    };
+    clients.iter().map(create_read).collect()
+}
+
+async fn start_batch(database: &Database, requests: &[(SessionId, Request)]) -> WorkerBatch {
+    let (session, request) = requests[0].clone();
+    database
+        .execute(session, request, &mut CollectingSink::default())
+        .await;
+    loop {
+        match database.try_start_worker_batch(&mut requests.to_vec()) {
+            Some(batch) => return batch,
+            None => tokio::time::sleep(POLL_INTERVAL).await,
+        }
+    }
+}
+
+#[tokio::test]
+async fn batch_sees_every_earlier_commit_and_stops_at_a_failed_read() {
+    let fixture = create_fixture(create_config(start_workers(1))).await;
+    let (database, mut clients) = (&fixture.database, fixture.connect::<20>());
+    for (columns, expected_count) in [("id, value", 20), ("id + 0 / (id - 11), value", 10)] {
+        let requests = create_point_reads(&clients, columns);
+        // A batch also ends early if its worker lacks a page or is not scheduled.
+        for value in 1.. {
+            clients[0]
+                .query(&format!("UPDATE t SET value = {value} WHERE id <= 20"))
+                .await;
+            let (batch, lsn) = (
+                start_batch(database, &requests).await,
+                database.get_head_lsn(),
+            );
+            Client::new(database, 21)
+                .query("UPDATE t SET value = 0 WHERE id <= 20")
+                .await;
+            let (completions, other_requests) = batch.wait_for_completions().await;
+            assert_eq!(other_requests, requests[completions.len()..]);
+            for (session, completion) in &completions {
+                assert_eq!(
+                    decode_rows(&completion.reply.outputs),
+                    [format!("{}|{value}", session.sequence)]
+                );
+                assert_eq!(completion.gate_lsn, Some(lsn));
+            }
+            assert!(completions.len() <= expected_count);
+            if completions.len() == expected_count && value > 3 {
+                break;
+            }
+        }
+    }
+}
+
+#[tokio::test]
+async fn batch_of_a_stuck_worker_returns_its_requests_and_loses_no_cancel() {
+    let (workers, _threads) = create_workers(1);
+    let fixture = create_fixture(create_config(WorkerConfig {
+        min_query_time: Duration::from_secs(1),
+        ..workers
+    }))
+    .await;
+    let requests = create_point_reads(&fixture.connect::<20>(), "value");
+    let batch = start_batch(&fixture.database, &requests).await;
+    fixture.database.cancel(requests[0].0);
+    let (completions, other_requests) = batch.wait_for_completions().await;
+    let errors = completions
+        .into_iter()
+        .map(|(session, it)| (session, it.reply.error.unwrap().state));
+    assert_eq!(
+        Vec::from_iter(errors),
+        [(requests[0].0, SqlState::QUERY_CANCELED)]
+    );
+    assert_eq!(other_requests, requests[1..]);
 }
