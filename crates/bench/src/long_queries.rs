@@ -28,7 +28,7 @@ const INCREMENT_STRIDE: i64 = 7919;
 #[derive(Clone, Copy, Debug, clap::Args)]
 pub struct LongQueryOptions {
     /// Pairs of rows that each query joins and aggregates
-    #[arg(long = "row-pairs", value_name = "N", default_value = "150000")]
+    #[arg(long = "row-pairs", value_name = "N", default_value = "300000")]
     pub pair_count: NonZeroU32,
     /// Sessions that repeat the query
     #[arg(long = "query-sessions", value_name = "N", default_value = "1")]
@@ -38,10 +38,25 @@ pub struct LongQueryOptions {
     pub round_count: NonZeroUsize,
 }
 
+struct Window {
+    time_ns: Range<u64>,
+    commit_count: usize,
+}
+
+async fn measure_window<T>(load: &Load, activity: impl Future<Output = T>) -> (Window, T) {
+    let (start_ns, initial_count) = (load.get_time_ns(), load.get_commit_count());
+    let output = activity.await;
+    let window = Window {
+        time_ns: start_ns..load.get_time_ns(),
+        commit_count: (load.get_commit_count() - initial_count) as usize,
+    };
+    (window, output)
+}
+
 #[derive(Default)]
 pub struct Measurement {
-    control_windows_ns: Vec<Range<u64>>,
-    windows_ns: Vec<Range<u64>>,
+    control_windows: Vec<Window>,
+    windows: Vec<Window>,
     query_times: Vec<Duration>,
 }
 
@@ -60,26 +75,22 @@ pub struct LongQueryReport {
     pub control: WindowReport,
 }
 
-fn compute_rate(count: usize, windows_ns: &[Range<u64>]) -> f64 {
-    let duration_ns: u64 = windows_ns.iter().map(|it| it.end - it.start).sum();
+fn compute_rate(count: usize, windows: &[Window]) -> f64 {
+    let duration_ns: u64 = windows
+        .iter()
+        .map(|it| it.time_ns.end - it.time_ns.start)
+        .sum();
     count as f64 / Duration::from_nanos(duration_ns).as_secs_f64()
 }
 
-fn summarize_windows(
-    windows_ns: &[Range<u64>],
-    waits: &Waits,
-    neighbour_waits: &Waits,
-) -> WindowReport {
+fn summarize_windows(windows: &[Window], waits: &Waits, neighbour_waits: &Waits) -> WindowReport {
     let [waits, neighbour_waits] = [waits, neighbour_waits].map(|waits| {
-        windows_ns
+        windows
             .iter()
-            .flat_map(|window| waits.get_scheduled_in(window.clone()))
+            .flat_map(|window| waits.get_scheduled_in(window.time_ns.clone()))
     });
     WindowReport {
-        commits_per_second: compute_rate(
-            waits.clone().filter(|it| it.is_committed).count(),
-            windows_ns,
-        ),
+        commits_per_second: compute_rate(windows.iter().map(|it| it.commit_count).sum(), windows),
         latency: Percentiles::from_samples(waits.map(|it| it.get_duration())),
         neighbour_latency: Percentiles::from_samples(neighbour_waits.map(|it| it.get_duration())),
     }
@@ -88,10 +99,10 @@ fn summarize_windows(
 impl Measurement {
     pub fn create_report(&self, waits: &Waits, neighbour_waits: &Waits) -> LongQueryReport {
         LongQueryReport {
-            queries_per_second: compute_rate(self.query_times.len(), &self.windows_ns),
+            queries_per_second: compute_rate(self.query_times.len(), &self.windows),
             query_latency: Percentiles::from_samples(self.query_times.iter().copied()),
-            with_queries: summarize_windows(&self.windows_ns, waits, neighbour_waits),
-            control: summarize_windows(&self.control_windows_ns, waits, neighbour_waits),
+            with_queries: summarize_windows(&self.windows, waits, neighbour_waits),
+            control: summarize_windows(&self.control_windows, waits, neighbour_waits),
         }
     }
 }
@@ -160,9 +171,8 @@ impl ReportTable<'_> {
         // The load first works off the backlog from the creation of the table.
         sleep(duration).await;
         for _ in 0..options.round_count.get() {
-            let control_start_ns = load.get_time_ns();
-            sleep(duration).await;
-            let (start_ns, start) = (load.get_time_ns(), Instant::now());
+            let (control_window, ()) = measure_window(load, sleep(duration)).await;
+            let start = Instant::now();
             let repeat_query = async |connection: &mut Connection| {
                 while start.elapsed() < duration {
                     let time = self.time_query(connection).await?;
@@ -170,11 +180,11 @@ impl ReportTable<'_> {
                 }
                 Ok::<_, Failure>(())
             };
-            try_join_all(connections.iter_mut().map(&repeat_query)).await?;
-            measurement
-                .control_windows_ns
-                .push(control_start_ns..start_ns);
-            measurement.windows_ns.push(start_ns..load.get_time_ns());
+            let queries = try_join_all(connections.iter_mut().map(&repeat_query));
+            let (window, result) = measure_window(load, queries).await;
+            result?;
+            measurement.control_windows.push(control_window);
+            measurement.windows.push(window);
         }
         measurement.query_times = query_times.into_inner();
         Ok(measurement)
