@@ -20,7 +20,7 @@ use tenure_protocol::{
 use crate::cluster::get_cluster;
 use crate::coverage::{Event, record_event};
 use crate::nodes::compute::Compute;
-use crate::runtime::{check, get_time};
+use crate::runtime::{check, get_local_time, get_time};
 
 #[derive(Default)]
 pub struct Oracle {
@@ -43,8 +43,11 @@ pub struct Oracle {
 
 struct ConnectedSession {
     database: DatabaseId,
-    /// False from a release until the next result.
+    /// False from a release until the gateway sends a writer the next request.
     has_lease: bool,
+    /// When the last request ended without leaving a transaction, on the gateway's clock.
+    idle_since: Option<Duration>,
+    has_temp_object: bool,
     /// The writer that has acknowledged state which pins the session.
     pinned_writer: Option<WriterId>,
     /// That state is in the gateway, so it pins later writers too.
@@ -128,6 +131,8 @@ impl Oracle {
                 let entry = ConnectedSession {
                     database,
                     has_lease: true,
+                    idle_since: Some(get_local_time()),
+                    has_temp_object: false,
                     pinned_writer: None,
                     is_pin_inherited: false,
                 };
@@ -142,13 +147,26 @@ impl Oracle {
                 self.remove_session(session)
             }
             // The request may have changed the temp objects, which the next one then finds lost.
-            Delivery::Failed(_) => self.set_pin(session, None, false),
-            Delivery::Partial(_) | Delivery::Reply(_) => {
-                if let Some(session) = self.sessions.borrow_mut().get_mut(&session) {
-                    session.has_lease = true;
-                }
+            Delivery::Failed(_) => {
+                self.set_pin(session, None, false);
+                self.update_session(session, |it| {
+                    (it.idle_since, it.has_temp_object) = (Some(get_local_time()), false);
+                });
             }
+            Delivery::Reply(reply) => self.update_session(session, |it| {
+                it.idle_since = reply.state.transaction.is_none().then(get_local_time);
+                it.has_temp_object = reply.state.temp_objects.is_some();
+            }),
+            Delivery::Partial(_) => {}
         }
+    }
+
+    fn update_session(&self, id: SessionId, update: impl FnOnce(&mut ConnectedSession)) {
+        self.sessions.borrow_mut().get_mut(&id).map(update);
+    }
+
+    pub fn record_sent_request(&self, id: SessionId) {
+        self.update_session(id, |it| (it.has_lease, it.idle_since) = (true, None));
     }
 
     pub fn record_lease_release(&self, id: SessionId) {
@@ -157,8 +175,11 @@ impl Oracle {
         {
             record_event(Event::IdleLeaseReleased);
             let settings = get_cluster().scenario.settings;
+            let timeout = Duration::from_millis(settings.idle_lease_timeout.timeout_ms.into());
             check!(
-                settings.idle_lease_timeout.timeout_ms > 0
+                !timeout.is_zero()
+                    && (session.idle_since).is_some_and(|time| time + timeout <= get_local_time())
+                    && !session.has_temp_object
                     && (session.pinned_writer.take().is_none()
                         || settings.session_state == SessionStatePolicy::Migrate),
                 "lease: session {id} released a lease that it must keep"

@@ -16,7 +16,7 @@ use tenure_protocol::messages::gateway_control::{
     GatewayRequest, GatewayResponse, Revocation, SessionInfo,
 };
 use tenure_protocol::messages::probe::LiveGateways;
-use tenure_protocol::messages::session::{GatewayMessage, LeaseHolder};
+use tenure_protocol::messages::session::{GatewayMessage, LeaseHolder, SessionCommand};
 use tenure_protocol::{DatabaseId, Revision, Role, SessionId, SqlError, SqlState, Term, WriterId};
 use tenure_rpc::Endpoint;
 
@@ -135,6 +135,11 @@ impl Gateway {
             match action {
                 Action::DeliverNotifications(..) => unreachable!("no session listens"),
                 Action::Send(endpoint, envelope) => {
+                    if let (_, GatewayMessage::Session(session, SessionCommand::Execute { .. })) =
+                        *envelope
+                    {
+                        get_cluster().oracle.record_sent_request(session);
+                    }
                     self.send_envelope(id, router, endpoint, envelope)
                 }
                 Action::GetRoute { unreachable_term } => {
