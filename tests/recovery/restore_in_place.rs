@@ -250,6 +250,27 @@ async fn older_backup_loses_no_commit_after_a_restore_or_an_undeletion() {
 }
 
 #[tokio::test]
+async fn loss_of_the_catalog_before_the_tombstone_revives_no_predecessor() {
+    let cluster = start_cluster(&[]).await;
+    let (mut earlier, lsn, mut later) = create_history(&cluster).await;
+    let id = cluster.get_database("shop").await["id"].to_string();
+    create_backup(&cluster).await;
+    let previous_lsn = restore_position(&cluster, json!({ "lsn": lsn })).await;
+    let tombstone_path = get_store_path(&cluster).join("deleted").join(&id);
+    wait_until("the tombstone exists", async || tombstone_path.exists()).await;
+    wipe_nodes(&cluster, "controller").await;
+    // This leaves the record of the deletion, which is written first.
+    std::fs::remove_file(tombstone_path).unwrap();
+
+    restore_backup(&cluster, ACCEPTORS).await;
+    let response = cluster.get(&format!("/v1/databases/recovered-{id}")).await;
+    response.expect_status(404);
+    earlier.assert_complete(&cluster).await;
+    restore_position(&cluster, json!({ "lsn": previous_lsn })).await;
+    later.assert_complete(&cluster).await;
+}
+
+#[tokio::test]
 async fn undo_outlasts_the_grace_period() {
     let cluster = start_cluster(&["--deletion-grace-seconds", "0"]).await;
     let (_, lsn, mut later) = create_history(&cluster).await;

@@ -358,10 +358,9 @@ pub fn plan_restoration(
                 Err(Damage::CorruptDeletionRecord(id))
             }
             Some(log) => Ok(log),
-            // The tombstone follows the successor's record.
-            None if lineage.successor.is_some() && !inventory.is_undeleted(id) => {
-                Ok(RestoredLog::MarkedDeleted)
-            }
+            // The tombstone follows the successor's record and the deletion's, and no call waits for it.
+            // So only the backup can show that a missing one was removed.
+            None if lineage.successor.is_some() && !is_deleted => Ok(RestoredLog::MarkedDeleted),
             None => {
                 if let Some(&revision) = inventory.corrupt_access_records.get(&id)
                     && revision > backup.get_revision()
