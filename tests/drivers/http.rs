@@ -104,6 +104,25 @@ async fn batches_commit_once_through_handoffs_replacements_and_lost_nodes() {
 }
 
 #[tokio::test]
+async fn failed_statement_keeps_no_row_in_spite_of_or_fail() {
+    let (cluster, database) = start_shop().await;
+    let client = Client::builder().no_proxy().build().unwrap();
+    let session = cluster.connect(&database).await;
+    let trigger = "CREATE TRIGGER refuse BEFORE INSERT ON items WHEN new.n = 0 BEGIN SELECT raise(FAIL, 'zero'); END";
+    session.batch_execute(trigger).await.unwrap();
+    for (sql, expected_code) in [
+        ("INSERT OR FAIL INTO items (n) VALUES (1), (1)", "23505"),
+        ("INSERT INTO items (n) VALUES (2), (0)", "P0001"),
+    ] {
+        let (url, body) = (&cluster.manifest.http_urls[0], json!({"query": sql}));
+        let response = post_sql(&client, url, &database, body).await;
+        assert_eq!(response["code"], expected_code);
+        let row_count = query_integer(&session, "SELECT count(*) FROM items").await;
+        assert_eq!(row_count.unwrap(), 0, "{sql}");
+    }
+}
+
+#[tokio::test]
 async fn write_whose_writer_is_lost_gets_08007_and_is_not_replayed() {
     let (cluster, database) = start_shop().await;
     let (client, url) = (

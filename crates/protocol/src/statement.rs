@@ -150,6 +150,9 @@ pub struct SessionState {
     /// The session's login may change nothing. The gateway sets it for each request.
     #[serde(default, with = "FieldSince::<5>")]
     pub is_login_read_only: bool,
+    /// A failed autocommit statement keeps no write, in spite of `OR FAIL` or `RAISE(FAIL)`.
+    #[serde(default, with = "FieldSince::<5>")]
+    pub is_autocommit_atomic: bool,
 }
 
 /// The session parameters that the writer enforces. Zero disables a timeout.

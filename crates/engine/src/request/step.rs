@@ -251,6 +251,10 @@ async fn run_and_autocommit(
         let statement = start_statement(scope, &mut attempts, execution, first_part_size).await?;
         if !scope.transaction.is_autocommit {
             return Ok(statement);
+        } else if let Err(error) = &statement.portal
+            && context.task.environment.state.get().is_autocommit_atomic
+        {
+            return Err(error.clone());
         } else if !context.task.progress.is_writing.get()
             || Box::pin(commit_transaction(scope)).await? == CommitOutcome::Committed
         {

@@ -10,6 +10,7 @@ impl Session {
     /// that error instead of writing it, and whether a write may have committed. None can afterwards.
     pub async fn run_pipeline(mut self: Box<Self>) -> (Outcome, bool) {
         (self.handle).set_application_name(self.parameters.get_application_name());
+        self.state.is_autocommit_atomic = true;
         let outcome = match self.run_until_sync().await {
             Err(Interrupt::Error(error)) => self
                 .find_first_error(error)
