@@ -209,6 +209,29 @@ async fn full_gateway_refuses_connections_until_one_closes() {
 }
 
 #[tokio::test]
+async fn sessions_that_release_leases_leave_connections_to_other_databases() {
+    let cluster = start_cluster().await;
+    restart_with_flags(&cluster, "gateway-1", &[("--max-connections", "5")]).await;
+    let settings = serde_json::json!({"idle_lease_timeout_ms": 1, "max_sessions": 2});
+    let pooled = cluster.create_database("pooled", settings).await;
+    let connect = async |database| cluster.try_connect(database, 0).await.ok();
+    let mut sessions = Vec::new();
+    for _ in 0..4 {
+        sessions.push(wait_for_value("the gateway is up", async || connect(&pooled).await).await);
+        cluster.stop_writer("pooled").await;
+    }
+    let result = cluster.try_connect(&pooled, 0).await;
+    assert_refused(result, "53300", "4 of the gateway's 5 connections");
+
+    let other = cluster
+        .create_database("other", serde_json::json!({}))
+        .await;
+    wait_for_value("another database connects", async || connect(&other).await).await;
+    sessions.pop();
+    wait_for_value("a connection has closed", async || connect(&pooled).await).await;
+}
+
+#[tokio::test]
 async fn expressions_at_their_documented_limits_succeed() {
     let cluster = crate::start_cluster().await;
     let session = Tenant::create(&cluster, "shop").await.session;

@@ -18,6 +18,8 @@ pub(crate) const ALLOWANCE_SIZE: usize = 64 << 10;
 const MAX_LIGHT_USE_SIZE: usize = 5 << 20;
 /// Half of these are for connections to other nodes, and half for clients that are being refused.
 const MAX_SPARE_DESCRIPTOR_COUNT: u64 = 1024;
+/// See [`ConnectionSlot::check_database_share`].
+const MAX_SESSIONS_PER_FREE_CONNECTION: usize = 32;
 
 #[derive(Debug)]
 pub(crate) struct Limits {
@@ -52,6 +54,7 @@ impl Limits {
             limits: self.create_database_limits(),
             is_admitted: previous_count < self.max_connection_count,
             is_counted: true,
+            has_database: false,
         };
         (previous_count < self.max_connection_count + self.max_refused_count).then_some(slot)
     }
@@ -63,6 +66,7 @@ impl Limits {
             limits: self.create_database_limits(),
             is_admitted: true,
             is_counted: true,
+            has_database: false,
         }
     }
 
@@ -74,6 +78,7 @@ impl Limits {
         Arc::new(DatabaseLimits {
             gateway: Arc::clone(self),
             memory_size: AtomicUsize::new(0),
+            session_count: AtomicUsize::new(0),
             turn_queue: Default::default(),
         })
     }
@@ -99,6 +104,7 @@ impl Limits {
 pub(crate) struct DatabaseLimits {
     gateway: Arc<Limits>,
     memory_size: AtomicUsize,
+    session_count: AtomicUsize,
     turn_queue: tokio::sync::Mutex<()>,
 }
 
@@ -131,6 +137,7 @@ pub(crate) struct ConnectionSlot {
     pub limits: Arc<DatabaseLimits>,
     is_admitted: bool,
     is_counted: bool,
+    has_database: bool,
 }
 
 impl ConnectionSlot {
@@ -140,11 +147,31 @@ impl ConnectionSlot {
             limits: self.limits.clone(),
             is_admitted: self.is_admitted,
             is_counted: false,
+            has_database: false,
         }
     }
 
     pub fn assign_database(&mut self, database: DatabaseId) {
         self.limits = self.limits.gateway.find_database_limits(database);
+        self.limits.session_count.fetch_add(1, Relaxed);
+        self.has_database = true;
+    }
+
+    /// Keeps some connections for other databases. `max_sessions` does not count the sessions that have
+    /// released their leases.
+    pub fn check_database_share(&self) -> Result<(), SqlError> {
+        let gateway = &self.limits.gateway;
+        let free_count =
+            (gateway.max_connection_count).saturating_sub(gateway.get_connection_count());
+        let other_count = self.limits.session_count.load(Relaxed).saturating_sub(1);
+        if other_count <= free_count * MAX_SESSIONS_PER_FREE_CONNECTION {
+            return Ok(());
+        }
+        let message = format!(
+            "the database has {other_count} of the gateway's {} connections, and the rest are reserved",
+            gateway.max_connection_count
+        );
+        Err(SqlError::new(SqlState::TOO_MANY_CONNECTIONS, message))
     }
 
     pub fn check_admission(&self) -> Result<(), SqlError> {
@@ -159,6 +186,9 @@ impl ConnectionSlot {
 
 impl Drop for ConnectionSlot {
     fn drop(&mut self) {
+        if self.has_database {
+            self.limits.session_count.fetch_sub(1, Relaxed);
+        }
         if self.is_counted {
             self.limits.gateway.connection_count.fetch_sub(1, Relaxed);
         }

@@ -111,7 +111,6 @@ enum Event {
 impl Session {
     pub fn new(client: Client, handle: SessionHandle, mut parameters: Parameters) -> Self {
         parameters.add_database_defaults(handle.get_resource_limits(), handle.is_login_read_only());
-        handle.set_user(parameters.get_user());
         let limits = handle.get_limits();
         Self {
             statements: PreparedStatements::new(limits.create_charge()),

@@ -339,6 +339,12 @@ impl SessionHandle {
         })
     }
 
+    pub fn can_release_lease(&self) -> bool {
+        let state = self.shard.state.borrow();
+        let database = state.databases.get(&self.database);
+        database.is_some_and(|it| it.router.get_settings().idle_lease_timeout_ms > 0)
+    }
+
     pub fn is_login_read_only(&self) -> bool {
         (self.entry.login).is_some_and(|login| login.access == LoginAccess::ReadOnly)
     }

@@ -130,9 +130,11 @@ impl<'a> LoginAttempt<'a> {
             &client.slot.limits,
         )
         .ok_or_else(|| create_refusal("the gateway is not registered with the controller"))?;
+        handle.set_user(&startup.user);
         // The wait may send a probe, which must not precede the end of the authentication.
         client.flush().await?;
         match handle.wait_for_delivery(client).await? {
+            Delivery::Opened if handle.can_release_lease() => client.slot.check_database_share()?,
             Delivery::Opened => {}
             // The gateway's leases were revoked, but a client without a session has lost nothing.
             Delivery::Terminated(error) if error.state == SqlState::CRASH_SHUTDOWN => {
