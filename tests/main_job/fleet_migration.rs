@@ -76,6 +76,7 @@ async fn a_migration_stops_at_its_canary_and_resumes_after_a_failure() {
         "one transaction",
     )
     .await;
+    assert_migration(&cluster, "COPY t FROM STDIN", [0; 4], "use INSERT").await;
     assert_migration(
         &cluster,
         "CREATE TABLE t (id int); SELECT 1 / 0",

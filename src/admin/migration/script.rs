@@ -40,6 +40,13 @@ impl Script {
             ensure!(
                 !matches!(
                     classify_statement(statement),
+                    Ok(Statement::CopyIn(_) | Statement::CopyOut(_))
+                ),
+                "a migration cannot contain {statement:?}; use INSERT to add rows"
+            );
+            ensure!(
+                !matches!(
+                    classify_statement(statement),
                     Ok(Statement::Begin { .. }
                         | Statement::Commit { .. }
                         | Statement::Rollback { .. })
