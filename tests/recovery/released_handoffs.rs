@@ -164,10 +164,13 @@ async fn upgraded_nodes_move_serializable_transactions_at_the_released_version()
     for id in cluster.list_node_ids("controller") {
         replace_process(&cluster, &id, None).await;
     }
-    for path in ["/v1/cluster", "/v1/databases/shop"] {
-        let response = cluster
-            .patch(path, json!({"default_isolation": "read_committed"}))
-            .await;
+    let settings = json!({"default_isolation": "read_committed"});
+    for response in [
+        cluster.patch("/v1/cluster", settings.clone()).await,
+        cluster.patch("/v1/databases/shop", settings).await,
+        cluster.get("/v1/databases/shop/statements").await,
+        cluster.post("/v1/operator-logins", json!({})).await,
+    ] {
         assert_eq!(
             response.expect_status(409)["error"]["code"],
             "cluster_version_too_old"

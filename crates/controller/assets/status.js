@@ -214,8 +214,10 @@ function createHandoff(handoff, sessions) {
 
 async function fetchDetails(name) {
   const path = `databases/${encodeURIComponent(name)}`;
-  const paths = [path, `${path}/handoffs`, `${path}/statements`];
-  const [database, { handoffs }, { statements }] = await Promise.all(paths.map(fetchJson));
+  // This call needs cluster version 5.
+  const totals = fetchJson(`${path}/statements`).catch(() => ({ statements: [] }));
+  const [database, { handoffs }] = await Promise.all([path, `${path}/handoffs`].map(fetchJson));
+  const { statements } = await totals;
   const isBlocked = handoffs.some((handoff) => handoff.blocked_by.length > 0);
   const { sessions } = isBlocked ? await fetchJson(`${path}/sessions`) : { sessions: [] };
   return { database, handoffs, sessions, statements };

@@ -10,8 +10,8 @@ use axum::extract::State;
 use axum::http::StatusCode;
 use serde_json::{Value, json};
 use tenure_node::derive_verifier;
-use tenure_protocol::Role;
 use tenure_protocol::messages::controller::ScramVerifier;
+use tenure_protocol::{ClusterVersion, Role};
 use tenure_rpc::ClusterSecret;
 
 use super::ApiResult;
@@ -42,6 +42,8 @@ pub(crate) fn find_operator_verifier(secret: &ClusterSecret, user: &str) -> Opti
 pub(super) async fn create_operator_login(
     State(controller): State<Arc<Controller>>,
 ) -> ApiResult<(StatusCode, Json<Value>)> {
+    // An earlier request for credentials names no user.
+    controller.read_catalog(|catalog| catalog.require_version(ClusterVersion(5)))?;
     let expiry_s = (get_unix_time() + LIFETIME).as_secs();
     let user = format!("{USER_PREFIX}{expiry_s}");
     let gateways = controller.read_catalog(|catalog| {

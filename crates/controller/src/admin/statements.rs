@@ -7,10 +7,11 @@ use std::sync::Arc;
 use axum::Json;
 use axum::extract::State;
 use serde_json::{Value, json};
+use tenure_protocol::ClusterVersion;
 use tenure_protocol::messages::activity::StatementTotals;
 use tenure_protocol::messages::gateway_control::{GatewayRequest, GatewayResponse};
 
-use super::NamedDatabase;
+use super::{ApiResult, NamedDatabase};
 use crate::driver::Controller;
 use crate::requests::call_all_gateways;
 
@@ -19,7 +20,8 @@ const MAX_STATEMENT_COUNT: usize = 500;
 pub(super) async fn list_statements(
     State(controller): State<Arc<Controller>>,
     NamedDatabase(id): NamedDatabase,
-) -> Json<Value> {
+) -> ApiResult<Json<Value>> {
+    controller.read_catalog(|catalog| catalog.require_version(ClusterVersion(5)))?;
     let (mut sums, mut unreachable_gateways) = (BTreeMap::<_, StatementTotals>::new(), Vec::new());
     for (gateway, response) in
         call_all_gateways(&controller, &GatewayRequest::ListStatements(id)).await
@@ -45,7 +47,7 @@ pub(super) async fn list_statements(
                 "row_count": totals.row_count,
             })
         });
-    Json(
+    Ok(Json(
         json!({"statements": Value::from_iter(statements), "unreachable_gateways": unreachable_gateways}),
-    )
+    ))
 }

@@ -50,7 +50,11 @@ impl Catalog {
 
     /// Fails if `command` must not be proposed, because another controller may be unable to apply it.
     pub fn check_command_version(&self, command: &Command) -> Result<(), CatalogError> {
-        let (actual, required) = (self.get_version(), stored::get_required_version(command));
+        self.require_version(stored::get_required_version(command))
+    }
+
+    pub fn require_version(&self, required: ClusterVersion) -> Result<(), CatalogError> {
+        let actual = self.get_version();
         (required <= actual)
             .then_some(())
             .ok_or(CatalogError::VersionRequired { actual, required })
