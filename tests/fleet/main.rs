@@ -7,6 +7,7 @@ mod large_state;
 mod prefetch;
 mod scenarios;
 mod slow_candidate;
+mod zones;
 
 use serde_json::Value;
 use support::{TestCluster, wait_until};

@@ -13,6 +13,7 @@ use tenure_protocol::statement::{Output, Request, SnapshotId};
 use tenure_protocol::{Lsn, SessionId};
 use tokio::sync::Semaphore;
 
+use crate::load::LoadMeter;
 use crate::writer_handle::WriterHandle;
 
 /// A request pauses once this many partial results await the client. Two keep the link busy.
@@ -88,26 +89,26 @@ impl OutputSink for Sink {
     }
 }
 
-/// Starts `request`, in one batch with the requests that are queued directly behind it. Returns
-/// the number of requests.
+/// Starts `request`, in one batch with the requests that are queued directly behind it.
 pub fn start_executions(
     writer: &Rc<WriterHandle>,
     credits: &Rc<Credits>,
+    load_meter: &LoadMeter,
     engine: &Database,
     session: SessionId,
     request: Request,
-) -> usize {
+) {
     engine.set_max_size_bytes(writer.get_limits().max_size_bytes.map(u64::from));
     let Some(next_request) = writer.poll_execution() else {
-        start_execution(writer, credits, engine.clone(), session, request);
-        return 1;
+        load_meter.record_requests([session]);
+        return start_execution(writer, credits, engine.clone(), session, request);
     };
     let mut requests = vec![(session, request), next_request];
     requests.extend(std::iter::from_fn(|| writer.poll_execution()));
-    let request_count = requests.len();
+    load_meter.record_requests(requests.iter().map(|(session, _)| *session));
     let Some(batch) = engine.try_start_worker_batch(&mut requests) else {
         start_batch(writer, credits, engine, requests);
-        return request_count;
+        return;
     };
     let (writer, credits, engine) = (Rc::clone(writer), Rc::clone(credits), engine.clone());
     tokio::task::spawn_local(async move {
@@ -119,7 +120,6 @@ pub fn start_executions(
         });
         start_batch(&writer, &credits, &engine, other_requests);
     });
-    request_count
 }
 
 fn report_batched_completion(

@@ -124,9 +124,8 @@ impl HostedWriter {
             }
             Action::OpenEngine(lsn) => drop(spawn_local(Rc::clone(self).load_startup_image(lsn))),
             Action::Execute(session, request) => self.with_engine(|engine| {
-                let request_count =
-                    start_executions(&self.handle, &self.credits, &engine, session, request);
-                self.storage.load_meter.record_requests(request_count);
+                let (credits, load_meter) = (&self.credits, &self.storage.load_meter);
+                start_executions(&self.handle, credits, load_meter, &engine, session, request);
             }),
             Action::Continue(session) => self.credits.grant(session),
             Action::Cancel(session) => self.with_engine(|engine| engine.cancel(session)),

@@ -1,11 +1,12 @@
 //! Measures what a writer uses: its current load, and its database's cumulative usage.
 
-use std::cell::Cell;
+use std::cell::{Cell, RefCell};
 use std::time::Duration;
 
 use tenure_protocol::messages::compute_control::WriterLoad;
 use tenure_protocol::messages::usage::{DataSize, UsageChange};
 use tenure_protocol::page::PAGE_SIZE;
+use tenure_protocol::{Revision, SessionId};
 
 use crate::writer_handle::WriterHandle;
 
@@ -15,7 +16,7 @@ pub struct LoadMeter {
     reported_cpu_time: Cell<Duration>,
     reported_hit_count: Cell<u64>,
     fetched_page_count: Cell<u64>,
-    started_request_count: Cell<u64>,
+    gateway_request_counts: RefCell<Vec<(Revision, u64)>>,
     /// The sum of what [`Self::take_usage`] has returned.
     reported_usage: Cell<UsageChange>,
 }
@@ -26,9 +27,15 @@ impl LoadMeter {
             .update(|count| count + page_count as u64);
     }
 
-    pub fn record_requests(&self, request_count: usize) {
-        self.started_request_count
-            .update(|count| count + request_count as u64);
+    /// Counts one request of each of `sessions`.
+    pub fn record_requests(&self, sessions: impl IntoIterator<Item = SessionId>) {
+        let mut counts = self.gateway_request_counts.borrow_mut();
+        for SessionId { gateway, .. } in sessions {
+            match counts.iter_mut().find(|(it, _)| *it == gateway) {
+                Some((_, count)) => *count += 1,
+                None => counts.push((gateway, 1)),
+            }
+        }
     }
 
     /// Returns the load since the previous call, unless the writer had no request.
@@ -36,7 +43,9 @@ impl LoadMeter {
         let engine = writer.get_engine()?;
         let totals = engine.get_statistics();
         let cpu_time = totals.cpu_time - self.reported_cpu_time.replace(totals.cpu_time);
-        let started_request_count = self.started_request_count.take();
+        let gateway_request_counts = self.gateway_request_counts.take();
+        let started_request_count: u64 =
+            gateway_request_counts.iter().map(|(_, count)| count).sum();
         let running_request_count = engine.count_running_requests() as u64;
         let is_idle = cpu_time.is_zero() && started_request_count + running_request_count == 0;
         (!is_idle).then(|| WriterLoad {
@@ -48,6 +57,7 @@ impl LoadMeter {
             cached_size_bytes: (totals.cached_page_count * PAGE_SIZE) as u64,
             started_request_count,
             running_request_count,
+            gateway_request_counts,
         })
     }
 

@@ -201,8 +201,10 @@ pub enum DatabaseCommand {
     },
     /// Moves the log, the pages and the upload generation off nodes that are down or draining.
     RepairStorage,
-    /// Moves replicas out of a zone that has more of them than necessary.
+    /// Moves replicas out of a zone that has more of them than necessary, or to an underloaded node.
     SpreadStorage,
+    /// Makes a page server in the writer's zone the uploader, which also serves reads.
+    LocalizePageServers,
     /// Gives a generation to a page server that is up, so that it can collect garbage.
     RepairUploader,
     /// A majority of the next acceptors has adopted this seal, so they become the members.

@@ -81,6 +81,7 @@ impl Editor<'_> {
             DatabaseCommand::RepairStorage | DatabaseCommand::SpreadStorage => {
                 self.repair_storage()?
             }
+            DatabaseCommand::LocalizePageServers => self.localize_page_servers()?,
             DatabaseCommand::RepairUploader => self.repair_uploader(),
             DatabaseCommand::SwapSealedAcceptors(seal) => self.swap_sealed_acceptors(seal)?,
             DatabaseCommand::FinishCleanups(finished) => self

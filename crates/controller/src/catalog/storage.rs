@@ -56,6 +56,18 @@ impl Editor<'_> {
         self.repair_acceptors()
     }
 
+    pub(super) fn localize_page_servers(&mut self) -> EditResult {
+        self.get_assignment_mut()?;
+        self.repair_page_servers()?;
+        if self.database.config_revision == self.revision {
+            // The first page server gets the generation, unless it has become unusable.
+            let previous_uploader = self.database.uploader.take();
+            self.repair_uploader();
+            self.database.uploader = self.database.uploader.take().or(previous_uploader);
+        }
+        Ok(())
+    }
+
     fn repair_acceptors(&mut self) -> EditResult {
         let database = &self.database;
         // Every term of a joint membership needs a majority of `acceptors`, so the other set may

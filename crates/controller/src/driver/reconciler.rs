@@ -17,7 +17,7 @@ use tokio::time::Instant;
 use super::clients::is_storage_call;
 use super::{Controller, PROPOSAL_RETRY_DELAY, RequestError};
 use crate::catalog::{Catalog, Database, DatabaseCommand, Instance, Nodes};
-use crate::planner::{Call, CallId, Planner, Reply, iter_unsettled_databases};
+use crate::planner::{Call, CallId, Planner, RepairQueue, Reply, iter_unsettled_databases};
 
 /// Work on stopped databases starts only below this many subtasks. Replacing an acceptor under all
 /// of them thus never queues far ahead of a wake or failover.
@@ -69,6 +69,7 @@ struct Reconciler {
     ready: BTreeSet<DatabaseId>,
     scanned_awake: Vec<DatabaseId>,
     scanned_stopped: Vec<DatabaseId>,
+    repairs: RepairQueue,
     subtasks: JoinSet<(DatabaseId, Completion)>,
     call_limits: FxHashMap<(NodeId, bool), Arc<Semaphore>>,
     call_failures: FxHashMap<DatabaseId, FailureTracker>,
@@ -83,6 +84,7 @@ pub(super) async fn reconcile_databases(controller: Arc<Controller>) -> Infallib
         ready: BTreeSet::new(),
         scanned_awake: Vec::new(),
         scanned_stopped: Vec::new(),
+        repairs: RepairQueue::default(),
         subtasks: JoinSet::new(),
         call_limits: FxHashMap::default(),
         call_failures: FxHashMap::default(),
@@ -93,8 +95,11 @@ pub(super) async fn reconcile_databases(controller: Arc<Controller>) -> Infallib
             tokio::task::yield_now().await;
             continue;
         }
-        let deadline = reconciler.deadlines.first();
-        let deadline = deadline.map(|(time, _)| reconciler.origin + *time);
+        let deadline = reconciler.deadlines.first().map(|(time, _)| *time);
+        let deadlines = deadline
+            .into_iter()
+            .chain(reconciler.repairs.get_deadline());
+        let deadline = deadlines.min().map(|time| reconciler.origin + time);
         tokio::select! {
             () = controller.work_queue.signal.notified() => {}
             Some(result) = reconciler.subtasks.join_next() => reconciler.record_completion(result),
@@ -170,6 +175,7 @@ impl Reconciler {
                 .ready
                 .pop_first()
                 .or_else(|| self.scanned_awake.pop())
+                .or_else(|| self.repairs.poll_admitted(self.origin.elapsed()))
                 .or_else(|| self.scanned_stopped.pop_if(|_| has_spare_capacity));
             match next {
                 Some(id) => self.plan_database(id),
@@ -183,9 +189,15 @@ impl Reconciler {
         let entry = self.planners.remove(&id);
         let (mut planner, old_deadline) = entry.unwrap_or_else(|| (Planner::new(id), None));
         let now = self.origin.elapsed();
-        let plan = self
-            .controller
-            .read_catalog(|catalog| planner.run_pass(catalog, now));
+        let plan = self.controller.read_catalog(|catalog| {
+            let mut plan = planner.run_pass(catalog, now);
+            let had_command = plan.command.is_some();
+            plan.command = self.repairs.limit_command(catalog, id, plan.command, now);
+            if had_command && plan.command.is_none() {
+                planner.finish_command();
+            }
+            plan
+        });
         self.report_failing_call(id, planner.find_failing_call());
         if let Some(time) = old_deadline {
             self.deadlines.remove(&(time, id));

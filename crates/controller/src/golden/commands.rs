@@ -467,6 +467,9 @@ impl CommandGenerator {
             },
             23 if self.version >= ClusterVersion(5) => DatabaseCommand::SpreadStorage,
             23..25 => DatabaseCommand::RepairStorage,
+            25 if self.version >= ClusterVersion(5) && self.draw_bool() => {
+                DatabaseCommand::LocalizePageServers
+            }
             25 => DatabaseCommand::RepairUploader,
             26 => DatabaseCommand::SwapSealedAcceptors(database.get_seal()?),
             27..30 => DatabaseCommand::FinishCleanups(database.cleanups.to_vec()),

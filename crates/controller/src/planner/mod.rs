@@ -9,6 +9,7 @@
 //! [`FailureDetector`] turns probe results into the health of nodes and links.
 //! [`Admission`] decides when a wake may start, and [`Autoscaler`] when a database changes its size.
 //! [`Placer`] chooses the nodes for each command, and [`ZoneAudit`] finds what a zone's loss would harm.
+//! [`RepairQueue`] limits the copies that replace lost acceptors.
 
 mod admission;
 mod autoscaler;
@@ -21,6 +22,7 @@ mod membership;
 mod ownership;
 mod pass;
 mod placement;
+mod repair_queue;
 mod restoration;
 mod restored_lineages;
 mod stop;
@@ -47,6 +49,7 @@ pub use ownership::{
 };
 use placement::has_effect;
 pub use placement::{Placer, Reservation, apply_placed_command, place_restored_databases};
+pub use repair_queue::RepairQueue;
 pub use restoration::{Damage, DamagedDatabase, Inventory, Restoration, plan_restoration};
 pub use zone_audit::{AUDIT_STEP_INTERVAL, ZoneAudit};
 pub use zone_report::ZoneReport;
@@ -146,12 +149,10 @@ pub fn iter_unsettled_databases(catalog: &Catalog) -> impl Iterator<Item = &Data
         .filter(|node| node.needs_replacement() && node.database_count > 0)
         .map(|node| node.get_id())
         .collect();
-    let is_unbalanced = placement::are_page_servers_unbalanced(nodes);
-    let entries: Box<dyn Iterator<Item = &Database>> =
-        match is_unbalanced || !replaced_nodes.is_empty() {
-            true => Box::new(catalog.iter_entries()),
-            false => Box::new(catalog.iter_active_entries()),
-        };
+    let entries: Box<dyn Iterator<Item = &Database>> = match !replaced_nodes.is_empty() {
+        true => Box::new(catalog.iter_entries()),
+        false => Box::new(catalog.iter_active_entries()),
+    };
     entries.filter(move |database| {
         let is_stored_on =
             |id: &&NodeId| database.acceptors.contains(id) || database.page_servers.contains(id);
@@ -159,6 +160,5 @@ pub fn iter_unsettled_databases(catalog: &Catalog) -> impl Iterator<Item = &Data
             || database.next_acceptors.is_some()
             || !database.cleanups.is_empty()
             || replaced_nodes.iter().any(is_stored_on)
-            || (is_unbalanced && placement::needs_rebalancing(nodes, database))
     })
 }

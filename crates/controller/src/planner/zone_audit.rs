@@ -3,12 +3,15 @@
 //! They result from cluster version 4, from a zone that joined after their creation, and from a node
 //! that changed its zone. The audit scans the catalog in bounded steps. Awake databases move first,
 //! since only their logs have commits that the object store lacks.
+//!
+//! What is left of that rate moves databases to the storage nodes that have less than their share.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 use std::time::Duration;
 
 use tenure_protocol::{ClusterVersion, DatabaseId, Revision, Role};
 
+use super::placement::UnderloadedNodes;
 use super::zones::has_multiple_zones;
 use super::{ZoneReport, has_effect};
 use crate::catalog::{Catalog, DatabaseCommand, Lifecycle};
@@ -22,6 +25,9 @@ const MAX_CONCURRENT_MOVE_COUNT: usize = 64;
 const MOVE_TIMEOUT: Duration = Duration::from_secs(10);
 /// The pause after a scan, for each step that it took. Scans thus cost the same at any catalog size.
 const PAUSE_PER_SCAN_STEP: Duration = Duration::from_millis(500);
+
+/// More than can move during the scan of a million entries.
+const MAX_BALANCING_ID_COUNT: usize = 16_384;
 
 /// The cluster version, and the incarnation and eligibility of each storage node.
 type Topology = (ClusterVersion, Vec<(Revision, bool)>);
@@ -45,6 +51,18 @@ struct Scan {
     report: ZoneReport,
     /// The awake databases come first.
     found_ids: VecDeque<DatabaseId>,
+    /// In the order of a hash, so that a new node gets old and new, busy and idle databases alike.
+    balancing_ids: BTreeSet<(u64, DatabaseId)>,
+}
+
+impl Scan {
+    fn add_balancing_id(&mut self, id: DatabaseId) {
+        self.balancing_ids
+            .insert((id.0.wrapping_mul(0x9e37_79b9_7f4a_7c15), id));
+        if self.balancing_ids.len() > MAX_BALANCING_ID_COUNT {
+            self.balancing_ids.pop_last();
+        }
+    }
 }
 
 fn read_topology(catalog: &Catalog) -> Topology {
@@ -63,10 +81,6 @@ impl ZoneAudit {
     /// Returns the databases to propose [`DatabaseCommand::SpreadStorage`] for. Call it again
     /// [`AUDIT_STEP_INTERVAL`] after those proposals have ended.
     pub fn run_step(&mut self, catalog: &Catalog, now: Duration) -> Vec<DatabaseId> {
-        if !has_multiple_zones(catalog.get_nodes()) {
-            *self = Self::default();
-            return Vec::new();
-        }
         self.advance_scan(catalog, now);
         let ids = self.start_moves(catalog, now);
         if !self.moves.is_empty() {
@@ -85,16 +99,27 @@ impl ZoneAudit {
         }
         let mut scan = self.scan.take().unwrap_or_default();
         scan.step_count += 1;
+        let nodes = catalog.get_nodes();
+        let (has_zones, underloaded_nodes) = (
+            has_multiple_zones(nodes),
+            UnderloadedNodes::find_for_storage_roles(nodes),
+        );
         let mut entries = catalog.iter_entries_after(scan.last_id);
         for database in entries.by_ref().take(SCANNED_ENTRIES_PER_STEP) {
             scan.last_id = Some(database.id);
-            if database.lifecycle != Lifecycle::Deleted
-                && scan.report.add_database(catalog.get_nodes(), database)
-            {
+            if database.lifecycle == Lifecycle::Deleted {
+                continue;
+            }
+            if has_zones && scan.report.add_database(nodes, database) {
                 match database.get_assignment() {
                     Some(_) => scan.found_ids.push_front(database.id),
                     None => scan.found_ids.push_back(database.id),
                 }
+            } else if underloaded_nodes
+                .iter()
+                .any(|it| it.find_change(database).is_some())
+            {
+                scan.add_balancing_id(database.id);
             }
         }
         if entries.next().is_some() {
@@ -102,6 +127,8 @@ impl ZoneAudit {
         } else {
             self.next_scan_at = now + PAUSE_PER_SCAN_STEP * scan.step_count;
             (self.report, self.queued_ids) = (scan.report, scan.found_ids);
+            self.queued_ids
+                .extend(scan.balancing_ids.into_iter().map(|(_, id)| id));
         }
     }
 

@@ -7,9 +7,11 @@ use tenure_controller::catalog::{
     Catalog, CatalogError, Command, Database, DatabaseCommand, Health, HealthChange,
     HistoryCommand, NewDatabase, RestoredDatabase, RestoredLog,
 };
-use tenure_controller::planner::{AUDIT_STEP_INTERVAL, ZoneAudit, place_restored_databases};
+use tenure_controller::planner::{
+    AUDIT_STEP_INTERVAL, RepairQueue, ZoneAudit, place_restored_databases,
+};
 use tenure_protocol::messages::controller::WriterRequest;
-use tenure_protocol::{ClusterVersion, DatabaseId, Lsn, NodeId, Role, VersionRange};
+use tenure_protocol::{ClusterVersion, DatabaseId, Lsn, NodeId, Role, Term, VersionRange};
 
 use crate::script::{apply_command, build_create_command, build_registration};
 
@@ -181,6 +183,22 @@ impl Fleet {
                 self.finish_move(id);
             }
         }
+    }
+
+    fn count_databases(&self, prefix: &str, suffixes: &str) -> Vec<u32> {
+        let ids = list_ids(prefix, suffixes).into_iter();
+        ids.map(|id| self.catalog.get_nodes()[&id].database_count)
+            .collect()
+    }
+
+    /// Sends the request that `build_request` returns for the writer's newest term.
+    fn send_writer_request(&mut self, id: DatabaseId, build_request: fn(Term) -> WriterRequest) {
+        let assignment = self.get_database(id).get_assignment().unwrap();
+        let command = DatabaseCommand::Writer(
+            assignment.writer.location.id,
+            build_request(assignment.grant.term),
+        );
+        self.apply_command(Command::Database(id, command));
     }
 
     /// Returns the counts for acceptors, page servers and controllers.
@@ -492,4 +510,120 @@ fn writers_alternate_between_zones_and_fail_over_to_another() {
     let failover = DatabaseCommand::FailOver(get_writer(&fleet, ids[0]).id);
     fleet.apply_command(Command::Database(ids[0], failover));
     assert_eq!(get_writer(&fleet, ids[0]).node.id.as_str(), "small-b2");
+}
+
+#[test]
+fn new_acceptor_gets_its_share_at_a_limited_rate_and_moves_then_end() {
+    for (acceptors, added, expected_count) in [
+        ("a1 b1 c1", "a2", 500),
+        ("a1 b1 c1", "d1", 750),
+        ("x1 x2 x3", "x4", 750),
+    ] {
+        let mut fleet = Fleet::new(acceptors);
+        fleet.create_databases(1000);
+        fleet.register_nodes("acceptor", added);
+        let move_count: usize = (0..20).map(|_| fleet.run_audit_step().len()).sum();
+        assert_eq!(move_count, 64);
+        fleet.repair_databases();
+        fleet.run_audit();
+        let count = fleet.count_databases("acceptor", added)[0];
+        assert!(
+            (expected_count * 4 / 5..=expected_count).contains(&count),
+            "{added} has {count}"
+        );
+        assert_eq!(fleet.count_databases_at_risk(), [0, 0, 0]);
+        assert!((0..100).all(|_| fleet.run_audit_step().is_empty()));
+    }
+}
+
+#[test]
+fn degraded_logs_do_not_move_for_balance() {
+    let mut fleet = Fleet::new("a1 b1 c1");
+    fleet.create_databases(200);
+    fleet.set_health("acceptor", "b1", Health::Down);
+    fleet.register_nodes("acceptor", "a2");
+    fleet.run_audit();
+    assert_eq!(fleet.count_databases("acceptor", "a2"), [0]);
+}
+
+#[test]
+fn new_page_server_gets_its_share_and_no_reads_of_another_zone() {
+    let mut fleet = Fleet::new("a1 b1 c1");
+    fleet.create_databases(900);
+    let list_reading_zones = |fleet: &Fleet| {
+        let entries = fleet.catalog.iter_entries();
+        String::from_iter(entries.map(|it| &get_suffix(&it.page_servers[0])[..1]))
+    };
+    let expected_zones = list_reading_zones(&fleet);
+    fleet.register_nodes("pages", "a2");
+    assert_eq!(fleet.run_audit_step().len(), 16);
+    assert_eq!(fleet.count_databases("pages", "a2"), [16]);
+    fleet.run_audit();
+    let counts = fleet.count_databases("pages", "a1 a2 b1 c1");
+    assert!(
+        counts.iter().all(|it| (370..=500).contains(it)),
+        "{counts:?}"
+    );
+    assert_eq!(list_reading_zones(&fleet), expected_zones);
+    assert_eq!(fleet.count_databases_at_risk(), [0, 0, 0]);
+}
+
+#[test]
+fn loss_of_a_third_of_the_acceptors_copies_a_bounded_number_of_awake_logs_at_once() {
+    let mut fleet = Fleet::new("a1 a2 a3 b1 b2 b3 c1 c2 c3");
+    let ids = fleet.create_databases(300);
+    for id in &ids {
+        fleet.apply_command(Command::Database(*id, DatabaseCommand::Wake));
+        fleet.send_writer_request(*id, |term| WriterRequest::ReportServing {
+            term,
+            phases: None,
+        });
+    }
+    let changes = list_ids("acceptor", "a1 b2 c3")
+        .into_iter()
+        .map(|node| HealthChange {
+            incarnation: fleet.catalog.get_nodes()[&node].incarnation,
+            node,
+            health: Health::Expired,
+        });
+    fleet.apply_command(Command::SetHealth(changes.collect()));
+    let mut queue = RepairQueue::default();
+    let try_repair = |fleet: &mut Fleet, queue: &mut RepairQueue, id| {
+        let command = queue.limit_command(
+            &fleet.catalog,
+            id,
+            Some(DatabaseCommand::RepairStorage),
+            fleet.now,
+        );
+        command
+            .map(|it| fleet.apply_command(Command::Database(id, it)))
+            .is_some()
+    };
+    let mut running_ids = ids.clone();
+    running_ids.retain(|id| try_repair(&mut fleet, &mut queue, *id));
+    assert_eq!(
+        (running_ids.len(), queue.poll_admitted(fleet.now)),
+        (64, None)
+    );
+
+    // Copies that hang give up their slots.
+    fleet.now = queue.get_deadline().unwrap();
+    loop {
+        while let Some(id) = queue.poll_admitted(fleet.now) {
+            assert!(try_repair(&mut fleet, &mut queue, id));
+            running_ids.push(id);
+        }
+        assert!(running_ids.len() <= 128);
+        let Some(id) = running_ids.pop() else { break };
+        fleet.send_writer_request(id, |held_term| WriterRequest::RenewTerm {
+            held_term,
+            is_final_lsn_outstanding: false,
+        });
+        fleet.send_writer_request(id, |term| WriterRequest::ReportMembersCaughtUp { term });
+        queue.limit_command(&fleet.catalog, id, None, fleet.now);
+    }
+    let lost_ids = list_ids("acceptor", "a1 b2 c3");
+    let mut members = fleet.catalog.iter_entries().flat_map(|it| &it.acceptors);
+    assert!(members.all(|id| !lost_ids.contains(id)));
+    assert_eq!(queue.get_deadline(), None);
 }

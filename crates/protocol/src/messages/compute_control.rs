@@ -188,7 +188,7 @@ pub struct ShardLoad {
 }
 
 /// What one writer used during [`ShardLoad::interval`].
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct WriterLoad {
     pub database: DatabaseId,
     pub writer: WriterId,
@@ -202,6 +202,9 @@ pub struct WriterLoad {
     pub started_request_count: u64,
     /// As of the end of the interval. It includes the requests that wait for a lock or a page.
     pub running_request_count: u64,
+    /// The started requests of each gateway incarnation.
+    #[serde(with = "FieldSince::<5>")]
+    pub gateway_request_counts: Vec<(Revision, u64)>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]

@@ -73,6 +73,7 @@ store_enums! {
         21 => SetInitialPageCount(page_count),
         30 since 4 => DeferSeal { stop },
         50 since 5 => SpreadStorage,
+        51 since 5 => LocalizePageServers,
         60 since 5 => CreateLogin { name, verifier, access },
         61 since 5 => DeleteLogin(name),
     }

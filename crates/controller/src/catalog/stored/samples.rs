@@ -641,6 +641,7 @@ pub fn list_placed_commands() -> Vec<(&'static str, Command, Option<Placement>)>
         }), None),
         ("delete_login", Command::Database(DatabaseId(603), DatabaseCommand::DeleteLogin("app".into())), None),
         ("spread_storage", Command::Database(DatabaseId(503), DatabaseCommand::SpreadStorage), placement),
+        ("localize_page_servers", Command::Database(DatabaseId(504), DatabaseCommand::LocalizePageServers), None),
         ("restore_placed_database", Command::Restore(Epoch(1), RestoreStep::AddDatabases(vec![restored])), None),
     ]
 }

@@ -1,5 +1,6 @@
 //! Moves writers from an overloaded compute node to another of its size, such as one just added.
 //! A node also gives writers to one that has less than a third of its utilization, as after a zone's return.
+//! If no node is overloaded, writers move to the zone of most of their requests.
 //!
 //! A move must leave its target clearly less loaded than its source was, so none justifies its reversal.
 //! Both nodes are then observed afresh before either takes part in another round.
@@ -9,8 +10,10 @@ use std::time::Duration;
 
 use tenure_protocol::{DatabaseId, NodeId, Role};
 
+use super::locality::Locality;
 use super::{LoadReports, SAMPLE_INTERVAL};
 use crate::catalog::{Catalog, Database, NodeEntry};
+use crate::planner::placement::ZoneLoads;
 
 /// The fraction of a node's thread time in SQLite. Networking roughly doubles it.
 const OVERLOADED_CPU: f64 = 0.35;
@@ -22,8 +25,8 @@ const MAX_MOVES_PER_SOURCE: usize = 32;
 /// Above the ratio that wakes produce by preferring a zone.
 const REFILL_UTILIZATION_RATIO: u32 = 3;
 const MIN_REFILL_WRITER_COUNT: u32 = 32;
-/// Limits the rate of refills in the whole cluster.
-const MAX_REFILLS_PER_ROUND: usize = 64;
+/// Limits the rate of the moves that no overload causes, in the whole cluster.
+const MAX_OPTIONAL_MOVES_PER_ROUND: usize = 64;
 
 #[derive(Clone, Debug, Default)]
 pub(super) struct Balancer {
@@ -78,6 +81,22 @@ impl<'a> NodeLoad<'a> {
                 > other.compute_utilization(writer_count)
     }
 
+    /// Returns whether the node would stay clear of an overload with another writer that uses `cpu`.
+    fn has_room(&self, cpu: f64) -> bool {
+        self.get_cpu_fraction(cpu) + MIN_CPU_GAP < OVERLOADED_CPU
+            && self.writer_count < self.node.get_max_writer_count()
+    }
+
+    fn get_writer_cpu(&self, database: &Database) -> f64 {
+        *self.writer_cpu.get(&database.id).unwrap_or(&0.0)
+    }
+
+    /// A `delta` of -1 removes the writer.
+    fn add_writer(&mut self, cpu: f64, delta: i32) {
+        self.cpu += cpu * f64::from(delta);
+        self.writer_count = self.writer_count.saturating_add_signed(delta);
+    }
+
     fn is_overcommitted(&self) -> bool {
         self.writer_count > self.node.get_max_writer_count()
     }
@@ -112,7 +131,7 @@ impl<'a> NodeLoad<'a> {
             writer.is_some_and(|writer| writer.node.id == *self.node.get_id())
                 && Some(database.size) == self.node.registration.size
         });
-        let get_cpu = |database: &Database| *self.writer_cpu.get(&database.id).unwrap_or(&0.0);
+        let get_cpu = |database: &Database| self.get_writer_cpu(database);
         databases.sort_by(|left, right| get_cpu(right).total_cmp(&get_cpu(left)));
         databases.into_iter().map(|it| (it, get_cpu(it))).collect()
     }
@@ -124,6 +143,7 @@ impl Balancer {
         &mut self,
         catalog: &Catalog,
         reports: &LoadReports,
+        locality: &Locality,
         is_movable: impl Fn(&Database) -> bool,
     ) -> Vec<(DatabaseId, NodeId)> {
         let (mut sources, mut targets) = self.observe_nodes(catalog, reports);
@@ -142,22 +162,29 @@ impl Balancer {
                 let target = (targets.iter_mut())
                     .filter(|target| source.can_offload_to(target, cpu))
                     .min_by(|left, right| {
-                        left.get_cpu_fraction(cpu)
-                            .total_cmp(&right.get_cpu_fraction(cpu))
+                        let is_remote = |it: &NodeLoad| {
+                            it.node.get_zone() != source.node.get_zone() || !it.has_room(cpu)
+                        };
+                        (is_remote(left).cmp(&is_remote(right))).then(
+                            left.get_cpu_fraction(cpu)
+                                .total_cmp(&right.get_cpu_fraction(cpu)),
+                        )
                     });
                 if let Some(target) = target.filter(|_| is_movable(database)) {
-                    (source.cpu, source.writer_count) = (source.cpu - cpu, source.writer_count - 1);
-                    (target.cpu, target.writer_count) = (target.cpu + cpu, target.writer_count + 1);
+                    source.add_writer(cpu, -1);
+                    target.add_writer(cpu, 1);
                     moves.push((database.id, target.node.get_id().clone()));
                     changed_nodes.extend([source.node.get_id(), target.node.get_id()]);
                 }
             }
         }
         (self.observations).retain(|id, _| !changed_nodes.contains(id));
-        match moves.is_empty() {
-            true => self.plan_refills(catalog, targets, is_movable),
-            false => moves,
+        if moves.is_empty() {
+            moves = self.plan_refills(catalog, &mut targets, locality, &is_movable);
+            targets.append(&mut sources);
+            plan_zone_moves(catalog, &mut targets, locality, is_movable, &mut moves);
         }
+        moves
     }
 
     fn update_refilling_nodes(&mut self, loads: &[NodeLoad]) {
@@ -183,11 +210,12 @@ impl Balancer {
     fn plan_refills(
         &mut self,
         catalog: &Catalog,
-        loads: Vec<NodeLoad>,
+        loads: &mut [NodeLoad],
+        locality: &Locality,
         is_movable: impl Fn(&Database) -> bool,
     ) -> Vec<(DatabaseId, NodeId)> {
-        self.update_refilling_nodes(&loads);
-        let (mut targets, mut sources): (BTreeMap<_, _>, BTreeMap<_, _>) = (loads.into_iter())
+        self.update_refilling_nodes(loads);
+        let (mut targets, mut sources): (BTreeMap<_, _>, BTreeMap<_, _>) = (loads.iter_mut())
             .map(|load| (load.node.get_id(), load))
             .partition(|(id, _)| self.refilling_nodes.contains(*id));
         if targets.is_empty() {
@@ -198,17 +226,22 @@ impl Balancer {
             if Some(database.size) != source.node.registration.size || !is_movable(database) {
                 return None;
             }
-            let cpu = *source.writer_cpu.get(&database.id).unwrap_or(&0.0);
+            let cpu = source.get_writer_cpu(database);
             let target = (targets.values_mut())
                 .filter(|it| source.exceeds_utilization(it.node, it.writer_count + 1))
-                .filter(|it| it.get_cpu_fraction(cpu) + MIN_CPU_GAP < OVERLOADED_CPU)
+                .filter(|it| it.has_room(cpu))
                 .min_by_key(|it| it.node.compute_utilization(it.writer_count))?;
-            source.writer_count -= 1;
-            (target.cpu, target.writer_count) = (target.cpu + cpu, target.writer_count + 1);
+            source.add_writer(cpu, -1);
+            target.add_writer(cpu, 1);
             Some((database.id, target.node.get_id().clone()))
         };
-        let moves = catalog.iter_active_entries().filter_map(plan_move);
-        moves.take(MAX_REFILLS_PER_ROUND).collect()
+        // Idle writers go first, since the others may be beside their clients.
+        let databases = [false, true].into_iter().flat_map(|has_traffic| {
+            (catalog.iter_active_entries())
+                .filter(move |it| locality.has_traffic(it.id) == has_traffic)
+        });
+        let moves = databases.filter_map(plan_move);
+        moves.take(MAX_OPTIONAL_MOVES_PER_ROUND).collect()
     }
 
     /// Returns the nodes that have been overloaded for long enough, and those that can take load.
@@ -238,4 +271,65 @@ impl Balancer {
         }
         (sources, targets)
     }
+}
+
+/// Adds the moves of writers to the zones of their requests, as far as those have room.
+fn plan_zone_moves(
+    catalog: &Catalog,
+    loads: &mut [NodeLoad],
+    locality: &Locality,
+    is_movable: impl Fn(&Database) -> bool,
+    moves: &mut Vec<(DatabaseId, NodeId)>,
+) {
+    let indexes = BTreeMap::from_iter(loads.iter().map(|it| it.node.get_id()).zip(0..));
+    // The least CPU of a writer that each zone and size has had no room for.
+    let mut refused_cpu = BTreeMap::new();
+    for (database, zone) in locality.iter_remote_writers(catalog) {
+        let writer = database.get_assignment().map(|it| &it.writer.location);
+        let Some(&source_index) = writer.and_then(|it| indexes.get(&it.node.id)) else {
+            continue;
+        };
+        let source: &NodeLoad = &loads[source_index];
+        let (cpu, key) = (source.get_writer_cpu(database), (zone, database.size));
+        if moves.len() >= MAX_OPTIONAL_MOVES_PER_ROUND {
+            return;
+        }
+        if refused_cpu.get(&key).is_some_and(|it| cpu >= *it)
+            || !is_movable(database)
+            || moves.iter().any(|(id, _)| *id == database.id)
+        {
+            continue;
+        }
+        let Some(target_index) = find_target_in_zone(loads, database, zone, cpu) else {
+            refused_cpu.insert(key, cpu);
+            continue;
+        };
+        loads[source_index].add_writer(cpu, -1);
+        loads[target_index].add_writer(cpu, 1);
+        moves.push((database.id, loads[target_index].node.get_id().clone()));
+    }
+}
+
+fn find_target_in_zone(
+    loads: &[NodeLoad],
+    database: &Database,
+    zone: &str,
+    cpu: f64,
+) -> Option<usize> {
+    let iter_loads = || {
+        (loads.iter().enumerate())
+            .filter(|(_, it)| it.node.registration.size == Some(database.size))
+    };
+    if !ZoneLoads::from_iter(iter_loads().map(|(_, it)| (it.node, it.writer_count))).has_room(zone)
+    {
+        return None;
+    }
+    // A writer that overloads any node by itself may still have one that is nearly idle.
+    let targets = iter_loads().filter(|(_, it)| {
+        it.node.get_zone() == Some(zone)
+            && it.node.link_faults.is_empty()
+            && (it.has_room(cpu) || (it.has_room(0.0) && it.get_cpu_fraction(0.0) < MIN_CPU_GAP))
+    });
+    let target = targets.min_by_key(|(_, it)| it.node.compute_utilization(it.writer_count));
+    target.map(|(index, _)| index)
 }

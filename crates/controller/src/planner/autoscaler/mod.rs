@@ -1,4 +1,5 @@
-//! Resizes databases by their load, and [balances](balancer) the nodes of each size.
+//! Resizes databases by their load, [balances](balancer) the nodes of each size, and keeps a
+//! database's traffic [in one zone](locality).
 //!
 //! Each round classifies every writer's [demand](demand). A few seconds of high demand move a
 //! database up one size, and a quiet period of low demand moves it down one. A move down that has
@@ -8,6 +9,7 @@
 
 mod balancer;
 mod demand;
+mod locality;
 
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
@@ -17,6 +19,7 @@ use tenure_protocol::{DatabaseId, HandoffId, NodeId, Revision, Size, WriterId};
 
 use self::balancer::Balancer;
 use self::demand::{Demand, ShardSample};
+use self::locality::Locality;
 use crate::catalog::{
     Catalog, Database, DatabaseCommand, Handoff, HandoffRequest, HandoffRequester, HandoffState,
 };
@@ -43,6 +46,7 @@ pub struct Autoscaler {
     /// Omits the databases for which no decision can be due.
     histories: BTreeMap<DatabaseId, History>,
     balancer: Balancer,
+    locality: Locality,
 }
 
 #[derive(Clone, Debug, Default)]
@@ -70,6 +74,7 @@ impl Autoscaler {
             settled_revision: Revision::ZERO,
             histories: BTreeMap::new(),
             balancer: Balancer::default(),
+            locality: Locality::default(),
         }
     }
 
@@ -126,7 +131,10 @@ impl Autoscaler {
             commands.extend(decision.choose_command().map(|command| (*id, command)));
             decision.needs_history()
         });
+        self.locality.record_reports(catalog, reports);
         self.plan_balancing(catalog, reports, now, &mut commands);
+        let reader_ids = self.locality.take_remote_readers(catalog).into_iter();
+        commands.extend(reader_ids.map(|id| (id, DatabaseCommand::LocalizePageServers)));
         commands
     }
 
@@ -149,7 +157,10 @@ impl Autoscaler {
                 && (self.histories.get(&database.id)).is_none_or(|it| now >= it.paused_until)
                 && commands.iter().all(|(id, _)| *id != database.id)
         };
-        for (id, node) in self.balancer.plan_moves(catalog, reports, is_movable) {
+        for (id, node) in self
+            .balancer
+            .plan_moves(catalog, reports, &self.locality, is_movable)
+        {
             let history = self.histories.entry(id).or_default();
             (history.requested_at, history.is_withdrawing) = (now, false);
             let request = HandoffRequest {

@@ -13,6 +13,13 @@ pub(super) struct PendingLoads {
 }
 
 impl PendingLoads {
+    pub const fn new() -> Self {
+        Self {
+            by_node: BTreeMap::new(),
+            by_shard: BTreeMap::new(),
+        }
+    }
+
     /// A `delta` of -1 undoes a call with 1.
     pub fn add_placement(&mut self, placement: &Placement, delta: i32) {
         let mut add_load =

@@ -4,6 +4,7 @@
 //! replicated, so these rules may change in any release.
 
 mod acceptors;
+mod balancing;
 mod loads;
 mod page_servers;
 mod replicas;
@@ -12,10 +13,11 @@ mod writers;
 use std::collections::BTreeMap;
 
 use parking_lot::Mutex;
-use tenure_protocol::{DatabaseId, NodeId, Revision};
+use tenure_protocol::{DatabaseId, Lsn, NodeId, Revision, Role};
 
+pub(super) use self::balancing::UnderloadedNodes;
 use self::loads::{Fleet, PendingLoads};
-pub(super) use self::page_servers::{are_page_servers_unbalanced, needs_rebalancing};
+pub(super) use self::writers::ZoneLoads;
 use crate::catalog::{
     Catalog, CatalogError, Command, Database, DatabaseCommand, Handoff, HistoryCommand, Nodes,
     Outcome, Placement, RestoredDatabase, RestoredLog,
@@ -204,7 +206,11 @@ fn place_edit(
         DatabaseCommand::Wake | DatabaseCommand::Seal { .. } => {
             placement.shard = fleet.choose_writer(database, client_zone);
             placement.page_servers = fleet.repair_page_servers(database, true).or_else(|| {
-                fleet.localize_page_servers(database, &fleet.nodes[&placement.shard.as_ref()?.node])
+                // With data, a cold page server delays the first row more than a round trip between zones.
+                database.get_seal().filter(|seal| seal.lsn == Lsn::ZERO)?;
+                let writer_node = &fleet.nodes[&placement.shard.as_ref()?.node];
+                (fleet.localize_page_servers(database, writer_node))
+                    .filter(|change| change.next != change.previous)
             });
         }
         DatabaseCommand::FailOver(_) | DatabaseCommand::WakeUnsealed { .. } => {
@@ -222,8 +228,15 @@ fn place_edit(
             placement.page_servers = fleet.repair_page_servers(database, assignment.is_some());
         }
         DatabaseCommand::SpreadStorage => {
-            placement.acceptors = fleet.spread_acceptors(database);
-            placement.page_servers = fleet.spread_page_servers(database);
+            let balance = |role| UnderloadedNodes::find_for_role(fleet, role).find_change(database);
+            placement.acceptors =
+                (fleet.spread_acceptors(database)).or_else(|| balance(Role::Acceptor));
+            placement.page_servers =
+                (fleet.spread_page_servers(database)).or_else(|| balance(Role::PageServer));
+        }
+        DatabaseCommand::LocalizePageServers => {
+            let writer_node = &fleet.nodes[&assignment?.writer.location.node.id];
+            placement.page_servers = fleet.localize_page_servers(database, writer_node);
         }
         _ => return None,
     }

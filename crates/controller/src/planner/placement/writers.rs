@@ -17,6 +17,39 @@ use crate::planner::zones::is_same_zone;
 const MAX_ZONE_UTILIZATION_RATIO: u128 = 2;
 const MAX_EXTRA_WRITER_COUNT: u64 = 8;
 
+/// The number of writers and the capacity of each zone. Here, the nodes without a zone form one.
+#[derive(Default)]
+pub struct ZoneLoads<'a>(BTreeMap<Option<&'a str>, (u64, u64)>);
+
+impl<'a> FromIterator<(&'a NodeEntry, u32)> for ZoneLoads<'a> {
+    fn from_iter<I: IntoIterator<Item = (&'a NodeEntry, u32)>>(writer_counts: I) -> Self {
+        let mut zones = Self::default();
+        for (node, writer_count) in writer_counts {
+            let (load, capacity) = zones.0.entry(node.get_zone()).or_default();
+            *load += u64::from(writer_count);
+            *capacity += u64::from(node.get_max_writer_count());
+        }
+        zones
+    }
+}
+
+impl ZoneLoads<'_> {
+    /// Returns whether `zone` may take a writer that another zone could host too.
+    pub fn has_room(&self, zone: &str) -> bool {
+        let utilization = self.compute_utilization(Some(zone), MAX_EXTRA_WRITER_COUNT);
+        let is_within_ratio = |other: &Option<&str>| {
+            utilization <= self.compute_utilization(*other, 0) * MAX_ZONE_UTILIZATION_RATIO
+        };
+        self.0.keys().all(is_within_ratio)
+    }
+
+    fn compute_utilization(&self, zone: Option<&str>, ignored_writer_count: u64) -> u128 {
+        self.0.get(&zone).map_or(0, |(load, capacity)| {
+            (u128::from(load.saturating_sub(ignored_writer_count)) << 64) / u128::from(*capacity)
+        })
+    }
+}
+
 impl<'a> Fleet<'a> {
     /// Chooses the shard for a wake or failover. Any node that is up is better than none.
     pub(super) fn choose_writer(
@@ -34,7 +67,12 @@ impl<'a> Fleet<'a> {
                 false => is_same_zone(previous, node),
             })
         };
-        self.choose_shard(client_zone, |node| {
+        // A failover does not know its clients' zone, but its cold cache reads many pages.
+        let mut page_servers = database.page_servers.iter().map(|id| &self.nodes[id]);
+        let page_server = page_servers.find(|node| node.is_up() && !is_avoided(node));
+        let preferred_zone =
+            client_zone.or(previous.and(page_server).and_then(NodeEntry::get_zone));
+        self.choose_shard(preferred_zone, |node| {
             let links = self.nodes.get_connectivity(&node.link_faults, database);
             Some((
                 (links.count_cuts(), node.is_draining, links.rank()),
@@ -111,25 +149,12 @@ impl<'a> Fleet<'a> {
         let best_nodes = ranked.iter().filter(|(rank, _)| rank == best_rank);
         let best_nodes = Vec::from_iter(best_nodes.map(|(_, node)| (*node, self.get_load(node))));
 
-        // The load and the capacity of each zone. Here, the nodes without a zone form one.
-        let mut zones = BTreeMap::<Option<&str>, (u64, u64)>::new();
-        for (node, load) in &best_nodes {
-            let (zone_load, capacity) = zones.entry(node.get_zone()).or_default();
-            *zone_load += u64::from(*load);
-            *capacity += u64::from(node.get_max_writer_count());
-        }
-        let compute_utilization =
-            |(load, capacity): (u64, u64)| (u128::from(load) << 64) / u128::from(capacity);
-        let min_utilization = zones.values().copied().map(compute_utilization).min()?;
-        let is_preference_allowed = preferred_zone.is_some()
-            && zones.get(&preferred_zone).is_some_and(|(load, capacity)| {
-                compute_utilization((load.saturating_sub(MAX_EXTRA_WRITER_COUNT), *capacity))
-                    <= min_utilization * MAX_ZONE_UTILIZATION_RATIO
-            });
+        let zones = ZoneLoads::from_iter(best_nodes.iter().copied());
+        let preferred_zone = preferred_zone.filter(|zone| zones.has_room(zone));
         let (node, _) = best_nodes.into_iter().min_by_key(|(node, load)| {
             (
-                !(is_preference_allowed && node.get_zone() == preferred_zone),
-                compute_utilization(zones[&node.get_zone()]),
+                preferred_zone.is_none() || node.get_zone() != preferred_zone,
+                zones.compute_utilization(node.get_zone(), 0),
                 node.compute_utilization(*load),
             )
         })?;
