@@ -5,11 +5,12 @@ use std::rc::Rc;
 
 use tenure_consensus::writer::Timestamp;
 use tenure_engine::DatabaseConfig;
-use tenure_node::{ControllerClient, Node};
+use tenure_node::Node;
 use tokio::runtime::Handle;
 
 use crate::acceptor_links::AcceptorLinks;
 use crate::candidate_links::CandidateLinks;
+use crate::controller_calls::ControllerCalls;
 use crate::gateway_links::GatewayLinks;
 use crate::page_client::PageClient;
 use crate::scheduler::Scheduler;
@@ -25,7 +26,7 @@ pub struct ShardContext {
     pub engine_config: DatabaseConfig,
     pub scheduler: Rc<Scheduler>,
     pub directory: Rc<WriterDirectory>,
-    pub controller: ControllerClient,
+    pub controller: ControllerCalls,
     pub gateways: GatewayLinks,
     pub sessions: SessionDirectory,
     pub acceptors: Rc<AcceptorLinks>,
@@ -50,7 +51,7 @@ impl ShardContext {
         let scheduler = Rc::new(Scheduler::new());
         let directory = Rc::new(WriterDirectory::default());
         Self {
-            controller: node.create_controller_client(),
+            controller: ControllerCalls::new(node.create_controller_client()),
             gateways: GatewayLinks::default(),
             sessions: SessionDirectory::new(node.clone()),
             acceptors: AcceptorLinks::new(node.get_secret().clone(), Rc::clone(&directory)),

@@ -9,7 +9,7 @@ use tenure_consensus::writer::{Action, Timestamp};
 use tenure_engine::{BlockReason, Database};
 use tenure_node::wait_at_failpoint;
 use tenure_protocol::messages::compute_control::{Blocker, WriterSpec};
-use tenure_protocol::messages::controller::{ControllerRequest, WriterRequest};
+use tenure_protocol::messages::controller::WriterRequest;
 use tenure_protocol::messages::handoff::CandidateMessage;
 use tenure_protocol::messages::session::PinReason;
 use tenure_protocol::{Lsn, Membership};
@@ -240,15 +240,13 @@ impl HostedWriter {
         {
             metrics::histogram!("tenure_compute_handoff_freeze_seconds").record(freeze);
         }
-        let call = ControllerRequest::Writer {
-            database,
-            writer,
-            request: request.clone(),
-        };
         if let WriterRequest::ReportServing { .. } = request {
             wait_at_failpoint("before-serving-report").await;
         }
-        let response = self.context.controller.call(&call).await;
+        let call = (self.context.controller).send_request(database, writer, request.clone());
+        let Some(response) = call.await else {
+            return;
+        };
         if let WriterRequest::IssueHandoffTerm { .. } = request {
             wait_at_failpoint("after-handoff-term").await;
         }

@@ -14,7 +14,7 @@
 //! | `shard`, `hosted_writer` | Give each writer its turns, and perform its actions |
 //! | `execution`, `handoff` | Run a request; move an engine's state to a candidate |
 //! | `storage`, `prefetch`, `pacer`, `load` | What the engine reads and writes through |
-//! | `context`, the links, `page_client`, `usage` | The connections and the usage buffer that a shard's writers share |
+//! | `context`, the links, `page_client`, `controller_calls`, `usage` | The connections and the usage buffer that a shard's writers share |
 //! | `writer_handle`, `scheduler`, `coalescing` | Report an event to a writer, and queue its turn |
 
 mod acceptor_connection;
@@ -24,6 +24,7 @@ mod candidate_links;
 mod coalescing;
 mod context;
 mod control;
+mod controller_calls;
 mod execution;
 mod gateway_links;
 mod handoff;

@@ -92,3 +92,15 @@ fn rounds_to_a_paused_acceptor_are_bounded() {
     assert!(cluster.writers[0].rounds.is_empty());
     assert_eq!(list_batch_sizes(&cluster, C).len(), limit);
 }
+
+#[test]
+fn a_silent_acceptor_causes_no_ticks_until_it_answers() {
+    let mut cluster = Cluster::start();
+    cluster.replicate_records(0, 1, &[A, B]);
+    cluster.advance_ticks(0, 1, &[A, B]);
+    assert!(!cluster.get_proposer(0).needs_tick());
+    cluster.run_until_idle(0, [C]);
+    assert!(cluster.get_proposer(0).needs_tick());
+    cluster.advance_ticks(0, 1, &[C]);
+    assert_eq!(cluster.acceptors[C].log.get_commit_lsn(), Lsn(1));
+}

@@ -23,6 +23,9 @@ pub(super) async fn decide_request(
 ) -> Decision {
     match &request {
         WriterRequest::ListSessions => return list_session_ids(leader, id).await,
+        WriterRequest::ReportIdle if is_idle_report_redundant(leader, id, writer) => {
+            return Ok(ControllerResponse::Done);
+        }
         WriterRequest::ReportServing { term, .. } => publish_early_route(leader, id, writer, *term),
         WriterRequest::IssueHandoffTerm { candidate, .. } => {
             check_candidate(leader, id, *candidate).await?
@@ -40,6 +43,16 @@ pub(super) async fn decide_request(
         effect = leader.commit_command(command).await?;
     }
     convert_effect(leader, effect)
+}
+
+/// A writer repeats the report each second, so an outdated catalog only delays its stop.
+fn is_idle_report_redundant(leader: &impl Leader, id: DatabaseId, writer: WriterId) -> bool {
+    let stop = read_database(leader, id, |_, database| {
+        (database.get_assignment())
+            .filter(|it| it.writer.location.id == writer)?
+            .stop
+    });
+    stop.is_some()
 }
 
 /// Waits until the candidate has been aborted, lost or found serving.

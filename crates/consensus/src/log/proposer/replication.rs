@@ -57,11 +57,13 @@ impl Proposer {
         self.assert_invariants();
     }
 
-    /// Returns whether [`Self::handle_tick`] has work. It is false for an idle, healthy log.
+    /// Returns whether [`Self::handle_tick`] has work. It is false for an idle log, also
+    /// while an acceptor is silent.
     pub fn needs_tick(&self) -> bool {
         let mut streams = self.links.iter().filter_map(Link::get_stream);
         self.phase != Phase::Diverged
-            && (streams.any(|stream| stream.sent_commit_lsn < self.get_commit_lsn())
+            && (streams
+                .any(|stream| stream.is_idle() && stream.sent_commit_lsn < self.get_commit_lsn())
                 || self.links.iter().any(Link::is_recovering)
                 || self.is_catching_up())
     }
