@@ -16,9 +16,12 @@ const PROGRESS_POLL_INTERVAL: Duration = Duration::from_millis(250);
 pub async fn poll_page_servers(shard: Rc<Shard>) {
     loop {
         tokio::time::sleep(PROGRESS_POLL_INTERVAL).await;
-        let writers = shard.list_active_writers();
+        let writers = shard.take_polled_writers();
         writers.iter().for_each(|it| it.storage.send_new_hints());
         request_progress(&shard.context, writers.iter().map(|writer| &writer.storage));
+        for writer in writers.iter().filter(|it| it.storage.needs_progress()) {
+            shard.queue_poll(writer);
+        }
     }
 }
 

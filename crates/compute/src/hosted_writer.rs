@@ -28,6 +28,8 @@ pub struct HostedWriter {
     pub candidacy: Rc<Candidacy>,
     /// Whether anything has happened since the last sweep for idle writers.
     pub has_recent_event: Cell<bool>,
+    /// Whether the shard's next poll of page servers visits this writer.
+    pub is_poll_queued: Cell<bool>,
     context: Rc<ShardContext>,
     credits: Rc<Credits>,
     /// Set while this writer hands off.
@@ -43,6 +45,7 @@ impl HostedWriter {
         Self {
             candidacy: Rc::new(Candidacy::new(&storage)),
             has_recent_event: Cell::new(false),
+            is_poll_queued: Cell::new(false),
             context: Rc::clone(context),
             credits: Rc::default(),
             feed: RefCell::default(),
@@ -124,6 +127,7 @@ impl HostedWriter {
             }
             Action::OpenEngine(lsn) => drop(spawn_local(Rc::clone(self).load_startup_image(lsn))),
             Action::Execute(session, request) => self.with_engine(|engine| {
+                self.handle.record_execution();
                 let (credits, load_meter) = (&self.credits, &self.storage.load_meter);
                 start_executions(&self.handle, credits, load_meter, &engine, session, request);
             }),

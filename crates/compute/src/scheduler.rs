@@ -3,6 +3,9 @@
 //! Connection tasks only record events and queue the writer. One task then gives every queued
 //! writer a turn, after which the transport writes each connection once. So whatever arrived
 //! together leaves together, across databases, and only [coalescing](crate::coalescing) waits for a timer.
+//!
+//! A starting writer opens SQLite and compiles its first statements, which costs as much as dozens of commits.
+//! Its turns therefore follow the others', and the thread polls for I/O again after a few of them.
 
 use std::cell::RefCell;
 use std::collections::{BTreeSet, VecDeque};
@@ -21,10 +24,15 @@ use crate::coalescing::CoalescingPolicy;
 /// The most engine time by which runnable requests put off the turns.
 const MAX_TURN_DELAY: Duration = Duration::from_millis(1);
 
+/// Within these bounds, starting writers run for as long as they have waited.
+const MIN_STARTING_TIME_SLICE: Duration = Duration::from_micros(200);
+const MAX_STARTING_TIME_SLICE: Duration = Duration::from_millis(5);
+
 pub struct Scheduler {
     pub coalescing: CoalescingPolicy,
     origin: Instant,
     queue: RefCell<VecDeque<WriterId>>,
+    starting_queue: RefCell<VecDeque<WriterId>>,
     writer_queued: Notify,
     timers: RefCell<BTreeSet<(Timestamp, WriterId)>>,
     earliest_timer_changed: Notify,
@@ -36,6 +44,7 @@ impl Scheduler {
             coalescing: CoalescingPolicy::default(),
             origin: Instant::now(),
             queue: RefCell::default(),
+            starting_queue: RefCell::default(),
             writer_queued: Notify::new(),
             timers: RefCell::default(),
             earliest_timer_changed: Notify::new(),
@@ -46,8 +55,11 @@ impl Scheduler {
         self.origin.elapsed()
     }
 
-    pub fn queue_turn(&self, writer: WriterId) {
-        let mut queue = self.queue.borrow_mut();
+    pub fn queue_turn(&self, writer: WriterId, is_starting: bool) {
+        let mut queue = match is_starting {
+            true => self.starting_queue.borrow_mut(),
+            false => self.queue.borrow_mut(),
+        };
         if queue.is_empty() {
             self.writer_queued.notify_one();
         }
@@ -91,6 +103,7 @@ impl Scheduler {
         run_turn: impl Fn(WriterId),
     ) {
         let pop_writer = || self.queue.borrow_mut().pop_front();
+        let mut preempted_at = None;
         loop {
             self.writer_queued.notified().await;
             let now = Instant::now();
@@ -106,6 +119,34 @@ impl Scheduler {
             yield_to_runnable_requests().await;
             while let Some(writer) = pop_writer() {
                 run_turn(writer);
+            }
+            if !self.starting_queue.borrow().is_empty() {
+                let wait_start = preempted_at.unwrap_or(now);
+                preempted_at = self.run_starting_turns(wait_start, &run_turn).await;
+            }
+        }
+    }
+
+    /// Returns the end of the time slice, if writers remain.
+    async fn run_starting_turns(
+        &self,
+        wait_start: Instant,
+        run_turn: impl Fn(WriterId),
+    ) -> Option<Instant> {
+        self.coalescing.suspend_coalescing();
+        // The connections first write what the running writers have sent.
+        tokio::task::yield_now().await;
+        let pop_writer = || self.starting_queue.borrow_mut().pop_front();
+        let time_slice =
+            (wait_start.elapsed()).clamp(MIN_STARTING_TIME_SLICE, MAX_STARTING_TIME_SLICE);
+        let deadline = Instant::now() + time_slice;
+        loop {
+            run_turn(pop_writer()?);
+            let now = Instant::now();
+            if now >= deadline && !self.starting_queue.borrow().is_empty() {
+                self.writer_queued.notify_one();
+                tokio::task::yield_now().await;
+                return Some(now);
             }
         }
     }
@@ -146,4 +187,34 @@ async fn yield_to_runnable_requests() {
         Poll::Pending
     })
     .await
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test]
+    async fn running_writer_overtakes_a_burst_of_starting_ones() {
+        let (scheduler, turns) = (Scheduler::new(), RefCell::new(Vec::new()));
+        (1..=1000).for_each(|id| scheduler.queue_turn(WriterId(id), true));
+        let finished = Notify::new();
+        let run_turn = |id: WriterId| {
+            let mut turns = turns.borrow_mut();
+            turns.push(id.0);
+            if !turns.contains(&0) {
+                std::thread::sleep(Duration::from_millis(20));
+            }
+            match id.0 {
+                1 => scheduler.queue_turn(WriterId(0), false),
+                1000 => finished.notify_one(),
+                _ => {}
+            }
+        };
+        tokio::select! {
+            () = scheduler.run_turns(Duration::ZERO, drop, run_turn) => {}
+            () = finished.notified() => {}
+        }
+        let turns = turns.take();
+        assert_eq!((turns.len(), turns.last()), (1001, Some(&1000)));
+    }
 }

@@ -21,6 +21,8 @@ pub struct Shard {
     /// Periodic work visits only these writers. Visiting thousands of idle ones several times a
     /// second would stall the thread for milliseconds each time.
     active_writers: RefCell<FxHashSet<WriterId>>,
+    /// Those with a turn since the last poll of page servers, or whose page servers are behind.
+    polled_writers: RefCell<Vec<WriterId>>,
 }
 
 impl Shard {
@@ -31,6 +33,7 @@ impl Shard {
             tombstones: RefCell::default(),
             writers: RefCell::default(),
             active_writers: RefCell::default(),
+            polled_writers: RefCell::default(),
         }
     }
 
@@ -52,6 +55,18 @@ impl Shard {
         ids.iter().filter_map(|id| self.get_writer(*id)).collect()
     }
 
+    pub fn queue_poll(&self, writer: &HostedWriter) {
+        if !writer.is_poll_queued.replace(true) {
+            self.polled_writers.borrow_mut().push(writer.handle.id);
+        }
+    }
+
+    pub fn take_polled_writers(&self) -> Vec<Rc<HostedWriter>> {
+        let ids = self.polled_writers.take().into_iter();
+        let writers = ids.filter_map(|id| self.get_writer(id));
+        writers.inspect(|it| it.is_poll_queued.set(false)).collect()
+    }
+
     /// Exempts a writer from periodic work until its next turn.
     pub fn deactivate_writer(&self, id: WriterId) {
         self.active_writers.borrow_mut().remove(&id);
@@ -70,6 +85,7 @@ impl Shard {
         if !writer.has_recent_event.replace(true) {
             self.active_writers.borrow_mut().insert(id);
         }
+        self.queue_poll(&writer);
         writer.run_turn();
         if writer.has_exited() {
             tracing::debug!(database = %writer.handle.database, writer = %id, "dropping a writer");

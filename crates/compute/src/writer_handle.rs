@@ -6,7 +6,7 @@ use std::rc::Rc;
 use rustc_hash::FxHashMap;
 use tenure_consensus::writer::{Action, Timestamp, Writer};
 use tenure_engine::{Database, EngineError};
-use tenure_protocol::messages::compute_control::WriterSpec;
+use tenure_protocol::messages::compute_control::{WriterSpec, WriterStart};
 use tenure_protocol::messages::page_server::LogSource;
 use tenure_protocol::statement::Request;
 use tenure_protocol::{
@@ -15,6 +15,9 @@ use tenure_protocol::{
 use tokio::task::spawn_local;
 
 use crate::scheduler::Scheduler;
+
+/// The writer of a wake or failover counts as starting until it has run requests in this many turns.
+const STARTING_EXECUTION_COUNT: u8 = 3;
 
 pub struct WriterHandle {
     pub id: WriterId,
@@ -26,6 +29,7 @@ pub struct WriterHandle {
     engine: RefCell<Engine>,
     scheduler: Rc<Scheduler>,
     is_queued: Cell<bool>,
+    remaining_starting_count: Cell<u8>,
 }
 
 enum Engine {
@@ -42,6 +46,10 @@ impl WriterHandle {
             database: spec.database,
             database_name: spec.database_name.clone(),
             acceptors: RefCell::default(),
+            remaining_starting_count: Cell::new(match spec.start {
+                WriterStart::Elect { .. } => STARTING_EXECUTION_COUNT,
+                WriterStart::Follow { .. } => 0,
+            }),
             machine: RefCell::new(Writer::new(spec)),
             engine: RefCell::new(Engine::Unopened),
             scheduler,
@@ -62,8 +70,13 @@ impl WriterHandle {
 
     pub fn queue_turn(&self) {
         if !self.is_queued.replace(true) {
-            self.scheduler.queue_turn(self.id);
+            let is_starting = self.remaining_starting_count.get() > 0;
+            self.scheduler.queue_turn(self.id, is_starting);
         }
+    }
+
+    pub fn record_execution(&self) {
+        (self.remaining_starting_count).update(|count| count.saturating_sub(1));
     }
 
     /// Ends a batch of events. The next event queues another turn.
