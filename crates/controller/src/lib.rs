@@ -6,6 +6,7 @@
 //! The driver runs them on the leader.
 
 mod admin;
+mod batcher;
 pub mod catalog;
 mod checksum_writer;
 mod driver;

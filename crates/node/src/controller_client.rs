@@ -3,6 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures::future::OptionFuture;
 use parking_lot::Mutex;
 use smol_str::SmolStr;
 use tenure_protocol::CatalogId;
@@ -54,6 +55,22 @@ impl ControllerClient {
         self
     }
 
+    /// A leader that is paused or cut off refuses nothing, so its successor's probe ends the attempt.
+    async fn send_attempt(
+        &self,
+        path: &NetworkPath,
+        request: &ControllerRequest,
+    ) -> Result<Result<ControllerResponse, ControllerError>, RpcError> {
+        let call = (*self.catalog_id.lock(), request.clone());
+        let (endpoint, relay) = (Endpoint::new(path.address.clone(), 0), path.relay.clone());
+        let successor = (self.links.as_ref()).map(|it| it.wait_for_other_leader(&path.address));
+        tokio::select! {
+            biased;
+            result = self.clients.call(endpoint, relay, &call, ATTEMPT_TIMEOUT) => result,
+            Some(()) = OptionFuture::from(successor) => Err(RpcError::Closed),
+        }
+    }
+
     /// Repeats `request` until a leader decides it. The error is never `NotLeader` or
     /// `Unavailable`. A caller with a deadline wraps this in a timeout.
     pub async fn call(
@@ -68,14 +85,7 @@ impl ControllerClient {
                 let path =
                     search.choose_path(self.links.as_ref().and_then(|it| it.get_leader_path()));
                 *self.latest_path.lock() = Some(path.clone());
-                let call = (*self.catalog_id.lock(), request.clone());
-                let (endpoint, relay) =
-                    (Endpoint::new(path.address.clone(), 0), path.relay.clone());
-                match self
-                    .clients
-                    .call(endpoint, relay, &call, ATTEMPT_TIMEOUT)
-                    .await
-                {
+                match self.send_attempt(&path, request).await {
                     Ok(Err(ControllerError::Unavailable(reason))) => {
                         tracing::debug!(reason, "the controller cannot decide yet");
                         break;

@@ -111,7 +111,7 @@ impl<S: Service> Client<S> {
             .filter(|connection| !connection.sender.is_closed())
         {
             Some(connection) => slot.insert(connection),
-            None => slot.insert(self.connect().await?),
+            None => slot.insert(Box::pin(self.connect()).await?),
         };
         let id = connection.next_call_id;
         connection.next_call_id += 1;

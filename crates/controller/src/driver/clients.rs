@@ -4,20 +4,22 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
+use rustc_hash::FxHashMap;
 use smol_str::SmolStr;
 use tenure_protocol::messages::acceptor_control::AcceptorControlService;
 use tenure_protocol::messages::compute_control::ComputeControlService;
 use tenure_protocol::messages::controller::ControllerService;
-use tenure_protocol::messages::gateway_control::GatewayControlService;
+use tenure_protocol::messages::gateway_control::{GatewayControlService, GatewayRequest};
 use tenure_protocol::messages::links::{LinkCheckService, NetworkPath};
 use tenure_protocol::messages::page_server::{
     PageServerError, PageServerRequest, PageServerResponse, PageServerService,
 };
 use tenure_protocol::messages::probe::{ProbeService, TrustDiskService};
-use tenure_protocol::{Peer, Service};
+use tenure_protocol::{DatabaseId, Peer, Route, Service};
 use tenure_rpc::{Client, ClientPool, ClusterSecret, Endpoint, RpcError};
 
 use super::Controller;
+use crate::batcher::Batcher;
 use crate::catalog::Catalog;
 use crate::planner::{Call, Reply};
 use crate::raft::Replica;
@@ -74,6 +76,8 @@ impl<S: Service> ServiceClients<S> {
     }
 }
 
+type RouteBatcher = Batcher<Vec<(DatabaseId, Route)>, Option<Reply>>;
+
 pub(crate) struct NodeClients {
     pub acceptors: ServiceClients<AcceptorControlService>,
     pub compute: ServiceClients<ComputeControlService>,
@@ -83,6 +87,7 @@ pub(crate) struct NodeClients {
     pub(super) page_servers: ServiceClients<PageServerService>,
     pub probes: ServiceClients<ProbeService>,
     pub trust: ServiceClients<TrustDiskService>,
+    route_batchers: Mutex<FxHashMap<Peer, Arc<RouteBatcher>>>,
     directory: Arc<Directory>,
 }
 
@@ -101,6 +106,7 @@ impl NodeClients {
             page_servers: ServiceClients::new(secret, &directory),
             probes: ServiceClients::new(secret, &directory),
             trust: ServiceClients::new(secret, &directory),
+            route_batchers: Mutex::default(),
             directory,
         }
     }
@@ -125,6 +131,20 @@ impl Controller {
     ) -> Result<Result<PageServerResponse, PageServerError>, RpcError> {
         let call = (self.read_catalog(Catalog::get_id), request.clone());
         self.clients.page_servers.call(peer, &call, timeout).await
+    }
+
+    /// Like [`Self::execute_call`], but concurrent routes for one gateway share a call.
+    pub async fn execute_batched_call(self: Arc<Self>, call: Call) -> Option<Reply> {
+        let Call::Gateway(peer, GatewayRequest::UpdateRoutes(routes)) = call else {
+            return Box::pin(self.execute_call(&call)).await;
+        };
+        let batcher =
+            Arc::clone((self.clients.route_batchers.lock().entry(peer.clone())).or_default());
+        let send_batch = |batch: Vec<Vec<_>>| async move {
+            let request = GatewayRequest::UpdateRoutes(batch.into_iter().flatten().collect());
+            self.execute_call(&Call::Gateway(peer, request)).await
+        };
+        batcher.submit_item(routes, send_batch).await?
     }
 
     /// Returns `None` if `call` failed.

@@ -16,8 +16,8 @@ use tokio::time::Instant;
 
 use super::clients::is_storage_call;
 use super::{Controller, PROPOSAL_RETRY_DELAY, RequestError};
-use crate::catalog::{Catalog, Database, DatabaseCommand, Instance, Nodes};
-use crate::planner::{Call, CallId, Planner, RepairQueue, Reply, iter_unsettled_databases};
+use crate::catalog::DatabaseCommand;
+use crate::planner::{Call, CallId, Planner, RepairQueue, Reply, ScanQueue};
 
 /// Work on stopped databases starts only below this many subtasks. Replacing an acceptor under all
 /// of them thus never queues far ahead of a wake or failover.
@@ -67,8 +67,7 @@ struct Reconciler {
     deadlines: BTreeSet<(Duration, DatabaseId)>,
     /// Databases with an event of their own, which go before those that a scan found.
     ready: BTreeSet<DatabaseId>,
-    scanned_awake: Vec<DatabaseId>,
-    scanned_stopped: Vec<DatabaseId>,
+    scans: ScanQueue,
     repairs: RepairQueue,
     subtasks: JoinSet<(DatabaseId, Completion)>,
     call_limits: FxHashMap<(NodeId, bool), Arc<Semaphore>>,
@@ -82,8 +81,7 @@ pub(super) async fn reconcile_databases(controller: Arc<Controller>) -> Infallib
         planners: FxHashMap::default(),
         deadlines: BTreeSet::new(),
         ready: BTreeSet::new(),
-        scanned_awake: Vec::new(),
-        scanned_stopped: Vec::new(),
+        scans: ScanQueue::default(),
         repairs: RepairQueue::default(),
         subtasks: JoinSet::new(),
         call_limits: FxHashMap::default(),
@@ -91,14 +89,17 @@ pub(super) async fn reconcile_databases(controller: Arc<Controller>) -> Infallib
     };
     loop {
         reconciler.collect_events();
-        if reconciler.plan_databases() == PASSES_PER_TURN {
+        let now = reconciler.origin.elapsed();
+        if reconciler.plan_databases(now) == PASSES_PER_TURN {
             tokio::task::yield_now().await;
             continue;
         }
         let deadline = reconciler.deadlines.first().map(|(time, _)| *time);
-        let deadlines = deadline
-            .into_iter()
-            .chain(reconciler.repairs.get_deadline());
+        let queue_deadlines = [
+            reconciler.repairs.get_deadline(),
+            reconciler.scans.get_deadline(now),
+        ];
+        let deadlines = queue_deadlines.into_iter().flatten().chain(deadline);
         let deadline = deadlines.min().map(|time| reconciler.origin + time);
         tokio::select! {
             () = controller.work_queue.signal.notified() => {}
@@ -138,20 +139,10 @@ impl Reconciler {
     }
 
     fn scan_catalog(&mut self) {
-        self.scanned_awake.clear();
-        self.scanned_stopped.clear();
-        let catalog = &self.controller.read_catalog(Catalog::clone);
-        for database in iter_unsettled_databases(catalog) {
-            match database.get_assignment() {
-                Some(assignment)
-                    if is_urgent(catalog.get_nodes(), database, &assignment.writer) =>
-                {
-                    self.ready.insert(database.id);
-                }
-                Some(_) => self.scanned_awake.push(database.id),
-                None => self.scanned_stopped.push(database.id),
-            }
-        }
+        let (controller, scans) = (&self.controller, &mut self.scans);
+        let has_waiting_client = |id| controller.watchers.is_watched(id);
+        let urgent_ids = controller.scan_catalog(|it| scans.scan_catalog(it, has_waiting_client));
+        self.ready.extend(urgent_ids);
     }
 
     fn record_completion(
@@ -168,15 +159,14 @@ impl Reconciler {
     }
 
     /// Returns the number of passes made.
-    fn plan_databases(&mut self) -> usize {
+    fn plan_databases(&mut self, now: Duration) -> usize {
         for pass_count in 0..PASSES_PER_TURN {
             let has_spare_capacity = self.subtasks.len() < MAX_BACKGROUND_SUBTASK_COUNT;
             let next = self
                 .ready
                 .pop_first()
-                .or_else(|| self.scanned_awake.pop())
-                .or_else(|| self.repairs.poll_admitted(self.origin.elapsed()))
-                .or_else(|| self.scanned_stopped.pop_if(|_| has_spare_capacity));
+                .or_else(|| self.repairs.poll_admitted(now))
+                .or_else(|| self.scans.poll_database(has_spare_capacity, now));
             match next {
                 Some(id) => self.plan_database(id),
                 None => return pass_count,
@@ -196,6 +186,7 @@ impl Reconciler {
             if had_command && plan.command.is_none() {
                 planner.finish_command();
             }
+            self.scans.record_pass(catalog, id, &plan, now);
             plan
         });
         self.report_failing_call(id, planner.find_failing_call());
@@ -253,15 +244,8 @@ impl Reconciler {
         let (limit, controller) = (Arc::clone(limit), Arc::clone(&self.controller));
         self.subtasks.spawn(async move {
             let _permit = limit.acquire().await;
-            let reply = controller.execute_call(&call).await;
+            let reply = controller.execute_batched_call(call).await;
             (id, Completion::Call(call_id, reply))
         });
     }
-}
-
-/// The verdicts on one node's links come over several rounds, and each restarts the scan.
-fn is_urgent(nodes: &Nodes, database: &Database, writer: &Instance) -> bool {
-    let faults = &nodes[&writer.location.node.id].link_faults;
-    let has_fault = || nodes.get_connectivity(faults, database).rank()[0].is_some();
-    nodes.is_lost(writer) || (!faults.is_empty() && has_fault())
 }

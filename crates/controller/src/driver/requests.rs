@@ -142,6 +142,10 @@ impl requests::Leader for Arc<Controller> {
         self.work_queue.schedule_database(id, Some(gateway));
     }
 
+    fn expedite_database(&self, id: DatabaseId) {
+        self.work_queue.schedule_database(id, None);
+    }
+
     fn request_probe(&self, node: NodeId) {
         self.failure_detector.lock().request_probe(&node);
         self.probe_requested.notify_one();

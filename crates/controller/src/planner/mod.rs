@@ -9,7 +9,7 @@
 //! [`FailureDetector`] turns probe results into the health of nodes and links.
 //! [`Admission`] decides when a wake may start, and [`Autoscaler`] when a database changes its size.
 //! [`Placer`] chooses the nodes for each command, and [`ZoneAudit`] finds what a zone's loss would harm.
-//! [`RepairQueue`] limits the copies that replace lost acceptors.
+//! [`ScanQueue`] paces the passes after a node's change, and [`RepairQueue`] the copies that replace lost acceptors.
 
 mod admission;
 mod autoscaler;
@@ -19,12 +19,14 @@ mod failure_detector;
 mod handoff;
 mod link_faults;
 mod membership;
+mod operation_queue;
 mod ownership;
 mod pass;
 mod placement;
 mod repair_queue;
 mod restoration;
 mod restored_lineages;
+mod scan_queue;
 mod stop;
 mod suspension;
 mod writer;
@@ -51,6 +53,7 @@ use placement::has_effect;
 pub use placement::{Placer, Reservation, apply_placed_command, place_restored_databases};
 pub use repair_queue::RepairQueue;
 pub use restoration::{Damage, DamagedDatabase, Inventory, Restoration, plan_restoration};
+pub use scan_queue::ScanQueue;
 pub use zone_audit::{AUDIT_STEP_INTERVAL, ZoneAudit};
 pub use zone_report::ZoneReport;
 

@@ -3,23 +3,24 @@
 //! When many acceptors expire or drain together, the remaining ones would otherwise send and sync the
 //! tails of all their logs at once, ahead of the commits of running writers.
 
-use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use tenure_protocol::DatabaseId;
 
 use super::has_effect;
+use super::operation_queue::OperationQueue;
 use crate::catalog::{Catalog, Database, DatabaseCommand, Nodes};
 
 const MAX_RUNNING_COUNT: usize = 64;
-/// A copy that takes longer is waiting for a node, and no longer counts toward the limit.
 const COPY_TIMEOUT: Duration = Duration::from_secs(2);
 
-#[derive(Debug, Default)]
-pub struct RepairQueue {
-    waiting_ids: BTreeSet<DatabaseId>,
-    /// Each copy in progress with its deadline.
-    running: BTreeMap<DatabaseId, Duration>,
+#[derive(Debug)]
+pub struct RepairQueue(OperationQueue);
+
+impl Default for RepairQueue {
+    fn default() -> Self {
+        Self(OperationQueue::new(MAX_RUNNING_COUNT, COPY_TIMEOUT))
+    }
 }
 
 /// A database without a page server that is up cannot read, so its repair never waits.
@@ -39,22 +40,22 @@ impl RepairQueue {
         command: Option<DatabaseCommand>,
         now: Duration,
     ) -> Option<DatabaseCommand> {
-        let is_running = self.running.contains_key(&id);
+        let is_running = self.0.is_running(id);
         if !is_running && command != Some(DatabaseCommand::RepairStorage) {
             return command;
         }
         let database = catalog.get_database(id);
         match database.filter(|it| can_wait(catalog.get_nodes(), it)) {
             None if database.is_none_or(|it| it.next_acceptors.is_none()) => {
-                self.running.remove(&id);
+                self.0.finish_operation(id);
             }
             Some(database) if !is_running => {
-                if self.running.len() >= MAX_RUNNING_COUNT {
-                    self.waiting_ids.insert(id);
+                if self.0.is_full() {
+                    self.0.enqueue_operation(id);
                     return Some(DatabaseCommand::RepairUploader)
                         .filter(|it| has_effect(catalog, database, it));
                 }
-                self.running.insert(id, now + COPY_TIMEOUT);
+                self.0.start_operation(id, now);
             }
             _ => {}
         }
@@ -63,19 +64,11 @@ impl RepairQueue {
 
     /// Returns a database whose copy may start now, and which needs a planning pass for that.
     pub fn poll_admitted(&mut self, now: Duration) -> Option<DatabaseId> {
-        self.waiting_ids.first()?;
-        self.running.retain(|_, deadline| now < *deadline);
-        if self.running.len() >= MAX_RUNNING_COUNT {
-            return None;
-        }
-        let id = self.waiting_ids.pop_first()?;
-        self.running.insert(id, now + COPY_TIMEOUT);
-        Some(id)
+        self.0.poll_admitted(now)
     }
 
     /// Returns when to call [`Self::poll_admitted`] if no pass happens before.
     pub fn get_deadline(&self) -> Option<Duration> {
-        self.waiting_ids.first()?;
-        self.running.values().min().copied()
+        self.0.get_deadline()
     }
 }

@@ -24,6 +24,7 @@ use super::state_store::{self, AppliedState, StateStore};
 use super::storage::{self, OpenError, Storage};
 use super::types::{EncodedCommand, Types};
 use super::{Payload, StateMachine, service, supervisor};
+use crate::batcher::Batcher;
 
 const QUORUM_TIMEOUT: Duration = Duration::from_secs(5);
 const SLOW_COMMAND_TIMEOUT: Duration = Duration::from_secs(30);
@@ -73,6 +74,7 @@ pub(super) struct Shared<S: StateMachine> {
     pub directory: PathBuf,
     sync_timer: SyncTimer,
     pub applied: Arc<AppliedState<S>>,
+    confirmations: Arc<Batcher<(), Result<(), ReplicaError>>>,
     shutdown_request: Notify,
     /// Why the replica stopped, set after its directory is unlocked.
     stop_reason: watch::Sender<Option<String>>,
@@ -134,6 +136,7 @@ impl<S: StateMachine> Replica<S> {
             raft: OnceLock::new(),
             leadership: watch::Sender::default(),
             applied: Arc::default(),
+            confirmations: Arc::default(),
             shutdown_request: Notify::new(),
             stop_reason: watch::Sender::default(),
         });
@@ -218,6 +221,17 @@ impl<S: StateMachine> Replica<S> {
     /// The linearizable read barrier: on success, the local state holds every command that was
     /// committed before this call.
     pub async fn confirm_leadership(&self) -> Result<(), ReplicaError> {
+        let replica = self.clone();
+        let confirm = |_| async move { replica.run_read_barrier().await };
+        let result = timeout(
+            QUORUM_TIMEOUT,
+            self.0.confirmations.submit_item((), confirm),
+        )
+        .await;
+        result.ok().flatten().ok_or(ReplicaError::Unavailable)?
+    }
+
+    async fn run_read_barrier(&self) -> Result<(), ReplicaError> {
         let raft = self.get_raft()?;
         let confirm = async {
             loop {

@@ -80,6 +80,9 @@ pub trait Leader {
     /// `gateway` gets no answer from the writer of database `id`.
     fn suspect_writer(&self, id: DatabaseId, gateway: NodeId);
 
+    /// A client waits for database `id`, so its planning must not wait for that of others.
+    fn expedite_database(&self, _id: DatabaseId) {}
+
     /// Probes `node` without waiting for the next round.
     fn request_probe(&self, node: NodeId);
 

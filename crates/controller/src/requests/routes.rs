@@ -44,7 +44,10 @@ pub(super) async fn get_route(
                     None => return Ok(route),
                 }
             }
-            Some(None) => watcher.wait_for_change().await,
+            Some(None) => {
+                leader.expedite_database(id);
+                watcher.wait_for_change().await
+            }
         };
         if let Some(route) = early_route.filter(is_newer) {
             return Ok(route);

@@ -49,6 +49,10 @@ impl Watchers {
         }
     }
 
+    pub fn is_watched(&self, id: DatabaseId) -> bool {
+        self.0.lock().contains_key(&id)
+    }
+
     pub fn notify_all(&self) {
         for channel in self.0.lock().values_mut() {
             channel.notify(None);

@@ -122,6 +122,9 @@ pub(crate) async fn call_all_gateways(
         unrevoked.cloned().collect()
     });
     join_all(gateways.into_iter().map(|gateway| async move {
+        if !gateway.is_up() {
+            return (gateway, None);
+        }
         let call = Call::Gateway(gateway.get_peer(), request.clone());
         let reply = run_until(leader.sleep(LIST_SESSIONS_TIMEOUT), leader.call_node(call));
         match reply.await.flatten() {

@@ -1,7 +1,11 @@
 //! Where writers start and return to, in a cluster of 300 nodes in three zones.
 
+use std::time::Duration;
+
 use tenure_controller::catalog::{Catalog, Command, DatabaseCommand, Health, HealthChange};
-use tenure_controller::planner::{Autoscaler, LoadReports, Placer, SAMPLE_INTERVAL};
+use tenure_controller::planner::{
+    Autoscaler, LoadReports, Placer, Planner, SAMPLE_INTERVAL, ScanQueue,
+};
 use tenure_protocol::messages::compute_control::WriterLoad;
 use tenure_protocol::messages::controller::WriterRequest;
 use tenure_protocol::{DatabaseId, Role, Term, WriterId};
@@ -246,4 +250,67 @@ fn failover_prefers_the_zone_of_the_remaining_page_server() {
     let failover = DatabaseCommand::FailOver(writer.location.id);
     apply_command(&mut fleet.catalog, Command::Database(id, failover)).unwrap();
     assert_eq!(fleet.find_first_zones()[0], "a");
+}
+
+#[test]
+fn after_a_zones_loss_waiting_clients_go_first_then_other_failovers_then_paced_calls() {
+    let mut catalog = Fleet::new(3, &["a", "b", "c"].repeat(600)).catalog;
+    let nodes = catalog.get_nodes().iter();
+    let changes = nodes
+        .filter(|it| it.get_zone() == Some("a"))
+        .map(|node| HealthChange {
+            node: node.get_id().clone(),
+            incarnation: node.incarnation,
+            health: Health::Down,
+        });
+    let command = Command::SetHealth(changes.collect());
+    apply_command(&mut catalog, command).unwrap();
+    let awaited_id = catalog.iter_entries().nth(1500).unwrap().id;
+    let mut queue = ScanQueue::default();
+    assert_eq!(
+        queue.scan_catalog(&catalog, |id| id == awaited_id),
+        [awaited_id]
+    );
+
+    let run_pass = |queue: &mut ScanQueue, catalog: &Catalog, id, now| {
+        queue.record_pass(catalog, id, &Planner::new(id).run_pass(catalog, now), now);
+    };
+    let run_due_passes = |queue: &mut ScanQueue, catalog: &Catalog, now| {
+        Vec::from_iter(std::iter::from_fn(|| {
+            (queue.poll_database(true, now)).inspect(|id| run_pass(queue, catalog, *id, now))
+        }))
+    };
+    for expected_count in [256, 256] {
+        let ids = run_due_passes(&mut queue, &catalog, Duration::ZERO);
+        assert_eq!(ids.len(), expected_count);
+        for id in ids {
+            let get_assignment = |it: &Catalog| {
+                it.get_database(id)
+                    .unwrap()
+                    .get_assignment()
+                    .unwrap()
+                    .clone()
+            };
+            let failover = DatabaseCommand::FailOver(get_assignment(&catalog).writer.location.id);
+            apply_command(&mut catalog, Command::Database(id, failover)).unwrap();
+            let assignment = get_assignment(&catalog);
+            report_serving(
+                &mut catalog,
+                id,
+                assignment.writer.location.id,
+                assignment.grant.term,
+            );
+            run_pass(&mut queue, &catalog, id, Duration::ZERO);
+        }
+    }
+    assert_eq!(
+        run_due_passes(&mut queue, &catalog, Duration::ZERO).len(),
+        88 + 1001
+    );
+    assert!(queue.get_deadline(Duration::ZERO).is_some());
+    assert_eq!(
+        run_due_passes(&mut queue, &catalog, SAMPLE_INTERVAL).len(),
+        199
+    );
+    assert_eq!(queue.get_deadline(SAMPLE_INTERVAL), None);
 }

@@ -76,6 +76,15 @@ impl Links {
             .await;
     }
 
+    /// Waits until a leader takes over that is not at `address`.
+    pub(crate) async fn wait_for_other_leader(&self, address: &str) {
+        let previous = self.plan.borrow().leader.clone();
+        let is_other = |plan: &LinkPlan| {
+            plan.leader != previous && plan.leader.as_ref().is_some_and(|it| it.address != address)
+        };
+        self.wait_for_plan(is_other).await;
+    }
+
     /// Closes the connection of `sender` when the leader next declares its peer cut off, unless the
     /// result has been dropped.
     pub fn close_when_cut_off<M: 'static>(
