@@ -57,6 +57,10 @@ async fn the_peak_combines_loads_handoffs_and_wakes() {
     let report = run_command(&cluster, line).await;
     let figures = &report["figures"];
     assert_eq!(figures["served_databases"], 10.0, "{report}");
+    assert!(
+        figures["quiet_writes_timeline_ms"][1].as_f64() > Some(0.0),
+        "{report}"
+    );
     assert_eq!(figures["incomplete_handoffs"], 0.0, "{report}");
     for name in [
         "handoff_freeze",

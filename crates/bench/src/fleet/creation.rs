@@ -14,7 +14,6 @@ use super::population::{Member, Population, ROW_SIZE_BYTES, get_population_path}
 use crate::Error;
 
 const CREATION_CONCURRENCY: usize = 64;
-const FILL_CONCURRENCY: usize = 6;
 /// The standard deviation of a size's logarithm. One database in a thousand is 40 times the median.
 const SIZE_SIGMA: f64 = 1.2;
 /// Its index must be built within the timeout of one request.
@@ -33,6 +32,9 @@ pub struct Options {
     /// The median size of a filled database. The mean is about twice that
     #[arg(long, value_name = "KIB", default_value_t = 32)]
     median_kib: u32,
+    /// Databases to fill at once
+    #[arg(long, value_name = "N", default_value_t = 6, value_parser = clap::value_parser!(u16).range(1..))]
+    concurrency: u16,
 }
 
 pub async fn create_population(
@@ -77,7 +79,7 @@ pub async fn create_population(
     let start = Instant::now();
     let fills = stream::iter(0..filled_count).map(fill_member);
     fills
-        .buffer_unordered(FILL_CONCURRENCY)
+        .buffer_unordered(options.concurrency.into())
         .try_collect::<()>()
         .await?;
     report.add_number("fill_s", start.elapsed().as_secs_f64());

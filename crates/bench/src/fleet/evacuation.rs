@@ -49,6 +49,7 @@ pub async fn measure_fault(
     let schedule = WriteSchedule {
         interval: WRITE_INTERVAL,
         is_commit_deferred: fault == Fault::Drain,
+        is_retried: false,
         end,
     };
     let sessions = start_writes(population, 0..options.awake_count, schedule).await?;

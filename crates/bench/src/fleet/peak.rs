@@ -14,7 +14,7 @@ use tokio::time::{Instant, sleep, sleep_until};
 
 use super::FleetReport;
 use super::nodes::LocalCluster;
-use super::periodic_writes::{WriteSchedule, start_writes};
+use super::periodic_writes::{Commit, WriteSchedule, start_writes};
 use super::population::Population;
 use super::wake_burst::{StormOptions, run_storm};
 use crate::handoff::run_handoff;
@@ -38,9 +38,12 @@ pub struct Options {
     /// Zipf exponent of the `application` workload's keys
     #[arg(long = "zipf", value_name = "EXPONENT", default_value_t = 0.5)]
     zipf_exponent: f64,
-    /// Quiet databases, each of which writes once a second
+    /// Quiet databases, each with one session
     #[arg(long = "quiet", value_name = "N", default_value_t = 57)]
     quiet_count: usize,
+    /// The seconds between two writes of a quiet database
+    #[arg(long = "quiet-interval", value_name = "SECONDS", default_value_t = 1, value_parser = clap::value_parser!(u16).range(1..))]
+    quiet_interval_s: u16,
     #[command(flatten)]
     storm: StormOptions,
     /// The seconds between the starts of two handoffs during the storm
@@ -96,8 +99,9 @@ pub async fn run_peak(
     population.check_filled_count(quiet_indexes.end)?;
     let (end_sender, end) = watch::channel(None);
     let schedule = WriteSchedule {
-        interval: Duration::from_secs(1),
+        interval: Duration::from_secs(options.quiet_interval_s.into()),
         is_commit_deferred: false,
+        is_retried: true,
         end,
     };
     let quiet_sessions = start_writes(population, quiet_indexes, schedule).await?;
@@ -124,7 +128,7 @@ pub async fn run_peak(
                 .map(|load| (load.get_time_ns(), load.get_commit_count())),
         )
     };
-    let baseline_start = read_clocks();
+    let (origin, baseline_start) = (Instant::now(), read_clocks());
     sleep(Duration::from_secs(options.baseline_s.into())).await;
     let storm_start = read_clocks();
     let databases = Vec::from_iter(loads.iter().flat_map(Load::get_databases));
@@ -143,6 +147,13 @@ pub async fn run_peak(
         quiet_sessions.join_all()
     );
     let quiet_commits = quiet_results.iter().flat_map(|(_, commits, _)| commits);
+    let get_wait = |it: &Commit| {
+        Some((
+            it.scheduled_at.checked_duration_since(origin)?,
+            it.completed_at - it.scheduled_at,
+        ))
+    };
+    report.add_timeline("quiet_writes", quiet_commits.clone().filter_map(get_wait));
     report.add_latency(
         "quiet_writes",
         quiet_commits.map(|commit| commit.completed_at - commit.scheduled_at),
@@ -159,6 +170,21 @@ pub async fn run_peak(
             let waits = result.waits.get_scheduled_in(start_ns..end_ns).iter();
             report.add_latency(&format!("{name}_{phase}"), waits.map(Wait::get_duration));
         }
+        let (origin_ns, end_ns) = (baseline_start[index].0, storm_end[index].0);
+        let get_wait = |it: &Wait| {
+            (
+                Duration::from_nanos(it.scheduled_ns - origin_ns),
+                it.get_duration(),
+            )
+        };
+        report.add_timeline(
+            &name,
+            result
+                .waits
+                .get_scheduled_in(origin_ns..end_ns)
+                .iter()
+                .map(get_wait),
+        );
         report.record_load_errors(&format!("{name}_"), result);
     }
     // A failure here must not discard the report.

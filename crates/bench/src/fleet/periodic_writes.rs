@@ -15,6 +15,7 @@ use crate::Error;
 use crate::connection::Connection;
 
 const RECOVERY_TIMEOUT: Duration = Duration::from_secs(120);
+const MIN_RETRY_INTERVAL: Duration = Duration::from_millis(100);
 const CONNECT_CONCURRENCY: usize = 16;
 
 #[derive(Clone)]
@@ -22,6 +23,8 @@ pub struct WriteSchedule {
     pub interval: Duration,
     /// Whether each write is committed only before the next.
     pub is_commit_deferred: bool,
+    /// Whether a failed write is repeated at once, and its wait goes on.
+    pub is_retried: bool,
     pub end: watch::Receiver<Option<Instant>>,
 }
 
@@ -70,6 +73,7 @@ async fn write_periodically(
     WriteSchedule {
         interval,
         is_commit_deferred,
+        is_retried,
         end,
     }: WriteSchedule,
 ) -> Outcome {
@@ -105,6 +109,9 @@ async fn write_periodically(
             }
             return (index, commits, connection);
         }
-        scheduled_at += interval;
+        match result {
+            Err(_) if is_retried => sleep_until(sent_at + MIN_RETRY_INTERVAL).await,
+            _ => scheduled_at += interval,
+        }
     }
 }

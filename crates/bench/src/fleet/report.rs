@@ -53,13 +53,29 @@ impl FleetReport {
     /// Also adds each sample, so that the reports of several machines can be combined.
     pub(super) fn add_samples(&mut self, name: &str, samples: impl IntoIterator<Item = Duration>) {
         let samples = Vec::from_iter(samples);
-        let values_ms = samples
-            .iter()
-            .map(|sample| sample.as_micros() as f64 / 1e3)
-            .collect();
-        self.add_latency(name, samples);
+        self.add_latency(name, samples.iter().copied());
+        self.add_durations(format!("{name}_samples_ms"), &samples);
+    }
+
+    /// Adds the longest of the `waits` that began in each second. Each has its start time and its duration.
+    pub(super) fn add_timeline(
+        &mut self,
+        name: &str,
+        waits: impl Iterator<Item = (Duration, Duration)>,
+    ) {
+        let mut longest_waits = Vec::new();
+        for (start_time, wait) in waits {
+            let index = start_time.as_secs() as usize;
+            longest_waits.resize(longest_waits.len().max(index + 1), Duration::ZERO);
+            longest_waits[index] = wait.max(longest_waits[index]);
+        }
+        self.add_durations(format!("{name}_timeline_ms"), &longest_waits);
+    }
+
+    fn add_durations(&mut self, name: String, durations: &[Duration]) {
+        let values_ms = durations.iter().map(|it| it.as_micros() as f64 / 1e3);
         self.figures
-            .push((format!("{name}_samples_ms"), Figure::Samples(values_ms)));
+            .push((name, Figure::Samples(values_ms.collect())));
     }
 
     pub(super) fn append_figures(&mut self, other: Self) {
