@@ -15,7 +15,9 @@ pub const PING_TIMEOUT: Duration = Duration::from_secs(2);
 /// A healthy link is pinged once in this many rounds, and any other in each.
 const HEALTHY_PING_PERIOD: u64 = 2;
 /// The period of a healthy link that is pinged only as a sample.
-const SAMPLE_PING_PERIOD: u64 = 6;
+const SAMPLE_PING_PERIOD: u64 = 12;
+/// In a cluster that samples. The leader's own probes cross the same link in each round.
+const LEADER_PING_PERIOD: u64 = 4;
 /// No path to the leader is advised once it, or the leader's probe, has been silent for this long.
 const MAX_LEADER_SILENCE: Duration = Duration::from_millis(500);
 /// Without a leader for this long, the node itself decides when a fault has ended.
@@ -93,12 +95,12 @@ impl LinkMonitor {
         let is_sampling = self.directory.peers.len() > self.plan.peers.len() + 1;
         let start_ping = |(peer, estimate): &mut (Peer, LinkEstimate)| {
             estimate.begin_round();
-            let is_in_use =
-                self.use_rounds.contains_key(&peer.id) || self.plan.leader.as_ref() == Some(peer);
-            let period = if is_sampling && !is_in_use {
-                SAMPLE_PING_PERIOD
-            } else {
+            let period = if !is_sampling || self.use_rounds.contains_key(&peer.id) {
                 HEALTHY_PING_PERIOD
+            } else if self.plan.leader.as_ref() == Some(peer) {
+                LEADER_PING_PERIOD
+            } else {
+                SAMPLE_PING_PERIOD
             };
             let is_due = self.round_count.is_multiple_of(period)
                 || !estimate.is_healthy()
