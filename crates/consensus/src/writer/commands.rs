@@ -122,7 +122,7 @@ impl Writer {
                     ..
                 }) = response
                 {
-                    self.sessions.down_gateways = down_gateways;
+                    self.sessions.record_down_gateways(down_gateways, now);
                     let sessions = BTreeSet::from_iter(sessions);
                     unverified.retain(|id| {
                         !sessions.contains(id) && !unreachable_gateways.contains(&id.gateway)

@@ -24,6 +24,8 @@ use super::{LinkId, Timestamp};
 const MIN_IDLE_REPORT_INTERVAL: Duration = Duration::from_secs(1);
 /// How often the leases of holders that are not attached are checked with the controller.
 const VERIFICATION_INTERVAL: Duration = Duration::from_secs(2);
+/// The interval while only a gateway that is down keeps the census from completing.
+const CENSUS_RETRY_INTERVAL: Duration = Duration::from_secs(16);
 /// How long a holder has to attach before its transactions are rolled back. It equals the silence
 /// after which a connection closes, which has the same effect.
 const ATTACH_TIMEOUT: Duration = Duration::from_secs(5);
@@ -337,9 +339,28 @@ impl Sessions {
     }
 
     pub fn schedule_verification(&mut self, now: Timestamp) {
-        if let Verification::Unneeded = self.verification {
-            self.verification = Verification::Due(now + VERIFICATION_INTERVAL);
+        match &mut self.verification {
+            Verification::Unneeded => {
+                self.verification = Verification::Due(now + VERIFICATION_INTERVAL)
+            }
+            Verification::Due(due_at) => *due_at = (now + VERIFICATION_INTERVAL).min(*due_at),
+            Verification::Requested(_) => {}
         }
+    }
+
+    /// After a zone's loss, thousands of writers would each repeat a census that cannot complete.
+    pub fn record_down_gateways(&mut self, down_gateways: Vec<Revision>, now: Timestamp) {
+        if !down_gateways.is_empty()
+            && !self.has_reached_limit
+            && !self
+                .table
+                .keys()
+                .any(|id| down_gateways.contains(&id.gateway))
+            && self.list_unattached().is_empty()
+        {
+            self.verification = Verification::Due(now + CENSUS_RETRY_INTERVAL);
+        }
+        self.down_gateways = down_gateways;
     }
 
     /// Returns whether the controller must be asked which sessions still exist. Under a stable term that

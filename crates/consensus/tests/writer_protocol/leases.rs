@@ -249,3 +249,34 @@ fn session_is_not_idle_while_its_reply_waits_at_the_gate() {
     cluster.advance_time(Duration::from_millis(1));
     assert_eq!(cluster.hosts[OLD].aborted_sessions, [build_session(1)]);
 }
+
+#[test]
+fn census_that_a_down_gateway_prevents_is_postponed_unless_a_lease_needs_verification() {
+    let mut cluster = Cluster::start();
+    cluster.fail_over();
+    cluster.attach_sessions(NEW, &[]);
+    cluster.send_command(NEW, 1, SessionCommand::Open(RequestId(1)));
+    let mut answer_request_after = |seconds, closes_link| {
+        if closes_link {
+            (cluster.hosts[NEW].writer).handle_link_closed(LINK, cluster.now);
+        }
+        cluster.advance_time(Duration::from_secs(seconds));
+        let (host, request) = (&mut cluster.hosts[NEW], WriterRequest::ListSessions);
+        let is_requested = std::mem::take(&mut host.controller_calls).contains(&request);
+        let response = ControllerResponse::Sessions {
+            down_gateways: vec![HOLDER.gateway.next()],
+            sessions_without_locks: Vec::new(),
+            sessions: vec![build_session(1)],
+            unreachable_gateways: vec![HOLDER.gateway.next()],
+        };
+        if is_requested {
+            (host.writer).handle_controller_response(&request, Ok(response), cluster.now);
+        }
+        is_requested
+    };
+    assert!(answer_request_after(2, false));
+    assert!(!answer_request_after(15, false));
+    assert!(answer_request_after(1, false));
+    assert!(answer_request_after(2, true));
+    assert!(answer_request_after(2, false));
+}

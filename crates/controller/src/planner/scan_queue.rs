@@ -12,7 +12,7 @@ use super::operation_queue::OperationQueue;
 use super::{Plan, iter_unsettled_databases};
 use crate::catalog::{Assignment, Catalog, Database, DatabaseCommand, Nodes};
 
-const MAX_CONCURRENT_FAILOVER_COUNT: usize = 256;
+const MAX_CONCURRENT_FAILOVER_COUNT: usize = 512;
 const FAILOVER_TIMEOUT: Duration = Duration::from_millis(500);
 /// Paces the passes that start work on a healthy database: 2,000 a second, after a burst of 1,000.
 const BACKGROUND_PASS_INTERVAL: Duration = Duration::from_micros(500);

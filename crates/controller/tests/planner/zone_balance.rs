@@ -254,7 +254,7 @@ fn failover_prefers_the_zone_of_the_remaining_page_server() {
 
 #[test]
 fn after_a_zones_loss_waiting_clients_go_first_then_other_failovers_then_paced_calls() {
-    let mut catalog = Fleet::new(3, &["a", "b", "c"].repeat(600)).catalog;
+    let mut catalog = Fleet::new(3, &["a", "b", "c"].repeat(1100)).catalog;
     let nodes = catalog.get_nodes().iter();
     let changes = nodes
         .filter(|it| it.get_zone() == Some("a"))
@@ -280,7 +280,7 @@ fn after_a_zones_loss_waiting_clients_go_first_then_other_failovers_then_paced_c
             (queue.poll_database(true, now)).inspect(|id| run_pass(queue, catalog, *id, now))
         }))
     };
-    for expected_count in [256, 256] {
+    for expected_count in [512, 512] {
         let ids = run_due_passes(&mut queue, &catalog, Duration::ZERO);
         assert_eq!(ids.len(), expected_count);
         for id in ids {
@@ -305,12 +305,12 @@ fn after_a_zones_loss_waiting_clients_go_first_then_other_failovers_then_paced_c
     }
     assert_eq!(
         run_due_passes(&mut queue, &catalog, Duration::ZERO).len(),
-        88 + 1001
+        76 + 1001
     );
     assert!(queue.get_deadline(Duration::ZERO).is_some());
     assert_eq!(
         run_due_passes(&mut queue, &catalog, SAMPLE_INTERVAL).len(),
-        199
+        1199
     );
     assert_eq!(queue.get_deadline(SAMPLE_INTERVAL), None);
 }

@@ -15,6 +15,8 @@ use crate::context::Context;
 use crate::feed::{Link, open_link};
 
 const TRIM_RETRY_INTERVAL: Duration = Duration::from_secs(1);
+/// An acceptor that has ignored pings for this long is tried only after another has stalled.
+const MAX_PEER_SILENCE: Duration = Duration::from_millis(500);
 /// The stall timeout doubles each time that every acceptor was silent, at most this often.
 const MAX_STALL_DOUBLING_COUNT: usize = 3;
 /// Multiplies it on a link with a backlog. Leaving it would fetch the records in its queue twice.
@@ -78,6 +80,9 @@ impl Subscription {
     /// Does nothing if there is a subscription already.
     pub fn subscribe(&mut self, context: &Arc<Context>, after_lsn: Lsn) {
         if self.link.is_none() && !self.acceptors.is_empty() {
+            if self.consecutive_stall_count == 0 {
+                self.skip_silent_acceptors(context);
+            }
             let link = open_link(
                 context,
                 &self.acceptors[self.acceptor_index % self.acceptors.len()],
@@ -86,6 +91,22 @@ impl Subscription {
             link.send_request(self.database, FeedRequest::Subscribe { after_lsn, epoch });
             self.link = Some(link);
         }
+    }
+
+    /// Otherwise a third of the failovers after a zone's loss would each wait for the stall timeout.
+    fn skip_silent_acceptors(&mut self, context: &Context) {
+        let is_responsive =
+            |peer: &Peer| context.node.get_links().get_silence(&peer.id) < MAX_PEER_SILENCE;
+        let acceptor_count = self.acceptors.len();
+        let acceptors = self
+            .acceptors
+            .iter()
+            .cycle()
+            .skip(self.acceptor_index % acceptor_count);
+        self.acceptor_index += acceptors
+            .take(acceptor_count)
+            .position(is_responsive)
+            .unwrap_or(0);
     }
 
     pub fn unsubscribe(&mut self) {
