@@ -37,3 +37,5 @@ Every history was valid, and no writer of another zone failed over.
 `zone-latency` with 1 ms between zones, at a load average of 55: a median of 18 ms through the waking gateway, and 23-26 ms through another zone's. The target of 6 ms was missed.
 
 Only more machines can answer whether 17,000 simultaneous failovers take under 3 s when page servers and compute nodes have their own cores.
+The shared machine also cannot hold hundreds of hot databases beside 50,000 awake ones, or show what 1,000 wakes a second cost them when no role waits for a core.
+The experiment: three zones, 200 hot and 50,000 quiet databases, a kill, a pause and a cut of the leader's zone, and then the wakes.
