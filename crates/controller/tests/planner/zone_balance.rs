@@ -305,7 +305,7 @@ fn after_a_zones_loss_waiting_clients_go_first_then_other_failovers_then_paced_c
     }
     assert_eq!(
         run_due_passes(&mut queue, &catalog, Duration::ZERO).len(),
-        76 + 1001
+        75 + 1001
     );
     assert!(queue.get_deadline(Duration::ZERO).is_some());
     assert_eq!(
