@@ -9,7 +9,7 @@ use tokio::sync::Semaphore;
 
 const MAX_CONCURRENT_BATCH_COUNT: usize = 2;
 
-type SharedResult<R> = Shared<BoxFuture<'static, Option<R>>>;
+pub(crate) type SharedResult<R> = Shared<BoxFuture<'static, Option<R>>>;
 
 pub(crate) struct Batcher<I, R> {
     /// The batch that has not started yet.

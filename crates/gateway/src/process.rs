@@ -10,7 +10,7 @@ use std::sync::atomic::AtomicU64;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tenure_node::{Node, NodeSockets};
-use tenure_protocol::messages::gateway_control::{GatewayRequest, GatewayResponse};
+use tenure_protocol::messages::gateway_control::{GatewayRequest, GatewayResponse, SessionInfo};
 use tenure_protocol::{Role, SqlError};
 use tokio::sync::{mpsc, oneshot, watch};
 
@@ -276,6 +276,13 @@ impl Process {
     }
 }
 
+fn merge_sessions(all: &mut Vec<SessionInfo>, sessions: Vec<SessionInfo>) {
+    all.extend(sessions);
+    // A session that has just moved may have a lease again in its new process.
+    all.sort_by_key(|session| (session.id, session.is_lease_released));
+    all.dedup_by_key(|session| session.id);
+}
+
 fn merge_responses(first: GatewayResponse, second: GatewayResponse) -> GatewayResponse {
     match (first, second) {
         (GatewayResponse::SessionCount(sum), GatewayResponse::SessionCount(count)) => {
@@ -292,11 +299,17 @@ fn merge_responses(first: GatewayResponse, second: GatewayResponse) -> GatewayRe
             GatewayResponse::Statements(all)
         }
         (GatewayResponse::Sessions(mut all), GatewayResponse::Sessions(sessions)) => {
-            all.extend(sessions);
-            // A session that has just moved may have a lease again in its new process.
-            all.sort_by_key(|session| (session.id, session.is_lease_released));
-            all.dedup_by_key(|session| session.id);
+            merge_sessions(&mut all, sessions);
             GatewayResponse::Sessions(all)
+        }
+        (
+            GatewayResponse::SessionsOfDatabases(mut all),
+            GatewayResponse::SessionsOfDatabases(others),
+        ) => {
+            for (database, sessions) in others {
+                merge_sessions(all.entry(database).or_default(), sessions);
+            }
+            GatewayResponse::SessionsOfDatabases(all)
         }
         (first, GatewayResponse::UnknownSession) => first,
         (_, second) => second,

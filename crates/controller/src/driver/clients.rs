@@ -4,25 +4,26 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use rustc_hash::FxHashMap;
 use smol_str::SmolStr;
 use tenure_protocol::messages::acceptor_control::AcceptorControlService;
 use tenure_protocol::messages::compute_control::ComputeControlService;
 use tenure_protocol::messages::controller::ControllerService;
-use tenure_protocol::messages::gateway_control::{GatewayControlService, GatewayRequest};
+use tenure_protocol::messages::gateway_control::GatewayControlService;
 use tenure_protocol::messages::links::{LinkCheckService, NetworkPath};
 use tenure_protocol::messages::page_server::{
     PageServerError, PageServerRequest, PageServerResponse, PageServerService,
 };
 use tenure_protocol::messages::probe::{ProbeService, TrustDiskService};
-use tenure_protocol::{DatabaseId, Peer, Route, Service};
+use tenure_protocol::{DatabaseId, Peer, Service};
 use tenure_rpc::{Client, ClientPool, ClusterSecret, Endpoint, RpcError};
 
 use super::Controller;
+use super::route_announcements::RouteBatchers;
 use crate::batcher::Batcher;
 use crate::catalog::Catalog;
 use crate::planner::{Call, Reply};
 use crate::raft::Replica;
+use crate::requests::{RequestError, SessionIds};
 
 pub(super) const CALL_TIMEOUT: Duration = Duration::from_secs(2);
 /// For the calls that wait on the object store.
@@ -76,7 +77,7 @@ impl<S: Service> ServiceClients<S> {
     }
 }
 
-type RouteBatcher = Batcher<Vec<(DatabaseId, Route)>, Option<Reply>>;
+pub(super) type SessionListing = Result<Arc<SessionIds>, RequestError>;
 
 pub(crate) struct NodeClients {
     pub acceptors: ServiceClients<AcceptorControlService>,
@@ -87,7 +88,8 @@ pub(crate) struct NodeClients {
     pub(super) page_servers: ServiceClients<PageServerService>,
     pub probes: ServiceClients<ProbeService>,
     pub trust: ServiceClients<TrustDiskService>,
-    route_batchers: Mutex<FxHashMap<Peer, Arc<RouteBatcher>>>,
+    pub(super) session_batcher: Arc<Batcher<DatabaseId, SessionListing>>,
+    pub(super) route_batchers: RouteBatchers,
     directory: Arc<Directory>,
 }
 
@@ -106,7 +108,8 @@ impl NodeClients {
             page_servers: ServiceClients::new(secret, &directory),
             probes: ServiceClients::new(secret, &directory),
             trust: ServiceClients::new(secret, &directory),
-            route_batchers: Mutex::default(),
+            session_batcher: Arc::default(),
+            route_batchers: RouteBatchers::default(),
             directory,
         }
     }
@@ -133,22 +136,8 @@ impl Controller {
         self.clients.page_servers.call(peer, &call, timeout).await
     }
 
-    /// Like [`Self::execute_call`], but concurrent routes for one gateway share a call.
-    pub async fn execute_batched_call(self: Arc<Self>, call: Call) -> Option<Reply> {
-        let Call::Gateway(peer, GatewayRequest::UpdateRoutes(routes)) = call else {
-            return Box::pin(self.execute_call(&call)).await;
-        };
-        let batcher =
-            Arc::clone((self.clients.route_batchers.lock().entry(peer.clone())).or_default());
-        let send_batch = |batch: Vec<Vec<_>>| async move {
-            let request = GatewayRequest::UpdateRoutes(batch.into_iter().flatten().collect());
-            self.execute_call(&Call::Gateway(peer, request)).await
-        };
-        batcher.submit_item(routes, send_batch).await?
-    }
-
     /// Returns `None` if `call` failed.
-    pub async fn execute_call(&self, call: &Call) -> Option<Reply> {
+    pub async fn execute_call(self: &Arc<Self>, call: &Call) -> Option<Reply> {
         let timeout = match is_storage_call(call) {
             true => STORAGE_CALL_TIMEOUT,
             false => CALL_TIMEOUT,
@@ -166,6 +155,11 @@ impl Controller {
             Call::Gateway(peer, request) => {
                 let response = self.clients.gateways.call(peer, request, timeout);
                 response.await.map(Reply::Gateway)
+            }
+            Call::AnnounceRoute(gateways, id, route) => {
+                return self
+                    .announce_route(gateways.clone(), (*id, route.clone()))
+                    .await;
             }
             Call::PageServer(peer, request) => {
                 match self.call_page_server(peer, request, timeout).await {

@@ -18,6 +18,7 @@ mod refusals;
 mod requests;
 mod restore_records;
 mod restore_tests;
+mod route_announcements;
 mod scaling;
 mod state_machine;
 mod store_queries;

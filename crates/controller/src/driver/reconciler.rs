@@ -213,7 +213,10 @@ impl Reconciler {
         let operator = self.controller.node.get_operator_channel();
         let create_tracker = || operator.track_failures("finish an operation");
         let failures = self.call_failures.entry(id).or_insert_with(create_tracker);
-        let node = &call.get_peer().id;
+        let node = match call {
+            Call::AnnounceRoute(..) => "a gateway",
+            _ => call.get_peer().id.as_str(),
+        };
         failures.record_failure(format!("database {id}: a call to {node} fails"));
     }
 
@@ -243,8 +246,11 @@ impl Reconciler {
             .or_insert_with(|| Arc::new(Semaphore::new(permit_count)));
         let (limit, controller) = (Arc::clone(limit), Arc::clone(&self.controller));
         self.subtasks.spawn(async move {
-            let _permit = limit.acquire().await;
-            let reply = controller.execute_batched_call(call).await;
+            let _permit = match call {
+                Call::AnnounceRoute(..) => None,
+                _ => Some(limit.acquire().await),
+            };
+            let reply = controller.execute_call(&call).await;
             (id, Completion::Call(call_id, reply))
         });
     }

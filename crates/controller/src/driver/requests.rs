@@ -11,15 +11,34 @@ use tenure_protocol::messages::page_server::StoreWrite;
 use tenure_protocol::{CatalogId, ClusterVersion, DatabaseId, NodeId, Peer, Revision};
 
 use super::Controller;
-use super::clients::CALL_TIMEOUT;
+use super::clients::{CALL_TIMEOUT, SessionListing};
 use crate::admin::operator_logins::find_operator_verifier;
+use crate::batcher::SharedResult;
 use crate::catalog::{Catalog, Command, Effect};
 use crate::planner::{Call, Reply};
 use crate::requests::{self, RequestError, Watchers};
 
+/// Lets the next batch grow while many writers ask for their sessions.
+const SESSION_BATCH_DELAY: Duration = Duration::from_millis(20);
 const MAX_VALIDATED_ID_COUNT: usize = 16;
 
 impl Controller {
+    fn submit_session_listing(self: &Arc<Self>, id: DatabaseId) -> SharedResult<SessionListing> {
+        let controller = Arc::clone(self);
+        self.clients
+            .session_batcher
+            .submit_item(id, |mut ids| async move {
+                ids.sort_unstable();
+                ids.dedup();
+                if ids.len() > 1 {
+                    tokio::time::sleep(SESSION_BATCH_DELAY).await;
+                }
+                requests::list_session_ids(&controller, ids)
+                    .await
+                    .map(Arc::new)
+            })
+    }
+
     fn record_validations(&self, generations: &[(DatabaseId, Revision)]) {
         let mut ids = self.validated_ids.lock();
         for (id, _) in generations {
@@ -144,6 +163,17 @@ impl requests::Leader for Arc<Controller> {
 
     fn expedite_database(&self, id: DatabaseId) {
         self.work_queue.schedule_database(id, None);
+    }
+
+    async fn list_session_ids(&self, id: DatabaseId) -> Result<ControllerResponse, RequestError> {
+        let result = match self.read_catalog(Catalog::get_version) >= ClusterVersion(5) {
+            true => self
+                .submit_session_listing(id)
+                .await
+                .ok_or(RequestError::Timeout("the gateways"))??,
+            false => Arc::new(requests::list_session_ids(self, vec![id]).await?),
+        };
+        Ok(result.build_response(id))
     }
 
     fn request_probe(&self, node: NodeId) {

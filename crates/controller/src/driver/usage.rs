@@ -16,8 +16,11 @@ use crate::planner::LoadReports;
 
 /// Below the autoscaler's sample interval, so that one silent node delays no round.
 const POLL_TIMEOUT: Duration = Duration::from_millis(800);
-/// The time between two Raft entries for usage, and the CPU time that a compute node's crash loses.
+/// The time between two collections of usage, and the CPU time that a compute node's crash loses.
 const RECORD_INTERVAL: Duration = Duration::from_secs(5);
+
+/// Bounds the time for which one command blocks the catalog to a few milliseconds.
+const MAX_CHANGES_PER_COMMAND: usize = 1024;
 
 /// The sum over a database's writers, since a former one may still run a read.
 #[derive(Clone, Copy, Default)]
@@ -132,8 +135,26 @@ pub(super) async fn record_usage(controller: Arc<Controller>) -> Infallible {
         tokio::time::sleep(RECORD_INTERVAL).await;
         if controller.read_catalog(|catalog| catalog.iter_entries().next().is_some()) {
             // A command without reports advances the usage clock. The shards repeat a failed one's.
-            let command = Command::RecordUsage(controller.collect_usage().await);
-            let _ = controller.propose_command(command).await;
+            for reports in group_reports(controller.collect_usage().await) {
+                let _ = controller
+                    .propose_command(Command::RecordUsage(reports))
+                    .await;
+            }
         }
     }
+}
+
+/// Returns at least one group. A report is recorded as a whole, so a large one is a group by itself.
+fn group_reports(reports: Vec<ShardUsage>) -> Vec<Vec<ShardUsage>> {
+    let (mut groups, mut group, mut change_count) = (Vec::new(), Vec::new(), 0);
+    for usage in reports {
+        if change_count > 0 && change_count + usage.report.changes.len() > MAX_CHANGES_PER_COMMAND {
+            groups.push(std::mem::take(&mut group));
+            change_count = 0;
+        }
+        change_count += usage.report.changes.len();
+        group.push(usage);
+    }
+    groups.push(group);
+    groups
 }

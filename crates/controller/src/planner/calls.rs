@@ -6,7 +6,7 @@ use tenure_protocol::messages::acceptor_control::{AcceptorRequest, AcceptorRespo
 use tenure_protocol::messages::compute_control::{ComputeRequest, ComputeResponse};
 use tenure_protocol::messages::gateway_control::{GatewayRequest, GatewayResponse};
 use tenure_protocol::messages::page_server::{PageServerRequest, PageServerResponse};
-use tenure_protocol::{Peer, Revision};
+use tenure_protocol::{DatabaseId, Peer, Revision, Route};
 
 use super::Plan;
 
@@ -20,6 +20,8 @@ pub enum Call {
     Acceptor(Peer, AcceptorRequest),
     PageServer(Peer, PageServerRequest),
     Gateway(Peer, GatewayRequest),
+    /// [`GatewayRequest::UpdateRoutes`] to one or more gateways. It fails unless all of them answer.
+    AnnounceRoute(Vec<Peer>, DatabaseId, Route),
 }
 
 impl Call {
@@ -29,6 +31,7 @@ impl Call {
             | Self::Acceptor(peer, _)
             | Self::PageServer(peer, _)
             | Self::Gateway(peer, _) => peer,
+            Self::AnnounceRoute(gateways, ..) => &gateways[0],
         }
     }
 }

@@ -5,7 +5,6 @@ use std::time::Duration;
 use tenure_protocol::messages::compute_control::{
     ComputeRequest, ComputeResponse, WriterCommand, WriterSpec, WriterStart,
 };
-use tenure_protocol::messages::gateway_control::GatewayRequest;
 use tenure_protocol::messages::page_server::PageServerRequest;
 use tenure_protocol::{Revision, Role};
 
@@ -128,11 +127,14 @@ impl Pass<'_> {
         let Some(route) = route.filter(|route| route.lost_writer.is_some()) else {
             return;
         };
-        for gateway in self.nodes.iter_role(Role::Gateway) {
-            if gateway.is_up() && gateway.incarnation < assignment.grant.issued_at {
-                let request = GatewayRequest::UpdateRoutes(vec![(self.database.id, route.clone())]);
-                self.call_node(Revision::ZERO, Call::Gateway(gateway.get_peer(), request));
-            }
+        let gateways = (self.nodes.iter_role(Role::Gateway))
+            .filter(|gateway| gateway.is_up() && gateway.incarnation < assignment.grant.issued_at);
+        let gateways = Vec::from_iter(gateways.map(|gateway| gateway.get_peer()));
+        if !gateways.is_empty() {
+            self.call_node(
+                Revision::ZERO,
+                Call::AnnounceRoute(gateways, self.database.id, route),
+            );
         }
     }
 }

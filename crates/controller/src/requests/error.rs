@@ -6,7 +6,7 @@ use crate::catalog::CatalogError;
 use crate::planner::StoreMismatch;
 use crate::raft::ReplicaError;
 
-#[derive(Debug, thiserror::Error)]
+#[derive(Clone, Debug, thiserror::Error)]
 pub enum RequestError {
     #[error(transparent)]
     Replica(#[from] ReplicaError),

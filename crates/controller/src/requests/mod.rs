@@ -27,6 +27,7 @@ pub use error::RequestError;
 pub(crate) use object_store::fetch_released_lsn;
 pub use snapshots::{fetch_head_lsn, fetch_oldest_snapshot};
 pub use watchers::Watchers;
+pub(crate) use writers::{SessionIds, list_session_ids};
 pub(crate) use writers::{call_all_gateways, list_sessions};
 
 use crate::catalog::{Catalog, CatalogError, Command, Database, Effect};
@@ -39,7 +40,7 @@ const MAX_LOGS_PER_RESPONSE: usize = 8192;
 type Decision<T = ControllerResponse> = Result<T, RequestError>;
 
 /// A controller that had a quorum when the request arrived.
-pub trait Leader {
+pub trait Leader: Sized {
     /// Reads this controller's catalog, which may be outdated.
     fn read_catalog<T>(&self, reader: impl FnOnce(&Catalog) -> T) -> T;
 
@@ -82,6 +83,11 @@ pub trait Leader {
 
     /// A client waits for database `id`, so its planning must not wait for that of others.
     fn expedite_database(&self, _id: DatabaseId) {}
+
+    /// Lists the leases of database `id`, as the gateways have them at some time after this call.
+    fn list_session_ids(&self, id: DatabaseId) -> impl Future<Output = Decision> {
+        async move { Ok(list_session_ids(self, vec![id]).await?.build_response(id)) }
+    }
 
     /// Probes `node` without waiting for the next round.
     fn request_probe(&self, node: NodeId);

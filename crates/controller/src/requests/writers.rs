@@ -1,11 +1,12 @@
 //! Decides the requests of writers and candidates.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use futures::future::join_all;
 use tenure_protocol::messages::controller::{ControllerResponse, WriterRequest};
 use tenure_protocol::messages::gateway_control::{GatewayRequest, GatewayResponse, SessionInfo};
-use tenure_protocol::{DatabaseId, Role, WriterId};
+use tenure_protocol::{DatabaseId, Revision, Role, WriterId};
 
 use super::candidate_check::check_candidate;
 use super::routes::publish_early_route;
@@ -22,7 +23,7 @@ pub(super) async fn decide_request(
     request: WriterRequest,
 ) -> Decision {
     match &request {
-        WriterRequest::ListSessions => return list_session_ids(leader, id).await,
+        WriterRequest::ListSessions => return leader.list_session_ids(id).await,
         WriterRequest::ReportIdle if is_idle_report_redundant(leader, id, writer) => {
             return Ok(ControllerResponse::Done);
         }
@@ -69,31 +70,61 @@ async fn wait_for_contested_candidate(leader: &impl Leader, id: DatabaseId) {
     }
 }
 
-async fn list_session_ids(leader: &impl Leader, id: DatabaseId) -> Decision {
+/// Returns the answer to [`WriterRequest::ListSessions`] for each of `ids`, from one call to each gateway.
+pub(crate) async fn list_session_ids(
+    leader: &impl Leader,
+    ids: Vec<DatabaseId>,
+) -> Decision<SessionIds> {
     leader.confirm_leadership().await?;
-    let (mut sessions, mut unreachable_gateways) = (Vec::new(), Vec::new());
-    let (mut down_gateways, mut sessions_without_locks) = (Vec::new(), Vec::new());
-    for (gateway, listed) in list_sessions(leader, id).await {
-        match listed {
-            Some(listed) => {
-                for session in listed.iter().filter(|it| !it.is_lease_released) {
-                    sessions.push(session.id);
-                    sessions_without_locks
-                        .extend(session.has_no_advisory_lock.then_some(session.id));
-                }
+    let request = match ids[..] {
+        [id] => GatewayRequest::ListSessions(id),
+        _ => GatewayRequest::ListSessionsOfDatabases(ids.clone()),
+    };
+    let mut result = SessionIds::default();
+    for (gateway, response) in call_all_gateways(leader, &request).await {
+        let sessions = match response {
+            Some(GatewayResponse::Sessions(sessions)) => BTreeMap::from([(ids[0], sessions)]),
+            Some(GatewayResponse::SessionsOfDatabases(sessions)) => sessions,
+            _ => {
+                result.unreachable_gateways.push(gateway.incarnation);
+                result
+                    .down_gateways
+                    .extend((!gateway.is_up()).then_some(gateway.incarnation));
+                continue;
             }
-            None => {
-                unreachable_gateways.push(gateway.incarnation);
-                down_gateways.extend((!gateway.is_up()).then_some(gateway.incarnation));
-            }
+        };
+        for (id, sessions) in sessions {
+            let leased_sessions = sessions.into_iter().filter(|it| !it.is_lease_released);
+            result
+                .sessions
+                .entry(id)
+                .or_default()
+                .extend(leased_sessions);
         }
     }
-    Ok(ControllerResponse::Sessions {
-        sessions,
-        unreachable_gateways,
-        down_gateways,
-        sessions_without_locks,
-    })
+    Ok(result)
+}
+
+#[derive(Default)]
+pub(crate) struct SessionIds {
+    sessions: BTreeMap<DatabaseId, Vec<SessionInfo>>,
+    unreachable_gateways: Vec<Revision>,
+    down_gateways: Vec<Revision>,
+}
+
+impl SessionIds {
+    pub fn build_response(&self, id: DatabaseId) -> ControllerResponse {
+        let iter_sessions = || self.sessions.get(&id).into_iter().flatten();
+        ControllerResponse::Sessions {
+            sessions: iter_sessions().map(|it| it.id).collect(),
+            unreachable_gateways: self.unreachable_gateways.clone(),
+            down_gateways: self.down_gateways.clone(),
+            sessions_without_locks: iter_sessions()
+                .filter(|it| it.has_no_advisory_lock)
+                .map(|it| it.id)
+                .collect(),
+        }
+    }
 }
 
 /// Returns each unrevoked gateway with its sessions of database `id`, if it answered.

@@ -125,6 +125,7 @@ impl MockNode {
                 GatewayResponse::Done
             }
             GatewayRequest::CancelStatement(_)
+            | GatewayRequest::ListSessionsOfDatabases(_)
             | GatewayRequest::FindCancelTarget(_)
             | GatewayRequest::ListActivity(_)
             | GatewayRequest::ListStatements(_)

@@ -6,7 +6,7 @@ use tenure_protocol::messages::compute_control::{
     ComputeRequest, ComputeResponse, WriterCommand, WriterStatus,
 };
 use tenure_protocol::messages::controller::WriterRequest;
-use tenure_protocol::messages::gateway_control::{GatewayRequest, GatewayResponse};
+use tenure_protocol::messages::gateway_control::GatewayResponse;
 use tenure_protocol::messages::page_server::PageServerRequest;
 use tenure_protocol::{Lsn, Role, Seal, Term};
 
@@ -147,12 +147,11 @@ fn failover_deposes_the_writer_and_tells_the_gateways() {
     assert_eq!((grant.term, grant.get_wake_seal()), (Term(2), None));
     script.acknowledge_call("small-2 Start");
     script.report_serving(script.get_writer(), Term(2)).unwrap();
-    let Call::Gateway(_, GatewayRequest::UpdateRoutes(routes)) =
-        script.acknowledge_call("gateway-2 UpdateRoutes")
+    let Call::AnnounceRoute(gateways, _, route) = script.acknowledge_call("gateway-1 UpdateRoutes")
     else {
         unreachable!()
     };
-    assert_eq!(routes[0].1.lost_writer, Some(old_writer));
+    assert_eq!((gateways.len(), route.lost_writer), (2, Some(old_writer)));
 
     script.set_health("small-1", Health::Up);
     let request = WriterRequest::RenewTerm {

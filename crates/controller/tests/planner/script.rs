@@ -113,6 +113,7 @@ pub fn describe_call(call: &Call) -> String {
         Call::Compute(_, _, request) => format!("{request:?}"),
         Call::Acceptor(_, request) => format!("{request:?}"),
         Call::PageServer(_, request) => format!("{request:?}"),
+        Call::AnnounceRoute(..) => "UpdateRoutes".to_owned(),
         Call::Gateway(_, request) => format!("{request:?}"),
     };
     let name = request.split(['(', ' ']).next().unwrap();
@@ -124,7 +125,7 @@ pub fn build_done_reply(call: &Call) -> Reply {
         Call::Compute(..) => Reply::Compute(ComputeResponse::Done),
         Call::Acceptor(..) => Reply::Acceptor(AcceptorResponse::Done),
         Call::PageServer(..) => Reply::PageServer(PageServerResponse::Done),
-        Call::Gateway(..) => Reply::Gateway(GatewayResponse::Done),
+        Call::Gateway(..) | Call::AnnounceRoute(..) => Reply::Gateway(GatewayResponse::Done),
     }
 }
 

@@ -35,6 +35,12 @@ impl Shard {
             GatewayRequest::ListSessions(database) => {
                 GatewayResponse::Sessions(self.list_sessions(*database))
             }
+            GatewayRequest::ListSessionsOfDatabases(databases) => {
+                let sessions = databases.iter().map(|id| (*id, self.list_sessions(*id)));
+                GatewayResponse::SessionsOfDatabases(
+                    sessions.filter(|(_, it)| !it.is_empty()).collect(),
+                )
+            }
             GatewayRequest::TerminateSession(database, session) => {
                 let mut response = GatewayResponse::UnknownSession;
                 self.update_router(*database, |router, now| {

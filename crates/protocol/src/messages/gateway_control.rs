@@ -1,6 +1,8 @@
 //! The controller tells a gateway about new writers and asks about its sessions. Other gateways pass
 //! on cancel requests.
 
+use std::collections::BTreeMap;
+
 use serde::{Deserialize, Serialize};
 
 use super::activity::{SessionActivity, StatementTotals};
@@ -40,6 +42,8 @@ pub enum GatewayRequest {
     ListActivity((DatabaseId, Option<i32>)),
     #[serde(with = "VariantSince::<5>")]
     ListStatements(DatabaseId),
+    #[serde(with = "VariantSince::<5>")]
+    ListSessionsOfDatabases(Vec<DatabaseId>),
 }
 
 /// Why a database's sessions end.
@@ -105,6 +109,9 @@ pub enum GatewayResponse {
     /// A statement occurs once for each shard that has run it.
     #[serde(with = "VariantSince::<5>")]
     Statements(Vec<(String, StatementTotals)>),
+    /// Omits the databases without a session.
+    #[serde(with = "VariantSince::<5>")]
+    SessionsOfDatabases(BTreeMap<DatabaseId, Vec<SessionInfo>>),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -170,7 +170,18 @@ impl FailureDetector {
     fn delay_mass_expiry(&mut self, nodes: &Nodes) {
         let page_servers = || nodes.iter_role(Role::PageServer);
         let down_nodes = Vec::from_iter(page_servers().filter(|node| !node.is_up()));
-        if down_nodes.len() >= MIN_MASS_FAILURE_COUNT.max(page_servers().count() / 4) {
+        let is_zone_down =
+            |zone| page_servers().all(|it| it.get_zone() != Some(zone) || !it.is_up());
+        let min_count = match down_nodes[..] {
+            [first, second]
+                if first.get_zone() == second.get_zone()
+                    && first.get_zone().is_some_and(is_zone_down) =>
+            {
+                2
+            }
+            _ => MIN_MASS_FAILURE_COUNT,
+        };
+        if down_nodes.len() >= min_count.max(page_servers().count() / 4) {
             for node in down_nodes {
                 self.get_observation(node.get_id(), node.incarnation)
                     .expiry_delay += PROBE_INTERVAL - PROBE_INTERVAL / MASS_FAILURE_EXPIRY_FACTOR;

@@ -12,6 +12,7 @@ use tenure_controller::planner::{
     iter_unsettled_databases,
 };
 use tenure_controller::requests::{Watchers, fetch_head_lsn, fetch_oldest_snapshot};
+use tenure_protocol::messages::gateway_control::GatewayRequest;
 use tenure_protocol::messages::links::NetworkPath;
 use tenure_protocol::messages::page_server::PageServerRequest;
 use tenure_protocol::{DatabaseId, Peer};
@@ -247,6 +248,14 @@ impl Leader {
             }
             Call::Gateway(peer, request) => {
                 Reply::Gateway(self.call_peer(&peer, request, CALL_TIMEOUT).await?)
+            }
+            Call::AnnounceRoute(gateways, id, route) => {
+                let request = GatewayRequest::UpdateRoutes(vec![(id, route)]);
+                let calls = gateways
+                    .iter()
+                    .map(|it| self.call_peer(it, request.clone(), CALL_TIMEOUT));
+                let responses = futures::future::join_all(calls).await;
+                Reply::Gateway(responses.into_iter().reduce(Option::and)??)
             }
             Call::PageServer(peer, request) => {
                 let timeout = match request {
