@@ -39,3 +39,5 @@ Every history was valid, and no writer of another zone failed over.
 Only more machines can answer whether 17,000 simultaneous failovers take under 3 s when page servers and compute nodes have their own cores.
 The shared machine also cannot hold hundreds of hot databases beside 50,000 awake ones, or show what 1,000 wakes a second cost them when no role waits for a core.
 The experiment: three zones, 200 hot and 50,000 quiet databases, a kill, a pause and a cut of the leader's zone, and then the wakes.
+
+That run took 10 s, with the leader's CPU as the limit. A second one must show whether batched calls to 33 gateways, and lookups only for waiting commands, bring it to 3 s.

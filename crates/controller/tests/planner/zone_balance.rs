@@ -308,9 +308,9 @@ fn after_a_zones_loss_waiting_clients_go_first_then_other_failovers_then_paced_c
         75 + 1001
     );
     assert!(queue.get_deadline(Duration::ZERO).is_some());
-    assert_eq!(
-        run_due_passes(&mut queue, &catalog, SAMPLE_INTERVAL).len(),
-        1199
-    );
-    assert_eq!(queue.get_deadline(SAMPLE_INTERVAL), None);
+    for (seconds, expected_count) in [(1, 1001), (2, 198)] {
+        let ids = run_due_passes(&mut queue, &catalog, Duration::from_secs(seconds));
+        assert_eq!(ids.len(), expected_count);
+    }
+    assert_eq!(queue.get_deadline(Duration::from_secs(2)), None);
 }
