@@ -19,7 +19,8 @@ const BATCH_INTERVAL: Duration = Duration::from_millis(10);
 
 type Routes = Vec<(DatabaseId, Route)>;
 /// Tells whether every gateway has answered.
-type Delivery = Shared<BoxFuture<'static, bool>>;
+#[derive(Clone)]
+struct Delivery(Shared<BoxFuture<'static, bool>>);
 type Batchers<K, I, R> = Mutex<FxHashMap<K, Arc<Batcher<I, R>>>>;
 
 #[derive(Default)]
@@ -58,12 +59,14 @@ impl Controller {
                     .map(|it| controller.send_routes(it, &routes)),
             );
             tokio::time::sleep(BATCH_INTERVAL).await;
-            calls
-                .map(|results| results.iter().all(|it| *it == Some(true)))
-                .boxed()
-                .shared()
+            Delivery(
+                calls
+                    .map(|results| results.iter().all(|it| *it == Some(true)))
+                    .boxed()
+                    .shared(),
+            )
         };
-        let is_delivered = batcher.submit_item(route, start_delivery).await?.await;
+        let is_delivered = batcher.submit_item(route, start_delivery).await?.0.await;
         is_delivered.then_some(Reply::Gateway(GatewayResponse::Done))
     }
 
