@@ -71,6 +71,8 @@ struct Reconciler {
     repairs: RepairQueue,
     subtasks: JoinSet<(DatabaseId, Completion)>,
     call_limits: FxHashMap<(NodeId, bool), Arc<Semaphore>>,
+    /// A storage call can queue for long. It is sent only if its token is still here by then.
+    storage_call_tokens: FxHashMap<DatabaseId, Vec<(CallId, Arc<()>)>>,
     call_failures: FxHashMap<DatabaseId, FailureTracker>,
 }
 
@@ -85,6 +87,7 @@ pub(super) async fn reconcile_databases(controller: Arc<Controller>) -> Infallib
         repairs: RepairQueue::default(),
         subtasks: JoinSet::new(),
         call_limits: FxHashMap::default(),
+        storage_call_tokens: FxHashMap::default(),
         call_failures: FxHashMap::default(),
     };
     loop {
@@ -190,6 +193,11 @@ impl Reconciler {
             plan
         });
         self.report_failing_call(id, planner.find_failing_call());
+        if let Some(mut tokens) = self.storage_call_tokens.remove(&id) {
+            tokens.retain(|(call_id, _)| planner.is_call_awaited(*call_id));
+            self.storage_call_tokens
+                .extend((!tokens.is_empty()).then_some((id, tokens)));
+        }
         if let Some(time) = old_deadline {
             self.deadlines.remove(&(time, id));
         }
@@ -245,12 +253,20 @@ impl Reconciler {
             .entry((call.get_peer().id.clone(), is_storage_call))
             .or_insert_with(|| Arc::new(Semaphore::new(permit_count)));
         let (limit, controller) = (Arc::clone(limit), Arc::clone(&self.controller));
+        let token = is_storage_call.then(|| {
+            let token = Arc::new(());
+            (self.storage_call_tokens.entry(id).or_default()).push((call_id, Arc::clone(&token)));
+            Arc::downgrade(&token)
+        });
         self.subtasks.spawn(async move {
             let _permit = match call {
                 Call::AnnounceRoute(..) => None,
                 _ => Some(limit.acquire().await),
             };
-            let reply = controller.execute_call(&call).await;
+            let reply = match token.is_some_and(|it| it.strong_count() == 0) {
+                true => None,
+                false => controller.execute_call(&call).await,
+            };
             (id, Completion::Call(call_id, reply))
         });
     }

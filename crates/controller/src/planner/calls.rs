@@ -74,6 +74,10 @@ impl CallEntry {
         }
     }
 
+    fn is_in_flight(&self, id: CallId) -> bool {
+        matches!(self.state, CallState::InFlight(sent) if sent == id)
+    }
+
     /// Forgets the call at the end of this pass, as if the pass had not declared it.
     pub fn discard(&mut self) {
         self.is_stated = false;
@@ -134,15 +138,17 @@ impl CallTable {
 
     pub fn record_reply(&mut self, id: CallId, reply: Option<Reply>, now: Duration) {
         self.in_flight_count -= 1;
-        let is_awaited =
-            |entry: &&mut CallEntry| matches!(entry.state, CallState::InFlight(sent) if sent == id);
-        if let Some(entry) = self.entries.iter_mut().find(is_awaited) {
+        if let Some(entry) = self.entries.iter_mut().find(|entry| entry.is_in_flight(id)) {
             entry.is_failing = reply.is_none();
             match reply {
                 Some(Reply::Compute(ComputeResponse::Busy)) | None => entry.schedule_retry(now),
                 Some(reply) => entry.state = CallState::Answered(reply),
             }
         }
+    }
+
+    pub fn is_call_awaited(&self, id: CallId) -> bool {
+        (self.entries.iter()).any(|entry| entry.is_in_flight(id))
     }
 
     pub fn find_failing_call(&self) -> Option<&Call> {

@@ -123,6 +123,11 @@ impl Planner {
         self.calls.record_reply(id, reply, now);
     }
 
+    /// Returns false if the plan no longer needs the call, which may then be reported as failed without being sent.
+    pub fn is_call_awaited(&self, id: CallId) -> bool {
+        self.calls.is_call_awaited(id)
+    }
+
     /// Returns a call that the plan still needs and whose last attempt failed.
     pub fn find_failing_call(&self) -> Option<&Call> {
         self.calls.find_failing_call()
