@@ -38,6 +38,7 @@ Release builds on 32 otherwise idle virtual cores, three runs each, with and wit
 | Their p99 beside the query; 29-36 ms without it | 72, 76, 68 ms | 35, 34, 31 ms |
 | The query's median | 140, 210, 147 ms | 51, 38, 54 ms |
 
+Counted in commits, with the default table and both clusters side by side on a busy host, one run kept 65% without workers and 101% with them.
 Four sessions beside a light load ran 31-40 queries a second on `small`, 50-68 on `medium` and 93-143 on `large`.
 
 The neighbour's figures are from a busy host, with both clusters side by side, 1,000 writes/s, `--row-pairs 200000` and one run each. Its p99 mostly shows the host.
