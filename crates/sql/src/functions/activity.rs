@@ -48,8 +48,12 @@ pub(super) fn list_activity(
 
 pub(super) fn list_locks(_: &[Value<'_>], environment: &dyn Environment) -> Result<Rows, SqlError> {
     const TABLES_QUERY: &str = "SELECT rootpage, name FROM main.sqlite_schema WHERE type = 'table'";
-    let tables = environment.query_rows(TABLES_QUERY, &[])?;
-    let rows = environment.list_locks().into_iter().map(move |lock| {
+    let locks = environment.list_locks();
+    let tables = match locks.is_empty() {
+        true => Vec::new(),
+        false => environment.query_rows(TABLES_QUERY, &[])?,
+    };
+    let rows = locks.into_iter().map(move |lock| {
         let (mut names, mut numbers) = ([None, None], [None; 3]);
         let lock_type = match lock.object {
             LockObject::Transaction => "transactionid",

@@ -89,7 +89,7 @@ fn answers_drivers() {
         ("WITH t AS (SELECT tablename FROM pg_tables WHERE schemaname = 'public') SELECT count(*) FROM t", "2"),
         ("SELECT table_type FROM information_schema.tables WHERE table_name = 'names'", "VIEW"),
         ("SELECT data_type, is_nullable FROM information_schema.columns WHERE table_name = 'parent'", "integer|NO"),
-        ("SELECT * FROM pg_catalog.pg_locks", "42P01: relation \"pg_catalog.pg_locks\" does not exist"),
+        ("SELECT * FROM pg_catalog.pg_stat_wal", "42P01: relation \"pg_catalog.pg_stat_wal\" does not exist"),
     ];
     check_cases(&cases, get_rows);
 }
