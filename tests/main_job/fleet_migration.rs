@@ -122,3 +122,20 @@ async fn a_commit_with_an_unknown_outcome_is_not_repeated() {
     assert_eq!(counts, [0, 1, 0, 0], "{error}");
     assert_eq!(count_items(&client).await, 1);
 }
+
+#[tokio::test]
+async fn a_migration_behind_an_open_transaction_times_out() {
+    let (cluster, database) = start_default_shop().await;
+    let client = cluster.connect(&database).await;
+    client
+        .batch_execute("SET idle_in_transaction_session_timeout = 0; BEGIN; LOCK items")
+        .await
+        .unwrap();
+    assert_migration(
+        &cluster,
+        "ALTER TABLE items ADD note text",
+        [0, 0, 1, 0],
+        "55P03",
+    )
+    .await;
+}

@@ -6,8 +6,8 @@ use tenure_sql::{Statement, classify_statement, split_statements};
 use tokio_postgres::Client;
 use tokio_postgres::types::Type;
 
-/// `IMMEDIATE` orders the attempts of concurrent commands.
-const BEGIN_SQL: &str = "BEGIN IMMEDIATE; CREATE TABLE IF NOT EXISTS public._tenure_migrations (
+/// `IMMEDIATE` orders the attempts of concurrent commands. The timeout keeps a client's open transaction from blocking one.
+const BEGIN_SQL: &str = "SET lock_timeout = '10s'; BEGIN IMMEDIATE; CREATE TABLE IF NOT EXISTS public._tenure_migrations (
     name text PRIMARY KEY, checksum bytea NOT NULL, applied_at timestamptz NOT NULL DEFAULT now())";
 const LOOKUP_SQL: &str = "SELECT checksum FROM public._tenure_migrations WHERE name = $1";
 const RECORD_SQL: &str = "INSERT INTO public._tenure_migrations (name, checksum) VALUES ($1, $2)";
