@@ -6,7 +6,7 @@ use bytes::Bytes;
 use futures::SinkExt;
 use serde_json::json;
 
-use crate::support::{query_integer, wait_until};
+use crate::support::{get_sqlstate, query_integer, wait_until};
 use crate::{count_items, start_default_shop};
 
 const SETUP: &str = "
@@ -170,5 +170,24 @@ async fn routine_statement_sees_a_concurrent_commit() {
     tokio::select! {
         result = query_integer(&reader, "SELECT wait_for_insert()::int::bigint") => assert_eq!(result.unwrap(), 1),
         () = insert_rows => {}
+    }
+}
+
+#[tokio::test]
+async fn an_interrupt_reveals_no_error_that_a_handler_catches() {
+    let (cluster, database) = start_default_shop().await;
+    let client = cluster.connect(&database).await;
+    client
+        .batch_execute("INSERT INTO items VALUES (1); SET statement_timeout = 20")
+        .await
+        .unwrap();
+    let sql = "DO $$ BEGIN LOOP
+        BEGIN INSERT INTO items VALUES (1); EXCEPTION WHEN unique_violation THEN NULL; END;
+        END LOOP; END $$";
+    for _ in 0..30 {
+        assert_eq!(
+            get_sqlstate(&client.batch_execute(sql).await),
+            Some("57014")
+        );
     }
 }

@@ -121,6 +121,11 @@ impl Host for NestedRunner<'_> {
             .connection
             .get_session_schema()
             .insert_type_names(task.failure.take_error().unwrap_or(error));
+        // A handler might have caught `error`, so an interrupt that prevents this takes its place.
+        let check_interrupt = || match UNCATCHABLE_STATES.contains(&error.state) {
+            true => Ok(()),
+            false => task.check_interrupt(),
+        };
         if let Some(Subtransaction {
             raw,
             deferred_position,
@@ -137,6 +142,7 @@ impl Host for NestedRunner<'_> {
                 .end_subtransaction(raw, true, has_schema_change)
                 .is_err()
             {
+                check_interrupt()?;
                 return Err(error);
             }
             deferred_position.and_then(|position| {
@@ -154,10 +160,8 @@ impl Host for NestedRunner<'_> {
                 self.connection.clear_plans();
             }
         }
-        match UNCATCHABLE_STATES.contains(&error.state)
-            || task.has_deferred_miss()
-            || task.check_interrupt().is_err()
-        {
+        check_interrupt()?;
+        match UNCATCHABLE_STATES.contains(&error.state) || task.has_deferred_miss() {
             true => Err(error),
             false => Ok(error),
         }
