@@ -31,6 +31,8 @@ const MIN_CAPACITY: usize = 8;
 const MAX_REHASHED_PAGE_COUNT: usize = 10_000;
 /// Bounds the time of one eviction.
 const MAX_SPARED_PAGE_COUNT: usize = 64;
+/// The history keeps the further pages of a commit whole, since comparing them cannot yield.
+const MAX_COMPARED_PAGE_COUNT: usize = 512;
 
 /// The state of the database after one record.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
@@ -146,7 +148,10 @@ impl PageCache {
                 entry.to_back();
                 Some(&entry.into_mut().data)
             }
-            _ => self.history.get(number, lsn),
+            RawEntryMut::Occupied(entry) => {
+                self.history.read_page(number, lsn, Some(&entry.get().data))
+            }
+            RawEntryMut::Vacant(_) => self.history.read_page(number, lsn, None),
         }
     }
 
@@ -161,7 +166,7 @@ impl PageCache {
     }
 
     /// Gives the remote readers at `lsn` those of `numbers` that are cached.
-    pub(super) fn publish_pages(&self, numbers: RangeInclusive<PageNumber>, lsn: Lsn) {
+    pub(super) fn publish_pages(&mut self, numbers: RangeInclusive<PageNumber>, lsn: Lsn) {
         let Some(publisher) = &self.publisher else {
             return;
         };
@@ -175,7 +180,8 @@ impl PageCache {
                     continue;
                 }
             }
-            if let Some(page) = self.history.get(number, lsn) {
+            let head = self.pages.get(&number).map(|page| &page.data);
+            if let Some(page) = self.history.read_page(number, lsn, head) {
                 publisher.send_superseded_page(number, lsn..=lsn, page);
             }
         }
@@ -241,12 +247,19 @@ impl PageCache {
 
     /// Returns `None` unless an open snapshot can read that version.
     pub fn copy_superseded_page(&self, number: PageNumber, lsn: Lsn) -> Option<PageVersion> {
-        self.history.copy_version(number, lsn)
+        let head = self.pages.get(&number).map(|page| &page.data);
+        self.history.copy_version(number, lsn, head)
     }
 
     pub fn install_superseded_page(&mut self, version: PageVersion) {
         if let Ok(page) = <&Page>::try_from(&*version.data) {
-            (self.history).insert(version.number, version.lsns, StampedPage::copy_from(page));
+            let head = self.pages.get(&version.number).map(|page| &page.data);
+            (self.history).insert(
+                version.number,
+                version.lsns,
+                StampedPage::copy_from(page),
+                head,
+            );
         }
     }
 
@@ -266,7 +279,7 @@ impl PageCache {
 
     pub fn contains_page(&self, number: PageNumber, lsn: Lsn) -> bool {
         self.pages.contains_key(&number) && self.get_last_written_lsn(number) <= lsn
-            || self.history.get(number, lsn).is_some()
+            || self.history.mark_used(number, lsn)
     }
 
     /// Returns the cached pages from most to least recently used, after page 1.
@@ -289,7 +302,8 @@ impl PageCache {
         if first_lsn <= lsn {
             self.pages.insert(number, CachedPage { first_lsn, data });
         } else {
-            self.history.insert(number, lsn..=lsn, data);
+            let head = self.pages.get(&number).map(|page| &page.data);
+            self.history.insert(number, lsn..=lsn, data, head);
         }
         self.evict_excess_pages();
     }
@@ -324,7 +338,7 @@ impl PageCache {
         changes: impl IntoIterator<Item = (PageNumber, Option<StampedPage>)>,
     ) {
         let has_snapshots = self.history.is_following || self.get_oldest_snapshot_lsn().is_some();
-        for (number, data) in changes {
+        for (index, (number, data)) in changes.into_iter().enumerate() {
             self.head.content_lsn = lsn;
             if number == HEADER_PAGE {
                 let versions = self.get_head_page(number).zip(data.as_deref());
@@ -348,15 +362,18 @@ impl PageCache {
             previous
                 .iter()
                 .for_each(|page| self.republish_page(number, page));
-            if !has_snapshots {
-                self.recent_writes.reset(lsn);
-                continue;
-            }
             if let Some(CachedPage { first_lsn, data }) = previous {
                 let lsns = first_lsn.min(self.recent_writes.get(number))..=self.head.lsn;
-                self.history.insert(number, lsns, data);
+                let head = self
+                    .pages
+                    .get(&number)
+                    .filter(|_| index < MAX_COMPARED_PAGE_COUNT);
+                (self.history).replace_head(number, lsns, data, head.map(|page| &page.data));
             }
-            self.recent_writes.insert(number, lsn);
+            match has_snapshots {
+                true => self.recent_writes.insert(number, lsn),
+                false => self.recent_writes.reset(lsn),
+            }
         }
         self.head.lsn = lsn;
         self.head.page_count = page_count;
@@ -374,10 +391,7 @@ impl PageCache {
                 .filter(|it| staged_pages.contains(*it)))
             .collect(),
         };
-        numbers
-            .iter()
-            .for_each(|number| self.unpublish_page(*number));
-        let removed_pages = Vec::from_iter(numbers.iter().filter_map(|it| self.pages.remove(it)));
+        let removed_pages = Vec::from_iter(numbers.iter().filter_map(|it| self.remove_page(*it)));
         let removed_count = removed_pages.len();
         free_memory(removed_pages, removed_count);
         self.last_written_lsns.reset(lsn);
@@ -385,9 +399,15 @@ impl PageCache {
         self.head.content_lsn = lsn;
     }
 
+    fn remove_page(&mut self, number: PageNumber) -> Option<CachedPage> {
+        let page = self.pages.remove(&number)?;
+        self.unpublish_page(number);
+        self.history.remove_head(number, &page.data);
+        Some(page)
+    }
+
     pub fn evict_page(&mut self, number: PageNumber) {
-        if let Some(page) = self.pages.remove(&number) {
-            self.unpublish_page(number);
+        if let Some(page) = self.remove_page(number) {
             self.last_written_lsns.insert(number, page.first_lsn);
         }
     }
@@ -443,6 +463,7 @@ impl PageCache {
                 self.pages.insert(number, page);
             } else {
                 self.unpublish_page(number);
+                self.history.remove_head(number, &page.data);
                 self.last_written_lsns.insert(number, page.first_lsn);
             }
         }

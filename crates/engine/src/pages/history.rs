@@ -5,21 +5,24 @@
 //!
 //! Most versions are visible only to transactions that end within milliseconds. A version therefore
 //! starts in a short *young* queue, and joins the *old* one only if a snapshot can then still read it.
+//!
+//! A version can depend on the cached page, its `head`. So the cache reports each page that it replaces or drops.
 
-use std::cell::Cell;
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::VecDeque;
 use std::ops::RangeInclusive;
 
 use bytes::Bytes;
+use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 use tenure_protocol::Lsn;
 use tenure_protocol::page::PageNumber;
 
 use super::stamped_page::StampedPage;
+use super::version_chain::VersionChain;
 use crate::memory::free_memory;
 
-/// A page and the last LSN at which a version of it was current.
-type VersionKey = (PageNumber, Lsn);
+/// A page and the LSNs at which a version of it was current. The last of those identifies the version.
+type VersionKey = (PageNumber, RangeInclusive<Lsn>);
 
 const MAX_YOUNG_COUNT: usize = 256;
 /// Enough for the snapshots that a candidate first learns of at the freeze.
@@ -35,21 +38,14 @@ pub struct PageVersion {
     pub data: Bytes,
 }
 
-struct StoredVersion {
-    /// The first LSN at which `page` is known to be current.
-    first_lsn: Lsn,
-    page: StampedPage,
-    /// It has been read since it joined the old queue, or last passed its front.
-    is_used: Cell<bool>,
-}
-
 pub(super) struct History {
     /// The cache applies another writer's records, and may yet get that writer's snapshots. So young
     /// versions stay even if no snapshot can read them.
     pub is_following: bool,
     /// Each snapshot LSN with its number of readers, in ascending order.
     snapshots: VecDeque<(Lsn, usize)>,
-    versions: BTreeMap<VersionKey, StoredVersion>,
+    chains: FxHashMap<PageNumber, VersionChain>,
+    /// Each version is in one of the queues.
     young_queue: VecDeque<VersionKey>,
     old_queue: VecDeque<VersionKey>,
     capacity: usize,
@@ -60,7 +56,7 @@ impl History {
         Self {
             is_following: false,
             snapshots: VecDeque::new(),
-            versions: BTreeMap::new(),
+            chains: FxHashMap::default(),
             young_queue: VecDeque::new(),
             old_queue: VecDeque::new(),
             capacity,
@@ -68,7 +64,7 @@ impl History {
     }
 
     pub fn get_version_count(&self) -> usize {
-        self.versions.len()
+        self.young_queue.len() + self.old_queue.len()
     }
 
     pub fn get_oldest_snapshot_lsn(&self) -> Option<Lsn> {
@@ -89,14 +85,10 @@ impl History {
 
     /// Returns up to `max_count` versions that an open snapshot can read, starting with the newest.
     pub fn list_visible_versions(&self, max_count: usize) -> Vec<(PageNumber, Lsn)> {
-        let keys = self
-            .old_queue
-            .iter()
-            .chain(&self.young_queue)
-            .rev()
-            .copied();
+        let keys = self.old_queue.iter().chain(&self.young_queue).rev();
         (keys.take(max_count))
-            .filter(|key| self.is_visible(&(self.versions[key].first_lsn..=key.1)))
+            .filter(|(_, lsns)| self.is_visible(lsns))
+            .map(|(number, lsns)| (*number, *lsns.end()))
             .collect()
     }
 
@@ -115,40 +107,50 @@ impl History {
             return;
         }
         self.snapshots.remove(index);
-        if self.is_following || self.versions.is_empty() {
+        if self.is_following || self.chains.is_empty() {
             return;
         }
         let Some(oldest_lsn) = self.get_oldest_snapshot_lsn() else {
             return self.discard_versions();
         };
         for queue in [&mut self.young_queue, &mut self.old_queue] {
-            let pop_expired = || queue.pop_front_if(|(_, last_lsn)| *last_lsn < oldest_lsn);
+            let pop_expired = || queue.pop_front_if(|(_, lsns)| *lsns.end() < oldest_lsn);
             for key in std::iter::from_fn(pop_expired).take(MAX_REMOVAL_COUNT) {
-                self.versions.remove(&key);
+                remove_version(&mut self.chains, key);
             }
         }
     }
 
-    pub fn get(&self, number: PageNumber, lsn: Lsn) -> Option<&StampedPage> {
-        let (_, version) = self.find_version(number, lsn)?;
-        version.is_used.set(true);
-        Some(&version.page)
+    /// Returns whether it has the page as of `lsn`, and marks that version as used.
+    pub fn mark_used(&self, number: PageNumber, lsn: Lsn) -> bool {
+        let version = self.chains.get(&number).and_then(|it| it.find_version(lsn));
+        version.inspect(|it| it.is_used.set(true)).is_some()
     }
 
-    pub fn copy_version(&self, number: PageNumber, lsn: Lsn) -> Option<PageVersion> {
-        let (last_lsn, version) = self.find_version(number, lsn)?;
-        let lsns = version.first_lsn..=last_lsn;
+    pub fn read_page(
+        &mut self,
+        number: PageNumber,
+        lsn: Lsn,
+        head: Option<&StampedPage>,
+    ) -> Option<&StampedPage> {
+        let chain = self.chains.get_mut(&number)?;
+        chain.find_version(lsn)?.is_used.set(true);
+        Some(chain.read_page(lsn, head))
+    }
+
+    pub fn copy_version(
+        &self,
+        number: PageNumber,
+        lsn: Lsn,
+        head: Option<&StampedPage>,
+    ) -> Option<PageVersion> {
+        let chain = self.chains.get(&number)?;
+        let lsns = chain.find_version(lsn)?.lsns.clone();
         self.is_visible(&lsns).then(|| PageVersion {
             number,
             lsns,
-            data: Bytes::copy_from_slice(&*version.page),
+            data: Bytes::copy_from_slice(&*chain.rebuild_page(lsn, head)),
         })
-    }
-
-    fn find_version(&self, number: PageNumber, lsn: Lsn) -> Option<(Lsn, &StoredVersion)> {
-        let candidates = (number, lsn)..=(number, Lsn(u64::MAX));
-        let ((_, last_lsn), version) = self.versions.range(candidates).next()?;
-        (version.first_lsn <= lsn).then_some((*last_lsn, version))
     }
 
     /// Returns whether an open snapshot has one of `lsns`.
@@ -162,19 +164,54 @@ impl History {
     }
 
     /// Keeps `page`, which was current at `lsns`, if a snapshot may read it.
-    pub fn insert(&mut self, number: PageNumber, lsns: RangeInclusive<Lsn>, page: StampedPage) {
-        if !self.is_following && !self.is_visible(&lsns) {
-            return;
+    pub fn insert(
+        &mut self,
+        number: PageNumber,
+        lsns: RangeInclusive<Lsn>,
+        page: StampedPage,
+        head: Option<&StampedPage>,
+    ) {
+        let key = (number, lsns.clone());
+        if self.is_needed(&lsns)
+            && (self.chains.entry(number).or_default()).insert_page(lsns, page, head)
+        {
+            self.enqueue_version(key);
         }
-        let key = (number, *lsns.end());
-        let version = StoredVersion {
-            first_lsn: *lsns.start(),
-            page,
-            is_used: Cell::new(false),
+    }
+
+    /// Like [`Self::insert`], for the cached page that a commit has superseded. Without `new_head`, no
+    /// version depends on the cache afterwards.
+    pub fn replace_head(
+        &mut self,
+        number: PageNumber,
+        lsns: RangeInclusive<Lsn>,
+        old_head: StampedPage,
+        new_head: Option<&StampedPage>,
+    ) {
+        let key = (number, lsns.clone());
+        let lsns = Some(lsns).filter(|it| self.is_needed(it));
+        let chain = match lsns {
+            Some(_) => Some(self.chains.entry(number).or_default()),
+            None => self.chains.get_mut(&number),
         };
-        if self.versions.insert(key, version).is_none() {
-            self.young_queue.push_back(key);
+        if chain.is_some_and(|it| it.replace_head(old_head, lsns, new_head)) {
+            self.enqueue_version(key);
         }
+    }
+
+    /// Follows the removal of `head` from the cache.
+    pub fn remove_head(&mut self, number: PageNumber, head: &StampedPage) {
+        if let Some(chain) = self.chains.get_mut(&number) {
+            chain.replace_head(head.clone(), None, None);
+        }
+    }
+
+    fn is_needed(&self, lsns: &RangeInclusive<Lsn>) -> bool {
+        self.is_following && !lsns.is_empty() || self.is_visible(lsns)
+    }
+
+    fn enqueue_version(&mut self, key: VersionKey) {
+        self.young_queue.push_back(key);
         let max_young_count = match self.is_following {
             true => MAX_FOLLOWING_YOUNG_COUNT,
             false => MAX_YOUNG_COUNT,
@@ -192,31 +229,39 @@ impl History {
     }
 
     fn requeue_or_remove(&mut self, key: VersionKey, requires_use: bool) {
-        let version = &self.versions[&key];
-        if (version.is_used.take() || !requires_use)
-            && self.is_visible(&(version.first_lsn..=key.1))
-        {
+        let (number, lsns) = &key;
+        let take_use =
+            || (self.chains[number].find_version(*lsns.end())).is_some_and(|it| it.is_used.take());
+        if self.is_visible(lsns) && (!requires_use || take_use()) {
             self.old_queue.push_back(key);
         } else {
-            self.versions.remove(&key);
+            remove_version(&mut self.chains, key);
         }
     }
 
     pub fn discard_versions(&mut self) {
-        let version_count = self.versions.len();
+        let version_count = self.get_version_count();
         self.young_queue.clear();
         self.old_queue.clear();
-        free_memory(std::mem::take(&mut self.versions), version_count);
+        free_memory(std::mem::take(&mut self.chains), version_count);
     }
 
     /// Drops the oldest unused versions beyond `capacity`.
     pub fn set_capacity(&mut self, capacity: usize) {
         self.capacity = capacity;
-        while self.versions.len() > capacity
+        while self.get_version_count() > capacity
             && let Some(key) = (self.old_queue.pop_front()).or_else(|| self.young_queue.pop_front())
         {
             self.requeue_or_remove(key, true);
         }
+    }
+}
+
+fn remove_version(chains: &mut FxHashMap<PageNumber, VersionChain>, (number, lsns): VersionKey) {
+    let chain = chains.get_mut(&number).expect("a queued version is stored");
+    chain.remove_version(*lsns.end());
+    if chain.is_empty() {
+        chains.remove(&number);
     }
 }
 
@@ -228,7 +273,7 @@ mod tests {
 
     fn insert_version(history: &mut History, number: PageNumber, first_lsn: u64, last_lsn: u64) {
         let lsns = Lsn(first_lsn)..=Lsn(last_lsn);
-        history.insert(number, lsns, StampedPage::copy_from(&ZERO_PAGE));
+        history.insert(number, lsns, StampedPage::copy_from(&ZERO_PAGE), None);
     }
 
     #[test]
@@ -241,7 +286,7 @@ mod tests {
             insert_version(&mut history, 7, lsn, lsn);
             history.remove_snapshot(Lsn(lsn));
         }
-        assert!(history.get(7, Lsn(1)).is_some());
+        assert!(history.mark_used(7, Lsn(1)));
         history.remove_snapshot(Lsn(1));
         assert_eq!(history.get_version_count(), 0);
     }
@@ -252,8 +297,8 @@ mod tests {
         history.add_snapshot(Lsn(1));
         for number in 1..100 {
             insert_version(&mut history, number, 1, number.into());
-            assert!(history.get(1, Lsn(1)).is_some() && history.get_version_count() <= 16);
+            assert!(history.mark_used(1, Lsn(1)) && history.get_version_count() <= 16);
         }
-        assert!(history.get(2, Lsn(1)).is_none());
+        assert!(!history.mark_used(2, Lsn(1)));
     }
 }

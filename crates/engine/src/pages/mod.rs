@@ -3,6 +3,7 @@
 //! Each connection has a [`PageView`] of the database's one [`PageStore`], which wraps the
 //! [`PageCache`]. A transaction owns a [`Snapshot`], which any view can open.
 
+mod block_delta;
 mod cache;
 mod fetch;
 mod header;
@@ -19,6 +20,7 @@ mod spilled_pages;
 mod staging;
 mod stamped_page;
 mod store;
+mod version_chain;
 mod view;
 
 pub use cache::{PageCache, Version};

@@ -21,7 +21,7 @@ use super::store::PageStore;
 use crate::coroutine::suspend_until;
 use crate::task::{Task, create_stop_error};
 
-/// Publishing this many takes the writer's thread about 10 µs.
+/// Publishing this many takes the writer's thread about 10 µs, and longer if it must rebuild superseded versions.
 const PAGES_PER_BLOCK: u32 = 256;
 
 pub struct PageRequest {
@@ -122,7 +122,7 @@ impl PageProvider {
             // The budget of superseded pages is spent, or the page has lost its slot.
             numbers = number..=number;
         }
-        (self.store.cache.borrow()).publish_pages(numbers, version.lsn);
+        (self.store.cache.borrow_mut()).publish_pages(numbers, version.lsn);
         let _ = (request.reply).send(page.expect("the store has checked the size of the page"));
         Ok(())
     }
