@@ -3,6 +3,7 @@
 //! It answers two questions about a snapshot: whether a [`ReadSet`] still holds, and whether a row that
 //! a statement has locked is newer. Where it has dropped the details, it reports a change.
 
+use std::cell::Cell;
 use std::collections::{BTreeMap, VecDeque};
 use std::ops::Bound;
 use std::sync::Arc;
@@ -12,21 +13,23 @@ use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 use tenure_protocol::Lsn;
 
+use crate::prefix_index::{KeyUse, PrefixIndex};
 use crate::removals::RemovalDelta;
-use crate::write_filter::WriteFilter;
-use crate::{Key, LockMode, ReadSet, RemovalHistory, RowLocation, RowWrite, TreeId, TreeSchema};
+use crate::{
+    Key, LockMode, Read, ReadSet, RemovalHistory, RowLocation, RowWrite, TreeId, TreeSchema,
+};
 
 /// Past this size, the oldest commits count as changes of their whole trees. The removals may take as much again.
 const MAX_SIZE: usize = 32 << 20;
 /// A filter takes the fields after this many bytes of a record as changed.
 const MAX_RECORD_SIZE: usize = 2048;
-/// The newest commits are searched linearly until they have this many keys. Most are removed earlier.
-const MAX_UNINDEXED_KEY_COUNT: u64 = 64;
+/// Adding a key to the ordered index and removing it costs as much as comparing this many with a read set.
+const INDEXING_COST: u64 = 16;
+/// Each commit indexes older ones only until they have this many keys, which bounds its time.
+const MAX_INDEXING_KEY_COUNT: u64 = 256;
 /// While old snapshots overlap, each call removes at most this many commits. Removing all that the oldest
 /// snapshot has kept would stall the thread for milliseconds.
 const MAX_REMOVAL_COUNT: usize = 16;
-/// A larger read set is not looked up in the filter, since its validation may cost less than that.
-const MAX_FILTERED_READ_COUNT: usize = 16;
 
 #[derive(Serialize, Deserialize)]
 struct Commit {
@@ -37,19 +40,13 @@ struct Commit {
     key_locks: Vec<(TreeId, Key, LockMode)>,
 }
 
-/// When a key was last used in each way.
-#[derive(Clone, Copy, Default)]
-struct KeyHistory {
-    write_lsn: Lsn,
-    delete_lsn: Lsn,
-    share_lsn: Lsn,
-}
-
 struct Entry {
     commit: Arc<Commit>,
+    /// That of `commit`. With this copy, a search reads no other allocation.
+    lsn: Lsn,
+    size: usize,
     /// The `key_count` of the index before this commit.
     start_key_count: u64,
-    size: usize,
 }
 
 /// The commits after some LSN, as they move to another writer.
@@ -65,11 +62,14 @@ pub struct CommitDelta {
 pub struct CommitIndex {
     /// In ascending order of LSN. The transactions of one log record share theirs.
     entries: VecDeque<Entry>,
-    /// `keys` covers this many of the first `entries`.
+    /// Covers all `entries`, and answers most questions.
+    prefixes: PrefixIndex,
+    /// The last write of each key in the first `indexed_count` of `entries`. Only reads of ranges need this
+    /// ordered index, so it grows only as fast as its absence costs time.
+    keys: FxHashMap<TreeId, BTreeMap<Key, Lsn>>,
     indexed_count: usize,
-    keys: FxHashMap<TreeId, BTreeMap<Key, KeyHistory>>,
-    /// Covers all `entries`. It is created once they are as large as it is, and freed with the last one.
-    filter: Option<WriteFilter>,
+    /// How many unindexed keys have been compared with ranges, less the cost of the indexing since.
+    indexing_credit: Cell<u64>,
     /// The number of keys in all commits that were ever recorded.
     key_count: u64,
     /// For an older snapshot, anything may have changed.
@@ -84,44 +84,60 @@ pub struct CommitIndex {
 }
 
 impl Commit {
-    fn iter_keys(&self) -> impl Iterator<Item = (TreeId, &Key, KeyHistory)> {
-        let writes = self.writes.iter().map(|write| {
-            let history = KeyHistory {
-                write_lsn: self.lsn,
-                delete_lsn: write.new_record.as_ref().map_or(self.lsn, |_| Lsn::ZERO),
-                share_lsn: Lsn::ZERO,
-            };
-            (write.tree, &write.key, history)
+    fn iter_keys(&self) -> impl Iterator<Item = (TreeId, &Key, &'static [KeyUse])> {
+        const DELETE_USES: &[KeyUse] = &[KeyUse::Write, KeyUse::Delete];
+        let writes = self.writes.iter().map(|write| match write.new_record {
+            Some(_) => (write.tree, &write.key, &[KeyUse::Write][..]),
+            None => (write.tree, &write.key, DELETE_USES),
         });
-        writes.chain(self.key_locks.iter().map(|(tree, key, mode)| {
-            let mut history = KeyHistory::default();
-            match mode {
-                LockMode::KeyShare => history.share_lsn = self.lsn,
-                _ => (history.write_lsn, history.delete_lsn) = (self.lsn, self.lsn),
-            }
-            (*tree, key, history)
+        writes.chain(self.key_locks.iter().map(|(tree, key, mode)| match mode {
+            LockMode::KeyShare => (*tree, key, &[KeyUse::Share][..]),
+            _ => (*tree, key, DELETE_USES),
         }))
     }
 
     fn compute_size(&self) -> usize {
-        let records =
-            (self.writes.iter()).flat_map(|it| it.old_record.iter().chain(&it.new_record));
         let key_sizes = self
             .iter_keys()
             .map(|(_, key, _)| 2 * (size_of::<RowWrite>() + key.get_heap_size()));
-        size_of::<Self>() + records.map(Bytes::len).chain(key_sizes).sum::<usize>()
+        let record_sizes = self.writes.iter().flat_map(iter_records).map(<[u8]>::len);
+        size_of::<Self>() + record_sizes.chain(key_sizes).sum::<usize>()
     }
 }
 
-impl KeyHistory {
-    /// Returns the oldest snapshot at which a statement may lock the key in `mode`.
-    fn get_required_lsn(self, mode: LockMode) -> Lsn {
-        match mode {
-            LockMode::KeyShare => self.delete_lsn,
-            // The delete must see the rows that refer to the key.
-            LockMode::Delete => self.write_lsn.max(self.share_lsn),
-            _ => self.write_lsn,
-        }
+fn truncate_record(record: &[u8]) -> &[u8] {
+    &record[..record.len().min(MAX_RECORD_SIZE)]
+}
+
+fn iter_records(write: &RowWrite) -> impl Iterator<Item = &[u8]> + Clone {
+    (write.old_record.iter().chain(&write.new_record)).map(|record| truncate_record(record))
+}
+
+/// The copies share one allocation for their records, since freeing each block later would miss the
+/// processor's cache.
+fn copy_writes<'a>(writes: impl Iterator<Item = &'a RowWrite> + Clone) -> Vec<RowWrite> {
+    let records = writes.clone().flat_map(iter_records);
+    let mut buffer = Vec::with_capacity(records.clone().map(<[u8]>::len).sum());
+    records.for_each(|record| buffer.extend_from_slice(record));
+    let mut buffer = Bytes::from(buffer);
+    let mut take_copy = |record: &[u8]| buffer.split_to(truncate_record(record).len());
+    let copy_write = |write: &RowWrite| RowWrite {
+        tree: write.tree,
+        key: write.key.clone(),
+        old_record: write.old_record.as_deref().map(&mut take_copy),
+        new_record: write.new_record.as_deref().map(&mut take_copy),
+        removal: None,
+    };
+    writes.map(copy_write).collect()
+}
+
+/// Returns the uses of a key that a statement must see before it may lock the key in `mode`.
+fn list_required_uses(mode: LockMode) -> &'static [KeyUse] {
+    match mode {
+        LockMode::KeyShare => &[KeyUse::Delete],
+        // The delete must see the rows that refer to the key.
+        LockMode::Delete => &[KeyUse::Write, KeyUse::Share],
+        _ => &[KeyUse::Write],
     }
 }
 
@@ -130,61 +146,50 @@ impl CommitIndex {
     pub fn record_commit<'a>(
         &mut self,
         lsn: Lsn,
-        writes: impl IntoIterator<Item = &'a RowWrite>,
+        writes: impl IntoIterator<Item = &'a RowWrite, IntoIter: Clone>,
         key_locks: impl IntoIterator<Item = (TreeId, Key, LockMode)>,
     ) {
-        let truncate_record = |record: &Bytes| match record.get(..MAX_RECORD_SIZE) {
-            Some(prefix) => Bytes::copy_from_slice(prefix),
-            None => record.clone(),
-        };
-        let writes = writes.into_iter().map(|write| RowWrite {
-            tree: write.tree,
-            key: write.key.clone(),
-            old_record: write.old_record.as_ref().map(truncate_record),
-            new_record: write.new_record.as_ref().map(truncate_record),
-            removal: None,
-        });
-        let (writes, key_locks) = (writes.collect(), key_locks.into_iter().collect());
         self.add_commit(Arc::new(Commit {
             lsn,
-            writes,
-            key_locks,
+            writes: copy_writes(writes.into_iter()),
+            key_locks: key_locks.into_iter().collect(),
         }));
     }
 
     fn add_commit(&mut self, commit: Arc<Commit>) {
-        let start_key_count = self.key_count;
-        self.key_count += (commit.writes.len() + commit.key_locks.len()) as u64;
-        let size = commit.compute_size();
-        self.size += size;
-        if let Some(filter) = &mut self.filter {
-            (commit.writes.iter()).for_each(|write| filter.record_write(write, commit.lsn));
-        } else if self.size >= WriteFilter::SIZE {
-            self.size += WriteFilter::SIZE;
-            self.filter = Some(WriteFilter::new(commit.lsn));
+        let (lsn, size, start_key_count) = (commit.lsn, commit.compute_size(), self.key_count);
+        for (tree, key, uses) in commit.iter_keys() {
+            (uses.iter()).for_each(|it| self.prefixes.record_use(tree, key, *it, lsn));
+            self.key_count += 1;
         }
+        self.size += size;
         self.entries.push_back(Entry {
             commit,
-            start_key_count,
+            lsn,
             size,
+            start_key_count,
         });
         self.shrink_to(MAX_SIZE);
-        if self.count_keys_from(self.indexed_count) <= MAX_UNINDEXED_KEY_COUNT {
-            return;
+        self.extend_ordered_index();
+    }
+
+    fn extend_ordered_index(&mut self) {
+        let (credit, mut key_count) = (self.indexing_credit.get_mut(), 0);
+        for Entry { commit, .. } in self.entries.range(self.indexed_count..) {
+            if *credit == 0 || key_count > MAX_INDEXING_KEY_COUNT {
+                return;
+            }
+            let write_count = commit.writes.len() as u64;
+            let Some(remainder) = credit.checked_sub(write_count * INDEXING_COST) else {
+                return;
+            };
+            (*credit, key_count) = (remainder, key_count + write_count);
+            for write in &commit.writes {
+                (self.keys.entry(write.tree).or_default()).insert(write.key.clone(), commit.lsn);
+            }
+            self.indexed_count += 1;
         }
-        let unindexed = self.entries.range(self.indexed_count..);
-        for (tree, key, new) in unindexed.flat_map(|entry| entry.commit.iter_keys()) {
-            let history = self
-                .keys
-                .entry(tree)
-                .or_default()
-                .entry(key.clone())
-                .or_default();
-            history.write_lsn = history.write_lsn.max(new.write_lsn);
-            history.delete_lsn = history.delete_lsn.max(new.delete_lsn);
-            history.share_lsn = history.share_lsn.max(new.share_lsn);
-        }
-        self.indexed_count = self.entries.len();
+        *credit = 0;
     }
 
     /// Records that the commit at `lsn` may have changed any entry of `tree`.
@@ -198,7 +203,7 @@ impl CommitIndex {
     pub fn remove_before(&mut self, lsn: Lsn) {
         self.floor_lsn = self.floor_lsn.max(lsn);
         self.removals.remove_before(lsn);
-        let is_obsolete = |entry: &Entry| entry.commit.lsn <= lsn;
+        let is_obsolete = |entry: &Entry| entry.lsn <= lsn;
         let min_count = match self.entries.back().is_some_and(is_obsolete) {
             true => 0,
             false => self.entries.len().saturating_sub(MAX_REMOVAL_COUNT),
@@ -226,8 +231,8 @@ impl CommitIndex {
     fn remove_oldest_commit(&mut self) -> Option<Arc<Commit>> {
         let Entry { commit, size, .. } = self.entries.pop_front()?;
         self.size -= size;
-        if self.filter.take_if(|_| self.entries.is_empty()).is_some() {
-            self.size -= WriteFilter::SIZE;
+        if (self.entries.front()).is_none_or(|next| next.lsn > commit.lsn) {
+            self.prefixes.remove_through(commit.lsn);
         }
         if self.indexed_count == 1 {
             self.keys.clear();
@@ -235,9 +240,7 @@ impl CommitIndex {
         self.indexed_count = self.indexed_count.saturating_sub(1);
         for (tree, key, _) in commit.iter_keys().take_while(|_| self.indexed_count > 0) {
             if let Some(keys) = self.keys.get_mut(&tree)
-                && keys
-                    .get(key)
-                    .is_some_and(|it| it.write_lsn.max(it.share_lsn) <= commit.lsn)
+                && keys.get(key).is_some_and(|it| *it <= commit.lsn)
             {
                 keys.remove(key);
             }
@@ -248,21 +251,22 @@ impl CommitIndex {
     /// Returns whether a statement at the snapshot `since` must restart once it has locked `lock_key`.
     /// That is an entry's key, or the unique prefix of one.
     pub fn is_stale(&self, tree: TreeId, lock_key: &[u8], mode: LockMode, since: Lsn) -> bool {
-        let is_newer = |history: KeyHistory| history.get_required_lsn(mode) > since;
-        let start = self.find_first_index(since);
-        let is_indexed_key_newer = || {
-            (self.iter_indexed_keys(tree, lock_key))
-                .take_while(|(key, _)| key.starts_with(lock_key))
-                .any(|(_, history)| is_newer(*history))
+        let has_use = |key_use: &KeyUse| {
+            (self.prefixes.has_use(tree, lock_key, *key_use, since)).unwrap_or_else(|| {
+                (self.entries.range(self.find_first_index(since)..))
+                    .flat_map(|entry| entry.commit.iter_keys())
+                    .any(|(other_tree, key, uses)| {
+                        other_tree == tree && key.starts_with(lock_key) && uses.contains(key_use)
+                    })
+            })
         };
-        let mut unindexed_keys = (self.entries.range(start.max(self.indexed_count)..))
-            .flat_map(|entry| entry.commit.iter_keys());
         mode != LockMode::DuplicateCheck
             && (self.has_tree_changed(tree, since)
-                || start < self.indexed_count && is_indexed_key_newer()
-                || unindexed_keys.any(|(other_tree, key, history)| {
-                    other_tree == tree && key.starts_with(lock_key) && is_newer(history)
-                }))
+                || self.has_commit_after(since) && list_required_uses(mode).iter().any(has_use))
+    }
+
+    fn has_commit_after(&self, lsn: Lsn) -> bool {
+        self.entries.back().is_some_and(|last| last.lsn > lsn)
     }
 
     /// Follows the row that has `key` at the snapshot `since` through all later commits.
@@ -282,17 +286,26 @@ impl CommitIndex {
                 .any(|read| self.has_tree_changed(read.tree, since))
         {
             return true;
-        } else if let Some(filter) = &self.filter
-            && reads.len() <= MAX_FILTERED_READ_COUNT
-            && !reads.iter().any(|it| filter.may_have_changed(it, since))
-        {
+        } else if reads.is_empty() || !self.has_commit_after(since) {
             return false;
         }
         let mut start = self.find_first_index(since);
-        if start < self.indexed_count
-            && self.lacks_indexed_write(reads, since, self.count_keys_from(start))
-        {
-            start = self.indexed_count;
+        let key_count = self.count_keys_from(start);
+        let may_have_changed = |read: &Read| {
+            let prefix = read.range.get_common_prefix();
+            (self.prefixes).has_use(read.tree, prefix, KeyUse::Write, since) != Some(false)
+        };
+        if (reads.len() * self.prefixes.count_tables_since(since)) as u64 <= key_count {
+            let Some(read) = reads.iter().find(|read| may_have_changed(read)) else {
+                return false;
+            };
+            if start < self.indexed_count && self.lacks_indexed_write(reads, since, key_count) {
+                start = self.indexed_count;
+            }
+            if read.range.get_prefix().is_none() {
+                let unindexed_count = self.count_keys_from(start.max(self.indexed_count));
+                self.indexing_credit.update(|it| it + unindexed_count);
+            }
         }
         (self
             .entries
@@ -309,19 +322,14 @@ impl CommitIndex {
         else {
             return false;
         };
-        let histories = reads.iter().flat_map(|read| {
+        let writes = reads.iter().flat_map(|read| {
             (self.iter_indexed_keys(read.tree, &read.range.start))
                 .take_while(|(key, _)| read.range.contains(key))
         });
-        (histories.zip(0..))
-            .all(|((_, history), step)| step < max_step_count && history.write_lsn <= since)
+        (writes.zip(0..)).all(|((_, lsn), step)| step < max_step_count && *lsn <= since)
     }
 
-    fn iter_indexed_keys(
-        &self,
-        tree: TreeId,
-        start: &[u8],
-    ) -> impl Iterator<Item = (&Key, &KeyHistory)> {
+    fn iter_indexed_keys(&self, tree: TreeId, start: &[u8]) -> impl Iterator<Item = (&Key, &Lsn)> {
         let bounds = (Bound::Included(start), Bound::Unbounded);
         self.keys
             .get(&tree)
@@ -339,11 +347,12 @@ impl CommitIndex {
 
     /// Returns the index of the first entry after `since`.
     fn find_first_index(&self, since: Lsn) -> usize {
-        match self.entries.back() {
-            Some(last) if last.commit.lsn > since => {
-                self.entries.partition_point(|it| it.commit.lsn <= since)
-            }
-            _ => self.entries.len(),
+        // Most snapshots are recent, and the older entries are not in the processor's cache.
+        const MAX_STEP_COUNT: usize = 64;
+        let mut newest = self.entries.iter().rev().take(MAX_STEP_COUNT);
+        match newest.position(|entry| entry.lsn <= since) {
+            Some(newer_count) => self.entries.len() - newer_count,
+            None => self.entries.partition_point(|entry| entry.lsn <= since),
         }
     }
 

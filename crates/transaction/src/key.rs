@@ -8,7 +8,7 @@ use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use smallvec::SmallVec;
 
 /// Starts a rowid's key. No field of an index key starts with it.
-const ROWID_TAG: u8 = 0;
+pub(crate) const ROWID_TAG: u8 = 0;
 /// Greater than the first byte of every field.
 const PREFIX_END: u8 = 0xFF;
 const SIGN_BIT: u64 = 1 << 63;

@@ -3,6 +3,7 @@
 //! Values that SQLite finds equal, such as `1` and `1.0`, have the same encoding. No field's encoding is
 //! a prefix of another's, and none starts with 0x00 or 0xFF.
 
+use crate::key::ROWID_TAG;
 use crate::{KeyValue, RecordFields};
 
 const NULL_TAG: u8 = 0x01;
@@ -149,4 +150,68 @@ fn encode_bytes(output: &mut Vec<u8>, tag: u8, mut bytes: &[u8]) {
     }
     output.extend_from_slice(bytes);
     output.push(0);
+}
+
+/// Yields each prefix of `bytes` that consists of whole fields or a rowid, starting with the empty one.
+pub(crate) fn iter_prefixes(bytes: &[u8]) -> impl Iterator<Item = &[u8]> {
+    let add_field = |size: &usize| Some(size + measure_field(&bytes[*size..])?);
+    std::iter::successors(Some(0), add_field).map(|size| &bytes[..size])
+}
+
+/// Returns `None` unless `bytes` start with a whole field. The result depends on no byte after that.
+fn measure_field(bytes: &[u8]) -> Option<usize> {
+    let inversion = if *bytes.first()? > BLOB_TAG {
+        u8::MAX
+    } else {
+        0
+    };
+    let measure_number = |floor_size: u8| {
+        let has_fraction = *bytes.get(1 + usize::from(floor_size))? != inversion;
+        Some(2 + usize::from(floor_size) + usize::from(has_fraction) * size_of::<f64>())
+    };
+    let size = match bytes[0] ^ inversion {
+        NULL_TAG => 1,
+        ROWID_TAG | LOW_REAL_TAG | HIGH_REAL_TAG => 1 + size_of::<u64>(),
+        TEXT_TAG | BLOB_TAG => 1 + bytes.iter().position(|byte| *byte == inversion)?,
+        tag @ ..=NEGATIVE_TAG => measure_number(NEGATIVE_TAG - tag)?,
+        tag => measure_number(tag - NON_NEGATIVE_TAG)?,
+    };
+    (size <= bytes.len()).then_some(size)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn prefixes_end_exactly_at_the_fields() {
+        let integers = [0, -1, 255, 256, -257, i64::MIN, i64::MAX].map(KeyValue::Integer);
+        let reals = [0.5, -300.25, 1e300, -1e300].map(KeyValue::Real);
+        let others = [
+            KeyValue::Null,
+            KeyValue::Text(b""),
+            KeyValue::Text(b"a\0b"),
+            KeyValue::Blob(&[0, 1, 255]),
+        ];
+        let (mut key, mut sizes) = (Vec::new(), vec![0]);
+        for value in integers.into_iter().chain(reals).chain(others) {
+            for (collation, is_descending) in
+                [(Collation::NoCase, false), (Collation::Binary, true)]
+            {
+                encode_field(
+                    &mut key,
+                    value,
+                    FieldFormat {
+                        collation,
+                        is_descending,
+                    },
+                );
+                sizes.push(key.len());
+            }
+        }
+        for length in 0..=key.len() {
+            let expected = sizes.iter().copied().filter(|size| *size <= length);
+            assert!(iter_prefixes(&key[..length]).map(<[u8]>::len).eq(expected));
+        }
+    }
 }

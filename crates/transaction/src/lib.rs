@@ -13,6 +13,7 @@ mod locks;
 mod log_suffix;
 mod merge;
 mod notifications;
+mod prefix_index;
 mod read_index;
 mod read_set;
 mod record;
@@ -21,7 +22,6 @@ mod row_filter;
 mod row_write;
 mod scan;
 mod tree_schema;
-mod write_filter;
 
 pub use self::notifications::{
     ChannelAction, ChannelActions, MAX_CHANNEL_ACTIONS_SIZE, MAX_CHANNEL_COUNT, NotificationQueue,
