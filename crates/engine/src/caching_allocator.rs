@@ -17,13 +17,13 @@ use mimalloc::MiMalloc;
 /// Half of mimalloc's own delay, so that no other thread finds a purge due.
 const PURGE_INTERVAL: Duration = Duration::from_secs(2);
 const ALIGNMENT: usize = 8;
-/// Enough for a page of SQLite's cache with its header.
-const MAX_BLOCK_SIZE: usize = 5120;
+/// Enough for a page of SQLite's cache with its header, and for the future of a request.
+const MAX_BLOCK_SIZE: usize = 8192;
 const CLASS_COUNT: usize = CLASS_SIZES.len();
 /// These are sizes of mimalloc's own blocks, so rounding up to them wastes nothing more.
-const CLASS_SIZES: [usize; 29] = [
+const CLASS_SIZES: [usize; 32] = [
     16, 32, 48, 64, 80, 96, 112, 128, 160, 192, 224, 256, 320, 384, 448, 512, 640, 768, 896, 1024,
-    1280, 1536, 1792, 2048, 2560, 3072, 3584, 4096, 5120,
+    1280, 1536, 1792, 2048, 2560, 3072, 3584, 4096, 5120, 6144, 7168, 8192,
 ];
 /// The class of each size, in units of the smallest.
 const CLASSES: [u8; MAX_BLOCK_SIZE / CLASS_SIZES[0] + 1] = {
@@ -35,44 +35,45 @@ const CLASSES: [u8; MAX_BLOCK_SIZE / CLASS_SIZES[0] + 1] = {
     }
     classes
 };
-/// For each class, which bounds a thread's stacks to 3.6 MiB.
+/// For each class, which bounds a thread's stacks to 2.8 MiB.
 const MAX_STACK_BYTES: usize = 128 << 10;
+/// Not a power of 2, so that the stacks use different sets of the processor's cache.
+const MAX_STACK_LENGTH: usize = 264;
 
-/// Each free block starts with a pointer to the one below it.
-struct Stack {
-    top: Cell<*mut u8>,
-    size_bytes: Cell<usize>,
+/// It does not link the blocks through their first bytes, since those are often not in the processor's cache.
+struct Stacks {
+    lengths: [Cell<u16>; CLASS_COUNT],
+    blocks: [[Cell<*mut u8>; MAX_STACK_LENGTH]; CLASS_COUNT],
 }
-
-struct Stacks([Stack; CLASS_COUNT]);
 
 thread_local! {
     static STACKS: Stacks = const {
-        Stacks([const { Stack { top: Cell::new(ptr::null_mut()), size_bytes: Cell::new(0) } }; _])
+        Stacks {
+            lengths: [const { Cell::new(0) }; _],
+            blocks: [const { [const { Cell::new(ptr::null_mut()) }; _] }; _],
+        }
     };
 }
 
 impl Stacks {
     #[inline]
     fn pop_block(&self, class: usize) -> Option<*mut u8> {
-        let stack = &self.0[class];
-        let block = Some(stack.top.get()).filter(|block| !block.is_null())?;
-        // SAFETY: the stack owns the block, and `push_block` wrote this pointer.
-        stack.top.set(unsafe { block.cast::<*mut u8>().read() });
-        stack.size_bytes.update(|size| size - CLASS_SIZES[class]);
-        Some(block)
+        let index = self.lengths[class].get().checked_sub(1)?;
+        self.lengths[class].set(index);
+        Some(self.blocks[class][usize::from(index)].get())
     }
 
     /// Returns false if the stack is full. `block` must be an unused block of `class`.
     #[inline]
     unsafe fn push_block(&self, class: usize, block: *mut u8) -> bool {
-        let stack = &self.0[class];
-        let size_bytes = stack.size_bytes.get() + CLASS_SIZES[class];
-        if size_bytes <= MAX_STACK_BYTES {
-            unsafe { block.cast::<*mut u8>().write(stack.top.replace(block)) };
-            stack.size_bytes.set(size_bytes);
+        let index = usize::from(self.lengths[class].get());
+        let has_room =
+            index < MAX_STACK_LENGTH && (index + 1) * CLASS_SIZES[class] <= MAX_STACK_BYTES;
+        if has_room {
+            self.blocks[class][index].set(block);
+            self.lengths[class].update(|length| length + 1);
         }
-        size_bytes <= MAX_STACK_BYTES
+        has_room
     }
 }
 
