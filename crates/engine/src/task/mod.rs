@@ -93,7 +93,7 @@ impl Task {
 
     pub fn check_interrupt(&self) -> Result<(), SqlError> {
         self.control.check_interrupt()?;
-        match self.usage.exceeds_speculation_limit() {
+        match self.exceeds_speculation_limit() {
             true => Err(create_stop_error()),
             false => Ok(()),
         }
@@ -112,6 +112,13 @@ impl Task {
 
     pub fn get_max_size_bytes(&self) -> Option<u64> {
         (self.context.max_size_bytes.get()).filter(|_| !self.ignores_size_limit.get())
+    }
+
+    /// The time alone would also stop a short statement during which the thread has stalled.
+    fn exceeds_speculation_limit(&self) -> bool {
+        const MIN_CHECK_COUNT: u32 = 3;
+        (self.usage.speculation_limit).is_some_and(|limit| self.usage.cpu_time.get() > limit)
+            && self.progress.check_count.get() >= MIN_CHECK_COUNT
     }
 
     /// Passes the point after which the current step can no longer be interrupted.

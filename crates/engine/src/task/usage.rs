@@ -36,9 +36,4 @@ impl ResourceUsage {
         self.speculation_limit.is_some()
             && (self.cpu_time.get() > MAX_SPECULATIVE_TIME || size >= MIN_LARGE_VALUE_SIZE)
     }
-
-    pub(super) fn exceeds_speculation_limit(&self) -> bool {
-        self.speculation_limit
-            .is_some_and(|limit| self.cpu_time.get() > limit)
-    }
 }
