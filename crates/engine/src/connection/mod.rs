@@ -72,6 +72,8 @@ pub struct Connection {
     pragmas: PragmaSet,
     /// That of the statement whose plan was looked up last.
     search_path: SearchPath,
+    /// Those from which `search_path` was parsed, if they are known.
+    settings: Option<Settings>,
     /// Cleared for good once the connection has held anything that another session must not see.
     is_shareable: bool,
     max_sql_size_bytes: usize,
@@ -104,6 +106,7 @@ impl Connection {
             has_invalid_schema: false,
             pragmas: PragmaSet::default(),
             search_path: SearchPath::DEFAULT,
+            settings: None,
             is_shareable: true,
             max_sql_size_bytes: limits.max_sql_size_bytes,
             pool_slot: None,
@@ -140,7 +143,10 @@ impl Connection {
         parameter_types: &[TypeOid],
         settings: &Settings,
     ) -> Option<Rc<Plan>> {
-        self.search_path = SearchPath::from_settings(settings);
+        if self.settings.as_ref() != Some(settings) {
+            self.search_path = SearchPath::from_settings(settings);
+            self.settings = Some(settings.clone());
+        }
         if self.schema_lsn != Some(self.view.get_schema_lsn())
             || self.pragmas != pragmas
             || self.private_scan_lsn != self.find_private_scan_lsn()

@@ -38,7 +38,7 @@ impl Connection {
     }
 
     pub fn set_search_path(&mut self, search_path: SearchPath) {
-        self.search_path = search_path;
+        (self.search_path, self.settings) = (search_path, None);
     }
 
     pub fn prepare_nested_plan(&self, translation: Translation) -> Result<NestedPlan, SqlError> {

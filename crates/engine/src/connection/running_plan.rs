@@ -130,11 +130,16 @@ impl Plan {
     }
 }
 
-/// Drivers prepare a statement again when they see this error's routine.
 fn apply_settings(settings: &Settings) {
-    with_current_task(|task| task.environment.settings.replace(settings.clone()));
+    with_current_task(|task| {
+        let mut current = task.environment.settings.borrow_mut();
+        if *current != *settings {
+            *current = settings.clone();
+        }
+    });
 }
 
+/// Drivers prepare a statement again when they see this error's routine.
 fn create_stale_plan_error(message: &str) -> SqlError {
     let mut error = SqlError::new(SqlState::FEATURE_NOT_SUPPORTED, message);
     error.routine = Some("RevalidateCachedQuery".into());

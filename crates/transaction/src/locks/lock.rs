@@ -136,7 +136,9 @@ impl Lock {
                 && self.delays_later_requests(waiter)
         };
         !self.has_conflicting_holder(session, mode)
-            && (self.can_bypass_queue(session, mode) || !self.waiters.iter().any(is_delayed_by))
+            && (self.waiters.is_empty()
+                || self.can_bypass_queue(session, mode)
+                || !self.waiters.iter().any(is_delayed_by))
     }
 
     pub fn can_bypass_queue(&self, session: SessionId, mode: LockMode) -> bool {
