@@ -7,7 +7,7 @@ use tenure_protocol::messages::session::{AttachedSession, GatewayMessage, Notice
 use tenure_protocol::{GatewaySettings, Route, SqlError, SqlState, WriterId};
 use tenure_rpc::Endpoint;
 
-use super::timeouts::{Backoff, STALL_TIMEOUT};
+use super::timeouts::{Backoff, IDLE_LOOKUP_DELAY, STALL_TIMEOUT};
 use super::{Recipient, Router};
 
 #[derive(Clone, Debug)]
@@ -87,6 +87,12 @@ impl Router {
     pub fn handle_disconnect(&mut self, endpoint: &Endpoint, now: Duration) {
         self.successor
             .take_if(|successor| Recipient::from(&*successor).endpoint == *endpoint);
+        let is_lost = self
+            .get_attached_recipient()
+            .is_some_and(|it| it.endpoint == *endpoint);
+        if is_lost && self.get_phase() == Phase::Serving && !self.has_commands() {
+            self.idle_lookup_at = now + IDLE_LOOKUP_DELAY;
+        }
         self.handle_loss(|recipient| recipient.endpoint == *endpoint, now);
     }
 
@@ -207,7 +213,7 @@ impl Router {
             return;
         }
         attachment.has_answered = true;
-        self.unanswered_since = None;
+        (self.unanswered_since, self.idle_lookup_at) = (None, Duration::ZERO);
         let previous_phase = std::mem::replace(&mut attachment.phase, phase);
         self.release_held_commands(now);
         if phase == Phase::Serving {

@@ -410,6 +410,7 @@ impl Router {
             (command.sent_at, command.is_answer_promised) = (now, false);
         } else {
             self.held.insert(command.submission_index, id);
+            self.request_deferred_lookup(now);
         }
         let stall_at = now + STALL_TIMEOUT;
         self.schedule_timeout(deadline.map_or(stall_at, |deadline| deadline.min(stall_at)));
@@ -430,6 +431,7 @@ impl Router {
         self.held.insert(command.submission_index, id);
         let deadline = command.deadline.unwrap_or(now);
         self.schedule_timeout(deadline.min(now + STALL_TIMEOUT));
+        self.request_deferred_lookup(now);
     }
 
     pub(super) fn deliver_failure(&mut self, id: SessionId, error: SqlError, now: Duration) {

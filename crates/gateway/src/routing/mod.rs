@@ -103,6 +103,8 @@ pub struct Router {
     settings: GatewaySettings,
     is_lookup_in_flight: bool,
     lookup_backoff: Backoff,
+    /// Until then, only a command causes a lookup.
+    idle_lookup_at: Duration,
     attach_backoff: Backoff,
     /// When a session last closed.
     last_close_at: Duration,
@@ -128,6 +130,7 @@ impl Router {
             settings: GatewaySettings::default(),
             is_lookup_in_flight: false,
             lookup_backoff: Backoff::LOOKUP,
+            idle_lookup_at: Duration::ZERO,
             attach_backoff: Backoff::ATTACH,
             last_close_at: Duration::ZERO,
             deadline: None,

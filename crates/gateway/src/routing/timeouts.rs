@@ -11,6 +11,9 @@ use super::{Action, Router};
 pub const HOLD_TIMEOUT: Duration = Duration::from_secs(14);
 /// How long a command or an `Attach` goes unanswered before the router looks for a newer route.
 pub(super) const STALL_TIMEOUT: Duration = Duration::from_secs(1);
+/// How long a router without commands leaves it to the controller to announce a failover. The controller
+/// serves lookups first, so those of thousands of idle sessions would delay the clients that wait.
+pub(super) const IDLE_LOOKUP_DELAY: Duration = Duration::from_secs(5);
 /// How long the answers of a writer may trail the route to its successor.
 pub(super) const SUPERSEDED_TIMEOUT: Duration = Duration::from_secs(5);
 /// How long `08007` waits for proof that the request can no longer commit.
@@ -87,9 +90,22 @@ impl Router {
         };
         let is_command_stalled = self.check_commands(now);
         // Without a session there is no lookup, because one would wake a stopped database.
-        if (is_attachment_stalled || is_command_stalled) && !self.sessions.is_empty() {
+        if (is_attachment_stalled || is_command_stalled)
+            && !self.sessions.is_empty()
+            && (self.has_commands() || self.check_due(self.idle_lookup_at, now))
+        {
             self.request_lookup(now);
         }
+    }
+
+    pub(super) fn request_deferred_lookup(&mut self, now: Duration) {
+        if now < self.idle_lookup_at {
+            self.request_lookup(now);
+        }
+    }
+
+    pub(super) fn has_commands(&self) -> bool {
+        self.sessions.values().any(|it| it.command.is_some())
     }
 
     pub(super) fn schedule_timeout(&mut self, at: Duration) {
@@ -98,7 +114,7 @@ impl Router {
 
     pub(super) fn request_lookup(&mut self, now: Duration) {
         if !self.is_lookup_in_flight && self.check_due(self.lookup_backoff.next_attempt_at, now) {
-            self.is_lookup_in_flight = true;
+            (self.is_lookup_in_flight, self.idle_lookup_at) = (true, Duration::ZERO);
             let unreachable_term = self.attachment.as_ref().map(|at| at.route.term);
             self.actions
                 .push_back(Action::GetRoute { unreachable_term });

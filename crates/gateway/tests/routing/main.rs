@@ -177,7 +177,7 @@ fn unknown_outcome_waits_until_the_request_cannot_commit() {
 fn held_request_is_not_risked_on_a_restarted_node() {
     let mut script = Script::with_sessions(1);
     script.disconnect_writer(1);
-    assert_eq!(script.submit_write(1), "");
+    assert_eq!(script.submit_write(1), "lookup past 1");
     assert_eq!(script.advance_ms(10), "w1 attach [s1]");
     assert_eq!(script.send_notice(1, Gone), "");
     script.answer_lookup(Ok(create_failover_route(2, 2, 1)));
@@ -185,10 +185,18 @@ fn held_request_is_not_risked_on_a_restarted_node() {
 }
 
 #[test]
+fn idle_session_looks_for_a_lost_writer_only_after_five_seconds() {
+    let mut script = Script::with_sessions(1);
+    assert_eq!(script.disconnect_writer(1), "");
+    assert_eq!(script.advance_ms(4999), "w1 attach [s1]");
+    assert_eq!(script.advance_ms(1), "lookup past 1");
+}
+
+#[test]
 fn reconnection_backs_off_and_needs_no_controller() {
     let mut script = Script::with_sessions(1);
-    assert_eq!(script.disconnect_writer(1), "lookup past 1");
-    script.submit_write(1);
+    assert_eq!(script.disconnect_writer(1), "");
+    assert_eq!(script.submit_write(1), "lookup past 1");
     for delay_ms in [10, 20, 40, 80, 160, 320, 500, 500] {
         assert_eq!(script.advance_ms(delay_ms - 1), "");
         assert_eq!(script.advance_ms(1), "w1 attach [s1]");
