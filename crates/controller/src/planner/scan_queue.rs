@@ -6,7 +6,7 @@
 
 use std::time::Duration;
 
-use tenure_protocol::DatabaseId;
+use tenure_protocol::{DatabaseId, Size};
 
 use super::operation_queue::OperationQueue;
 use super::{Plan, iter_unsettled_databases};
@@ -43,7 +43,9 @@ impl Default for ScanQueue {
 
 fn is_urgent(nodes: &Nodes, database: &Database, assignment: &Assignment) -> bool {
     let faults = &nodes[&assignment.writer.location.node.id].link_faults;
-    assignment.serving_term != Some(assignment.grant.term)
+    // Larger databases are few and busy, so their logs grow fast without an uploader.
+    database.size > Size::Small
+        || assignment.serving_term != Some(assignment.grant.term)
         || assignment.stop.is_some_and(|stop| stop.is_wake_requested)
         || database.get_active_handoff().is_some()
         || !database.page_servers.iter().any(|id| nodes[id].is_up())
