@@ -30,11 +30,12 @@ Release builds as processes on one 32-core machine that was also compiling, with
 | --- | --- | --- | --- | --- |
 | 48f26e56: cores | 1.04 | 2.90 | 9.14 | not run |
 | Samples at 5 pings/s: cores | 0.76 | 1.18 | 1.91 | 2.67 |
-| Samples at a third of that rate, as now: cores | 0.65 | 1.01 | 1.64 | 2.18 |
+| Samples at a third of that rate: cores | 0.65 | 1.01 | 1.64 | 2.18 |
 | 48f26e56: the leader sends, MB/s | 0.49 | 1.77 | 7.53 | not run |
 | Now | 0.16 | 0.27 | 0.54 | 0.81 |
 
-The target of 2 cores for 300 nodes is missed by 9%. Keepalives on connections that already carry pings, and the page servers' 50 ms tick, are the untried leads.
+An idle node wakes 50 to 100 times a second, for about 100 µs each. Halving the rate of samples and of pings to the leader took 303 nodes from 2.25 to 2.10 cores (one run each, at load averages of 51 and 75).
+So the target of 2 is missed by 5%. Starting a node's round when the leader's probe arrives, and omitting keepalives between pings, are the untried leads.
 
 ## Cost
 

@@ -9,7 +9,7 @@ cost slack on a loaded host. Instead a new leader adopts the silence that two re
 
 With 12,000 awake databases and nine gateways, before that change, the longest wait was 6.0 s after a pause of 4,000 writers and 5.7 s after a kill
 of 6,000 (one run). All failovers were proposed within 1.5 s of the verdict. In a second, overloaded run, the page servers and the compute nodes each used twice the leader's
-CPU meanwhile. That part is not fixed. One untried lead is `announce_route`, which makes a call for each database and gateway.
+CPU meanwhile. [Mass failovers](mass-failovers.md) continues from there.
 
 ## A restarted acceptor, and then a lost zone
 
@@ -20,7 +20,10 @@ paused. Electing with a and c would lose that commit. `tenure node trust-disk` s
 ## Placement
 
 A wake prefers its gateway's zone up to twice the utilization of the emptiest one. A refill starts only at three times, so neither undoes the other.
-Only an empty database changes its page servers for locality, since a cold one reads the object store. A running writer does not follow its traffic, which needs request counts for each gateway.
+A wake changes the page servers only of an empty database, since a cold one reads the object store. A running one changes them after 64 fetched pages.
+
+A running writer follows the zone with most of its requests, which its node counts for each gateway. That also stops at twice the utilization. With 1 ms between zones, at a load average of 100,
+four statements took 12.4 ms through the waking gateway and 20.7 ms through another. The writer followed after 21 s, and they took 12.1 ms. The target of 6 ms is missed, and not profiled.
 
 ## Measurements
 
@@ -33,8 +36,6 @@ Every history was valid, and no writer of another zone failed over.
 | Pause | 1,760, 1,804, 2,020 |
 | Kill | 916, 1,030, 1,045 |
 | Cut off | 1,732, 1,702, 1,895 |
-
-`zone-latency` with 1 ms between zones, at a load average of 55: a median of 18 ms through the waking gateway, and 23-26 ms through another zone's. The target of 6 ms was missed.
 
 Only more machines can answer whether 17,000 simultaneous failovers take under 3 s when page servers and compute nodes have their own cores.
 The shared machine also cannot hold hundreds of hot databases beside 50,000 awake ones, or show what 1,000 wakes a second cost them when no role waits for a core.

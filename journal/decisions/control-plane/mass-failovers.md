@@ -1,0 +1,50 @@
+# Thousands of failovers at once
+
+The target is 3 s after a zone's loss, with 50,000 databases awake. **It is missed.** Every figure is a single run, and builds did not alternate.
+
+## One machine
+
+12,000 databases that write every 2 s, of which the paused zone had 2,400, at load averages of 50 to 100.
+
+| Build | Longest wait | What the profile showed |
+| --- | --- | --- |
+| Before | 3.5 s | Compute nodes [ticked for the silent acceptors](../../bugs/shared-resources/ticks-for-silent-acceptor.md) |
+| No such ticks; awaited databases first, and the rest paced; routes and read barriers batched | 2.8 s | Afterwards the leader still used 0.42 cores, for the new writers' censuses |
+| A census waits 16 s while a gateway is down; feeds skip silent acceptors | 3.2 s | The leader then used 0.09 cores |
+
+A new leader repeats two calls for each running database, and one of them loads it on a page server. Those used to compete with the failovers. They now follow at 2,000 databases a second.
+
+## Many machines
+
+[The question](zone-outages.md) needed 37 virtual machines: in each zone a controller, two acceptors, two page servers and three compute machines; three for SeaweedFS; ten for the load and 30 gateways.
+The gateways had zones but survived. 200 databases took 500 commits/s each, and 50,000 wrote every 10 s. The leader's zone was killed, and the next leader's was paused
+30 to 40 s after the first had returned. No history had a wrong answer.
+
+| Longest wait, s | Kill: quiet | Kill: hot | Pause: quiet | Pause: hot |
+| --- | --- | --- | --- | --- |
+| First cluster, with the third build above | 10.2 | 10.0 | 9.6 | 5.2 |
+| Second cluster: one call for all gateways' routes, batched session lists, no lookups for idle sessions | 4.7 | 20.1 | 14.3 | 47.1 |
+
+The hot load is open, so its waits include the backlog. The pauses lasted 9 and 14 s, so some quiet databases committed only when the zone resumed.
+
+- In the first run, each idle session of a killed writer asked for a route, so every database counted as awaited. Hence the second run's change to the gateway.
+- **My guess that the calls to 33 gateways were the limit was wrong.** Both runs replaced 2,200 to 2,300 writers a second, with the leader at 2.7 to 3 cores and a flat profile.
+  In the second, that rate may be the window of 512 divided by the latency of a failover.
+- The second cluster is not comparable. Some of its processors were older, one load machine stalled for up to 44 s without any fault, and commits still took 180 ms at its end.
+  Its build also had a bug, which delayed a held command's lookup by up to half a second.
+- **Its hot databases' waits are unexplained,** as are two of its ten final handoffs, which were still preparing after 30 s. The store's filer used 5.5 of 8 cores before the first fault,
+  and the restarted page servers took 25 to 37 s to register. So the second fault left many databases a cold page server in front of a slow store. Larger databases now get a new uploader without pacing; that is not measured.
+
+## Wakes
+
+A starting writer's turns now follow the others', in slices. On the first cluster, 60,000 wakes in a minute had a median of 135 ms and a p99 of 381 ms, on the four load machines
+that reported before the cluster was returned. The hot databases, on other threads, went from a p99 of 47-92 ms to 62-92 ms. A wake is about 15 round trips, and a commit took 12 ms there.
+The store then needed over three minutes for the 60,000 stops.
+
+## Found on the way
+
+| Symptom | Cause | Change |
+| --- | --- | --- |
+| The catalog was blocked for up to 147 ms | By reading: one command recorded the usage of 25,000 databases | About one shard's report in each command. The second run's longest block was 80 ms, still over the target of 50 |
+| A zone's two page servers lost all their databases after 10 s | A mass failure needed three | Two count, if they are a whole zone |
+| A soak's logs grew by 4 MiB a minute | Flushes queued until a wake had ended their stop, and were then sent and refused | A queued call that the plan has dropped is not sent |
