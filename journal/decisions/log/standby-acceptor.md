@@ -36,3 +36,5 @@ The peak of autocommit writes did not change there: 25,694 / 31,838 / 29,361 bef
 71,126 / 63,374 / 58,427 and 52,224 / 40,536 / 65,018, and the gateways, which had not changed, were slower in the same runs.
 
 **A wrong guess:** the writer was expected to save a twentieth. It saved nothing, because a saturated thread spends what it saves on shorter turns.
+
+[The remaining costs, and the options that failed](../../measurements/commit-wakeups.md), have their own entry.
