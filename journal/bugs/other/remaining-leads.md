@@ -41,3 +41,11 @@ Testers and authors of staged commits, sequences and the output gate found these
 | Finding | Note |
 | --- | --- |
 | A restore without one zone, in which a second member's disk is lost too, can start a log without the omitted acceptor's commits | From reading. It exceeds the fault model |
+
+The [runs of mass failovers](../../decisions/control-plane/mass-failovers.md) left these:
+
+| Finding | Note |
+| --- | --- |
+| On one overloaded cluster, hot databases waited up to 47 s after a zone's pause, and two handoffs never froze | No profile of their nodes was kept |
+| A restarted page server did not register within 60 s, once in `single_losses_are_invisible_1` | The test had almost no CPU, at a load average of up to 320. An acceptor was down |
+| A restarted page server takes 25 to 37 s to register with 50,000 databases awake | It checks each of them in the store first |

@@ -12,6 +12,8 @@ The target is 3 s after a zone's loss, with 50,000 databases awake. **It is miss
 | No such ticks; awaited databases first, and the rest paced; routes and read barriers batched | 2.8 s | Afterwards the leader still used 0.42 cores, for the new writers' censuses |
 | A census waits 16 s while a gateway is down; feeds skip silent acceptors | 3.2 s | The leader then used 0.09 cores |
 
+With the build of the second cluster below, a kill cost 1.3 s.
+
 A new leader repeats two calls for each running database, and one of them loads it on a page server. Those used to compete with the failovers. They now follow at 2,000 databases a second.
 
 ## Many machines
@@ -37,7 +39,15 @@ The hot load is open, so its waits include the backlog. The pauses lasted 9 and 
 
 ## Wakes
 
-A starting writer's turns now follow the others', in slices. On the first cluster, 60,000 wakes in a minute had a median of 135 ms and a p99 of 381 ms, on the four load machines
+A starting writer's turns now follow the others', in slices. On one machine, with 10,000 wakes in 10 s on the hot databases' threads:
+
+| Build | Load average | First row, p99 ms | Hot commits' p99 before and during, ms |
+| --- | --- | --- | --- |
+| Before | 112 | 102 | 8.1, 20.8 |
+| After | 371 | 367 | 146, 83 |
+| After | 47 | 66 | 7.4, 12.9 |
+
+The machine's load differed too much to tell what the change gains. On the first cluster, 60,000 wakes in a minute had a median of 135 ms and a p99 of 381 ms, on the four load machines
 that reported before the cluster was returned. The hot databases, on other threads, went from a p99 of 47-92 ms to 62-92 ms. A wake is about 15 round trips, and a commit took 12 ms there.
 The store then needed over three minutes for the 60,000 stops.
 
@@ -47,4 +57,4 @@ The store then needed over three minutes for the 60,000 stops.
 | --- | --- | --- |
 | The catalog was blocked for up to 147 ms | By reading: one command recorded the usage of 25,000 databases | About one shard's report in each command. The second run's longest block was 80 ms, still over the target of 50 |
 | A zone's two page servers lost all their databases after 10 s | A mass failure needed three | Two count, if they are a whole zone |
-| A soak's logs grew by 4 MiB a minute | Flushes queued until a wake had ended their stop, and were then sent and refused | A queued call that the plan has dropped is not sent |
+| A soak's logs grew by 4 MiB a minute | Flushes queued until a wake had ended their stop, and were then sent and refused | A queued call that the plan has dropped is not sent. A soak of 15 minutes then logged under 1 MiB, against 54 |
