@@ -10,11 +10,14 @@ The [docs](../docs) describe the present. The bugs' causes are model-labelled. `
 - [Cluster versions](decisions/control-plane/cluster-versions.md)
 - [Deciding that a node is down](decisions/control-plane/controller-failure-detection.md)
 - [Operations that a new leader resumes](decisions/control-plane/controller-planner.md)
+- [Migrating every database's schema](decisions/control-plane/fleet-migration.md)
 - [Autoscaling, admission and the fleet scenarios](decisions/control-plane/fleet.md)
 - [Restoring a million databases](decisions/control-plane/large-restores.md)
 - [Judging health by links](decisions/control-plane/link-health.md) (superseded)
+- [Thousands of failovers at once](decisions/control-plane/mass-failovers.md)
 - [The leader proposes placements](decisions/control-plane/proposed-placements.md)
 - [A commit after the writer was cut off](decisions/control-plane/relay-bypass.md)
+- [Restoring a database in place](decisions/control-plane/restore-in-place.md)
 - [Ping the links in use, and a sample of the rest](decisions/control-plane/sampled-links.md)
 - [A catalog that clones in constant time](decisions/control-plane/shared-catalog.md)
 - [No cluster version below 4](decisions/control-plane/stopped-upgrades.md)
@@ -33,8 +36,10 @@ The [docs](../docs) describe the present. The bugs' causes are model-labelled. `
 - [Huge pages on compute](decisions/engine/huge-pages.md)
 - [Notifications are a queue in the writer's memory, which sessions read by position](decisions/engine/notifications.md)
 - [Warming a writer that has no predecessor](decisions/engine/prefetch.md)
+- [Read-only logins and the size limit](decisions/engine/read-only-logins-and-size-limit.md)
 - [CPU for each request outside the engine](decisions/engine/request-cpu.md)
 - [Isolating tenants that share a process](decisions/engine/tenant-isolation.md)
+- [Reads on worker threads](decisions/engine/worker-threads.md)
 - [Writes that miss the cache](decisions/engine/write-misses.md)
 - [The writer's CPU with write buffers](decisions/engine/writer-cpu.md)
 
@@ -45,11 +50,15 @@ The [docs](../docs) describe the present. The bugs' causes are model-labelled. `
 - [Replacing a gateway](decisions/gateway/gateway-replacement.md)
 - [Gateway routing](decisions/gateway/gateway-routing.md)
 - [Gateway sessions](decisions/gateway/gateway-sessions.md)
+- [An HTTP request is a session](decisions/gateway/http-queries.md)
+- [Idle sessions release their leases](decisions/gateway/idle-leases.md)
+- [Where sessions' activity and statement totals are kept](decisions/gateway/statement-activity.md)
 
 ## decisions/handoff
 
 - [Many handoffs at once](decisions/handoff/concurrent-handoffs.md)
 - [How much of the cache a handoff waits for](decisions/handoff/handoff-cache-copy.md)
+- [The critical path of a handoff with write buffers](decisions/handoff/handoff-critical-path.md)
 - [Handing off with open transactions](decisions/handoff/handoff-open-transactions.md) (superseded)
 - [Schedules in which a transaction meets a handoff](decisions/handoff/handoff-schedules.md)
 - [The longest handoff waits](decisions/handoff/handoff-tail.md)
@@ -65,12 +74,14 @@ The [docs](../docs) describe the present. The bugs' causes are model-labelled. `
 - [Acceptor recovery](decisions/log/acceptor-recovery.md)
 - [Commit latency at a low rate](decisions/log/commit-latency.md)
 - [What a reply waits for](decisions/log/output-gate.md)
+- [Fewer wakeups of acceptors](decisions/log/standby-acceptor.md)
 - [Term fencing](decisions/log/term-fencing.md)
 - [CPU at half load](decisions/log/wakeup-coalescing.md)
 
 ## decisions/sql
 
 - [Adding a column in constant time](decisions/sql/added-columns.md)
+- [Single elements of an array](decisions/sql/array-elements.md)
 - [Intervals and `jsonb` operators](decisions/sql/intervals.md)
 - [Legacy values keep their forms, and each read converts them](decisions/sql/legacy-migration.md)
 - [Statements with literals](decisions/sql/literal-sql.md)
@@ -113,6 +124,7 @@ The [docs](../docs) describe the present. The bugs' causes are model-labelled. `
 
 - [Advisory locks](decisions/transactions/advisory-locks.md)
 - [Batches of autocommit statements](decisions/transactions/autocommit-batches.md)
+- [Indexes beside writes](decisions/transactions/concurrent-indexes.md)
 - [Foreign keys over orphans](decisions/transactions/foreign-key-orphans.md) (superseded)
 - [A queue for foreign key actions and checks](decisions/transactions/foreign-key-queue.md)
 - [Why write buffers fell behind on a hot row](decisions/transactions/hot-row.md)
@@ -134,6 +146,7 @@ The [docs](../docs) describe the present. The bugs' causes are model-labelled. `
 - [What limits the application load](measurements/application-load.md)
 - [Audit of the assumptions about SQLite, the protocol, `openraft`, `object_store` and S3](measurements/assumptions-audit.md)
 - [The baseline](measurements/baseline.md)
+- [What a commit costs outside the engine](measurements/commit-wakeups.md)
 - [What the fixes on the commit and handoff paths cost](measurements/correctness-costs.md)
 - [Measurements of earlier builds](measurements/earlier-measurements.md)
 - [Who times a handoff's phases](measurements/handoff-timeline.md)
@@ -231,10 +244,12 @@ The [docs](../docs) describe the present. The bugs' causes are model-labelled. `
 - [A candidate missed a form that deaca46 wrote after its scan](bugs/other/candidate-misses-later-form.md)
 - [Some certificates failed every libpq login](bugs/other/channel-binding-hash.md)
 - [An export contained deleted rows](bugs/other/export-contains-deleted-rows.md)
+- [A failed HTTP request kept some of its rows](bugs/other/http-error-after-partial-write.md)
 - [A forwarded admin call ran after its 503](bugs/other/late-admin-call.md)
 - [A name could denote another relation than in PostgreSQL](bugs/other/late-bound-names.md)
 - [Savepoint names differed after 63 bytes](bugs/other/long-savepoint-name.md)
 - [One lost database of an earlier release kept every page server down](bugs/other/lost-database-of-earlier-release.md)
+- [Derived columns and definitions lost their user's type](bugs/other/lost-user-types.md)
 - [A new leader refused a forwarded change after it had answered a read](bugs/other/new-leader-refuses-change.md)
 - [A command's error lacked the controllers' notices](bugs/other/refusal-without-notices.md)
 - [Suspected bugs without a confirmed cause](bugs/other/remaining-leads.md)
@@ -347,6 +362,7 @@ The [docs](../docs) describe the present. The bugs' causes are model-labelled. `
 - [An omitted key was attached to an arbitrary parent](bugs/sequences/generated-key-references-a-row.md)
 - [Floors outlived a rolled-back migration, and setval freed ids](bugs/sequences/id-floor-regressions.md) (superseded)
 - [`START WITH` was ignored when one statement turned a serial column into an identity](bugs/sequences/identity-start.md)
+- [A new increment gave another next value than PostgreSQL](bugs/sequences/increment-change.md)
 - [Another session's open insert changed what an INSERT stored](bugs/sequences/last-insert-rowid-in-insert.md)
 - [A rolled-back move to bigint exhausted the old sequence](bugs/sequences/migration-keeps-id-floor.md) (superseded)
 - [Reading a table with a `nextval` default counted as a write](bugs/sequences/reads-counted-as-writes.md)
@@ -401,6 +417,7 @@ The [docs](../docs) describe the present. The bugs' causes are model-labelled. `
 - [A long session statement stalled or aborted the gateway](bugs/shared-resources/gateway-parses-without-limit.md)
 - [A held cursor's query ran on after its rows had exceeded their limit](bugs/shared-resources/held-cursor-runs-past-limit.md)
 - [Idle HTTP connections exhausted a node's descriptors](bugs/shared-resources/idle-http-connections.md)
+- [Idle reports overloaded a slow leader for good](bugs/shared-resources/idle-report-storm.md)
 - [An import with a foreign key to an unindexed column took quadratic time](bugs/shared-resources/import-quadratic-orphans.md)
 - [A large update kept every old page in memory](bugs/shared-resources/journal-in-memory.md)
 - [A statement had no memory limit after its first refused allocation](bugs/shared-resources/memory-limit-after-refusal.md)
@@ -409,9 +426,11 @@ The [docs](../docs) describe the present. The bugs' causes are model-labelled. `
 - [A pending login used an outdated password and failure budget](bugs/shared-resources/pending-logins.md)
 - [A huge FTS5 document still delayed other databases](bugs/shared-resources/pending-terms-freed-without-yield.md)
 - [Cached plans filled a compute node's working memory](bugs/shared-resources/plan-cache-fills-memory.md)
+- [One database could take all of a gateway's connections](bugs/shared-resources/released-sessions-fill-gateway.md)
 - [One database's regular expressions delayed another's for minutes](bugs/shared-resources/slow-function-queue.md)
 - [One call of SQLite stalled or ended a compute node](bugs/shared-resources/sqlite-calls-without-yield.md)
 - [A bulk insert or a cast overflowed a compute node's stack](bugs/shared-resources/statement-stack-overflow.md)
+- [A silent acceptor made every writer tick](bugs/shared-resources/ticks-for-silent-acceptor.md)
 - [Deep expressions left uncharged stacks, and their translations took no turns](bugs/shared-resources/translation-stacks.md)
 - [Batched updates took row locks without a limit](bugs/shared-resources/unbounded-row-locks.md)
 - [A deadlock of two large updates stalled the compute node](bugs/shared-resources/unlisted-range-deadlock-stall.md)
@@ -420,17 +439,21 @@ The [docs](../docs) describe the present. The bugs' causes are model-labelled. `
 ## bugs/sql-semantics
 
 - [The collation "C" was ignored](bugs/sql-semantics/ascii-collation-ignored.md)
+- [A built-in function hid a stored one](bugs/sql-semantics/built-in-hides-stored-function.md)
 - [`'\101'::"char"` was a backslash](bugs/sql-semantics/char-octal-escape.md)
 - [A collation hid a subquery from SQLite's planner](bugs/sql-semantics/collate-hides-subquery.md)
 - [Statistics made a comparison with a constant fail](bugs/sql-semantics/constant-call-after-analyze.md)
 - [`COPY FROM` counted the rows that a trigger skipped](bugs/sql-semantics/copy-counts-skipped-rows.md)
 - [`COPY` stored values in other columns after a concurrent migration](bugs/sql-semantics/copy-during-migration.md)
+- [`COPY` fired triggers and checked keys before its last row](bugs/sql-semantics/copy-events-before-last-row.md)
 - [`COPY` stored other values than PostgreSQL around line endings](bugs/sql-semantics/copy-line-endings.md)
 - [An argument of `EXECUTE` could name a column](bugs/sql-semantics/execute-argument-scope.md)
+- [A handoff revealed an error that a handler catches](bugs/sql-semantics/interrupt-reveals-handled-error.md)
 - [The interval `1_` was refused](bugs/sql-semantics/interval-punctuation.md)
 - [`doc ->> 'k' = 'true'` matched the number 1 in an untyped column](bugs/sql-semantics/json-number-matched-boolean.md)
 - [A comparison omitted a day in the first second after midnight](bugs/sql-semantics/midnight-comparison.md)
 - [`cot` and the trigonometric functions in degrees were missing](bugs/sql-semantics/missing-trigonometry.md)
+- [An added column's default of -0 read as 0](bugs/sql-semantics/missing-value-loses-sign.md)
 - [`greatest` of a `char(n)` and a `name` kept the padding](bugs/sql-semantics/name-common-type.md)
 - [Statistics changed where NULL sorts](bugs/sql-semantics/null-order-after-analyze.md)
 - [A subquery that starts with a parenthesis was refused, and `interval(0) '...'` ignored its precision](bugs/sql-semantics/parser-gaps.md)
@@ -439,11 +462,15 @@ The [docs](../docs) describe the present. The bugs' causes are model-labelled. `
 - [A random value was drawn too rarely or too often](bugs/sql-semantics/random-evaluation-count.md)
 - [Rare forms of SQL silently differed from PostgreSQL](bugs/sql-semantics/rare-sql-forms.md)
 - [Regular expression groups, and six smaller wrong answers](bugs/sql-semantics/regexp-groups-and-records.md)
+- [A routine's statements shared one snapshot](bugs/sql-semantics/routine-shares-snapshot.md)
 - [A catalog query with OR returned no rows](bugs/sql-semantics/row-source-arguments-tested-again.md)
 - [postgres.js reordered two writes after an outdated literal](bugs/sql-semantics/stale-literal-retry.md)
 - [`SELECT j [n]` returned all of `j`](bugs/sql-semantics/subscript-as-alias.md)
+- [A statement overwrote the change of its trigger](bugs/sql-semantics/trigger-changes-target-row.md)
 - [A view locked nothing beside a row of its table](bugs/sql-semantics/view-beside-its-table.md)
 - [A write to a view reported no rows](bugs/sql-semantics/view-row-count.md)
+- [Volatile calls ran for other rows, and in another order, than in PostgreSQL](bugs/sql-semantics/volatile-call-count-and-order.md)
+- [Two parts of a `WITH` statement changed one row](bugs/sql-semantics/with-changes-row-twice.md)
 
 ## bugs/store-and-disk-identity
 
@@ -455,6 +482,7 @@ The [docs](../docs) describe the present. The bugs' causes are model-labelled. `
 - [A page server accepted an outdated copy while the acceptors were down](bugs/store-and-disk-identity/copy-accepted-without-acceptors.md)
 - [A page server wrote to a current copy of the store while the others were paused](bugs/store-and-disk-identity/copy-beside-silent-page-server.md)
 - [A copy of the store lacked a password reset](bugs/store-and-disk-identity/copy-without-access-record.md)
+- [A corrupt fence list failed every later restore](bugs/store-and-disk-identity/corrupt-fence-list.md)
 - [A directory store missed syncs](bugs/store-and-disk-identity/directory-store-syncs.md)
 - [An empty acceptor confirmed an outdated copy of the store](bugs/store-and-disk-identity/empty-acceptor-confirms-copy.md)
 - [A surviving writer hid that every acceptor was empty](bugs/store-and-disk-identity/empty-acceptors-live-writer.md)
@@ -508,6 +536,7 @@ The [docs](../docs) describe the present. The bugs' causes are model-labelled. `
 - [Restored databases had the size of the backup](bugs/store-and-disk-identity/restore-stale-size.md)
 - [A restore told an acceptor's replacement that it was superseded](bugs/store-and-disk-identity/restore-supersedes-replacement.md)
 - [A large restore was cancelled by its own command](bugs/store-and-disk-identity/restore-timeout.md)
+- [A catalog restore revived a replaced database](bugs/store-and-disk-identity/revived-predecessor.md)
 - [A rollback just after a branch escaped the other page servers](bugs/store-and-disk-identity/rollback-after-branch.md)
 - [A rollback between a restart of the cluster and its first upload went unnoticed](bugs/store-and-disk-identity/rollback-after-restart.md)
 - [A rollback soon after a verification went unnoticed if it kept every sampled index](bugs/store-and-disk-identity/rollback-outside-verified-sample.md)
