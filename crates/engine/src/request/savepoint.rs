@@ -110,20 +110,29 @@ pub fn roll_back_to_savepoint(
     if scope.transaction.is_serializable() {
         record_undone_inserts(scope, savepoint.lock_position);
     }
-    let reads = list_protected_reads(scope, savepoint.lock_position);
+    let (locks, session) = (scope.context.get_locks(), scope.context.session);
+    let was_exclusive = locks.holds_database_lock(session, true);
+    let mut reads = list_protected_reads(scope, savepoint.lock_position);
     release_locks_after(scope, savepoint.lock_position);
+    // The exclusive lock has protected every read.
+    if was_exclusive && must_lock_reads(scope) && scope.context.has_started_locking() {
+        reads = scope.transaction.read_set.iter().cloned().collect();
+    }
     // The transaction still writes, so a change of these reads would certainly fail its commit.
     if !reads.is_empty() && scope.context.has_started_locking() {
-        let (locks, session) = (scope.context.get_locks(), scope.context.session);
         locks.restore_read_locks(session, &reads);
         scope.transaction.savepoints[index].lock_position = locks.get_position(session);
     }
     Ok(())
 }
 
+fn must_lock_reads(scope: &TransactionScope<'_>) -> bool {
+    scope.transaction.mode == ConcurrencyControl::Hybrid && can_lock_reads(scope)
+}
+
 /// Returns the reads that `hybrid` must keep locked, and that the locks after `position` protect.
 fn list_protected_reads(scope: &TransactionScope<'_>, position: LockPosition) -> Vec<Read> {
-    if scope.transaction.mode != ConcurrencyControl::Hybrid || !can_lock_reads(scope) {
+    if !must_lock_reads(scope) {
         return Vec::new();
     }
     let (table, session) = (scope.context.get_locks().get_table(), scope.context.session);

@@ -523,6 +523,27 @@ async fn default_is_serializable_and_follows_the_abort_rule() {
     }
 }
 
+/// With these seeds, a transaction that has written rolls back to a savepoint before its schema change.
+#[tokio::test(start_paused = true)]
+async fn reads_stay_locked_after_a_rollback_ends_the_exclusive_lock() {
+    for seed in [49, 99, 120] {
+        let mode = ConcurrencyControl::Hybrid;
+        let run = Run::run_workload(seed, mode, |it| it.create_transaction()).await;
+        run.check_serializability(seed);
+        let aborts = run.list_unjustified_aborts();
+        assert!(aborts.is_empty(), "seed {seed}: {}", aborts[0]);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "an abort is unjustified")]
+async fn known_issue_count_after_a_write_delays_a_concurrent_insert() {
+    let run = Run::run_workload(68, ConcurrencyControl::Hybrid, |it| it.create_transaction()).await;
+    run.check_serializability(68);
+    let aborts = run.list_unjustified_aborts();
+    assert!(aborts.is_empty(), "an abort is unjustified: {}", aborts[0]);
+}
+
 /// With these seeds, a schema change that needs a locked table or row first gets only a parent of that lock.
 #[tokio::test(start_paused = true)]
 async fn concurrent_schema_changes_do_not_restart_for_ever() {
