@@ -44,9 +44,9 @@ use crate::task::Task;
 use crate::{Limits, coroutine};
 
 /// These read the schema, so they wait for the first snapshot. SQLite's own cache is small, because
-/// it duplicates the shared one. With any `mmap_size`, a read uses the shared pages directly.
-const INITIAL_PRAGMAS: &str = "PRAGMA journal_mode = MEMORY; PRAGMA synchronous = OFF; \
-    PRAGMA cache_size = 64; PRAGMA main.mmap_size = 1;";
+/// it duplicates the shared one.
+const INITIAL_PRAGMAS: &str =
+    "PRAGMA journal_mode = MEMORY; PRAGMA synchronous = OFF; PRAGMA cache_size = 64;";
 
 pub struct Connection {
     pub handle: Rc<Handle>,

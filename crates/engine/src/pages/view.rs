@@ -292,7 +292,20 @@ impl PageView {
             target.fill(0);
             return Ok(());
         }
-        self.count_read()?;
+        // One instruction, as for `count(*)`, can read a whole table.
+        self.read_count.update(|count| count + 1);
+        if self
+            .read_count
+            .get()
+            .is_multiple_of(READS_PER_PROGRESS_CHECK)
+        {
+            with_current_task(|task| {
+                task.progress
+                    .read_page_count
+                    .update(|it| it + READS_PER_PROGRESS_CHECK)
+            });
+            check_progress()?;
+        }
         if !self
             .store
             .read_cached(number, version.lsn, &mut copy_if_changed)
@@ -316,24 +329,6 @@ impl PageView {
         Ok(())
     }
 
-    /// One instruction, as for `count(*)`, can read a whole table.
-    fn count_read(&self) -> Result<(), SqlError> {
-        self.read_count.update(|count| count + 1);
-        if self
-            .read_count
-            .get()
-            .is_multiple_of(READS_PER_PROGRESS_CHECK)
-        {
-            with_current_task(|task| {
-                task.progress
-                    .read_page_count
-                    .update(|it| it + READS_PER_PROGRESS_CHECK)
-            });
-            check_progress()?;
-        }
-        Ok(())
-    }
-
     /// Returns the page count without the overlay and any private pages.
     fn get_base_page_count(&self) -> u32 {
         match (self.snapshot.borrow().as_ref(), self.access.get()) {
@@ -341,10 +336,6 @@ impl PageView {
             (None, Access::Write) => self.store.get_head().page_count,
             (None, _) => self.version.get().page_count,
         }
-    }
-
-    fn has_private_pages(&self) -> bool {
-        (self.snapshot.borrow().as_ref()).is_some_and(|it| it.has_private_pages())
     }
 
     fn can_write(&self) -> bool {
@@ -492,7 +483,9 @@ impl File for PageView {
         self.check_base()?;
         if number == HEADER_PAGE && (offset..offset + target.len()) == COUNTERS {
             // No private page may stay in SQLite's cache.
-            let cache_lsn = (!self.has_private_pages()).then(|| self.get_lsn());
+            let is_committed =
+                (self.snapshot.borrow().as_ref()).is_none_or(|it| !it.has_private_pages());
+            let cache_lsn = is_committed.then(|| self.get_lsn());
             let is_current =
                 self.sqlite_cache_lsn.replace(cache_lsn) == cache_lsn && cache_lsn.is_some();
             let counters = if is_current {
@@ -508,22 +501,6 @@ impl File for PageView {
             self.observe_header(target);
         }
         Ok(())
-    }
-
-    fn share_page(&self, number: PageNumber) -> Result<Option<StampedPage>, SqlError> {
-        let version = self.version.get();
-        if self.access.get() == Access::Closed
-            || self.can_write()
-            || self.has_private_pages()
-            || number > version.page_count
-        {
-            return Ok(None);
-        }
-        self.check_base()?;
-        self.count_read()?;
-        let mut page = None;
-        (self.store).read_cached(number, version.lsn, |it| page = Some(it.clone()));
-        Ok(page)
     }
 
     fn write_stamped(&self, offset: u64, data: &[u8], stamp: &BufferStamp) -> Result<(), SqlError> {

@@ -3,26 +3,24 @@
 //! Every file starts as a [`TempFile`]. A connection then replaces its main file with
 //! [`attach_main_file`].
 
-use std::cell::{Cell, RefCell};
+use std::cell::Cell;
 use std::ffi::{CStr, c_char, c_int, c_void};
 use std::rc::Rc;
 use std::{ptr, slice};
 
 use rusqlite::ffi;
-use tenure_protocol::page::{PAGE_SIZE, PageNumber};
+use tenure_protocol::page::PAGE_SIZE;
 use tenure_protocol::{SqlError, SqlState};
 
 use super::pager_cache::PagerCache;
 use super::temp_file::TempFile;
 use crate::coroutine::{report_failure, with_current_task};
-use crate::pages::{PageStamp, StampedPage};
+use crate::pages::PageStamp;
 use crate::task::{Task, get_unix_time_us};
 
 pub const VFS_NAME: &CStr = c"tenure";
 const UNIX_EPOCH_JULIAN_MS: i64 = 210_866_760_000_000;
 const SECTOR_SIZE: c_int = 512;
-/// SQLite copies any further pages. This bounds the search for one, and the memory that they keep allocated.
-const MAX_SHARED_PAGE_COUNT: usize = 64;
 
 /// Identifies the page of which a buffer holds a copy, if that is known.
 pub type BufferStamp = Cell<Option<PageStamp>>;
@@ -63,11 +61,6 @@ pub trait File {
         false
     }
 
-    /// Returns the page if SQLite can use it without a copy. SQLite otherwise reads it.
-    fn share_page(&self, _number: PageNumber) -> Result<Option<StampedPage>, SqlError> {
-        Ok(None)
-    }
-
     /// Precedes the first read of a transaction.
     fn begin_read(&self) {}
 
@@ -93,8 +86,6 @@ struct OpenFile {
     file: Rc<dyn File>,
     /// Present for a main file.
     cache: Option<Rc<PagerCache>>,
-    /// Those to which SQLite has a pointer.
-    shared_pages: RefCell<Vec<StampedPage>>,
     is_main_journal: bool,
 }
 
@@ -140,7 +131,7 @@ pub(super) fn attach_main_file(
 }
 
 static METHODS: ffi::sqlite3_io_methods = ffi::sqlite3_io_methods {
-    iVersion: 3,
+    iVersion: 1,
     xClose: Some(close_file),
     xRead: Some(read_file),
     xWrite: Some(write_file),
@@ -157,8 +148,8 @@ static METHODS: ffi::sqlite3_io_methods = ffi::sqlite3_io_methods {
     xShmLock: None,
     xShmBarrier: None,
     xShmUnmap: None,
-    xFetch: Some(share_page),
-    xUnfetch: Some(release_shared_page),
+    xFetch: None,
+    xUnfetch: None,
 };
 
 // SAFETY, for all callbacks below: SQLite passes a file that `open_file` initialized and `close_file`
@@ -189,15 +180,6 @@ fn convert_result(result: Result<(), SqlError>, failure_code: c_int) -> c_int {
         .map_or(failure_code, |()| ffi::SQLITE_OK)
 }
 
-/// An I/O error would roll back the whole transaction, even in a statement that only reads.
-fn convert_read_result(result: Result<(), SqlError>) -> c_int {
-    let failure_code = match &result {
-        Err(error) if error.state == SqlState::QUERY_CANCELED => ffi::SQLITE_INTERRUPT,
-        _ => ffi::SQLITE_IOERR_READ,
-    };
-    convert_result(result, failure_code)
-}
-
 unsafe extern "C" fn open_file(
     _: *mut ffi::sqlite3_vfs,
     _name: *const c_char,
@@ -217,7 +199,6 @@ unsafe extern "C" fn open_file(
             base,
             file: Rc::new(TempFile::open(can_spill)),
             cache: None,
-            shared_pages: RefCell::default(),
             is_main_journal,
         });
         if !output_flags.is_null() {
@@ -295,46 +276,23 @@ unsafe extern "C" fn read_file(
         )
     };
     let result = file.read_stamped(offset as u64, target, stamp);
-    match convert_read_result(result) {
+    // An I/O error would roll back the whole transaction, even in a statement that only reads.
+    let is_canceled = result
+        .as_ref()
+        .is_err_and(|error| error.state == SqlState::QUERY_CANCELED);
+    match convert_result(
+        result,
+        if is_canceled {
+            ffi::SQLITE_INTERRUPT
+        } else {
+            ffi::SQLITE_IOERR_READ
+        },
+    ) {
         ffi::SQLITE_OK if offset as u64 + size as u64 > file.get_size() => {
             ffi::SQLITE_IOERR_SHORT_READ
         }
         code => code,
     }
-}
-
-/// SQLite takes the page for a part of a read-only memory mapping, so it never writes through `data`.
-unsafe extern "C" fn share_page(
-    file: *mut ffi::sqlite3_file,
-    offset: i64,
-    size: c_int,
-    data: *mut *mut c_void,
-) -> c_int {
-    let (file, data) = unsafe { (&*file.cast::<OpenFile>(), &mut *data) };
-    *data = ptr::null_mut();
-    if size as usize != PAGE_SIZE || file.shared_pages.borrow().len() >= MAX_SHARED_PAGE_COUNT {
-        return ffi::SQLITE_OK;
-    }
-    let result = file.file.share_page((offset / PAGE_SIZE as i64) as u32 + 1);
-    convert_read_result(result.map(|page| {
-        if let Some(page) = page {
-            *data = page.as_ptr().cast_mut().cast();
-            file.shared_pages.borrow_mut().push(page);
-        }
-    }))
-}
-
-/// `data` is null if SQLite only asks to unmap the file.
-unsafe extern "C" fn release_shared_page(
-    file: *mut ffi::sqlite3_file,
-    _offset: i64,
-    data: *mut c_void,
-) -> c_int {
-    let mut pages = unsafe { &(*file.cast::<OpenFile>()).shared_pages }.borrow_mut();
-    if let Some(index) = pages.iter().rposition(|it| ptr::addr_eq(it.as_ptr(), data)) {
-        pages.swap_remove(index);
-    }
-    ffi::SQLITE_OK
 }
 
 unsafe extern "C" fn write_file(
