@@ -41,6 +41,7 @@ The [docs](../docs) describe the present. The bugs' causes are model-labelled. `
 - [Isolating tenants that share a process](decisions/engine/tenant-isolation.md)
 - [Reads on worker threads](decisions/engine/worker-threads.md)
 - [Writes that miss the cache](decisions/engine/write-misses.md)
+- [The writer's cache misses](decisions/engine/writer-cache-misses.md)
 - [The writer's CPU with write buffers](decisions/engine/writer-cpu.md)
 
 ## decisions/gateway
@@ -323,6 +324,7 @@ The [docs](../docs) describe the present. The bugs' causes are model-labelled. `
 - [A write that waited for a schema change got `40001`](bugs/replay-and-locks/undone-schema-read.md)
 - [Large locking clauses deadlock without a common row (partly fixed)](bugs/replay-and-locks/unlisted-range-false-deadlock.md)
 - [Two large updates passed a row lock to each other for ever](bugs/replay-and-locks/unlisted-range-livelock.md)
+- [A rollback past a schema change left reads unlocked](bugs/replay-and-locks/unlocked-reads-after-exclusive-rollback.md)
 - [An UPDATE to the snapshot's value had no effect](bugs/replay-and-locks/update-to-snapshot-value.md)
 - [A waiter lost its turn in a handoff](bugs/replay-and-locks/waiter-loses-turn-in-handoff.md)
 

@@ -49,3 +49,16 @@ The [runs of mass failovers](../../decisions/control-plane/mass-failovers.md) le
 | On one overloaded cluster, hot databases waited up to 47 s after a zone's pause, and two handoffs never froze | No profile of their nodes was kept |
 | A restarted page server did not register within 60 s, once in `single_losses_are_invisible_1` | The test had almost no CPU, at a load average of up to 320. An acceptor was down |
 | A restarted page server takes 25 to 37 s to register with 50,000 databases awake | It checks each of them in the store first |
+
+Testers of the operator's commands, of worker threads and of handoffs found these, which have no test:
+
+| Finding | Note |
+| --- | --- |
+| `tenure db migrate` repeats a connection that fails on its certificate for 30 s | |
+| A database that was never written, and was deleted at cluster version 4, cannot be undeleted | It gets 410 |
+| `pg_stat_activity` shows a session in `COPY FROM STDIN` as idle | |
+| A login that times out during a restore in place is told that no controller is reachable | |
+| Seed 519 of the engine's interleaving test has a needless `40001` | Overloaded handoff benchmarks also had one to three, which were not traced |
+| A sorting query that stays on the writer's thread took 3.5-5 s beside a busy neighbour, and 140 ms on a worker | Probably the stall budget |
+| `tenure-bench commit` ends with `ESRCH` when a node restarts | It reads that process's CPU time |
+| A full `tests/audit/audit.py local` reports `40001` after `ROLLBACK TO` under `optimistic` | The docs keep those reads locked only under `hybrid`, so the checker seems wrong |
