@@ -150,6 +150,7 @@ The [docs](../docs) describe the present. The bugs' causes are model-labelled. `
 - [What a commit costs outside the engine](measurements/commit-wakeups.md)
 - [What the fixes on the commit and handoff paths cost](measurements/correctness-costs.md)
 - [Measurements of earlier builds](measurements/earlier-measurements.md)
+- [The promises at e82037e6, under faults and load](measurements/final-promise-check.md)
 - [Who times a handoff's phases](measurements/handoff-timeline.md)
 - [The fixed hot row against the last release](measurements/hot-row-comparison.md)
 - [Runs that are newer than the published figures](measurements/latest-runs.md)
