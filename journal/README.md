@@ -159,6 +159,7 @@ The [docs](../docs) describe the present. The bugs' causes are model-labelled. `
 - [23ea805 against 765b528](measurements/round-comparison.md)
 - [An independent check of routines, types and notifications](measurements/routines-types-notifications-check.md)
 - [An independent check of the changes to stored data](measurements/stored-data-check.md)
+- [300 handoffs under application traffic](measurements/three-hundred-handoffs.md)
 - [Worker threads and a cheaper commit path against the last release](measurements/worker-threads-comparison.md)
 - [Audit of transactions as write buffers](measurements/write-buffer-audit.md)
 - [Review of the tests that write buffers loosened](measurements/write-buffer-test-review.md)
