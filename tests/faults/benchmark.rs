@@ -79,7 +79,7 @@ async fn load_that_knows_only_addresses_outlasts_silent_and_dead_nodes() {
     let cluster = FaultCluster::start(&[]).await;
     let manifest = cluster.manifest.clone();
     let admin = AdminClient::new(manifest.admin_urls, manifest.admin_token).unwrap();
-    let target = Target::from_addresses(admin, &manifest.gateways, Vec::new()).unwrap();
+    let target = Target::from_addresses(admin, &manifest.gateways, None).unwrap();
     cluster.inject_fault(Fault::Pause, "controller-1").await;
     let load = Load::start(&target, create_options(Workload::ListAppend))
         .await

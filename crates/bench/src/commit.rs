@@ -6,8 +6,8 @@ use std::time::Duration;
 
 use serde::Serialize;
 
-use crate::cpu::{self, CpuSample};
-use crate::{Error, Load, LoadResult, Percentiles, Process, Wait};
+use crate::cpu::{measure_cpu_usage, read_cpu_time};
+use crate::{Load, LoadResult, Percentiles, Process, Target, Wait};
 
 pub struct CommitMeasurement {
     window_ns: Range<u64>,
@@ -31,26 +31,36 @@ pub struct CommitReport {
     pub client_cpu_us_per_commit: Option<f64>,
 }
 
+/// The CPU time includes that of `other_processes`.
 pub async fn measure_commits(
     load: &Load,
-    processes: &[Process],
+    target: &Target,
+    other_processes: &[Process],
     duration: Duration,
-) -> Result<CommitMeasurement, Error> {
-    let read_client_time = || cpu::read_cpu_time(std::process::id()).unwrap_or_default();
+) -> CommitMeasurement {
+    let read_client_time = || read_cpu_time(std::process::id()).unwrap_or_default();
     // The server samples enclose the window, so any error is against the server.
-    let initial_sample = CpuSample::read_processes(processes)?;
-    let (start_ns, initial_count, initial_client_time) = (
-        load.get_time_ns(),
-        load.get_commit_count(),
-        read_client_time(),
-    );
-    tokio::time::sleep(duration).await;
-    Ok(CommitMeasurement {
-        window_ns: start_ns..load.get_time_ns(),
-        commit_count: load.get_commit_count() - initial_count,
-        client_usage: read_client_time() - initial_client_time,
-        server_usage: CpuSample::read_processes(processes)?.get_usage_since(&initial_sample),
-    })
+    let window = async {
+        let (start_ns, initial_count, initial_client_time) = (
+            load.get_time_ns(),
+            load.get_commit_count(),
+            read_client_time(),
+        );
+        tokio::time::sleep(duration).await;
+        (
+            start_ns..load.get_time_ns(),
+            load.get_commit_count() - initial_count,
+            read_client_time() - initial_client_time,
+        )
+    };
+    let ((window_ns, commit_count, client_usage), server_usage) =
+        measure_cpu_usage(target, other_processes, window).await;
+    CommitMeasurement {
+        window_ns,
+        commit_count,
+        server_usage,
+        client_usage,
+    }
 }
 
 impl CommitMeasurement {

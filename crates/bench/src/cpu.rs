@@ -5,39 +5,41 @@
 
 use std::collections::BTreeMap;
 use std::fs;
+use std::pin::pin;
 use std::time::Duration;
 
 use nix::time::ClockId;
 use nix::unistd::Pid;
+use tokio::time::timeout;
 
-use crate::{Error, Process};
+use crate::{Error, Process, Target};
 
-/// The CPU time so far of some processes and their live descendants, with each one's role.
-pub struct CpuSample(BTreeMap<u32, (String, Duration)>);
+/// A process that exits is counted up to its last sample.
+const SAMPLE_INTERVAL: Duration = Duration::from_millis(100);
 
-impl CpuSample {
-    pub fn read_processes(processes: &[Process]) -> Result<Self, Error> {
-        let mut times = BTreeMap::new();
-        for Process { role, pid, .. } in processes {
-            let time = read_cpu_time(*pid).map_err(|errno| Error::CpuTime {
-                role: role.clone(),
-                pid: *pid,
-                errno,
-            })?;
-            times.insert(*pid, (role.clone(), time));
-            let mut descendants = list_children(*pid);
-            while let Some(descendant) = descendants.pop() {
-                if let Ok(time) = read_cpu_time(descendant) {
-                    times.entry(descendant).or_insert((role.clone(), time));
-                    descendants.extend(list_children(descendant));
-                }
-            }
+/// The role and the CPU time so far of each process id.
+#[derive(Clone, Default)]
+struct CpuTimes(BTreeMap<u32, (String, Duration)>);
+
+impl CpuTimes {
+    /// Keeps the previous sample if the process has exited.
+    fn sample_process(&mut self, role: &str, pid: u32) {
+        if let Ok(time) = read_cpu_time(pid) {
+            self.0.insert(pid, (role.to_owned(), time));
         }
-        Ok(Self(times))
     }
 
-    /// Sums by role the time used since `earlier`. A descendant that exited meanwhile is missed.
-    pub fn get_usage_since(&self, earlier: &Self) -> BTreeMap<String, Duration> {
+    fn sample_process_trees(&mut self, processes: &[Process]) {
+        for Process { role, pid, .. } in processes {
+            let mut pids = vec![*pid];
+            while let Some(pid) = pids.pop() {
+                self.sample_process(role, pid);
+                pids.extend(list_children(pid));
+            }
+        }
+    }
+
+    fn get_usage_since(&self, earlier: &Self) -> BTreeMap<String, Duration> {
         let mut usage = BTreeMap::<String, Duration>::new();
         for (pid, (role, time)) in &self.0 {
             let earlier_time = earlier.0.get(pid).map_or(Duration::ZERO, |(_, time)| *time);
@@ -45,6 +47,41 @@ impl CpuSample {
         }
         usage
     }
+}
+
+/// Returns the output of `window`, and the CPU time by role that the nodes of `target`, `other_processes` and their
+/// descendants have used during it. A node may restart meanwhile. A descendant that exits is missed.
+pub async fn measure_cpu_usage<T>(
+    target: &Target,
+    other_processes: &[Process],
+    window: impl Future<Output = T>,
+) -> (T, BTreeMap<String, Duration>) {
+    let list_processes = || [&target.list_processes(), other_processes].concat();
+    let mut times = CpuTimes::default();
+    times.sample_process_trees(&list_processes());
+    let (initial_times, mut window) = (times.clone(), pin!(window));
+    let output = loop {
+        if let Ok(output) = timeout(SAMPLE_INTERVAL, &mut window).await {
+            break output;
+        }
+        for Process { role, pid, .. } in list_processes() {
+            times.sample_process(&role, pid);
+        }
+    };
+    times.sample_process_trees(&list_processes());
+    (output, times.get_usage_since(&initial_times))
+}
+
+/// Fails if the CPU time of one of `processes` cannot be read.
+pub fn check_processes(processes: &[Process]) -> Result<(), Error> {
+    for Process { role, pid, .. } in processes {
+        read_cpu_time(*pid).map_err(|errno| Error::CpuTime {
+            role: role.clone(),
+            pid: *pid,
+            errno,
+        })?;
+    }
+    Ok(())
 }
 
 pub fn read_cpu_time(pid: u32) -> nix::Result<Duration> {

@@ -239,7 +239,7 @@ fn take_sample(
         error_count += counters.error_count.swap(0, Relaxed);
     }
     let (mut memory_mib, mut acceptor_disk_size) = (BTreeMap::new(), 0);
-    for process in target.get_processes() {
+    for process in &target.list_processes() {
         *memory_mib.entry(process.role.clone()).or_default() +=
             read_resident_size(process.pid) >> 20;
         if let ("acceptor", Some(directory)) = (process.role.as_str(), &process.data_dir) {

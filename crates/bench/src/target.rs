@@ -25,7 +25,8 @@ pub enum Target {
     Tenure {
         admin: AdminClient,
         gateways: Vec<(String, u16)>,
-        processes: Vec<Process>,
+        /// The data directory of `tenure up`, if that runs the cluster on this machine.
+        data_dir: Option<PathBuf>,
     },
     /// A PostgreSQL server, as a user who may create databases.
     Postgres(Box<Config>),
@@ -69,18 +70,18 @@ impl<Node: DeserializeOwned> ClusterFile<Node> {
 impl Target {
     /// Finds the cluster that `tenure up` runs on `data_dir`.
     pub fn from_data_dir(data_dir: &Path) -> Result<Self, Error> {
-        let file = ClusterFile::read_from(data_dir)?;
+        let file = ClusterFile::<Process>::read_from(data_dir)?;
         Self::from_addresses(
             AdminClient::new(file.admin_urls, file.admin_token)?,
             &file.gateways,
-            file.nodes,
+            Some(data_dir.to_owned()),
         )
     }
 
     pub fn from_addresses(
         admin: AdminClient,
         gateways: &[String],
-        processes: Vec<Process>,
+        data_dir: Option<PathBuf>,
     ) -> Result<Self, Error> {
         let parse_address = |address: &String| {
             let (host, port) = address.rsplit_once(':')?;
@@ -94,7 +95,7 @@ impl Target {
             Some(gateways) if !gateways.is_empty() => Ok(Self::Tenure {
                 admin,
                 gateways,
-                processes,
+                data_dir,
             }),
             _ => Err(Error::InvalidOptions(format!(
                 "expected gateways as HOST:PORT, got {gateways:?}"
@@ -118,10 +119,14 @@ impl Target {
         }
     }
 
-    pub fn get_processes(&self) -> &[Process] {
+    /// Returns the current processes in `cluster.json`, or none while that file is missing.
+    pub fn list_processes(&self) -> Vec<Process> {
         match self {
-            Self::Tenure { processes, .. } => processes,
-            Self::Postgres(_) => &[],
+            Self::Tenure {
+                data_dir: Some(data_dir),
+                ..
+            } => ClusterFile::read_from(data_dir).map_or(Vec::new(), |file| file.nodes),
+            _ => Vec::new(),
         }
     }
 

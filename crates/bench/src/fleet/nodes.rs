@@ -10,7 +10,7 @@ use reqwest::Method;
 use serde::Deserialize;
 use tokio::time::{Instant, sleep};
 
-use crate::cpu::CpuSample;
+use crate::cpu::measure_cpu_usage;
 use crate::target::ClusterFile;
 use crate::{Error, LocalNodes, Target};
 
@@ -152,9 +152,7 @@ impl LocalCluster {
     /// Returns the percentage of one core that all nodes together use during `duration`.
     pub async fn measure_cpu_percent(&self, duration: Duration) -> Result<f64, Error> {
         let target = Target::from_data_dir(&self.data_dir)?;
-        let initial = CpuSample::read_processes(target.get_processes())?;
-        sleep(duration).await;
-        let usage = CpuSample::read_processes(target.get_processes())?.get_usage_since(&initial);
+        let ((), usage) = measure_cpu_usage(&target, &[], sleep(duration)).await;
         Ok(100.0 * usage.values().sum::<Duration>().div_duration_f64(duration))
     }
 }

@@ -27,7 +27,7 @@ pub use self::relay::run_relay;
 pub use self::script::Script;
 use self::script::{INSERT_EVENT, RemoteSession, get_account_count};
 use crate::connection::{Connection, REQUEST_TIMEOUT};
-use crate::cpu::CpuSample;
+use crate::cpu::measure_cpu_usage;
 use crate::delay::Delay;
 use crate::error::Failure;
 use crate::workload::SCATTER_PRIME;
@@ -109,7 +109,7 @@ struct Attempt {
 pub async fn measure_interactive(
     target: &Target,
     options: InteractiveOptions,
-    processes: &[Process],
+    other_processes: &[Process],
     (warmup, duration): (Duration, Duration),
 ) -> Result<InteractiveReport, Error> {
     let run = Arc::new(Run::prepare_database(target, options).await?);
@@ -130,9 +130,7 @@ pub async fn measure_interactive(
         tasks.spawn(run.clone().run_idle_session(window.end));
     }
     sleep_until(window.start).await;
-    let initial_sample = CpuSample::read_processes(processes)?;
-    sleep_until(window.end).await;
-    let usage = CpuSample::read_processes(processes)?.get_usage_since(&initial_sample);
+    let ((), usage) = measure_cpu_usage(target, other_processes, sleep_until(window.end)).await;
     let mut attempts = Vec::new();
     for result in tasks.join_all().await {
         attempts.extend(result.map_err(describe_failure)?);

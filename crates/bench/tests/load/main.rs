@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use serde_json::{Value, json};
 use server::{Defect, FREEZE_TIME, start_mock_cluster};
+use tenure_bench::cpu::measure_cpu_usage;
 use tenure_bench::{Load, LoadOptions, LoadResult, Percentiles, Rate, Target, Wait, Waits};
 use tenure_checker::ViolationKind;
 
@@ -181,4 +182,26 @@ fn percentiles_use_the_nearest_rank() {
     };
     assert_eq!(actual, Some(expected));
     assert_eq!(Percentiles::from_samples([]), None);
+}
+
+#[tokio::test]
+async fn cpu_usage_follows_a_restarted_node() {
+    let (directory, _) = start_mock_cluster(Defect::None).await;
+    let path = directory.path().join("cluster.json");
+    let start_node = |role: &str| {
+        let mut command = tokio::process::Command::new("sleep");
+        let child = command.arg("600").kill_on_drop(true).spawn().unwrap();
+        let mut cluster: Value = serde_json::from_slice(&std::fs::read(&path).unwrap()).unwrap();
+        cluster["nodes"] = json!([{"role": role, "pid": child.id()}]);
+        std::fs::write(&path, cluster.to_string()).unwrap();
+        child
+    };
+    let mut first_process = start_node("first");
+    let target = Target::from_data_dir(directory.path()).unwrap();
+    let restart = async {
+        first_process.kill().await.unwrap();
+        start_node("second")
+    };
+    let (_second_process, usage) = measure_cpu_usage(&target, &[], restart).await;
+    assert!(usage.keys().eq(["first", "second"]), "{usage:?}");
 }

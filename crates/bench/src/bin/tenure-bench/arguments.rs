@@ -261,7 +261,7 @@ impl TargetArguments {
             (Some(url), _) => Target::from_postgres_url(url),
             (None, Some(token)) if !self.admin_urls.is_empty() => {
                 let admin = AdminClient::new(self.admin_urls.clone(), token.clone())?;
-                Target::from_addresses(admin, &self.gateways, Vec::new())
+                Target::from_addresses(admin, &self.gateways, None)
             }
             _ => Target::from_data_dir(&self.data_dir),
         }

@@ -18,7 +18,7 @@ use arguments::{Arguments, Command, RunArguments};
 use clap::{Parser, ValueEnum};
 use report::{Figures, InteractiveTable, Report};
 use serde::Serialize;
-use tenure_bench::cpu::CpuSample;
+use tenure_bench::cpu::check_processes;
 use tenure_bench::faults::{self, Fault, FaultOptions};
 use tenure_bench::fleet;
 use tenure_bench::handoff::{self, HandoffOptions};
@@ -78,15 +78,14 @@ async fn run_command(Arguments { command, json }: Arguments) -> Result<bool> {
         Command::Wake(arguments) => wake::run_wake_command(arguments, json).await,
         Command::Commit {
             duration,
-            mut processes,
+            processes,
             run,
         } => {
             let target = run.target.resolve_target()?;
-            processes.extend_from_slice(target.get_processes());
-            // Report a wrong pid before the databases are loaded.
-            CpuSample::read_processes(&processes)?;
+            check_processes(&processes)?;
             let measure = async |load: &Load| {
-                let measurement = commit::measure_commits(load, &processes, duration).await?;
+                let measurement =
+                    commit::measure_commits(load, &target, &processes, duration).await;
                 Ok(|result: &LoadResult| Figures::Commit(measurement.create_report(result)))
             };
             run_measurement(&target, &run, json, measure).await
@@ -108,12 +107,12 @@ async fn run_command(Arguments { command, json }: Arguments) -> Result<bool> {
         Command::Interactive {
             duration,
             warmup,
-            mut processes,
+            processes,
             target,
             options,
         } => {
             let target = target.resolve_target()?;
-            processes.extend_from_slice(target.get_processes());
+            check_processes(&processes)?;
             // One thread could not drive the sessions at a short round trip.
             let runtime = tokio::runtime::Builder::new_multi_thread()
                 .worker_threads(INTERACTIVE_THREAD_COUNT)
