@@ -63,6 +63,14 @@ int tenure_count_running_writes(sqlite3 *db){
   return db->nVdbeWrite;
 }
 
+/* Returns whether a running statement with the nSql bytes of zSql as its text has written a row. */
+_Bool tenure_has_running_change(sqlite3 *db, const char *zSql, size_t nSql){
+  for(Vdbe *v=db->pVdbe; v; v=v->pVNext){
+    if( v->eVdbeState==VDBE_RUN_STATE && v->nChange && v->zSql && strncmp(v->zSql, zSql, nSql)==0 ) return 1;
+  }
+  return 0;
+}
+
 static int findFromClause(Walker *pWalker, Select *p){
   return p->pSrc->nSrc ? WRC_Abort : WRC_Continue;
 }
@@ -80,12 +88,18 @@ static int tenureHasLateCalls(Select *p){
   return pInput->eM10d==M10d_Yes || tenureHasLateCalls(pInput->pSelect);
 }
 
+static int tenureHasCompiledCall(Parse *pParse, const char *zName){
+  for(VdbeOp *pOp=pParse->pVdbe->aOp, *pEnd=pOp+pParse->pVdbe->nOp; pOp<pEnd; pOp++){
+    if( pOp->p4type==P4_FUNCCTX && strcmp(pOp->p4.pCtx->pFunc->zName, zName)==0 ) return 1;
+  }
+  return 0;
+}
+
 /* Returns whether an INSERT must store each row of its compiled query before it computes the next, because a volatile
 ** function sees the earlier rows. Neither those rows nor the writes of pTrigger may reach the query itself. */
 static int tenureMustInterleaveRows(Parse *pParse, Trigger *pTrigger, int hasLateCalls, int readsTarget){
-  int hasCall = hasVolatileCall(pParse), readsAnyTable = 0;
+  int hasCall = hasVolatileCall(pParse) || tenureHasCompiledCall(pParse, VOLATILE_CALL_NAME), readsAnyTable = 0;
   for(VdbeOp *pOp=pParse->pVdbe->aOp, *pEnd=pOp+pParse->pVdbe->nOp; pOp<pEnd; pOp++){
-    hasCall |= pOp->p4type==P4_FUNCCTX && strcmp(pOp->p4.pCtx->pFunc->zName, VOLATILE_CALL_NAME)==0;
     readsAnyTable |= pOp->opcode==OP_OpenRead;
   }
   int hasTrigger = pTrigger && (pTrigger->pNext || !pTrigger->bReturning);

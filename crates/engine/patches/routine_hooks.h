@@ -11,6 +11,7 @@ typedef struct StubEvent {
   int allowsNullKey;  /* The caller generates the rowid if the functions leave it NULL */
 } StubEvent;
 
+#define STABLE_CALL_NAME "tenure_call_stable"
 #define VOLATILE_CALL_NAME "tenure_call_volatile"
 #define VOLATILE_CALL_FINDER (&(Walker){.xExprCallback = findVolatileCall, .xSelectCallback = sqlite3SelectWalkNoop})
 
@@ -29,5 +30,6 @@ static void tenureCodeInsertStatementTriggers(Parse*, Table*, Upsert*, int timin
 static int tenureHasBeforeFunction(Table*, int op, ExprList *pChanges);
 static ExprList *tenureAssignAllColumns(Parse*, SrcItem *pTarget, ExprList *pChanges);
 static void tenureCodeEarlyTriggers(Parse*, Table*, int op, ExprList *pChanges, int regImage);
+static int tenureHasCompiledCall(Parse*, const char *zName);
 static int tenureHasLateCalls(Select*);
 static int tenureMustInterleaveRows(Parse*, Trigger*, int hasLateCalls, int readsTarget);

@@ -69,6 +69,8 @@ pub struct Translation {
     pub nested_use: Option<Box<NestedUse>>,
     /// The target of an `INSERT`, `UPDATE` or `DELETE`.
     pub written_table: Option<(Namespace, String)>,
+    /// Only for a statement of a routine. `None` stands for a view, which may read any table.
+    pub(crate) read_tables: Vec<Option<(Namespace, String)>>,
     /// The statement is DDL, even if it turns out to change nothing.
     pub is_definition: bool,
     pub parameter_source: ParameterSource,
@@ -87,6 +89,11 @@ pub struct Translation {
 impl Translation {
     pub fn get_steps(&self) -> &[Step] {
         self.nested_use.as_ref().map_or(&[], |it| &it.steps)
+    }
+
+    /// Returns false unless this is a statement of a routine.
+    pub fn may_read_table(&self, table: &(Namespace, String)) -> bool {
+        (self.read_tables.iter()).any(|it| it.as_ref().is_none_or(|it| it == table))
     }
 
     /// Returns whether a literal of `sql`, which has this translation, depends on the session's time zone.
@@ -322,6 +329,10 @@ fn describe_nested_use(
         has_volatile_call: nested.has_volatile_call,
         steps: Vec::new(),
         snapshot_tables: tables.map(|it| (it.namespace, it.name.clone())).collect(),
+        reread_tables: match statement {
+            Statement::Change(change) => change.target.reread_tables.clone(),
+            Statement::Query(_) => Vec::new(),
+        },
     }))
 }
 

@@ -47,6 +47,8 @@ pub struct Effects {
     /// It calls one of those, `currval` or `lastval`, and so must run exactly once, like a write.
     pub uses_sequence: bool,
     pub sends_notification: bool,
+    /// It calls `clock_timestamp`.
+    pub reads_clock: bool,
     /// It calls a stored routine, or fires a trigger that has one.
     pub calls_routine: bool,
     pub changes_schema: bool,
@@ -148,6 +150,7 @@ impl Authorizer {
             {
                 effects.uses_sequence = true
             }
+            ffi::SQLITE_FUNCTION if is_listed(&["clock_timestamp"]) => effects.reads_clock = true,
             ffi::SQLITE_FUNCTION if is_routine_function(second) => effects.calls_routine = true,
             ffi::SQLITE_CREATE_VTABLE if !is_listed(ALLOWED_MODULES) => {
                 let allowed_names = ALLOWED_MODULES.join(", ");

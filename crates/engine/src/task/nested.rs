@@ -17,7 +17,7 @@ pub struct NestedRecord {
     pub refresh_count: usize,
     /// An earlier attempt has advanced to a snapshot at which it could not go on.
     pub keeps_snapshot: bool,
-    /// The current attempt has called `pg_sleep`.
+    /// The current attempt has called `pg_sleep`, or has waited in a loop on the clock.
     pub has_slept: bool,
 }
 

@@ -118,6 +118,44 @@ async fn loop_without_a_sleep_sees_the_commit_that_it_polls_for() {
     }
 }
 
+#[tokio::test]
+async fn statement_after_a_loop_on_the_clock_sees_a_commit_during_it() {
+    let (_fixture, [mut client, mut writer]) = connect_at(IsolationLevel::ReadCommitted).await;
+    client
+        .query(
+            "CREATE FUNCTION count_later() RETURNS bigint LANGUAGE plpgsql AS $$ BEGIN
+        WHILE clock_timestamp() > '2000-01-01' AND nextval('signal') < 1e15 LOOP END LOOP;
+        RETURN count_stable(); END $$;; CREATE SEQUENCE signal",
+        )
+        .await;
+    let mut call = pin!(client.query("SELECT count_later() FROM t WHERE id = 1"));
+    assert_blocked(call.as_mut()).await;
+    let end_loop = async {
+        writer.query(INSERT_ROWS).await;
+        writer
+            .query("SELECT setval('signal', 1000000000000000)")
+            .await;
+    };
+    assert_eq!(tokio::join!(call, end_loop).0, ["101"]);
+}
+
+/// The statement waits for the lock of its second row, and then runs again.
+#[tokio::test(start_paused = true)]
+async fn volatile_condition_sees_no_write_of_an_undone_attempt() {
+    for level in [IsolationLevel::ReadCommitted, IsolationLevel::Serializable] {
+        let (_fixture, [mut client, mut holder]) = connect_at(level).await;
+        client.query("INSERT INTO t (value) VALUES (0), (0), (0);;
+            CREATE FUNCTION has_duplicate(int) RETURNS boolean LANGUAGE sql AS 'SELECT count(*) > 1 FROM t WHERE value = $1'").await;
+        holder
+            .query("BEGIN;; UPDATE t SET value = 1 WHERE id = 2")
+            .await;
+        let mut delete =
+            pin!(client.query("DELETE FROM t WHERE has_duplicate(value) RETURNING id"));
+        assert_blocked(delete.as_mut()).await;
+        assert_eq!(tokio::join!(delete, holder.query("COMMIT")).0, ["1", "3"]);
+    }
+}
+
 #[tokio::test(start_paused = true)]
 async fn wait_is_refused_in_a_view_or_if_the_callers_table_keeps_changing() {
     let (_fixture, [mut client, mut writer]) = connect_at(IsolationLevel::ReadCommitted).await;

@@ -72,6 +72,8 @@ pub(super) struct Script<'a> {
     /// The tables and views that the script drops.
     pub dropped_relations: HashSet<(Namespace, String)>,
     pub dropped_routines: HashSet<u32>,
+    /// The indexes and triggers that it drops with those routines.
+    pub dropped_callers: Vec<StoredObject>,
 }
 
 impl<'a> Script<'a> {
@@ -91,6 +93,7 @@ impl<'a> Script<'a> {
             final_statements: Vec::new(),
             dropped_relations: HashSet::new(),
             dropped_routines: HashSet::new(),
+            dropped_callers: Vec::new(),
         }
     }
 
@@ -244,7 +247,13 @@ impl<'a> Script<'a> {
     /// Fails the statement if SQLite reads a table that was edited so far in another way than intended.
     pub fn verify_edited_tables(&mut self) -> Result<(), SqlError> {
         let mut tables = std::mem::take(&mut self.edited_tables).into_values();
-        tables.try_for_each(|table| self.add_statement(table.render_verification(self.schema)?))
+        tables.try_for_each(|mut table| {
+            let callers =
+                (self.dropped_callers.iter()).filter(|it| it.namespace == table.namespace);
+            (table.dropped_parts)
+                .extend(callers.map(|it| (it.kind.get_name(), it.name.to_ascii_lowercase())));
+            self.add_statement(table.render_verification(self.schema)?)
+        })
     }
 
     /// Returns the definition that the script so far has given the table `name`.

@@ -5,10 +5,8 @@ use tenure_protocol::SqlState;
 use super::queries::append_index_hint;
 use super::{Generator, Naming, append_clause, join_list};
 use crate::errors::create_unsupported_error;
-use crate::lexer::Lexer;
-use crate::procedural::calls::get_call_function;
+use crate::procedural::calls::has_volatile_call;
 use crate::quoting::quote_name;
-use crate::routines::Volatility;
 use crate::tree::{
     Action, Assignment, Change, ColumnReference, Expression, Query, QueryBody, SourceId, Target,
     Upsert,
@@ -43,11 +41,19 @@ impl Generator<'_> {
                 if let Some(from) = from {
                     append_clause(&mut sql, "FROM", &self.render_from(from));
                 }
-                append_clause(&mut sql, "WHERE", &self.render_list(filter));
+                append_clause(
+                    &mut sql,
+                    "WHERE",
+                    &self.render_search(&change.target, filter.as_ref()),
+                );
             }
             Action::Delete { filter } => {
                 sql += &self.render_target("DELETE", " FROM", &change.target);
-                append_clause(&mut sql, "WHERE", &self.render_list(filter));
+                append_clause(
+                    &mut sql,
+                    "WHERE",
+                    &self.render_search(&change.target, filter.as_ref()),
+                );
             }
         }
         append_clause(
@@ -56,6 +62,17 @@ impl Generator<'_> {
             &join_list(&change.returning, |it| self.render_unconverted(it)),
         );
         sql
+    }
+
+    fn render_search(&self, target: &Target, filter: Option<&Expression>) -> String {
+        let Some(candidates) = &target.candidates else {
+            return self.render_list(filter);
+        };
+        format!(
+            "tenure_for_each(EXISTS ({}), {})",
+            self.render_query(candidates, Naming::Unnamed),
+            filter.map_or("1".to_owned(), |it| self.render_expression(it))
+        )
     }
 
     /// The target has no alias, which SQLite supports neither in a trigger nor in `RETURNING`.
@@ -121,9 +138,7 @@ impl Generator<'_> {
         }
         let mut checks =
             Vec::from_iter(self.render_id_check(source, column_indexes, rows, upserts));
-        let call_name = get_call_function(Volatility::Volatile);
-        let has_volatile_row =
-            query.contains(call_name) && Lexer::new(&query).any(|it| it.is_any(&[call_name]));
+        let has_volatile_row = has_volatile_call(&query);
         // A volatile routine must see the earlier rows, so the engine finds the duplicates as it writes them.
         if let [upsert] = upserts
             && upsert.refuses_duplicates

@@ -9,6 +9,7 @@ use crate::advisory::AdvisoryCall;
 use crate::environment::Environment;
 use crate::errors::create_argument_error;
 use crate::functions::{Function, FunctionResult, Implementation, Rows};
+use crate::lexer::Lexer;
 use crate::routines::Volatility;
 use crate::schema::{Namespace, get_text};
 use crate::value::{Row, Value};
@@ -78,6 +79,12 @@ pub(crate) const fn get_call_function(volatility: Volatility) -> &'static str {
         Volatility::Stable => "tenure_call_stable",
         Volatility::Volatile => "tenure_call_volatile",
     }
+}
+
+/// Returns whether `sql`, which is SQLite's text, calls a volatile routine.
+pub(crate) fn has_volatile_call(sql: &str) -> bool {
+    let name = get_call_function(Volatility::Volatile);
+    sql.contains(name) && Lexer::new(sql).any(|it| it.is_any(&[name]))
 }
 
 const fn define_function(

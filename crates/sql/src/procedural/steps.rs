@@ -36,6 +36,8 @@ pub struct NestedUse {
     /// The tables that it reads while or after a nested statement runs, and in which it must not see that one's
     /// writes. Only a write buffer can hide them.
     pub snapshot_tables: Vec<(Namespace, String)>,
+    /// The same for its own writes.
+    pub reread_tables: Vec<(Namespace, String)>,
 }
 
 #[derive(Clone, Debug, PartialEq)]

@@ -1,10 +1,9 @@
 //! `UPDATE` and `DELETE`, and the target and `RETURNING` that `INSERT` has too.
 
-use std::collections::HashSet;
-
 use sqlparser::ast::{self, Expr, SqliteOnConflict, TableFactor};
 use tenure_protocol::SqlState;
 
+use super::candidate_rows::Search;
 use super::expressions::create_existence_test;
 use super::from::{create_relation_error, find_index_hint};
 use super::joins::create_cross_join;
@@ -51,7 +50,7 @@ impl Resolver<'_> {
                 });
             let outputs = resolver.resolve_returning(target.source, items.unwrap_or_default())?;
             resolver.mark_updated_rows(&mut action)?;
-            resolver.exclude_changed_rows(target.source, &mut action);
+            resolver.exclude_changed_rows(&target, &mut action);
             let (columns, returning) = split_outputs(outputs);
             Ok(Change {
                 common_tables,
@@ -97,6 +96,8 @@ impl Resolver<'_> {
             source,
             conflict_resolution,
             index_hint: None,
+            candidates: None,
+            reread_tables: Vec::new(),
         })
     }
 
@@ -142,17 +143,18 @@ impl Resolver<'_> {
         target: SourceId,
         tables: &[ast::TableWithJoins],
         filter: Option<&Expr>,
-    ) -> Result<(Option<FromItem>, Option<Expression>)> {
+    ) -> Result<Search> {
         let start = self.get_scope().get_end();
         let mut from = self.run_from_position(start, |resolver| resolver.resolve_from(tables))?;
         let mut filter = self.resolve_filter(filter)?;
         self.push_down_filters(from.as_mut(), &mut filter, Some(target))?;
-        Ok((from, filter))
+        Ok(Search { from, filter })
     }
 
     fn resolve_update(&mut self, update: &ast::Update) -> Result<(Target, Action)> {
         refuse_limit(update.limit.is_some() || !update.order_by.is_empty())?;
-        let target = self.resolve_scanned_target(std::slice::from_ref(&update.table), update.or)?;
+        let mut target =
+            self.resolve_scanned_target(std::slice::from_ref(&update.table), update.or)?;
         let tables = match &update.from {
             Some(ast::UpdateTableFromKind::AfterSet(tables)) => &tables[..],
             Some(ast::UpdateTableFromKind::BeforeSet(_)) => {
@@ -160,8 +162,7 @@ impl Resolver<'_> {
             }
             None => &[],
         };
-        let (mut from, filter) =
-            self.resolve_search(target.source, tables, update.selection.as_ref())?;
+        let search = self.resolve_search(target.source, tables, update.selection.as_ref())?;
         let mut assignments = self.resolve_assignments(target.source, &update.assignments)?;
         // PostgreSQL computes the values in column order. With a FROM clause, SQLite uses that of SET.
         if self.may_have_side_effect() {
@@ -172,13 +173,26 @@ impl Resolver<'_> {
         let reads_tables = |value: &Expression| {
             value.has_subquery() || value.contains(|it| is_stored_call(it, Volatility::Stable))
         };
-        if from.is_none()
-            && (self.must_search_first(filter.as_ref())
-                || assignments.iter().any(|it| reads_tables(&it.value))
-                    && !self.is_unique_search(target.source, filter.as_ref()))
-        {
-            from = Some(self.add_snapshot_item()?);
-        }
+        let computes_values_first = search.from.is_some()
+            || self.must_search_first(search.filter.as_ref())
+            || assignments.iter().any(|it| reads_tables(&it.value))
+                && !self.is_unique_search(target.source, search.filter.as_ref());
+        let precomputed_assignments = if computes_values_first {
+            &assignments[..]
+        } else {
+            &[]
+        };
+        let (from, filter) =
+            if self.requires_candidates(target.source, &search, precomputed_assignments) {
+                (
+                    None,
+                    self.add_candidates(&mut target, search, &mut assignments)?,
+                )
+            } else if computes_values_first && search.from.is_none() {
+                (Some(self.add_snapshot_item()?), search.filter)
+            } else {
+                (search.from, search.filter)
+            };
         Ok((
             target,
             Action::Update {
@@ -215,9 +229,14 @@ impl Resolver<'_> {
         else {
             return Err(create_syntax_error(Some("DELETE")));
         };
-        let target = self.resolve_scanned_target(targets, None)?;
+        let mut target = self.resolve_scanned_target(targets, None)?;
         let tables = delete.using.as_deref().unwrap_or_default();
-        let filter = match self.resolve_search(target.source, tables, delete.selection.as_ref())? {
+        let search = self.resolve_search(target.source, tables, delete.selection.as_ref())?;
+        if self.requires_candidates(target.source, &search, &[]) {
+            let filter = self.add_candidates(&mut target, search, &mut [])?;
+            return Ok((target, Action::Delete { filter }));
+        }
+        let filter = match (search.from, search.filter) {
             (None, filter) if self.must_search_first(filter.as_ref()) => {
                 let from = self.add_snapshot_item()?;
                 Some(self.create_semi_join(target.source, from, filter))
@@ -296,30 +315,26 @@ impl Resolver<'_> {
         read_start: usize,
         clause: &str,
     ) -> Result<()> {
-        let target = &self.sources[target].relation;
-        let mut seen_names = HashSet::new();
-        for relation in &self.read_relations[read_start..] {
-            let name = [&*relation.name, relation.namespace.get_sqlite_name()];
-            let can_change = seen_names.insert(name)
-                && match relation.kind {
-                    _ if (&relation.name, relation.namespace)
-                        == (&target.name, target.namespace) =>
-                    {
-                        true
-                    }
-                    RelationKind::View { .. } => true,
-                    RelationKind::Virtual => false,
-                    RelationKind::Table => target.has_triggers,
-                };
-            if can_change {
-                let feature = format!(
-                    "a subquery in {clause} on \"{}\", which the statement can change,",
-                    relation.name
-                );
-                return refuse(&feature, "Read it in a separate statement.");
+        let mut relations = self.read_relations[read_start..].iter();
+        let Some(relation) = relations.find(|it| self.can_change_relation(target, it)) else {
+            return Ok(());
+        };
+        let feature = format!(
+            "a subquery in {clause} on \"{}\", which the statement can change,",
+            relation.name
+        );
+        refuse(&feature, "Read it in a separate statement.")
+    }
+
+    /// Returns whether a write to `target` can change the rows of `relation`.
+    pub(super) fn can_change_relation(&self, target: SourceId, relation: &Relation) -> bool {
+        let target = self.get_relation(target);
+        (&relation.name, relation.namespace) == (&target.name, target.namespace)
+            || match relation.kind {
+                RelationKind::View { .. } => true,
+                RelationKind::Virtual => false,
+                RelationKind::Table => target.has_triggers,
             }
-        }
-        Ok(())
     }
 }
 

@@ -6,13 +6,14 @@ use super::Resolver;
 use crate::procedural::{EARLIER_CHANGE_FUNCTION, EarlierChange};
 use crate::routines::{Routine, Volatility};
 use crate::schema::RelationKind;
-use crate::tree::{Action, Expression, ExpressionKind, SourceId};
+use crate::tree::{Action, Expression, ExpressionKind, SourceId, Target};
 use crate::types::Type;
 use crate::value::Value;
 
 impl Resolver<'_> {
     /// As in PostgreSQL, `UPDATE` and `DELETE` skip such a row unless a routine has changed it, and an upsert fails.
-    pub(super) fn exclude_changed_rows(&self, target: SourceId, action: &mut Action) {
+    pub(super) fn exclude_changed_rows(&self, target: &Target, action: &mut Action) {
+        let (has_candidates, target) = (target.candidates.is_some(), target.source);
         if !self.nested.has_steps || !matches!(self.get_relation(target).kind, RelationKind::Table)
         {
             return;
@@ -47,7 +48,9 @@ impl Resolver<'_> {
             Action::Delete { filter } => {
                 let test = guard_value(is_unchanged_by_part);
                 // With rowids, SQLite looks up only the rows that the filter lists.
-                match filter.take_if(|_| self.create_rowid_reference(target).is_none()) {
+                match filter
+                    .take_if(|_| !has_candidates && self.create_rowid_reference(target).is_none())
+                {
                     Some(search) => {
                         *filter = Some(create_choice(search, test, create_boolean(false)))
                     }

@@ -315,7 +315,7 @@ fn reads_only_keys(condition: &Expression, keys: &[Expression]) -> bool {
     !reads_other_value
 }
 
-fn join_conjuncts(conjuncts: Vec<Expression>) -> Option<Expression> {
+pub(super) fn join_conjuncts(conjuncts: Vec<Expression>) -> Option<Expression> {
     (!conjuncts.is_empty()).then(|| Expression::from_terms(ExpressionKind::And, conjuncts))
 }
 

@@ -31,7 +31,7 @@ pub(super) fn is_stored_call(part: &Expression, volatility: Volatility) -> bool 
     matches!(&part.kind, ExpressionKind::Call(routine) if routine.is_stored && routine.volatility == volatility)
 }
 
-fn is_volatile_call(part: &Expression) -> bool {
+pub(super) fn is_volatile_call(part: &Expression) -> bool {
     is_stored_call(part, Volatility::Volatile)
 }
 
@@ -326,7 +326,7 @@ fn select_from_query(
 }
 
 /// Returns a reference to the column of `source` that holds `value`.
-fn create_column(source: SourceId, index: usize, value: &Expression) -> Expression {
+pub(super) fn create_column(source: SourceId, index: usize, value: &Expression) -> Expression {
     Expression::new(
         ExpressionKind::Column(crate::tree::ColumnReference { source, index }),
         Vec::new(),

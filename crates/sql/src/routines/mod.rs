@@ -38,6 +38,7 @@ use self::refusals::create_operator_error;
 pub(crate) use self::refusals::{create_function_error, describe_call};
 use self::registered_functions::REGISTERED_FUNCTIONS;
 use self::sqlite_functions::SQLITE_FUNCTIONS;
+use crate::sequence_calls::{CURRENT_VALUE_FUNCTION, NEXT_VALUE_FUNCTION, SET_VALUE_FUNCTION};
 use crate::types::Type;
 
 #[derive(
@@ -118,6 +119,17 @@ impl Routine {
     /// Returns whether SQLite's text for this routine starts with a call of `function`.
     pub(crate) fn is_call_of(&self, function: &str) -> bool {
         (self.template.strip_prefix(function)).is_some_and(|it| it.starts_with('('))
+    }
+
+    /// Returns whether the number or the order of its calls can be observed.
+    pub(crate) fn has_side_effect(&self) -> bool {
+        let sequence_functions = [
+            NEXT_VALUE_FUNCTION,
+            SET_VALUE_FUNCTION,
+            CURRENT_VALUE_FUNCTION,
+        ];
+        self.volatility == Volatility::Volatile
+            && (self.is_stored || sequence_functions.iter().any(|it| self.is_call_of(it)))
     }
 
     /// Makes a call of `unnest` on records return a column for each of their `field_count` fields.

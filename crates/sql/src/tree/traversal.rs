@@ -2,7 +2,6 @@
 
 use super::{Expression, ExpressionKind, FromItem, Origin, Query, QueryBody, SourceId, Window};
 use crate::routines::Volatility;
-use crate::sequence_calls::{CURRENT_VALUE_FUNCTION, NEXT_VALUE_FUNCTION, SET_VALUE_FUNCTION};
 
 /// Returns whether to visit the parts of its argument too.
 type Visitor<'v, 'a> = &'v mut dyn FnMut(&'a Expression) -> bool;
@@ -66,15 +65,7 @@ impl Expression {
 
     /// Returns whether the number or the order of its evaluations can be observed.
     pub fn has_side_effect(&self) -> bool {
-        let sequence_functions = [
-            NEXT_VALUE_FUNCTION,
-            SET_VALUE_FUNCTION,
-            CURRENT_VALUE_FUNCTION,
-        ];
-        self.contains(|part| {
-            matches!(&part.kind, ExpressionKind::Call(routine) if routine.volatility == Volatility::Volatile
-                && (routine.is_stored || sequence_functions.iter().any(|it| routine.is_call_of(it))))
-        })
+        self.contains(|part| matches!(&part.kind, ExpressionKind::Call(it) if it.has_side_effect()))
     }
 
     /// Returns the conditions that `AND` joins at the top of this one.

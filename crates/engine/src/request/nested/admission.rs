@@ -182,15 +182,50 @@ impl NestedRunner<'_> {
             .nested_use
             .as_ref()
             .is_some_and(|it| it.snapshot_tables.contains(table));
-        if !is_read
-            || table.0 == Namespace::Main && self.connection.handle.find_buffer_length().is_some()
+        match is_read {
+            true => self.require_buffer(
+                table,
+                "in a statement whose function or WITH clause writes to it",
+            ),
+            false => Ok(()),
+        }
+    }
+
+    /// Fails if a subquery of `writer` would see its earlier writes.
+    pub(super) fn check_reread_tables(&self, writer: &Translation) -> Result<()> {
+        let mut tables = writer.nested_use.iter().flat_map(|it| &it.reread_tables);
+        tables.try_for_each(|table| {
+            self.require_buffer(table, "in a subquery beside a volatile function, in an UPDATE or DELETE that can change it,")
+        })
+    }
+
+    /// Fails if `reader`, a statement of a function that is not volatile, would see a write of the calling statement.
+    pub(super) fn check_outer_writes(&self, reader: &Translation) -> Result<()> {
+        if let Some(owner) = &self.statement.snapshot_owner
+            && let Some(table) = &owner.translation.written_table
+            && reader.may_read_table(table)
+            && !self.is_buffered(table)
+            && (owner.translation.statements.iter())
+                .any(|it| self.connection.handle.has_running_change(it))
         {
+            return self.require_buffer(
+                table,
+                "in a STABLE or IMMUTABLE function, after its calling statement has written to it,",
+            );
+        }
+        Ok(())
+    }
+
+    fn is_buffered(&self, table: &(Namespace, String)) -> bool {
+        table.0 == Namespace::Main && self.connection.handle.find_buffer_length().is_some()
+    }
+
+    /// Only a buffer can hide a write to `table` from a read, which `situation` describes.
+    fn require_buffer(&self, table: &(Namespace, String), situation: &str) -> Result<()> {
+        if self.is_buffered(table) {
             return Ok(());
         }
-        let feature = format!(
-            "reading \"{}\" in a statement whose function or WITH clause writes to it",
-            table.1
-        );
+        let feature = format!("reading \"{}\" {situation}", table.1);
         let error = create_unsupported_error(
             &feature,
             "Use separate statements, or a smaller transaction of its own.",

@@ -40,6 +40,8 @@ type Result<T> = std::result::Result<T, SqlError>;
 #[derive(Default)]
 struct StatementState {
     plan: Option<Rc<Plan>>,
+    /// `plan`, or the caller whose snapshot it shares.
+    snapshot_owner: Option<Rc<Plan>>,
     /// That of its snapshot.
     lsn: Option<Lsn>,
     /// How many writes of the buffer it sees.
@@ -141,8 +143,13 @@ impl<'a> NestedRunner<'a> {
         snapshot: Option<usize>,
         run_main: impl FnOnce() -> Result<T>,
     ) -> Result<T> {
+        self.check_reread_tables(&plan.translation)?;
         let state = StatementState {
             plan: Some(plan.clone()),
+            snapshot_owner: match self.read_only_depth {
+                0 => Some(plan.clone()),
+                _ => self.statement.snapshot_owner.clone(),
+            },
             lsn: match self.read_only_depth {
                 0 => Some(self.connection.view.get_lsn()),
                 _ => self.statement.lsn,
@@ -172,6 +179,9 @@ impl<'a> NestedRunner<'a> {
     ) -> Result<StatementResult> {
         self.choose_snapshot(plan, parameters)?;
         let (task, translation) = (&self.context.task, &plan.translation);
+        if options.uses_outer_snapshot {
+            self.check_outer_writes(translation)?;
+        }
         if plan.is_read_only
             && !plan.needs_write_lock
             && !plan.effects.uses_sequence

@@ -23,6 +23,8 @@ use crate::transaction::Restart;
 
 /// A routine polls if it runs one statement this often with the same parameters and no write.
 const MIN_POLL_COUNT: usize = 10_000;
+/// A routine sleeps if this many of its statements read the clock while none uses a table.
+const MIN_CLOCK_READ_COUNT: usize = 100;
 
 #[derive(Default)]
 pub(super) struct SnapshotState {
@@ -32,6 +34,7 @@ pub(super) struct SnapshotState {
     pinned_depth: Option<usize>,
     /// Present from the first statement of a volatile routine at `pinned_depth`, until the next call at that depth.
     repetitions: Option<HashMap<*const Plan, Repetition>>,
+    clock_read_count: usize,
 }
 
 #[derive(Default)]
@@ -39,6 +42,10 @@ struct Repetition {
     parameters: Row,
     total_change_count: u64,
     run_count: usize,
+}
+
+fn uses_table(plan: &Plan) -> bool {
+    plan.effects.reads_main_database || plan.effects.writes_rows
 }
 
 impl NestedRunner<'_> {
@@ -55,6 +62,20 @@ impl NestedRunner<'_> {
     pub(super) fn reset_poll_detection(&mut self) {
         if self.snapshots.pinned_depth > Some(self.get_call_depth()) {
             self.snapshots.repetitions = None;
+        }
+        if self.statement.plan.as_deref().is_none_or(uses_table) {
+            self.snapshots.clock_read_count = 0;
+        }
+    }
+
+    fn detect_clock_loop(&mut self, plan: &Plan) {
+        let count = &mut self.snapshots.clock_read_count;
+        if uses_table(plan) {
+            *count = 0;
+        } else if plan.effects.reads_clock {
+            *count += 1;
+            self.context.task.environment.nested.borrow_mut().has_slept |=
+                *count >= MIN_CLOCK_READ_COUNT;
         }
     }
 
@@ -74,6 +95,7 @@ impl NestedRunner<'_> {
         } else if !self.try_advance_snapshot()? {
             self.snapshots.repetitions.get_or_insert_default();
         }
+        self.detect_clock_loop(plan);
         self.check_polling(plan, parameters)
     }
 

@@ -94,12 +94,14 @@ impl NestedRunner<'_> {
             .iter()
             .flat_map(|it| &it.translation.written_table);
         written_tables.try_for_each(|table| self.check_isolation_of(&part.translation, table))?;
+        self.check_reread_tables(&part.translation)?;
         let previous_table =
             (earlier_parts.last()).and_then(|it| it.translation.written_table.clone());
         self.connection.handle.start_statement_part(previous_table);
         part.hold_events();
         earlier_parts.push(part.clone());
         self.statement.plan = Some(part.clone());
+        self.statement.snapshot_owner = Some(part.clone());
         Ok(())
     }
 }

@@ -171,7 +171,8 @@ fn drop_routine(
         .try_for_each(|it| drop_object(script, it))?;
     tables
         .iter()
-        .try_for_each(|table| remove_dropped_calls(script, table, &others))?;
+        .try_for_each(|table| remove_dropped_calls(script, table))?;
+    script.dropped_callers.extend(others);
     drop_routines_of_relations(script, &views, true)?;
     match routine.get_namespace() {
         Namespace::Temp => {
@@ -186,11 +187,7 @@ fn drop_routine(
 }
 
 /// Removes the defaults and the checks of `object` that call a routine which `script` drops.
-fn remove_dropped_calls(
-    script: &mut Script<'_>,
-    object: &StoredObject,
-    dropped_objects: &[StoredObject],
-) -> Result<(), SqlError> {
+fn remove_dropped_calls(script: &mut Script<'_>, object: &StoredObject) -> Result<(), SqlError> {
     let has_call = |it: &Expression| {
         iter_routine_ids(&it.sql).any(|oid| script.dropped_routines.contains(&oid))
     };
@@ -220,11 +217,5 @@ fn remove_dropped_calls(
                 .contains(&(object.namespace, key.parent.text.clone())),
             ConstraintKind::Key(_) => true,
         });
-    for index in dropped_objects
-        .iter()
-        .filter(|it| it.kind == ObjectKind::Index)
-    {
-        script.record_dropped_part(object.namespace, &table, "index", &index.name);
-    }
     script.replace_definitions(object.namespace, [table])
 }
