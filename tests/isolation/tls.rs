@@ -184,3 +184,32 @@ async fn cluster_commits_and_hands_off_with_tls_between_all_nodes() {
     let size = query_integer(&session, "SELECT length(hex(body)) FROM files").await;
     assert_eq!(size.unwrap(), 10_000_000);
 }
+
+#[tokio::test]
+async fn migration_names_the_flag_for_an_untrusted_certificate() {
+    let cluster = start_cluster().await;
+    cluster.create_database("shop", json!({})).await;
+    let [certificate, other] = ["gateway", "other"].map(|it| TestCertificate::create(&cluster, it));
+    restart_with_flags(&cluster, "gateway-1", &certificate.get_flags()).await;
+    wait_for_listener(&cluster.manifest.gateways[0]).await;
+    let path = cluster.get_data_path().join("change.sql");
+    std::fs::write(&path, "CREATE TABLE t (id int)").unwrap();
+    let run_migration = async |ca_path| {
+        let path = path.to_str().unwrap();
+        let arguments = [
+            "db",
+            "migrate",
+            path,
+            "--prefix",
+            "shop",
+            "--gateway-ca-file",
+            ca_path,
+        ];
+        cluster.run_cli(&arguments).await
+    };
+
+    let report = String::from_utf8(run_migration(&other.path).await.stdout).unwrap();
+    assert!(report.contains("check --gateway-ca-file"), "{report}");
+    let output = run_migration(&certificate.path).await;
+    assert!(output.status.success(), "{}", get_stderr(&output));
+}

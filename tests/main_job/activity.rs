@@ -150,3 +150,19 @@ async fn statement_totals_have_no_values_and_survive_a_handoff() {
         "{table}"
     );
 }
+
+#[tokio::test]
+async fn a_copy_is_active_before_its_first_row() {
+    let (cluster, database) = start_default_shop().await;
+    let (observer, loader) = tokio::join!(cluster.connect(&database), cluster.connect(&database));
+    let statement = "COPY items FROM STDIN";
+    let mut sink = std::pin::pin!(loader.copy_in::<_, &[u8]>(statement).await.unwrap());
+    let query =
+        "SELECT query FROM pg_stat_activity WHERE state = 'active' AND pid <> pg_backend_pid()";
+    assert_eq!(query_texts(&observer, query).await, [statement]);
+    sink.as_mut().finish().await.unwrap();
+    wait_until("the idle state", async || {
+        query_texts(&observer, query).await.is_empty()
+    })
+    .await;
+}

@@ -370,3 +370,29 @@ async fn commits_after_a_restore_survive_the_loss_of_a_zone() {
     }
     earlier.assert_complete(&cluster).await;
 }
+
+#[tokio::test]
+async fn login_that_times_out_names_the_restore() {
+    let cluster = start_cluster(&[]).await;
+    let database = cluster.create_database("shop", json!({})).await;
+    let client = cluster.connect(&database).await;
+    client
+        .batch_execute("CREATE TABLE t (id int)")
+        .await
+        .unwrap();
+    let position = json!({ "lsn": get_lsn(&cluster).await });
+    let failpoint = cluster.arm_failpoint("restore-fenced");
+    let login = async {
+        failpoint.wait_until_reached().await;
+        let error = cluster.try_connect(&database, 0).await.unwrap_err();
+        drop(failpoint);
+        error
+    };
+    let (_, error) = tokio::join!(cluster.post(RESTORE_PATH, position), login);
+    let error = error.as_db_error().unwrap();
+    assert_eq!(error.code().code(), "57P03");
+    assert!(
+        error.message().contains("the restore of the database"),
+        "{error}"
+    );
+}

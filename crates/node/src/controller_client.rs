@@ -72,10 +72,33 @@ impl ControllerClient {
     }
 
     /// Repeats `request` until a leader decides it. The error is never `NotLeader` or
-    /// `Unavailable`. A caller with a deadline wraps this in a timeout.
+    /// `Unavailable`.
     pub async fn call(
         &self,
         request: &ControllerRequest,
+    ) -> Result<ControllerResponse, ControllerError> {
+        self.repeat_request(request, &mut None).await
+    }
+
+    /// Like `call`, but fails at `deadline` with `Unavailable` and the cause of the last attempt's failure.
+    pub async fn call_until(
+        &self,
+        request: &ControllerRequest,
+        deadline: tokio::time::Instant,
+    ) -> Result<ControllerResponse, ControllerError> {
+        let mut reason = None;
+        let result = tokio::time::timeout_at(deadline, self.repeat_request(request, &mut reason));
+        result.await.unwrap_or_else(|_| {
+            let reason = reason.unwrap_or_else(|| "no controller is reachable".into());
+            Err(ControllerError::Unavailable(reason))
+        })
+    }
+
+    /// `last_reason` is set while the last attempt's response is `Unavailable`.
+    async fn repeat_request(
+        &self,
+        request: &ControllerRequest,
+        last_reason: &mut Option<String>,
     ) -> Result<ControllerResponse, ControllerError> {
         let mut search = LeaderSearch::new(&self.addresses, self.latest_path.lock().clone());
         let mut backoff = Backoff::default();
@@ -85,9 +108,12 @@ impl ControllerClient {
                 let path =
                     search.choose_path(self.links.as_ref().and_then(|it| it.get_leader_path()));
                 *self.latest_path.lock() = Some(path.clone());
-                match self.send_attempt(&path, request).await {
+                let result = self.send_attempt(&path, request).await;
+                *last_reason = None;
+                match result {
                     Ok(Err(ControllerError::Unavailable(reason))) => {
                         tracing::debug!(reason, "the controller cannot decide yet");
+                        *last_reason = Some(reason);
                         break;
                     }
                     Ok(Err(ControllerError::NotLeader { leader_address })) => {

@@ -54,10 +54,6 @@ Testers of the operator's commands, of worker threads and of handoffs found thes
 
 | Finding | Note |
 | --- | --- |
-| `tenure db migrate` repeats a connection that fails on its certificate for 30 s | |
-| A database that was never written, and was deleted at cluster version 4, cannot be undeleted | It gets 410 |
-| `pg_stat_activity` shows a session in `COPY FROM STDIN` as idle | |
-| A login that times out during a restore in place is told that no controller is reachable | |
 | Seed 519 of the engine's interleaving test has a needless `40001` | Overloaded handoff benchmarks also had one to three, which were not traced |
 | A sorting query that stays on the writer's thread took 3.5-5 s beside a busy neighbour, and 140 ms on a worker | Probably the stall budget |
 | `tenure-bench commit` ends with `ESRCH` when a node restarts | It reads that process's CPU time |

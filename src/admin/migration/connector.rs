@@ -5,9 +5,10 @@ use std::net::IpAddr;
 use std::path::PathBuf;
 use std::time::{Duration, Instant};
 
-use anyhow::Context;
+use anyhow::{Context, ensure};
 use rustls_platform_verifier::ConfigVerifierExt;
 use serde_json::{Value, json};
+use tenure_node::read_text_file;
 use tokio::sync::Mutex;
 use tokio_postgres::config::SslMode;
 use tokio_postgres::{Client, Config};
@@ -15,7 +16,7 @@ use tokio_postgres_rustls::MakeRustlsConnect;
 use tokio_rustls::rustls::crypto::aws_lc_rs::default_provider;
 use tokio_rustls::rustls::pki_types::CertificateDer;
 use tokio_rustls::rustls::pki_types::pem::PemObject;
-use tokio_rustls::rustls::{ClientConfig, RootCertStore};
+use tokio_rustls::rustls::{ClientConfig, Error as TlsError, RootCertStore};
 
 use crate::admin::{AdminClient, get_list, get_text};
 
@@ -51,9 +52,14 @@ async fn create_login(admin: &AdminClient) -> anyhow::Result<(Value, Instant)> {
 fn load_tls_config(options: &ConnectionOptions) -> anyhow::Result<ClientConfig> {
     let mut roots = RootCertStore::empty();
     if let Some(path) = &options.gateway_ca_file {
-        for certificate in CertificateDer::pem_file_iter(path)? {
+        for certificate in CertificateDer::pem_slice_iter(read_text_file(path)?.as_bytes()) {
             roots.add(certificate?)?;
         }
+        ensure!(
+            !roots.is_empty(),
+            "{} has no PEM certificate",
+            path.display()
+        );
     } else if let Ok(config) = ClientConfig::with_platform_verifier() {
         return Ok(config);
     }
@@ -63,6 +69,17 @@ fn load_tls_config(options: &ConnectionOptions) -> anyhow::Result<ClientConfig> 
             .with_root_certificates(roots)
             .with_no_client_auth(),
     )
+}
+
+pub fn is_certificate_error(error: &anyhow::Error) -> bool {
+    (error.chain())
+        .filter_map(|cause| {
+            cause
+                .downcast_ref::<std::io::Error>()?
+                .get_ref()?
+                .downcast_ref()
+        })
+        .any(|cause| matches!(cause, TlsError::InvalidCertificate(_)))
 }
 
 impl<'a> Connector<'a> {

@@ -201,6 +201,9 @@ async fn apply_with_retries(connector: &Connector<'_>, script: &Script, name: &s
                 format!("{}: {}", error.code().code(), error.message()),
                 TRANSIENT_STATES.contains(&error.code().code()),
             ),
+            None if connector::is_certificate_error(&error) => {
+                (format!("{error:#}; check --gateway-ca-file"), false)
+            }
             None => (format!("{error:#}"), true),
         };
         if !is_transient

@@ -35,6 +35,7 @@ impl Session {
     pub(super) async fn copy_from_client(&mut self, sql: &Bytes, options: CopyOptions) -> Outcome {
         // A cancel that arrived earlier was meant for another statement.
         self.handle.take_cancel_request();
+        self.handle.start_statement(sql);
         let mut timeouts = self.parameters.get_timeouts();
         self.handle
             .get_resource_limits()

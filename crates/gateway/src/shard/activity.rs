@@ -48,8 +48,13 @@ impl Activity {
         request: &Request,
     ) {
         self.counters.start_request(statistics, database, request);
+        self.start_statements(iter_statement_texts(request).flatten());
+    }
+
+    /// Each of `texts` has at most `MAX_QUERY_SIZE` bytes.
+    pub fn start_statements<'a>(&mut self, texts: impl IntoIterator<Item = &'a [u8]>) {
         let now = Instant::now();
-        for (index, text) in iter_statement_texts(request).flatten().enumerate() {
+        for (index, text) in texts.into_iter().enumerate() {
             if index == 0 {
                 self.query.clear();
                 (self.state, self.query_start, self.state_change) =

@@ -361,6 +361,12 @@ impl SessionHandle {
         self.entry.activity.borrow_mut().set_status(status);
     }
 
+    /// Shows `sql` as active before any request executes it.
+    pub fn start_statement(&self, sql: &[u8]) {
+        let text = &sql[..sql.len().min(super::statistics::MAX_QUERY_SIZE)];
+        self.entry.activity.borrow_mut().start_statements([text]);
+    }
+
     pub fn set_application_name(&self, name: &str) {
         self.entry.application_name.replace(name.into());
     }

@@ -157,19 +157,19 @@ async fn fetch_credentials(
     user: &str,
     deadline: Instant,
 ) -> Outcome<Option<Credentials>> {
-    let create_timeout_error = |_| create_refusal("no controller is reachable");
     let mut revoked_incarnation = None;
     loop {
         let gateway = timeout_at(deadline, shard.wait_for_incarnation(revoked_incarnation));
-        let gateway = gateway.await.map_err(create_timeout_error)?;
+        let gateway = gateway
+            .await
+            .map_err(|_| create_refusal("no controller is reachable"))?;
         let request = ControllerRequest::GetCredentials {
             database_name: database_name.to_owned(),
             gateway,
             user: user.to_owned(),
         };
         let revocation_count = shard.revocation_count.get();
-        let response = timeout_at(deadline, shard.controller.call(&request)).await;
-        match response.map_err(create_timeout_error)? {
+        match shard.controller.call_until(&request, deadline).await {
             // The response may be older than that revocation.
             Ok(_) if shard.revocation_count.get() != revocation_count => {}
             Ok(ControllerResponse::Credentials(credentials)) => {
@@ -179,6 +179,7 @@ async fn fetch_credentials(
             Ok(_) => return Err(create_refusal("the controller sent no credentials")),
             Err(ControllerError::GatewayRevoked) => revoked_incarnation = gateway,
             Err(ControllerError::UnknownDatabase) => return Ok(None),
+            Err(ControllerError::Unavailable(reason)) => return Err(create_refusal(reason)),
             Err(error) => return Err(create_refusal(error.to_string())),
         }
     }
