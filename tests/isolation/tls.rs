@@ -77,13 +77,22 @@ async fn assert_libpq_logs_in(
 #[tokio::test]
 #[should_panic(expected = "channel binding is required")]
 async fn known_issue_channel_binding_works_with_a_pss_sha384_certificate() {
+    assert_pss_channel_binding("-sha384").await;
+}
+
+#[tokio::test]
+async fn channel_binding_works_with_a_pss_sha256_certificate() {
+    assert_pss_channel_binding("-sha256").await;
+}
+
+async fn assert_pss_channel_binding(hash_flag: &str) {
     let cluster = start_cluster().await;
     let database = cluster.create_database("shop", json!({})).await;
     let certificate = TestCertificate::create(&cluster, "gateway");
     let arguments =
-        "req -x509 -nodes -subj /CN=gateway -newkey rsa:2048 -sha384 -sigopt rsa_padding_mode:pss";
+        "req -x509 -nodes -subj /CN=gateway -newkey rsa:2048 -sigopt rsa_padding_mode:pss";
     let mut openssl = Command::new("openssl");
-    openssl.args(arguments.split(' '));
+    openssl.args(arguments.split(' ')).arg(hash_flag);
     openssl.args(["-out", &certificate.path, "-keyout", &certificate.key_path]);
     let output = openssl.output().await.expect("openssl is installed");
     assert!(output.status.success(), "{}", get_stderr(&output));

@@ -13,8 +13,10 @@ use tokio_rustls::rustls::pki_types::CertificateDer;
 use tokio_rustls::rustls::pki_types::pem::PemObject;
 use tokio_rustls::server::TlsStream;
 use x509_cert::Certificate;
-use x509_cert::der::Decode;
+use x509_cert::der::asn1::{ContextSpecific, ObjectIdentifier};
 use x509_cert::der::oid::db::rfc5912;
+use x509_cert::der::{Decode, SliceReader, TagNumber};
+use x509_cert::spki::AlgorithmIdentifierOwned;
 
 use crate::{Error, Options};
 
@@ -100,10 +102,15 @@ fn supports_channel_binding(pem: &str) -> bool {
         | rfc5912::ECDSA_WITH_SHA_256
         | rfc5912::ECDSA_WITH_SHA_384
         | rfc5912::ECDSA_WITH_SHA_512 => true,
-        // The hash is the first parameter, behind three DER headers of two bytes.
-        rfc5912::ID_RSASSA_PSS => (algorithm.parameters.as_ref())
-            .and_then(|parameters| parameters.value().get(6..))
-            .is_some_and(|hash| hash.starts_with(rfc5912::ID_SHA_256.as_bytes())),
+        rfc5912::ID_RSASSA_PSS => find_pss_hash(algorithm) == Some(rfc5912::ID_SHA_256),
         _ => false,
     }
+}
+
+/// Returns `hashAlgorithm`, the field `[0]` of RFC 4055's `RSASSA-PSS-params`, unless it is omitted.
+fn find_pss_hash(algorithm: &AlgorithmIdentifierOwned) -> Option<ObjectIdentifier> {
+    let mut fields = SliceReader::new(algorithm.parameters.as_ref()?.value()).ok()?;
+    let field =
+        ContextSpecific::<AlgorithmIdentifierOwned>::decode_explicit(&mut fields, TagNumber(0));
+    Some(field.ok()??.value.oid)
 }

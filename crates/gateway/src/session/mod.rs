@@ -28,7 +28,7 @@ mod savepoints;
 mod statements;
 mod transaction;
 mod transfer;
-mod turns;
+mod yield_points;
 
 use std::task::{Context, Poll, ready};
 
