@@ -142,6 +142,8 @@ fn deadlock_without_a_cycle_of_concurrent_writes_is_found() {
         }
         let broken_promises = list_broken_promises(&record, &Faults::default());
         assert_eq!(broken_promises.is_empty(), is_permitted, "{key_orders:?}");
+        *record.errors.last_mut().unwrap() = create_error("40P01", "the writer has moved");
+        assert!(!list_broken_promises(&record, &Faults::default()).is_empty());
     }
 }
 

@@ -18,16 +18,27 @@ use tokio_postgres::Client;
 
 const COMPUTE_NODE: &str = "compute-small-1";
 const GATEWAY: &str = "gateway-1";
+/// Those of the smallest cluster. All its databases share one compute node.
+const CLUSTER_ARGUMENTS: &[&str] = &[
+    "--controllers=1",
+    "--acceptors=1",
+    "--page-servers=1",
+    "--compute=small=1",
+    "--no-restart",
+];
 
-/// Starts the smallest cluster. All its databases share one compute node.
 async fn start_cluster() -> TestCluster {
-    let arguments = "--controllers 1 --acceptors 1 --page-servers 1 --compute small=1 --no-restart";
-    TestCluster::start(&arguments.split(' ').collect::<Vec<_>>()).await
+    TestCluster::start(CLUSTER_ARGUMENTS).await
 }
 
-/// Runs the compute node and the gateway with `flags`, under the kernel's `RLIMIT_DATA`.
 async fn start_capped_cluster(limit_mib: usize, flags: &[(&str, &str)]) -> TestCluster {
     let cluster = start_cluster().await;
+    limit_memory(&cluster, limit_mib, flags).await;
+    cluster
+}
+
+/// Restarts the compute node and the gateway with `flags`, under the kernel's `RLIMIT_DATA`.
+async fn limit_memory(cluster: &TestCluster, limit_mib: usize, flags: &[(&str, &str)]) {
     for id in [COMPUTE_NODE, GATEWAY] {
         cluster.kill_node(id).await;
         cluster.start_node_with(id, |argv| {
@@ -36,7 +47,6 @@ async fn start_capped_cluster(limit_mib: usize, flags: &[(&str, &str)]) -> TestC
             argv.splice(..0, ["prlimit".into(), limit, "--core=0".into()]);
         });
     }
-    cluster
 }
 
 /// A database with the table `items`, and a session that checks that nothing is lost from it.

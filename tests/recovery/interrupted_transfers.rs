@@ -10,7 +10,7 @@ use tokio::sync::Semaphore;
 use crate::ledger::Ledger;
 use crate::operator::{get_flag, set_flag};
 use crate::start_cluster;
-use crate::support::wait_until;
+use crate::support::{TestCluster, wait_until};
 
 const RESET_COUNT: usize = 8;
 const RESET_OFFSET: u64 = 8 << 20;
@@ -50,17 +50,24 @@ async fn relay_connection(
 /// Its staged records make progress between the resets, so they must exceed `RESET_COUNT * RESET_OFFSET`.
 #[tokio::test]
 async fn large_commit_outlasts_eight_connection_resets() {
-    commit_through_resets(720, RESET_OFFSET).await;
+    commit_through_resets(start_cluster(&[]).await, 720, RESET_OFFSET).await;
 }
 
 /// It is too small to be staged, so each reset starts its transfer again.
 #[tokio::test]
 async fn large_record_outlasts_eight_connection_resets() {
-    commit_through_resets(80, RESET_OFFSET / 8).await;
+    commit_through_resets(start_cluster(&[]).await, 80, RESET_OFFSET / 8).await;
 }
 
-async fn commit_through_resets(row_count: usize, reset_offset: u64) {
-    let (cluster, id) = (start_cluster(&[]).await, "acceptor-2");
+/// Cluster version 4 stages nothing, so each reset starts the transfer of all 64 MB again.
+#[tokio::test]
+async fn large_record_of_cluster_version_4_outlasts_eight_connection_resets() {
+    let cluster = TestCluster::start_old_build(&["--no-restart", "--compute", "small=1"]).await;
+    commit_through_resets(cluster, 640, RESET_OFFSET).await;
+}
+
+async fn commit_through_resets(cluster: TestCluster, row_count: usize, reset_offset: u64) {
+    let id = "acceptor-2";
     let address = get_flag(&cluster, id, "--listen");
     let hidden_address = address.replace("127.0.0.1", "127.0.0.2");
     cluster.kill_node(id).await;

@@ -9,14 +9,13 @@ use crate::disasters::*;
 use crate::ledger::Ledger;
 use crate::operator::expect_success;
 use crate::support::{RELEASED_TENURE, TENURE, TestCluster, wait_until};
-use crate::upgrades::install_build;
 
 /// Starts the last release with `version` as its only cluster version.
 async fn start_released_cluster(version: u16, arguments: &[&str]) -> TestCluster {
     let arguments = [&["--no-restart", "--compute", "small=1"], arguments].concat();
     let mut cluster = TestCluster::new(&arguments, &[]);
     cluster.install_executable(RELEASED_TENURE);
-    install_build(&cluster, ("old", version, version));
+    cluster.install_build(("old", version, version));
     cluster.start_again().await;
     assert_cluster_version(&cluster, ClusterVersion(version)).await;
     cluster

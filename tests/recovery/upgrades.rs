@@ -19,30 +19,17 @@ use tokio_postgres::NoTls;
 use crate::ledger::Ledger;
 use crate::operator::*;
 use crate::support::{
-    TIMEOUT, TestCluster, assert_only_conflicts, get_sqlstate, is_process_alive,
+    Build, OLD_BUILD, TIMEOUT, TestCluster, assert_only_conflicts, get_sqlstate, is_process_alive,
     stop_error_free_load, wait_for_value, wait_until,
 };
 
-/// A build's name, oldest version and newest version.
-type Build = (&'static str, u16, u16);
-
-const OLD_BUILD: Build = ("old", 4, 4);
 const NEW_BUILD: Build = ("new", 4, 5);
 const FUTURE_BUILD: Build = ("future", 5, 5);
 const UPGRADE: &[&str] = &["cluster", "upgrade"];
 const SUSPEND: &[&str] = &["db", "suspend", "tenant"];
 
-/// Every process that starts from now on runs this build.
-pub fn install_build(cluster: &TestCluster, (name, oldest, newest): Build) {
-    let path = cluster.get_data_path().join("build");
-    std::fs::write(path, format!("{name} {oldest} {newest}")).unwrap();
-}
-
 async fn start_old_cluster(arguments: &[&str]) -> TestCluster {
-    let mut cluster = TestCluster::new(&[&["--no-restart"], arguments].concat(), &[]);
-    install_build(&cluster, OLD_BUILD);
-    cluster.start_again().await;
-    cluster
+    TestCluster::start_old_build(&[&["--no-restart"], arguments].concat()).await
 }
 
 async fn wait_for_build(cluster: &TestCluster, id: &str, (name, ..): Build) {
@@ -62,7 +49,7 @@ async fn wait_for_process(cluster: &TestCluster, id: &str, build_name: Option<&s
 }
 
 async fn switch_build(cluster: &TestCluster, id: &str, build: Build) {
-    install_build(cluster, build);
+    cluster.install_build(build);
     replace_process(cluster, id, Some(build.0)).await;
 }
 
@@ -210,7 +197,7 @@ async fn assert_new_setting_refused(cluster: &TestCluster) {
 }
 
 async fn expect_refused_start(cluster: &TestCluster, id: &str, build: Build, expected: &str) {
-    install_build(cluster, build);
+    cluster.install_build(build);
     cluster.restart_node(id).await;
     let pid = cluster.get_node(id).pid;
     wait_for_log(cluster, id, expected).await;
@@ -222,7 +209,7 @@ async fn a_build_without_the_cluster_version_is_refused_with_the_reason() {
     let cluster = &start_old_cluster(&["--compute", "small=2"]).await;
     let mut ledger = Ledger::create(cluster, "ledger").await;
     let session = ledger.connect(cluster).await;
-    install_build(cluster, FUTURE_BUILD);
+    cluster.install_build(FUTURE_BUILD);
     cluster.restart_node("acceptor-1").await;
     wait_for_log(cluster, "acceptor-1", "this build is too new for the peer").await;
     for node in &cluster.manifest.nodes {
@@ -239,7 +226,7 @@ async fn a_build_without_the_cluster_version_is_refused_with_the_reason() {
         text.contains("by acceptor-1 (version 4, down).")
     })
     .await;
-    install_build(cluster, NEW_BUILD);
+    cluster.install_build(NEW_BUILD);
     cluster.start_node("acceptor-1");
     wait_for_build(cluster, "acceptor-1", NEW_BUILD).await;
     switch_build(cluster, "gateway-1", OLD_BUILD).await;
@@ -253,7 +240,7 @@ async fn a_build_without_the_cluster_version_is_refused_with_the_reason() {
     )
     .await;
 
-    install_build(cluster, OLD_BUILD);
+    cluster.install_build(OLD_BUILD);
     expect_failure(cluster, &["node", "replace", "gateway-1"], "too old").await;
     ledger.insert_rows(&session, 1).await;
     for id in [
@@ -277,7 +264,7 @@ async fn a_replaced_gateway_counts_as_old_while_its_old_process_has_a_session() 
     let endless_query = "WITH RECURSIVE n(x) AS (SELECT 1 UNION ALL SELECT x FROM n) SELECT randomblob(9999) FROM n";
     let mut rows = pin!(session.simple_query_raw(endless_query).await.unwrap());
     rows.next().await.unwrap().unwrap();
-    install_build(cluster, NEW_BUILD);
+    cluster.install_build(NEW_BUILD);
     expect_success(cluster, &["node", "replace", "gateway-1"]).await;
     expect_failure(
         cluster,
@@ -297,7 +284,7 @@ async fn prepare_rollback() -> TestCluster {
     for node in &cluster.manifest.nodes {
         switch_build(&cluster, &node.id, NEW_BUILD).await;
     }
-    install_build(&cluster, OLD_BUILD);
+    cluster.install_build(OLD_BUILD);
     cluster
 }
 

@@ -5,6 +5,8 @@ use std::collections::BTreeSet;
 use tenure_bench::{ClientError, LoadResult};
 use tenure_checker::{History, Key, Operation, Outcome, Transaction};
 
+const DEADLOCK_MESSAGE: &str = "deadlock detected";
+
 fn list_written_keys(transaction: &Transaction) -> Vec<Key> {
     (transaction.operations.iter())
         .filter(|it| matches!(it, Operation::Append { .. }))
@@ -15,7 +17,7 @@ fn list_written_keys(transaction: &Transaction) -> Vec<Key> {
 /// Returns whether `error` is a `40P01` that PostgreSQL could give too: through the orders in which
 /// concurrent transactions wrote their keys, the key of the failed write leads to one that its transaction held.
 pub fn is_real_deadlock(error: &ClientError, history: &History) -> bool {
-    if error.label != "40P01" {
+    if error.label != "40P01" || !error.message.contains(DEADLOCK_MESSAGE) {
         return false;
     }
     let Some(victim) = (history.transactions.iter())

@@ -11,6 +11,7 @@
 //! nodes' logs if the test is failing. Setting `TENURE_TEST_KEEP` keeps a failed test's directory.
 
 mod admin;
+mod builds;
 mod cluster;
 mod deadlocks;
 mod external_clients;
@@ -28,6 +29,7 @@ use std::time::Duration;
 use tenure_bench::{Load, LoadResult};
 
 pub use self::admin::{AdminResponse, TestDatabase};
+pub use self::builds::{Build, OLD_BUILD};
 pub use self::cluster::{Manifest, NodeManifest, RELEASED_TENURE, TENURE, TestCluster};
 pub use self::deadlocks::{assert_only_conflicts, is_real_deadlock};
 pub use self::external_clients::{run_client, run_command};
