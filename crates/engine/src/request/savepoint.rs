@@ -130,11 +130,13 @@ fn must_lock_reads(scope: &TransactionScope<'_>) -> bool {
     scope.transaction.mode == ConcurrencyControl::Hybrid && can_lock_reads(scope)
 }
 
-/// Returns the reads that `hybrid` must keep locked, and that the locks after `position` protect.
+/// Returns the reads that the locks after `position` protect, and that must stay locked: all under `hybrid`,
+/// and those of updated or deleted rows under `optimistic`. Such a read covers columns that no result has shown.
 fn list_protected_reads(scope: &TransactionScope<'_>, position: LockPosition) -> Vec<Read> {
-    if !must_lock_reads(scope) {
+    if !can_lock_reads(scope) {
         return Vec::new();
     }
+    let locks_all_reads = must_lock_reads(scope);
     let (table, session) = (scope.context.get_locks().get_table(), scope.context.session);
     let key_reads = table
         .iter_locks_after(session, position)
@@ -150,12 +152,16 @@ fn list_protected_reads(scope: &TransactionScope<'_>, position: LockPosition) ->
                 new_record: None,
                 removal: None,
             };
-            (mode.conflicts_with(LockMode::Write)
-                && scope.transaction.read_set.is_affected_by(&delete))
-            .then(|| Read::new(tree, KeyRange::with_prefix(key)))
+            let is_protected = match locks_all_reads {
+                true => mode.conflicts_with(LockMode::Write),
+                false => matches!(mode, LockMode::Write | LockMode::Delete),
+            };
+            (is_protected && scope.transaction.read_set.is_affected_by(&delete))
+                .then(|| Read::new(tree, KeyRange::with_prefix(key)))
         });
     (table
         .iter_read_locks_after(session, position)
+        .filter(|_| locks_all_reads)
         .cloned()
         .chain(key_reads))
     .collect()

@@ -305,7 +305,7 @@ async fn rollback_and_error_release_only_the_locks_after_the_savepoint() {
                     "
                 a: BEGIN;; UPDATE t SET value = 11 WHERE id = 1;; SAVEPOINT s
                 a: {write}
-                b: DELETE FROM t WHERE id = 2 RETURNING * -> waits
+                b: SELECT * FROM t WHERE id = 2 FOR UPDATE -> waits
                 a: {end}
                 b: -> 2|20
                 b: DELETE FROM t WHERE id = 1 RETURNING * -> waits

@@ -402,3 +402,22 @@ async fn rowid_that_a_rollback_has_freed_is_no_read() {
         client.query("COMMIT").await;
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn concurrent_increment_does_not_fail_an_undone_increment() {
+    for end in [
+        "ROLLBACK TO s",
+        "INSERT INTO account VALUES (2, 0) -> 23505",
+    ] {
+        let script = format!(
+            "
+            a: BEGIN;; UPDATE account SET value = 0 WHERE id = 3;; SAVEPOINT s;; {INCREMENT}
+            a: {end}
+            b: {INCREMENT} -> ok / ok / waits
+            a: ROLLBACK TO s;; COMMIT
+            b: -> skip / skip / ok
+            b: SELECT value FROM account -> 11,20,0"
+        );
+        run_schedule(SCHEMA, &script).await;
+    }
+}
