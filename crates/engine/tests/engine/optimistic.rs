@@ -421,3 +421,21 @@ async fn concurrent_increment_does_not_fail_an_undone_increment() {
         run_schedule(SCHEMA, &script).await;
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn unique_violation_depends_only_on_the_key_of_the_duplicate() {
+    for options in ["", "WITHOUT ROWID"] {
+        let schema = format!(
+            "CREATE TABLE t(id INTEGER PRIMARY KEY, value INTEGER) {options};; INSERT INTO t VALUES (1, 0)"
+        );
+        for (assignment, expected) in [("value = 1", "ok"), ("id = 3", "ok / ok / 40001")] {
+            let script = format!(
+                "
+                a: BEGIN;; INSERT INTO t VALUES (2, 0);; SAVEPOINT s;; INSERT INTO t VALUES (1, 5) -> 23505
+                b: UPDATE t SET {assignment} WHERE id = 1
+                a: ROLLBACK TO s;; COMMIT -> {expected}"
+            );
+            run_schedule(&schema, &script).await;
+        }
+    }
+}
