@@ -301,7 +301,7 @@ async fn psycopg_can_look_up_a_cursor_before_closing_it() {
         (lookup, ""),
         ("DECLARE \"It's\" CURSOR WITH HOLD FOR SELECT 2", ""),
         (lookup, "1"),
-        (&format!("{lookup} OR name = 'other'"), "42P01"),
+        (&format!("{lookup} OR name = 'other'"), "1"),
         ("CLOSE ALL", ""),
         (lookup, ""),
     ];

@@ -24,11 +24,42 @@ static int getOperationBit(int op){
   return op==TK_INSERT ? TG_INSERT : op==TK_DELETE ? TG_DELETE : TG_UPDATE;
 }
 
+static int getStubType(Trigger *p){
+  return sqlite3Atoi(p->zName + sizeof(STUB_PREFIX) - 1);
+}
+
+static int findAssignedColumn(Walker *pWalker, Expr *pExpr){
+  ExprList *pChanges = pWalker->u.pGroupBy;
+  if( pExpr->op!=TK_COLUMN ) return WRC_Continue;
+  int iCol = pExpr->iColumn<0 ? pExpr->y.pTab->iPKey : pExpr->iColumn;
+  for(int i=0; iCol>=0 && i<pChanges->nExpr; i++){
+    if( !pChanges->a[i].fg.bUsed && sqlite3ColumnIndex(pExpr->y.pTab, pChanges->a[i].zEName)==iCol ) return WRC_Abort;
+  }
+  return WRC_Continue;
+}
+
+/* Returns whether PostgreSQL would compute a generated column in the stub's UPDATE OF again. With a BEFORE UPDATE
+** trigger for each row, it computes all of them. */
+static int hasRecomputedColumn(Trigger *pStub, ExprList *pChanges){
+  const int beforeRowUpdate = TG_ROW|TG_BEFORE|TG_UPDATE;
+  Table *pTab = sqlite3HashFind(&pStub->pTabSchema->tblHash, pStub->table);
+  Walker finder = {.xExprCallback = findAssignedColumn, .u.pGroupBy = pChanges};
+  for(int i=0; i<pStub->pColumns->nId; i++){
+    int iCol = sqlite3ColumnIndex(pTab, pStub->pColumns->a[i].zName);
+    if( iCol<0 || !(pTab->aCol[iCol].colFlags & COLFLAG_GENERATED) ) continue;
+    for(Trigger *p=pTab->pTrigger; p; p=p->pNext){
+      if( isStub(p) && (getStubType(p) & beforeRowUpdate)==beforeRowUpdate ) return 1;
+    }
+    if( sqlite3WalkExpr(&finder, sqlite3ColumnExpr(pTab, &pTab->aCol[iCol])) ) return 1;
+  }
+  return 0;
+}
+
 /* Returns TRIGGER_BEFORE or TRIGGER_AFTER, or 0 if the stub does not fire for this kind of event. */
 static int getStubTiming(Trigger *p, int op, ExprList *pChanges, int isRow){
-  int type = sqlite3Atoi(p->zName + sizeof(STUB_PREFIX) - 1);
+  int type = getStubType(p);
   if( !(type & getOperationBit(op)) || (type & TG_ROW)!=isRow ) return 0;
-  if( op==TK_UPDATE && !checkColumnOverlap(p->pColumns, pChanges) ) return 0;
+  if( op==TK_UPDATE && !checkColumnOverlap(p->pColumns, pChanges) && !hasRecomputedColumn(p, pChanges) ) return 0;
   return type & (TG_BEFORE|TG_INSTEAD) ? TRIGGER_BEFORE : TRIGGER_AFTER;
 }
 

@@ -32,6 +32,7 @@ mod insert;
 mod json;
 mod lexer;
 mod locking;
+mod open_cursors;
 mod parameters;
 mod parse;
 pub mod portable;
@@ -95,6 +96,7 @@ pub use locking::{
     ClauseTable, IS_RECHECKED_FUNCTION, LOCK_ROWS_FUNCTION, LockStrength, LockingClause,
     RECHECK_VALUE_FUNCTION, RequestedLocks, RowLock, TableLocks, WaitPolicy,
 };
+pub use open_cursors::{OpenCursor, add_open_cursors};
 pub use parse::estimate_tree_size;
 pub use redaction::redact_statement;
 pub use row_source::{

@@ -13,6 +13,7 @@ use crate::codec::format_value;
 use crate::environment::{Environment, SystemCatalog};
 use crate::errors::{abbreviate_text, create_argument_error};
 use crate::functions::{Rows, SET_FUNCTIONS};
+use crate::procedural::MemoryMeter;
 use crate::procedural::calls::{ROUTINE_ROWS, start_routine_rows};
 use crate::value::{Row, Value};
 
@@ -201,9 +202,37 @@ fn start_calls(
         (own_arguments, arguments) = rest.split_at(function.argument_count);
         let rows: Rows = match own_arguments.contains(&Value::Null) {
             true => Box::new(std::iter::empty()),
-            false => Box::new((function.call)(own_arguments, environment)?.fuse()),
+            false if function.is_lazy => {
+                Box::new((function.call)(own_arguments, environment)?.fuse())
+            }
+            false => reserve_rows(
+                (function.call)(own_arguments, environment)?,
+                column_count,
+                environment,
+            )?,
         };
         calls.push((rows, column_count));
     }
     Ok(calls)
+}
+
+/// Counts `rows` against the database's memory until the result is dropped.
+fn reserve_rows(
+    rows: Rows,
+    column_count: usize,
+    environment: &dyn Environment,
+) -> Result<Rows, SqlError> {
+    let (mut values, mut memory) = (Vec::new(), MemoryMeter::default());
+    for mut row in rows {
+        row.resize(column_count, Value::Null);
+        let size = size_of_val(&row[..]) + row.iter().map(Value::get_size).sum::<usize>();
+        memory.replace_size(0, size, environment)?;
+        environment.record_work(size)?;
+        values.append(&mut row);
+    }
+    let mut values = values.into_iter();
+    Ok(Box::new(std::iter::from_fn(move || {
+        let _ = &memory;
+        (values.len() > 0).then(|| values.by_ref().take(column_count).collect())
+    })))
 }

@@ -1,5 +1,6 @@
 //! The `search_path` parameter, and lists of names in the same syntax.
 
+use serde::{Deserialize, Serialize};
 use tenure_protocol::statement::Settings;
 
 use crate::identifier::MAX_NAME_LENGTH;
@@ -8,7 +9,7 @@ pub const SEARCH_PATH_PARAMETER: &str = "search_path";
 pub(crate) const PUBLIC_SCHEMA: &str = "public";
 
 /// The schemas in which a name without one is looked up, in order. They need not exist.
-#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct SearchPath(Option<Vec<String>>);
 
 impl SearchPath {

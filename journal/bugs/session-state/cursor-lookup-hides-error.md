@@ -6,6 +6,7 @@
 
 **Cause.** After a failed `DECLARE`, psycopg looks the cursor up in that view before closing it, and the catalog lacks the view.
 
-**Fix.** The gateway, which alone knows the portals, answers exactly that query. Any other use of the view still gets `42P01`.
+**Fix.** The gateway, which alone knows the portals, first answered exactly that text. It now sends the named portals with a statement's settings, and
+the view reads them. A session without one sends nothing, and the list is omitted if the statement does not name the view.
 
 **Test.** `psycopg_can_look_up_a_cursor_before_closing_it` in `tests/drivers/cursors.rs`.

@@ -169,7 +169,6 @@ CREATE TABLE t (id int PRIMARY KEY, p int REFERENCES t ON UPDATE CASCADE, n nume
 CREATE TABLE c (n numeric REFERENCES t (n) ON UPDATE SET NULL);
 INSERT INTO t VALUES (2, NULL, 1), (3, 2, NULL), (4, 3, NULL);
 UPDATE t SET id = id - 1, p = 2;
--- refused
 UPDATE t SET n = 1.0 WHERE n = 1;
 -- refused
 CREATE TABLE d (at timestamp REFERENCES t (at));
@@ -182,3 +181,50 @@ CREATE VIEW v AS SELECT id, n FROM t GROUP BY id;
 ALTER TABLE t RENAME n TO m;
 -- refused
 ALTER TABLE t DROP CONSTRAINT t_pkey CASCADE;
+
+-- A key changes to an equal value in another form.
+CREATE EXTENSION IF NOT EXISTS citext;
+CREATE TABLE p (k citext PRIMARY KEY);
+CREATE TABLE c (a citext UNIQUE REFERENCES p ON UPDATE CASCADE, b citext REFERENCES p ON UPDATE SET NULL, c citext REFERENCES p, d citext REFERENCES p ON UPDATE RESTRICT);
+INSERT INTO p VALUES ('ab');
+INSERT INTO c SELECT k, k, k, k FROM p;
+UPDATE p SET k = k;
+UPDATE p SET k = 'AB';
+UPDATE c SET d = NULL;
+UPDATE p SET k = 'AB';
+SELECT a::text, b::text, c.c::text FROM c WHERE a = 'ab';
+DROP TABLE c, p;
+DROP EXTENSION citext;
+
+CREATE TABLE p (k interval PRIMARY KEY);
+CREATE TABLE c (a interval UNIQUE REFERENCES p ON UPDATE CASCADE, b interval REFERENCES p ON UPDATE SET NULL, c interval REFERENCES p, d interval REFERENCES p ON UPDATE RESTRICT);
+INSERT INTO p VALUES ('1 day');
+INSERT INTO c SELECT k, k, k, k FROM p;
+UPDATE p SET k = k;
+UPDATE p SET k = '24 hours';
+UPDATE c SET d = NULL;
+UPDATE p SET k = '24 hours';
+SELECT a::text, b::text, c.c::text FROM c WHERE a = '1 day';
+DROP TABLE c, p;
+
+CREATE TABLE p (k numeric[] PRIMARY KEY);
+CREATE TABLE c (a numeric[] UNIQUE REFERENCES p ON UPDATE CASCADE, b numeric[] REFERENCES p ON UPDATE SET NULL, c numeric[] REFERENCES p, d numeric[] REFERENCES p ON UPDATE RESTRICT);
+INSERT INTO p VALUES ('{1}');
+INSERT INTO c SELECT k, k, k, k FROM p;
+UPDATE p SET k = k;
+UPDATE p SET k = '{1.0}';
+UPDATE c SET d = NULL;
+UPDATE p SET k = '{1.0}';
+SELECT a::text, b::text, c.c::text FROM c WHERE a = '{1}';
+DROP TABLE c, p;
+
+CREATE TABLE p (k jsonb PRIMARY KEY);
+CREATE TABLE c (a jsonb UNIQUE REFERENCES p ON UPDATE CASCADE, b jsonb REFERENCES p ON UPDATE SET NULL, c jsonb REFERENCES p, d jsonb REFERENCES p ON UPDATE RESTRICT);
+INSERT INTO p VALUES ('1');
+INSERT INTO c SELECT k, k, k, k FROM p;
+UPDATE p SET k = k;
+UPDATE p SET k = '1.0';
+UPDATE c SET d = NULL;
+UPDATE p SET k = '1.0';
+SELECT a::text, b::text, c.c::text FROM c WHERE a = '1';
+DROP TABLE c, p;

@@ -88,3 +88,13 @@ CREATE DOMAIN positive AS int CHECK (VALUE > 0);
 CREATE TABLE t (n positive);
 -- refused
 CREATE FUNCTION f(t.n%TYPE) RETURNS int LANGUAGE sql AS 'SELECT 1';
+
+-- A value is checked before a trigger replaces it, and an ordered-set aggregate keeps its domain.
+CREATE DOMAIN positive AS int CHECK (VALUE > 0);
+CREATE TABLE t (n positive, g positive GENERATED ALWAYS AS (n + 1) STORED);
+CREATE FUNCTION set_value() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN NEW.n := 1; RETURN NEW; END $$;
+CREATE TRIGGER a BEFORE INSERT OR UPDATE ON t FOR EACH ROW EXECUTE FUNCTION set_value();
+INSERT INTO t VALUES (-3);
+INSERT INTO t VALUES (3);
+UPDATE t SET n = 0;
+SELECT pg_typeof(mode() WITHIN GROUP (ORDER BY n))::text, pg_typeof(percentile_disc(0.5) WITHIN GROUP (ORDER BY n))::text FROM t;

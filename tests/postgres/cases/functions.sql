@@ -198,3 +198,42 @@ CREATE FUNCTION list_rows() RETURNS SETOF t LANGUAGE sql AS 'TABLE t';
 CREATE VIEW v AS SELECT b FROM list_rows();
 -- refused
 ALTER TABLE t DROP a;
+
+-- A body without quotes and a parameter's default keep the search_path of their creation.
+CREATE SCHEMA other;
+CREATE TABLE t AS SELECT 1 AS n;
+CREATE TABLE other.t AS SELECT 2 AS n;
+CREATE SEQUENCE s;
+CREATE SEQUENCE other.s START 100;
+CREATE FUNCTION read_quoted() RETURNS int LANGUAGE plpgsql AS 'BEGIN RETURN n FROM t; END';
+CREATE FUNCTION read_unquoted(x bigint DEFAULT nextval('s'), y int DEFAULT read_quoted()) RETURNS text RETURN concat_ws(' ', x, y, (SELECT n FROM t), read_quoted(), nextval('s'));
+CREATE PROCEDURE add_ten() BEGIN ATOMIC UPDATE t SET n = n + 10; END;
+SET search_path = other;
+CALL public.add_ten();
+SELECT public.read_unquoted();
+RESET search_path;
+CREATE TEMP TABLE t AS SELECT 3 AS n;
+SELECT read_unquoted();
+DROP TABLE t;
+DROP SCHEMA other CASCADE;
+CREATE FUNCTION f(x timestamptz DEFAULT '2020-01-01 00:00+02', y timestamptz DEFAULT '-infinity', z date DEFAULT '2020-01-01') RETURNS timestamptz RETURN x;
+-- refused
+CREATE FUNCTION g(x timestamptz DEFAULT '2020-01-01') RETURNS timestamptz RETURN x;
+
+-- refused
+CREATE FUNCTION f() RETURNS timestamptz RETURN timestamptz '2020-01-01';
+
+-- A stored call has its function's defaults and volatility.
+CREATE FUNCTION f(x int DEFAULT 1) RETURNS int IMMUTABLE LANGUAGE sql AS 'SELECT x';
+CREATE TABLE t AS SELECT 1 AS id;
+ALTER TABLE t ADD n int DEFAULT f();
+CREATE OR REPLACE FUNCTION f(x int DEFAULT 1) RETURNS int IMMUTABLE LANGUAGE sql AS 'SELECT x + 1';
+SELECT * FROM t;
+BEGIN;
+-- refused
+CREATE OR REPLACE FUNCTION f(x int DEFAULT 5) RETURNS int IMMUTABLE LANGUAGE sql AS 'SELECT x';
+ROLLBACK;
+BEGIN;
+-- refused
+ALTER FUNCTION f VOLATILE;
+ROLLBACK;

@@ -56,3 +56,17 @@ SHOW app.tenant;
 SELECT set_config('app.tenant', n::text, false) FROM generate_series(1, 2) n;
 -- refused
 WITH twice AS (SELECT generate_series(1, 2)) SELECT pg_try_advisory_lock(2) FROM twice;
+
+-- pg_cursors lists the session's cursors.
+DECLARE held CURSOR WITH HOLD FOR SELECT 1;
+BEGIN;
+DECLARE first CURSOR FOR SELECT 1;
+SAVEPOINT s;
+DECLARE second CURSOR FOR SELECT 1;
+SELECT name, is_holdable, is_binary FROM PG_CURSORS WHERE name <> '';
+ROLLBACK TO s;
+SELECT name FROM pg_cursors WHERE name <> '';
+COMMIT;
+SELECT name FROM pg_cursors WHERE name <> '';
+CLOSE held;
+SELECT name FROM pg_cursors WHERE name <> '';

@@ -39,3 +39,5 @@ SELECT format('%5%');
 
 -- A name becomes a padded string only by assignment.
 SELECT greatest('b'::char(3), 'a'::name), coalesce('b'::varchar, 'a'::name);
+
+SELECT string_agg(DISTINCT x, NULL) FROM unnest(ARRAY['a', 'b', 'a']) x;

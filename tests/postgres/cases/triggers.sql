@@ -128,3 +128,31 @@ CREATE TABLE history (id serial PRIMARY KEY, day date, a text, b int);
 CREATE FUNCTION copy_row() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN INSERT INTO history VALUES (DEFAULT, '2020-01-01', NEW.*); RETURN NULL; END $$;
 CREATE TRIGGER a AFTER INSERT ON t FOR EACH ROW EXECUTE FUNCTION copy_row();
 INSERT INTO t VALUES ('x', 1);
+
+-- UPDATE OF names a generated column.
+CREATE TABLE t (id int PRIMARY KEY, a int, b int, g int GENERATED ALWAYS AS (a + id) STORED);
+CREATE TABLE events (description text);
+INSERT INTO t VALUES (1, 1, 1);
+CREATE FUNCTION log_event() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN INSERT INTO events VALUES (concat(TG_NAME, NEW)); RETURN NEW; END $$;
+CREATE TRIGGER a AFTER UPDATE OF g ON t FOR EACH ROW EXECUTE FUNCTION log_event();
+CREATE TRIGGER b AFTER UPDATE OF g ON t EXECUTE FUNCTION log_event();
+UPDATE t SET a = 2;
+UPDATE t SET b = 2;
+UPDATE t SET id = 2;
+CREATE TRIGGER c BEFORE UPDATE OF g ON t FOR EACH ROW EXECUTE FUNCTION log_event();
+UPDATE t SET b = 3;
+
+-- A condition on whole rows follows the table's columns.
+CREATE TABLE t (a int, version int);
+INSERT INTO t VALUES (1, 0);
+CREATE FUNCTION increment_version() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN NEW.version := NEW.version + 1; RETURN NEW; END $$;
+CREATE TRIGGER a BEFORE UPDATE ON t FOR EACH ROW WHEN (OLD.* IS DISTINCT FROM NEW.*) EXECUTE FUNCTION increment_version();
+CREATE TRIGGER b BEFORE UPDATE ON t FOR EACH ROW WHEN (to_jsonb(NEW) ? 'd') EXECUTE FUNCTION increment_version();
+ALTER TABLE t ADD b int;
+UPDATE t SET b = 1 RETURNING *;
+UPDATE t SET b = 1 RETURNING *;
+ALTER TABLE t ADD c serial;
+UPDATE t SET c = 5 RETURNING *;
+SELECT count(*) FROM pg_trigger WHERE pg_get_triggerdef(oid) ILIKE '%old.* is distinct from new.*%';
+ALTER TABLE t RENAME c TO d;
+UPDATE t SET d = 6 RETURNING *;

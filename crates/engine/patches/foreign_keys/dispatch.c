@@ -83,7 +83,10 @@ static void codeKeyAction(Dispatcher *p, QueuedKey *pKey, int isUpdate){
   }
   if( isUpdate ){
     for(int i=0; i<pFKey->nCol; i++){
-      CollSeq *pColl = pKey->pIndex ? sqlite3LocateCollSeq(pParse, pKey->pIndex->azColl[i]) : 0;
+      /* As in PostgreSQL, 1.0 is a change from 1. Only SQLite's own collations hide one. */
+      const char *zColl = pKey->pIndex ? pKey->pIndex->azColl[i] : "";
+      int hidesChange = sqlite3StrICmp(zColl, "NOCASE")==0 || sqlite3StrICmp(zColl, "RTRIM")==0;
+      CollSeq *pColl = hidesChange ? sqlite3LocateCollSeq(pParse, zColl) : 0;
       int iOffset = getImageOffset(pTab, getParentColumn(pKey, i));
       codeChangeTest(pParse, pTab, p->regImage, iOffset, pColl, lblChanged);
     }

@@ -38,6 +38,25 @@ async fn statement_stops_at_its_first_refused_allocation() {
     assert_eq!(client.query("SELECT count(*) FROM t").await, ["3000"]);
 }
 
+#[tokio::test]
+async fn pending_rows_of_functions_count_against_the_nodes_memory() {
+    static MEMORY: NodeMemory = NodeMemory::new(16 << 20, usize::MAX);
+    let fixture = create_fixture(&MEMORY, "SELECT 1").await;
+    let [mut client] = fixture.connect();
+    for call in [
+        "unnest(string_to_array(repeat('a', 30000), NULL))",
+        "regexp_matches(repeat('a', 100000), '((((((((((.*))))))))))', 'g')",
+    ] {
+        let sources = Vec::from_iter((0..30).map(|index| format!("{call} s{index}")));
+        let sql = format!("SELECT 1 FROM {} LIMIT 1", sources.join(", "));
+        client.expect_error(&sql, SqlState::OUT_OF_MEMORY).await;
+        assert_eq!(
+            client.query(&format!("SELECT 1 FROM {call} LIMIT 1")).await,
+            ["1"]
+        );
+    }
+}
+
 /// One row of a temp table changes repeatedly, so only the events grow.
 #[tokio::test]
 async fn foreign_key_events_count_against_the_nodes_memory() {

@@ -3,9 +3,9 @@
 
 use std::rc::Rc;
 
-use tenure_protocol::statement::{Format, TypeOid};
+use tenure_protocol::statement::{Format, Settings, TypeOid};
 use tenure_protocol::{SqlError, SqlState};
-use tenure_sql::{CommandTag, EngineStatement, Fetch};
+use tenure_sql::{CommandTag, EngineStatement, Fetch, OpenCursor, add_open_cursors};
 
 use super::Session;
 use super::batch::{Announcement, Response};
@@ -20,6 +20,20 @@ const QUERY: EngineStatement = EngineStatement {
 };
 
 impl Session {
+    /// Returns the settings for an execution of `sql`, with the rows of `pg_cursors`.
+    pub(super) fn create_settings(&self, sql: &[u8]) -> Settings {
+        let settings = self.parameters.get_settings();
+        let portals = self.portals.iter().filter(|(name, _)| !name.is_empty());
+        if portals.clone().next().is_none() {
+            return settings.clone();
+        }
+        let cursors = portals.map(|(name, portal)| OpenCursor {
+            name: name.to_string(),
+            is_holdable: portal.held_rows.is_some(),
+        });
+        add_open_cursors(settings, sql, cursors)
+    }
+
     /// Has the writer check a cursor's query and infer its types.
     pub(super) async fn describe_query(
         &mut self,

@@ -18,7 +18,6 @@ use super::transaction::Transaction;
 use crate::wire::{Interrupt, Outcome, backend};
 
 pub(super) const UNLOCK_ALL_QUERY: &str = "SELECT pg_advisory_unlock_all()";
-const CURSOR_LOOKUP_PREFIX: &str = "SELECT 1 FROM pg_catalog.pg_cursors WHERE name = '";
 
 impl Session {
     /// Describes a statement that the session runs itself.
@@ -165,17 +164,6 @@ impl Session {
         let column = Column::new("pg_advisory_unlock_all", tenure_sql::VOID);
         backend::write_row_description(&mut self.client.output, &[column], &[]);
         backend::write_text_row(&mut self.client.output, &[""]);
-        Ok(CommandTag("SELECT 1"))
-    }
-
-    pub(super) async fn answer_cursor_lookup(&mut self, name: String) -> Outcome<CommandTag> {
-        self.run_batch().await?;
-        let column = Column::new("?column?", oid::INT4);
-        backend::write_row_description(&mut self.client.output, &[column], &[]);
-        if !self.portals.contains_key(&*name) {
-            return Ok(CommandTag("SELECT 0"));
-        }
-        backend::write_text_row(&mut self.client.output, &["1"]);
         Ok(CommandTag("SELECT 1"))
     }
 
@@ -350,14 +338,4 @@ fn list_show_columns(statement: &Statement) -> Vec<Column> {
     };
     let create_column = |name: &str| Column::new(name, oid::TEXT);
     names.into_iter().map(create_column).collect()
-}
-
-/// Returns the cursor's name if `sql` is the query by which psycopg decides whether to close it.
-pub(super) fn parse_cursor_lookup(sql: &[u8]) -> Option<String> {
-    let (prefix, rest) = sql.split_at_checked(CURSOR_LOOKUP_PREFIX.len())?;
-    if !prefix.eq_ignore_ascii_case(CURSOR_LOOKUP_PREFIX.as_bytes()) {
-        return None;
-    }
-    let text = str::from_utf8(rest).ok()?.strip_suffix('\'')?;
-    (text.split("''").all(|part| !part.contains('\''))).then(|| text.replace("''", "'"))
 }

@@ -10,7 +10,6 @@ use tenure_sql::{
 
 use super::Session;
 use super::batch::{Announcement, Response, StepOutput};
-use super::local::parse_cursor_lookup;
 use super::portals::Arguments;
 use super::transaction::Transaction;
 use crate::routing::create_cancel_error;
@@ -110,19 +109,14 @@ impl Session {
             Statement::Engine(_) if self.is_needless_unlock(sql, &options) => {
                 Box::pin(self.answer_needless_unlock()).await?
             }
-            Statement::Engine(statement) => match parse_cursor_lookup(sql) {
-                Some(name) if matches!(options.announcement, Announcement::IfAny) => {
-                    Box::pin(self.answer_cursor_lookup(name)).await?
+            Statement::Engine(statement) => {
+                let execution = Execution::new(sql.clone());
+                if statement.tag == CommandTag::SELECT && may_call_set_config(sql) {
+                    Box::pin(self.apply_setting_calls(&execution)).await?;
                 }
-                _ => {
-                    let execution = Execution::new(sql.clone());
-                    if statement.tag == CommandTag::SELECT && may_call_set_config(sql) {
-                        Box::pin(self.apply_setting_calls(&execution)).await?;
-                    }
-                    self.push_execution(execution, statement, options);
-                    return Ok(());
-                }
-            },
+                self.push_execution(execution, statement, options);
+                return Ok(());
+            }
             Statement::Begin { options, tag } => {
                 self.begin_block(options).await?;
                 tag

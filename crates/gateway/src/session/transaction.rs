@@ -65,7 +65,7 @@ impl Session {
         if let Step::Execute(Execution { sql, settings, .. })
         | Step::Describe { sql, settings, .. } = &mut step
         {
-            *settings = self.parameters.get_settings().clone();
+            *settings = self.create_settings(sql);
             if self.handle.get_cluster_version() < SETTINGS_VERSION
                 && SearchPath::from_settings(settings)
                     .iter_schemas()

@@ -5,6 +5,7 @@ use std::sync::Arc;
 
 use smallvec::SmallVec;
 use tenure_protocol::{SqlError, SqlState};
+use tenure_sql::SearchPath;
 use tenure_sql::procedural::{
     ConflictPolicy, Datum, NestedStatement, RowShape, Variables, translate_nested,
 };
@@ -33,6 +34,7 @@ struct ProgramVariables<'a> {
     program: &'a Program,
     scope: Scope,
     slots: &'a [Slot],
+    creation_path: Option<&'a SearchPath>,
 }
 
 impl Variables for ProgramVariables<'_> {
@@ -43,6 +45,10 @@ impl Variables for ProgramVariables<'_> {
 
     fn get_conflict_policy(&self) -> ConflictPolicy {
         self.program.conflict_policy
+    }
+
+    fn find_creation_path(&self) -> Option<&SearchPath> {
+        self.creation_path
     }
 }
 
@@ -101,6 +107,8 @@ impl<H: Host> Frame<'_, H> {
             program: &self.compiled.program,
             scope: sql.scope,
             slots: &self.slots,
+            creation_path: (self.definition.has_standard_body)
+                .then_some(&self.definition.creation_path),
         };
         let prepared = prepare_text(self.host, &sql.text, &variables)?;
         let mut plans = plans.borrow_mut();

@@ -42,6 +42,8 @@ SELECT nspname AS schemaname, relname AS sequencename, pg_get_userbyid(relowner)
   seqincrement AS increment_by, seqcycle AS cycle, seqcache AS cache_size, pg_sequence_last_value(seqrelid) AS last_value
 FROM pg_sequence JOIN pg_class c ON c.oid = seqrelid JOIN pg_namespace n ON n.oid = relnamespace;
 
+CREATE VIEW pg_cursors AS SELECT name, is_holdable, false AS is_binary FROM tenure_cursors();
+
 CREATE VIEW pg_settings AS SELECT * FROM pg_show_all_settings();
 
 -- The counters are zero, as in PostgreSQL with track_counts off.

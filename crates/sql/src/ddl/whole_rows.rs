@@ -1,13 +1,16 @@
-//! Keeps the whole rows in a view, as in `to_json(t)`, up to date with the columns of their relation.
+//! Keeps the whole rows in a view or a trigger's condition, as in `to_json(t)`, up to date with the columns of their relation.
 
 use tenure_protocol::SqlError;
 
-use super::dependencies::list_dependents;
+use super::dependencies::{list_dependents, list_own_triggers};
+use super::drop::drop_object;
 use super::outline::Outline;
 use super::script::Script;
 use crate::cursor::Cursor;
 use crate::errors::create_unsupported_error;
 use crate::functions::WHOLE_ROW_FUNCTION;
+use crate::lexer::Lexer;
+use crate::procedural::trigger::TriggerStub;
 use crate::quoting::{quote_name, quote_string};
 use crate::resolve::MAX_FIELD_COUNT;
 use crate::schema::{ObjectKind, Relation, StoredObject};
@@ -44,7 +47,35 @@ pub(super) fn update_whole_rows(
             }
         }
     }
-    Ok(())
+    (list_own_triggers(script.schema, object)?.iter())
+        .try_for_each(|it| update_trigger_condition(script, it, relation))
+}
+
+fn update_trigger_condition(
+    script: &mut Script<'_>,
+    trigger: &StoredObject,
+    relation: &Relation,
+) -> Result<(), SqlError> {
+    let Some(mut stub) = TriggerStub::parse_stored(trigger) else {
+        return Ok(());
+    };
+    let Some(old_sql) = (stub.condition_sql.clone()).filter(|it| it.contains(WHOLE_ROW_FUNCTION))
+    else {
+        return Ok(());
+    };
+    let tokens = Vec::from_iter(Lexer::for_stored(&old_sql));
+    for [function, _, _header, _, alias] in tokens.array_windows() {
+        if function.text == WHOLE_ROW_FUNCTION {
+            let (old_text, new_text) =
+                replace_arguments(&old_sql[function.get_end_offset()..], alias.text, relation)?;
+            let translation = stub.trigger.condition.as_mut().map(|(_, sql)| sql);
+            for sql in stub.condition_sql.iter_mut().chain(translation) {
+                *sql = sql.replace(old_text, &new_text);
+            }
+        }
+    }
+    drop_object(script, trigger)?;
+    script.add_statement(stub.render_creation(trigger.namespace, &trigger.table_name))
 }
 
 /// Returns the parenthesized arguments at the start of `sql`, and those for the columns that `relation` has now.

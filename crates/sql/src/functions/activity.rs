@@ -1,4 +1,4 @@
-//! The rows of `pg_stat_activity` and `pg_locks`, and the functions that interrupt another session.
+//! The rows of `pg_stat_activity`, `pg_cursors` and `pg_locks`, and the functions that interrupt another session.
 
 use tenure_protocol::SqlError;
 use tenure_protocol::messages::activity::ActivityState;
@@ -6,6 +6,7 @@ use tenure_protocol::messages::activity::ActivityState;
 use super::datetime::create_timestamp;
 use super::{FunctionResult, Rows};
 use crate::environment::{Environment, LockObject, SessionSignal};
+use crate::open_cursors::list_open_cursors;
 use crate::schema::split_stored_name;
 use crate::search_path::PUBLIC_SCHEMA;
 use crate::value::Value;
@@ -44,6 +45,16 @@ pub(super) fn list_activity(
         ]);
     }
     Ok(Box::new(rows.into_iter()))
+}
+
+pub(super) fn list_cursors(
+    _: &[Value<'_>],
+    environment: &dyn Environment,
+) -> Result<Rows, SqlError> {
+    let cursors = list_open_cursors(&environment.get_settings())?.into_iter();
+    Ok(Box::new(
+        cursors.map(|it| vec![it.name.into(), it.is_holdable.into()]),
+    ))
 }
 
 pub(super) fn list_locks(_: &[Value<'_>], environment: &dyn Environment) -> Result<Rows, SqlError> {

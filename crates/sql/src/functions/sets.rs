@@ -19,6 +19,17 @@ pub(crate) struct SetFunction {
     pub name: &'static str,
     pub argument_count: usize,
     pub call: fn(&[Value<'_>], &dyn Environment) -> RowsResult,
+    /// The result of `call` holds no memory that would have to be reserved.
+    pub is_lazy: bool,
+}
+
+impl SetFunction {
+    const fn lazy(self) -> Self {
+        Self {
+            is_lazy: true,
+            ..self
+        }
+    }
 }
 
 const fn define_set(
@@ -30,6 +41,7 @@ const fn define_set(
         name,
         argument_count,
         call,
+        is_lazy: false,
     }
 }
 
@@ -39,16 +51,17 @@ pub(crate) static SET_FUNCTIONS: &[SetFunction] = &[
     define_set("unnest", 2, |arguments, environment| Ok(create_rows(read_elements(arguments, environment)?))),
     define_set("unnest_fields", 2, expand_records),
     define_set("expand_array", 2, expand_array),
-    define_set("generate_series", 3, generate_integers),
-    define_set("generate_subscripts", 3, generate_subscripts),
+    define_set("generate_series", 3, generate_integers).lazy(),
+    define_set("generate_subscripts", 3, generate_subscripts).lazy(),
     define_set("json_elements", 2, json_sets::generate_elements),
     define_set("json_members", 2, json_sets::generate_members),
     define_set("json_records", 2, json_sets::generate_records),
     define_set("regexp_matches", 3, regexp_matches::generate_matches),
     define_set("options", 2, split_options),
-    define_set(calls::STEP_ROWS, 1, calls::start_step_rows),
+    define_set(calls::STEP_ROWS, 1, calls::start_step_rows).lazy(),
     define_set("extensions", 0, |_, _| Ok(Box::new(super::EXTENSIONS.into_iter().map(|(name, version)| vec![name.into(), version.into()])))),
     define_set("sessions", 0, super::activity::list_activity),
+    define_set("cursors", 0, super::activity::list_cursors),
     define_set("locks", 0, super::activity::list_locks),
     define_set("settings", 0, |_, environment| Ok(Box::new(settings::list_settings(environment)?.into_iter()))),
 ];

@@ -9,9 +9,11 @@ use tenure_protocol::statement::TypeOid;
 use super::RowShape;
 use crate::codec::format_text;
 use crate::environment::Environment;
+use crate::errors::create_unsupported_error;
 use crate::routines::Volatility;
 use crate::schema::stored_catalog::{EntryKey, EntryKind};
 use crate::schema::{Namespace, format_stored_name, join_stored_name};
+use crate::search_path::SearchPath;
 use crate::types::{FIRST_USER_OID, RecordType, Type, UserType};
 
 /// Above the OIDs of other temp objects.
@@ -34,6 +36,12 @@ pub struct RoutineDefinition {
     pub returns_set: bool,
     pub language: Language,
     pub body: String,
+    /// It was written as `RETURN ...` or `BEGIN ATOMIC`.
+    #[serde(default)]
+    pub has_standard_body: bool,
+    /// Resolves the names in such a body and in the parameters' defaults.
+    #[serde(default)]
+    pub creation_path: SearchPath,
     pub volatility: Volatility,
     pub is_strict: bool,
     /// The name and the value of each `SET` clause.
@@ -85,6 +93,14 @@ pub enum Language {
     Plpgsql,
 }
 
+/// PostgreSQL converts such a literal once, and the stored text would give it another value in each session.
+pub(crate) fn create_time_literal_error() -> SqlError {
+    create_unsupported_error(
+        "a literal that depends on TimeZone or the clock, in a parameter's default or a body without quotes,",
+        "Write the UTC offset, or use now().",
+    )
+}
+
 impl ParameterMode {
     pub fn is_input(self) -> bool {
         matches!(self, Self::In | Self::InOut | Self::Variadic)
@@ -119,6 +135,8 @@ impl RoutineDefinition {
             returns_set: false,
             language: Language::Plpgsql,
             body: body.to_owned(),
+            has_standard_body: false,
+            creation_path: SearchPath::DEFAULT,
             volatility: Volatility::Volatile,
             is_strict: false,
             settings: Vec::new(),

@@ -5,6 +5,7 @@ use std::sync::Arc;
 use tenure_protocol::{SqlError, SqlState};
 
 use super::calls::BLOCK_FUNCTION;
+use super::definition::create_time_literal_error;
 use super::{Datum, NestedUse, RowShape};
 use crate::classify::{CommandTag, Statement, classify_statement};
 use crate::cursor::Cursor;
@@ -15,6 +16,7 @@ use crate::lexer::Token;
 use crate::quoting::decode_string;
 use crate::resolve::Resolver;
 use crate::schema::{RelationKind, Schema};
+use crate::search_path::SearchPath;
 use crate::translate::{
     DATA_COMMANDS, ResultShape, Translation, translate, translate_with_resolver,
 };
@@ -38,6 +40,11 @@ pub trait Variables {
     fn find_variable(&self, label: Option<&str>, name: &str) -> Option<(usize, &Datum)>;
 
     fn get_conflict_policy(&self) -> ConflictPolicy;
+
+    /// Returns the path that replaces the session's, if the statement belongs to a body without quotes.
+    fn find_creation_path(&self) -> Option<&SearchPath> {
+        None
+    }
 }
 
 /// The variable, or the field of one, that gives a parameter its value.
@@ -148,7 +155,10 @@ pub fn translate_nested(
             ));
         }
     };
+    let creation_path = variables.find_creation_path();
+    let schema = creation_path.map_or(schema, |it| schema.without_temp().with_search_path(it));
     let mut resolver = Resolver::new(schema, None, sql.len());
+    resolver.binds_object_names = creation_path.is_some();
     resolver.nested.variables = Some(variables);
     let (translation, columns) = match command {
         None => (None, Vec::new()),
@@ -165,6 +175,9 @@ pub fn translate_nested(
         }
         Some(_) => (Some(translate(sql, &[], schema)?), Vec::new()),
     };
+    if creation_path.is_some() && resolver.has_local_time_literal {
+        return Err(create_time_literal_error());
+    }
     let statement = NestedStatement {
         tag: command.map_or(CommandTag(""), |it| it.tag),
         can_write: translation.as_ref().is_some_and(|it| {

@@ -13,11 +13,12 @@ use super::calls::TRIGGER_FUNCTION;
 use super::calls::render_routine_id;
 use super::{Datum, RowShape};
 use crate::codec::array::build_array;
-use crate::environment::NoEnvironment;
+use crate::domain_checks::check_domain_value;
+use crate::environment::{Environment, NoEnvironment};
 use crate::quoting::quote_name;
 use crate::quoting::quote_string;
 use crate::schema::definition::{Marker, Parser};
-use crate::schema::{Namespace, Schema, StoredObject, split_stored_name};
+use crate::schema::{Generation, Namespace, Schema, StoredObject, split_stored_name};
 use crate::search_path::PUBLIC_SCHEMA;
 use crate::types::Type;
 use crate::value::Value;
@@ -225,6 +226,25 @@ pub struct LoadedTrigger {
     pub schema_name: String,
     /// `TG_ARGV`.
     pub arguments: Datum,
+    /// The columns with a domain whose new values the function can replace.
+    domain_indexes: Vec<usize>,
+}
+
+impl LoadedTrigger {
+    /// PostgreSQL checks a value's domain before the triggers, and the table's definition only after them.
+    pub fn check_domains(
+        &self,
+        new_row: &[Value<'_>],
+        environment: &dyn Environment,
+    ) -> Result<(), SqlError> {
+        self.domain_indexes.iter().try_for_each(|&index| {
+            check_domain_value(
+                &new_row[index],
+                self.shape.fields[index].domain_oid,
+                environment,
+            )
+        })
+    }
 }
 
 impl Schema<'_> {
@@ -294,7 +314,11 @@ impl Schema<'_> {
             [] => Value::Null,
             texts => build_array(0, texts.iter().map(String::as_str), &NoEnvironment)?,
         };
+        let domain_indexes = (table.columns.iter().enumerate())
+            .filter(|(_, it)| it.domain_oid.is_some() && it.generation != Generation::Computed)
+            .filter_map(|(index, _)| (definition.timing != TriggerTiming::After).then_some(index));
         Ok(LoadedTrigger {
+            domain_indexes: domain_indexes.collect(),
             shape: RowShape::from_user_type(&row_type).into(),
             table_oid: self
                 .find_relation_oid(namespace, &table.name)?

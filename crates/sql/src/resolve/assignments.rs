@@ -105,8 +105,6 @@ impl Resolver<'_> {
                 });
             }
         }
-        (assignments.iter().flat_map(|it| &it.column_indexes))
-            .try_for_each(|index| self.refuse_equal_key_change(target, *index))?;
         Ok(assignments)
     }
 

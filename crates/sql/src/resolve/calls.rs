@@ -195,7 +195,9 @@ impl Resolver<'_> {
             aggregate.order.clear();
         } else if name == "string_agg" && is_distinct {
             let array = self.collect_values(aggregate, arguments.remove(0))?;
-            return self.call_function("array_to_string", vec![array, arguments.remove(0)]);
+            let separator =
+                Expression::from_syntax(&["ifnull(", ", '')"], [arguments.remove(0)], Type::Text);
+            return self.call_function("array_to_string", vec![array, separator]);
         }
         let stacks_arrays = name == "array_agg" && matches!(arguments[0].data_type, Type::Array(_));
         let value = self.register_aggregate(aggregate, arguments)?;

@@ -24,7 +24,6 @@ mod from;
 mod grouping;
 mod insert;
 mod joins;
-mod key_changes;
 mod late_calls;
 mod lazy_tables;
 mod legacy_values;
@@ -117,6 +116,8 @@ pub(crate) struct Resolver<'a> {
     inserted_row: Option<system_columns::InsertedRow>,
     /// The expression is a default.
     pub is_default: bool,
+    /// The text is a part of a routine whose names PostgreSQL binds at its creation.
+    pub binds_object_names: bool,
     /// The calls of `nextval` and `setval` so far.
     sequence_change_count: usize,
     /// If present, collects the types of the branches to which PostgreSQL's planner may reduce a `CASE`
@@ -162,6 +163,7 @@ impl<'a> Resolver<'a> {
             allows_advisory_call: false,
             inserted_row: None,
             is_default: false,
+            binds_object_names: false,
             sequence_change_count: 0,
             foldable_branch_types: None,
             read_relations: Vec::new(),

@@ -30,7 +30,7 @@ impl Resolver<'_> {
                 Ok(None)
             }
             Type::REGTYPE => self.bind_type(name),
-            _ if self.stored_in.is_none() => Ok(None),
+            _ if self.stored_in.is_none() && !self.binds_object_names => Ok(None),
             Type::REGCLASS => self.bind_relation(name).map(Some),
             Type::Array(element) if element.get_type() == Type::REGTYPE => {
                 self.check_built_in_types(name).map(|()| None)

@@ -71,8 +71,12 @@ impl Resolver<'_> {
             window: None,
             level: self.get_level(),
         };
+        let domain_oid = value.domain_oid.filter(|_| name != "percentile_cont");
+        let value_type = value.data_type.without_modifier();
         let mut arguments = vec![self.collect_values(aggregate, value)?];
         arguments.extend(self.resolve_each(list_argument_values(&list.args)?)?);
-        self.call_function(&format!("tenure_{name}"), arguments)
+        let result = self.call_function(&format!("tenure_{name}"), arguments)?;
+        let is_element = result.data_type.without_modifier() == value_type;
+        Ok(result.with_domain(domain_oid.filter(|_| is_element)))
     }
 }

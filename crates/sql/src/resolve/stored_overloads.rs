@@ -15,6 +15,7 @@ use crate::routines::{
 };
 use crate::schema::Namespace;
 use crate::search_path::PUBLIC_SCHEMA;
+use crate::search_path::SearchPath;
 use crate::tree::{Expression, ExpressionKind};
 use crate::types::Type;
 
@@ -243,7 +244,10 @@ impl Resolver<'_> {
             }
             let (value, context) = match &parameter.default {
                 Some(default) if values.is_empty() => (
-                    self.resolve_parameter_default(default)?,
+                    self.resolve_parameter_default(
+                        default,
+                        &candidate.routine.definition.creation_path,
+                    )?,
                     CastContext::Assignment,
                 ),
                 _ if candidate.collects_elements && parameter.mode == ParameterMode::Variadic => {
@@ -262,8 +266,28 @@ impl Resolver<'_> {
     }
 
     /// `CREATE FUNCTION` has checked that `source` names no column.
-    fn resolve_parameter_default(&mut self, source: &str) -> Result<Expression> {
+    fn resolve_parameter_default(
+        &mut self,
+        source: &str,
+        creation_path: &SearchPath,
+    ) -> Result<Expression> {
         self.charge_work(super::NODE_WORK * source.len())?;
-        self.resolve_expression(&parse_expression(source)?)
+        let source = parse_expression(source)?;
+        // The resolver cannot borrow `creation_path`, so another one continues its lists.
+        let mut resolver = Resolver::new(
+            self.schema.with_search_path(creation_path),
+            self.stored_in,
+            0,
+        );
+        resolver.binds_object_names = true;
+        (resolver.depth, resolver.remaining_work) = (self.depth, self.remaining_work);
+        resolver.record_types = std::mem::take(&mut self.record_types);
+        let result = resolver.resolve_expression(&source);
+        (self.record_types, self.remaining_work) = (resolver.record_types, resolver.remaining_work);
+        self.sequence_change_count += resolver.sequence_change_count;
+        self.nested.has_call |= resolver.nested.has_call;
+        self.nested.has_volatile_call |= resolver.nested.has_volatile_call;
+        self.nested.interleaved_call_count += usize::from(resolver.nested.has_volatile_call);
+        result
     }
 }

@@ -32,6 +32,7 @@ pub(super) static CATALOG_FUNCTIONS: &[Signature] = &[
         ("pid", INT4), ("usename", NAME), ("application_name", TEXT), ("client_addr", TEXT), ("client_port", INT4), ("backend_start", TIMESTAMPTZ),
         ("xact_start", TIMESTAMPTZ), ("query_start", TIMESTAMPTZ), ("state_change", TIMESTAMPTZ), ("state", TEXT), ("query", TEXT),
     ]).stable(),
+    define("tenure_cursors", &[], ANY, "'cursors', 2").returning_rows(&[("name", TEXT), ("is_holdable", BOOL)]).stable(),
     define("tenure_locks", &[], ANY, "'locks', 9").returning_rows(&[
         ("locktype", TEXT), ("pid", INT4), ("mode", TEXT), ("granted", BOOL), ("schema_name", NAME), ("table_name", NAME),
         ("classid", OID), ("objid", OID), ("objsubid", INT2),

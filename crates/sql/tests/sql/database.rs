@@ -8,7 +8,7 @@ use rusqlite::functions::FunctionFlags;
 use rusqlite::types::{Value as StoredValue, ValueRef};
 use rusqlite::{Connection, config::DbConfig};
 use tenure_protocol::SqlError;
-use tenure_protocol::statement::{Column, Format, TypeOid};
+use tenure_protocol::statement::{Column, Format, Settings, TypeOid};
 use tenure_sql::schema::{
     CatalogCache, Row, Schema, SchemaCache, SchemaSource, load_user_type, update_stored_catalog,
 };
@@ -52,6 +52,13 @@ fn get_current_database() -> (Database, CatalogCache) {
 impl Environment for FixedEnvironment {
     fn get_unix_time_micros(&self) -> i64 {
         1_714_979_289_500_000
+    }
+
+    fn get_settings(&self) -> Settings {
+        Settings::from_iter([(
+            tenure_sql::settings::SESSION_AUTHORIZATION,
+            &*self.get_database_name(),
+        )])
     }
 
     fn get_catalog(&self) -> Result<Arc<dyn SystemCatalog>, SqlError> {

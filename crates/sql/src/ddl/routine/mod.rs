@@ -18,7 +18,7 @@ use super::script::Script;
 use crate::compile::compile_table_expression;
 use crate::errors::create_unsupported_error;
 use crate::procedural::calls::{CHECK_FUNCTION, render_routine_id};
-use crate::procedural::definition::FIRST_TEMP_ROUTINE_OID;
+use crate::procedural::definition::{FIRST_TEMP_ROUTINE_OID, create_time_literal_error};
 use crate::procedural::lookup::TEMP_ROUTINE_PREFIX;
 use crate::procedural::{
     Language, Parameter, ParameterMode, RoutineDefinition, RoutineResult, StoredRoutine,
@@ -134,6 +134,7 @@ fn resolve_definition(
     schema: Schema<'_>,
 ) -> Result<RoutineDefinition, SqlError> {
     let mut definition = syntax.definition;
+    definition.creation_path = schema.search_path.clone();
     definition.parameters = syntax
         .parameters
         .iter()
@@ -237,9 +238,12 @@ fn check_parameters(definition: &RoutineDefinition, schema: Schema<'_>) -> Resul
                 "Use a composite type.",
             ));
         } else {
-            default.iter().try_for_each(|source| {
-                compile_table_expression(source, None, Some(*data_type), schema).map(drop)
-            })?;
+            if let Some(source) = default
+                && compile_table_expression(source, None, Some(*data_type), schema)?
+                    .has_local_time_literal
+            {
+                return Err(create_time_literal_error());
+            }
             continue;
         };
         return Err(create_definition_error(problem));
@@ -300,6 +304,31 @@ fn check_replacement(
     }
 }
 
+/// A stored call contains the defaults of `old`, and SQLite evaluates it as often as that one's volatility requires.
+fn check_stored_calls(
+    schema: Schema<'_>,
+    old: &StoredRoutine,
+    new: &RoutineDefinition,
+) -> Result<(), SqlError> {
+    let mut input_pairs = old.definition.iter_inputs().zip(new.iter_inputs());
+    let change = if input_pairs
+        .any(|(old, new)| old.default.is_some() && old.default != new.default)
+    {
+        "changing a parameter's default in"
+    } else if new.volatility > old.definition.volatility && new.result != RoutineResult::Trigger {
+        "raising the volatility of"
+    } else {
+        return Ok(());
+    };
+    match (schema.list_objects("instr(sql, ?1)", &[&render_routine_id(old.oid)])?).first() {
+        Some(caller) => Err(create_unsupported_error(
+            &format!("{change} a function that {caller} calls"),
+            "Drop the caller, and create it again afterwards.",
+        )),
+        None => Ok(()),
+    }
+}
+
 fn format_temp_view_name(oid: u32) -> String {
     qualify_name(Namespace::Temp, &format!("{TEMP_ROUTINE_PREFIX}{oid}"))
 }
@@ -321,6 +350,7 @@ fn replace_routine(
     old: &StoredRoutine,
     definition: RoutineDefinition,
 ) -> Result<(), SqlError> {
+    check_stored_calls(script.schema, old, &definition)?;
     if old.get_namespace() == Namespace::Temp {
         script.add_statement(format!("DROP VIEW {}", format_temp_view_name(old.oid)))?;
         return create_temp_routine(

@@ -255,6 +255,7 @@ fn take_clauses(
                 ));
             }
             body = Some(take_standard_body(parser)?);
+            definition.has_standard_body = true;
         } else {
             take_option(parser, definition)?;
         }

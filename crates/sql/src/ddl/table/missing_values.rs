@@ -4,6 +4,7 @@ use tenure_protocol::{ClusterVersion, SqlState};
 
 use super::TableEditor;
 use crate::ddl::script::render_error;
+use crate::procedural::calls::iter_routine_ids;
 use crate::quoting::quote_name;
 use crate::schema::Namespace;
 use crate::schema::definition::MissingValue;
@@ -14,7 +15,9 @@ const MISSING_VALUES_VERSION: ClusterVersion = ClusterVersion(5);
 impl TableEditor<'_, '_> {
     /// Gives the stored rows the present value of a new column's default, which is not volatile.
     pub(super) fn evaluate_default_once(&mut self, index: usize) {
-        if !self.can_store_missing_values() {
+        // An edit of the schema cannot run a stored function.
+        let sql = self.current.table.columns[index].get_missing_sql();
+        if !self.can_store_missing_values() || iter_routine_ids(sql).next().is_some() {
             self.needs_rebuild = true;
             return;
         }

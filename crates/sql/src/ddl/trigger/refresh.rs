@@ -11,6 +11,7 @@ use crate::ddl::script::Script;
 use crate::ddl::table::add_null_orders;
 use crate::functions::WHOLE_ROW_FUNCTION;
 use crate::lexer::Lexer;
+use crate::procedural::trigger::TriggerStub;
 use crate::quoting::{quote_name, quote_string};
 use crate::schema::definition::{MARKER_PREFIX, TriggerDefinition};
 use crate::schema::{Column, ObjectKind, Relation, StoredObject, may_have_star};
@@ -131,6 +132,7 @@ fn find_outdated_part(trigger: &StoredObject, old: &Relation, new: &Relation) ->
     }
     if pair_columns(old, new).count() < new.columns.len()
         && TriggerDefinition::parse_stored(sql).is_none()
+        && TriggerStub::parse_stored(trigger).is_none()
         && (trigger.table_name == old.name
             || sql.contains(&format!("{} AS ", quote_name(&old.name))))
         && (may_have_star(sql, &old.columns) || sql.contains(WHOLE_ROW_FUNCTION))
