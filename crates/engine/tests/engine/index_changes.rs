@@ -146,6 +146,48 @@ async fn write_during(
     write_count
 }
 
+fn format_function(body: &str) -> String {
+    format!("CREATE OR REPLACE FUNCTION fold(s text) RETURNS text IMMUTABLE LANGUAGE {body}")
+}
+
+#[tokio::test]
+async fn index_that_calls_a_function_is_built_beside_writes() {
+    for (body, keys) in [
+        ("sql AS 'SELECT upper(s)'", "(fold(label))"),
+        (
+            "plpgsql AS 'BEGIN RETURN upper(s); END'",
+            "(label) WHERE fold(label) > '4'",
+        ),
+    ] {
+        let fixture = create_fixture().await;
+        let ([mut client], sql) = (
+            fixture.connect(),
+            format!("CREATE INDEX t_label ON t{keys}"),
+        );
+        client.query(&format_function(body)).await;
+        assert!(write_during(&fixture, client.query(&sql), 0, false).await > 2);
+        assert_index_count(&fixture, "1").await;
+    }
+}
+
+#[tokio::test]
+async fn replaced_function_restarts_the_build() {
+    let fixture = create_fixture().await;
+    let [mut client] = fixture.connect();
+    client
+        .query(&format_function("sql AS 'SELECT upper(s)'"))
+        .await;
+    let mut request = pin!(client.query("CREATE INDEX t_label ON t(fold(label))"));
+    write_during_load(
+        &fixture,
+        request.as_mut(),
+        &format_function("sql AS 'SELECT reverse(s)'"),
+    )
+    .await;
+    request.await;
+    assert_index_count(&fixture, "1").await;
+}
+
 #[tokio::test]
 async fn every_kind_of_index_is_built_and_dropped_beside_writes() {
     let rowid_table = format!("({COLUMNS}, doubled INT GENERATED ALWAYS AS (value * 2) VIRTUAL)");

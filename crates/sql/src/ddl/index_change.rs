@@ -2,6 +2,7 @@
 
 use super::script::is_catalog_update;
 use crate::cursor::Cursor;
+use crate::procedural::calls::iter_routine_ids;
 use crate::translate::Translation;
 
 /// A `CREATE INDEX` or `DROP INDEX` in the main database. Its names are SQLite's.
@@ -18,6 +19,7 @@ pub enum IndexAction {
         table_name: String,
         /// One of the translation's.
         statement: String,
+        calls_routine: bool,
     },
     Drop {
         index_names: Vec<String>,
@@ -36,6 +38,7 @@ pub fn find_index_change(sql: &str, translation: &Translation) -> Option<IndexCh
         IndexAction::Create {
             index_name,
             table_name,
+            calls_routine: iter_routine_ids(&statement).count() > 0,
             statement,
         }
     } else if cursor.accept("DROP INDEX") {

@@ -21,6 +21,7 @@ use crate::coroutine::{self, record_work};
 use crate::locks::WriteGuard;
 use crate::memory::free_memory;
 use crate::pages::Snapshot;
+use crate::request::nested::serve_query_calls;
 use crate::request::scope::RequestContext;
 use crate::row_tracker::{ChangedRows, RowTracker};
 use crate::sqlite::{EntryOperation, IndexQuery, IndexTree, PreparedIndexChange, Statement};
@@ -147,7 +148,7 @@ impl<'a> IndexBuild<'a> {
     }
 
     /// Runs on a coroutine.
-    fn sort_entries(&self) -> Result<SortedEntries, SqlError> {
+    fn sort_entries(&mut self) -> Result<SortedEntries, SqlError> {
         let (handle, order) = (
             &self.reader.connection.handle,
             self.index.tree.describe_order()?,
@@ -158,9 +159,12 @@ impl<'a> IndexBuild<'a> {
         let max_size = self.context.shared.config.limits.spill_threshold_bytes;
         while has_more {
             let mut chunk = EntryBatch::default();
-            while has_more && chunk.get_size() <= max_size / 16 {
-                has_more = chunk.read_entry(&mut query)?;
-            }
+            serve_query_calls(self.context, &mut self.reader.connection, || {
+                while has_more && chunk.get_size() <= max_size / 16 {
+                    has_more = chunk.read_entry(&mut query)?;
+                }
+                Ok::<_, SqlError>(())
+            })?;
             sorter.add_chunk(chunk)?;
         }
         sorter.finish(max_size / 2)
@@ -238,7 +242,11 @@ impl<'a> IndexBuild<'a> {
             &self.definition.statement,
             snapshot.get_version().schema_lsn,
         );
-        lookup.take_if(|(_, lsn)| *lsn != schema_lsn);
+        // Until the index exists, nothing keeps its functions from being replaced.
+        if lookup.take_if(|(_, lsn)| *lsn != schema_lsn).is_some() && self.definition.calls_routine
+        {
+            return Err(BuildError::Outdated);
+        }
         connection.release_snapshot()?;
         connection.view.open_transaction_snapshot(snapshot, false);
         if lookup.is_none() {
@@ -276,14 +284,20 @@ impl<'a> IndexBuild<'a> {
                 .lookup
                 .as_mut()
                 .expect("the reader has a snapshot");
+            // SQL functions look up routines and types on the connection that the task has last used.
+            let handle = Rc::downgrade(&self.reader.connection.handle);
+            self.context.task.environment.handle.replace(handle);
             let mut batch = EntryBatch::default();
             read_concurrently(self.context, batch_rows, |row| {
                 if batch.is_full() {
                     postponed_rows.push(row.clone());
                     return Ok(());
                 }
-                let result =
-                    (lookup.bind_parameter(0, row)).and_then(|()| batch.read_entry(lookup));
+                let result = (lookup.bind_parameter(0, row)).and_then(|()| {
+                    serve_query_calls(self.context, &mut self.reader.connection, || {
+                        batch.read_entry(lookup)
+                    })
+                });
                 lookup.reset();
                 result.map(drop)
             })

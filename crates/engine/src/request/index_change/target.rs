@@ -29,6 +29,7 @@ pub(super) struct IndexDefinition {
     pub index_name: String,
     pub table: SchemaRow,
     pub has_rowids: bool,
+    pub calls_routine: bool,
 }
 
 /// A row of `sqlite_schema`.
@@ -117,6 +118,7 @@ fn resolve_change(
         IndexAction::Create {
             statement,
             index_name,
+            calls_routine,
             ..
         } => {
             const SQL: &str = "SELECT NOT wr FROM pragma_table_list(?1) WHERE schema = 'main'";
@@ -124,6 +126,7 @@ fn resolve_change(
             TargetKind::Create(IndexDefinition {
                 statement,
                 index_name,
+                calls_routine,
                 has_rowids: handle
                     .run_trusted(|it| it.query_row(SQL, [&table.table_name], |row| row.get(0)))?,
                 table,
