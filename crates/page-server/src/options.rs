@@ -11,8 +11,8 @@ use tenure_protocol::Role;
 use crate::{Config, Error, PageServer, open_object_store};
 
 const MAX_DEFAULT_THREAD_COUNT: usize = 4;
-/// A thread that writes a layer waits for file operations on this pool. Uploads, merges, imports and the
-/// recovery of a bundle take at most 102 threads together, so they cannot exhaust it.
+/// A thread that writes a layer waits for file operations on this pool. Uploads, merges, imports, the disk cache
+/// and the recovery of a bundle take at most 112 threads together, so they cannot exhaust it.
 const MAX_BLOCKING_THREAD_COUNT: usize = 128;
 
 #[derive(Clone, Debug, clap::Args)]

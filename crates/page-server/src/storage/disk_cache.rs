@@ -16,6 +16,7 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 use tokio::sync::Semaphore;
+use tokio::task::JoinHandle;
 
 use super::{BlockKey, BlockPointer};
 
@@ -24,6 +25,9 @@ const FILE_NAME: &str = "block-cache";
 const ALIGNMENT: u64 = 4096;
 const MAX_PENDING_READ_COUNT: usize = 128;
 const MAX_PENDING_WRITE_COUNT: usize = 32;
+/// A hung disk blocks at most these threads.
+const MAX_RUNNING_READ_COUNT: usize = 8;
+const MAX_RUNNING_WRITE_COUNT: usize = 2;
 const READ_TIMEOUT: Duration = Duration::from_millis(250);
 
 #[derive(Debug)]
@@ -33,6 +37,8 @@ pub struct DiskCache {
     ring: Mutex<Ring>,
     read_permits: Arc<Semaphore>,
     write_permits: Arc<Semaphore>,
+    read_thread_permits: Arc<Semaphore>,
+    write_thread_permits: Arc<Semaphore>,
 }
 
 /// Positions count every byte ever allocated. The file offset is the position modulo the capacity.
@@ -79,6 +85,8 @@ impl DiskCache {
             ring: Mutex::default(),
             read_permits: Arc::new(Semaphore::new(MAX_PENDING_READ_COUNT)),
             write_permits: Arc::new(Semaphore::new(MAX_PENDING_WRITE_COUNT)),
+            read_thread_permits: Arc::new(Semaphore::new(MAX_RUNNING_READ_COUNT)),
+            write_thread_permits: Arc::new(Semaphore::new(MAX_RUNNING_WRITE_COUNT)),
         })
     }
 
@@ -102,7 +110,7 @@ impl DiskCache {
             return misses;
         };
         let cache = Arc::clone(self);
-        let task = tokio::task::spawn_blocking(move || {
+        let task = spawn_with_permit(Arc::clone(&self.read_thread_permits), move || {
             let _permit = permit;
             let requests = requests.iter().zip(positions);
             requests
@@ -110,7 +118,7 @@ impl DiskCache {
                 .collect()
         });
         match tokio::time::timeout(READ_TIMEOUT, task).await {
-            Ok(Ok(blocks)) => blocks,
+            Ok(Ok(Some(blocks))) => blocks,
             _ => misses,
         }
     }
@@ -121,7 +129,7 @@ impl DiskCache {
             && let Ok(permit) = Arc::clone(&self.write_permits).try_acquire_owned()
         {
             let cache = Arc::clone(self);
-            tokio::task::spawn_blocking(move || {
+            spawn_with_permit(Arc::clone(&self.write_thread_permits), move || {
                 let _permit = permit;
                 if let Err(error) = blocks
                     .iter()
@@ -149,4 +157,20 @@ impl DiskCache {
         let position = self.ring.lock().allocate(key, size, self.capacity);
         self.file.write_all_at(block, position % self.capacity)
     }
+}
+
+/// Holds one of `permits` until `function` returns.
+fn spawn_with_permit<T: Send + 'static>(
+    permits: Arc<Semaphore>,
+    function: impl FnOnce() -> T + Send + 'static,
+) -> JoinHandle<Option<T>> {
+    tokio::spawn(async move {
+        let permit = permits.acquire_owned().await;
+        tokio::task::spawn_blocking(move || {
+            let _permit = permit;
+            function()
+        })
+        .await
+        .ok()
+    })
 }

@@ -31,6 +31,7 @@ use futures::TryStreamExt;
 use object_store::{GetOptions, ObjectStore, coalesce_ranges, collect_bytes};
 use serde::{Deserialize, Serialize};
 use tenure_protocol::DatabaseId;
+use tokio::sync::Semaphore;
 
 use crate::ownership::{OwnerObject, Ownership};
 use crate::store_client::StoreClient;
@@ -51,6 +52,8 @@ const CACHE_ENTRY_OVERHEAD: u64 = 128;
 const TYPICAL_BLOCK_SIZE: u64 = 8 << 10;
 /// Two blocks share a request if at most this many bytes lie between them.
 const MAX_COALESCED_GAP: u64 = 256 << 10;
+/// Each read of a directory store takes a thread.
+const MAX_FILE_READ_COUNT: usize = 16;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct BlockPointer {
@@ -124,6 +127,7 @@ pub struct Storage {
     pub write_barrier: Arc<WriteBarrier>,
     memory_cache: Arc<quick_cache::sync::Cache<BlockKey, Bytes, BlockWeighter>>,
     disk_cache: Arc<DiskCache>,
+    file_read_permits: Arc<Semaphore>,
     upload_window: Arc<UploadWindow>,
     write_health: Arc<WriteHealth>,
     recent_writes: Arc<RecentWrites>,
@@ -161,6 +165,7 @@ impl Storage {
             write_barrier: Arc::default(),
             memory_cache: Arc::new(memory_cache),
             disk_cache: Arc::new(disk_cache),
+            file_read_permits: Arc::new(Semaphore::new(MAX_FILE_READ_COUNT)),
             upload_window: Arc::default(),
             write_health: Arc::default(),
             recent_writes: Arc::default(),
@@ -284,6 +289,7 @@ impl Storage {
     ) -> Result<Vec<Bytes>, StorageError> {
         let (store, path) = (&self.client.object_store, &part.get_path());
         if self.client.object_directory.is_some() {
+            let _permit = self.file_read_permits.acquire().await;
             let blocks = store.get_ranges(path, &ranges).await?;
             blocks.iter().for_each(|it| self.count_received_bytes(it));
             return Ok(blocks);

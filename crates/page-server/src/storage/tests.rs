@@ -167,6 +167,31 @@ async fn object_of_several_parts_is_read_and_deleted_whole() {
 }
 
 #[tokio::test]
+async fn concurrent_reads_of_a_directory_take_few_threads() {
+    let root = TempDir::new().unwrap();
+    let (storage, _) = open_directory_storage(&root);
+    let (writer, pointers) = write_large_object(&storage).await;
+    let finish = tokio::task::spawn_blocking(|| writer.finish());
+    let object = finish.await.unwrap().unwrap();
+    let count_threads = move || {
+        let (sender, receiver) = std::sync::mpsc::channel();
+        let mut builder = tokio::runtime::Builder::new_current_thread();
+        builder.on_thread_start(move || {
+            sender.send(()).unwrap();
+            // No thread becomes idle while the reads start, as on a slow disk.
+            std::thread::sleep(std::time::Duration::from_millis(100));
+        });
+        let read_block = async |_| storage.fetch_blocks(object, &pointers[..1]).await.map(drop);
+        let reads = futures::future::try_join_all((0..100).map(read_block));
+        builder.build().unwrap().block_on(reads).unwrap();
+        receiver.try_iter().count()
+    };
+    let thread_count = tokio::task::spawn_blocking(count_threads).await.unwrap();
+    // A thread becomes idle only after it has returned its result.
+    assert!(thread_count <= 4 * MAX_FILE_READ_COUNT, "{thread_count}");
+}
+
+#[tokio::test]
 async fn dropped_writer_deletes_its_parts() {
     let root = TempDir::new().unwrap();
     let (storage, index_directory) = open_directory_storage(&root);
