@@ -8,7 +8,6 @@ mod fleet_migration;
 mod handoff;
 mod idle_leases;
 mod isolation_settings;
-mod known_issues;
 mod lifecycle;
 mod limit_settings;
 mod notifications;

@@ -6,6 +6,7 @@ mod formats;
 mod generated_schemas;
 mod handoffs;
 mod imported_definitions;
+mod imported_functions;
 mod imported_values;
 mod index_builds;
 mod large_transactions;

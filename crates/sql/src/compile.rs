@@ -86,6 +86,13 @@ pub(crate) fn compile_stored_query(
         }
     }
     for data_type in query.list_types() {
+        if stored_in.is_none() && resolver.has_domain_array && matches!(data_type, Type::Array(_)) {
+            let feature = "CREATE TABLE AS with an array of a domain";
+            return Err(create_unsupported_error(
+                feature,
+                "Cast the elements to the base type.",
+            ));
+        }
         if [Some(data_type), data_type.get_element_type()]
             .iter()
             .any(|it| {

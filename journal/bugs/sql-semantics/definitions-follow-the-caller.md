@@ -11,3 +11,7 @@ An independent reader (a model) found these. The cases are in `tests/postgres/ca
 | A trigger could replace a value that violated its domain | The table checks domains after the triggers | They are also checked before |
 | `ADD COLUMN` failed under `WHEN (OLD.* IS DISTINCT FROM NEW.*)` | The condition lists the columns | It is updated like a view |
 | 40 joined calls of `unnest` ended a node | Their pending rows were not charged | `pending_rows_of_functions_count_against_the_nodes_memory` |
+| After two tables swapped names, `BEGIN ATOMIC` used the other one | The body is text | A rename of a name in it is refused |
+| `mode` lost its argument's domain, and `CREATE TABLE AS` that of an array's elements | No type is an array of a domain | `mode` keeps it, and such a table is refused |
+
+A temp table that is created during another session's `DROP TYPE` is unreadable afterwards. PostgreSQL 15 has the same error, so that stays.

@@ -9,18 +9,23 @@ use tenure_sql::portable::find_content_table;
 use super::imported_values::TableConversion;
 use super::schema_edit::{list_objects, quote_name};
 
+/// A condition on the table `t` of `sqlite_schema`. Only the engine can compute the entries of such an index.
+pub const HAS_ROUTINE_INDEX: &str = "t.name IN (SELECT tbl_name FROM sqlite_schema WHERE type = 'index' AND instr(sql, 'tenure_call_immutable('))";
+
 /// Returns the tables that do not match an index on an expression, whose value can depend on the version
 /// of SQLite. With `includes_plain_indexes`, any index counts.
 pub fn list_stale_tables(
     connection: &Connection,
     includes_plain_indexes: bool,
 ) -> rusqlite::Result<Vec<String>> {
-    const SQL: &str = "SELECT name FROM sqlite_schema t WHERE CASE WHEN type = 'table' AND rootpage > 0 AND EXISTS ( \
+    let sql = format!(
+        "SELECT name FROM sqlite_schema t WHERE CASE WHEN type = 'table' AND rootpage > 0 AND NOT {HAS_ROUTINE_INDEX} AND EXISTS ( \
           SELECT 1 FROM pragma_index_list(t.name) i, pragma_index_xinfo(i.name) k WHERE ?1 OR i.partial OR k.cid = -2 \
             OR k.cid IN (SELECT cid FROM pragma_table_xinfo(t.name) WHERE hidden = 2)) \
-        THEN (SELECT * FROM pragma_integrity_check(t.name)) <> 'ok' END";
+        THEN (SELECT * FROM pragma_integrity_check(t.name)) <> 'ok' END"
+    );
     (connection
-        .prepare(SQL)?
+        .prepare(&sql)?
         .query_map([includes_plain_indexes], |row| row.get(0))?)
     .collect()
 }

@@ -15,6 +15,7 @@ use tenure_engine::{keeps_stored_forms, write_form_record};
 use tenure_protocol::page::PAGE_SIZE;
 use tenure_sql::schema::{FormRecord, STORED_FORMS_STAMP};
 
+use super::imported_indexes::HAS_ROUTINE_INDEX;
 use super::imported_schema::{Conversion, Scope};
 use super::{EXPORT_STAMP, EXPORT_STAMP_OFFSET};
 
@@ -23,6 +24,7 @@ const HEADER_SIZE: usize = 100;
 const FORMAT_VERSIONS: std::ops::Range<usize> = 18..20;
 const CHANGE_COUNTER_OFFSET: u64 = 24;
 const LOCK_TIMEOUT: Duration = Duration::from_secs(5);
+const QUICK_CHECK: &str = "PRAGMA quick_check(1)";
 
 /// A file in a read transaction, which lasts until it is dropped.
 pub struct SourceFile {
@@ -113,7 +115,7 @@ impl SourceFile {
 
     /// Writes a consistent copy that needs no conversion, and opens it.
     pub fn write_converted_copy(self, output_path: &Path) -> anyhow::Result<Self> {
-        self.check_integrity("quick_check")?;
+        self.check_integrity(QUICK_CHECK)?;
         let sql = format!("COMMIT; PRAGMA page_size = {PAGE_SIZE}; PRAGMA auto_vacuum = NONE");
         self.connection.execute_batch(&sql)?;
         let parameters = [output_path.to_str().context("TMPDIR is not UTF-8")?];
@@ -139,7 +141,7 @@ impl SourceFile {
     pub fn plan_conversion(&self, scope: Scope) -> anyhow::Result<Conversion> {
         // Corruption would explain any other failure.
         Conversion::plan(&self.connection, scope, self.is_unchanged_export)
-            .or_else(|error| self.check_integrity("quick_check").and(Err(error)))
+            .or_else(|error| self.check_integrity(QUICK_CHECK).and(Err(error)))
     }
 
     /// Changes the file, which must be a temporary copy.
@@ -159,17 +161,23 @@ impl SourceFile {
         tenure_engine::load_schema_with_limits(&self.connection)
             .map_err(|error| anyhow!("its schema exceeds Tenure's limits: {error}"))?;
         // The plan has compared the indexes of an export.
-        self.check_integrity(if self.is_unchanged_export {
-            "quick_check"
-        } else {
-            "integrity_check"
-        })
+        if self.is_unchanged_export {
+            return self.check_integrity(QUICK_CHECK);
+        }
+        let sql = format!("SELECT 1 FROM sqlite_schema t WHERE {HAS_ROUTINE_INDEX}");
+        if !self.connection.prepare(&sql)?.exists([])? {
+            return self.check_integrity("PRAGMA integrity_check(1)");
+        }
+        self.check_integrity(QUICK_CHECK)?;
+        self.check_integrity(&format!(
+            "SELECT ifnull(max(nullif((SELECT * FROM pragma_integrity_check(t.name)), 'ok')), 'ok') \
+             FROM sqlite_schema t WHERE type = 'table' AND NOT {HAS_ROUTINE_INDEX}"
+        ))
     }
 
-    fn check_integrity(&self, pragma: &str) -> anyhow::Result<()> {
-        let result = self
-            .connection
-            .query_row(&format!("PRAGMA {pragma}(1)"), [], |row| row.get(0));
+    /// `sql` returns the first problem, or `ok`.
+    fn check_integrity(&self, sql: &str) -> anyhow::Result<()> {
+        let result = self.connection.query_row(sql, [], |row| row.get(0));
         let problem: String = result.map_err(explain_error)?;
         // Damaged pages are reported before a value that contradicts its column.
         ensure!(

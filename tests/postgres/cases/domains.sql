@@ -98,3 +98,5 @@ INSERT INTO t VALUES (-3);
 INSERT INTO t VALUES (3);
 UPDATE t SET n = 0;
 SELECT pg_typeof(mode() WITHIN GROUP (ORDER BY n))::text, pg_typeof(percentile_disc(0.5) WITHIN GROUP (ORDER BY n))::text FROM t;
+-- refused
+CREATE TABLE u AS SELECT array_agg(n) FROM t;

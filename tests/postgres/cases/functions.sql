@@ -237,3 +237,14 @@ BEGIN;
 -- refused
 ALTER FUNCTION f VOLATILE;
 ROLLBACK;
+
+-- A body without quotes would not follow a rename.
+CREATE TABLE t (a int, b int);
+CREATE FUNCTION f() RETURNS int RETURN (SELECT a FROM t);
+ALTER TABLE t RENAME b TO c;
+BEGIN;
+-- refused
+ALTER TABLE t RENAME a TO b;
+ROLLBACK;
+-- refused
+ALTER TABLE t RENAME TO u;

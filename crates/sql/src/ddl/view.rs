@@ -6,6 +6,7 @@ use super::dependencies::{list_dependents, list_own_triggers};
 use super::drop::drop_object;
 use super::expressions::translate_named_query;
 use super::names::{NewName, find_object, get_qualifier, get_relation, skip_owner};
+use super::routine::check_standard_bodies;
 use super::script::Script;
 use super::trigger::refresh_triggers;
 use super::types::check_row_type_name;
@@ -151,6 +152,7 @@ pub(super) fn alter_view(parser: &mut Parser<'_>, script: &mut Script<'_>) -> Re
     })
     .check_available(schema)?;
     check_row_type_name(schema, object.namespace, &name)?;
+    check_standard_bodies(schema, &object, None)?;
     script.rename_member(&object, EntryKind::Relation, "", &name);
     drop_object(script, &object)?;
     view.name = name;

@@ -11,6 +11,7 @@ use crate::environment::NoEnvironment;
 use crate::errors::abbreviate_text;
 use crate::functions::{CHECK_JSON_SIZE_FUNCTION, cast_value};
 use crate::lexer::{Kind, Lexer, Token};
+use crate::procedural::calls::iter_routine_ids;
 use crate::quoting::{quote_name, unquote_text};
 
 use crate::schema::definition::{ConstraintKind, Parser, TableDefinition};
@@ -72,6 +73,7 @@ impl TypedTable {
 
     /// Returns the name of each translated check, and the query for the labels of the rows that violate it.
     /// A check that reads the clock or the time zone is left out, since it held only when a row was written.
+    /// So is one that calls a stored function, without which SQLite cannot write the values that it reads.
     pub fn list_violation_queries(&self) -> Vec<(&str, String)> {
         let (label, table) = (self.render_row_label(), quote_name(&self.0.name));
         Vec::from_iter(
@@ -80,7 +82,9 @@ impl TypedTable {
                 .iter()
                 .filter_map(|constraint| match &constraint.kind {
                     ConstraintKind::Check { condition, .. }
-                        if condition.source.is_some() && !condition.is_volatile() =>
+                        if condition.source.is_some()
+                            && !condition.is_volatile()
+                            && iter_routine_ids(&condition.sql).next().is_none() =>
                     {
                         let sql = accept_earlier_offsets(&condition.sql);
                         let query = format!("SELECT {label} FROM {table} WHERE NOT ({sql})");

@@ -6,6 +6,7 @@ use sqlparser::ast::{self, Expr, Subscript};
 use tenure_protocol::SqlState;
 
 use super::coercion::choose_default_type;
+use super::domains::find_common_domain;
 use super::records::create_native_call;
 use super::{Resolver, Result, fail, refuse};
 use crate::codec::array::{Dimension, check_dimensions};
@@ -43,6 +44,7 @@ impl Resolver<'_> {
                 "cannot determine type of empty array",
             );
         }
+        self.has_domain_array |= find_common_domain(&elements).is_some();
         let element_type = choose_default_type(element_type);
         let array_type = get_array_type(element_type)?;
         let element_type = if element_type == Type::LegacyNumeric {
@@ -79,6 +81,7 @@ impl Resolver<'_> {
     pub(super) fn resolve_query_array(&mut self, source: &ast::Query) -> Result<Expression> {
         let mut query = self.resolve_query(source)?;
         let array_type = get_array_type(get_column_type(&query)?)?;
+        self.has_domain_array |= query.columns[0].domain_oid.is_some();
         // SQLite keeps the order of a subquery that has an offset.
         query
             .offset

@@ -7,7 +7,7 @@ use sqlparser::ast::{
 use tenure_protocol::SqlState;
 
 use super::coercion::{check_comparable, list_types};
-use super::domains::find_result_domain;
+use super::domains::{find_common_domain, find_result_domain};
 use super::expressions::refuse_expression;
 use super::names::{fold_alias, fold_builtin_name, fold_path};
 use super::select::split_outputs;
@@ -120,6 +120,7 @@ impl Resolver<'_> {
         };
         let has_clauses =
             is_distinct || !order.is_empty() || call.filter.is_some() || call.over.is_some();
+        self.has_domain_array |= name == "array_agg" && find_common_domain(&arguments).is_some();
         let domain_oid = find_result_domain(&name, &arguments);
         let routine = match routines::resolve_function(&name, &list_types(&arguments)) {
             Ok(routine) if matches!(routine.kind, RoutineKind::Aggregate | RoutineKind::Window) => {

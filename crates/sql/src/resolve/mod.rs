@@ -123,6 +123,8 @@ pub(crate) struct Resolver<'a> {
     /// If present, collects the types of the branches to which PostgreSQL's planner may reduce a `CASE`
     /// or `coalesce`.
     pub foldable_branch_types: Option<HashSet<Type>>,
+    /// An array was built from values of a domain, and has the type of an array of its base type.
+    pub has_domain_array: bool,
     /// The stored relations that were read so far, once for each use.
     pub read_relations: Vec<Arc<Relation>>,
     /// The fields of each anonymous [`Type::Record`].
@@ -166,6 +168,7 @@ impl<'a> Resolver<'a> {
             binds_object_names: false,
             sequence_change_count: 0,
             foldable_branch_types: None,
+            has_domain_array: false,
             read_relations: Vec::new(),
             record_types: Vec::new(),
             domain_value: None,

@@ -48,13 +48,28 @@ fn a_view_of_a_sequence_is_refused() {
 
 #[test]
 #[should_panic(expected = "actual:   42000")]
-fn known_issue_a_rename_reaches_a_correlated_common_table() {
+fn known_issue_a_rename_reaches_a_common_table_that_reads_a_triggers_target() {
+    let sql = format!(
+        "{TABLES}; CREATE TRIGGER g AFTER INSERT ON b BEGIN DELETE FROM a WHERE (WITH w AS (SELECT a.id < 0 AS x) SELECT x FROM w); END"
+    );
+    check_steps("", &[(&sql, ""), ("ALTER TABLE a RENAME id TO pk", "")]);
+}
+
+#[test]
+fn a_rename_reaches_a_correlated_common_table() {
     let sql = format!(
         "{TABLES}; CREATE VIEW v AS SELECT (WITH w AS (SELECT id FROM b WHERE a_id = a.id) SELECT max(id) FROM w) FROM a"
     );
     check_steps(
         "",
-        &[(&sql, ""), ("ALTER TABLE a RENAME id TO pk; TABLE v", "2")],
+        &[
+            (&sql, ""),
+            ("ALTER TABLE a RENAME id TO pk; TABLE v", "2"),
+            (
+                "ALTER TABLE b RENAME a_id TO parent; ALTER TABLE a RENAME TO z; TABLE v",
+                "2",
+            ),
+        ],
     );
 }
 

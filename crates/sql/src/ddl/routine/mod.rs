@@ -17,15 +17,16 @@ use super::names::{qualify_name, skip_owner};
 use super::script::Script;
 use crate::compile::compile_table_expression;
 use crate::errors::create_unsupported_error;
+use crate::lexer::Lexer;
 use crate::procedural::calls::{CHECK_FUNCTION, render_routine_id};
 use crate::procedural::definition::{FIRST_TEMP_ROUTINE_OID, create_time_literal_error};
 use crate::procedural::lookup::TEMP_ROUTINE_PREFIX;
 use crate::procedural::{
     Language, Parameter, ParameterMode, RoutineDefinition, RoutineResult, StoredRoutine,
 };
-use crate::quoting::{decode_string, quote_string};
+use crate::quoting::{decode_string, quote_string, unquote_text};
 use crate::schema::definition::{Marker, Parser, Placeholder};
-use crate::schema::{Namespace, Schema};
+use crate::schema::{Namespace, Schema, StoredObject, split_stored_name};
 use crate::search_path::PUBLIC_SCHEMA;
 use crate::types::Type;
 
@@ -327,6 +328,39 @@ fn check_stored_calls(
         )),
         None => Ok(()),
     }
+}
+
+/// Precedes the rename of `relation`, or of its `column`. In PostgreSQL, a body without quotes would follow it.
+pub(super) fn check_standard_bodies(
+    schema: Schema<'_>,
+    relation: &StoredObject,
+    column: Option<&str>,
+) -> Result<(), SqlError> {
+    if relation.namespace == Namespace::Temp {
+        return Ok(());
+    }
+    let routines = schema.load_routines("true", &[])?.into_iter();
+    for routine in routines.chain(schema.list_temp_routines()?) {
+        let definition = &routine.definition;
+        let has_name = |name: &str| {
+            Lexer::new(&definition.body)
+                .any(|it| it.is_name() && unquote_text(it.text).eq_ignore_ascii_case(name))
+        };
+        if definition.has_standard_body
+            && has_name(split_stored_name(&relation.name).1)
+            && column.is_none_or(has_name)
+        {
+            return Err(create_unsupported_error(
+                &format!(
+                    "renaming an object that the body of {} \"{}\" names",
+                    definition.get_noun(),
+                    definition.name
+                ),
+                "Drop the routine, and create it again afterwards.",
+            ));
+        }
+    }
+    Ok(())
 }
 
 fn format_temp_view_name(oid: u32) -> String {

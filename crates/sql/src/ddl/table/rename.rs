@@ -5,6 +5,7 @@ use tenure_protocol::SqlError;
 use super::TableEditor;
 use crate::ddl::dependencies::list_dependents;
 use crate::ddl::names::{NewName, qualify_name};
+use crate::ddl::routine::check_standard_bodies;
 use crate::ddl::script::Script;
 use crate::ddl::trigger::{record_rename, refresh_triggers, replace_conflicting_aliases};
 use crate::ddl::types::check_row_type_name;
@@ -60,6 +61,7 @@ pub(super) fn rename_table(
         is_optional: false,
     };
     new_name.check_available(script.schema)?;
+    check_standard_bodies(script.schema, table, None)?;
     check_row_type_name(script.schema, table.namespace, &new_name.name)?;
     remove_view_sources(
         script,
@@ -129,6 +131,7 @@ impl TableEditor<'_, '_> {
         if name == new_name.text || !name.eq_ignore_ascii_case(new_name) {
             self.check_new_column_name(new_name)?;
         }
+        check_standard_bodies(self.script.schema, &self.object, Some(&name))?;
         let (namespace, table) = (self.get_namespace(), self.get_qualified_name());
         remove_view_sources(
             self.script,

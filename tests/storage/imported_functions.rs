@@ -1,0 +1,40 @@
+//! An import cannot run the stored functions that a file's definitions call.
+
+use serde_json::json;
+
+use super::formats::read_credentials;
+use crate::support::{TestCluster, get_sqlstate, query_integer};
+
+#[tokio::test]
+async fn import_converts_a_file_whose_check_and_index_call_a_stored_function() {
+    let cluster = TestCluster::start(&["--compute", "small=1"]).await;
+    let database = cluster.create_database("shop", json!({})).await;
+    let script = "
+        CREATE FUNCTION is_positive(int) RETURNS boolean IMMUTABLE LANGUAGE sql AS 'SELECT $1 > 0';
+        CREATE TABLE t (id int PRIMARY KEY, v int CHECK (is_positive(v)));
+        CREATE INDEX ON t (is_positive(v - 1));
+        INSERT INTO t VALUES (1, 1), (2, 2), (3, 3);
+        CREATE TABLE events (created timestamp)";
+    cluster
+        .connect(&database)
+        .await
+        .batch_execute(script)
+        .await
+        .unwrap();
+    let path = cluster.get_data_path().join("export.db");
+    let path = path.to_str().unwrap();
+    let output = cluster.run_cli(&["db", "export", "shop", path]).await;
+    assert!(output.status.success(), "the export failed");
+    rusqlite::Connection::open(path)
+        .unwrap()
+        .execute_batch("INSERT INTO events VALUES ('2024-05-06')")
+        .unwrap();
+    let output = cluster.run_cli(&["db", "import", "copy", path]).await;
+    assert!(output.status.success(), "{output:?}");
+    let client = cluster.connect(&read_credentials(&cluster, "copy")).await;
+    let sql =
+        "SELECT count(*) FROM t, events WHERE is_positive(v - 1) AND created = '2024-05-06 00:00'";
+    assert_eq!(query_integer(&client, sql).await.unwrap(), 2);
+    let result = client.batch_execute("INSERT INTO t VALUES (4, 0)").await;
+    assert_eq!(get_sqlstate(&result), Some("23514"));
+}
