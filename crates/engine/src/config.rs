@@ -8,7 +8,9 @@ use tenure_protocol::{ConcurrencyControl, SqlError, SqlState, WriterId};
 use crate::{NodeMemory, WorkerConfig};
 
 /// A transaction whose buffer would be larger writes pages instead.
-const MAX_BUFFER_SIZE: usize = 8 << 20;
+const MAX_BUFFER_SIZE: usize = 32 << 20;
+/// So does one whose statement would add more. That statement starts again, and this bounds the lost work.
+const MAX_STATEMENT_BUFFER_SIZE: usize = 8 << 20;
 
 static UNLIMITED_MEMORY: NodeMemory = NodeMemory::new(usize::MAX, usize::MAX);
 
@@ -91,8 +93,11 @@ impl Default for Limits {
 }
 
 impl Limits {
-    pub(crate) fn get_max_buffer_size(&self) -> usize {
-        MAX_BUFFER_SIZE.min(self.max_transaction_size_bytes.min(self.max_memory_bytes) / 4)
+    /// Returns the size to which the next statement may grow a buffer of `initial_size` bytes.
+    pub(crate) fn get_max_buffer_size(&self, initial_size: usize) -> usize {
+        MAX_BUFFER_SIZE
+            .min(initial_size + MAX_STATEMENT_BUFFER_SIZE)
+            .min(self.max_transaction_size_bytes.min(self.max_memory_bytes) / 4)
     }
 }
 

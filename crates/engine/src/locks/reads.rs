@@ -277,9 +277,12 @@ impl Locks {
     ) -> Option<LockRequest> {
         self.write_lock.start_commit(session);
         self.update_state(|state| {
-            writes
-                .into_iter()
-                .find_map(|write| state.table.delay_write(session, write))
+            let conflict =
+                (writes.into_iter()).find_map(|write| state.table.delay_write(session, write));
+            if conflict.is_none() {
+                state.table.remove_exemptions_from(session);
+            }
+            conflict
         })
     }
 

@@ -10,6 +10,7 @@ use tenure_transaction::{LockPosition, LockTarget, ReadSet};
 use super::exclusive::{become_exclusive, release_locks_after, start_page_writes};
 use super::head_attempts::{restore_original_snapshot, start_head_attempts};
 use super::index_change::{IndexPreparation, IndexTarget};
+use super::portal_snapshots::advance_with_portals;
 use super::scope::TransactionScope;
 use super::snapshots::{refresh_stale_snapshot, try_advance_reader};
 use crate::foreign_keys::DeferredPosition;
@@ -165,6 +166,9 @@ impl Attempts {
                 Ok(())
             }
             Stop::Restart(Restart::Stale) => refresh_stale_snapshot(scope),
+            Stop::Restart(Restart::StaleBesidePortals) => {
+                Box::pin(advance_with_portals(scope)).await
+            }
             Stop::Restart(Restart::RunAtHead {
                 is_constraint_check,
             }) => {

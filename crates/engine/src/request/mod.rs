@@ -12,6 +12,7 @@
 //! - `attempts` undoes a statement that must restart, and waits for what it lacked.
 //! - `index_change` does the long part of `CREATE INDEX` and `DROP INDEX` beside other commits.
 //! - `exclusive` gives a transaction the whole database, and `snapshots` chooses what it sees.
+//! - `portal_snapshots` moves a transaction with open cursors to a newer snapshot.
 //! - `portal` produces and sends the rows of a query, and `recheck` updates those that it has locked.
 //! - `placement` chooses between the writer's thread and a worker for a query.
 //! - `scope` gives a transaction a connection, and `output` collects what the client gets.
@@ -32,6 +33,7 @@ mod output;
 mod pause;
 mod placement;
 mod portal;
+mod portal_snapshots;
 mod read_locks;
 mod recheck;
 mod running;

@@ -24,7 +24,7 @@ use crate::clause_state::ClauseState;
 use crate::config::create_limit_error;
 use crate::connection::{Connection, Progress, RunningPlan};
 use crate::transaction::{
-    AccessOptions, LocalStream, Portal, PortalQuery, Stream, WriteTarget,
+    AccessOptions, AccessOutcome, LocalStream, Portal, PortalQuery, Stream, WriteTarget,
     create_update_conflict_error,
 };
 use crate::workers::{PartOptions, WorkerQuery};
@@ -429,6 +429,21 @@ async fn continue_query<T>(
     connection: Option<&mut Connection>,
     function: impl FnOnce() -> Result<T, SqlError>,
 ) -> Result<T, SqlError> {
+    let (result, outcome) = run_in_query(scope, query, connection, function).await;
+    if outcome.restart.is_some() {
+        return Err(create_update_conflict_error());
+    }
+    add_fetched_reads(scope, query, outcome.reads)?;
+    result
+}
+
+/// Runs `function` on `connection`, with the snapshot, the visible writes and the inputs of `query`.
+pub async fn run_in_query<T>(
+    scope: &mut TransactionScope<'_>,
+    query: &mut PortalQuery,
+    connection: Option<&mut Connection>,
+    function: impl FnOnce() -> Result<T, SqlError>,
+) -> (Result<T, SqlError>, AccessOutcome) {
     let (context, definition) = (scope.context, &mut query.definition);
     let current = scope.create_access_options(true);
     let snapshot_lsn = query.snapshot.get_version().lsn;
@@ -458,11 +473,7 @@ async fn continue_query<T>(
         &mut definition.inputs,
         &mut context.task.environment.inputs.borrow_mut(),
     );
-    if outcome.restart.is_some() {
-        return Err(create_update_conflict_error());
-    }
-    add_fetched_reads(scope, query, outcome.reads)?;
-    result
+    (result, outcome)
 }
 
 /// Fails if `reads` would differ at the transaction's snapshot, which may not be that of `query`.

@@ -5,6 +5,7 @@ use tenure_protocol::{ConcurrencyControl, SqlError};
 use tenure_sql::LockingClause;
 use tenure_transaction::ReadSet;
 
+use super::portal_snapshots::may_advance_portals;
 use super::scope::TransactionScope;
 use super::snapshots::are_reads_current;
 use crate::connection::{Plan, RunningPlan};
@@ -64,10 +65,13 @@ pub fn lock_attempt_reads(
         .has_changed(reads, scope.get_snapshot().get_version().lsn)
     {
         None
-    } else if context.has_started_locking()
-        || !scope.transaction.has_unfinished_query() && are_reads_current(scope)
-    {
+    } else if context.has_started_locking() {
         Some(Restart::Stale)
+    } else if may_advance_portals(scope) && are_reads_current(scope) {
+        Some(match scope.transaction.has_unfinished_query() {
+            true => Restart::StaleBesidePortals,
+            false => Restart::Stale,
+        })
     } else {
         // It can still commit as a reader, but no longer write.
         locks.release_predicted_locks(context.session);

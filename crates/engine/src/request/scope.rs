@@ -233,7 +233,10 @@ impl TransactionScope<'_> {
     pub fn create_access_options(&mut self, is_query: bool) -> AccessOptions {
         let snapshot_lsn = self.get_snapshot().get_version().lsn;
         let (transaction, shared) = (&*self.transaction, self.context.shared);
-        let mut max_size = shared.config.limits.get_max_buffer_size();
+        let mut max_size = shared
+            .config
+            .limits
+            .get_max_buffer_size(transaction.buffer.get_size());
         if !is_query && !shared.task_context.memory_account.has_spare_memory() {
             max_size = max_size.min(MAX_SMALL_BUFFER_SIZE);
         }

@@ -489,6 +489,7 @@ impl Attempt<'_> {
             },
             snapshot: scope.get_snapshot(),
             stream: None,
+            is_snapshot_fixed: false,
         })
     }
 

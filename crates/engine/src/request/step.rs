@@ -225,6 +225,7 @@ async fn open_declared_cursor(
         definition: declaration.definition.clone(),
         snapshot: declaration.snapshot.clone(),
         stream: None,
+        is_snapshot_fixed: false,
     });
     (query.definition.execution, query.definition.is_declared) = (execution.clone(), false);
     let stream = open_stream(scope, &mut query).await?;

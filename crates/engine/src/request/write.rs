@@ -40,7 +40,12 @@ pub fn run_write(
     };
     let run_statement = |runner: &mut NestedRunner<'_>, plan: &Rc<Plan>| {
         runner.run_outermost(plan, execution, || {
-            run_plan(&handle, task, plan, execution, max_size)
+            let run = || run_plan(&handle, task, plan, execution, max_size);
+            match plan.effects.alters_table {
+                // It checks constraints with other cursors.
+                true => handle.with_blind_page_writes(run),
+                false => run(),
+            }
         })
     };
     let returned =

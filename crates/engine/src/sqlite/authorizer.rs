@@ -52,6 +52,8 @@ pub struct Effects {
     /// It calls a stored routine, or fires a trigger that has one.
     pub calls_routine: bool,
     pub changes_schema: bool,
+    /// It is SQLite's own `ALTER TABLE`.
+    pub alters_table: bool,
     pub has_pragma: bool,
     /// It runs `integrity_check` or `quick_check`, as a PRAGMA or as a table.
     pub checks_integrity: bool,
@@ -183,6 +185,9 @@ impl Authorizer {
             // The schema is unnamed if the statement uses none of the table's columns.
             ffi::SQLITE_READ => effects.reads_main_database |= schema != Some("temp"),
             ffi::SQLITE_SELECT | ffi::SQLITE_FUNCTION | ffi::SQLITE_RECURSIVE => {}
+            ffi::SQLITE_ALTER_TABLE => {
+                (effects.changes_schema, effects.alters_table) = (true, true)
+            }
             _ => effects.changes_schema = true,
         }
         self.effects.set(effects);

@@ -27,6 +27,8 @@ pub struct PortalQuery {
     pub snapshot: Rc<Snapshot>,
     /// Without it, the next fetch starts the query again and skips the rows that it has produced.
     pub stream: Option<Stream>,
+    /// A check has failed to show that it has the same rows at a newer snapshot.
+    pub is_snapshot_fixed: bool,
 }
 
 /// With a snapshot, this determines the rows of a query.

@@ -163,6 +163,7 @@ impl TransactionImage {
                     definition,
                     snapshot,
                     stream: None,
+                    is_snapshot_fixed: false,
                 }))
             };
             portals.push(Portal {

@@ -151,7 +151,7 @@ async fn transaction_becomes_exclusive_when_its_buffer_is_full() {
         .query(&format!("BEGIN;; {SELECT_FIRST} FOR UPDATE"))
         .await;
     let increment = format!("{INCREMENT};; INSERT INTO file(data) VALUES (zeroblob(1048576))");
-    for _ in 0..7 {
+    for _ in 0..31 {
         loader.query(&increment).await;
     }
     {
@@ -162,6 +162,6 @@ async fn transaction_becomes_exclusive_when_its_buffer_is_full() {
     }
     assert_eq!(
         loader.query(&format!("COMMIT;; {SELECT_FIRST}")).await,
-        ["18"]
+        ["42"]
     );
 }

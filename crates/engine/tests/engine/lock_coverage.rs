@@ -426,9 +426,9 @@ async fn batched_updates_take_a_bounded_number_of_locks() {
             ))
             .await;
         assert!(fixture.database.get_statistics().lock_count < end.min(300_000) + 100);
-        if end == 25_000 {
+        if end == 120_000 {
             let claim = "SELECT id FROM job ORDER BY id LIMIT 1 FOR UPDATE SKIP LOCKED";
-            assert_eq!(other.query(claim).await, ["25001"]);
+            assert_eq!(other.query(claim).await, ["120001"]);
         }
     }
 }

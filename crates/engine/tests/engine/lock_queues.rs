@@ -113,9 +113,15 @@ async fn updates_of_an_indexed_column_restart_once_in_order_of_arrival() {
 /// The first query holds `m` and waits for `z` when `a` is inserted, which the second then locks.
 #[tokio::test]
 async fn ordered_locking_clauses_do_not_deadlock_over_a_new_row() {
-    for is_suspended in [false, true] {
+    // A statement that has used its time slice waits without being undone.
+    let cases = [Duration::MAX, Duration::ZERO].map(|it| [(it, false), (it, true)]);
+    for (time_slice, is_suspended) in cases.concat() {
         let schema = "CREATE TABLE s(name TEXT);;INSERT INTO s VALUES ('m'), ('z')";
-        let fixture = Fixture::create(schema).await;
+        let config = DatabaseConfig {
+            time_slice,
+            ..DatabaseConfig::default()
+        };
+        let fixture = Fixture::create_with_config(config, schema).await;
         let router = Rc::new(Router::new(fixture.database.clone()));
         let [mut holder, mut first, mut second] =
             [0, 1, 2].map(|index| Client::with_router(&router, index));

@@ -439,3 +439,26 @@ async fn unique_violation_depends_only_on_the_key_of_the_duplicate() {
         }
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn undone_alter_table_counts_as_a_read_only_if_it_has_checked_rows() {
+    for (change, expected) in [
+        ("DROP COLUMN note", "ok"),
+        ("ALTER COLUMN value SET NOT NULL", "ok / ok / 40001"),
+        ("ALTER COLUMN value TYPE smallint", "ok / ok / 40001"),
+        (
+            "ADD COLUMN extra int CHECK (value IS NOT NULL)",
+            "ok / ok / 40001",
+        ),
+    ] {
+        let script = format!(
+            "
+            a: BEGIN;; INSERT INTO u VALUES (1)
+            a: SAVEPOINT s;; ALTER TABLE t {change};; ROLLBACK TO s
+            b: UPDATE t SET value = NULL
+            a: COMMIT -> {expected}"
+        );
+        let schema = "CREATE TABLE t(value int, note text);; INSERT INTO t VALUES (1, '');; CREATE TABLE u(x)";
+        run_schedule(schema, &script).await;
+    }
+}

@@ -413,14 +413,44 @@ async fn portal_with_a_fetch_size_of_one_sees_no_later_commit() {
 }
 
 #[tokio::test]
-async fn query_beside_a_cursor_keeps_its_snapshot_and_loses_no_update() {
+async fn query_beside_an_unchanged_cursor_takes_a_predicted_lock() {
     let [mut client, mut other] = create_fixture(ConcurrencyControl::Hybrid).await.connect();
     declare_cursor(&mut client, "SELECT id FROM file").await;
     other.query(INCREMENT).await;
-    assert_eq!(client.query(SELECT_FIRST).await, ["10"]);
-    client
-        .expect_error(INCREMENT, SqlState::SERIALIZATION_FAILURE)
-        .await;
+    assert_eq!(client.query(SELECT_FIRST).await, ["11"]);
+    client.query(&format!("{INCREMENT};; COMMIT")).await;
+}
+
+#[tokio::test]
+async fn cursor_keeps_its_rows_after_a_predicted_lock_has_advanced_its_snapshot() {
+    let [mut client, mut other] = create_fixture(ConcurrencyControl::Hybrid).await.connect();
+    client.query("BEGIN").await;
+    assert_eq!(
+        open_cursor(&mut client, "SELECT id FROM account").await,
+        ["1"]
+    );
+    other.query(INCREMENT).await;
+    assert_eq!(client.query(SELECT_FIRST).await, ["11"]);
+    other.query("DELETE FROM account WHERE id = 2").await;
+    let reply = client.send_steps(vec![Step::Fetch(FIRST_ROW)]).await.reply;
+    assert_eq!(decode_rows(&reply.outputs), ["2"]);
+}
+
+#[tokio::test]
+async fn query_beside_a_changed_or_failing_cursor_keeps_its_snapshot_and_loses_no_update() {
+    for sql in [
+        "SELECT value FROM account",
+        "SELECT 20 / (3 - id) FROM account",
+    ] {
+        let [mut client, mut other] = create_fixture(ConcurrencyControl::Hybrid).await.connect();
+        declare_cursor(&mut client, sql).await;
+        other.query(INCREMENT).await;
+        assert_eq!(client.query(SELECT_FIRST).await, ["10"]);
+        assert_eq!(open_cursor(&mut client, sql).await, ["10"]);
+        client
+            .expect_error(INCREMENT, SqlState::SERIALIZATION_FAILURE)
+            .await;
+    }
 }
 
 #[tokio::test]

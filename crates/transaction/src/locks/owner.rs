@@ -1,7 +1,6 @@
 //! What one session holds and waits for.
 
 use serde::{Deserialize, Serialize};
-use tenure_protocol::SessionId;
 
 use super::lock::{Holder, Lock};
 use super::{LockKind, LockMode, LockRequest, LockTarget};
@@ -63,9 +62,8 @@ pub(super) struct Owner {
     pub wait: Option<Wait>,
     /// The outcome of the last wait, until the session takes it.
     pub outcome: Option<WaitOutcome>,
-    /// The sessions whose writes (true) ignore this one's read locks, or whose reads (false) ignore its
-    /// delayed writes.
-    pub exempt_sessions: Vec<(SessionId, bool)>,
+    /// A deadlock has let a write ignore the read locks of its transaction.
+    pub was_deadlocked: bool,
 }
 
 impl Owner {

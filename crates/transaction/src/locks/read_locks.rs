@@ -1,5 +1,6 @@
 //! Locks on what a serializable transaction has read. They delay the writes that would fail its validation.
 
+use serde::{Deserialize, Serialize};
 use tenure_protocol::SessionId;
 
 use super::owner::Acquisition;
@@ -11,6 +12,15 @@ use crate::{KeyRange, Read, ReadSet, RowWrite};
 const MAX_LOCK_COUNT: usize = 20_000;
 /// For each transaction.
 const MAX_DELAYED_WRITE_COUNT: usize = 16;
+
+/// Lets the writes of `session` ignore the read locks of `holder`, or its reads the delayed writes. It
+/// lasts until the transaction of either ends.
+#[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) struct Exemption {
+    pub session: SessionId,
+    pub holder: SessionId,
+    pub is_write: bool,
+}
 
 impl LockTable {
     /// Returns whether `read` covers only one key, of which a required lock of `session` excludes all writes.
@@ -95,15 +105,22 @@ impl LockTable {
     }
 
     pub(super) fn is_exempt(&self, session: SessionId, holder: SessionId, is_write: bool) -> bool {
-        self.owners
-            .get(&holder)
-            .is_some_and(|owner| owner.exempt_sessions.contains(&(session, is_write)))
+        self.exemptions.contains(&Exemption {
+            session,
+            holder,
+            is_write,
+        })
+    }
+
+    /// Follows the last wait of the commit of `holder`, after which waiting for it cannot cause a deadlock.
+    pub fn remove_exemptions_from(&mut self, holder: SessionId) {
+        self.exemptions.retain(|it| it.holder != holder);
     }
 
     /// Returns whether a deadlock has let another session ignore the read locks of `session`.
     pub fn was_deadlocked(&self, session: SessionId) -> bool {
         self.owners
             .get(&session)
-            .is_some_and(|owner| owner.exempt_sessions.iter().any(|(_, is_write)| *is_write))
+            .is_some_and(|owner| owner.was_deadlocked)
     }
 }

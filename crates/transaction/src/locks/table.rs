@@ -8,6 +8,7 @@ use tenure_protocol::SessionId;
 
 use super::lock::Lock;
 use super::owner::{Acquisition, Owner};
+use super::read_locks::Exemption;
 use super::{LockKind, LockMode, LockPosition, LockRequest, LockTarget, WaitOutcome};
 use crate::RowWrite;
 use crate::read_index::ReadIndex;
@@ -24,6 +25,7 @@ pub struct LockTable {
     pub(super) read_locks: ReadIndex<(SessionId, LockKind)>,
     /// The writes that have waited for a read lock. They delay new ones, so that they cannot starve.
     pub(super) delayed_writes: FxHashMap<SessionId, Vec<RowWrite>>,
+    pub(super) exemptions: Vec<Exemption>,
     pub(super) size: usize,
     #[serde(skip)]
     pub(super) woken_sessions: Vec<SessionId>,
@@ -254,11 +256,12 @@ impl LockTable {
     /// Ends any wait, and leaves only the locks of the kind `Session`.
     pub fn release_transaction_locks(&mut self, session: SessionId) {
         self.cancel_wait(session);
+        (self.exemptions).retain(|it| it.session != session && it.holder != session);
         if let Some(owner) = self.owners.get_mut(&session) {
             let mut acquisitions = std::mem::take(&mut owner.acquisitions);
             acquisitions.append(&mut owner.predictions);
             owner.statement_start = 0;
-            owner.exempt_sessions.clear();
+            owner.was_deadlocked = false;
             self.release_acquisitions(session, acquisitions);
         }
     }

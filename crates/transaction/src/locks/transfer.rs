@@ -9,6 +9,7 @@ use tenure_protocol::SessionId;
 
 use super::lock::Lock;
 use super::owner::{Acquisition, Owner};
+use super::read_locks::Exemption;
 use super::{LockKind, LockMode, LockTable, LockTarget};
 use crate::{LogSuffix, RowWrite};
 
@@ -25,6 +26,7 @@ pub struct LockTableImage {
     /// The locks that the acquisitions do not determine.
     locks: Vec<(LockTarget, Lock)>,
     delayed_writes: FxHashMap<SessionId, Vec<RowWrite>>,
+    exemptions: Vec<Exemption>,
 }
 
 /// Tracks what one importer has been sent. It must get every result, in order.
@@ -77,7 +79,6 @@ impl LockExporter {
             acquisitions: Vec::new(),
             predictions: owner.predictions.clone(),
             wait: owner.wait.clone(),
-            exempt_sessions: owner.exempt_sessions.clone(),
             ..*owner
         };
         LockTableImage {
@@ -94,6 +95,7 @@ impl LockExporter {
                 .map(|(target, lock)| (target.clone(), lock.clone()))
                 .collect(),
             delayed_writes: table.delayed_writes.clone(),
+            exemptions: table.exemptions.clone(),
         }
     }
 }
@@ -148,6 +150,7 @@ impl LockTable {
         }
         self.locks.extend(image.locks);
         self.delayed_writes = image.delayed_writes;
+        self.exemptions = image.exemptions;
         self.check_consistency()
     }
 

@@ -4,6 +4,7 @@ use tenure_protocol::SessionId;
 
 use super::lock::{Lock, Waiter};
 use super::owner::{Acquisition, Wait};
+use super::read_locks::Exemption;
 use super::{LockKind, LockMode, LockRequest, LockTable, LockTarget, WaitOutcome};
 
 /// Only this many of a session's locks are searched for waiters, so that the time is bounded.
@@ -169,7 +170,12 @@ impl LockTable {
         if let Some((&LockTarget::Release(holder), _)) = self.find_awaited_lock(session)
             && let Some(owner) = self.owners.get_mut(&holder)
         {
-            owner.exempt_sessions.push((session, is_write));
+            owner.was_deadlocked |= is_write;
+            self.exemptions.push(Exemption {
+                session,
+                holder,
+                is_write,
+            });
         }
         self.end_wait(session, WaitOutcome::Abandoned);
     }

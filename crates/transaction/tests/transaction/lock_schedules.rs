@@ -242,3 +242,27 @@ fn waiter_that_bypasses_the_queue_is_blocked_only_by_holders() {
         [0, 1, 2].map(create_session)
     );
 }
+
+#[test]
+fn exemption_from_a_read_lock_ends_with_the_transaction_of_the_writer() {
+    let (mut table, [reader, writer]) = (LockTable::default(), [0, 1].map(create_session));
+    let write = RowWrite {
+        tree: TREE,
+        key: Key::from_rowid(1),
+        old_record: None,
+        new_record: Some(Bytes::new()),
+        removal: None,
+    };
+    table.lock_read(
+        reader,
+        &Read::new(TREE, KeyRange::all()),
+        LockKind::Optional,
+    );
+    let request = table.delay_write(writer, &write).unwrap();
+    assert_eq!(acquire(&mut table, 1, &request), None);
+    table.abandon_wait(writer);
+    assert_eq!(table.find_reader(writer, &write), None);
+    commit(&mut table, 1);
+    assert_eq!(table.find_reader(writer, &write), Some(reader));
+    assert!(table.was_deadlocked(reader));
+}

@@ -79,7 +79,9 @@ unsafe extern "C" fn tenure_open_cursor<'a>(
                 .prepare_page_write(tree, false)
                 .map_err(report_access_error)?;
         }
-        access.record_read(Read::new(tree, KeyRange::all()));
+        if !(is_write && hook.are_page_writes_blind.get()) {
+            access.record_read(Read::new(tree, KeyRange::all()));
+        }
         Ok(())
     })
 }

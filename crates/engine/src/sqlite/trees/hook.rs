@@ -28,6 +28,8 @@ pub struct TreeHook {
     pub(super) new_key: Cell<Option<Box<Bytes>>>,
     /// Present while a part of a statement with writes inside `WITH` is the innermost running statement.
     pub(super) earlier_parts: RefCell<Option<Box<EarlierParts>>>,
+    /// See [`Handle::with_blind_page_writes`].
+    pub(super) are_page_writes_blind: Cell<bool>,
     /// The trees that have been used, and the version of the schema that describes them.
     schemas: RefCell<(u64, FxHashMap<TreeId, KnownTree>)>,
 }
@@ -47,6 +49,7 @@ impl TreeHook {
             statement_starts: RefCell::default(),
             new_key: Cell::new(None),
             earlier_parts: RefCell::default(),
+            are_page_writes_blind: Cell::new(false),
             schemas: RefCell::default(),
         }
     }
@@ -130,6 +133,14 @@ pub fn find_collation(name: &str) -> Option<Collation> {
 }
 
 impl Handle {
+    /// Runs a statement whose outcome depends on no row that its write cursors pass, so they count as no read.
+    pub fn with_blind_page_writes<T>(&self, function: impl FnOnce() -> T) -> T {
+        self.get_tree_hook().are_page_writes_blind.set(true);
+        let result = function();
+        self.get_tree_hook().are_page_writes_blind.set(false);
+        result
+    }
+
     /// Fails, so that the statement restarts, if its writes go to a buffer.
     pub fn require_page_writes(&self) -> Result<(), SqlError> {
         let check = |access: &dyn TreeAccess| match access.is_buffered() {
@@ -150,6 +161,7 @@ impl Handle {
                 }
                 self.0.access.set(None);
                 self.0.new_key.set(None);
+                self.0.are_page_writes_blind.set(false);
                 self.0.statement_starts.borrow_mut().clear();
             }
         }

@@ -535,9 +535,9 @@ async fn reads_stay_locked_after_a_rollback_ends_the_exclusive_lock() {
     }
 }
 
+/// With this seed, an earlier transaction of the counting session was in a deadlock with the insert's.
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "an abort is unjustified")]
-async fn known_issue_count_after_a_write_delays_a_concurrent_insert() {
+async fn count_after_a_write_delays_a_concurrent_insert() {
     let run = Run::run_workload(68, ConcurrencyControl::Hybrid, |it| it.create_transaction()).await;
     run.check_serializability(68);
     let aborts = run.list_unjustified_aborts();
