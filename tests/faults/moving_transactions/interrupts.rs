@@ -58,6 +58,18 @@ async fn statement_that_is_cancelled_in_transit_keeps_earlier_savepoints_and_loc
 }
 
 #[tokio::test]
+async fn statement_that_is_cancelled_in_transit_keeps_no_lock() {
+    let bank = Bank::start().await;
+    let _holder = bank.open_session(&format_lock(2, "")).await;
+    for next_script in ["", &format_lock(3, "")] {
+        let client = bank.open_session("").await;
+        cancel_in_transit(&bank, &client, "UPDATE accounts SET balance = 1", 1).await;
+        run_script(&client, next_script).await;
+        assert!(!bank.is_locked(1).await, "{next_script}");
+    }
+}
+
+#[tokio::test]
 async fn locks_of_a_gateway_that_dies_in_the_freeze_are_released() {
     let bank = Bank::start().await;
     let timeout = "SET idle_in_transaction_session_timeout = 0";

@@ -169,6 +169,21 @@ impl Locks {
         }
     }
 
+    pub(super) fn conflicts_with_suspended_step(
+        &self,
+        session: SessionId,
+        request: &LockRequest,
+    ) -> bool {
+        let state = self.state.borrow();
+        let steps = &state.timeouts.suspended_steps;
+        !steps.is_empty()
+            && (state
+                .table
+                .list_conflicting_sessions(session, request)
+                .iter())
+            .any(|it| steps.contains_key(it))
+    }
+
     pub fn get_position(&self, session: SessionId) -> LockPosition {
         self.get_table().get_position(session)
     }

@@ -22,5 +22,5 @@ pub use reads::{ReadLockOutcome, ReadingStatement};
 pub use release_history::ReleaseHistory;
 pub use tenure_transaction::{AdvisoryKey, LockMode};
 pub use transfer::LocksImage;
-pub use waiter::LockWaiter;
+pub use waiter::{LockWaiter, wait_for_resumptions};
 pub use write_lock::{WriteGuard, WriteLock};

@@ -1,11 +1,13 @@
 //! The timeouts that no client sets: how long a predicted lock is held and awaited, and how long a step
 //! that a freeze has suspended keeps its locks and its position in a queue.
 
+use std::hash::BuildHasher;
 use std::time::Duration;
 
-use rustc_hash::FxHashMap;
+use rustc_hash::{FxBuildHasher, FxHashMap};
 use serde::{Deserialize, Serialize};
 use tenure_protocol::SessionId;
+use tenure_protocol::statement::Step;
 use tokio::time::Instant;
 
 use super::state::LockState;
@@ -29,6 +31,29 @@ pub(super) struct SuspendedStep {
     pub wait_time: Duration,
     /// Its transaction has ended, as that of an autocommit statement does.
     pub has_ended: bool,
+    /// A gateway that cancels the step tells no writer, so the session's next request may have another one.
+    fingerprint: u64,
+    /// What is left of [`RESUME_TIMEOUT`] at the last freeze.
+    remaining_time: Duration,
+}
+
+impl SuspendedStep {
+    pub fn new(step: &Step, wait_time: Duration) -> Self {
+        Self {
+            wait_time,
+            has_ended: false,
+            fingerprint: compute_fingerprint(step),
+            remaining_time: RESUME_TIMEOUT,
+        }
+    }
+}
+
+fn compute_fingerprint(step: &Step) -> u64 {
+    match step {
+        Step::Execute(execution) => FxBuildHasher.hash_one((&execution.sql, &execution.parameters)),
+        // It has a transaction, which must roll back after a cancel.
+        _ => 0,
+    }
 }
 
 #[derive(Default)]
@@ -42,7 +67,8 @@ pub(super) struct Timeouts {
     predicted_waits: FxHashMap<SessionId, (u64, Instant)>,
     /// The start of the timeout of the predicted locks that each session has lost.
     expired_starts: FxHashMap<SessionId, Instant>,
-    resume_deadline: Option<Instant>,
+    /// The end of the last pause.
+    resumed_at: Option<Instant>,
     next_check: Option<Instant>,
     /// No timeout runs from a freeze until the first request that the writer or its successor serves.
     paused_at: Option<Instant>,
@@ -52,17 +78,19 @@ pub(super) struct Timeouts {
 impl Timeouts {
     pub fn set_frozen(&mut self, is_frozen: bool) {
         self.is_frozen = is_frozen;
+        if let Some(elapsed) = self.resumed_at.take().map(|it| it.elapsed()) {
+            (self.suspended_steps.values_mut())
+                .for_each(|it| it.remaining_time = it.remaining_time.saturating_sub(elapsed));
+        }
         self.paused_at.get_or_insert_with(Instant::now);
     }
 
-    /// Returns the session's suspended step, which this request resumes.
-    pub fn start_request(&mut self, session: SessionId) -> Option<SuspendedStep> {
+    fn end_pause(&mut self) {
         if let Some(paused_at) = self.paused_at.take_if(|_| !self.is_frozen) {
-            self.resume_deadline = Some(Instant::now() + RESUME_TIMEOUT);
+            self.resumed_at = Some(Instant::now());
             self.next_check = None;
             self.postpone_predictions(paused_at.elapsed());
         }
-        self.suspended_steps.remove(&session)
     }
 
     fn postpone_predictions(&mut self, delay: Duration) {
@@ -136,6 +164,22 @@ impl Timeouts {
 }
 
 impl LockState {
+    /// Returns the session's suspended step, if a request that starts with `first_step` resumes it.
+    pub fn start_request(
+        &mut self,
+        session: SessionId,
+        first_step: Option<&Step>,
+    ) -> Option<SuspendedStep> {
+        self.timeouts.end_pause();
+        let step = self.timeouts.suspended_steps.remove(&session)?;
+        if first_step.map(compute_fingerprint) != Some(step.fingerprint) {
+            self.release_suspended_step(session, step);
+            return None;
+        }
+        self.table.resume_statement(session);
+        Some(step)
+    }
+
     /// Returns when to call it again.
     pub fn apply_timeouts(&mut self) -> Instant {
         let now = Instant::now();
@@ -181,18 +225,21 @@ impl LockState {
     }
 
     pub fn expire_suspended_steps(&mut self) {
-        let is_due = |deadline: &mut Instant| {
-            self.timeouts.paused_at.is_none() && *deadline <= Instant::now()
-        };
-        if self.timeouts.resume_deadline.take_if(is_due).is_none() {
+        let Some(resumed_at) = self.timeouts.resumed_at else {
             return;
+        };
+        let steps = (self.timeouts.suspended_steps)
+            .extract_if(|_, it| it.remaining_time <= resumed_at.elapsed());
+        for (session, step) in Vec::from_iter(steps) {
+            self.release_suspended_step(session, step);
         }
-        for (session, step) in std::mem::take(&mut self.timeouts.suspended_steps) {
-            self.table.cancel_wait(session);
-            match step.has_ended {
-                true => self.release_transaction(session),
-                false => self.table.release_statement_locks(session),
-            }
+    }
+
+    fn release_suspended_step(&mut self, session: SessionId, step: SuspendedStep) {
+        self.table.cancel_wait(session);
+        match step.has_ended {
+            true => self.release_transaction(session),
+            false => self.table.release_statement_locks(session),
         }
     }
 }

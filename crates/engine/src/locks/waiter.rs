@@ -7,15 +7,18 @@ use std::task::Poll;
 use std::time::Duration;
 
 use futures::future::select;
+use tenure_protocol::statement::Step;
 use tenure_protocol::{SessionId, SqlError, SqlState};
 use tenure_transaction::{LockKind, LockMode, LockRequest, WaitOutcome};
-use tokio::time::{Instant, sleep_until, timeout};
+use tokio::time::{Instant, sleep, sleep_until, timeout};
 
+use super::timeouts::SuspendedStep;
 use super::{Locks, WriteGuard};
 use crate::task::Task;
 
 /// After this many, a deadlock no longer releases a statement's locks, so that it cannot recur for ever.
 const MAX_LOCK_LOSS_COUNT: u32 = 8;
+const RESUMPTION_POLL_INTERVAL: Duration = Duration::from_millis(1);
 
 pub struct LockWaiter {
     session: SessionId,
@@ -31,12 +34,13 @@ pub struct LockWaiter {
 
 impl LockWaiter {
     /// A `timeout_ms` of zero disables the lock timeout.
-    pub fn new(locks: &Locks, session: SessionId, timeout_ms: u32) -> Self {
-        let mut state = locks.state.borrow_mut();
-        let resumed_step = state
-            .timeouts
-            .start_request(session)
-            .inspect(|_| state.table.resume_statement(session));
+    pub fn new(
+        locks: &Locks,
+        session: SessionId,
+        timeout_ms: u32,
+        first_step: Option<&Step>,
+    ) -> Self {
+        let resumed_step = locks.update_state(|state| state.start_request(session, first_step));
         Self {
             session,
             lock_timeout: (timeout_ms > 0).then(|| Duration::from_millis(timeout_ms.into())),
@@ -60,6 +64,19 @@ impl LockWaiter {
             && self.wait_for_lock(task, request, false).await? == WaitOutcome::Granted
         {}
         Ok(())
+    }
+
+    /// Returns whether it has taken the lock without joining a queue. A suspended step may have been
+    /// canceled, so its locks count only once it has resumed.
+    pub async fn try_acquire(&self, task: &Task, request: &LockRequest) -> Result<bool, SqlError> {
+        let locks = &task.context.locks;
+        while !locks.try_preempt(self.session, request) {
+            if !locks.conflicts_with_suspended_step(self.session, request) {
+                return Ok(false);
+            }
+            task.control.wait(wait_for_resumptions()).await?;
+        }
+        Ok(true)
     }
 
     /// Waits between two attempts of a statement, of which the next must request all its locks again. A
@@ -199,7 +216,7 @@ impl LockWaiter {
     }
 
     /// A suspended step keeps its locks and its position in a queue, for the request that resumes it.
-    pub fn finish_step(&self, locks: &Locks, is_suspended: bool) {
+    pub fn finish_step(&self, locks: &Locks, suspended_step: Option<&Step>) {
         let (session, wait_time) = (self.session, self.earlier_wait_time.take());
         self.has_abandoned_read_lock.set(false);
         self.lock_loss_count.set(0);
@@ -208,11 +225,8 @@ impl LockWaiter {
             return;
         }
         locks.update_state(|state| {
-            if is_suspended {
-                let step = super::timeouts::SuspendedStep {
-                    wait_time,
-                    has_ended: false,
-                };
+            if let Some(step) = suspended_step {
+                let step = SuspendedStep::new(step, wait_time);
                 state.timeouts.suspended_steps.insert(session, step);
             } else {
                 state.table.cancel_wait(session);
@@ -220,6 +234,11 @@ impl LockWaiter {
             }
         });
     }
+}
+
+/// Gives the gateways some time to resume the steps that a freeze has suspended.
+pub async fn wait_for_resumptions() {
+    Box::pin(sleep(RESUMPTION_POLL_INTERVAL)).await
 }
 
 async fn wait_for_outcome(locks: &Locks, session: SessionId, kind: LockKind) -> WaitOutcome {

@@ -94,7 +94,7 @@ async fn acquire_lock(
     let (context, request) = (scope.context, lock.to_request(LockKind::Transaction));
     if can_wait {
         context.waiter.acquire(&context.task, &request).await?;
-    } else if !context.get_locks().try_preempt(context.session, &request) {
+    } else if !context.waiter.try_acquire(&context.task, &request).await? {
         return Ok(false);
     }
     // A serializable holder sees what the previous ones committed, or else gets no lock.

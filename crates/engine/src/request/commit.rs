@@ -132,7 +132,7 @@ async fn commit_buffer(
             drop(write_guard);
             scope.release_connection();
             // No deadlock may take away the locks of an autocommit statement now.
-            waiter.finish_step(context.get_locks(), false);
+            waiter.finish_step(context.get_locks(), None);
             Box::pin(waiter.wait_before_restart(task, &request)).await?;
             continue;
         }

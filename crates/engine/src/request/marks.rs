@@ -33,7 +33,7 @@ pub async fn log_exact_marks(shared: &Shared) -> Result<(), SqlError> {
             shared.task_context.clone(),
             SessionState::default(),
         )),
-        waiter: LockWaiter::new(shared.get_locks(), ENGINE_SESSION, 0),
+        waiter: LockWaiter::new(shared.get_locks(), ENGINE_SESSION, 0, None),
     };
     let Some(_mark_guard) = shared.get_locks().mark_lock.try_acquire(ENGINE_SESSION) else {
         return Ok(());

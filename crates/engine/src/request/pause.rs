@@ -2,6 +2,8 @@
 //!
 //! The step is undone as in a freeze, but stays in this request. Its wait and its timeouts continue.
 
+use tenure_protocol::statement::Step;
+
 use super::scope::RequestContext;
 use crate::locks::LockWaiter;
 use crate::session::Session;
@@ -20,6 +22,7 @@ impl Drop for Loan<'_> {
 pub async fn finish_pause(
     context: &mut RequestContext<'_>,
     session: &mut Session,
+    step: &Step,
     lock_timeout_ms: u32,
 ) -> bool {
     let is_frozen = context.shared.is_frozen.get();
@@ -27,7 +30,12 @@ pub async fn finish_pause(
         return false;
     };
     context.task.control.revoke_suspension();
-    context.waiter = LockWaiter::new(context.get_locks(), context.session, lock_timeout_ms);
+    context.waiter = LockWaiter::new(
+        context.get_locks(),
+        context.session,
+        lock_timeout_ms,
+        Some(step),
+    );
     let transaction = session.transaction.take();
     (context.shared.paused_transactions.borrow_mut())
         .extend(transaction.map(|it| (context.session, it)));

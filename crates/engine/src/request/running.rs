@@ -5,7 +5,6 @@
 
 use std::collections::hash_map::Entry;
 use std::rc::Rc;
-use std::time::Duration;
 
 use tenure_protocol::statement::{Output, PragmaSet, Reply, Request, SchemaId, SessionState, Step};
 use tenure_protocol::{Revision, SessionId, SqlError, SqlState};
@@ -16,14 +15,12 @@ use super::pause::finish_pause;
 use super::portal::get_max_row_count;
 use super::scope::RequestContext;
 use super::step::run_step;
-use crate::locks::LockWaiter;
+use crate::locks::{LockWaiter, wait_for_resumptions};
 use crate::memory::{MIN_RESERVED_SIZE, Reservation};
 use crate::session::{Session, SessionSlot};
 use crate::shared::Shared;
 use crate::task::{Interrupt, Task, is_suspension_error};
 use crate::{Completion, OutputSink};
-
-const RESUMPTION_POLL_INTERVAL: Duration = Duration::from_millis(1);
 
 pub async fn execute_request(
     shared: &Shared,
@@ -127,7 +124,12 @@ impl<'a> RunningRequest<'a> {
                 shared,
                 session: id,
                 task,
-                waiter: LockWaiter::new(shared.get_locks(), id, request.timeouts.lock_ms),
+                waiter: LockWaiter::new(
+                    shared.get_locks(),
+                    id,
+                    request.timeouts.lock_ms,
+                    request.steps.first(),
+                ),
             },
             session,
             can_observe_data: request.steps.iter().any(can_observe_data),
@@ -190,7 +192,7 @@ impl<'a> RunningRequest<'a> {
                 .any(|it| matches!(it, Step::Commit | Step::Rollback))
             && task.control.get_interrupt().is_none()
         {
-            Box::pin(tokio::time::sleep(RESUMPTION_POLL_INTERVAL)).await;
+            wait_for_resumptions().await;
         }
         let size = request.steps.iter().map(measure_step).sum();
         let reservation = (size >= MIN_RESERVED_SIZE)
@@ -204,7 +206,14 @@ impl<'a> RunningRequest<'a> {
             }
             while !self.try_run_step(request, index, outputs).await? {
                 let (context, session) = (&mut self.context, &mut self.session);
-                if !Box::pin(finish_pause(context, session, request.timeouts.lock_ms)).await {
+                if !Box::pin(finish_pause(
+                    context,
+                    session,
+                    step,
+                    request.timeouts.lock_ms,
+                ))
+                .await
+                {
                     return Ok(Some(index));
                 }
             }
@@ -259,7 +268,7 @@ impl<'a> RunningRequest<'a> {
         }
         context
             .waiter
-            .finish_step(context.get_locks(), is_suspended);
+            .finish_step(context.get_locks(), is_suspended.then_some(step));
         if result.is_ok() && !is_suspended {
             self.observation.add_step(context, &self.session, step);
         }

@@ -8,6 +8,7 @@ use super::attempts::Stop;
 use super::scope::RequestContext;
 use super::scope::TransactionScope;
 use crate::connection::Connection;
+use crate::coroutine::block_on;
 use crate::sqlite::Handle;
 use crate::transaction::Restart;
 
@@ -46,7 +47,7 @@ pub fn acquire_table_locks(
         .filter_map(|name| Some((name, handle.find_table_tree(name)?)))
     {
         let request = LockRequest::for_table(tree, tables.mode);
-        if context.get_locks().try_preempt(context.session, &request) {
+        if block_on(context.waiter.try_acquire(&context.task, &request))?? {
             continue;
         } else if tables.can_wait {
             return Err(Stop::Restart(Restart::Wait(request)));

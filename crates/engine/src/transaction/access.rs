@@ -172,7 +172,13 @@ impl<'a> StatementAccess<'a> {
         {
             return Err(self.stop_for(Restart::Wait(request)));
         }
-        block_on(self.waiter.acquire(self.task, &request))?
+        block_on(self.waiter.acquire(self.task, &request))?.map_err(|error| {
+            // Once the attempt is undone, releasing its locks may end the deadlock.
+            match error.state == SqlState::DEADLOCK_DETECTED && self.options.can_restart {
+                true => self.stop_for(Restart::Wait(request)),
+                false => error,
+            }
+        })
     }
 
     /// For a statement that writes pages, beside which no other transaction can take a lock.
@@ -371,7 +377,7 @@ impl<'a> StatementAccess<'a> {
             }
             WaitPolicy::Wait if locks.try_acquire(session, &request) => {}
             WaitPolicy::Wait => self.wait_for_lock(request)?,
-            _ if locks.try_preempt(session, &request) => {}
+            _ if block_on(self.waiter.try_acquire(self.task, &request))?? => {}
             // Both policies apply only to rows.
             _ if let Some(table_request) = request
                 .get_parent()

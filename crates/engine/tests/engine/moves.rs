@@ -399,6 +399,55 @@ async fn waiters_keep_their_order_whichever_resumes_first() {
     }
 }
 
+/// Returns a session whose update of rows 1 and 2 a handoff has suspended at row 2, and another session.
+async fn suspend_update(fixture: &Fixture) -> [Client; 2] {
+    let [mut holder, mut waiter, mut other] = fixture.connect();
+    (holder.query("BEGIN;; DELETE FROM account WHERE id = 2")).await;
+    {
+        let mut request = pin!(waiter.send_sql("UPDATE account SET value = 0"));
+        assert_blocked(request.as_mut()).await;
+        fixture.database.try_freeze().unwrap();
+        assert_eq!(request.await.resume_step, Some(0));
+    }
+    hand_off(fixture, [&mut waiter, &mut other]);
+    [waiter, other]
+}
+
+#[tokio::test(start_paused = true)]
+async fn suspended_step_makes_a_row_unavailable_only_if_it_resumes() {
+    for (next_sql, expected) in [
+        (None, &["10"][..]),
+        (Some("BEGIN;; DELETE FROM account WHERE id = 3"), &["10"]),
+        (Some("UPDATE account SET value = 0"), &[]),
+    ] {
+        let fixture = create_fixture(ConcurrencyControl::Hybrid).await;
+        let [mut waiter, mut other] = suspend_update(&fixture).await;
+        waiter.timeouts.lock_ms = 2000;
+        let send_next_request = async {
+            tokio::time::sleep(Duration::from_millis(100)).await;
+            if let Some(sql) = next_sql {
+                waiter.send_sql(sql).await;
+            }
+        };
+        let claim = format!("{SELECT_FIRST} FOR UPDATE SKIP LOCKED");
+        let (rows, ()) = futures::join!(other.query(&claim), send_next_request);
+        assert_eq!(rows, expected, "{next_sql:?}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn suspended_step_expires_in_spite_of_frequent_handoffs() {
+    let fixture = create_fixture(ConcurrencyControl::Hybrid).await;
+    let [waiter, mut other] = suspend_update(&fixture).await;
+    for _ in 0..3 {
+        assert!(other.database.is_waiting_for_lock(waiter.id));
+        other.query(SELECT_FIRST).await;
+        tokio::time::sleep(Duration::from_millis(200)).await;
+        hand_off(&fixture, [&mut other]);
+    }
+    assert!(!other.database.is_writing(waiter.id));
+}
+
 #[tokio::test]
 async fn cancel_after_the_freeze_takes_precedence() {
     let fixture = create_fixture(ConcurrencyControl::Hybrid).await;

@@ -140,6 +140,28 @@ impl LockTable {
         }
     }
 
+    /// Lists the other sessions that hold or await a lock which conflicts with `request` or its parents.
+    pub fn list_conflicting_sessions(
+        &self,
+        session: SessionId,
+        request: &LockRequest,
+    ) -> Vec<SessionId> {
+        let mut sessions = (request.get_parent()).map_or_else(Vec::new, |parent| {
+            self.list_conflicting_sessions(session, &parent)
+        });
+        if let Some(lock) = self.locks.get(&request.target) {
+            let waiters = (lock.waiters.iter())
+                .filter(|it| it.session != session && it.mode.conflicts_with(request.mode));
+            let holders = lock.iter_conflicting_holders(session, request.mode);
+            sessions.extend(
+                holders
+                    .map(|it| it.session)
+                    .chain(waiters.map(|it| it.session)),
+            );
+        }
+        sessions
+    }
+
     /// Returns whether `session` has a required lock in exactly `mode`.
     pub fn holds_lock(&self, session: SessionId, target: &LockTarget, mode: LockMode) -> bool {
         let holder = self
