@@ -10,6 +10,8 @@ An independent reader (a model) found these. The cases are in `tests/postgres/ca
 | A view kept a replaced function's default, and a column's default its volatility | A stored call contains both | Such a change is refused |
 | A trigger could replace a value that violated its domain | The table checks domains after the triggers | They are also checked before |
 | `ADD COLUMN` failed under `WHEN (OLD.* IS DISTINCT FROM NEW.*)` | The condition lists the columns | It is updated like a view |
+| With a write inside `WITH`, all actions of foreign keys preceded the first `AFTER` trigger | The triggers waited for the last part's checks | They run in their part's order, after the checks so far. An order that needs one queue for all parts is refused |
+| A deferred trigger had the settings of its statement | `COMMIT` carries none | After a change, the gateway fires the triggers with `SET CONSTRAINTS` |
 | 40 joined calls of `unnest` ended a node | Their pending rows were not charged | `pending_rows_of_functions_count_against_the_nodes_memory` |
 | After two tables swapped names, `BEGIN ATOMIC` used the other one | The body is text | A rename of a name in it is refused |
 | `mode` lost its argument's domain, and `CREATE TABLE AS` that of an array's elements | No type is an array of a domain | `mode` keeps it, and such a table is refused |

@@ -156,3 +156,24 @@ UPDATE t SET c = 5 RETURNING *;
 SELECT count(*) FROM pg_trigger WHERE pg_get_triggerdef(oid) ILIKE '%old.* is distinct from new.*%';
 ALTER TABLE t RENAME c TO d;
 UPDATE t SET d = 6 RETURNING *;
+
+-- A deferred trigger has the settings of the time at which it fires.
+CREATE TABLE t (n int);
+CREATE TABLE events (n int);
+CREATE FUNCTION log_setting() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN INSERT INTO events VALUES (current_setting('app.n')::int); RETURN NULL; END $$;
+CREATE CONSTRAINT TRIGGER a AFTER INSERT ON t INITIALLY DEFERRED FOR EACH ROW EXECUTE FUNCTION log_setting();
+BEGIN;
+SET LOCAL app.n = 1;
+INSERT INTO t VALUES (1);
+SAVEPOINT s;
+SET LOCAL app.n = 2;
+INSERT INTO t VALUES (2);
+SET LOCAL app.n = 1;
+COMMIT;
+BEGIN;
+SET LOCAL app.n = 3;
+INSERT INTO t VALUES (3);
+SAVEPOINT s;
+SET LOCAL app.n = 'invalid';
+COMMIT;
+SELECT * FROM t;

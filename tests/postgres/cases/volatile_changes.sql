@@ -154,3 +154,19 @@ UPDATE t SET v = 0 WHERE delete_row(v + 1) > 0;
 DELETE FROM t WHERE delete_row(v + 1) > 0;
 UPDATE t SET v = 0 WHERE delete_row(v + 1) = 2 RETURNING *;
 DROP TABLE t;
+
+-- A stable function sees no write of the statement's trigger.
+CREATE TABLE t (id int PRIMARY KEY, v int);
+INSERT INTO t VALUES (1, 1), (2, 1), (3, 1);
+CREATE VIEW x AS SELECT * FROM t;
+CREATE FUNCTION sum_stable(int) RETURNS int STABLE LANGUAGE plpgsql AS 'BEGIN RETURN sum(v) FROM t; END';
+CREATE FUNCTION count_rows() RETURNS int LANGUAGE plpgsql AS 'BEGIN RETURN count(*) FROM t; END';
+CREATE FUNCTION write_row() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN UPDATE t SET v = NEW.v WHERE id = OLD.id; RETURN NEW; END';
+CREATE TRIGGER a INSTEAD OF UPDATE ON x FOR EACH ROW EXECUTE FUNCTION write_row();
+UPDATE x SET v = sum_stable(count_rows()) RETURNING *;
+BEGIN;
+CREATE TABLE u (id int);
+UPDATE x SET v = sum_stable(v) RETURNING *;
+-- refused
+UPDATE x SET v = sum_stable(count_rows()) RETURNING *;
+ROLLBACK;

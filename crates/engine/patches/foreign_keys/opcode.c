@@ -42,7 +42,7 @@ int tenure_release_events(sqlite3_stmt *pStmt, _Bool isUndone){
   KeyProgram *pProgram = p->pKeyProgram;
   if( !pProgram ) return SQLITE_DONE;
   void *pQueue = pProgram->pHeldQueue;
-  pProgram->holdsEvents = 0;
+  pProgram->holdsEvents = pProgram->hasNewEvents = 0;
   pProgram->pHeldQueue = 0;
   if( !pQueue ) return SQLITE_DONE;
   if( isUndone ){
@@ -60,6 +60,16 @@ int tenure_release_events(sqlite3_stmt *pStmt, _Bool isUndone){
   if( p->pKeyQueue ) tenure_free_key_queue(p->pKeyQueue);
   p->pKeyQueue = 0;
   return rc;
+}
+
+_Bool tenure_has_held_events(sqlite3_stmt *pStmt){
+  KeyProgram *pProgram = ((Vdbe*)pStmt)->pKeyProgram;
+  return pProgram && pProgram->pHeldQueue;
+}
+
+_Bool tenure_has_indirect_events(sqlite3_stmt *pStmt){
+  KeyProgram *pProgram = ((Vdbe*)pStmt)->pKeyProgram;
+  return pProgram && pProgram->hasNewEvents;
 }
 
 /* Follows each execution. OR FAIL cannot keep rows whose events have not run. */
@@ -124,6 +134,7 @@ static int tenureRunKeyOp(Vdbe *p, VdbeOp *pOp, int *pJump){
   int rc = SQLITE_OK, isJump = 0;
   switch( pOp->p5 ){
     case KEY_OP_ENQUEUE:
+      pProgram->hasNewEvents = 1;
       if( ExpandBlob(aArg) ) return SQLITE_NOMEM;
       return tenure_enqueue_event(ppQueue, createEvent(p, pOp, aArg), pHandler->eKind==HANDLER_TRIGGER);
     case KEY_OP_WRITE_CHILD:

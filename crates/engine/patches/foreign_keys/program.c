@@ -81,6 +81,7 @@ typedef struct KeyProgram {
   u8 hasTriggerEvents;
   int addrLastDispatch;  /* The KEY_OP_START_DISPATCH at the end of the statement */
   u8 holdsEvents;        /* That instruction only moves the queue to pHeldQueue */
+  u8 hasNewEvents;       /* It has queued an action or a trigger since the start of the last release */
   void *pHeldQueue;
 } KeyProgram;
 

@@ -113,6 +113,15 @@ impl Plan {
         }
     }
 
+    pub fn has_held_events(&self) -> bool {
+        (self.statement.as_ref()).is_some_and(|it| it.borrow().has_held_events())
+    }
+
+    /// Follows [`Self::release_events`], and returns whether an action has caused a further one or a trigger.
+    pub fn has_indirect_events(&self) -> bool {
+        (self.statement.as_ref()).is_some_and(|it| it.borrow().has_indirect_events())
+    }
+
     /// Runs the held events, unless the statement `is_undone`.
     pub fn release_events(&self, is_undone: bool) -> Result<(), SqlError> {
         (self.statement.iter()).try_for_each(|it| it.borrow_mut().release_events(is_undone))

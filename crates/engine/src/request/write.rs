@@ -2,6 +2,7 @@
 
 use std::rc::Rc;
 
+use tenure_plpgsql::Host;
 use tenure_protocol::SqlError;
 use tenure_protocol::statement::{Column, Execution};
 use tenure_sql::ParameterSource;
@@ -50,9 +51,12 @@ pub fn run_write(
     };
     let returned =
         handle.collect_deferred_checks(checks, || match &translation.constraint_mode {
-            Some(mode) => runner
-                .set_constraint_mode(mode)
-                .map(|()| ReturnedRows::default()),
+            Some(mode) => {
+                runner.replace_settings(execution.settings.clone());
+                runner
+                    .set_constraint_mode(mode)
+                    .map(|()| ReturnedRows::default())
+            }
             None if translation.is_definition => handle
                 .run_schema_change(&translation.statements, || {
                     runner.run_each_statement(plan, run_statement)

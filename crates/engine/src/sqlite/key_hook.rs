@@ -113,17 +113,31 @@ impl Handle {
         let was_postponing = self.use_deferred_checks(|checks| checks.replace_defers_all(true));
         let result = writes();
         if was_postponing == Some(false) {
-            let finish = |checks: &mut DeferredChecks| {
-                checks.replace_defers_all(false);
-                if result.is_ok() {
-                    checks.check_immediate_keys(self)
-                } else {
-                    Ok(())
-                }
-            };
-            self.use_deferred_checks(finish).transpose()?;
+            self.finish_postponed_checks(result.is_ok())?;
         }
         result
+    }
+
+    /// Inside [`Self::postpone_key_checks`], completes the checks so far and postpones none of `function`.
+    pub fn resume_key_checks<T>(
+        &self,
+        function: impl FnOnce() -> Result<T, SqlError>,
+    ) -> Result<T, SqlError> {
+        self.finish_postponed_checks(true)?;
+        let output = function()?;
+        self.use_deferred_checks(|checks| checks.replace_defers_all(true));
+        Ok(output)
+    }
+
+    fn finish_postponed_checks(&self, runs_checks: bool) -> Result<(), SqlError> {
+        let finish = |checks: &mut DeferredChecks| {
+            checks.replace_defers_all(false);
+            match runs_checks {
+                true => checks.check_immediate_keys(self),
+                false => Ok(()),
+            }
+        };
+        self.use_deferred_checks(finish).unwrap_or(Ok(()))
     }
 }
 

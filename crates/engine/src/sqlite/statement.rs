@@ -42,6 +42,8 @@ unsafe extern "C" {
         trees: *mut std::ffi::c_void,
     ) -> bool;
     fn tenure_set_statement_snapshot(statement: *mut ffi::sqlite3_stmt, buffer_length: i64);
+    fn tenure_has_held_events(statement: *mut ffi::sqlite3_stmt) -> bool;
+    fn tenure_has_indirect_events(statement: *mut ffi::sqlite3_stmt) -> bool;
     fn tenure_hold_events(statement: *mut ffi::sqlite3_stmt);
     fn tenure_release_events(statement: *mut ffi::sqlite3_stmt, is_undone: bool) -> c_int;
     fn tenure_get_conflict_action(statement: *mut ffi::sqlite3_stmt) -> c_int;
@@ -197,6 +199,15 @@ impl Statement {
             self.convert_step_code(unsafe { tenure_release_events(self.raw.as_ptr(), is_undone) });
         self.reset();
         result.map(drop)
+    }
+
+    pub fn has_held_events(&self) -> bool {
+        unsafe { tenure_has_held_events(self.raw.as_ptr()) }
+    }
+
+    /// Follows [`Self::release_events`], and returns whether an action has caused a further one or a trigger.
+    pub fn has_indirect_events(&self) -> bool {
+        unsafe { tenure_has_indirect_events(self.raw.as_ptr()) }
     }
 
     pub fn step(&mut self) -> Result<StepResult, SqlError> {

@@ -35,7 +35,7 @@ use std::task::{Context, Poll, ready};
 use rustc_hash::FxHashMap;
 use smol_str::SmolStr;
 use tenure_protocol::notification::NotificationRead;
-use tenure_protocol::statement::{CursorId, SessionState};
+use tenure_protocol::statement::{CursorId, SessionState, Settings};
 use tenure_protocol::{IsolationName, SqlError, SqlState};
 
 use self::batch::{Batch, StepOutput};
@@ -68,6 +68,8 @@ pub(crate) struct Session {
     transaction_isolation: Option<IsolationName>,
     /// Whether the transaction has a statement that can write.
     has_write: bool,
+    /// The settings of its first such statement.
+    first_write_settings: Settings,
     savepoints: Savepoints,
     /// The error for the statements and the `COMMIT` of a lost block, which `failures` explains.
     transaction_loss: Option<SqlError>,
@@ -127,6 +129,7 @@ impl Session {
             is_transaction_read_only: false,
             transaction_isolation: None,
             has_write: false,
+            first_write_settings: Settings::default(),
             transaction_loss: None,
             has_unreported_commit: false,
             is_prepared_pin_reported: false,

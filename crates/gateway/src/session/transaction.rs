@@ -110,9 +110,12 @@ impl Session {
             Transaction::Declared(mode) => self.send_begin(mode),
             _ => {}
         }
-        self.has_write = self.has_write
-            || can_write
-            || matches!(&step, Step::Execute(it) if may_call_stored_routine(&it.sql));
+        if !self.has_write
+            && (can_write || matches!(&step, Step::Execute(it) if may_call_stored_routine(&it.sql)))
+        {
+            self.has_write = true;
+            self.first_write_settings = self.parameters.get_settings().clone();
+        }
         self.push_step(step, output);
     }
 
@@ -359,6 +362,15 @@ impl Session {
         let previous = std::mem::replace(&mut self.transaction, Transaction::Idle);
         self.transaction_number = self.transaction_number.wrapping_add(1);
         if matches!(previous, Transaction::Implicit | Transaction::Open) {
+            // Deferred triggers need the current settings, which `Step::Commit` lacks. Each change reallocates them.
+            if self.has_write
+                && self.first_write_settings.0.as_ptr() != self.parameters.get_settings().0.as_ptr()
+                && !self.is_transaction_read_only
+                && self.handle.get_cluster_version() >= SETTINGS_VERSION
+            {
+                let execution = Execution::new("SET CONSTRAINTS ALL IMMEDIATE".into());
+                self.push_step(Step::Execute(execution), StepOutput::Discard);
+            }
             self.push_step(Step::Commit, output);
         }
         self.batch.may_commit |= take(&mut self.has_write);

@@ -149,7 +149,17 @@ impl NestedRunner<'_> {
             .chain([translation]);
         writes
             .flat_map(|it| &it.written_table)
-            .try_for_each(|table| self.check_callers(table))
+            .try_for_each(|table| {
+                self.record_write(table);
+                self.check_callers(table)
+            })
+    }
+
+    pub(super) fn record_write(&mut self, table: &(Namespace, String)) {
+        if !self.is_buffered(table) {
+            self.unbuffered_write_count += 1;
+            (self.last_write_numbers).insert(table.clone(), self.unbuffered_write_count);
+        }
     }
 
     /// Fails if a statement that is waiting for a function's result cannot tolerate a write to `table`.
@@ -201,19 +211,26 @@ impl NestedRunner<'_> {
 
     /// Fails if `reader`, a statement of a function that is not volatile, would see a write of the calling statement.
     pub(super) fn check_outer_writes(&self, reader: &Translation) -> Result<()> {
-        if let Some(owner) = &self.statement.snapshot_owner
-            && let Some(table) = &owner.translation.written_table
-            && reader.may_read_table(table)
-            && !self.is_buffered(table)
-            && (owner.translation.statements.iter())
-                .any(|it| self.connection.handle.has_running_change(it))
-        {
-            return self.require_buffer(
-                table,
-                "in a STABLE or IMMUTABLE function, after its calling statement has written to it,",
-            );
-        }
-        Ok(())
+        let Some(owner) = self
+            .statement
+            .snapshot_owner
+            .as_ref()
+            .map(|it| &it.translation)
+        else {
+            return Ok(());
+        };
+        let own_table = owner.written_table.as_ref().filter(|table| {
+            reader.may_read_table(table)
+                && !self.is_buffered(table)
+                && (owner.statements.iter()).any(|it| self.connection.handle.has_running_change(it))
+        });
+        let nested_write = self.last_write_numbers.iter().find(|(table, number)| {
+            **number > self.statement.unbuffered_write_count && reader.may_read_table(table)
+        });
+        let situation =
+            "in a STABLE or IMMUTABLE function, after its calling statement has written to it,";
+        (own_table.or(nested_write.map(|(table, _)| table)))
+            .map_or(Ok(()), |table| self.require_buffer(table, situation))
     }
 
     fn is_buffered(&self, table: &(Namespace, String)) -> bool {

@@ -18,13 +18,14 @@ mod snapshots;
 mod steps;
 mod triggers;
 
+use std::collections::HashMap;
 use std::rc::Rc;
 
 use tenure_plpgsql::{RunOptions, StatementResult};
 use tenure_protocol::statement::Execution;
 use tenure_protocol::{Lsn, SqlError};
 use tenure_sql::procedural::RowSet;
-use tenure_sql::schema::Row;
+use tenure_sql::schema::{Namespace, Row};
 use tenure_sql::{ParameterSource, Value};
 
 pub use self::admission::{Prerequisite, WritePermission};
@@ -46,6 +47,8 @@ struct StatementState {
     lsn: Option<Lsn>,
     /// How many writes of the buffer it sees.
     snapshot: Option<usize>,
+    /// The runner's count at that snapshot.
+    unbuffered_write_count: u64,
     /// The rows of its finished steps, by their indexes.
     step_rows: Vec<(usize, Rc<RowSet>)>,
     triggers: TriggerState,
@@ -70,6 +73,10 @@ pub struct NestedRunner<'a> {
     trigger_depth: usize,
     /// What the last `BEFORE` trigger has returned.
     trigger_row: Row,
+    /// Counts the nested statements and parts whose writes no snapshot can hide.
+    unbuffered_write_count: u64,
+    /// That count after the last such write to each table.
+    last_write_numbers: HashMap<(Namespace, String), u64>,
 }
 
 /// Runs `function`, which advances a query whose routines cannot write.
@@ -99,6 +106,8 @@ impl<'a> NestedRunner<'a> {
             read_only_depth: 0,
             trigger_depth: 0,
             trigger_row: Row::new(),
+            unbuffered_write_count: 0,
+            last_write_numbers: HashMap::new(),
         }
     }
 
@@ -155,6 +164,10 @@ impl<'a> NestedRunner<'a> {
                 _ => self.statement.lsn,
             },
             snapshot,
+            unbuffered_write_count: match self.read_only_depth {
+                0 => self.unbuffered_write_count,
+                _ => self.statement.unbuffered_write_count,
+            },
             ..StatementState::default()
         };
         let outer_state = std::mem::replace(&mut self.statement, state);

@@ -5,6 +5,7 @@ use std::rc::Rc;
 
 use tenure_plpgsql::{RunOptions, StatementResult};
 use tenure_sql::Value;
+use tenure_sql::procedural::create_unsupported_error;
 
 use super::{NestedRunner, Result};
 use crate::connection::Plan;
@@ -42,21 +43,31 @@ impl NestedRunner<'_> {
         run_main: impl FnOnce() -> Result<T>,
     ) -> Result<T> {
         let handle = self.connection.handle.clone();
-        self.postpone_triggers(|runner| {
-            handle.postpone_key_checks(|| {
-                let mut parts = Vec::new();
-                let result = handle.track_statement_parts(|| {
-                    runner.run_step_group(plan, parameters, false, &mut parts)?;
-                    runner.start_part(plan, &mut parts)?;
-                    let output = runner.serve_calls(run_main)?;
-                    (runner.run_step_group(plan, parameters, true, &mut parts)).map(|()| output)
-                });
-                parts.iter().fold(result, |result, part| {
-                    let is_undone = result.is_err();
-                    let release_result = runner.serve_calls(|| part.release_events(is_undone));
-                    result.and_then(|output| release_result.map(|()| output))
-                })
-            })
+        self.statement.triggers.postpones_checks =
+            handle.use_deferred_checks(|it| it.defers_all()) == Some(false);
+        handle.postpone_key_checks(|| {
+            let (mut parts, mut is_out_of_order) = (Vec::new(), false);
+            let mut result = handle.track_statement_parts(|| {
+                self.run_step_group(plan, parameters, false, &mut parts)?;
+                self.start_part(plan, &mut parts)?;
+                let output = self.serve_calls(run_main)?;
+                (self.run_step_group(plan, parameters, true, &mut parts)).map(|()| output)
+            });
+            let mut has_indirect_events = false;
+            for part in &parts {
+                // PostgreSQL runs the events that an action causes after those of the later parts.
+                is_out_of_order |= has_indirect_events && part.has_held_events();
+                let is_undone = result.is_err();
+                let release_result = self.serve_calls(|| part.release_events(is_undone));
+                result = result.and_then(|output| release_result.map(|()| output));
+                has_indirect_events |= part.has_indirect_events();
+            }
+            if result.is_ok() && is_out_of_order && self.statement.triggers.has_after_event {
+                let feature = "an AFTER trigger among writes inside WITH, if a foreign key's action in one causes \
+                    a further action or a trigger, and a later one has an action, a check or a trigger,";
+                return Err(create_unsupported_error(feature, "Use separate statements."));
+            }
+            result
         })
     }
 
@@ -97,6 +108,7 @@ impl NestedRunner<'_> {
         self.check_reread_tables(&part.translation)?;
         let previous_table =
             (earlier_parts.last()).and_then(|it| it.translation.written_table.clone());
+        previous_table.iter().for_each(|it| self.record_write(it));
         self.connection.handle.start_statement_part(previous_table);
         part.hold_events();
         earlier_parts.push(part.clone());

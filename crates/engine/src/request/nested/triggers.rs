@@ -5,7 +5,7 @@ use std::borrow::Cow;
 use tenure_plpgsql::{Host, TriggerEvent, call_trigger};
 use tenure_protocol::statement::Settings;
 use tenure_sql::procedural::{
-    LoadedTrigger, RowSet, TriggerCall, TriggerOperation, TriggerOutcome, TriggerTiming,
+    LoadedTrigger, TriggerCall, TriggerOperation, TriggerOutcome, TriggerTiming,
 };
 use tenure_sql::schema::{ConstraintMode, Row};
 use tenure_sql::{ParameterSource, Value};
@@ -22,8 +22,9 @@ pub(super) struct TriggerState {
     /// A statement trigger fires once, although the action of a foreign key is one of SQLite's statements for each
     /// row. This counts the past events of a `BEFORE` trigger, and the queued ones of an `AFTER` trigger.
     event_counts: Vec<(String, TriggerOperation, usize)>,
-    /// Present if the `AFTER` events must wait for further SQLite statements.
-    postponed_events: Option<RowSet>,
+    /// The statement has several parts, and has therefore postponed the checks of foreign keys.
+    pub postpones_checks: bool,
+    pub has_after_event: bool,
 }
 
 impl TriggerState {
@@ -68,6 +69,7 @@ impl NestedRunner<'_> {
         let (definition, state) = (&trigger.definition, &mut self.statement.triggers);
         let is_copy = (self.statement.plan.as_ref())
             .is_some_and(|it| it.translation.parameter_source == ParameterSource::CopyRows);
+        state.has_after_event |= definition.timing == TriggerTiming::After;
         if is_copy && !definition.is_for_each_row {
             // `copy.rs` fires them once.
             return Ok(TriggerOutcome::Unchanged);
@@ -75,10 +77,12 @@ impl NestedRunner<'_> {
             (self.connection.handle)
                 .use_deferred_checks(|checks| checks.record_copy_event(call))
                 .transpose()?;
-        } else if let (TriggerTiming::After, Some(events)) =
-            (definition.timing, &mut state.postponed_events)
-        {
-            events.push_row(call.to_row(), &SystemEnvironment)?;
+        } else if definition.timing == TriggerTiming::After && state.postpones_checks {
+            state.postpones_checks = false;
+            let outcome = (self.connection.handle.clone())
+                .resume_key_checks(|| self.handle_trigger_event(call));
+            self.statement.triggers.postpones_checks = true;
+            return outcome;
         } else if (definition.is_for_each_row || state.count_event(call, definition.timing))
             && !self.try_defer_event(&trigger, call)?
         {
@@ -122,27 +126,8 @@ impl NestedRunner<'_> {
         })
     }
 
-    /// Runs `function`, and only then the `AFTER` triggers of its SQLite statements.
-    pub(super) fn postpone_triggers<T>(
-        &mut self,
-        function: impl FnOnce(&mut Self) -> Result<T>,
-    ) -> Result<T> {
-        self.statement.triggers.postponed_events = Some(RowSet::default());
-        let output = function(self)?;
-        let events = self
-            .statement
-            .triggers
-            .postponed_events
-            .take()
-            .unwrap_or_default();
-        events.iter().try_for_each(|event| {
-            self.handle_trigger_event(TriggerCall::parse(event)?)
-                .map(drop)
-        })?;
-        Ok(output)
-    }
-
-    /// A `COMMIT` has no settings, so the event keeps those of its statement.
+    /// A `COMMIT` has no settings, so the event keeps those of its statement. If they change, the gateway
+    /// sends `SET CONSTRAINTS` first.
     fn try_defer_event(&mut self, trigger: &LoadedTrigger, call: TriggerCall<'_>) -> Result<bool> {
         if !trigger.definition.is_deferrable {
             return Ok(false);
@@ -182,7 +167,9 @@ impl NestedRunner<'_> {
             .filter(|it| !it.is_empty())
         {
             for mut event in events {
-                if let Some(Value::Blob(own_settings)) = event.pop() {
+                if let Some(Value::Blob(own_settings)) = event.pop()
+                    && settings.0.is_empty()
+                {
                     self.replace_settings(Settings(own_settings.into_owned().into()));
                 }
                 let call = TriggerCall::parse(&event)?;
