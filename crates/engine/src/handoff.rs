@@ -5,7 +5,7 @@
 
 use std::sync::Arc;
 
-use bytes::BytesMut;
+use bytes::Bytes;
 use futures::future::{join, join_all};
 use futures::{StreamExt, stream};
 use hashlink::LinkedHashSet;
@@ -46,16 +46,14 @@ impl Database {
             .collect()
     }
 
-    /// Returns those of the pages that are cached, as of the head.
+    /// Returns those of the pages that are cached, as of the head. They share their memory with the cache.
     pub fn copy_cached_pages(&self, page_numbers: &[PageNumber]) -> Vec<PageImage> {
         let cache = self.shared.store.cache.borrow();
-        let mut buffer = BytesMut::with_capacity(page_numbers.len() * PAGE_SIZE);
-        let copy_page = |&number| {
-            buffer.extend_from_slice(cache.get_head_page(number)?);
-            let data = buffer.split().freeze();
+        let share_page = |&number| {
+            let data = Bytes::from_owner(cache.get_stamped_head_page(number)?.clone());
             Some(PageImage { number, data })
         };
-        page_numbers.iter().filter_map(copy_page).collect()
+        page_numbers.iter().filter_map(share_page).collect()
     }
 
     /// Returns the pages of `sqlite_schema`, as far as cached ones refer to them. A writer seldom

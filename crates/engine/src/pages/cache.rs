@@ -215,8 +215,12 @@ impl PageCache {
     }
 
     pub fn get_head_page(&self, number: PageNumber) -> Option<&Page> {
+        self.get_stamped_head_page(number).map(|page| &**page)
+    }
+
+    pub fn get_stamped_head_page(&self, number: PageNumber) -> Option<&StampedPage> {
         let page = self.pages.get(&number)?;
-        (number <= self.head.page_count).then_some(&*page.data)
+        (number <= self.head.page_count).then_some(&page.data)
     }
 
     /// Returns an LSN after which the page has not been written.

@@ -59,6 +59,12 @@ impl Deref for StampedPage {
     }
 }
 
+impl AsRef<[u8]> for StampedPage {
+    fn as_ref(&self) -> &[u8] {
+        &self.data[..]
+    }
+}
+
 /// Unlike `Box::new(*page)`, this never copies through the stack.
 pub fn copy_page(page: &Page) -> Box<Page> {
     (Box::<[u8]>::from(&page[..]).try_into()).expect("the slice is a page")
