@@ -89,22 +89,22 @@ impl OutputSink for Sink {
     }
 }
 
-/// Starts `request`, in one batch with the requests that are queued directly behind it.
+/// Starts `request`, in one batch with `next_requests`.
 pub fn start_executions(
     writer: &Rc<WriterHandle>,
     credits: &Rc<Credits>,
     load_meter: &LoadMeter,
     engine: &Database,
-    session: SessionId,
-    request: Request,
+    (session, request): (SessionId, Request),
+    mut next_requests: impl Iterator<Item = (SessionId, Request)>,
 ) {
     engine.set_max_size_bytes(writer.get_limits().max_size_bytes.map(u64::from));
-    let Some(next_request) = writer.poll_execution() else {
+    let Some(next_request) = next_requests.next() else {
         load_meter.record_requests([session]);
         return start_execution(writer, credits, engine.clone(), session, request);
     };
     let mut requests = vec![(session, request), next_request];
-    requests.extend(std::iter::from_fn(|| writer.poll_execution()));
+    requests.extend(next_requests);
     load_meter.record_requests(requests.iter().map(|(session, _)| *session));
     let Some(batch) = engine.try_start_worker_batch(&mut requests) else {
         start_batch(writer, credits, engine, requests);

@@ -12,7 +12,8 @@ use tenure_protocol::messages::compute_control::{Blocker, WriterSpec};
 use tenure_protocol::messages::controller::WriterRequest;
 use tenure_protocol::messages::handoff::CandidateMessage;
 use tenure_protocol::messages::session::PinReason;
-use tenure_protocol::{Lsn, Membership};
+use tenure_protocol::statement::Request;
+use tenure_protocol::{Lsn, Membership, SessionId};
 use tenure_rpc::Backoff;
 use tokio::task::{spawn_local, yield_now};
 
@@ -72,10 +73,24 @@ impl HostedWriter {
         self.handle.queue_turn();
     }
 
-    /// Precedes a turn, so that a confirmed reply waits for none of its statements.
-    pub fn send_safe_replies(self: &Rc<Self>) {
+    /// Sends the confirmed replies, and runs the requests for whose locks other sessions wait, so that
+    /// neither waits for the turn's other statements. Returns whether it has run a request.
+    pub fn prepare_turn(self: &Rc<Self>) -> bool {
         for reply in self.handle.take_safe_replies() {
             self.perform_action(reply);
+        }
+        let mut requests = self.handle.take_awaited_requests().into_iter();
+        let Some(first_request) = requests.next() else {
+            return false;
+        };
+        self.start_requests(first_request, requests);
+        true
+    }
+
+    /// Lets the acceptors work on the output of [`Self::prepare_turn`] during the turn.
+    pub fn send_appends(self: &Rc<Self>) {
+        for append in self.handle.take_appends() {
+            self.perform_action(append);
         }
     }
 
@@ -126,11 +141,10 @@ impl HostedWriter {
                 drop(spawn_local(Rc::clone(self).call_controller(request)))
             }
             Action::OpenEngine(lsn) => drop(spawn_local(Rc::clone(self).load_startup_image(lsn))),
-            Action::Execute(session, request) => self.with_engine(|engine| {
-                self.handle.record_execution();
-                let (credits, load_meter) = (&self.credits, &self.storage.load_meter);
-                start_executions(&self.handle, credits, load_meter, &engine, session, request);
-            }),
+            Action::Execute(session, request) => {
+                let next_requests = std::iter::from_fn(|| self.handle.poll_execution());
+                self.start_requests((session, request), next_requests)
+            }
             Action::Continue(session) => self.credits.grant(session),
             Action::Cancel(session) => self.with_engine(|engine| engine.cancel(session)),
             Action::ReadNotifications(session, read) => {
@@ -202,6 +216,18 @@ impl HostedWriter {
                 self.has_exited.set(true);
             }
         }
+    }
+
+    fn start_requests(
+        &self,
+        first: (SessionId, Request),
+        others: impl Iterator<Item = (SessionId, Request)>,
+    ) {
+        self.with_engine(|engine| {
+            self.handle.record_execution();
+            let (credits, load_meter) = (&self.credits, &self.storage.load_meter);
+            start_executions(&self.handle, credits, load_meter, &engine, first, others);
+        })
     }
 
     fn list_feed_blockers(&self) -> Vec<Blocker> {

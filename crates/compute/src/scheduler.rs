@@ -4,6 +4,9 @@
 //! writer a turn, after which the transport writes each connection once. So whatever arrived
 //! together leaves together, across databases, and only [coalescing](crate::coalescing) waits for a timer.
 //!
+//! A hot row admits one transaction at a time, so the latency of its holder limits the whole database. Such a
+//! request runs before the turns, and its append does not wait for them. See `journal/decisions/transactions/lock-holder-priority.md`.
+//!
 //! A starting writer opens SQLite and compiles its first statements, which costs as much as dozens of commits.
 //! Its turns therefore follow the others', and the thread polls for I/O again after a few of them.
 
@@ -99,24 +102,26 @@ impl Scheduler {
     pub async fn run_turns(
         &self,
         wakeup_interval: Duration,
-        send_safe_replies: impl Fn(WriterId),
+        prepare_turn: impl Fn(WriterId) -> bool,
+        send_appends: impl Fn(WriterId),
         run_turn: impl Fn(WriterId),
     ) {
         let pop_writer = || self.queue.borrow_mut().pop_front();
-        let mut preempted_at = None;
+        let (mut preempted_at, mut contended_writers) = (None, Vec::new());
         loop {
             self.writer_queued.notified().await;
             let now = Instant::now();
             if self.coalescing.should_coalesce(now - self.origin) {
                 tenure_node::defer_next_poll(Some(now.into_std() + wakeup_interval));
             }
-            self.queue
-                .borrow()
-                .iter()
-                .copied()
-                .for_each(&send_safe_replies);
-            // This also lets the connections write those replies.
+            contended_writers.extend(self.queue.borrow().iter());
+            contended_writers.retain(|writer| prepare_turn(*writer));
+            // This also lets the connections write, and the next holders of released locks run.
             yield_to_runnable_requests().await;
+            if !contended_writers.is_empty() {
+                contended_writers.drain(..).for_each(&send_appends);
+                yield_to_runnable_requests().await;
+            }
             while let Some(writer) = pop_writer() {
                 run_turn(writer);
             }
@@ -211,7 +216,7 @@ mod tests {
             }
         };
         tokio::select! {
-            () = scheduler.run_turns(Duration::ZERO, drop, run_turn) => {}
+            () = scheduler.run_turns(Duration::ZERO, |_| false, drop, run_turn) => {}
             () = finished.notified() => {}
         }
         let turns = turns.take();

@@ -50,7 +50,8 @@ async fn run_turns(shard: Rc<Shard>, wakeup_interval: Duration) {
     scheduler
         .run_turns(
             wakeup_interval,
-            |id| shard.send_safe_replies(id),
+            |id| shard.prepare_turn(id),
+            |id| shard.send_appends(id),
             |id| shard.run_turn(id),
         )
         .await

@@ -72,9 +72,13 @@ impl Shard {
         self.active_writers.borrow_mut().remove(&id);
     }
 
-    pub fn send_safe_replies(&self, id: WriterId) {
+    pub fn prepare_turn(&self, id: WriterId) -> bool {
+        self.get_writer(id).is_some_and(|it| it.prepare_turn())
+    }
+
+    pub fn send_appends(&self, id: WriterId) {
         if let Some(writer) = self.get_writer(id) {
-            writer.send_safe_replies();
+            writer.send_appends();
         }
     }
 

@@ -91,6 +91,17 @@ impl WriterHandle {
             .take_safe_replies(self.scheduler.get_time())
     }
 
+    pub fn take_appends(&self) -> Vec<Action> {
+        (self.machine.borrow_mut()).take_appends(self.scheduler.get_time())
+    }
+
+    pub fn take_awaited_requests(&self) -> Vec<(SessionId, Request)> {
+        let Engine::Open(engine) = &*self.engine.borrow() else {
+            return Vec::new();
+        };
+        (self.machine.borrow_mut()).take_priority_requests(|session| engine.is_awaited(session))
+    }
+
     pub fn poll_action(&self) -> Option<Action> {
         self.machine.borrow_mut().poll_action()
     }

@@ -196,6 +196,11 @@ impl Database {
         self.shared.get_locks().holds_database_lock(session, false)
     }
 
+    /// Returns whether another session waits for a lock of this one.
+    pub fn is_awaited(&self, session: SessionId) -> bool {
+        self.shared.get_locks().is_awaited(session)
+    }
+
     /// A wait for the write lock does not count.
     pub fn is_waiting_for_lock(&self, session: SessionId) -> bool {
         self.shared.get_locks().is_waiting(session)

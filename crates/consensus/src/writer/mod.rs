@@ -24,6 +24,7 @@ mod advisory_locks;
 mod blockers;
 mod candidate_terms;
 mod commands;
+mod early_actions;
 mod freeze;
 mod gate;
 mod handoff;

@@ -149,18 +149,6 @@ impl Writer {
         }
     }
 
-    /// Returns the replies that can leave before the queued requests run.
-    pub fn take_safe_replies(&mut self, now: Timestamp) -> Vec<Action> {
-        let is_request = |action: &Action| matches!(action, Action::Execute(..));
-        // No other action may be overtaken.
-        if self.actions.is_empty() || !self.actions.iter().all(is_request) {
-            return Vec::new();
-        }
-        let request_count = self.actions.len();
-        self.release_replies(now);
-        self.actions.drain(request_count..).collect()
-    }
-
     pub(super) fn release_replies(&mut self, now: Timestamp) {
         let Some(proposer) = &self.proposer else {
             return;
