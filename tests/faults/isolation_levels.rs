@@ -6,6 +6,7 @@ use tenure_checker::{Isolation, ViolationKind, check_isolation};
 use crate::cluster::{Fault, FaultCluster};
 use crate::promises::{CONFLICT_MESSAGE, Faults, Record};
 use crate::run::{Run, create_load_options};
+use crate::support::get_sqlstate;
 
 /// So few that concurrent transactions often show the anomalies that their level permits.
 const LIST_COUNT: u32 = 6;
@@ -64,4 +65,24 @@ async fn read_committed_holds_under_faults_and_is_not_repeatable() {
     let record = run_with_faults(Isolation::ReadCommitted).await;
     assert_cycle(&record, Isolation::RepeatableRead);
     assert_eq!(count_conflicts(&record), 0);
+}
+
+/// Its timeout is stopped from the end of a request until the compute node reports the reply as sent.
+#[tokio::test]
+async fn predicted_lock_of_a_silent_client_expires() {
+    let cluster = FaultCluster::start(&[]).await;
+    let database = cluster.create_database("shop", serde_json::json!({})).await;
+    let (reader, writer) = (
+        cluster.connect(&database).await,
+        cluster.connect(&database).await,
+    );
+    let schema =
+        "CREATE TABLE item (id INTEGER PRIMARY KEY, value INTEGER); INSERT INTO item VALUES (1, 0)";
+    writer.batch_execute(schema).await.unwrap();
+    let read = "BEGIN; SELECT value FROM item WHERE id = 1";
+    reader.batch_execute(read).await.unwrap();
+    let update = "UPDATE item SET value = value + 1 WHERE id = 1";
+    writer.batch_execute(update).await.unwrap();
+    let result = reader.batch_execute(update).await;
+    assert_eq!(get_sqlstate(&result), Some("40001"));
 }

@@ -193,6 +193,7 @@ fn start_execution(
             Some(error) => wait_at_failpoint(&format!("before-error-{}", error.state)).await,
         }
         let execution = sink.describe_execution(completion.gate_lsn, completion.snapshot);
+        engine.record_held_reply(session);
         let (reply, resume_step) = (completion.reply, completion.resume_step);
         let export_transaction = || engine.export_late_transaction(session);
         sink.writer.update(|machine, now| {

@@ -11,7 +11,7 @@ use tenure_node::wait_at_failpoint;
 use tenure_protocol::messages::compute_control::{Blocker, WriterSpec};
 use tenure_protocol::messages::controller::WriterRequest;
 use tenure_protocol::messages::handoff::CandidateMessage;
-use tenure_protocol::messages::session::PinReason;
+use tenure_protocol::messages::session::{PinReason, WriterMessage};
 use tenure_protocol::statement::Request;
 use tenure_protocol::{Lsn, Membership, SessionId};
 use tenure_rpc::Backoff;
@@ -135,6 +135,11 @@ impl HostedWriter {
                 }
             }
             Action::SendToGateway(link, message) => {
+                if let WriterMessage::Response(session, ..) = &message
+                    && let Some(engine) = self.handle.get_engine()
+                {
+                    engine.record_sent_reply(*session);
+                }
                 self.context.gateways.send(link, self.handle.id, message)
             }
             Action::CallController(request) => {

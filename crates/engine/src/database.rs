@@ -201,6 +201,15 @@ impl Database {
         self.shared.get_locks().is_awaited(session)
     }
 
+    /// Stops the timeout of the session's predicted locks until [`Self::record_sent_reply`].
+    pub fn record_held_reply(&self, session: SessionId) {
+        self.shared.get_locks().record_held_reply(session);
+    }
+
+    pub fn record_sent_reply(&self, session: SessionId) {
+        self.shared.get_locks().record_sent_reply(session);
+    }
+
     /// A wait for the write lock does not count.
     pub fn is_waiting_for_lock(&self, session: SessionId) -> bool {
         self.shared.get_locks().is_waiting(session)

@@ -146,6 +146,14 @@ impl Locks {
             .collect()
     }
 
+    pub fn record_held_reply(&self, session: SessionId) {
+        self.state.borrow_mut().timeouts.record_held_reply(session);
+    }
+
+    pub fn record_sent_reply(&self, session: SessionId) {
+        self.state.borrow_mut().timeouts.record_sent_reply(session);
+    }
+
     pub fn is_awaited(&self, session: SessionId) -> bool {
         !self.state.borrow().wakers.is_empty() && self.get_table().is_awaited(session)
     }

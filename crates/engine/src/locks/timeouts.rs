@@ -60,6 +60,8 @@ fn compute_fingerprint(step: &Step) -> u64 {
 pub(super) struct Timeouts {
     /// The start of the timeout of each session's predicted locks.
     pub prediction_starts: FxHashMap<SessionId, Instant>,
+    /// Since when a reply to such a session has waited for the log. Its client cannot send the write meanwhile.
+    held_replies: FxHashMap<SessionId, Instant>,
     pub suspended_steps: FxHashMap<SessionId, SuspendedStep>,
     /// The longest recent time from a predicted lock to its transaction's first write.
     pub write_delay: Duration,
@@ -113,9 +115,25 @@ impl Timeouts {
             .or_insert_with(Instant::now);
     }
 
+    pub fn record_held_reply(&mut self, session: SessionId) {
+        if self.prediction_starts.contains_key(&session) && !self.has_expired_prediction(session) {
+            self.held_replies.insert(session, Instant::now());
+        }
+    }
+
+    pub fn record_sent_reply(&mut self, session: SessionId) {
+        if let Some(held_at) = self.held_replies.remove(&session)
+            && let Some(start) = self.prediction_starts.get_mut(&session)
+        {
+            let now = Instant::now();
+            *start = now.min(*start + (now - held_at));
+        }
+    }
+
     pub fn has_expired_prediction(&self, session: SessionId) -> bool {
         let is_expired = |start: &Instant| {
-            *start + self.get_lock_timeout() <= self.paused_at.unwrap_or_else(Instant::now)
+            let paused_at = self.held_replies.get(&session).copied().or(self.paused_at);
+            *start + self.get_lock_timeout() <= paused_at.unwrap_or_else(Instant::now)
         };
         self.expired_starts.contains_key(&session)
             || self.prediction_starts.get(&session).is_some_and(is_expired)
@@ -158,6 +176,7 @@ impl Timeouts {
 
     pub fn remove_transaction(&mut self, session: SessionId) {
         self.prediction_starts.remove(&session);
+        self.held_replies.remove(&session);
         self.expired_starts.remove(&session);
         self.suspended_steps.remove(&session);
     }
@@ -214,7 +233,10 @@ impl LockState {
         self.timeouts.prediction_starts.retain(|session, start| {
             if *start + timeout > now {
                 next_check = next_check.min(*start + timeout);
-            } else if !self.wakers.contains_key(session) && !self.table.is_waiting(*session) {
+            } else if !self.wakers.contains_key(session)
+                && !self.table.is_waiting(*session)
+                && !self.timeouts.held_replies.contains_key(session)
+            {
                 self.table.release_predicted_locks(*session);
                 self.timeouts.expired_starts.insert(*session, *start);
                 return false;

@@ -147,6 +147,20 @@ async fn timeout_of_a_predicted_lock_follows_the_delay_of_recent_writes() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn timeout_of_a_predicted_lock_excludes_the_wait_of_its_reply() {
+    let fixture = create_fixture(ConcurrencyControl::Hybrid).await;
+    let [mut holder, mut other] = fixture.connect();
+    holder.query(BEGIN_READING).await;
+    fixture.database.record_held_reply(holder.id);
+    let send_reply = async {
+        tokio::time::sleep(Duration::from_millis(300)).await;
+        fixture.database.record_sent_reply(holder.id);
+    };
+    let (wait, ()) = tokio::join!(measure_wait(&mut other, INCREMENT), send_reply);
+    assert_eq!(wait.as_millis(), 350);
+}
+
+#[tokio::test(start_paused = true)]
 async fn stall_of_the_writer_neither_expires_nor_abandons_a_predicted_lock() {
     let fixture = create_fixture(ConcurrencyControl::Hybrid).await;
     let [mut holder, mut waiter] = fixture.connect();
