@@ -1,13 +1,13 @@
 use std::time::Duration;
 
-use tenure_consensus::writer::Action;
+use tenure_consensus::writer::{Action, Timestamp, Writer};
 use tenure_protocol::messages::controller::{ControllerError, WriterRequest};
 use tenure_protocol::messages::session::{
     GatewayMessage, Notice, RequestId, SessionCommand, WriterMessage,
 };
 use tenure_protocol::notification::{NotificationBatch, NotificationRead};
-use tenure_protocol::statement::Request;
-use tenure_protocol::{Lsn, Term};
+use tenure_protocol::statement::{Request, SessionState, StateId};
+use tenure_protocol::{Lsn, Term, WriterId};
 
 use crate::host::*;
 
@@ -40,27 +40,57 @@ fn read_of_committed_data_waits_for_no_sync_and_no_other_session() {
     assert_eq!(cluster.hosts[OLD].take_responses().len(), 2);
 }
 
-#[test]
-fn committed_reply_leaves_before_a_queued_request_runs() {
-    let mut cluster = Cluster::start();
-    cluster.unsynced_replies = Some(Vec::new());
-    assert_eq!(cluster.execute_request(OLD, 1, Work::Write), None);
+fn queue_request(writer: &mut Writer, sequence: u64, transaction: Option<StateId>, now: Timestamp) {
     let command = SessionCommand::Execute {
         id: RequestId(1),
         has_prepared_statement: false,
         request: Request {
-            state: Default::default(),
+            state: SessionState {
+                transaction,
+                ..SessionState::default()
+            },
             timeouts: Default::default(),
             steps: Vec::new(),
         },
         transaction_image: None,
     };
+    let message = GatewayMessage::Session(build_session(sequence), command);
+    writer.handle_gateway_message(LINK, message, now);
+}
+
+#[test]
+fn priority_request_and_its_append_overtake_queued_requests() {
+    let mut cluster = Cluster::start();
+    assert!(cluster.is_served(OLD, 1, Work::BeginWrite));
     let (writer, now) = (&mut cluster.hosts[OLD].writer, cluster.now);
-    writer.handle_gateway_message(
-        LINK,
-        GatewayMessage::Session(build_session(2), command),
-        now,
+    let transaction = StateId {
+        writer: WriterId(1),
+        sequence: 1,
+    };
+    queue_request(writer, 2, None, now);
+    queue_request(writer, 1, Some(transaction), now);
+    assert_eq!(writer.take_priority_requests(|_| false), []);
+    let requests = writer.take_priority_requests(|_| true);
+    assert!(requests.iter().map(|it| it.0).eq([build_session(1)]));
+    writer.append_record("record".into());
+    let appends = writer.take_appends(now);
+    assert!(appends.len() >= 2);
+    assert!(
+        appends
+            .iter()
+            .all(|it| matches!(it, Action::SendToAcceptor(..)))
     );
+    assert_eq!(writer.poll_execution().unwrap().0, build_session(2));
+    assert_eq!(writer.poll_action(), None);
+}
+
+#[test]
+fn committed_reply_leaves_before_a_queued_request_runs() {
+    let mut cluster = Cluster::start();
+    cluster.unsynced_replies = Some(Vec::new());
+    assert_eq!(cluster.execute_request(OLD, 1, Work::Write), None);
+    let (writer, now) = (&mut cluster.hosts[OLD].writer, cluster.now);
+    queue_request(writer, 2, None, now);
     assert_eq!(writer.take_safe_replies(now), []);
     for (id, reply) in cluster.unsynced_replies.take().unwrap() {
         writer.handle_acceptor_message(&id, reply);

@@ -100,14 +100,7 @@ impl HostedWriter {
     async fn run_turns(self: Rc<Self>) {
         loop {
             self.check_commits();
-            let replies = self
-                .machine
-                .borrow_mut()
-                .take_safe_replies(get_local_time());
-            for reply in replies {
-                let compute = self.compute.upgrade().expect("a task dies with its node");
-                self.perform_action(&compute, reply);
-            }
+            self.perform_early_actions();
             self.perform_actions();
             self.needs_turn.set(false);
             self.machine.borrow_mut().flush(get_local_time());
@@ -122,6 +115,25 @@ impl HostedWriter {
             // A deadline that has passed still takes time, so a busy loop shows as such.
             run_with_timeout(timeout.max(Duration::from_nanos(1)), request).await;
         }
+    }
+
+    fn perform_early_actions(self: &Rc<Self>) {
+        let perform_all = |take_actions: &dyn Fn(&mut Writer) -> Vec<Action>| {
+            let actions = take_actions(&mut self.machine.borrow_mut());
+            for action in actions {
+                let compute = self.compute.upgrade().expect("a task dies with its node");
+                self.perform_action(&compute, action);
+            }
+        };
+        perform_all(&|machine| machine.take_safe_replies(get_local_time()));
+        perform_all(&|machine| {
+            let requests = machine.take_priority_requests(|id| self.engine.borrow().is_writing(id));
+            (requests
+                .into_iter()
+                .map(|(id, request)| Action::Execute(id, request)))
+            .collect()
+        });
+        perform_all(&|machine| machine.take_appends(get_local_time()));
     }
 
     pub(super) fn check_commits(&self) {
