@@ -3,9 +3,10 @@
 use std::time::Duration;
 
 use tenure_bench::faults::{self, Fault as BenchmarkFault, FaultOptions};
+use tenure_bench::handoff::{self, HandoffOptions};
 use tenure_bench::soak::{SoakOptions, run_soak};
 use tenure_bench::zones::outages::{ZoneFault, ZoneOutages};
-use tenure_bench::{AdminClient, Load, LoadOptions, LocalNodes, Rate, Target, Workload};
+use tenure_bench::{AdminClient, Load, LoadOptions, LocalNodes, Rate, Target, Waits, Workload};
 use tokio::runtime::Handle;
 use tokio::task::block_in_place;
 
@@ -152,4 +153,37 @@ async fn zone_benchmark_checks_consecutive_outages_of_the_leaders_zone() {
             3
         );
     }
+}
+
+#[tokio::test]
+async fn handoff_benchmark_reports_the_cluster_load_of_each_handoff() {
+    let cluster = FaultCluster::start(&[]).await;
+    let target = Target::from_data_dir(cluster.get_data_path()).unwrap();
+    let load_options = create_options(Workload::Writes);
+    let options = HandoffOptions {
+        handoff_count: 2,
+        database_count: 1,
+        sizes: [load_options.size; 2],
+        timeout: Duration::from_secs(60),
+        has_control_windows: true,
+        temp_table_mib: 0,
+    };
+    let load = Load::start(&target, load_options).await.unwrap();
+    let admin = target.get_admin().unwrap();
+    let measurements = handoff::measure_handoffs(&load, &target, admin, &options).await;
+    let result = load.stop().await.unwrap();
+    let report = handoff::create_report(&measurements.unwrap(), &result, &Waits::new(Vec::new()));
+
+    let [first, second] = &report.time_series[..] else {
+        panic!("expected one sample for each handoff");
+    };
+    assert!(first.start_s < second.start_s);
+    assert!(second.control_longest_wait_ms.is_some() && second.probe_longest_wait_ms.is_none());
+    let loads = [&first.cluster_load, &second.cluster_load];
+    assert!(
+        loads
+            .iter()
+            .any(|it| it.syncs.is_some() && it.cpu_us_per_commit_by_role.contains_key("compute")),
+        "{loads:?}"
+    );
 }

@@ -17,7 +17,7 @@ const RETRY_INTERVAL: Duration = Duration::from_millis(100);
 
 #[derive(Clone, Debug)]
 pub struct AdminClient {
-    http: reqwest::Client,
+    pub(crate) http: reqwest::Client,
     urls: Vec<String>,
     token: String,
     /// The controller that answered last.

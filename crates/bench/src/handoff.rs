@@ -14,8 +14,11 @@ use serde_json::{Value, json};
 use tenure_protocol::Size;
 use tokio::time::{Instant, sleep};
 
+use crate::cluster_load::{ClusterLoad, measure_cluster_load};
 use crate::connection::Connection;
-use crate::{AdminClient, Database, Error, Load, LoadResult, Percentiles, Statements, Waits};
+use crate::{
+    AdminClient, Database, Error, Load, LoadResult, Percentiles, Statements, Target, Waits,
+};
 
 const PERIOD_AFTER_SWITCH: Duration = Duration::from_secs(1);
 const POLL_INTERVAL: Duration = Duration::from_millis(5);
@@ -39,6 +42,22 @@ pub struct HandoffMeasurement {
     completion_time: Duration,
     window_ns: Range<u64>,
     control_window_ns: Option<Range<u64>>,
+    cluster_load: ClusterLoad,
+}
+
+/// One handoff with its control window.
+#[derive(Debug, Serialize)]
+pub struct HandoffSample {
+    /// Since the start of the load.
+    pub start_s: f64,
+    pub longest_wait_ms: Option<f64>,
+    pub control_longest_wait_ms: Option<f64>,
+    pub probe_longest_wait_ms: Option<f64>,
+    pub probe_control_longest_wait_ms: Option<f64>,
+    pub completion_ms: f64,
+    pub freeze_ms: Option<f64>,
+    #[serde(flatten)]
+    pub cluster_load: ClusterLoad,
 }
 
 #[derive(Debug, Serialize)]
@@ -62,15 +81,14 @@ pub struct HandoffReport {
     pub completion_time: Option<Percentiles>,
     /// The server's own `freeze_ms`.
     pub freeze_time: Option<Percentiles>,
-    /// The longest wait of each handoff, in order.
-    pub longest_waits_ms: Vec<f64>,
-    pub probe_longest_waits_ms: Vec<f64>,
+    pub time_series: Vec<HandoffSample>,
     /// The last status of the first handoff that did not complete.
     pub first_incomplete: Option<Value>,
 }
 
 pub async fn measure_handoffs(
     load: &Load,
+    target: &Target,
     admin: &AdminClient,
     options: &HandoffOptions,
 ) -> Result<Vec<HandoffMeasurement>, Error> {
@@ -90,24 +108,31 @@ pub async fn measure_handoffs(
         .collect();
     let mut measurements = Vec::new();
     for _ in 0..options.handoff_count {
-        let start_ns = load.get_time_ns();
-        let handoffs =
-            (moved_databases.iter_mut()).map(|database| database.hand_off(admin, options.timeout));
-        let outcomes = try_join_all(handoffs).await?;
-        sleep(PERIOD_AFTER_SWITCH).await;
-        let end_ns = load.get_time_ns();
-        let control_window_ns = options
-            .has_control_windows
-            .then(|| end_ns..end_ns + (end_ns - start_ns));
-        if options.has_control_windows {
-            sleep(Duration::from_nanos(end_ns - start_ns)).await;
-        }
+        let run_windows = async {
+            let start_ns = load.get_time_ns();
+            let handoffs = (moved_databases.iter_mut())
+                .map(|database| database.hand_off(admin, options.timeout));
+            let outcomes = try_join_all(handoffs).await?;
+            sleep(PERIOD_AFTER_SWITCH).await;
+            let end_ns = load.get_time_ns();
+            let control_window_ns = options
+                .has_control_windows
+                .then(|| end_ns..end_ns + (end_ns - start_ns));
+            if options.has_control_windows {
+                sleep(Duration::from_nanos(end_ns - start_ns)).await;
+            }
+            Ok::<_, Error>((outcomes, start_ns..end_ns, control_window_ns))
+        };
+        let (result, cluster_load) =
+            measure_cluster_load(&admin.http, target, load, run_windows).await;
+        let (outcomes, window_ns, control_window_ns) = result?;
         for (status, completion_time) in outcomes {
             measurements.push(HandoffMeasurement {
                 status,
                 completion_time,
-                window_ns: start_ns..end_ns,
+                window_ns: window_ns.clone(),
                 control_window_ns: control_window_ns.clone(),
+                cluster_load: cluster_load.clone(),
             });
         }
     }
@@ -232,8 +257,17 @@ pub fn create_report(
     let [probe_waits, probe_control_waits] = list_longest_waits(measurements, &result.probe_waits);
     let [neighbour_waits, neighbour_control_waits] =
         list_longest_waits(measurements, neighbour_waits);
-    let convert_to_ms =
-        |waits: &[Duration]| (waits.iter().map(|wait| wait.as_micros() as f64 / 1e3)).collect();
+    let convert_to_ms = |duration: &Duration| duration.as_micros() as f64 / 1e3;
+    let create_sample = |(index, measurement): (usize, &HandoffMeasurement)| HandoffSample {
+        start_s: measurement.window_ns.start as f64 / 1e9,
+        longest_wait_ms: longest_waits.get(index).map(convert_to_ms),
+        control_longest_wait_ms: control_waits.get(index).map(convert_to_ms),
+        probe_longest_wait_ms: probe_waits.get(index).map(convert_to_ms),
+        probe_control_longest_wait_ms: probe_control_waits.get(index).map(convert_to_ms),
+        completion_ms: convert_to_ms(&measurement.completion_time),
+        freeze_ms: measurement.status["freeze_ms"].as_f64(),
+        cluster_load: measurement.cluster_load.clone(),
+    };
     let get_freeze_time = |measurement: &&HandoffMeasurement| {
         Duration::try_from_secs_f64(measurement.status["freeze_ms"].as_f64()? / 1e3).ok()
     };
@@ -241,8 +275,7 @@ pub fn create_report(
         handoff_count: measurements.len(),
         completed_fraction: completed.len() as f64 / measurements.len() as f64,
         state_counts,
-        longest_waits_ms: convert_to_ms(&longest_waits),
-        probe_longest_waits_ms: convert_to_ms(&probe_waits),
+        time_series: measurements.iter().enumerate().map(create_sample).collect(),
         longest_wait: Percentiles::from_samples(longest_waits),
         control_longest_wait: Percentiles::from_samples(control_waits),
         probe_longest_wait: Percentiles::from_samples(probe_waits),

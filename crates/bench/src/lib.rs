@@ -24,6 +24,7 @@
 mod admin;
 mod application;
 mod arrivals;
+mod cluster_load;
 pub mod commit;
 mod connection;
 pub mod cpu;

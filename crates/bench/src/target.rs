@@ -38,6 +38,7 @@ pub struct Process {
     pub role: String,
     pub pid: u32,
     pub data_dir: Option<PathBuf>,
+    pub monitoring_url: Option<String>,
 }
 
 #[derive(Clone, Debug)]

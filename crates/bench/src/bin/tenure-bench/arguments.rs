@@ -282,6 +282,7 @@ fn parse_process(text: &str) -> Result<Process, &'static str> {
     let parse_parts = || {
         let (role, pid) = text.split_once('=')?;
         Some(Process {
+            monitoring_url: None,
             role: role.to_owned(),
             data_dir: None,
             pid: pid.parse().ok().filter(|&pid| pid > 0)?,

@@ -150,7 +150,8 @@ async fn run_command(Arguments { command, json }: Arguments) -> Result<bool> {
             let measure = async |load: &Load| {
                 let neighbours =
                     Neighbours::start(&target, load, &options.sizes, neighbour_count).await?;
-                let measurements = handoff::measure_handoffs(load, admin, &options).await?;
+                let measurements =
+                    handoff::measure_handoffs(load, &target, admin, &options).await?;
                 let neighbour_waits = neighbours.stop(&target).await?;
                 Ok(move |result: &LoadResult| {
                     let report = handoff::create_report(&measurements, result, &neighbour_waits);
