@@ -50,7 +50,6 @@ The run that kept up had the first five changes below. Its probes waited 11.5 ms
 
 ## What remains
 
-- The old writer still copies each page once. Pages are now shared between threads, so the feed could borrow them.
 - The export and the installation grow with the open transactions, to 2.2 and 2.9 ms with 300 of them. Predictions could go ahead.
 - The first use of each B-tree searches the whole schema: 6% of the successor's first 20 ms*.
 - On the busy machine, `tables` had probes of 36 ms against 24 in the control, and its hot row fell 3 s behind in both. `temp` waited 13 ms in both.
