@@ -13,10 +13,12 @@ const MIN_LAYER_WEIGHT: u64 = 256 << 10;
 const SIZE_RATIO: u64 = 3;
 /// From this depth on, the ratio is 1, so the total weight doubles with each further layer.
 const DEEP_STACK_DEPTH: usize = 16;
-/// Merging new pages frees no space, so large layers of those have this ratio and depth instead.
-const GROWTH_SIZE_RATIO: u64 = 7;
-const DEEP_GROWTH_DEPTH: usize = 24;
-const MIN_GROWTH_LAYER_WEIGHT: u64 = 32 << 20;
+/// A layer of at least this weight is *appended* if nearly all of its pages are new.
+const MIN_APPENDED_LAYER_WEIGHT: u64 = 32 << 20;
+/// Merging appended layers frees no space, so it waits until they weigh this many times as much as the largest.
+const APPENDED_SIZE_RATIO: u64 = 15;
+/// From this depth on, appended layers are merged like any others.
+const MAX_APPENDED_DEPTH: usize = 48;
 /// The expired layers are merged once they take more than this share of their database's size.
 const MAX_EXPIRED_SIZE_PERCENT: u64 = 140;
 
@@ -24,34 +26,57 @@ const MAX_EXPIRED_SIZE_PERCENT: u64 = 140;
 /// `min_start_lsn` are left alone, because a merge in progress covers them.
 ///
 /// The staged layers of a run count as one with the layer that commits them, since only one of them has any page.
+/// An appended layer likewise forms one *group* with the layer below it.
 pub fn plan_compaction(stack: &[Layer], min_start_lsn: Lsn) -> Option<&[Layer]> {
     let (stack, _) = split_pending_layers(stack);
-    let levels = Vec::from_iter(stack.chunk_by(|lower, _| lower.is_staged()));
-    let get_weight =
-        |level: &&[Layer]| MIN_LAYER_WEIGHT.max(level.iter().map(|it| it.net_size).sum());
-    let is_deep = levels.len() >= DEEP_STACK_DEPTH;
-    let mut candidates = (0..levels.len()).map(|index| &levels[index..]);
-    let inputs = candidates.find(|inputs| {
+    let levels = list_levels(stack);
+    let can_group = levels.len() < MAX_APPENDED_DEPTH;
+    let groups = Vec::from_iter(levels.chunk_by(|_, upper| can_group && upper.is_appended));
+    let get_weight = |levels: &[Level]| levels.iter().map(|it| it.weight).sum::<u64>();
+    let is_deep = groups.len() >= DEEP_STACK_DEPTH;
+    let overwritten_levels = iter_merge_inputs(&groups).filter_map(|inputs| {
         // The bottom layer is the size of the database, and a low ratio for it bounds the space.
-        let start_lsn = inputs[0][0].start_lsn;
-        let (weight, upper_weight) = (
-            get_weight(&inputs[0]),
-            inputs[1..].iter().map(get_weight).sum(),
-        );
-        let growth = get_database_size(stack).saturating_sub(get_database_size(inputs[0]));
-        let is_growth = weight >= MIN_GROWTH_LAYER_WEIGHT && growth >= upper_weight / 10 * 9;
-        let ratio = if is_growth && levels.len() < DEEP_GROWTH_DEPTH {
-            GROWTH_SIZE_RATIO
-        } else if start_lsn == Lsn::ZERO || is_deep {
-            1
-        } else {
-            SIZE_RATIO
+        let ratio = match inputs[0][0].start_lsn == Lsn::ZERO || is_deep {
+            true => 1,
+            false => SIZE_RATIO,
         };
-        inputs.len() >= MIN_MERGE_COUNT
-            && start_lsn >= min_start_lsn
-            && weight * ratio <= upper_weight
-    })?;
-    Some(&stack[stack.partition_point(|layer| layer.start_lsn < inputs[0][0].start_lsn)..])
+        let upper_weight = inputs[1..].iter().copied().map(get_weight).sum();
+        (get_weight(inputs[0]) * ratio <= upper_weight).then_some(&inputs[0][0])
+    });
+    let appended_levels = iter_merge_inputs(groups.last()?).filter_map(|inputs| {
+        let max_weight = inputs.iter().map(|it| it.weight).max()?;
+        (max_weight * APPENDED_SIZE_RATIO <= get_weight(inputs)).then_some(&inputs[0])
+    });
+    let first_level = (overwritten_levels.chain(appended_levels))
+        .find(|level| level.start_lsn >= min_start_lsn)?;
+    Some(&stack[stack.partition_point(|layer| layer.start_lsn < first_level.start_lsn)..])
+}
+
+/// A layer, with the staged layers that it commits.
+struct Level {
+    start_lsn: Lsn,
+    weight: u64,
+    is_appended: bool,
+}
+
+fn list_levels(stack: &[Layer]) -> Vec<Level> {
+    let mut database_size = 0;
+    let describe_level = |layers: &[Layer]| {
+        let previous_size = std::mem::replace(&mut database_size, get_database_size(layers));
+        let growth = database_size.saturating_sub(previous_size);
+        let weight = MIN_LAYER_WEIGHT.max(layers.iter().map(|it| it.net_size).sum());
+        Level {
+            start_lsn: layers[0].start_lsn,
+            weight,
+            is_appended: weight >= MIN_APPENDED_LAYER_WEIGHT && growth >= weight / 10 * 9,
+        }
+    };
+    Vec::from_iter((stack.chunk_by(|lower, _| lower.is_staged())).map(describe_level))
+}
+
+/// Returns the suffixes that are long enough for a merge, the longest first.
+fn iter_merge_inputs<T>(items: &[T]) -> impl Iterator<Item = &[T]> {
+    ((MIN_MERGE_COUNT..=items.len()).rev()).map(|count| &items[items.len() - count..])
 }
 
 /// Returns the layers of `stack` through `oldest_lsn`, if their summary would be much smaller. Only the last

@@ -103,33 +103,70 @@ fn layers_under_a_running_merge_are_left_alone() {
     assert_eq!(plan_compaction(&stack, Lsn(5)), None);
 }
 
+/// Uploads layers of `sizes` that have only new pages. Returns the deepest stack and the bytes written for
+/// each byte uploaded.
+fn simulate_load(stack: &mut Vec<Layer>, sizes: impl Iterator<Item = u64>) -> (usize, f64) {
+    let (mut max_depth, mut uploaded_size, mut written_size) = (0, 0, 0);
+    for (lsn, size) in (0..).map(Lsn).zip(sizes) {
+        uploaded_size += size;
+        let mut layer = create_layer(lsn, lsn.next(), size);
+        layer.end_commit.page_count = (uploaded_size / PAGE_SIZE as u64) as u32;
+        written_size += add_layer(stack, layer, &mut max_depth);
+    }
+    (max_depth, written_size as f64 / uploaded_size as f64)
+}
+
+/// Returns the size of `layer` and of the summaries that it causes, if those free no space.
+fn add_layer(stack: &mut Vec<Layer>, mut layer: Layer, max_depth: &mut usize) -> u64 {
+    let mut written_size = 0;
+    loop {
+        stack.push(layer);
+        *max_depth = stack.len().max(*max_depth);
+        written_size += layer.net_size;
+        let Some(inputs) = plan_compaction(stack, Lsn::ZERO) else {
+            return written_size;
+        };
+        layer.start_lsn = inputs[0].start_lsn;
+        layer.net_size = inputs.iter().map(|it| it.net_size).sum();
+        stack.truncate(stack.len() - inputs.len());
+    }
+}
+
 #[test]
 fn bulk_load_is_rewritten_few_times() {
-    for (upload_size, max_amplification) in [(14 * MIB, 4.0), (48 * MIB, 3.1)] {
-        let (mut stack, mut max_depth, mut written_size) = (Vec::new(), 0, 0);
-        let upload_count = 10_240 * MIB / upload_size;
-        for lsn in (0..upload_count).map(Lsn) {
-            let mut layer = create_layer(lsn, lsn.next(), upload_size);
-            layer.end_commit.page_count = (lsn.next().0 * upload_size / PAGE_SIZE as u64) as u32;
-            loop {
-                stack.push(layer);
-                (max_depth, written_size) =
-                    (max_depth.max(stack.len()), written_size + layer.net_size);
-                let Some(inputs) = plan_compaction(&stack, Lsn::ZERO) else {
-                    break;
-                };
-                (layer.start_lsn, layer.net_size) = (
-                    inputs[0].start_lsn,
-                    inputs.iter().map(|it| it.net_size).sum(),
-                );
-                stack.truncate(stack.len() - inputs.len());
-            }
-        }
-        let amplification = written_size as f64 / (upload_count * upload_size) as f64;
+    for (total_mib, upload_mib, max_depth, max_amplification) in [
+        (10_240, 14, 32, 3.1),
+        (10_240, 48, 32, 2.0),
+        (65_536, 48, 40, 3.0),
+    ] {
+        let sizes = (0..total_mib / upload_mib).map(|_| upload_mib * MIB);
+        let (depth, amplification) = simulate_load(&mut Vec::new(), sizes);
         println!(
-            "{} MiB: depth {max_depth}, write amplification {amplification:.2}",
-            upload_size / MIB
+            "{total_mib} MiB in {upload_mib} MiB: depth {depth}, write amplification {amplification:.2}"
         );
-        assert!(max_depth <= 24 && amplification <= max_amplification);
+        assert!(depth <= max_depth && amplification <= max_amplification);
     }
+}
+
+#[test]
+fn shrinking_loads_do_not_deepen_the_stack_without_bound() {
+    let sizes = (0..100).map(|index| (4096.0 * MIB as f64 * 0.92f64.powi(index)) as u64);
+    assert!(simulate_load(&mut Vec::new(), sizes).0 <= MAX_APPENDED_DEPTH);
+}
+
+#[test]
+fn changes_after_a_bulk_load_rewrite_it_only_once_they_have_its_size() {
+    let mut stack = Vec::new();
+    simulate_load(&mut stack, std::iter::repeat_n(48 * MIB, 200));
+    let (loaded_layers, mut changed_size) = (stack.clone(), 0);
+    while stack.starts_with(&loaded_layers) {
+        let top = stack[stack.len() - 1];
+        let layer = Layer {
+            end_commit: top.end_commit,
+            ..create_layer(top.end_lsn, top.end_lsn.next(), 12 * MIB)
+        };
+        add_layer(&mut stack, layer, &mut 0);
+        changed_size += layer.net_size;
+    }
+    assert_eq!((changed_size, stack.len()), (200 * 48 * MIB, 1));
 }
