@@ -96,6 +96,10 @@ impl FetchTable {
         let max_count = (cache.get_capacity() / 8).min(MAX_PAGES_PER_REQUEST - 1) as u32;
         let last_number = (version.page_count).min(number + read_ahead_count.min(max_count));
         // Reading ahead must not make the miss itself wait longer for ingest.
+        let required_lsn = match read_ahead_count {
+            0 => required_lsn,
+            _ => required_lsn.max(self.ingested_lsn.get().min(version.lsn)),
+        };
         let following_numbers = (number + 1..=last_number).filter(|&number| {
             !cache.contains_page(number, version.lsn)
                 && cache.get_last_written_lsn(number).min(version.lsn) <= required_lsn

@@ -211,3 +211,22 @@ async fn read_prefetch(storage: &MemoryStorage, prefetch: &Prefetch) -> Vec<Byte
     let pages = storage.fetch_pages(page_numbers, prefetch.lsn, prefetch.last_written_lsn);
     pages.await.unwrap()
 }
+
+#[tokio::test]
+async fn scan_reads_ahead_over_written_pages_that_are_ingested() {
+    let fixture = Fixture::create(&format_filled_table("t", 8000))
+        .await
+        .reopen(400);
+    let [mut client] = fixture.connect();
+    for id in (1..8000).step_by(8) {
+        client
+            .query(&format!("UPDATE t SET value = 1 WHERE id = {id}"))
+            .await;
+    }
+    for _ in 0..2 {
+        fixture.storage.fetches.take();
+        assert_eq!(client.query("SELECT sum(value) FROM t").await, ["1000"]);
+    }
+    let fetch_count = fixture.storage.fetches.borrow().len();
+    assert!(fetch_count < 100, "{fetch_count}");
+}
