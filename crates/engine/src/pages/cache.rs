@@ -4,7 +4,9 @@
 //! that it replaces to the [`History`]. Nothing here is dirty, because a commit is in the log before
 //! anything can evict its pages, so the least recently used page can always go.
 
+use std::cell::Cell;
 use std::ops::RangeInclusive;
+use std::rc::Rc;
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -72,6 +74,8 @@ pub struct PageCache {
     /// The limit on `pages` and the history's versions together.
     capacity: usize,
     share: CacheShare,
+    /// The part of `capacity` that holds spilled pages instead.
+    reserved_count: Rc<Cell<usize>>,
     history: History,
     /// For the pages that are not cached.
     last_written_lsns: LastWrittenLsns,
@@ -95,6 +99,7 @@ impl PageCache {
             pages: LinkedHashMap::default(),
             capacity,
             share: CacheShare::new(config.node_memory),
+            reserved_count: Rc::default(),
             history: History::new(capacity / 4),
             last_written_lsns: LastWrittenLsns::new(lsn),
             recent_writes: LastWrittenLsns::new(lsn),
@@ -120,7 +125,16 @@ impl PageCache {
     }
 
     fn get_max_page_count(&self) -> usize {
-        (self.share.get_max_page_count()).clamp(MIN_CAPACITY, self.capacity)
+        let total_count = self.share.get_max_page_count().min(self.capacity);
+        (total_count.saturating_sub(self.reserved_count.get())).max(MIN_CAPACITY)
+    }
+
+    pub(super) fn get_reserved_count(&self) -> &Rc<Cell<usize>> {
+        &self.reserved_count
+    }
+
+    pub(super) fn get_max_reserved_count(&self) -> usize {
+        self.share.get_max_page_count().min(self.capacity) / 2
     }
 
     pub fn get_oldest_snapshot_lsn(&self) -> Option<Lsn> {
@@ -471,7 +485,8 @@ impl PageCache {
                 self.last_written_lsns.insert(number, page.first_lsn);
             }
         }
-        self.share.set_page_count(self.get_cached_page_count());
+        self.share
+            .set_page_count(self.get_cached_page_count() + self.reserved_count.get());
     }
 }
 

@@ -3,6 +3,7 @@
 //! Each connection has a [`PageView`] of the database's one [`PageStore`], which wraps the
 //! [`PageCache`]. A transaction owns a [`Snapshot`], which any view can open.
 
+mod base_pages;
 mod block_delta;
 mod cache;
 mod fetch;

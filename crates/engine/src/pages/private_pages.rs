@@ -213,13 +213,13 @@ impl PrivatePages {
         }
         let spilled = self.spilled.get_or_insert_with(|| SpilledPages::new(file));
         let store_page =
-            |page: PrivatePage<StampedPage>| Some(file.store_page(page.data, page.epoch));
+            |page: PrivatePage<StampedPage>| Some(file.store_page(page.data, page.epoch, false));
         for (number, previous) in std::mem::take(&mut self.undo_log) {
             let previous = previous.map_or_else(|| spilled.replace_page(number, None), store_page);
             self.spilled_undo_log.push((number, previous));
         }
         for (number, page) in std::mem::take(&mut self.pages) {
-            spilled.set_page(number, store_page(page));
+            spilled.store_page(number, page.data, page.epoch);
         }
     }
 

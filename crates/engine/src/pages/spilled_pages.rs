@@ -1,21 +1,27 @@
 //! Changed pages that are on disk. Each takes 8 bytes of memory.
+//!
+//! A page that is spilled again, as those of an index are when every row changes, takes the place of a
+//! cached page instead, while such pages have less than half of the cache.
 
 use std::cell::{Cell, RefCell};
 use std::collections::VecDeque;
 use std::num::NonZeroU32;
 use std::rc::Rc;
 
+use rustc_hash::FxHashMap;
 use tenure_protocol::SqlError;
-use tenure_protocol::page::{PAGE_SIZE, PageNumber, ZERO_PAGE};
+use tenure_protocol::page::{PAGE_SIZE, Page, PageNumber, ZERO_PAGE};
 
 use super::stamped_page::StampedPage;
+use super::store::PageStore;
 use crate::coroutine::record_uninterruptible_work;
+use crate::memory::free_memory;
 use crate::spill_file::{SpillFile, SpillSpace};
 
 const CHUNK_LENGTH: usize = 256;
 
 /// The number of a block in a [`SlotFile`], from 1.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
 pub(super) struct Slot(NonZeroU32);
 
 impl Slot {
@@ -30,19 +36,35 @@ pub(super) struct SlotFile {
     next_slot: Cell<NonZeroU32>,
     /// Reusing them in order keeps writes and later reads sequential.
     free_slots: RefCell<VecDeque<Slot>>,
+    /// The slots whose blocks are not written.
+    cached_pages: RefCell<FxHashMap<Slot, Box<Page>>>,
+    /// That of the cache. It includes `cached_pages`.
+    reserved_count: Rc<Cell<usize>>,
+    max_reserved_count: Cell<usize>,
 }
 
 impl SlotFile {
-    pub fn new(space: &Rc<SpillSpace>) -> Rc<Self> {
+    pub fn new(space: &Rc<SpillSpace>, store: &PageStore) -> Rc<Self> {
         Rc::new(Self {
             file: SpillFile::new(space),
             next_slot: Cell::new(NonZeroU32::MIN),
             free_slots: RefCell::default(),
+            cached_pages: RefCell::default(),
+            reserved_count: store.cache.borrow().get_reserved_count().clone(),
+            max_reserved_count: Cell::new(0),
         })
     }
 
+    /// Runs `store_pages`, and then evicts as many cached pages as it has kept in memory.
+    pub fn borrow_cache_space(&self, store: &PageStore, store_pages: impl FnOnce()) {
+        let max_count = store.cache.borrow().get_max_reserved_count();
+        self.max_reserved_count.set(max_count);
+        store_pages();
+        store.cache.borrow_mut().evict_excess_pages();
+    }
+
     /// `page` stays in memory until [`Self::flush_if_full`] writes it.
-    pub fn store_page(&self, page: StampedPage, epoch: u32) -> SpilledPage {
+    pub fn store_page(&self, page: StampedPage, epoch: u32, is_rewritten: bool) -> SpilledPage {
         let add_slot = || {
             Slot(
                 self.next_slot
@@ -54,14 +76,23 @@ impl SlotFile {
             .borrow_mut()
             .pop_front()
             .unwrap_or_else(add_slot);
-        self.file
-            .write_block(slot.get_block_index(), page.into_data());
+        if is_rewritten && self.reserved_count.get() < self.max_reserved_count.get() {
+            self.reserved_count.update(|count| count + 1);
+            self.cached_pages
+                .borrow_mut()
+                .insert(slot, page.into_data());
+        } else {
+            (self.file).write_block(slot.get_block_index(), page.into_data());
+        }
         SpilledPage { slot, epoch }
     }
 
     pub fn free_page(&self, page: Option<SpilledPage>) {
         if let Some(SpilledPage { slot, .. }) = page {
-            self.file.discard_block(slot.get_block_index());
+            match self.cached_pages.borrow_mut().remove(&slot) {
+                Some(_) => self.reserved_count.update(|count| count - 1),
+                None => self.file.discard_block(slot.get_block_index()),
+            }
             self.free_slots.borrow_mut().push_back(slot);
         }
     }
@@ -69,6 +100,15 @@ impl SlotFile {
     /// It may suspend the coroutine.
     pub fn flush_if_full(&self) -> Result<(), SqlError> {
         self.file.flush_if_full()
+    }
+}
+
+impl Drop for SlotFile {
+    fn drop(&mut self) {
+        let pages = self.cached_pages.take();
+        let page_count = pages.len();
+        self.reserved_count.update(|count| count - page_count);
+        free_memory(pages, page_count);
     }
 }
 
@@ -82,16 +122,32 @@ pub(super) struct SpilledPage {
 /// Lets a page be read while nothing is borrowed.
 pub(super) struct PageLocation(Rc<SlotFile>, Slot);
 
+/// Its reads may suspend the coroutine.
 impl PageLocation {
-    /// It may suspend the coroutine.
     #[cold]
     pub fn read_page(&self) -> Result<StampedPage, SqlError> {
-        record_uninterruptible_work(PAGE_SIZE);
         let mut page = Box::new(ZERO_PAGE);
-        self.0
-            .file
-            .read_block(self.1.get_block_index(), &mut page)?;
+        self.read_into(&mut page)?;
         Ok(StampedPage::new(page))
+    }
+
+    #[cold]
+    pub fn read_into(&self, target: &mut Page) -> Result<(), SqlError> {
+        let Self(file, slot) = self;
+        record_uninterruptible_work(PAGE_SIZE);
+        if let Some(page) = file.cached_pages.borrow().get(slot) {
+            target.copy_from_slice(&page[..]);
+            return Ok(());
+        }
+        file.file.read_block(slot.get_block_index(), target)
+    }
+
+    /// Returns false, and changes nothing, if the page is on disk.
+    pub fn try_overwrite(&self, source: &Page) -> bool {
+        let mut pages = self.0.cached_pages.borrow_mut();
+        (pages.get_mut(&self.1))
+            .map(|page| page.copy_from_slice(source))
+            .is_some()
     }
 }
 
@@ -157,6 +213,13 @@ impl SpilledPages {
     pub fn set_page(&mut self, number: PageNumber, page: Option<SpilledPage>) {
         let previous = self.replace_page(number, page);
         self.file.free_page(previous);
+    }
+
+    /// Makes `page` the version of `number`, and frees the previous one.
+    pub fn store_page(&mut self, number: PageNumber, page: StampedPage, epoch: u32) {
+        let is_rewritten = self.get_page(number).is_some();
+        let page = self.file.store_page(page, epoch, is_rewritten);
+        self.set_page(number, Some(page));
     }
 
     /// In ascending order.

@@ -7,11 +7,12 @@ use std::collections::BTreeMap;
 use std::rc::Rc;
 
 use tenure_protocol::messages::compute_control::CommitProgress;
-use tenure_protocol::page::{PAGE_SIZE, PageNumber};
+use tenure_protocol::page::{PAGE_SIZE, Page, PageNumber};
 use tenure_protocol::record::RecordBuilder;
 use tenure_protocol::staging::{PageBitmap, RecordKind};
 use tenure_protocol::{ClusterVersion, Lsn, SqlError, SqlState};
 
+use super::base_pages::BasePages;
 use super::header::HEADER_PAGE;
 use super::private_pages::PrivatePages;
 use super::stamped_page::StampedPage;
@@ -75,6 +76,7 @@ impl PageStore {
         let result = run.stage_pages(
             pages,
             numbers.iter_pages().inspect(report_page).filter(is_staged),
+            BasePages::new(self, &numbers),
         );
         with_current_task(|task| task.progress.commit.take());
         result?;
@@ -87,8 +89,8 @@ impl PageStore {
             kind,
             run.pages.as_borrowed(),
         );
-        let has_header =
-            numbers.contains(HEADER_PAGE) && self.add_page(&mut builder, pages, HEADER_PAGE)?;
+        let has_header = numbers.contains(HEADER_PAGE)
+            && self.add_page(&mut builder, pages, HEADER_PAGE, None)?;
         let spilled_header = pages
             .locate_spilled_page(HEADER_PAGE)
             .map(|it| it.read_page());
@@ -107,12 +109,13 @@ impl PageStore {
         })
     }
 
-    /// Returns whether the page differs from the head's.
+    /// Returns whether the page differs from the head's, which is `fetched_base` unless it is cached.
     fn add_page(
         &self,
         builder: &mut RecordBuilder,
         pages: &PrivatePages,
         number: PageNumber,
+        fetched_base: Option<&Page>,
     ) -> Result<bool, SqlError> {
         record_work(PAGE_SIZE)?;
         let spilled_page = pages
@@ -123,7 +126,8 @@ impl PageStore {
         let page = resident_page
             .or(spilled_page.as_ref())
             .expect("the page is private");
-        let is_changed = builder.add_page(number, cache.get_head_page(number), page);
+        let is_changed =
+            builder.add_page(number, cache.get_head_page(number).or(fetched_base), page);
         // The commit would have to free all such pages without yielding.
         if is_changed && resident_page.is_none() && number != HEADER_PAGE {
             cache.evict_page(number);
@@ -170,6 +174,7 @@ impl StagedRun {
         &mut self,
         pages: &PrivatePages,
         mut numbers: impl Iterator<Item = PageNumber>,
+        mut base_pages: BasePages<'_>,
     ) -> Result<(), SqlError> {
         let store = self.store.clone();
         let max_size = MAX_STAGED_RECORD_SIZE.min(store.max_record_size);
@@ -191,9 +196,11 @@ impl StagedRun {
             while builder.get_size() <= header_size + max_size
                 && let Some(number) = numbers.next()
             {
-                if store.add_page(&mut builder, pages, number)? {
+                let (base, previous_size) = (base_pages.fetch_page(number)?, builder.get_size());
+                if store.add_page(&mut builder, pages, number, base)? {
                     self.pages.insert(number);
                 }
+                base_pages.record_delta(number, builder.get_size() - previous_size);
             }
             if builder.get_size() == header_size {
                 return Ok(());

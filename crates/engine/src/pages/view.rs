@@ -277,7 +277,10 @@ impl PageView {
             return Ok(());
         }
         if let Some(location) = self.locate_spilled_page(number) {
-            target.copy_from_slice(&location.read_page()?[range]);
+            match target.try_into() {
+                Ok(page) => location.read_into(page)?,
+                Err(_) => target.copy_from_slice(&location.read_page()?[range]),
+            }
             return Ok(());
         }
         if let Some(snapshot) = self.snapshot.borrow().as_ref()
@@ -520,6 +523,9 @@ impl File for PageView {
                 return Ok(());
             };
             page
+        } else if self.try_overwrite_spilled_page(number, page) {
+            stamp.set(None);
+            return Ok(());
         } else {
             StampedPage::copy_from(page)
         };

@@ -8,6 +8,7 @@ mod allocator;
 mod authorizer;
 mod changed_rows_hook;
 mod channel_functions;
+mod discarded_journal;
 mod environment;
 mod functions;
 mod handle;

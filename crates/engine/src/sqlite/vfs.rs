@@ -12,6 +12,7 @@ use rusqlite::ffi;
 use tenure_protocol::page::PAGE_SIZE;
 use tenure_protocol::{SqlError, SqlState};
 
+use super::discarded_journal::DiscardedJournal;
 use super::pager_cache::PagerCache;
 use super::temp_file::TempFile;
 use crate::coroutine::{report_failure, with_current_task};
@@ -194,10 +195,14 @@ unsafe extern "C" fn open_file(
         0 => is_main_journal || task.progress.is_writing.get(),
         _ => task.progress.is_vacuum.get(),
     };
+    let contents: Rc<dyn File> = match with_current_task(|task| task.progress.is_vacuum.get()) {
+        Some(true) if is_main_journal => Rc::new(DiscardedJournal::default()),
+        _ => Rc::new(TempFile::open(can_spill)),
+    };
     unsafe {
         file.cast::<OpenFile>().write(OpenFile {
             base,
-            file: Rc::new(TempFile::open(can_spill)),
+            file: contents,
             cache: None,
             is_main_journal,
         });

@@ -6,6 +6,7 @@ use std::pin::{Pin, pin};
 use rand::prelude::*;
 use rand::rngs::StdRng;
 use tenure_engine::{BlockReason, DatabaseConfig, Limits};
+use tenure_protocol::page::PAGE_SIZE;
 use tenure_protocol::record::Record;
 use tenure_protocol::staging::RecordKind;
 use tenure_protocol::{ClusterVersion, Lsn, SqlState};
@@ -124,6 +125,110 @@ async fn rewriting_every_row_needs_less_memory_than_the_table() {
     }
     assert!(failures.is_empty(), "{failures:#?}");
     assert_sum(&fixture, 1).await;
+}
+
+/// Its table has random contents, and five times the size of the cache.
+async fn create_uncached_fixture() -> Fixture {
+    let config = DatabaseConfig {
+        cache_size_bytes: 100 * PAGE_SIZE,
+        limits: create_limits(),
+        ..DatabaseConfig::default()
+    };
+    let setup = format_filled_table("t", ROW_COUNT).replace("zeroblob", "randomblob");
+    Fixture::create_with_config(config, &setup).await
+}
+
+fn get_log_size(fixture: &Fixture) -> usize {
+    fixture
+        .storage
+        .records
+        .borrow()
+        .iter()
+        .map(|it| it.len())
+        .sum()
+}
+
+#[tokio::test]
+async fn small_change_to_every_row_logs_no_copy_of_an_uncached_table() {
+    for prefix in ["SELECT 1", SCHEMA_CHANGE] {
+        let fixture = create_uncached_fixture().await;
+        let ([mut client], table_size) = (fixture.connect(), get_log_size(&fixture));
+        client
+            .query(&format!(
+                "BEGIN;; {prefix};; UPDATE t SET value = 1;; COMMIT"
+            ))
+            .await;
+        let logged_size = get_log_size(&fixture) - table_size;
+        assert!(logged_size < table_size / 10, "{logged_size}");
+        assert_sum(&fixture, ROW_COUNT).await;
+    }
+}
+
+#[tokio::test]
+async fn commit_logs_whole_pages_if_their_fetch_fails_or_hangs() {
+    for does_hang in [false, true] {
+        let fixture = create_uncached_fixture().await;
+        let [mut client] = fixture.connect();
+        let mut request = pin!(client.query("UPDATE t SET value = 1, padding = CASE WHEN id % 8 = 0 THEN randomblob(900) ELSE padding END"));
+        stage_records(&fixture, request.as_mut(), 1).await;
+        let fetch_count = fixture.storage.fetches.borrow().len();
+        fixture.storage.do_fetches_fail.set(!does_hang);
+        fixture.storage.are_fetches_paused.send_replace(does_hang);
+        fixture.storage.max_staging_lsn.set(None);
+        request.await;
+        assert!(fixture.storage.fetches.borrow().len() > fetch_count);
+        fixture.storage.do_fetches_fail.set(false);
+        fixture.storage.are_fetches_paused.send_replace(false);
+        assert_sum(&fixture, ROW_COUNT).await;
+    }
+}
+
+#[tokio::test]
+async fn vacuum_spills_two_copies_of_the_database_or_rolls_back() {
+    let storage = create_fixture().await.storage;
+    for (size_percent, expected_state) in [(160, Some(SqlState::DISK_FULL)), (210, None)] {
+        let limits = Limits {
+            max_spill_size_bytes: storage.build_file().len() as u64 * size_percent / 100,
+            ..create_limits()
+        };
+        let fixture = Fixture::open(
+            storage.replay(),
+            DatabaseConfig {
+                limits,
+                ..DatabaseConfig::default()
+            },
+        );
+        let [mut client] = fixture.connect();
+        client
+            .query("DELETE FROM t WHERE id < 20;; UPDATE t SET value = 7 WHERE id = 20")
+            .await;
+        let result = client.try_query("VACUUM").await;
+        assert_eq!(result.err().map(|error| error.state), expected_state);
+        client
+            .query("UPDATE t SET value = value + 1 WHERE id = 20")
+            .await;
+        assert_sum(&fixture, 8).await;
+    }
+}
+
+#[tokio::test]
+async fn rewritten_pages_take_half_of_the_cache_until_their_transaction_ends() {
+    let fixture = create_uncached_fixture().await;
+    let [mut writer, mut reader] = fixture.connect();
+    writer.query("CREATE INDEX t_padding ON t(padding)").await;
+    let mut count_cached_pages = async || {
+        reader.query(SUM).await;
+        fixture.database.list_hot_pages(usize::MAX).len()
+    };
+    for (end, expected_sum) in [("ROLLBACK", 0), ("COMMIT", ROW_COUNT)] {
+        writer
+            .query(&format!("BEGIN;; {SCHEMA_CHANGE};; {UPDATE}"))
+            .await;
+        assert_eq!(count_cached_pages().await, 50);
+        writer.query(end).await;
+        assert_eq!(count_cached_pages().await, 100);
+        assert_sum(&fixture, expected_sum).await;
+    }
 }
 
 #[tokio::test]

@@ -6,7 +6,7 @@
 use std::collections::BTreeMap;
 use std::rc::Rc;
 
-use tenure_protocol::page::{PAGE_SIZE, PageNumber};
+use tenure_protocol::page::{PAGE_SIZE, Page, PageNumber};
 use tenure_protocol::{Lsn, SqlError};
 
 use super::PageView;
@@ -57,14 +57,16 @@ impl PageView {
         let (snapshot, mut spilled) = (self.snapshot.borrow(), self.spilled_overlay.borrow_mut());
         let file = (spilled.as_ref().map(|it| it.file.clone()))
             .or_else(|| snapshot.as_ref()?.get_private_pages().get_slot_file())
-            .unwrap_or_else(|| SlotFile::new(&task.context.spill_space));
-        if let Some(snapshot) = snapshot.as_ref().filter(|_| !keeps_private_pages) {
-            snapshot.spill_private_pages(&file);
-        }
-        for (number, page) in self.overlay.take() {
-            (spilled.get_or_insert_with(|| SpilledPages::new(&file)))
-                .set_page(number, Some(file.store_page(page, 0)));
-        }
+            .unwrap_or_else(|| SlotFile::new(&task.context.spill_space, &self.store));
+        file.borrow_cache_space(&self.store, || {
+            if let Some(snapshot) = snapshot.as_ref().filter(|_| !keeps_private_pages) {
+                snapshot.spill_private_pages(&file);
+            }
+            for (number, page) in self.overlay.take() {
+                (spilled.get_or_insert_with(|| SpilledPages::new(&file)))
+                    .store_page(number, page, 0);
+            }
+        });
         self.overlay_reservation.take();
         file
     }
@@ -85,6 +87,15 @@ impl PageView {
                 .locate_spilled_page(number)
         })
         .filter(|_| !self.overlay.borrow().contains_key(&number))
+    }
+
+    /// No savepoint refers to a version of the overlay, so one in memory can change in place.
+    pub(super) fn try_overwrite_spilled_page(&self, number: PageNumber, page: &Page) -> bool {
+        (self.spilled_overlay.borrow().as_ref())
+            .and_then(|it| it.locate_page(number))
+            .is_some_and(|it| {
+                !self.overlay.borrow().contains_key(&number) && it.try_overwrite(page)
+            })
     }
 
     pub(super) fn is_in_spilled_overlay(&self, number: PageNumber) -> bool {
