@@ -1,6 +1,6 @@
 //! What a PostgreSQL client sends to a gateway.
 
-use tenure_gateway::fuzz::{read_messages, read_startup};
+use tenure_gateway::fuzz::{read_http_request, read_messages, read_startup};
 
 use crate::{Target, block_on};
 
@@ -50,6 +50,25 @@ pub const MESSAGES: Target = Target {
         ];
         let messages = messages.map(|(tag, body)| encode_message(tag, body));
         [messages.concat()].into_iter().chain(messages).collect()
+    },
+};
+
+/// The input is a connection string, a line feed, and the body of a `POST /sql`.
+pub const HTTP_REQUESTS: Target = Target {
+    name: "http-requests",
+    run: |input| {
+        let mut parts = input.splitn(2, |byte| *byte == b'\n');
+        let [url, body] = [parts.next(), parts.next()].map(Option::unwrap_or_default);
+        block_on(read_http_request(url, body))
+    },
+    list_seeds: || {
+        let url =
+            "postgresql://shop:p%40ss@host/shop?options=-c%20TimeZone%3DUTC&application_name=a";
+        let bodies = [
+            r#"{"query": "SELECT $1, $2, $3, $4", "params": ["\u00e9\n", -1.5e3, true, null]}"#,
+            r#"{"queries": [{"query": "DELETE FROM t"}, {"query": "SELECT $1", "params": [1]}]}"#,
+        ];
+        bodies.map(|body| format!("{url}\n{body}").into()).into()
     },
 };
 

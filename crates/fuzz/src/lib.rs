@@ -8,7 +8,9 @@
 //! cargo fuzz run --fuzz-dir crates/fuzz/libfuzzer --sanitizer none decoders
 //! ```
 
+mod catalog;
 mod client;
+mod engine;
 mod proposer;
 mod routines;
 mod sql;
@@ -36,6 +38,11 @@ pub const TARGETS: &[Target] = &[
     storage::LAYER_INDEXES,
     proposer::ACCEPTOR_REPLIES,
     routines::ROUTINE_BODIES,
+    client::HTTP_REQUESTS,
+    catalog::CATALOG_VALUES,
+    engine::SCRIPTS,
+    engine::TRANSFER_PARTS,
+    engine::FOLLOWED_RECORDS,
 ];
 
 fn block_on<T>(future: impl Future<Output = T>) -> T {

@@ -14,11 +14,12 @@ use crate::Target;
 
 const FORMATS: [Format; 2] = [Format::Text, Format::Binary];
 /// Each type of the codec, some of their arrays, and the unspecified type.
-const TYPE_OIDS: [u32; 29] = [
+const TYPE_OIDS: [u32; 43] = [
     0, 16, 17, 19, 20, 21, 23, 25, 26, 114, 700, 701, 1042, 1043, 1082, 1083, 1114, 1184, 1700,
-    2950, 3802, 1000, 1001, 1007, 1009, 1022, 1185, 1231, 2951,
+    2950, 3802, 1000, 1001, 1007, 1009, 1022, 1185, 1231, 2951, 18, 22, 27, 28, 30, 650, 829, 869,
+    1041, 1186, 1187, 2205, 2249, 3807,
 ];
-const VALUE_TEXTS: [&str; 12] = [
+const VALUE_TEXTS: [&str; 19] = [
     "-123",
     "1.50e+10",
     "true",
@@ -31,6 +32,13 @@ const VALUE_TEXTS: [&str; 12] = [
     "a0eebc99-9c0b-4ef8-bb6d-6bb9bd380a11",
     r#"{"a": [1, "é"]}"#,
     r#"{1,NULL,"2"}"#,
+    "[1:2][1:1]={{1},{2}}",
+    r#"(1,"a ""b""",)"#,
+    "1 year -2 mons 3.5 days 04:05:06 ago",
+    "P1Y2M3DT4H5M6.5S",
+    "192.168.0.0/24",
+    "::ffff:1.2.3.4/120",
+    "08:00:2b:01:02:03",
 ];
 
 pub const STATEMENTS: Target = Target {
@@ -62,7 +70,7 @@ pub const PARAMETERS: Target = Target {
     },
 };
 
-/// The input is the function's index, and arguments that are separated by `|`.
+/// The input is the function's index in two bytes, and arguments that are separated by `|`.
 pub const FUNCTION_CALLS: Target = Target {
     name: "function-calls",
     run: call_function,
@@ -74,9 +82,10 @@ pub const FUNCTION_CALLS: Target = Target {
             "0.5|int4",
             "^a[b-c]{2}|abb",
         ];
-        let indexes = 0..FUNCTIONS.len() as u8;
-        let calls =
-            indexes.flat_map(|index| arguments.map(|text| [&[index], text.as_bytes()].concat()));
+        let indexes = 0..FUNCTIONS.len() as u16;
+        let calls = indexes.flat_map(|index| {
+            arguments.map(|text| [&index.to_le_bytes(), text.as_bytes()].concat())
+        });
         calls.filter(|input| call_function(input)).collect()
     },
 };
@@ -195,10 +204,10 @@ fn parse_argument(bytes: &[u8]) -> Value<'_> {
 }
 
 fn call_function(input: &[u8]) -> bool {
-    let Some((index, input)) = input.split_first() else {
+    let Some((index, input)) = input.split_first_chunk() else {
         return false;
     };
-    let function = &FUNCTIONS[usize::from(*index) % FUNCTIONS.len()];
+    let function = &FUNCTIONS[usize::from(u16::from_le_bytes(*index)) % FUNCTIONS.len()];
     let mut arguments: Vec<_> = input
         .split(|byte| *byte == b'|')
         .map(parse_argument)

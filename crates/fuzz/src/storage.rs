@@ -13,6 +13,7 @@ use tenure_protocol::messages::{
 };
 use tenure_protocol::page::ZERO_PAGE;
 use tenure_protocol::record::RecordBuilder;
+use tenure_protocol::staging::{PageBitmap, RecordKind};
 use tenure_protocol::{ConsumedSeal, DatabaseId, Lsn, Revision, Seal, Service, Term};
 
 use crate::{Target, block_on};
@@ -70,7 +71,7 @@ pub const LOG_RECORDS: Target = Target {
     run: |input| {
         with_layer_store(async |store| store.write_layers(decode_sequence(input)).await.is_some())
     },
-    list_seeds: || vec![create_records().iter().flat_map(encode_value).collect()],
+    list_seeds: list_record_sequences,
 };
 
 /// The store holds the layers of [`create_records`], which the seed refers to.
@@ -131,6 +132,37 @@ fn decode_frame<S: Service>(input: &[u8]) -> bool {
         true
     }
     decode_message::<S::Request>(input) | decode_message::<S::Response>(input)
+}
+
+pub fn list_record_sequences() -> Vec<Vec<u8>> {
+    let sequences = [create_records(), create_staged_records()];
+    (sequences.map(|records| records.iter().flat_map(encode_value).collect())).into()
+}
+
+/// A commit, a run that is discarded, and a run that commits.
+fn create_staged_records() -> Vec<Bytes> {
+    let staged = |preceding_count| RecordKind::Staged { preceding_count };
+    let commit = RecordKind::Commit { preceding_count: 2 };
+    let records: [(_, &[u32], &[u32]); 5] = [
+        (RecordKind::Complete, &[1, 2], &[]),
+        (staged(0), &[2], &[]),
+        (staged(0), &[1], &[]),
+        (staged(1), &[2], &[]),
+        (commit, &[], &[1, 2]),
+    ];
+    let records = (1..)
+        .zip(records)
+        .map(|(lsn, (kind, numbers, staged_numbers))| {
+            let staged_pages = PageBitmap::from_iter(staged_numbers.iter().copied());
+            let mut builder = RecordBuilder::with_kind(lsn, 2, kind, staged_pages.as_borrowed());
+            let mut page = ZERO_PAGE;
+            page[1000] = lsn as u8;
+            for number in numbers {
+                builder.add_page(*number, None, &page);
+            }
+            builder.finish()
+        });
+    records.collect()
 }
 
 fn create_records() -> Vec<Bytes> {

@@ -4,9 +4,11 @@ use std::future::poll_fn;
 use std::io::Cursor;
 use std::sync::Arc;
 
+use hyper::header::{HeaderMap, HeaderValue};
 use tenure_protocol::SqlState;
 use tokio::io::AsyncReadExt;
 
+use crate::http::request::{parse_connection_string, translate_body};
 use crate::limits::Limits;
 use crate::session::Parameters;
 use crate::startup::throttle::LoginThrottle;
@@ -55,5 +57,18 @@ pub async fn read_messages(input: &[u8]) -> bool {
         if let Err(interrupt) = poll_fn(|context| client.poll_message(context)).await {
             return matches!(interrupt, Interrupt::Disconnected) && client.input.is_empty();
         }
+    }
+}
+
+/// Returns whether the login and the body of a `POST /sql` are valid.
+pub async fn read_http_request(connection_string: &[u8], body: &[u8]) -> bool {
+    let mut headers = HeaderMap::new();
+    if let Ok(value) = HeaderValue::from_bytes(connection_string) {
+        headers.insert("neon-connection-string", value);
+    }
+    let has_valid_login = parse_connection_string(&headers, false).is_ok();
+    match translate_body(&headers, body) {
+        Ok((messages, _)) => read_messages(&messages).await && has_valid_login,
+        Err(_) => false,
     }
 }

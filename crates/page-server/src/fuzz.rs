@@ -10,7 +10,7 @@ use object_store::memory::InMemory;
 use tenure_protocol::{DatabaseId, Lsn};
 
 use crate::index::{Index, IndexVersion};
-use crate::layer::history::write_history_layer;
+use crate::index_extension::add_records;
 use crate::layer::merge::write_summary_layer;
 use crate::memory::MemoryLayer;
 use crate::snapshot::Snapshot;
@@ -41,11 +41,21 @@ impl LayerStore {
         let storage = Arc::clone(&self.0);
         let write_layers = move || {
             let create_writer = || storage.create_writer(DatabaseId(1), IndexVersion::default());
-            let records = records.iter().map(|record| &record[..]);
-            let (history, _) = write_history_layer(create_writer(), Lsn::ZERO, records)?;
+            let mut index = Index::default();
+            add_records(
+                &mut index,
+                records.iter().map(|record| &record[..]),
+                create_writer,
+            )?;
+            let mut layers = index.layers.as_slice().to_vec();
             let is_cancelled = AtomicBool::new(false);
-            let summary = write_summary_layer(&storage, create_writer(), &[history], &is_cancelled);
-            Ok::<_, StorageError>([history, summary?])
+            layers.push(write_summary_layer(
+                &storage,
+                create_writer(),
+                &layers,
+                &is_cancelled,
+            )?);
+            Ok::<_, StorageError>(layers)
         };
         let layers = tokio::task::spawn_blocking(write_layers).await;
         let index = Index {

@@ -6,7 +6,7 @@
 
 mod connection;
 mod passwords;
-mod request;
+pub(crate) mod request;
 mod results;
 
 use std::net::SocketAddr;

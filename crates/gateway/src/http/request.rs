@@ -53,7 +53,7 @@ struct Query<'a> {
 }
 
 /// Returns the login and its password.
-pub(super) fn parse_connection_string(
+pub(crate) fn parse_connection_string(
     headers: &HeaderMap,
     is_encrypted: bool,
 ) -> Outcome<(StartupRequest, String)> {
@@ -106,8 +106,19 @@ pub(super) async fn read_pipeline(
     if json.len() > ALLOWANCE_SIZE {
         limits.wait_for_turn().await;
     }
+    let (messages, is_batch) = translate_body(headers, &json)?;
+    charge.resize_beyond_allowance(messages.capacity())?;
+    Ok(Pipeline {
+        messages,
+        is_batch,
+        _charge: charge,
+    })
+}
+
+/// Returns [`Pipeline::messages`] and [`Pipeline::is_batch`].
+pub(crate) fn translate_body(headers: &HeaderMap, json: &[u8]) -> Outcome<(BytesMut, bool)> {
     let mut messages = BytesMut::new();
-    let is_batch = match serde_json::from_slice(&json).map_err(create_body_error)? {
+    let is_batch = match serde_json::from_slice(json).map_err(create_body_error)? {
         Body {
             query: Some(sql),
             params,
@@ -132,12 +143,7 @@ pub(super) async fn read_pipeline(
         }
     };
     frontend::sync(&mut messages);
-    charge.resize_beyond_allowance(messages.capacity())?;
-    Ok(Pipeline {
-        messages,
-        is_batch,
-        _charge: charge,
-    })
+    Ok((messages, is_batch))
 }
 
 /// Closing a socket with unread input resets it, which could discard the error on its way.
