@@ -91,6 +91,20 @@ impl NotificationQueue {
         self.size
     }
 
+    /// Returns whether a decoded queue has the invariants on which the other methods rely.
+    pub fn is_consistent(&self) -> bool {
+        // The bound leaves room for every later position.
+        self.first_position <= u64::MAX / 2
+            && self.size
+                == self
+                    .notifications
+                    .iter()
+                    .map(Notification::get_size)
+                    .sum::<usize>()
+            && (self.listeners.values())
+                .all(|it| (self.first_position..=self.get_end_position()).contains(&it.position))
+    }
+
     /// Returns an upper bound on the channels of `session` after the commit of `actions`.
     pub fn count_channels(&self, session: SessionId, actions: &ChannelActions) -> usize {
         let channels = self.listeners.get(&session).map(|it| &it.channels);

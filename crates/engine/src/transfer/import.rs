@@ -53,6 +53,11 @@ impl Database {
     pub fn install_transactions(&self, part: &[u8]) -> Result<(), EngineError> {
         let (part, shared): (FinalPart, _) = (decode_part(part)?, &self.shared);
         self.check_final_head(part.head)?;
+        if !part.notifications.is_consistent() {
+            return Err(create_transfer_error(
+                "the notification queue has a wrong size or position",
+            ));
+        }
         let mut staged = self.staged_transactions.take();
         if let Some(remainder) = part.remainder {
             self.stage_part(&mut staged, remainder)?;
