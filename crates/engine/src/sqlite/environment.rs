@@ -36,6 +36,16 @@ fn find_current_handle() -> Option<Rc<Handle>> {
     with_current_task(|task| task.environment.handle.borrow().upgrade())?
 }
 
+fn run_catalog_load<T>(load: impl FnOnce() -> T) -> T {
+    let set_loading = |is_loading| {
+        with_current_task(|task| task.environment.is_loading_catalog.replace(is_loading))
+    };
+    let was_loading = set_loading(true);
+    let result = load();
+    set_loading(was_loading == Some(true));
+    result
+}
+
 /// Returns the host that can ask the gateways about sessions.
 fn get_session_source() -> Result<Rc<dyn Storage>, SqlError> {
     require_writer_thread()?;
@@ -87,7 +97,7 @@ impl Environment for SystemEnvironment {
             return NoEnvironment.get_catalog();
         };
         let cache = handle.catalog_cache.borrow().clone();
-        load_catalog(&*handle, &cache)
+        run_catalog_load(|| load_catalog(&*handle, &cache))
     }
 
     fn get_user_type(&self, type_oid: TypeOid) -> Result<Arc<UserType>, SqlError> {
@@ -95,7 +105,7 @@ impl Environment for SystemEnvironment {
             return NoEnvironment.get_user_type(type_oid);
         };
         let cache = handle.catalog_cache.borrow().clone();
-        load_user_type(&*handle, &cache, type_oid)
+        run_catalog_load(|| load_user_type(&*handle, &cache, type_oid))
     }
 
     fn query_rows(&self, sql: &str, parameters: &[&str]) -> Result<Vec<Row>, SqlError> {

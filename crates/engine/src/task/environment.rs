@@ -24,6 +24,8 @@ pub struct StatementEnvironment {
     pub settings: RefCell<Settings>,
     /// The connection from which SQL functions read the catalog.
     pub handle: RefCell<Weak<Handle>>,
+    /// A SQL function is loading the catalog, whose reads then count as those of `sqlite_schema`.
+    pub is_loading_catalog: Cell<bool>,
     /// Present from the first attempt of a write until its statement ends.
     pub sequences: RefCell<Option<StatementSequences>>,
     /// Present while a `CREATE INDEX` or `DROP INDEX` that has prepared its work excludes other commits.

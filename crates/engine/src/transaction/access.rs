@@ -474,7 +474,9 @@ impl TreeAccess for StatementAccess<'_> {
         if let Some(rowid) = read.range.start.to_rowid() {
             self.last_rowid.set(Some((read.tree, rowid)));
         }
-        if !self.options.records_reads || read.tree == SCHEMA_TREE && !self.options.is_query {
+        let is_schema_read =
+            read.tree == SCHEMA_TREE || self.task.environment.is_loading_catalog.get();
+        if !self.options.records_reads || is_schema_read && !self.options.is_query {
             return;
         } else if self.options.is_query || read.range.get_prefix().is_none() {
             return self.outcome.borrow_mut().reads.add_read(read);

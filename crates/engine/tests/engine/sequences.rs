@@ -872,3 +872,16 @@ async fn trigger_with_two_inserts_delays_no_other_insert() {
     other.timeouts.lock_ms = 1000;
     assert_eq!(other.query(INSERT).await, ["3"]);
 }
+
+#[tokio::test]
+async fn nextval_conflicts_with_no_change_of_another_table() {
+    let schema = "CREATE SEQUENCE ticket;; CREATE TABLE event(id bigserial PRIMARY KEY, n int)";
+    let [mut client, mut other] = Fixture::create(schema).await.connect();
+    for change in ["CREATE TABLE other(n int)", "DROP TABLE other"].repeat(3) {
+        client.query("BEGIN;; SELECT nextval('ticket')").await;
+        other.query(change).await;
+        client
+            .query("INSERT INTO event(n) VALUES (1);; COMMIT")
+            .await;
+    }
+}
