@@ -54,7 +54,6 @@ Testers of the operator's commands, of worker threads and of handoffs found thes
 
 | Finding | Note |
 | --- | --- |
-| Seed 519 of the engine's interleaving test has a needless `40001` | Overloaded handoff benchmarks also had one to three, which were not traced |
+| Overloaded handoff benchmarks had one to three needless `40001` | They were not traced, and may be [this bug](../replay-and-locks/exemption-outlives-transaction.md) |
 | A sorting query that stays on the writer's thread took 3.5-5 s beside a busy neighbour, and 140 ms on a worker | Probably the stall budget |
 | `tenure-bench commit` ends with `ESRCH` when a node restarts | It reads that process's CPU time |
-| A full `tests/audit/audit.py local` reports `40001` after `ROLLBACK TO` under `optimistic` | The docs keep those reads locked only under `hybrid`, so the checker seems wrong |

@@ -37,3 +37,26 @@ The client has seen the results of the undone statements, so the commit validate
 
 A transaction without an earlier write releases everything, since it can commit as a reader. Unlike in 48f26e56, it can get `40001` if it writes again.
 The first version also kept the read locks of a statement that had failed with `55P03`, which made the holder of that row wait.
+
+## A predicted lock beside an open cursor
+
+The lock helps only if the snapshot advances, and a transaction that has only read must not fail at a later fetch.
+
+| Option | Outcome |
+| --- | --- |
+| Keep the snapshot | The following update gets a `40001` that 48f26e56 did not have |
+| Advance if no table of the cursor has changed | Not built. It fails for a cursor over the ids of the table that is updated |
+| Run each cursor's query again, up to 1 MiB of rows, and move it to the head if its reads are unchanged | Chosen. It runs only after a conflict, and not again once it has failed |
+
+## The size at which a transaction becomes exclusive
+
+48f26e56 allowed 8 MiB of changed pages, which is far more small rows than 8 MiB of buffer. Three alternating runs of debug builds on a loaded machine:
+
+| Load | 8 MiB in all | 8 MiB for a statement, 32 MiB in all |
+| --- | --- | --- |
+| 24 updates of 5,000 rows, 50 ms apart | 1.46-1.52 s | 1.76-2.01 s |
+| The longest wait of an insert into another table beside them | 905-920 ms | 103-136 ms |
+| The same for a query | 18-32 ms | 38-50 ms |
+| `COPY` of a million rows | 2.52-2.60 s | 3.44-3.48 s |
+
+So the larger limit applies, except to `COPY`. A still larger one would lengthen the commit's stall of the writer's thread.

@@ -503,6 +503,11 @@ impl Attempt<'_> {
         if plan.translation.is_definition && options.write_target != WriteTarget::Pages {
             // Its first write to the main database shows that it changes more than temp objects.
             options.write_target = WriteTarget::Buffer { max_size: 0 };
+        } else if let WriteTarget::Buffer { max_size } = &mut options.write_target
+            && plan.translation.parameter_source == ParameterSource::CopyRows
+        {
+            // The executions of a `COPY` are one statement.
+            *max_size = (*max_size).min(scope.context.shared.config.limits.get_max_buffer_size(0));
         }
         let is_autocommit = scope.transaction.is_autocommit;
         let (context, writes_pages) = (scope.context, options.write_target == WriteTarget::Pages);

@@ -93,3 +93,15 @@ async fn freeze_suspends_a_batch_in_the_middle_of_a_row() {
     fixture.database.thaw();
     assert_eq!(client.query("SELECT count(*) FROM t").await, ["0"]);
 }
+
+#[tokio::test]
+async fn batches_share_the_buffer_limit_of_one_statement() {
+    let fixture = Fixture::create(SCHEMA).await;
+    let [mut client] = fixture.connect();
+    client.query("BEGIN").await;
+    for start in (0..70_000).step_by(10_000) {
+        let rows = pack_rows(start..start + 10_000);
+        assert_eq!(copy_rows(&mut client, rows).await, None);
+    }
+    assert!(fixture.database.holds_write_lock(client.id));
+}
