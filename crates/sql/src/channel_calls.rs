@@ -1,60 +1,8 @@
 //! `LISTEN`, `UNLISTEN`, `NOTIFY` and `pg_notify` become calls of SQLite functions that the engine implements.
 
-use tenure_protocol::SqlError;
-
-use crate::cursor::Cursor;
-use crate::quoting::quote_string;
-use crate::schema::Schema;
-use crate::translate::{Translation, translate_data_statement};
-
 /// Takes the channel.
 pub const LISTEN_FUNCTION: &str = "tenure_listen";
 /// Takes the channel, or NULL for all.
 pub const UNLISTEN_FUNCTION: &str = "tenure_unlisten";
 /// Takes the channel and the payload.
 pub const NOTIFY_FUNCTION: &str = "tenure_notify";
-
-pub(crate) fn translate_channel_command(
-    sql: &str,
-    schema: Schema<'_>,
-) -> Result<Translation, SqlError> {
-    let mut cursor = Cursor::new(sql);
-    let take_channel = |cursor: &mut Cursor<'_>| {
-        cursor
-            .take_name()
-            .map(|it| quote_string(crate::schema::truncate_name(&it)))
-    };
-    let mut statements = if cursor.accept("LISTEN") {
-        vec![format!(
-            "SELECT {LISTEN_FUNCTION}({})",
-            take_channel(&mut cursor)?
-        )]
-    } else if cursor.accept("UNLISTEN *") {
-        vec![format!("SELECT {UNLISTEN_FUNCTION}(NULL)")]
-    } else if cursor.accept("UNLISTEN") {
-        vec![format!(
-            "SELECT {UNLISTEN_FUNCTION}({})",
-            take_channel(&mut cursor)?
-        )]
-    } else {
-        cursor.expect("NOTIFY")?;
-        let channel = take_channel(&mut cursor)?;
-        let payload = match cursor.accept(",") {
-            true => cursor.take_if(|token| token.is_string())?.text,
-            false => "''",
-        };
-        translate_data_statement(
-            &format!("SELECT pg_catalog.pg_notify({channel}, {payload})"),
-            &[],
-            schema,
-        )?
-        .statements
-    };
-    cursor.expect_end()?;
-    // A script of several statements returns no rows.
-    statements.push("SELECT 1".to_owned());
-    Ok(Translation {
-        statements,
-        ..Translation::default()
-    })
-}

@@ -5,12 +5,6 @@
 
 use tenure_protocol::{SqlError, SqlState};
 
-use crate::cursor::Cursor;
-use crate::ddl;
-use crate::procedural::steps::check_data_syntax;
-use crate::schema::Schema;
-use crate::translate::{DATA_COMMANDS, translate};
-
 /// The statement is translated to nothing, and fails only for a syntax error.
 pub const SYNTAX_CHECK_DIRECTIVE: &str = "/*tenure:syntax_check*/";
 /// The session's `search_path` is empty. Only cluster version 4 uses it, whose requests have no settings.
@@ -24,16 +18,4 @@ pub fn is_grammar_error(error: &SqlError) -> bool {
 /// Keeps only an error that [`is_grammar_error`].
 pub(crate) fn check_grammar<T>(result: Result<T, SqlError>) -> Result<(), SqlError> {
     result.err().filter(is_grammar_error).map_or(Ok(()), Err)
-}
-
-/// `schema` need not have the objects that `sql` names.
-pub(crate) fn check_syntax(sql: &str, schema: Schema<'_>) -> Result<(), SqlError> {
-    let mut cursor = Cursor::new(sql);
-    if cursor.accept_any(DATA_COMMANDS) {
-        check_data_syntax(sql)
-    } else if cursor.accept_any(&ddl::COMMANDS) {
-        ddl::check_definition_syntax(sql, schema)
-    } else {
-        check_grammar(translate(sql, &[], schema))
-    }
 }

@@ -4,6 +4,8 @@ use std::borrow::Cow;
 
 use tenure_protocol::{SqlError, SqlState};
 
+use crate::identifier::{Identifier, join_path};
+use crate::quoting::quote_string;
 use crate::types::Type;
 
 /// Starts the message of an error that a function of [`FUNCTIONS`](crate::FUNCTIONS) raised.
@@ -298,4 +300,17 @@ pub(crate) fn abbreviate_text(text: &str) -> Cow<'_, str> {
         Some((_, (offset, _))) => format!("{}...", &text[..offset]).into(),
         None => text.into(),
     }
+}
+
+/// Returns the SQLite expression that fails with this error.
+pub(crate) fn render_error(state: SqlState, message: &str) -> String {
+    format!("pg_raise('{state}', {})", quote_string(message))
+}
+
+pub(crate) fn create_relation_error(path: &[Identifier]) -> SqlError {
+    let message = format!(
+        "relation \"{}\" does not exist",
+        abbreviate_text(&join_path(path))
+    );
+    SqlError::new(SqlState::UNDEFINED_TABLE, message)
 }

@@ -8,9 +8,9 @@ use super::objects::{ColumnEntry, ConstraintBody, ConstraintEntry, IndexEntry, R
 use super::view_text::ViewText;
 use crate::environment::Environment;
 use crate::lexer::Lexer;
-use crate::quoting::quote_name;
+use crate::quoting::{format_name, quote_name};
 use crate::schema::definition::{
-    Expression, IndexDefinition, KeyOperand, TableDefinition, format_name, join_items,
+    Expression, IndexDefinition, KeyOperand, TableDefinition, join_items,
 };
 use crate::schema::format_stored_name;
 use crate::types::DOMAIN_VALUE_NAME;

@@ -9,9 +9,9 @@ use crate::procedural::trigger::TriggerStub;
 use crate::procedural::{
     Language, Parameter, ParameterMode, RoutineDefinition, RoutineResult, TriggerOperation,
 };
-use crate::quoting::{quote_name, quote_string, unquote_text};
+use crate::quoting::{format_name, quote_name, quote_string, unquote_text};
 use crate::routines::Volatility;
-use crate::schema::definition::{Expression, format_name, join_items};
+use crate::schema::definition::{Expression, join_items};
 
 const TRIGGER_TYPE_OID: u32 = 2279;
 

@@ -3,8 +3,8 @@
 use std::collections::{HashMap, HashSet};
 
 use crate::lexer::{Lexer, Token};
-use crate::quoting::unquote_text;
-use crate::schema::definition::{Expression, format_name, join_items};
+use crate::quoting::{format_name, unquote_text};
+use crate::schema::definition::{Expression, join_items};
 use crate::schema::split_stored_name;
 use crate::search_path::PUBLIC_SCHEMA;
 

@@ -10,7 +10,7 @@ use crate::cursor::Cursor;
 use crate::errors::{create_syntax_error, create_unsupported_error};
 use crate::execute::cast_parameters;
 use crate::lexer::Token;
-use crate::schema::definition::format_name;
+use crate::quoting::format_name;
 use crate::search_path::SEARCH_PATH_PARAMETER;
 
 type ParseResult<'a> = Result<Statement<'a>, SqlError>;

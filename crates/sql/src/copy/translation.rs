@@ -83,7 +83,7 @@ fn parse_path(table: &str) -> Result<Vec<Identifier>, SqlError> {
 fn list_stored_columns(table: &str, schema: Schema<'_>) -> Result<Vec<String>, SqlError> {
     let path = parse_path(table)?;
     let relation = schema.find_relation_by_path(&path)?;
-    let relation = relation.ok_or_else(|| crate::resolve::create_relation_error(&path))?;
+    let relation = relation.ok_or_else(|| crate::errors::create_relation_error(&path))?;
     let columns = (relation.columns.iter())
         .filter(|it| !it.is_hidden && it.generation != Generation::Computed);
     Ok(columns.map(|column| quote_name(&column.name)).collect())

@@ -3,7 +3,8 @@
 use tenure_protocol::{SqlError, SqlState};
 
 use super::names::qualify_name;
-use super::script::{SCHEMA_EDIT_PREFIX, Script, render_error};
+use super::script::{SCHEMA_EDIT_PREFIX, Script};
+use crate::errors::render_error;
 use crate::quoting::quote_string;
 use crate::schema::Namespace;
 use crate::schema::definition::{Counter, Sequence};

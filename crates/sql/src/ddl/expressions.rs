@@ -8,7 +8,7 @@ use crate::compile::{
 };
 use crate::datetime::mark_zone_calls;
 use crate::identifier::Identifier;
-use crate::routines::{CastContext, Volatility, find_cast};
+use crate::routines::Volatility;
 use crate::schema::definition::Expression;
 use crate::schema::{Namespace, Relation, Schema};
 use crate::types::Type;
@@ -69,12 +69,4 @@ pub(super) fn translate_named_query(
         )?;
     }
     Ok(query)
-}
-
-/// Converts the value of `sql` to the stored form of `data_type`, which a legacy value may not have.
-pub(crate) fn render_conversion(sql: &str, data_type: Type) -> String {
-    match find_cast(Type::Any, data_type, CastContext::Assignment) {
-        Some(cast) if !data_type.has_internal_form() => cast.render(&[format!("({sql})")]),
-        _ => sql.to_owned(),
-    }
 }

@@ -33,14 +33,12 @@ mod whole_rows;
 
 use tenure_protocol::SqlError;
 
-pub(crate) use self::expressions::render_conversion;
 pub use self::index_change::{IndexAction, IndexChange, find_index_change};
 pub use self::migration::{
     MIGRATION_STATEMENT, MigrationCursor, MigrationOutcome, is_migration_step, run_migration_step,
 };
 pub(crate) use self::names::get_relation;
 use self::script::Script;
-pub(crate) use self::script::render_error;
 pub use self::script::{is_catalog_update, is_schema_edit};
 pub(crate) use self::trigger::check_temp_triggers;
 use crate::directives::check_grammar;

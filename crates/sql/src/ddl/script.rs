@@ -10,6 +10,7 @@ use tenure_protocol::{ClusterVersion, SqlError, SqlState};
 use super::names::qualify_name;
 use super::verification::EditedTable;
 use crate::bound_names::{BOUND_NAME_PREFIX, iter_bound_names};
+use crate::errors::render_error;
 
 use crate::functions::{COLLATIONS, is_version_5_function};
 use crate::lexer::Lexer;
@@ -446,9 +447,4 @@ fn is_version_5_name(name: &str) -> bool {
 
 fn format_table_key(namespace: Namespace, name: &str) -> String {
     qualify_name(namespace, &name.to_ascii_lowercase())
-}
-
-/// Returns the SQLite expression that fails with this error.
-pub(crate) fn render_error(state: SqlState, message: &str) -> String {
-    format!("pg_raise('{state}', {})", quote_string(message))
 }

@@ -57,7 +57,7 @@ use crate::codec::network::create_network_key;
 pub use crate::environment::Environment;
 use crate::environment::NoEnvironment;
 use crate::errors::create_argument_error;
-use crate::schema::definition::format_name;
+use crate::quoting::format_name;
 use crate::types::{
     CASELESS_COLLATION, INTERVAL_COLLATION, JSONB_COLLATION, NETWORK_COLLATION, NUMERIC_COLLATION,
     RECORD_COLLATION, Type,

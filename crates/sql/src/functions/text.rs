@@ -10,8 +10,7 @@ use super::FunctionResult;
 use crate::codec::format_value;
 use crate::environment::Environment;
 use crate::errors::{create_argument_error, create_unsupported_error};
-use crate::quoting::quote_string;
-use crate::schema::definition::format_name;
+use crate::quoting::{format_name, quote_string};
 use crate::types::Type;
 use crate::value::Value;
 

@@ -5,8 +5,8 @@
 //! searched for each form of a value.
 
 use super::{Generator, Naming, join_list};
-use crate::ddl::render_conversion;
 use crate::functions::{CLASSIFY_FORM_FUNCTION, Forms, LEGACY_TIMESTAMP_COLLATION};
+use crate::routines::{render_conversion, render_stored_form};
 use crate::schema::{Column, RelationKind, render_assumption};
 use crate::tree::{Expression, ExpressionKind, FromItem, Origin, Query, QueryBody};
 use crate::types::Type;
@@ -269,16 +269,6 @@ impl Generator<'_> {
             let mut indexes = self.sources[column.source].relation.indexes.iter();
             indexes.any(|keys| keys.first().is_some_and(|key| key.index == column.index))
         })
-    }
-}
-
-/// The previous release and an export can run the result, so a stored definition may contain it.
-pub(crate) fn render_stored_form(sql: &str, data_type: Type) -> String {
-    let conversion = render_conversion(sql, data_type.without_modifier());
-    match data_type {
-        Type::Bytea => format!("iif(typeof({sql}) = 'text', CAST({sql} AS BLOB), {sql})"),
-        Type::Uuid => conversion,
-        _ => format!("iif(typeof({sql}) = 'text', {conversion}, {sql})"),
     }
 }
 

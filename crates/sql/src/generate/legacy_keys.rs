@@ -4,8 +4,7 @@ use tenure_protocol::SqlState;
 
 use super::Generator;
 use super::legacy_forms::render_form_search;
-use crate::ddl::render_error;
-use crate::errors::create_unsupported_error;
+use crate::errors::{create_unsupported_error, render_error};
 use crate::functions::Forms;
 use crate::quoting::quote_name;
 use crate::schema::{Generation, UniqueKey};

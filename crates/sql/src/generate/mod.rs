@@ -15,7 +15,6 @@ use std::cell::{Cell, OnceCell};
 use tenure_protocol::{SqlError, SqlState};
 
 pub(crate) use self::expressions::OMITTED_NULL_ORDER;
-pub(crate) use self::legacy_forms::render_stored_form;
 pub(crate) use self::queries::Naming;
 use crate::quoting::quote_name;
 use crate::schema::{Namespace, Schema};

@@ -6,13 +6,13 @@ use tenure_protocol::{SqlError, SqlState};
 
 use super::calls::{Node, rewrite_nodes};
 use crate::datetime::accept_earlier_offsets;
-use crate::ddl::render_conversion;
 use crate::environment::NoEnvironment;
 use crate::errors::abbreviate_text;
 use crate::functions::{CHECK_JSON_SIZE_FUNCTION, cast_value};
 use crate::lexer::{Kind, Lexer, Token};
 use crate::procedural::calls::iter_routine_ids;
 use crate::quoting::{quote_name, unquote_text};
+use crate::routines::render_conversion;
 
 use crate::schema::definition::{ConstraintKind, Parser, TableDefinition};
 use crate::types::Type;
@@ -268,26 +268,6 @@ pub fn find_stale_literal<'a>(sql: &'a str, column: &TypedColumn) -> Option<&'a 
             .find(is_stale)
     });
     literal.map(|token| token.text)
-}
-
-/// Returns the lowercase names of the relations whose columns the definition `sql` may read. The
-/// expressions of a table or an index read only that table.
-pub fn list_readable_names(sql: &str) -> BTreeSet<String> {
-    let tokens = Vec::from_iter(Lexer::for_stored(sql));
-    let mut names = &tokens[..];
-    if tokens
-        .get(1)
-        .is_some_and(|it| it.is_any(&["TABLE", "INDEX", "UNIQUE"]))
-        && let Some(index) = tokens.windows(2).position(|it| it[1].matches_text("("))
-    {
-        names = &tokens[index..=index];
-    }
-    // SQLite also accepts a string as a name.
-    (names
-        .iter()
-        .filter(|it| it.is_name() || it.kind == Kind::String))
-    .map(|it| unquote_text(it.text).to_ascii_lowercase())
-    .collect()
 }
 
 /// Returns the module of a virtual table's definition.

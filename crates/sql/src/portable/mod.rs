@@ -12,6 +12,7 @@ pub use self::export::{
 };
 pub use self::import::{
     TypedColumn, TypedTable, apply_call_limits, convert_imported_value, find_content_table,
-    find_module_name, find_stale_literal, list_called_functions, list_readable_names,
+    find_module_name, find_stale_literal, list_called_functions,
 };
 pub use self::missing_values::render_missing_value_update;
+pub use crate::schema::definition::list_readable_names;

@@ -5,7 +5,7 @@ use tenure_protocol::SqlState;
 
 use super::candidate_rows::Search;
 use super::expressions::create_existence_test;
-use super::from::{create_relation_error, find_index_hint};
+use super::from::find_index_hint;
 use super::joins::create_cross_join;
 use super::late_calls::is_stored_call;
 use super::membership::create_membership_test;
@@ -14,7 +14,7 @@ use super::scope::{Clause, Output};
 use super::select::split_outputs;
 use super::system_columns::InsertedRow;
 use super::{Resolver, Result, fail, refuse};
-use crate::errors::create_syntax_error;
+use crate::errors::{create_relation_error, create_syntax_error};
 use crate::parse::DataStatement;
 use crate::routines::Volatility;
 use crate::schema::{Relation, RelationKind};

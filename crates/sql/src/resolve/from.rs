@@ -3,13 +3,13 @@
 use std::sync::Arc;
 
 use sqlparser::ast::{self, TableAlias, TableFactor, TableIndexDirective};
-use tenure_protocol::{SqlError, SqlState};
+use tenure_protocol::SqlState;
 
 use super::calls::list_argument_values;
 use super::names::{fold_alias, fold_builtin_name, fold_path};
 use super::{Resolver, Result, fail, refuse};
-use crate::errors::abbreviate_text;
-use crate::identifier::{Identifier, join_path};
+use crate::errors::create_relation_error;
+use crate::identifier::Identifier;
 use crate::parse::fold_identifier;
 use crate::schema::{Column, Relation};
 use crate::tree::{Expression, FromItem, IndexHint, Origin};
@@ -235,12 +235,4 @@ pub(super) fn find_index_hint(directives: &[TableIndexDirective]) -> Option<Inde
         TableIndexDirective::NotIndexed => Some(IndexHint::NotIndexed),
         TableIndexDirective::MySql(_) => None,
     }
-}
-
-pub(crate) fn create_relation_error(path: &[Identifier]) -> SqlError {
-    let message = format!(
-        "relation \"{}\" does not exist",
-        abbreviate_text(&join_path(path))
-    );
-    SqlError::new(SqlState::UNDEFINED_TABLE, message)
 }

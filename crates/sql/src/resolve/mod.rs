@@ -61,7 +61,6 @@ use tenure_protocol::statement::TypeOid;
 use tenure_protocol::{SqlError, SqlState};
 
 use self::common_tables::CommonTableEntry;
-pub(crate) use self::from::create_relation_error;
 pub(crate) use self::records::MAX_FIELD_COUNT;
 use self::scope::{Clause, Scope};
 use crate::advisory::AdvisoryCall;

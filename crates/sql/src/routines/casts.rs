@@ -393,3 +393,21 @@ pub fn parse_number_literal(text: &str) -> Result<(Type, Value<'static>), SqlErr
 pub(crate) fn can_cast(source: Type, target: Type, context: CastContext) -> bool {
     find_required_context(source, target).is_some_and(|required| required <= context)
 }
+
+/// Converts the value of `sql` to the stored form of `data_type`, which a legacy value may not have.
+pub(crate) fn render_conversion(sql: &str, data_type: Type) -> String {
+    match find_cast(Type::Any, data_type, CastContext::Assignment) {
+        Some(cast) if !data_type.has_internal_form() => cast.render(&[format!("({sql})")]),
+        _ => sql.to_owned(),
+    }
+}
+
+/// The previous release and an export can run the result, so a stored definition may contain it.
+pub(crate) fn render_stored_form(sql: &str, data_type: Type) -> String {
+    let conversion = render_conversion(sql, data_type.without_modifier());
+    match data_type {
+        Type::Bytea => format!("iif(typeof({sql}) = 'text', CAST({sql} AS BLOB), {sql})"),
+        Type::Uuid => conversion,
+        _ => format!("iif(typeof({sql}) = 'text', {conversion}, {sql})"),
+    }
+}

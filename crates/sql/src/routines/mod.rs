@@ -27,6 +27,7 @@ pub use self::casts::{
     CastContext, convert_constant, convert_literal, find_cast, find_common_type,
     parse_number_literal,
 };
+pub(crate) use self::casts::{render_conversion, render_stored_form};
 use self::catalog_functions::CATALOG_FUNCTIONS;
 use self::comparisons::IndexRange;
 use self::library_functions::LIBRARY_FUNCTIONS;

@@ -12,8 +12,8 @@ use super::definition::{
 use super::{Namespace, StoredColumn, matches_name, split_stored_name};
 use crate::codec::{FieldNames, format_header};
 use crate::identifier::{Identifier, LookupName};
-use crate::portable::list_readable_names;
 use crate::quoting::quote_name;
+use crate::schema::definition::list_readable_names;
 use crate::types::Type;
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -293,7 +293,7 @@ impl Relation {
                     indexed_names.contains(&column.name.to_ascii_lowercase()),
                 );
                 column.has_converting_index = column.is_indexed
-                    && index_sql.contains(&crate::generate::render_stored_form(
+                    && index_sql.contains(&crate::routines::render_stored_form(
                         &quote_name(&column.name),
                         column.data_type,
                     ));

@@ -5,10 +5,11 @@
 
 use tenure_protocol::{SqlError, SqlState};
 
-use super::definition::{QualifiedName, format_name};
+use super::definition::QualifiedName;
 use super::{Namespace, Schema, StoredObject, truncate_name};
 use crate::errors::abbreviate_text;
 use crate::identifier::Identifier;
+use crate::quoting::format_name;
 
 /// A message that puts quotes around a stored name then shows `"schema"."name"`. This is a stored format.
 const SEPARATOR: &str = "\".\"";

@@ -5,8 +5,8 @@ use sqlparser::ast::{self, Expr, FunctionArg, FunctionArgExpr, FunctionArguments
 use super::Deparser;
 use super::term::{Context, Shape, Term, list_types};
 use crate::parse::fold_identifier;
+use crate::quoting::format_name;
 use crate::routines::resolve_function;
-use crate::schema::definition::format_name;
 use crate::types::Type;
 
 impl Deparser<'_> {

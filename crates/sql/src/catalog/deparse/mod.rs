@@ -15,9 +15,9 @@ use crate::environment::{Environment, NoEnvironment};
 use crate::parse::{
     fold_identifier, parse_custom_type, parse_expression, resolve_builtin_type, strip_parentheses,
 };
+use crate::quoting::format_name;
 use crate::routines::parse_number_literal;
-use crate::schema::definition::KeyOperand;
-use crate::schema::definition::{Expression, format_name};
+use crate::schema::definition::{Expression, KeyOperand};
 use crate::types::{Type, parse_bound_qualifier};
 
 struct Deparser<'a> {

@@ -10,10 +10,10 @@ use crate::identifier::{Identifier, join_path};
 use crate::lexer::Token;
 use crate::procedural::nested::check_text_size;
 use crate::procedural::{Language, Parameter, ParameterMode, RoutineDefinition, StoredRoutine};
-use crate::quoting::decode_string;
+use crate::quoting::{decode_string, format_name};
 use crate::routines::Volatility;
 use crate::schema::Schema;
-use crate::schema::definition::{Parser, format_name};
+use crate::schema::definition::Parser;
 use crate::search_path::SEARCH_PATH_PARAMETER;
 use crate::settings::{get_canonical_name, normalize_value};
 

@@ -5,7 +5,7 @@ use std::mem;
 use tenure_protocol::SqlError;
 
 use super::TableEditor;
-use crate::ddl::expressions::{render_conversion, translate_named_query};
+use crate::ddl::expressions::translate_named_query;
 use crate::ddl::names::{NewName, qualify_name};
 use crate::ddl::script::Script;
 use crate::ddl::take_change;
@@ -13,6 +13,7 @@ use crate::ddl::types::check_row_type_name;
 use crate::errors::create_unsupported_error;
 use crate::identifier::Identifier;
 use crate::parse::parse_query;
+use crate::routines::render_conversion;
 use crate::schema::RelationKind;
 use crate::schema::definition::{ColumnDefinition, Parser, TableDefinition, TypeName, join_items};
 

@@ -3,10 +3,10 @@
 use tenure_protocol::{SqlError, SqlState};
 
 use super::TableEditor;
-use crate::ddl::render_error;
+use crate::errors::render_error;
 use crate::functions::Forms;
-use crate::generate::render_stored_form;
 use crate::quoting::quote_name;
+use crate::routines::render_stored_form;
 use crate::schema::Relation;
 use crate::schema::definition::KeyOperand;
 

@@ -3,7 +3,7 @@
 use tenure_protocol::{ClusterVersion, SqlState};
 
 use super::TableEditor;
-use crate::ddl::script::render_error;
+use crate::errors::render_error;
 use crate::procedural::calls::iter_routine_ids;
 use crate::quoting::quote_name;
 use crate::schema::Namespace;

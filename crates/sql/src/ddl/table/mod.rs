@@ -35,9 +35,10 @@ use super::names::{
     create_kind_error, create_missing_error, find_object, get_qualifier, qualify_name,
 };
 use super::reference_graph::ReferenceGraph;
-use super::script::{Script, render_error};
+use super::script::Script;
 use super::trigger::refresh_triggers;
 use super::whole_rows::update_whole_rows;
+use crate::errors::render_error;
 use crate::identifier::LookupName;
 use crate::schema::definition::{
     ColumnDefinition, Constraint, Expression, IndexDefinition, QualifiedName, Sequence,

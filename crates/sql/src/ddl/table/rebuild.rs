@@ -6,7 +6,7 @@ use super::{Definitions, TableEditor};
 use crate::ddl::dependencies::list_own_triggers;
 use crate::ddl::drop::drop_object;
 use crate::ddl::names::{get_qualifier, qualify_name};
-use crate::ddl::script::render_error;
+use crate::errors::render_error;
 use crate::quoting::{quote_name, quote_string};
 use crate::schema::StoredObject;
 use crate::schema::definition::{TableDefinition, join_items};

@@ -12,8 +12,8 @@ use crate::ddl::types::check_row_type_name;
 use crate::ddl::whole_rows::update_whole_rows;
 use crate::identifier::Identifier;
 use crate::lexer::Lexer;
-use crate::quoting::{quote_name, unquote_text};
-use crate::schema::definition::{TableDefinition, ViewDefinition, format_name};
+use crate::quoting::{format_name, quote_name, unquote_text};
+use crate::schema::definition::{TableDefinition, ViewDefinition};
 use crate::schema::stored_catalog::EntryKind;
 use crate::schema::{ObjectKind, Relation, StoredObject, join_table_schema};
 

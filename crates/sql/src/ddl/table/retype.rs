@@ -8,17 +8,14 @@ use super::TableEditor;
 use super::rename::replace_column;
 use super::retyped_default::retype_default;
 use crate::compile::compile_table_expression;
-use crate::ddl::expressions::{render_conversion, translate_source};
-use crate::ddl::script::render_error;
-use crate::errors::create_unsupported_error;
+use crate::ddl::expressions::translate_source;
+use crate::errors::{create_unsupported_error, render_error};
 use crate::identifier::Identifier;
+use crate::quoting::{format_name, quote_name, quote_string};
+use crate::routines::{CastContext, find_cast, render_conversion};
 
 use crate::ddl::routine::check_no_stored_row;
-use crate::quoting::{quote_name, quote_string};
-use crate::routines::{CastContext, find_cast};
-use crate::schema::definition::{
-    ConstraintKind, Expression, Identity, TypeName, format_name, has_operand,
-};
+use crate::schema::definition::{ConstraintKind, Expression, Identity, TypeName, has_operand};
 use crate::schema::{ObjectKind, Relation, Schema, truncate_name};
 use crate::types::Type;
 

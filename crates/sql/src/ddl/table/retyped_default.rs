@@ -3,10 +3,9 @@
 use tenure_protocol::{SqlError, SqlState};
 
 use crate::compile::compile_table_expression;
-use crate::ddl::expressions::render_conversion;
 use crate::errors::create_unsupported_error;
 use crate::lexer::Lexer;
-use crate::routines::{CastContext, find_cast};
+use crate::routines::{CastContext, find_cast, render_conversion};
 use crate::schema::Schema;
 use crate::schema::definition::{Expression, encode_type};
 use crate::types::Type;

@@ -143,7 +143,7 @@ fn translate_action(
     }
     append("BEGIN", TriggerSql::default(), "\n");
     if let Some(error) = error {
-        let call = super::render_error(error.state, &error.message);
+        let call = crate::errors::render_error(error.state, &error.message);
         append(&format!("  SELECT {call}"), TriggerSql::default(), ";\n");
     }
     for statement in statements {

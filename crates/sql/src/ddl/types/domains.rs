@@ -7,9 +7,9 @@ use super::{add_type, take_new_name};
 use crate::compile::compile_table_expression;
 use crate::ddl::drop::accept_cascade;
 use crate::ddl::names::create_missing_error;
-use crate::ddl::script::{Script, render_error};
+use crate::ddl::script::Script;
 use crate::ddl::table::TableEditor;
-use crate::errors::create_unsupported_error;
+use crate::errors::{create_unsupported_error, render_error};
 use crate::quoting::quote_name;
 use crate::schema::definition::{ColumnDomain, Parser, ViewDefinition, generate_names};
 use crate::schema::{

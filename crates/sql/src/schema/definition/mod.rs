@@ -19,6 +19,8 @@ mod trigger;
 mod type_name;
 mod view;
 
+use std::collections::BTreeSet;
+
 use std::fmt;
 
 pub(crate) use self::column::{ColumnDefinition, Identity};
@@ -38,8 +40,8 @@ pub(crate) use self::trigger::{Rename, TriggerDefinition};
 pub(crate) use self::type_name::{TypeName, encode_type};
 pub(crate) use self::view::ViewDefinition;
 use crate::functions::FUNCTIONS;
-use crate::lexer::Lexer;
-use crate::quoting::quote_name;
+use crate::lexer::{Kind, Lexer};
+use crate::quoting::{quote_name, unquote_text};
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub(crate) struct Expression {
@@ -94,29 +96,22 @@ pub(crate) fn join_names(names: impl IntoIterator<Item = impl AsRef<str>>) -> St
     join_items(names.into_iter().map(|name| quote_name(name.as_ref())))
 }
 
-/// Quotes `name` only if PostgreSQL requires it.
-pub(crate) fn format_name(name: &str) -> String {
-    const RESERVED_WORDS: &str = "\
-        all analyse analyze and any array as asc asymmetric authorization between bigint binary bit \
-        boolean both case cast char character check coalesce collate collation column concurrently \
-        constraint create cross current_catalog current_date current_role current_schema current_time \
-        current_timestamp current_user dec decimal default deferrable desc distinct do else end except \
-        exists extract false fetch float for foreign freeze from full grant greatest group grouping \
-        having ilike in initially inner inout int integer intersect interval into is isnull join lateral \
-        leading least left like limit localtime localtimestamp national natural nchar none normalize not \
-        notnull null nullif numeric offset on only or order out outer overlaps overlay placing position \
-        precision primary real references returning right row select session_user setof similar smallint \
-        some substring symmetric table tablesample then time timestamp to trailing treat trim true union \
-        unique user using values varchar variadic verbose when where window with xmlattributes xmlconcat \
-        xmlelement xmlexists xmlforest xmlnamespaces xmlparse xmlpi xmlroot xmlserialize xmltable";
-    let is_plain = name
-        .bytes()
-        .all(|byte| matches!(byte, b'a'..=b'z' | b'0'..=b'9' | b'_'))
-        && name.starts_with(|first: char| !first.is_ascii_digit())
-        && !RESERVED_WORDS.split(' ').any(|word| word == name);
-    if is_plain {
-        name.to_owned()
-    } else {
-        quote_name(name)
+/// Returns the lowercase names of the relations whose columns the definition `sql` may read. The
+/// expressions of a table or an index read only that table.
+pub fn list_readable_names(sql: &str) -> BTreeSet<String> {
+    let tokens = Vec::from_iter(Lexer::for_stored(sql));
+    let mut names = &tokens[..];
+    if tokens
+        .get(1)
+        .is_some_and(|it| it.is_any(&["TABLE", "INDEX", "UNIQUE"]))
+        && let Some(index) = tokens.windows(2).position(|it| it[1].matches_text("("))
+    {
+        names = &tokens[index..=index];
     }
+    // SQLite also accepts a string as a name.
+    (names
+        .iter()
+        .filter(|it| it.is_name() || it.kind == Kind::String))
+    .map(|it| unquote_text(it.text).to_ascii_lowercase())
+    .collect()
 }

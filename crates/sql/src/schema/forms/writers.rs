@@ -9,10 +9,10 @@ use super::StoredColumn;
 use crate::cursor::Cursor;
 use crate::functions::{Forms, classify_form};
 use crate::lexer::{Kind, Lexer, Token};
-use crate::portable::list_readable_names;
 use crate::quoting::{quote_name, unquote_text};
 use crate::schema::definition::{
     ConstraintKind, ForeignKey, TableDefinition, TriggerDefinition, ViewDefinition,
+    list_readable_names,
 };
 use crate::schema::{Namespace, ObjectKind, Relation, StoredObject};
 use crate::types::Type;

@@ -4,22 +4,24 @@
 //! [`crate::generate`] writes SQLite's text. A definition goes through [`crate::ddl`], which does the
 //! same for the expressions and queries inside it.
 
+mod channels;
+
 use tenure_protocol::statement::{Column, TypeOid};
 use tenure_protocol::{SqlError, SqlState};
 
+use self::channels::translate_channel_command;
 use crate::advisory::AdvisoryCall;
-use crate::channel_calls::translate_channel_command;
 use crate::copy::{CopyTarget, build_statement};
 use crate::cursor::Cursor;
 use crate::datetime::ClockLiteral;
-use crate::ddl::{check_temp_triggers, translate_definition};
-use crate::directives::{self, EMPTY_PATH_DIRECTIVE, SYNTAX_CHECK_DIRECTIVE};
+use crate::ddl::{self, check_temp_triggers, translate_definition};
+use crate::directives::{EMPTY_PATH_DIRECTIVE, SYNTAX_CHECK_DIRECTIVE, check_grammar};
 use crate::errors::create_unsupported_error;
 use crate::locking::{RequestedLocks, TableLocks};
 use crate::parse::{parse_data_statement, parse_expression};
 use crate::pragma::find_pragma_column_type;
 use crate::procedural::nested::translate_block;
-use crate::procedural::steps::WithStatement;
+use crate::procedural::steps::{WithStatement, check_data_syntax};
 use crate::procedural::{NestedUse, Step, may_call_stored_routine};
 use crate::resolve::{ParameterCast, Resolver};
 use crate::schema::{self, ConstraintMode, Namespace, Schema};
@@ -151,7 +153,7 @@ fn translate_command(
     let mut cursor = Cursor::new(sql);
     let is_definition = is_definition(sql);
     if is_syntax_check {
-        return directives::check_syntax(sql, schema).map(|()| Translation::default());
+        return check_syntax(sql, schema).map(|()| Translation::default());
     }
     let empty_path = SearchPath::EMPTY;
     let schema = if has_empty_path {
@@ -400,5 +402,17 @@ fn find_static_oid(data_type: Type) -> TypeOid {
     match data_type {
         Type::Any | Type::Unknown => TypeOid::UNSPECIFIED,
         _ => data_type.get_oid(),
+    }
+}
+
+/// `schema` need not have the objects that `sql` names.
+fn check_syntax(sql: &str, schema: Schema<'_>) -> Result<(), SqlError> {
+    let mut cursor = Cursor::new(sql);
+    if cursor.accept_any(DATA_COMMANDS) {
+        check_data_syntax(sql)
+    } else if cursor.accept_any(&ddl::COMMANDS) {
+        ddl::check_definition_syntax(sql, schema)
+    } else {
+        check_grammar(translate(sql, &[], schema))
     }
 }
