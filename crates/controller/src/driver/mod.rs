@@ -49,7 +49,7 @@ use crate::catalog::{
 };
 use crate::planner::{FailureDetector, Placer, ZoneReport};
 use crate::raft::{Replica, ReplicaError};
-use crate::requests::{RequestError, Watchers};
+use crate::requests::{ProvenLinks, RequestError, Watchers};
 use clients::NodeClients;
 pub(crate) use clients::STORAGE_CALL_TIMEOUT;
 pub(crate) use inventory::{InventoryError, StoreEndpoint};
@@ -92,6 +92,7 @@ pub(crate) struct Controller {
     work_queue: WorkQueue,
     collection_schedule: collector::Schedule,
     watchers: Watchers,
+    proven_links: ProvenLinks,
     wakes: wakes::Wakes,
     /// The entries that have changed since the autoscaler's last round.
     changed_databases: Mutex<FxHashSet<DatabaseId>>,
@@ -131,6 +132,7 @@ impl Controller {
             work_queue: WorkQueue::default(),
             collection_schedule: collector::Schedule::default(),
             watchers: Watchers::default(),
+            proven_links: ProvenLinks::default(),
             wakes: wakes::Wakes::new(),
             changed_databases: Mutex::default(),
             load_sample: Mutex::default(),

@@ -16,7 +16,7 @@ use crate::admin::operator_logins::find_operator_verifier;
 use crate::batcher::SharedResult;
 use crate::catalog::{Catalog, Command, Effect};
 use crate::planner::{Call, Reply};
-use crate::requests::{self, RequestError, Watchers};
+use crate::requests::{self, ProvenLinks, RequestError, Watchers};
 
 /// Lets the next batch grow while many writers ask for their sessions.
 const SESSION_BATCH_DELAY: Duration = Duration::from_millis(20);
@@ -146,6 +146,10 @@ impl requests::Leader for Arc<Controller> {
 
     fn get_watchers(&self) -> &Watchers {
         &self.watchers
+    }
+
+    fn get_proven_links(&self) -> &ProvenLinks {
+        &self.proven_links
     }
 
     async fn request_wake(&self, id: DatabaseId, gateway: &NodeId) -> Result<(), RequestError> {

@@ -23,6 +23,7 @@ use tenure_protocol::messages::controller::{
 };
 use tenure_protocol::{DatabaseId, NodeId, Peer, Revision};
 
+pub use candidate_check::ProvenLinks;
 pub use error::RequestError;
 pub(crate) use object_store::fetch_released_lsn;
 pub use snapshots::{fetch_head_lsn, fetch_oldest_snapshot};
@@ -71,6 +72,8 @@ pub trait Leader: Sized {
     }
 
     fn get_watchers(&self) -> &Watchers;
+
+    fn get_proven_links(&self) -> &ProvenLinks;
 
     /// Wakes database `id` for a client of `gateway`, or queues its wake. Either outcome notifies the database's watchers.
     fn request_wake(&self, id: DatabaseId, gateway: &NodeId) -> impl Future<Output = Decision<()>>;

@@ -129,11 +129,14 @@ impl Links {
     }
 
     pub(crate) async fn check_links(self: Arc<Self>, peers: Vec<Peer>) -> Vec<Option<Duration>> {
-        let send_ping = |peer: Peer| self.send_ping((&peer).into(), LINK_CHECK_TIMEOUT);
-        let round_trips = join_all(peers.into_iter().map(send_ping)).await.into_iter();
-        round_trips
-            .map(|it| it.map(RoundTrip::get_network_delay))
-            .collect()
+        let links = &self;
+        let check_link = |peer: Peer| async move {
+            let round_trip = links.send_ping((&peer).into(), LINK_CHECK_TIMEOUT).await;
+            let delay = round_trip.map(RoundTrip::get_network_delay);
+            links.monitor.lock().record_check(peer.id, delay);
+            delay
+        };
+        join_all(peers.into_iter().map(check_link)).await
     }
 
     pub(crate) async fn run_rounds(self: Arc<Self>) -> Infallible {

@@ -8,7 +8,7 @@ use tenure_protocol::messages::links::{LinkPlan, LinkStatus, NetworkPath, PeerDi
 use tenure_protocol::{NodeId, Peer, Revision};
 
 use super::round_timer::RoundTimer;
-use super::{LinkEstimate, ROUND_INTERVAL, RoundTrip, choose_relay};
+use super::{LinkEstimate, ROUND_INTERVAL, RoundTrip, SLOW_ROUND_TRIP, choose_relay};
 
 /// Longer than the silence that counts as a cut, so that a slow answer still counts.
 pub const PING_TIMEOUT: Duration = Duration::from_secs(2);
@@ -68,6 +68,13 @@ impl LinkMonitor {
             .retain(|_, round| *round + USE_ROUND_COUNT > self.round_count);
         if extended_count > previous_count.min(self.use_rounds.len()) {
             self.update_links();
+        }
+    }
+
+    /// A link that fails the leader's check counts as used, because a handoff waits for its verdict.
+    pub fn record_check(&mut self, peer: NodeId, delay: Option<Duration>) {
+        if delay.is_none_or(|delay| delay >= SLOW_ROUND_TRIP) {
+            self.record_used_peers(vec![peer]);
         }
     }
 
@@ -212,12 +219,15 @@ impl LinkMonitor {
 mod tests {
     use super::*;
 
-    #[test]
-    fn peer_of_the_directory_is_pinged_only_while_it_is_in_use() {
-        let create_peer = |id: &str| Peer {
+    fn create_peer(id: &str) -> Peer {
+        Peer {
             id: id.into(),
             address: format!("{id}:1").into(),
-        };
+        }
+    }
+
+    #[test]
+    fn peer_of_the_directory_is_pinged_only_while_it_is_in_use() {
         let mut monitor = LinkMonitor::default();
         monitor.set_directory(PeerDirectory {
             revision: Revision(1),
@@ -233,6 +243,19 @@ mod tests {
         assert_eq!(monitor.list_abnormal_links().len(), 1);
         monitor.record_used_peers(Vec::new());
         assert_eq!(monitor.iter_pinged_peers().count(), 0);
+    }
+
+    #[test]
+    fn idle_link_is_pinged_after_a_failed_check() {
+        let mut monitor = LinkMonitor::default();
+        monitor.set_directory(PeerDirectory {
+            revision: Revision(1),
+            peers: ["cut", "fast", "slow"].map(create_peer).into(),
+        });
+        monitor.record_check("cut".into(), None);
+        monitor.record_check("fast".into(), Some(Duration::ZERO));
+        monitor.record_check("slow".into(), Some(SLOW_ROUND_TRIP));
+        assert_eq!(monitor.begin_round(Duration::ZERO), ["cut:1", "slow:1"]);
     }
 
     #[test]

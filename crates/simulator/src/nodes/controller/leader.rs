@@ -11,7 +11,7 @@ use tenure_controller::planner::{
     AUDIT_STEP_INTERVAL, Call, FailureDetector, Placer, Planner, Reply, ZoneAudit,
     iter_unsettled_databases,
 };
-use tenure_controller::requests::{Watchers, fetch_head_lsn, fetch_oldest_snapshot};
+use tenure_controller::requests::{ProvenLinks, Watchers, fetch_head_lsn, fetch_oldest_snapshot};
 use tenure_protocol::messages::gateway_control::GatewayRequest;
 use tenure_protocol::messages::links::NetworkPath;
 use tenure_protocol::messages::page_server::PageServerRequest;
@@ -37,6 +37,7 @@ pub struct Leader {
     pub is_deposed: Cell<bool>,
     pub has_stepped_down: Cell<bool>,
     pub watchers: Watchers,
+    pub proven_links: ProvenLinks,
     pub placer: Placer,
     pub detector: RefCell<FailureDetector>,
     /// Set when the detector may have work before its next round.
@@ -60,6 +61,7 @@ impl Leader {
             is_deposed: Cell::new(false),
             has_stepped_down: Cell::new(false),
             watchers: Watchers::default(),
+            proven_links: ProvenLinks::default(),
             placer: Placer::default(),
             changed: Signal::default(),
             planners: RefCell::default(),

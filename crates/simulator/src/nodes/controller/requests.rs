@@ -6,7 +6,7 @@ use std::time::Duration;
 use tenure_controller::catalog::{Catalog, Command, DatabaseCommand, Effect};
 use tenure_controller::planner::{self, Reply};
 use tenure_controller::raft::ReplicaError;
-use tenure_controller::requests::{self, RequestError, Watchers};
+use tenure_controller::requests::{self, ProvenLinks, RequestError, Watchers};
 use tenure_protocol::messages::controller::{
     ControllerError, ControllerRequest, ControllerResponse, WriterRequest,
 };
@@ -72,6 +72,10 @@ impl requests::Leader for Leader {
 
     fn get_watchers(&self) -> &Watchers {
         &self.watchers
+    }
+
+    fn get_proven_links(&self) -> &ProvenLinks {
+        &self.proven_links
     }
 
     /// The simulated page servers have no limit, so every wake is admitted.
