@@ -3,6 +3,7 @@
 use std::fs;
 use std::path::{Path, PathBuf};
 
+use futures::{StreamExt, stream};
 use serde_json::json;
 
 use crate::disasters::*;
@@ -169,6 +170,33 @@ async fn restart_reads_no_index_of_a_database_that_stopped_before_the_last_uploa
     fs::remove_dir_all(&directory).unwrap();
     fs::rename(copy_path.join(directory.file_name().unwrap()), &directory).unwrap();
     restart_page_server_and_leader(&cluster).await;
+}
+
+#[tokio::test]
+async fn restart_checks_every_awake_database_only_without_another_page_server() {
+    const DATABASE_COUNT: u64 = 300;
+    let cluster = &start_cluster(&[]).await;
+    let wake_ledger = async |index| {
+        let ledger = create_stopped_ledger(cluster, &format!("ledger{index}")).await;
+        ledger.connect(cluster).await
+    };
+    let wakes = stream::iter(0..DATABASE_COUNT).map(wake_ledger);
+    let _sessions: Vec<_> = wakes.buffer_unordered(8).collect().await;
+    let count_listings_at_start = async || {
+        cluster.start_node("page-server-1");
+        cluster.wait_for_node_state("page-server-1", "up").await;
+        let usage = cluster.get("/v1/store-usage").await.body;
+        usage["page-server-1"]["list_count"].as_u64().unwrap()
+    };
+
+    stop_page_server(cluster, "page-server-1").await;
+    let list_count = count_listings_at_start().await;
+    assert!(list_count < DATABASE_COUNT, "{list_count} listings");
+
+    stop_page_server(cluster, "page-server-1").await;
+    stop_page_server(cluster, "page-server-2").await;
+    let list_count = count_listings_at_start().await;
+    assert!(list_count >= DATABASE_COUNT, "{list_count} listings");
 }
 
 #[tokio::test]

@@ -68,10 +68,19 @@ impl PageServer {
             {
                 tracing::warn!(%error, "cannot repair the object store's owner");
             }
-            let reason = match self.join_catalog(&controller).await {
+            let error = match self.join_catalog(&controller).await {
                 Ok(context) => return context,
-                Err(error) => error.to_string(),
+                Err(error) => error,
             };
+            // A node that answered too late is no verdict on the store, and its recovery changes no input.
+            if matches!(inputs.1, Some(Some(_)))
+                && matches!(
+                    *error,
+                    OwnershipError::Undecided | OwnershipError::SilentPeer(_)
+                )
+            {
+                backoff.reset();
+            }
             // Another page server has claimed the store meanwhile.
             if read_inputs().await != inputs {
                 continue;
@@ -85,7 +94,7 @@ impl PageServer {
             tokio::select! {
                 () = backoff.wait() => {}
                 () = wait_for_change => {}
-                never = self.node.report_refusal(reason) => match never {},
+                never = self.node.report_refusal(error.to_string()) => match never {},
             }
         }
     }

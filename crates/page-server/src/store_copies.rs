@@ -100,6 +100,21 @@ pub async fn check_store_is_shared(
     Ok(report)
 }
 
+/// Returns whether one of `peers` has accepted its store, and that is this one.
+pub async fn is_store_accepted_by_peer(
+    node: &Node,
+    storage: &Storage,
+    owner: StoreOwner,
+    peers: &[Peer],
+) -> bool {
+    let results = find_probe(node, owner, peers, 0).await;
+    let accepted_peers = Vec::from_iter(peers.iter().zip(results).filter_map(|(peer, result)| {
+        (result == ProbeResult::Missing { is_accepted: true }).then_some(peer.clone())
+    }));
+    (check_store_is_shared(node, storage, owner, &accepted_peers, PeerFilter::All).await)
+        .is_ok_and(|report| !report.shared_locations.is_empty())
+}
+
 /// Returns once one of `peers` answers or has stopped running.
 pub async fn wait_for_any_peer(node: &Node, owner: StoreOwner, peers: &[Peer]) {
     if peers.is_empty() {

@@ -9,7 +9,7 @@ use std::time::Duration;
 use tenure_node::{ControllerClient, Node};
 use tenure_protocol::messages::controller::{ControllerRequest, ControllerResponse, StoreEvidence};
 use tenure_protocol::messages::page_server::{StoreStatus, StoreWrite};
-use tenure_protocol::{CatalogId, DatabaseId, Epoch, Peer, Revision, StoreOwner};
+use tenure_protocol::{CatalogId, ClusterVersion, DatabaseId, Epoch, Peer, Revision, StoreOwner};
 use tokio::sync::Mutex;
 use tokio::time::{Instant, sleep, timeout};
 
@@ -17,11 +17,14 @@ use crate::error::OwnershipError;
 use crate::ownership::LocationStatus;
 use crate::storage::Storage;
 use crate::store_copies::{
-    PeerFilter, ProbeReport, check_recent_changes, check_store_is_shared, wait_for_any_peer,
+    PeerFilter, ProbeReport, check_recent_changes, check_store_is_shared,
+    is_store_accepted_by_peer, wait_for_any_peer,
 };
 use crate::upload_check::UploadCheck;
 
 const CONTROLLER_TIMEOUT: Duration = Duration::from_secs(3);
+/// A failure of a later batch of databases discards the checks of all earlier ones.
+const LATER_BATCH_TIMEOUT: Duration = Duration::from_secs(30);
 /// The catalog marks a page server that has stopped answering as down well within this time.
 const SILENT_PEER_TIMEOUT: Duration = Duration::from_secs(3);
 const SILENT_PEER_RETRY_DELAY: Duration = Duration::from_millis(100);
@@ -116,6 +119,9 @@ impl Verifier {
     }
 
     /// Checks the awake databases, and the stopped ones whose last upload a snapshot may lack.
+    ///
+    /// Unless `includes_all` is set, one batch is enough if another page server runs on this store.
+    /// That one has checked the others, and has detected any rollback since.
     async fn check_databases(
         &self,
         check: &mut UploadCheck<'_>,
@@ -123,24 +129,41 @@ impl Verifier {
         includes_all: bool,
     ) -> Result<(), OwnershipError> {
         let controller = self.controller.clone().with_catalog(self.owner.catalog);
-        let mut after = None;
+        let (mut after, mut checked_batch_count) = (None, 0);
         loop {
+            let batch_timeout = after.map_or(CONTROLLER_TIMEOUT, |_| LATER_BATCH_TIMEOUT);
             let verified_revision = match includes_all {
                 true => Revision::ZERO,
                 false => check.get_newest_generation(),
             };
             let request = ControllerRequest::ListReleasedLsns((after, verified_revision));
-            let response = timeout(CONTROLLER_TIMEOUT, controller.call(&request)).await;
+            let response = timeout(batch_timeout, controller.call(&request)).await;
             let Some(ControllerResponse::ReleasedLsns(uploads)) = response.ok().transpose()? else {
                 return Err(OwnershipError::Undecided);
             };
+            if checked_batch_count == 1
+                && !uploads.lsns.is_empty()
+                && !includes_all
+                && self.is_store_monitored(evidence).await
+            {
+                return Ok(());
+            }
             check.check_uploads(&uploads.lsns).await?;
+            checked_batch_count += 1;
             evidence.unreachable_log = evidence.unreachable_log.or(uploads.unreachable_log);
             match uploads.lsns.last() {
                 Some(&(id, _)) => after = Some(id),
                 None => return Ok(()),
             }
         }
+    }
+
+    /// Before cluster version 5, a new leader lacks the last write of this page server's predecessor.
+    async fn is_store_monitored(&self, evidence: &StoreEvidence) -> bool {
+        let mut peers = evidence.page_servers.clone();
+        peers.retain(|peer| evidence.up_page_servers.contains(&peer.id));
+        self.node.get_secret().get_cluster_version() >= ClusterVersion(5)
+            && is_store_accepted_by_peer(&self.node, &self.storage, self.owner, &peers).await
     }
 
     /// Returns the last write of any page server that the store lacks.

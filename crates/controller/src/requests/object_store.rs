@@ -7,10 +7,10 @@ use futures::future::{join_all, try_join_all};
 use tenure_protocol::messages::acceptor_control::{AcceptorRequest, AcceptorResponse, LogStatus};
 use tenure_protocol::messages::controller::{ControllerResponse, ReleasedLsns, StoreEvidence};
 use tenure_protocol::messages::page_server::StoreStatus;
-use tenure_protocol::{CatalogId, DatabaseId, Lsn, Revision, Role};
+use tenure_protocol::{CatalogId, DatabaseId, Lsn, NodeId, Peer, Revision, Role};
 
 use super::{Decision, Leader, RequestError, read_database, run_until};
-use crate::catalog::{Catalog, CatalogError, Command, Database, NodeEntry};
+use crate::catalog::{Catalog, CatalogError, Command, Database, NodeEntry, Nodes};
 use crate::planner::{Call, Reply, check_commit_times, check_store};
 
 const MAX_CHECKED_LOG_COUNT: usize = 32;
@@ -193,7 +193,7 @@ pub(crate) async fn fetch_released_lsn(leader: &impl Leader, id: DatabaseId) -> 
 async fn poll_released_lsn(leader: &impl Leader, id: DatabaseId) -> Decision<(Lsn, bool)> {
     let log = read_database(leader, id, |catalog, database| {
         let acceptors = database.get_assignment().map(|_| &database.acceptors);
-        let peers = acceptors.map(|ids| catalog.get_nodes().resolve_peers(ids));
+        let peers = acceptors.map(|ids| choose_polled_acceptors(catalog.get_nodes(), ids));
         Some((database.get_last_sealed_lsn(), peers))
     });
     let (sealed_lsn, acceptors) = log.ok_or(CatalogError::UnknownDatabase)?;
@@ -201,7 +201,7 @@ async fn poll_released_lsn(leader: &impl Leader, id: DatabaseId) -> Decision<(Ls
         return Ok((sealed_lsn, true));
     };
     let statuses = join_all(acceptors.into_iter().map(|peer| async move {
-        let call = leader.call_node(Call::Acceptor(peer, AcceptorRequest::GetLogStatus(id)));
+        let call = leader.call_node(Call::Acceptor(peer?, AcceptorRequest::GetLogStatus(id)));
         match run_until(leader.sleep(ACCEPTOR_TIMEOUT), call).await?? {
             Reply::Acceptor(AcceptorResponse::LogStatus(status)) => Some(status),
             _ => None,
@@ -219,6 +219,13 @@ async fn poll_released_lsn(leader: &impl Leader, id: DatabaseId) -> Decision<(Ls
         sealed_lsn.max(trim_lsn),
         are_answers_conclusive(&answers, sealed_lsn),
     ))
+}
+
+/// Replaces a minority that is down with `None`. Each poll would otherwise last for its whole timeout.
+fn choose_polled_acceptors(nodes: &Nodes, ids: &[NodeId]) -> Vec<Option<Peer>> {
+    let is_majority_up = ids.iter().filter(|id| nodes[*id].is_up()).count() * 2 > ids.len();
+    let get_peer = |id| (nodes[id].is_up() || !is_majority_up).then(|| nodes[id].get_peer());
+    ids.iter().map(get_peer).collect()
 }
 
 /// The recovery of an empty acceptor creates a log that ends at `sealed_lsn` at most, and knows no trim.

@@ -17,6 +17,7 @@ mod placement;
 mod proposed_placements;
 mod random_schedules;
 mod replacement;
+mod requests;
 mod restoration;
 mod script;
 mod storage;
