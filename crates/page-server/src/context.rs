@@ -7,6 +7,7 @@ use tenure_protocol::StoreOwner;
 use tokio::sync::{Semaphore, watch};
 
 use crate::Config;
+use crate::background_queue::BackgroundQueue;
 use crate::bundles::{BundleWriter, HeaderCache};
 use crate::creation::Imports;
 use crate::feed::Feed;
@@ -66,6 +67,8 @@ impl Shutdown {
 /// and no short merge.
 #[derive(Debug)]
 pub struct Permits {
+    pub index_loads: BackgroundQueue,
+    pub quiet_uploads: BackgroundQueue,
     pub uploads: Semaphore,
     pub small_compactions: Semaphore,
     pub large_compactions: Semaphore,
@@ -74,6 +77,8 @@ pub struct Permits {
 impl Default for Permits {
     fn default() -> Self {
         Self {
+            index_loads: BackgroundQueue::default(),
+            quiet_uploads: BackgroundQueue::default(),
             uploads: Semaphore::new(MAX_UPLOAD_COUNT),
             small_compactions: Semaphore::new(MAX_SMALL_COMPACTION_COUNT),
             large_compactions: Semaphore::new(MAX_LARGE_COMPACTION_COUNT),

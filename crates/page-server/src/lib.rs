@@ -12,6 +12,7 @@
 //! and the acceptors together hold everything, so a page server starts empty every time.
 //! `docs/storage.md` gives the formats.
 
+mod background_queue;
 mod bundles;
 mod capacity;
 mod commit_times;

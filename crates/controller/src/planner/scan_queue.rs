@@ -43,9 +43,7 @@ impl Default for ScanQueue {
 
 fn is_urgent(nodes: &Nodes, database: &Database, assignment: &Assignment) -> bool {
     let faults = &nodes[&assignment.writer.location.node.id].link_faults;
-    // Larger databases are few and busy, so their logs grow fast without an uploader.
-    database.size > Size::Small
-        || assignment.serving_term != Some(assignment.grant.term)
+    assignment.serving_term != Some(assignment.grant.term)
         || assignment.stop.is_some_and(|stop| stop.is_wake_requested)
         || database.get_active_handoff().is_some()
         || !database.page_servers.iter().any(|id| nodes[id].is_up())
@@ -69,6 +67,8 @@ impl ScanQueue {
                 Some(_) if self.failovers.is_running(id) || has_waiting_client(id) => {
                     urgent_ids.push(id)
                 }
+                // Larger databases are few and busy. Their logs also grow fast without an uploader.
+                Some(_) if database.size > Size::Small => urgent_ids.push(id),
                 Some(it) if nodes.is_lost(&it.writer) => self.failovers.enqueue_operation(id),
                 Some(it) if is_urgent(nodes, database, it) => urgent_ids.push(id),
                 Some(_) => self.running_ids.push(id),

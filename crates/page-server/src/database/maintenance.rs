@@ -40,11 +40,8 @@ impl Maintenance {
     /// Loads the index, and again whenever a refresh is requested. It does not return.
     async fn run_refreshes(&self, last_version: Option<IndexVersion>) {
         if let Some(version) = last_version
-            && let Ok(index) = self
-                .context
-                .storage
-                .read_index(self.database.id, version)
-                .await
+            && let read = self.context.storage.read_index(self.database.id, version)
+            && let Ok(index) = self.queue_load(Box::pin(read)).await
         {
             self.database.update_state(|state| {
                 state.install_index(Arc::new(index), &self.context);
@@ -65,6 +62,15 @@ impl Maintenance {
             failures.record_success();
             self.database.refresh_requested.notified().await;
         }
+    }
+
+    async fn queue_load<T>(&self, load: impl Future<Output = T>) -> T {
+        let demand = self.database.load_demanded.notified();
+        self.context
+            .permits
+            .index_loads
+            .run_work(demand, load)
+            .await
     }
 
     /// Returns the default index unless the object store has a newer one than the current.
@@ -96,7 +102,7 @@ impl Maintenance {
     }
 
     async fn refresh_index(&self) -> Result<(), StorageError> {
-        let index = self.fetch_newer_index().await?;
+        let index = self.queue_load(Box::pin(self.fetch_newer_index())).await?;
         self.database.update_state(|state| {
             state.install_index(Arc::new(index), &self.context);
             match state.subscription.get_trimmed_lsn() {
@@ -118,7 +124,8 @@ impl Maintenance {
         let (mut uploader, mut merges) = (None, None);
         let mut backoff = RETRY_BACKOFF;
         while !self.database.state.lock().is_unloaded {
-            match self.run_upload_step(&mut uploader, &mut merges).await {
+            let step = Box::pin(self.run_upload_step(&mut uploader, &mut merges));
+            match self.queue_upload_step(step).await {
                 Ok(true) => {}
                 Ok(false) => {
                     self.record_idleness(&mut uploader);
@@ -160,6 +167,30 @@ impl Maintenance {
         {
             (self.database).update_state(|state| state.fence_generations_before(generation.next()));
         }
+    }
+
+    async fn queue_upload_step(
+        &self,
+        step: impl Future<Output = Result<bool, StorageError>>,
+    ) -> Result<bool, StorageError> {
+        let state = &self.database.state;
+        let demand = async {
+            while state.lock().try_queue_upload() {
+                self.database.work_ready.notified().await;
+            }
+        };
+        let work = async {
+            state.lock().is_upload_queued = false;
+            match state.read_value(|state| state.is_unloaded) {
+                true => Ok(true),
+                false => step.await,
+            }
+        };
+        self.context
+            .permits
+            .quiet_uploads
+            .run_work(demand, work)
+            .await
     }
 
     /// Returns whether it published an index.

@@ -43,6 +43,8 @@ pub struct Database {
     /// Wakes the uploader.
     work_ready: Notify,
     refresh_requested: Notify,
+    /// A request waits, so the next load of the index bypasses its queue.
+    load_demanded: Notify,
     /// Exists only while ingest is paused.
     tail: tokio::sync::Mutex<Option<Arc<LogTail>>>,
 }
@@ -69,6 +71,7 @@ impl Database {
             state_changed: Notify::new(),
             work_ready: Notify::new(),
             refresh_requested: Notify::new(),
+            load_demanded: Notify::new(),
             tail: tokio::sync::Mutex::default(),
         });
         tokio::spawn(maintenance::run_maintenance(
@@ -335,6 +338,7 @@ impl Database {
                 if let Some(result) = poll(&mut self.state.lock()) {
                     return result;
                 }
+                self.load_demanded.notify_one();
                 state_changed.await;
             }
         };

@@ -118,6 +118,8 @@ pub struct State {
     upload_phase: UploadPhase,
     /// The start of `memory` at the last boundary of `upload_phase` that called for an upload.
     boundary_start_lsn: Option<Lsn>,
+    /// Whether the upload that is due waits for those of other databases.
+    pub is_upload_queued: bool,
     pub is_ingest_paused: bool,
     /// Why ingest or maintenance last failed, until either succeeds.
     pub failure: Option<String>,
@@ -149,6 +151,7 @@ impl State {
             is_index_unlisted: false,
             upload_phase: UploadPhase::new(source.database),
             boundary_start_lsn: None,
+            is_upload_queued: false,
             is_ingest_paused: false,
             failure: None,
             is_index_damaged: false,
@@ -191,6 +194,27 @@ impl State {
                 || attachment.flush_lsn.is_some()
                 || attachment.collection.is_some()
         })
+    }
+
+    /// Returns whether a small upload is due that neither a request nor ingest waits for.
+    fn has_quiet_upload(&self) -> bool {
+        let is_unawaited =
+            |it: &Attachment| it.flush_lsn.is_none() && it.collection.is_none() && !it.is_ending;
+        self.has_upload_work()
+            && self.attachment.as_ref().is_some_and(is_unawaited)
+            && self.memory.get_size() < MAX_BUNDLED_SIZE
+            && !self.is_ingest_paused
+            && !self.is_unloaded
+    }
+
+    pub fn try_queue_upload(&mut self) -> bool {
+        self.is_upload_queued = self.has_quiet_upload();
+        self.is_upload_queued
+    }
+
+    fn needs_uploader_wakeup(&self) -> bool {
+        (self.attachment.as_ref()).is_some_and(|it| it.is_upload_due || it.is_trim_due)
+            && !(self.is_upload_queued && self.has_quiet_upload())
     }
 
     pub fn get_attachment(&mut self, generation: Revision) -> Option<&mut Attachment> {
@@ -236,8 +260,7 @@ impl State {
     /// Returns when the passing of time alone next changes the result of the tick that ran at `now`.
     pub fn find_tick_deadline(&self, config: &Config, now: Instant) -> Instant {
         let attachment = self.attachment.as_ref();
-        if self.is_ingest_paused || attachment.is_some_and(|it| it.is_upload_due || it.is_trim_due)
-        {
+        if self.is_ingest_paused || self.needs_uploader_wakeup() {
             return now;
         }
         let oldest_time = self.get_oldest_unuploaded_time();
@@ -251,8 +274,11 @@ impl State {
         ];
         // `poll_refresh` starts its next delay only at the tick after a refresh.
         let is_refresh_unscheduled = self.is_refresh_due && self.next_refresh_at.is_none();
+        let backlog_delay = self
+            .find_backlog_delay(config)
+            .filter(|_| !self.is_upload_queued);
         (thresholds.into_iter().flatten().filter(|time| *time > now))
-            .chain(self.find_backlog_delay(config).map(|delay| now + delay))
+            .chain(backlog_delay.map(|delay| now + delay))
             .chain(self.subscription.find_deadline(now))
             .chain(is_refresh_unscheduled.then_some(now))
             .fold(now + MAX_TICK_DELAY, Instant::min)
@@ -377,7 +403,7 @@ impl State {
             attachment.is_upload_due =
                 is_boundary_passed || is_backlog_due || is_upload_due(oldest_time, is_deferred);
             attachment.is_trim_due = is_trim_due;
-            return (attachment.is_upload_due || is_trim_due).then_some(Work::Upload);
+            return self.needs_uploader_wakeup().then_some(Work::Upload);
         }
         self.is_ingest_paused = exceeds(2);
         (self.is_refresh_due && self.poll_refresh(config.upload_size, now)).then_some(Work::Refresh)

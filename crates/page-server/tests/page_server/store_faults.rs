@@ -11,7 +11,9 @@ use tenure_protocol::{DatabaseId, Lsn};
 
 use crate::support::reference::Reference;
 use crate::support::store::WriteFault;
-use crate::support::{Cluster, DATABASE, create_config, create_diskless_config, wait_until};
+use crate::support::{
+    Cluster, DATABASE, OBSERVATION_PERIOD, create_config, create_diskless_config, wait_until,
+};
 
 #[tokio::test]
 async fn uploads_finish_although_every_index_write_reports_a_failure() {
@@ -160,4 +162,68 @@ async fn a_log_is_not_sealed_below_its_uploads() {
         };
         assert_eq!(server.call(request).await.is_ok(), is_accepted, "LSN {lsn}");
     }
+}
+
+const OTHER_DATABASE_COUNT: u64 = 2000;
+
+/// Each ends in 0.
+fn iter_other_ids() -> impl Iterator<Item = DatabaseId> {
+    (1..=OTHER_DATABASE_COUNT).map(|index| DatabaseId(index * 10))
+}
+
+#[tokio::test]
+async fn read_overtakes_the_index_loads_that_no_request_waits_for() {
+    let cluster = Cluster::start().await;
+    let server = cluster.start_server(create_config()).await;
+    cluster.commit_records(DATABASE, &Reference::new(1).generate_records(3));
+    *server.store.list_delay.lock() = Some(Duration::from_hours(1));
+    let count_listings = || server.store.get_counters().list_count;
+    let initial_count = count_listings();
+    let sources = iter_other_ids()
+        .chain([DATABASE])
+        .map(|id| cluster.get_source(id));
+    let request = PageServerRequest::GetProgress(sources.collect());
+    server.call(request).await.unwrap();
+    wait_until("a load starts", async || count_listings() > initial_count).await;
+    tokio::time::sleep(OBSERVATION_PERIOD).await;
+    let listing_count = count_listings();
+    assert!(
+        listing_count < OTHER_DATABASE_COUNT / 2,
+        "{listing_count} listings"
+    );
+
+    *server.store.list_delay.lock() = Some(Duration::from_millis(500));
+    server.get_startup_image(Lsn(3)).await.unwrap();
+    assert!(count_listings() < OTHER_DATABASE_COUNT);
+}
+
+#[tokio::test]
+async fn flush_overtakes_the_uploads_of_quiet_databases() {
+    let cluster = Cluster::start().await;
+    let config = Config {
+        upload_interval: Duration::from_millis(100),
+        ..create_config()
+    };
+    let server = cluster.start_server(config).await;
+    server
+        .store
+        .set_write_fault(WriteFault::Suspend("0/indexes"));
+    let records = Reference::new(1).generate_records(1);
+    let generation = cluster.controller.issue_generation();
+    for id in iter_other_ids().chain([DATABASE]) {
+        cluster.commit_records(id, &records);
+        let source = cluster.get_source(id);
+        server
+            .call(PageServerRequest::Attach { source, generation })
+            .await
+            .unwrap();
+    }
+    server.store.wait_for_fault().await;
+    tokio::time::sleep(OBSERVATION_PERIOD).await;
+    server.flush_database(generation, Lsn(1)).await.unwrap();
+    let upload_count = server.store.get_counters().fault_count;
+    assert!(
+        upload_count < OTHER_DATABASE_COUNT / 2,
+        "{upload_count} uploads"
+    );
 }
