@@ -42,3 +42,6 @@ The shared machine also cannot hold hundreds of hot databases beside 50,000 awak
 The experiment: three zones, 200 hot and 50,000 quiet databases, a kill, a pause and a cut of the leader's zone, and then the wakes.
 
 That run took 10 s, with the leader's CPU as the limit. A second one must show whether batched calls to 33 gateways, and lookups only for waiting commands, bring it to 3 s.
+
+With [bounded background work](mass-failovers.md#the-long-waits) on the page servers, 50,000 awake databases and SeaweedFS still saturate the shared 32 cores before any fault.
+So a third run must show whether that change ends the long waits, by running both builds on the same machines, and which role then limits the failovers and the wakes.

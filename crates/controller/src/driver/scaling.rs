@@ -12,7 +12,7 @@ use crate::planner::{Autoscaler, SAMPLE_INTERVAL};
 pub(super) async fn scale_databases(controller: Arc<Controller>) -> Infallible {
     let origin = Instant::now();
     let mut autoscaler = Autoscaler::new(controller.scale_down_after);
-    controller.read_catalog(|catalog| {
+    controller.scan_catalog(|catalog| {
         let awake = catalog
             .iter_active_entries()
             .filter(|it| it.get_assignment().is_some());
@@ -24,7 +24,7 @@ pub(super) async fn scale_databases(controller: Arc<Controller>) -> Infallible {
         rounds.tick().await;
         let reports = controller.collect_load().await;
         let changed = std::mem::take(&mut *controller.changed_databases.lock());
-        let commands = controller.read_catalog(|catalog| {
+        let commands = controller.scan_catalog(|catalog| {
             for database in changed
                 .into_iter()
                 .filter_map(|id| catalog.get_database(id))

@@ -30,7 +30,7 @@ pub(super) async fn record_terms(controller: Arc<Controller>) -> Infallible {
         tokio::time::sleep(super::PROPOSAL_RETRY_DELAY).await;
     }
     // The previous leader may have left these unrecorded.
-    let ids = controller.read_catalog(|catalog| {
+    let ids = controller.scan_catalog(|catalog| {
         let has_failed_over = |database: &&Database| {
             database
                 .get_assignment()
