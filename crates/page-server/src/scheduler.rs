@@ -1,6 +1,6 @@
 //! Decides which waiting read uses storage next.
 //!
-//! A more urgent class always goes first, and databases take turns within a class. One database
+//! Misses go first, then mostly wakes, and databases take turns within a class. One database
 //! gets at most an eighth of the running slots and of a queue, so its slow or numerous reads leave
 //! room for the others. The controller admits wakes against the spare capacity reported here.
 
@@ -20,6 +20,8 @@ use tokio::time::Instant;
 use crate::capacity::{Throttle, ThroughputMeter};
 
 const DATABASE_SHARE_DIVISOR: usize = 8;
+/// Only a busy database prefetches, and its clients wait until its cache is warm.
+const MAX_WAKES_PER_PREFETCH: usize = 3;
 /// A throttled read waits in its slot, ahead of any more urgent one that arrives later. So there is
 /// only one slot for this many reads a second.
 const THROTTLED_READS_PER_SLOT: usize = 20;
@@ -44,6 +46,7 @@ struct Queues {
     running_counts: FxHashMap<DatabaseId, usize>,
     /// Indexed by [`ReadClass`].
     classes: [ClassQueue; 3],
+    wake_count_since_prefetch: usize,
     meter: ThroughputMeter,
     throttle: Option<Throttle>,
 }
@@ -90,10 +93,18 @@ impl Queues {
                     .get(database)
                     .is_none_or(|count| *count < max_database_count)
             };
-            let (database, waiter) = self
-                .classes
-                .iter_mut()
-                .find_map(|class| class.pop_waiter(has_slot))?;
+            let classes = match self.wake_count_since_prefetch < MAX_WAKES_PER_PREFETCH {
+                true => [ReadClass::Miss, ReadClass::Wake, ReadClass::Prefetch],
+                false => [ReadClass::Miss, ReadClass::Prefetch, ReadClass::Wake],
+            };
+            let (class, (database, waiter)) = classes.into_iter().find_map(|class| {
+                Some((class, self.classes[class as usize].pop_waiter(has_slot)?))
+            })?;
+            match class {
+                ReadClass::Miss => {}
+                ReadClass::Wake => self.wake_count_since_prefetch += 1,
+                ReadClass::Prefetch => self.wake_count_since_prefetch = 0,
+            }
             if !waiter.is_closed() {
                 self.occupy_slot(database);
                 return Some((database, waiter));
@@ -111,6 +122,7 @@ impl Scheduler {
             running_count: 0,
             running_counts: FxHashMap::default(),
             classes: Default::default(),
+            wake_count_since_prefetch: 0,
             meter: ThroughputMeter::new(Instant::now()),
             throttle: None,
         })))

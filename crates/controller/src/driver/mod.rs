@@ -13,6 +13,7 @@ mod inventory;
 mod log_histories;
 mod monitor;
 mod orphans;
+mod ready_queue;
 mod reconciler;
 mod refusals;
 mod requests;

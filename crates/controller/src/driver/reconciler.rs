@@ -15,6 +15,7 @@ use tokio::task::JoinSet;
 use tokio::time::Instant;
 
 use super::clients::is_storage_call;
+use super::ready_queue::ReadyQueue;
 use super::{Controller, PROPOSAL_RETRY_DELAY, RequestError};
 use crate::catalog::DatabaseCommand;
 use crate::planner::{Call, CallId, Planner, RepairQueue, Reply, ScanQueue};
@@ -66,7 +67,7 @@ struct Reconciler {
     planners: FxHashMap<DatabaseId, (Planner, Option<Duration>)>,
     deadlines: BTreeSet<(Duration, DatabaseId)>,
     /// Databases with an event of their own, which go before those that a scan found.
-    ready: BTreeSet<DatabaseId>,
+    ready: ReadyQueue,
     scans: ScanQueue,
     repairs: RepairQueue,
     subtasks: JoinSet<(DatabaseId, Completion)>,
@@ -82,7 +83,7 @@ pub(super) async fn reconcile_databases(controller: Arc<Controller>) -> Infallib
         origin: Instant::now(),
         planners: FxHashMap::default(),
         deadlines: BTreeSet::new(),
-        ready: BTreeSet::new(),
+        ready: ReadyQueue::default(),
         scans: ScanQueue::default(),
         repairs: RepairQueue::default(),
         subtasks: JoinSet::new(),
@@ -123,21 +124,21 @@ impl Reconciler {
             self.record_completion(result);
         }
         let pending = std::mem::take(&mut *self.controller.work_queue.pending.lock());
+        if pending.needs_scan {
+            self.scan_catalog();
+        }
         for (id, suspecting_gateways) in pending.databases {
             for gateway in suspecting_gateways {
                 self.get_planner(id).suspect_writer(gateway);
             }
-            self.ready.insert(id);
-        }
-        if pending.needs_scan {
-            self.scan_catalog();
+            self.ready.push_back(id);
         }
         let now = self.origin.elapsed();
         while let Some(&(time, id)) = self.deadlines.first()
             && time <= now
         {
             self.deadlines.pop_first();
-            self.ready.insert(id);
+            self.ready.push_back(id);
         }
     }
 
@@ -145,7 +146,9 @@ impl Reconciler {
         let (controller, scans) = (&self.controller, &mut self.scans);
         let has_waiting_client = |id| controller.watchers.is_watched(id);
         let urgent_ids = controller.scan_catalog(|it| scans.scan_catalog(it, has_waiting_client));
-        self.ready.extend(urgent_ids);
+        urgent_ids
+            .into_iter()
+            .for_each(|id| self.ready.push_back(id));
     }
 
     fn record_completion(
@@ -158,7 +161,7 @@ impl Reconciler {
             Completion::Call(call, reply) => self.get_planner(id).record_reply(call, reply, now),
             Completion::Command => self.get_planner(id).finish_command(),
         }
-        self.ready.insert(id);
+        self.ready.push_back(id);
     }
 
     /// Returns the number of passes made.
@@ -167,7 +170,7 @@ impl Reconciler {
             let has_spare_capacity = self.subtasks.len() < MAX_BACKGROUND_SUBTASK_COUNT;
             let next = self
                 .ready
-                .pop_first()
+                .pop_front()
                 .or_else(|| self.repairs.poll_admitted(now))
                 .or_else(|| self.scans.poll_database(has_spare_capacity, now));
             match next {

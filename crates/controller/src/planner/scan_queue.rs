@@ -4,6 +4,7 @@
 //! loss it waits neither for the failovers of idle databases, nor for the calls that a new leader
 //! repeats for every running one.
 
+use std::cmp::Reverse;
 use std::time::Duration;
 
 use tenure_protocol::{DatabaseId, Size};
@@ -13,7 +14,8 @@ use super::{Plan, iter_unsettled_databases};
 use crate::catalog::{Assignment, Catalog, Database, DatabaseCommand, Nodes};
 
 const MAX_CONCURRENT_FAILOVER_COUNT: usize = 512;
-const FAILOVER_TIMEOUT: Duration = Duration::from_millis(500);
+/// It exceeds a failover's time on busy page servers, or idle databases would keep adding to their queues.
+const FAILOVER_TIMEOUT: Duration = Duration::from_secs(3);
 /// Paces the passes that start work on a healthy database: 2,000 a second, after a burst of 1,000.
 const BACKGROUND_PASS_INTERVAL: Duration = Duration::from_micros(500);
 const MAX_BURST_DURATION: Duration = Duration::from_millis(500);
@@ -51,7 +53,7 @@ fn is_urgent(nodes: &Nodes, database: &Database, assignment: &Assignment) -> boo
 }
 
 impl ScanQueue {
-    /// Returns the databases to plan at once, and queues the others.
+    /// Returns the databases to plan at once, the largest first, and queues the others.
     pub fn scan_catalog(
         &mut self,
         catalog: &Catalog,
@@ -74,6 +76,7 @@ impl ScanQueue {
                 Some(_) => self.running_ids.push(id),
             }
         }
+        urgent_ids.sort_by_cached_key(|id| Reverse(catalog.get_entry(*id).map(|it| it.size)));
         urgent_ids
     }
 

@@ -8,7 +8,7 @@ use tenure_controller::planner::{
 };
 use tenure_protocol::messages::compute_control::WriterLoad;
 use tenure_protocol::messages::controller::WriterRequest;
-use tenure_protocol::{DatabaseId, Role, Term, WriterId};
+use tenure_protocol::{DatabaseId, Role, Size, Term, WriterId};
 
 use crate::script::{apply_command, build_create_command, build_registration, unwrap_grant};
 
@@ -250,6 +250,35 @@ fn failover_prefers_the_zone_of_the_remaining_page_server() {
     let failover = DatabaseCommand::FailOver(writer.location.id);
     apply_command(&mut fleet.catalog, Command::Database(id, failover)).unwrap();
     assert_eq!(fleet.find_first_zones()[0], "a");
+}
+
+#[test]
+fn large_database_fails_over_first_without_a_waiting_client() {
+    let mut catalog = Fleet::new(3, &["a"; 3]).catalog;
+    let awaited_id = catalog.iter_entries().next().unwrap().id;
+    let mut command = build_create_command("large");
+    if let Command::CreateDatabase(database) = &mut command {
+        database.size = Size::Large;
+    }
+    apply_command(&mut catalog, command).unwrap();
+    let large_id = DatabaseId(catalog.get_revision().0);
+    apply_command(
+        &mut catalog,
+        Command::Database(large_id, DatabaseCommand::Wake),
+    )
+    .unwrap();
+    let changes = catalog
+        .get_nodes()
+        .iter_role(Role::Compute)
+        .map(|node| HealthChange {
+            node: node.get_id().clone(),
+            incarnation: node.incarnation,
+            health: Health::Down,
+        });
+    let command = Command::SetHealth(changes.collect());
+    apply_command(&mut catalog, command).unwrap();
+    let urgent_ids = ScanQueue::default().scan_catalog(&catalog, |id| id == awaited_id);
+    assert_eq!(urgent_ids, [large_id, awaited_id]);
 }
 
 #[test]

@@ -28,6 +28,16 @@ fn misses_precede_wakes_and_wakes_precede_prefetch() {
 }
 
 #[test]
+fn queued_wakes_do_not_starve_prefetch() {
+    let classes = [[Wake; 7].as_slice(), &[Prefetch; 2]].concat();
+    let order = run_reads(&Vec::from_iter((1..).zip(classes)));
+    assert_eq!(
+        Vec::from_iter(order.iter().map(|it| it.0)),
+        [1, 2, 3, 8, 4, 5, 6, 9, 7]
+    );
+}
+
+#[test]
 fn databases_take_turns_within_a_class() {
     let order = run_reads(&[1, 1, 1, 2, 2, 3].map(|id| (id, Miss)));
     assert_eq!(order, [1, 2, 3, 1, 2, 1].map(|id| (id, Miss)));
