@@ -14,11 +14,12 @@ use tenure_protocol::{SqlError, SqlState};
 use tenure_sql::procedural::Step;
 use tenure_sql::schema::Schema;
 use tenure_sql::{ParameterSource, SearchPath, Translation, format_with_initial_rowid, oid};
+use tenure_transaction::TreeId;
 
 use super::Connection;
 use crate::coroutine::with_current_task;
 use crate::memory::ProgramCharge;
-use crate::sqlite::{Effects, Statement, TableUse};
+use crate::sqlite::{Effects, SCHEMA_TREE, Statement, TableUse, VIEW_AND_TRIGGER_TREE};
 use crate::task::Placement;
 
 /// A statement that is described without parameter types takes two entries.
@@ -173,13 +174,17 @@ impl Plan {
             .clone()
     }
 
-    /// Returns whether its result can depend on definitions other than those of the tables that it reads.
-    pub fn shows_schema(&self) -> bool {
-        self.effects.has_pragma
+    /// Returns the tree that stands for the definitions on which its result can depend, beyond those of the
+    /// tables that it reads.
+    pub fn find_definition_tree(&self) -> Option<TreeId> {
+        let shows_schema = self.effects.has_pragma
             || self.effects.reads_pragma_table
             || self.translation.is_definition
-            || !self.table_use.nested_names.is_empty()
-            || self.has_nested_statements()
+            || self.has_nested_statements();
+        match shows_schema {
+            true => Some(SCHEMA_TREE),
+            false => (!self.table_use.nested_names.is_empty()).then_some(VIEW_AND_TRIGGER_TREE),
+        }
     }
 
     /// It is the only write for which the authorizer reports no action.

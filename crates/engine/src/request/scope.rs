@@ -257,6 +257,7 @@ impl TransactionScope<'_> {
                 true => transaction.is_serializable() && !is_query,
                 false => transaction.isolation != IsolationLevel::ReadCommitted,
             },
+            records_catalog_use: true,
             is_query,
             can_restart: true,
             isolation: transaction.isolation,

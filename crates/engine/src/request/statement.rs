@@ -7,7 +7,7 @@ use tenure_protocol::statement::{
 };
 use tenure_protocol::{ConcurrencyControl, IsolationLevel, Lsn, SqlError};
 use tenure_sql::{CommandTag, ParameterSource};
-use tenure_transaction::{KeyRange, LockRequest, TableMode};
+use tenure_transaction::{KeyRange, LockRequest, TableMode, TreeId};
 
 use super::advisory::run_advisory_call;
 use super::attempts::{Attempts, Stop};
@@ -88,15 +88,15 @@ pub async fn prepare_plan(
         .prepare_plan(task, sql, parameter_types, settings)
         .await;
     if result.is_err() && task.control.get_interrupt().is_none() {
-        record_schema_read(scope);
+        record_schema_read(scope, SCHEMA_TREE);
     }
     result
 }
 
-fn record_schema_read(scope: &mut TransactionScope<'_>) {
+fn record_schema_read(scope: &mut TransactionScope<'_>, tree: TreeId) {
     let transaction = &mut *scope.transaction;
     if transaction.isolation != IsolationLevel::ReadCommitted && !transaction.is_autocommit {
-        transaction.read_set.add_range(SCHEMA_TREE, KeyRange::all());
+        transaction.read_set.add_range(tree, KeyRange::all());
     }
 }
 
@@ -138,15 +138,15 @@ async fn run_attempt(
         &execution.settings,
     )
     .await?;
-    let shows_schema = plan.shows_schema();
+    let definition_tree = plan.find_definition_tree();
     let result = run_plan(scope, attempts, plan, execution, first_part_size).await;
     let is_shown = match &result {
         Ok(_) => true,
         Err(Stop::Error(_)) => scope.context.task.control.get_interrupt().is_none(),
         Err(Stop::Restart(_) | Stop::Miss(_) | Stop::IndexChange(_)) => false,
     };
-    if shows_schema && is_shown {
-        record_schema_read(scope);
+    if let Some(tree) = definition_tree.filter(|_| is_shown) {
+        record_schema_read(scope, tree);
     }
     result
 }
@@ -500,6 +500,7 @@ impl Attempt<'_> {
             scope.create_access_options(false),
             scope.get_free_row_size(),
         );
+        options.records_catalog_use = !plan.effects.uses_sequence;
         if plan.translation.is_definition && options.write_target != WriteTarget::Pages {
             // Its first write to the main database shows that it changes more than temp objects.
             options.write_target = WriteTarget::Buffer { max_size: 0 };

@@ -97,6 +97,7 @@ impl Environment for SystemEnvironment {
             return NoEnvironment.get_catalog();
         };
         let cache = handle.catalog_cache.borrow().clone();
+        with_current_task(|task| task.environment.has_used_catalog.set(true));
         run_catalog_load(|| load_catalog(&*handle, &cache))
     }
 

@@ -56,7 +56,9 @@ pub use statement::{ConflictAction, Statement, StepResult};
 pub use temp_copy::{PageSet, TempCopy};
 pub use temp_file::TempSpace;
 pub use temp_types::{TempTypeRegistry, TempTypes};
-pub use trees::{ClauseOutcome, ClauseRow, KeyLookup, SCHEMA_TREE, TreeAccess};
+pub use trees::{
+    ClauseOutcome, ClauseRow, KeyLookup, SCHEMA_TREE, TreeAccess, VIEW_AND_TRIGGER_TREE,
+};
 pub use vfs::{BufferStamp, File};
 
 use crate::EngineError;

@@ -26,6 +26,8 @@ pub struct StatementEnvironment {
     pub handle: RefCell<Weak<Handle>>,
     /// A SQL function is loading the catalog, whose reads then count as those of `sqlite_schema`.
     pub is_loading_catalog: Cell<bool>,
+    /// A cached catalog needs no cursor, so this stands for its read until the statement's access ends.
+    pub has_used_catalog: Cell<bool>,
     /// Present from the first attempt of a write until its statement ends.
     pub sequences: RefCell<Option<StatementSequences>>,
     /// Present while a `CREATE INDEX` or `DROP INDEX` that has prepared its work excludes other commits.

@@ -64,6 +64,8 @@ pub struct AccessOptions {
     /// How many writes of the buffer the statement sees.
     pub visible_length: usize,
     pub records_reads: bool,
+    /// False for a statement that looks a sequence up there, since sequences are outside transactions.
+    pub records_catalog_use: bool,
     /// Only a query's own reads of `sqlite_schema` are part of its result.
     pub is_query: bool,
     /// False once the client may have some of its rows.
@@ -144,6 +146,12 @@ impl<'a> StatementAccess<'a> {
 
     pub fn finish(self) -> (WriteBuffer, AccessOutcome) {
         self.keep_lookups();
+        if self.task.environment.has_used_catalog.take()
+            && self.options.records_reads
+            && self.options.records_catalog_use
+        {
+            (self.outcome.borrow_mut().reads).add_range(SCHEMA_TREE, KeyRange::all());
+        }
         (self.buffer.into_inner(), self.outcome.into_inner())
     }
 

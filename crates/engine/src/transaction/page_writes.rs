@@ -12,7 +12,7 @@ use tenure_transaction::TreeId;
 
 use super::PageRemovals;
 use crate::locks::WriteGuard;
-use crate::sqlite::Handle;
+use crate::sqlite::{Handle, VIEW_AND_TRIGGER_TREE};
 
 pub struct PageWrites {
     pub changes: PageChanges,
@@ -70,9 +70,11 @@ impl PageChanges {
             }
             Ok(())
         })?;
-        let objects = objects
-            .union(&self.initial_objects)
-            .filter(|it| self.has_rewritten_database || names.contains(&it.table_name));
+        let is_changed = |it: &&SchemaObject| match it.tree {
+            VIEW_AND_TRIGGER_TREE => objects.contains(it) != self.initial_objects.contains(it),
+            _ => self.has_rewritten_database || names.contains(&it.table_name),
+        };
+        let objects = objects.union(&self.initial_objects).filter(is_changed);
         Ok((objects
             .map(|it| it.tree)
             .chain(self.written_trees.iter().copied()))

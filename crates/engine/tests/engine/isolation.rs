@@ -403,3 +403,54 @@ async fn write_with_a_trigger_succeeds_after_waiting_for_a_schema_change() {
                   a: -> ok";
     run_schedule(ROWS, script).await;
 }
+
+#[tokio::test(start_paused = true)]
+async fn schema_change_conflicts_only_with_statements_that_depend_on_it() {
+    let setup = "CREATE TABLE t(x int);; CREATE TABLE log(x int);; CREATE TABLE other(x int);;\
+        CREATE VIEW v AS SELECT 1 AS x;;\
+        CREATE TRIGGER copy AFTER INSERT ON t BEGIN INSERT INTO log VALUES (new.x); END";
+    let (create_table, conflict) = ("CREATE TABLE new(x int)", "ok / ok / 40001");
+    let count_tables = "SELECT count(*) FROM pg_class WHERE relname = 'new'";
+    for (statement, change, expected) in [
+        ("SELECT x FROM v -> 1", create_table, "ok"),
+        ("SELECT x FROM v -> 1", "CREATE INDEX ON t(x)", "ok"),
+        (
+            "SELECT x FROM v -> 1",
+            "CREATE OR REPLACE VIEW v AS SELECT 2 AS x",
+            conflict,
+        ),
+        ("SELECT x FROM v -> 1", "DROP VIEW v", conflict),
+        ("INSERT INTO t VALUES (1)", create_table, "ok"),
+        (
+            "WITH c AS (SELECT x FROM t) SELECT x FROM c",
+            create_table,
+            "ok",
+        ),
+        (
+            "WITH c AS (SELECT x FROM t) SELECT x FROM c",
+            "DROP TABLE t",
+            conflict,
+        ),
+        (
+            "SELECT count(to_regclass('new')) -> 0",
+            create_table,
+            conflict,
+        ),
+        (&format!("{count_tables} -> 0"), create_table, conflict),
+        (
+            &format!("INSERT INTO log {count_tables}"),
+            create_table,
+            conflict,
+        ),
+    ] {
+        // The first query fills the cache of the catalog.
+        let script = format!(
+            "
+            a: {count_tables} -> 0
+            a: BEGIN;; {statement}
+            b: {change}
+            a: INSERT INTO other VALUES (1);; COMMIT -> {expected}"
+        );
+        run_schedule(setup, &script).await;
+    }
+}

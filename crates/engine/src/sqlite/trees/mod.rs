@@ -29,6 +29,8 @@ pub use self::lock_functions::{ClauseOutcome, ClauseRow};
 
 /// The tree of `sqlite_schema`.
 pub const SCHEMA_TREE: TreeId = TreeId(1);
+/// The root page that `sqlite_schema` shows for every object without a B-tree.
+pub const VIEW_AND_TRIGGER_TREE: TreeId = TreeId(0);
 
 /// The constraint for which SQLite has looked up a key.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
