@@ -25,7 +25,7 @@ const MAX_DEFERRED_MISS_COUNT: usize = 4;
 pub enum Stop {
     Error(SqlError),
     Restart(Restart),
-    /// Old snapshots miss often, and would otherwise hold all of the pool's connections.
+    /// A statement that waited for the page would hold a connection and a stack.
     Miss(PageMiss),
     /// Most of its work can precede its exclusive lock.
     IndexChange(Box<IndexTarget>),

@@ -294,7 +294,7 @@ impl Attempt<'_> {
     ) -> Result<T, Stop> {
         let (task, is_autocommit) = (&scope.context.task, scope.transaction.is_autocommit);
         let defers_misses = self.attempts.can_defer_miss()
-            && !(is_autocommit && options.is_query)
+            && (!(is_autocommit && options.is_query) || self.plan.can_run_on_worker())
             && scope.transaction.page_writes.is_none()
             && !scope.get_connection().has_private_state();
         task.set_miss_deferral(defers_misses);

@@ -74,7 +74,11 @@ impl Environment for SystemEnvironment {
 
     fn sleep(&self, duration: Duration) -> Result<(), SqlError> {
         require_writer_thread()?;
-        with_current_task(|task| task.environment.nested.borrow_mut().has_slept = true);
+        with_current_task(|task| {
+            task.environment.nested.borrow_mut().has_slept = true;
+            // Another attempt would sleep again.
+            task.set_miss_deferral(false);
+        });
         suspend_until(async move { tokio::time::sleep(duration).await })
     }
 

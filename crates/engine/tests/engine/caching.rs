@@ -57,7 +57,7 @@ async fn concurrent_misses_share_one_fetch() {
     assert!(fixture.database.get_statistics().miss_count >= 30);
 }
 
-#[tokio::test]
+#[tokio::test(start_paused = true)]
 async fn concurrent_misses_on_different_pages_share_requests_and_keep_their_connections() {
     let config = DatabaseConfig {
         time_slice: Duration::from_hours(1),
@@ -69,7 +69,11 @@ async fn concurrent_misses_on_different_pages_share_requests_and_keep_their_conn
     clients[0].query("SELECT id FROM t WHERE id = 400").await;
     fixture.storage.fetches.take();
     let reads = (clients.iter_mut().zip(10..)).map(async |(client, index)| {
-        let sql = format!("SELECT id FROM t WHERE id = {}", index * 8);
+        // A statement that has slept is not repeated.
+        let sql = format!(
+            "SELECT id FROM t WHERE id = (SELECT {} FROM pg_sleep(0))",
+            index * 8
+        );
         assert_eq!(client.query(&sql).await, [(index * 8).to_string()]);
     });
     join_all(reads).await;
@@ -81,6 +85,47 @@ async fn concurrent_misses_on_different_pages_share_requests_and_keep_their_conn
         clients[0].query("SELECT 1").await;
     }
     assert_eq!(count_connections(), 16);
+}
+
+#[tokio::test]
+async fn autocommit_reads_hold_no_connection_while_they_wait_for_pages() {
+    let config = DatabaseConfig {
+        time_slice: Duration::from_hours(1),
+        ..DatabaseConfig::default()
+    };
+    let fixture = Fixture::create(&format_filled_table("t", 400)).await;
+    let fixture = Fixture::open(fixture.storage.replay(), config);
+    let mut clients: [Client; 30] = fixture.connect();
+    clients[0].query("SELECT id FROM t WHERE id = 400").await;
+    fixture.storage.are_fetches_paused.send_replace(true);
+    let reads = (clients.iter_mut().zip((80..).step_by(8))).map(async |(client, id)| {
+        let sql = format!("SELECT id FROM t WHERE id = {id}");
+        assert_eq!(client.query(&sql).await, [format!("{id}")]);
+    });
+    let mut reads = std::pin::pin!(join_all(reads));
+    let count_idle_connections = || fixture.database.get_statistics().idle_connection_count;
+    assert_blocked(reads.as_mut()).await;
+    assert_eq!(count_idle_connections(), 1);
+    fixture.storage.are_fetches_paused.send_replace(false);
+    reads.await;
+    assert_eq!(count_idle_connections(), 1);
+}
+
+#[tokio::test(start_paused = true)]
+async fn miss_does_not_repeat_a_sleep() {
+    let config = DatabaseConfig {
+        time_slice: Duration::from_hours(1),
+        ..DatabaseConfig::default()
+    };
+    let original = Fixture::create(&format_filled_table("t", 400)).await;
+    for statement in ["SELECT id FROM t", "UPDATE t SET value = 1"] {
+        let fixture = Fixture::open(original.storage.replay(), config);
+        let ([mut client], started_at) = (fixture.connect(), tokio::time::Instant::now());
+        let sql = format!("{statement} WHERE id = (SELECT 200 FROM pg_sleep(10))");
+        client.query(&sql).await;
+        assert!(fixture.database.get_statistics().miss_count > 0);
+        assert_eq!(started_at.elapsed().as_secs(), 10, "{sql}");
+    }
 }
 
 #[tokio::test]
