@@ -279,7 +279,10 @@ impl Batch<'_> {
         let result = self.connection.run(&task, execute).now_or_never();
         self.sequence_uses.extend(task.environment.sequences.take());
         let Some(Ok(outputs)) = result else {
-            exclusion_count.set(EXCLUSION_COUNT);
+            // A read's page miss discards no other work, and its plan's next execution may need other pages.
+            if !(statement.plan.is_read_only && task.has_deferred_miss()) {
+                exclusion_count.set(EXCLUSION_COUNT);
+            }
             return None;
         };
         Some(Reply {

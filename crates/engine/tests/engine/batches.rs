@@ -309,3 +309,22 @@ async fn long_statement_leaves_its_batch() {
         assert_batched([query, READ, WRITE], |_| (), ([false, true, true], 1)).await;
     }
 }
+
+#[tokio::test]
+async fn page_miss_of_a_read_leaves_its_plan_in_the_batch() {
+    let original = Fixture::create(SCHEMA).await;
+    // As in `assert_batched`, a preempted statement needs another attempt.
+    for _ in 0..100 {
+        let fixture = original.reopen(100);
+        let mut clients = fixture.connect::<2>();
+        let steps = vec![Step::Execute(bind_key(READ, 60))];
+        assert_eq!(clients[0].send_steps(steps).await.reply.error, None);
+        let requests = create_requests(&clients, &[30, 60].map(|key| bind_key(READ, key)));
+        let completions = fixture.database.execute_batch(&requests);
+        assert!(completions[0].is_none());
+        if let Some(completion) = &completions[1] {
+            return assert_eq!(decode_rows(&completion.reply.outputs), ["0"]);
+        }
+    }
+    panic!("the read of a cached page never ran in the batch");
+}
