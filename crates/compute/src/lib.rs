@@ -64,6 +64,8 @@ use crate::watchdog::{CHECK_INTERVAL, Heartbeat};
 const MAX_QUEUED_CONNECTIONS: usize = 1024;
 /// Repeating this much work on a worker costs little, and a shorter query gains little there.
 const MIN_WORKER_QUERY_TIME: Duration = Duration::from_millis(1);
+/// A read takes half as much CPU again on a worker, which raises the rate only behind a long queue.
+const MIN_WORKER_BATCH_LENGTH: usize = 64;
 
 #[derive(Clone, Debug, clap::Args)]
 pub struct Options {
@@ -120,6 +122,7 @@ pub fn run(options: Options) -> Result<(), Error> {
         pool: Box::leak(Box::new(pool)),
         max_worker_count: resources.max_workers_per_database.into(),
         min_query_time: MIN_WORKER_QUERY_TIME,
+        min_batch_length: MIN_WORKER_BATCH_LENGTH,
     });
     let feed_runtime = (tokio::runtime::Builder::new_multi_thread())
         .worker_threads(shard_count.into())

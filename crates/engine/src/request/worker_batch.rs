@@ -21,7 +21,6 @@ use crate::shared::Shared;
 use crate::task::Task;
 use crate::workers::{BatchJob, BatchedReads, InterruptLog, Job};
 
-const MIN_READ_COUNT: usize = 16;
 const MAX_PLAN_COUNT: usize = 16;
 /// Also bounds how long a freeze or a cancel waits for the batch.
 const REPLY_TIMEOUT: Duration = Duration::from_millis(3);
@@ -73,7 +72,7 @@ impl WorkerBatch {
         shared: &Rc<Shared>,
         requests: &mut Vec<(SessionId, Request)>,
     ) -> Option<Self> {
-        if requests.len() < MIN_READ_COUNT
+        if requests.len() < shared.config.workers?.min_batch_length
             || requests.iter().any(|it| it.1.state.transaction.is_some())
         {
             return None;

@@ -18,6 +18,8 @@ pub struct WorkerConfig {
     pub max_worker_count: usize,
     /// A query moves to a worker after this much CPU time. With zero, every query that can do so starts there.
     pub min_query_time: Duration,
+    /// Fewer short reads than this stay on the writer's thread.
+    pub min_batch_length: usize,
 }
 
 #[derive(Debug)]

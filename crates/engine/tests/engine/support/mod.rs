@@ -74,6 +74,7 @@ pub fn create_workers(worker_count: usize) -> (WorkerConfig, Vec<Worker>) {
         pool: Box::leak(Box::new(pool)),
         max_worker_count: worker_count,
         min_query_time: Duration::ZERO,
+        min_batch_length: 16,
     };
     (config, workers)
 }
