@@ -61,7 +61,7 @@ A batch of at least 16 autocommit reads goes to an idle worker. A prototype with
 | Six gateways, 1,000 sessions | 104, 137, 162 | 152, 157, 229 | 7.2 to 11.1 µs |
 
 On the busy host, the final code gave 100, 93 and 96 against 96, 101 and 98 with two gateways, so no gain for half as much CPU again on the compute node. With six, it gave 128, 129 and 113
-against 99, 100 and 86. The minimum of 16 reads is not tuned.
+against 99, 100 and 86. The minimum has since [become 64](worker-batch-length.md).
 
 The guess that workers would double this rate was wrong. The engine and its page copies are only about 40% of the writer's thread. The rest is system calls, framing and the
 state machine, which stay there. The gateways need 22-26 µs for each read, three times as much as the writer.
