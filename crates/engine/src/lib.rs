@@ -17,7 +17,7 @@
 //! - `workers` runs long queries on other threads.
 //! - `connection` is a pooled SQLite connection with its statement cache.
 //! - `sqlite` wraps the C interface, and `coroutine` lets a call into it wait, on a `coroutine_stack`.
-//!   Only these and `caching_allocator`, the process's allocator, use `unsafe`.
+//!   Only these, `writeback` and `caching_allocator`, the process's allocator, use `unsafe`.
 //! - `foreign_keys` orders the actions and checks of foreign keys.
 //! - `pages` is the file that SQLite sees. A `spill_file` takes what a large transaction cannot keep in memory.
 //! - `cpu_share`, `memory` and `release` divide the thread and the node between databases.
@@ -55,6 +55,7 @@ mod task;
 mod transaction;
 mod transfer;
 mod workers;
+mod writeback;
 
 pub use caching_allocator::CachingAllocator;
 pub use config::{DatabaseConfig, Limits};

@@ -20,6 +20,7 @@ use crate::DatabaseConfig;
 use crate::config::create_limit_error;
 use crate::coroutine::run_blocking;
 use crate::memory::free_memory;
+use crate::writeback::start_writeback;
 
 /// Other roles may share the disk, so a spill leaves this much of it free, or a twentieth if that is less.
 const MIN_FREE_BYTES: u64 = 1 << 30;
@@ -161,8 +162,10 @@ impl SpillFile {
             space.directory,
             self.buffered_blocks.take(),
         );
-        let write =
-            move || write_blocks(&file, directory, &blocks).map_err(|error| (error, blocks));
+        let write = move || {
+            write_blocks(&file, directory, &blocks, get_offset(old_count))
+                .map_err(|error| (error, blocks))
+        };
         let written = run_blocking(write)
             .map_err(convert_error)?
             .map_err(|(error, blocks)| {
@@ -200,6 +203,7 @@ fn write_blocks(
     file: &OnceLock<File>,
     directory: &Path,
     blocks: &Blocks,
+    old_size: u64,
 ) -> io::Result<Vec<(u32, u32)>> {
     let file = match file.get() {
         Some(file) => file,
@@ -218,7 +222,12 @@ fn write_blocks(
         buffer.clear();
         run.iter()
             .for_each(|(_, block)| buffer.extend_from_slice(&block[..]));
-        file.write_all_at(&buffer, get_offset(*run[0].0 as usize))?;
+        let offset = get_offset(*run[0].0 as usize);
+        file.write_all_at(&buffer, offset)?;
+        // An overwritten block may change many more times before the kernel writes it.
+        if offset >= old_size {
+            start_writeback(file, offset, buffer.len());
+        }
     }
     Ok(Vec::from_iter(
         blocks
