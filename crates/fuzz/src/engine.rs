@@ -36,7 +36,9 @@ pub const SCRIPTS: Target = Target {
     name: "scripts",
     run: |input| {
         let database = open_database(StartupImage::default());
-        str::from_utf8(input).is_ok_and(|script| block_on(run_script(&database, 0, script)))
+        // The protocol ends a statement's text at a zero byte.
+        !input.contains(&0)
+            && str::from_utf8(input).is_ok_and(|script| block_on(run_script(&database, 0, script)))
     },
     list_seeds: || {
         include_str!("scripts.sql")

@@ -42,6 +42,16 @@ pub struct ChannelActions {
 }
 
 impl ChannelActions {
+    /// Returns whether a decoded list has the size of its actions.
+    pub fn is_consistent(&self) -> bool {
+        self.size
+            == self
+                .actions
+                .iter()
+                .map(ChannelAction::get_size)
+                .sum::<usize>()
+    }
+
     pub fn push(&mut self, action: ChannelAction) {
         self.size += action.get_size();
         self.actions.push(action);

@@ -122,6 +122,9 @@ impl TransactionImage {
         let create_error = |problem| {
             create_transfer_error(format!("the transaction of session {session} {problem}"))
         };
+        if !self.channel_actions.is_consistent() {
+            return Err(create_error("has a wrong size for its notifications"));
+        }
         staged.apply_delta(self.delta, account)?;
         let snapshot = (self
             .snapshot
