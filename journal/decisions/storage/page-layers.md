@@ -89,3 +89,4 @@ layers, or it would copy its ancestor. The summary of a single layer must sort b
 
 Merging layers of new pages frees nothing, and its inputs stay for the retention period. With a ratio of 7 for those, the model writes 3.45 bytes for
 each byte of a 10 GiB load in 14 MiB uploads, at a depth of at most 19, and 2.77 in commits of 48 MiB, at 17. A real load of 1 GB in such commits left 1.8 GB.
+[A later change](ten-gigabyte-rewrites.md) replaced that ratio.

@@ -44,3 +44,4 @@ other work, and all roles shared its disk. Each cell is three consecutive builds
 
 The two changes were not measured separately. Run 3 was overloaded before its first build. `DROP INDEX` took 30-60 ms in all runs.
 **Neither goal is shown:** that no commit waits for 100 ms, and that a build is no slower than PostgreSQL's. Both need a quiet machine and 10 GB.
+[The run at 10 GB](../../measurements/ten-gigabytes.md) missed both, on a loaded machine.
