@@ -25,6 +25,9 @@ their stacks, all outside the processor's cache, and mapped a new stack whenever
 In the second row, the p99 fell from 16-20 ms to 9-11. The last two rows also had a minimum of 128 reads for [a worker's batch](worker-batch-length.md).
 The second change alone, in two simultaneous pairs on a busy machine, took compute from 16.7 / 15.7 µs to 15.9 / 14.9 at Zipf 0.9, and changed nothing at Zipf 0.
 
+On that machine, ten handoffs under each of `reads` and `application` on those rows, and killed or paused page servers at the peak, caused no error or wrong answer. They ran once with the first change and once
+with both. The longest read with killed page servers was 436 ms in the first run, which is not explained, and 57 ms in the second, against 50 without a fault.
+
 ## What is left
 
 A read that misses runs up to three times: in its batch, to find the page again, and with the page. Returning it to a batch after the fetch would save
