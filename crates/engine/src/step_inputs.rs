@@ -15,6 +15,9 @@ pub struct StepInputs {
     pub time_us: Option<u64>,
     /// Present for a statement with a locking clause.
     pub clause_state: Option<Box<ClauseState>>,
+    /// Running the step again sets it again.
+    #[serde(skip)]
+    pub has_read_setting: bool,
     random_seed: Option<[u8; 32]>,
     /// A named algorithm, which gives the same values in every build.
     #[serde(skip)]

@@ -94,6 +94,10 @@ pub enum IntervalStyle {
 pub struct Settings(pub Bytes);
 
 impl Settings {
+    pub fn compute_checksum(&self) -> u32 {
+        crc32fast::hash(&self.0)
+    }
+
     pub fn iter(&self) -> impl Iterator<Item = (&str, &str)> {
         let mut texts = str::from_utf8(&self.0).unwrap_or_default().split('\0');
         std::iter::from_fn(move || texts.next().zip(texts.next()))
@@ -153,6 +157,9 @@ pub struct SessionState {
     /// A failed autocommit statement keeps no write, in spite of `OR FAIL` or `RAISE(FAIL)`.
     #[serde(default, with = "FieldSince::<5>")]
     pub is_autocommit_atomic: bool,
+    /// [`Settings::compute_checksum`], since a fetch has no settings. The gateway sets it for each request.
+    #[serde(default, with = "FieldSince::<5>")]
+    pub settings_checksum: u32,
 }
 
 /// The session parameters that the writer enforces. Zero disables a timeout.

@@ -37,6 +37,9 @@ pub trait Environment {
         String::new()
     }
 
+    /// Notes that the statement has called `current_setting` or read `pg_settings`.
+    fn record_setting_read(&self) {}
+
     fn get_process_id(&self) -> i32 {
         0
     }

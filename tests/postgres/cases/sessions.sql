@@ -70,3 +70,31 @@ COMMIT;
 SELECT name FROM pg_cursors WHERE name <> '';
 CLOSE held;
 SELECT name FROM pg_cursors WHERE name <> '';
+
+-- A cursor that reads a setting cannot follow its change.
+CREATE TABLE t AS SELECT generate_series(1, 9) AS n;
+CREATE VIEW v AS SELECT n, current_setting('app.name') FROM t;
+BEGIN;
+SET LOCAL app.name = 'a';
+DECLARE plain CURSOR FOR SELECT * FROM t;
+DECLARE names CURSOR FOR SELECT * FROM v;
+SET LOCAL app.name = 'b';
+FETCH plain;
+FETCH names;
+FETCH names;
+SET LOCAL app.name = 'c';
+FETCH plain;
+-- refused
+FETCH names;
+ROLLBACK;
+BEGIN;
+CREATE TABLE u (n int);
+SET LOCAL app.name = 'a';
+DECLARE names CURSOR FOR SELECT * FROM v;
+FETCH names;
+INSERT INTO u VALUES (1);
+FETCH names;
+SET LOCAL app.name = 'b';
+-- refused
+FETCH names;
+ROLLBACK;

@@ -10,6 +10,7 @@ use tenure_protocol::statement::{CursorId, Output, RowLimit};
 use tenure_protocol::{IsolationLevel, SqlError, SqlState};
 use tenure_sql::LockingClause;
 use tenure_sql::SearchPath;
+use tenure_sql::procedural::create_unsupported_error;
 use tenure_transaction::ReadSet;
 
 use super::head_attempts::validate_newer_reads;
@@ -60,6 +61,7 @@ pub async fn send_rows(
             let production = produce_rows(scope, query, max_size, max_row_count - row_count);
             (portal.rows, is_query_done) = Box::pin(production).await?;
         }
+        check_settings(scope, portal)?;
         outputs.push_rows(split_rows(
             &mut portal.rows,
             max_size,
@@ -77,6 +79,20 @@ pub async fn send_rows(
     }
     outputs.push(Output::Suspended);
     Ok(true)
+}
+
+/// In PostgreSQL, a row has the settings of its fetch. Here it has those of its query's start.
+fn check_settings(scope: &TransactionScope<'_>, portal: &Portal) -> Result<(), SqlError> {
+    let checksum =
+        (portal.query.as_ref()).map_or(portal.settings_checksum, |it| it.find_settings_checksum());
+    if checksum.is_none_or(|it| it == scope.context.task.environment.state.get().settings_checksum)
+    {
+        return Ok(());
+    }
+    Err(create_unsupported_error(
+        "fetching from a cursor that reads a setting after a setting has changed",
+        "Set it before you open the cursor.",
+    ))
 }
 
 /// Splits messages off `rows`, under the same limits as [`RunningPlan::write_rows`].
@@ -214,6 +230,7 @@ async fn buffer_queries(
         let result = produce_rows(scope, &mut query, scope.get_free_row_size(), u64::MAX).await;
         scope.context.shared.close_stream(query.stream.take());
         let portal = &mut scope.transaction.portals[index];
+        portal.settings_checksum = query.find_settings_checksum();
         portal.query = (!matches!(result, Ok((_, true)))).then_some(query);
         portal.rows = scope
             .context

@@ -228,6 +228,8 @@ async fn open_declared_cursor(
         is_snapshot_fixed: false,
     });
     (query.definition.execution, query.definition.is_declared) = (execution.clone(), false);
+    query.definition.state.settings_checksum =
+        scope.context.task.environment.state.get().settings_checksum;
     let stream = open_stream(scope, &mut query).await?;
     let description = (execution.result_types.is_none())
         .then(|| describe_plan(stream.plan.get_plan(), &stream.plan.get_columns()));

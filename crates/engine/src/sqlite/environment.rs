@@ -95,6 +95,10 @@ impl Environment for SystemEnvironment {
         with_current_task(|task| task.environment.settings.borrow().clone()).unwrap_or_default()
     }
 
+    fn record_setting_read(&self) {
+        with_current_task(|task| task.environment.inputs.borrow_mut().has_read_setting = true);
+    }
+
     fn get_catalog(&self) -> Result<Arc<dyn SystemCatalog>, SqlError> {
         require_writer_thread()?;
         let Some(handle) = find_current_handle() else {

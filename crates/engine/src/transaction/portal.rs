@@ -19,6 +19,8 @@ pub struct Portal {
     /// What a write reports instead of the number of rows returned.
     pub change_count: Option<u64>,
     pub query: Option<Box<PortalQuery>>,
+    /// That of the query's first request, once it has read a setting.
+    pub settings_checksum: Option<u32>,
 }
 
 /// A query that may have more rows. It sees nothing that was written after its start.
@@ -77,6 +79,7 @@ impl Portal {
             rows,
             change_count,
             query: None,
+            settings_checksum: None,
         }
     }
 
@@ -90,6 +93,10 @@ impl Portal {
 }
 
 impl PortalQuery {
+    pub fn find_settings_checksum(&self) -> Option<u32> {
+        (self.definition.inputs.has_read_setting).then_some(self.definition.state.settings_checksum)
+    }
+
     pub fn get_size(&self) -> usize {
         size_of::<Self>() + self.definition.execution.get_size()
     }

@@ -42,6 +42,7 @@ struct PortalImage {
     /// Its rows are this many of the last bytes that the deltas have for it.
     row_size: usize,
     change_count: Option<u64>,
+    settings_checksum: Option<u32>,
     /// Without a version, it shares the snapshot and the private pages of its transaction.
     query: Option<(QueryDefinition, Option<Version>)>,
 }
@@ -78,6 +79,7 @@ impl TransactionImage {
             id: portal.id,
             row_size: portal.rows.len(),
             change_count: portal.change_count,
+            settings_checksum: portal.settings_checksum,
             query: portal.query.as_ref().map(|query| {
                 let is_shared = snapshot
                     .as_ref()
@@ -173,6 +175,7 @@ impl TransactionImage {
                 id: image.id,
                 rows: rows.slice(offset..),
                 change_count: image.change_count,
+                settings_checksum: image.settings_checksum,
                 query: image.query.map(open_query).transpose()?,
             });
         }

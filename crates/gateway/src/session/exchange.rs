@@ -111,6 +111,7 @@ impl Session {
                 time_zone: self.parameters.get_time_zone(),
                 interval_style: self.parameters.get_interval_style(),
                 isolation: self.get_isolation(),
+                settings_checksum: self.parameters.get_settings_checksum(),
                 ..self.state
             },
             timeouts: self.parameters.get_timeouts(),

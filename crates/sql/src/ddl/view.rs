@@ -152,7 +152,7 @@ pub(super) fn alter_view(parser: &mut Parser<'_>, script: &mut Script<'_>) -> Re
     })
     .check_available(schema)?;
     check_row_type_name(schema, object.namespace, &name)?;
-    check_standard_bodies(schema, &object, None)?;
+    check_standard_bodies(script, &object, None)?;
     script.rename_member(&object, EntryKind::Relation, "", &name);
     drop_object(script, &object)?;
     view.name = name;

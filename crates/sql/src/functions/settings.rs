@@ -15,6 +15,7 @@ use crate::value::{Row, Value};
 /// Returns `None` for an unknown parameter, and fails for one whose value only the gateway has.
 fn find_setting(name: &str, environment: &dyn Environment) -> Result<Option<String>, SqlError> {
     let (name, settings) = (name.to_ascii_lowercase(), environment.get_settings());
+    environment.record_setting_read();
     let definition = find_definition(&name);
     let value = match environment.get_isolation().get_parameter(&name) {
         Some(level) => Some(level),

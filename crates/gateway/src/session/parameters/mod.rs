@@ -93,6 +93,7 @@ pub(crate) struct Parameters {
     current_isolation: Option<IsolationName>,
     committed_isolation: Option<IsolationName>,
     settings: Settings,
+    settings_checksum: u32,
 }
 
 /// [`Parameters`] with indexes into `values`.
@@ -134,6 +135,7 @@ impl ParametersImage {
             current_isolation: None,
             committed_isolation: None,
             settings: Settings::default(),
+            settings_checksum: 0,
         };
         parameters.update_derived_values();
         Some(parameters)
@@ -164,6 +166,7 @@ impl Parameters {
             current_isolation: None,
             committed_isolation: None,
             settings: Settings::default(),
+            settings_checksum: 0,
         };
         for (name, value) in settings {
             parameters.set_value(&name.to_ascii_lowercase(), Some(value), false, limits)?;
@@ -246,6 +249,10 @@ impl Parameters {
     /// The same, as of the start of the transaction.
     pub(super) fn get_committed_isolation(&self) -> Option<IsolationName> {
         self.committed_isolation
+    }
+
+    pub(super) fn get_settings_checksum(&self) -> u32 {
+        self.settings_checksum
     }
 
     pub(super) fn get_settings(&self) -> &Settings {
@@ -419,6 +426,7 @@ impl Parameters {
             .map(|value| (STATEMENT_TIMEOUT, value.as_str()))
             .chain(entries.map(|(name, value)| (name.as_str(), value.as_str())))
             .collect();
+        self.settings_checksum = self.settings.compute_checksum();
         // A transaction has the mode that was the default when it began.
         let committed = self
             .snapshots

@@ -6,7 +6,7 @@ use tenure_protocol::statement::TypeOid;
 use tenure_protocol::{SqlError, SqlState};
 
 use super::syntax::RoutineName;
-use super::{ROUTINE_KINDS, format_temp_view_name};
+use super::{ROUTINE_KINDS, check_standard_bodies, format_temp_view_name};
 use crate::ddl::dependencies::create_dependency_error;
 use crate::ddl::drop::{accept_cascade, add_dependent_views, drop_object};
 use crate::ddl::script::Script;
@@ -91,12 +91,15 @@ pub(in crate::ddl) fn drop_routines_of_relations(
                 .map(|oid| TypeOid(oid + ROW_TYPE_OFFSET)),
         );
     }
-    match relations.first().filter(|_| !row_types.is_empty()) {
-        Some(first) => drop_routines_where(script, &first.to_string(), cascades, |it| {
-            it.iter_named_types().any(|it| row_types.contains(&it))
-        }),
-        None => Ok(()),
-    }
+    let Some(first) = relations.first().filter(|_| !row_types.is_empty()) else {
+        return Ok(());
+    };
+    drop_routines_where(script, &first.to_string(), cascades, |it| {
+        it.iter_named_types().any(|it| row_types.contains(&it))
+    })?;
+    relations
+        .iter()
+        .try_for_each(|it| check_standard_bodies(script, it, None))
 }
 
 /// Precedes a change to the fields of a composite type. A stored call reads those of its result by their indexes.

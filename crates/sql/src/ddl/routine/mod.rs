@@ -330,29 +330,37 @@ fn check_stored_calls(
     }
 }
 
-/// Precedes the rename of `relation`, or of its `column`. In PostgreSQL, a body without quotes would follow it.
+/// Fails if `script` renames or drops `relation`, or its `column`, and a body without quotes may name that.
 pub(super) fn check_standard_bodies(
-    schema: Schema<'_>,
+    script: &Script<'_>,
     relation: &StoredObject,
     column: Option<&str>,
 ) -> Result<(), SqlError> {
     if relation.namespace == Namespace::Temp {
         return Ok(());
     }
-    let routines = schema.load_routines("true", &[])?.into_iter();
-    for routine in routines.chain(schema.list_temp_routines()?) {
+    let (schema_name, relation_name) = split_stored_name(&relation.name);
+    let schema_name = schema_name.unwrap_or(PUBLIC_SCHEMA);
+    let routines = script.schema.load_routines("true", &[])?.into_iter();
+    for routine in routines.chain(script.schema.list_temp_routines()?) {
         let definition = &routine.definition;
         let has_name = |name: &str| {
             Lexer::new(&definition.body)
                 .any(|it| it.is_name() && unquote_text(it.text).eq_ignore_ascii_case(name))
         };
         if definition.has_standard_body
-            && has_name(split_stored_name(&relation.name).1)
+            && !script.dropped_routines.contains(&routine.oid)
+            && has_name(relation_name)
             && column.is_none_or(has_name)
+            && (has_name(schema_name)
+                || definition
+                    .creation_path
+                    .iter_schemas()
+                    .any(|it| it == schema_name))
         {
             return Err(create_unsupported_error(
                 &format!(
-                    "renaming an object that the body of {} \"{}\" names",
+                    "renaming or dropping an object that the body of {} \"{}\" names",
                     definition.get_noun(),
                     definition.name
                 ),

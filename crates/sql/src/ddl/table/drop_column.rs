@@ -6,7 +6,7 @@ use super::TableEditor;
 use crate::ddl::dependencies::{create_dependency_error, find_column_use, list_dependents};
 use crate::ddl::drop::{add_dependent_views, drop_object};
 use crate::ddl::outline::ColumnUse;
-use crate::ddl::routine::check_no_stored_row;
+use crate::ddl::routine::{check_no_stored_row, check_standard_bodies};
 use crate::quoting::quote_name;
 use crate::schema::{ObjectKind, StoredObject};
 
@@ -16,6 +16,7 @@ impl TableEditor<'_, '_> {
         let name = self.current.table.columns[index].name.clone();
         let target = format!("column \"{name}\" of {}", self.object);
         check_no_stored_row(self.script.schema, &self.object)?;
+        check_standard_bodies(self.script, &self.object, Some(&name))?;
         while let Some(&generated_index) = self
             .list_generated_dependents(self.get_column_index(&name)?)
             .first()

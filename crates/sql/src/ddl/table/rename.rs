@@ -61,7 +61,7 @@ pub(super) fn rename_table(
         is_optional: false,
     };
     new_name.check_available(script.schema)?;
-    check_standard_bodies(script.schema, table, None)?;
+    check_standard_bodies(script, table, None)?;
     check_row_type_name(script.schema, table.namespace, &new_name.name)?;
     remove_view_sources(
         script,
@@ -131,7 +131,7 @@ impl TableEditor<'_, '_> {
         if name == new_name.text || !name.eq_ignore_ascii_case(new_name) {
             self.check_new_column_name(new_name)?;
         }
-        check_standard_bodies(self.script.schema, &self.object, Some(&name))?;
+        check_standard_bodies(self.script, &self.object, Some(&name))?;
         let (namespace, table) = (self.get_namespace(), self.get_qualified_name());
         remove_view_sources(
             self.script,
