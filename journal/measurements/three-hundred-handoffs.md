@@ -23,7 +23,10 @@ varied by 24% within minutes, although its CPUs hardly waited for the host. The 
 Below that rate, all 300 sessions end up in the row's queue. Probes then wait for a free session, in both kinds of window.
 On a busy machine, a traced build served about 7,200 requests/s and held the row for 96% of the time.
 
-## What was ruled out
+In six later runs, the peak was between 2,968 and 4,142 commits/s. The one whose CPUs waited 197 s for the host fell 15 s behind within 25 handoffs, on a new database.
+The others waited at most 18 s, and no probe took over 38 ms. So the symptom needs no long run. **It is not fixed.**
+
+## Other suspects
 
 A second run of 300 handoffs sampled every process each second. Its machine was **busy**, so the load was always behind, and only counts and ratios compare.
 

@@ -25,7 +25,20 @@ The new build also shares cached pages with a handoff's feed, which cannot affec
 | **Requests/s at the peak,** in runs without the trace | 13,614 / 16,853 / 14,776 | 16,875 / 14,150 / 17,317 |
 
 It saves about 0.13 ms of a round trip of 2.4 ms, or 5%. The rates overlap, so they do not show that gain by themselves.
-Its cost is a second append in such a turn. The acceptors' CPU time at 3,000 commits/s did not change. `order` and `tpcb` were not measured.
+Its cost is a second append in such a turn. The acceptors' CPU time at 3,000 commits/s did not change.
+
+Three more alternating runs compared this change alone, d948e16a and 60ccaea0, without a trace. The host's variation hides any gain or cost, so the trace is the only reason to keep it.
+
+| | Before | After |
+| --- | --- | --- |
+| Wait of the virtual CPUs for the host, s in two minutes | 0.4 / 18 / 13 | 197 / 13 / 3 |
+| Peak of `application`, commits/s | 4,142 / 3,050 / 3,232 | 2,968 / 3,760 / 3,228 |
+| `order` at a round trip of 1 ms | 8,724 / 6,439 / 6,320 | 6,310 / 7,407 / 5,962 |
+| `tpcb` | 1,292 / 1,256 / 1,243 | 1,205 / 1,197 / 1,281 |
+| Probes, median ms of 25 handoffs | 7.2 / 9.3 / 9.9 | 3,084 / 10.2 / 10.3 |
+| The same without a handoff | 3.9 / 4.8 / 6.0 | 3,509 / 6.1 / 5.7 |
+| Any statement | 37 / 105 / 111 | 5,258 / 83 / 105 |
+| The same without a handoff | 30 / 104 / 102 | 5,585 / 68 / 65 |
 
 ## Roofline
 
