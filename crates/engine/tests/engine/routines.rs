@@ -310,3 +310,13 @@ async fn statement_that_cannot_order_a_routines_writes_is_refused() {
             .await;
     }
 }
+
+#[tokio::test]
+async fn dynamic_statement_with_a_zero_byte_is_refused() {
+    let fixture = Fixture::create("SELECT 1").await;
+    let [mut client] = fixture.connect();
+    let sql = "DO $$ BEGIN EXECUTE 'CREATE TYPE e AS ENUM (''a' || char(0) || ''')'; END $$";
+    client
+        .expect_error(sql, SqlState::CHARACTER_NOT_IN_REPERTOIRE)
+        .await;
+}

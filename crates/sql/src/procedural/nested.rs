@@ -130,6 +130,13 @@ pub fn translate_nested(
     schema: Schema<'_>,
 ) -> Result<(Option<Translation>, NestedStatement), SqlError> {
     check_text_size(sql)?;
+    if let Some(offset) = sql.find('\0') {
+        let message = format!("the statement has a zero byte at offset {offset}");
+        return Err(SqlError::new(
+            SqlState::CHARACTER_NOT_IN_REPERTOIRE,
+            message,
+        ));
+    }
     let command = match classify_statement(sql)? {
         Statement::Engine(command)
             if ![
