@@ -1,8 +1,8 @@
-//! Runs each target on its seeds, and on a bounded number of mutations of them.
+//! Runs each target on its seeds, and on mutations of them that are the same in every run.
 
 use proptest::prelude::*;
 use proptest::sample::{Index, select};
-use proptest::test_runner::{Config, TestRunner};
+use proptest::test_runner::{Config, TestRng, TestRunner};
 use tenure_fuzz::{TARGETS, Target};
 
 const CASE_COUNT: u32 = 3000;
@@ -43,7 +43,8 @@ fn check_target(target: &Target) {
         failure_persistence: None,
         ..Config::with_cases(CASE_COUNT)
     };
-    let result = TestRunner::new(config).run(&generate_input(seeds), |input| {
+    let rng = TestRng::deterministic_rng(config.rng_algorithm);
+    let result = TestRunner::new_with_rng(config, rng).run(&generate_input(seeds), |input| {
         (target.run)(&input);
         Ok(())
     });
