@@ -25,6 +25,18 @@ Seeds 1000 to 1499 at `READ COMMITTED` and at mixed levels showed these:
 - A statement that waited for a row keeps its write lock although it then skips the row, so a duplicate insert waits for its `23505` (1120, 1476). Not changed.
 - One server gives `40001` where the other waits or succeeds (1063, 1275, 1455), or PostgreSQL waits despite `NOWAIT` (1464). Not changed.
 
+Seeds 20000 to 20699 and 21000 to 21699 ran at each level, a third of them with handoffs. One run ended early, at its fifth difference. No serializable schedule lacked a serial order.
+Below that level, 14 seeds differed. None is changed:
+
+| Difference | Seeds |
+| --- | --- |
+| The early `23503` above. Checking later would give every insert of a child a statement journal | 20085, 20272, 21498, 21510 |
+| The write lock on a skipped row above | 20196, 21641, probably 21442 |
+| A waiting insert already holds its other unique key | 20448 |
+| After a reused key, a child can refer to a parent that is newer than the snapshot. PostgreSQL gives `23503` | 20628 |
+| A first statement that has waited takes its snapshot afterwards | 21615 |
+| Only PostgreSQL waits or deadlocks | 20201, 20362, 21004, 21040 |
+
 ## `ROLLBACK TO` under `hybrid`
 
 The client has seen the results of the undone statements, so the commit validates their reads. Releasing their locks let another write fail that commit.

@@ -454,3 +454,32 @@ async fn schema_change_conflicts_only_with_statements_that_depend_on_it() {
         run_schedule(setup, &script).await;
     }
 }
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "left: \"23503\"")]
+async fn known_issue_insert_without_a_parent_waits_for_its_duplicate() {
+    run_schedule(
+        &format!("{ROWS};; CREATE TABLE child(id int PRIMARY KEY, parent int REFERENCES t)"),
+        "
+        a: BEGIN;; INSERT INTO child VALUES (1, 1)
+        b: INSERT INTO child VALUES (1, 9) -> waits
+        a: COMMIT
+        b: -> 23505",
+    )
+    .await;
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "left: \"waits\"")]
+async fn known_issue_skipped_row_delays_no_duplicate_insert() {
+    run_schedule(
+        ROWS,
+        "
+        a: BEGIN;; UPDATE t SET value = 11 WHERE id = 1
+        b: BEGIN;; UPDATE t SET value = 0 WHERE value = 10 -> waits
+        a: COMMIT
+        b: -> ok / 40001 / ok
+        a: INSERT INTO t VALUES (1, 0) -> 23505",
+    )
+    .await;
+}
