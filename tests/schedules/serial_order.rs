@@ -1,7 +1,7 @@
 //! Checks a `SERIALIZABLE` schedule, whose waits and `40001` errors differ from PostgreSQL's by design.
 //!
 //! PostgreSQL runs the committed transactions one at a time, in commit order, and must give the same
-//! results. One that changes nothing may also come earlier, but not before it began.
+//! results. One that writes nothing may also come earlier, but not before it began.
 
 use crate::generator::{Step, Transcript};
 use crate::server::{SESSION_COUNT, Server, Status};
@@ -68,13 +68,13 @@ pub async fn check_serial_order(
         let Some(next) = remaining[position].take() else {
             continue;
         };
-        let rows = reference.read_all_rows(0).await;
+        let versions = reference.read_row_versions(0).await;
         for slot in &mut remaining {
             let Some(transaction) = slot.as_ref().filter(|it| it.start_position <= position) else {
                 continue;
             };
             if run_statements(reference, transaction).await.is_ok()
-                && reference.read_all_rows(0).await == rows
+                && reference.read_row_versions(0).await == versions
             {
                 *slot = None;
             }

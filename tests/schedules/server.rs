@@ -10,7 +10,7 @@ use tokio::time::timeout;
 use tokio_postgres::{Client, NoTls, SimpleQueryMessage};
 
 use crate::generator::Step;
-use crate::statements::{READ_ALL, READ_DUPLICATE_KEYS, RESET, SCHEMA};
+use crate::statements::{READ_DUPLICATE_KEYS, READ_ROW_VERSIONS, RESET, SCHEMA};
 use crate::support::{TIMEOUT, query_integer};
 
 pub const SESSION_COUNT: usize = 3;
@@ -113,9 +113,9 @@ impl Server {
         self.observer.batch_execute(RESET).await.unwrap();
     }
 
-    /// Returns the rows that an idle `session` sees.
-    pub async fn read_all_rows(&self, session: usize) -> Status {
-        run_sql(&self.clients[session], READ_ALL).await
+    /// Identifies the versions of rows that an idle `session` of PostgreSQL sees. Any update changes one.
+    pub async fn read_row_versions(&self, session: usize) -> Status {
+        run_sql(&self.clients[session], READ_ROW_VERSIONS).await
     }
 
     pub async fn has_duplicate_key(&self, session: usize) -> bool {

@@ -18,6 +18,8 @@ pub const RESET: &str = "
     INSERT INTO entry VALUES ('1', 1), ('2', 2);
     INSERT INTO card VALUES (1, 1)";
 pub const READ_ALL: &str = "SELECT * FROM account; SELECT * FROM entry; SELECT * FROM card";
+pub const READ_ROW_VERSIONS: &str = "
+    SELECT 'account', ctid FROM account; SELECT 'entry', ctid FROM entry; SELECT 'card', ctid FROM card";
 pub const READ_DUPLICATE_KEYS: &str = "
     SELECT 1 FROM account GROUP BY id HAVING count(*) > 1
     UNION SELECT 1 FROM account GROUP BY code HAVING count(code) > 1

@@ -25,7 +25,11 @@ Seeds 1000 to 1499 at `READ COMMITTED` and at mixed levels showed these:
 - A statement that waited for a row keeps its write lock although it then skips the row, so a duplicate insert waits for its `23505` (1120, 1476). Not changed.
 - One server gives `40001` where the other waits or succeeds (1063, 1275, 1455), or PostgreSQL waits despite `NOWAIT` (1464). Not changed.
 
-Seeds 20000 to 20699 and 21000 to 21699 ran at each level, a third of them with handoffs. One run ended early, at its fifth difference. No serializable schedule lacked a serial order.
+Seeds 20000 to 20699 and 21000 to 21699 ran at each level, a third of them with handoffs. In the first range, one run ended at its fifth difference, and those of
+`optimistic` and `lock` when the overloaded machine's controllers had no leader.
+
+One serializable schedule was rejected, wrongly (21504, `lock`). The check had moved an update ahead to a state in which it changed no value. It now moves only
+transactions that keep no write.
 Below that level, 14 seeds differed. None is changed:
 
 | Difference | Seeds |
