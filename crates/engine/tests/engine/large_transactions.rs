@@ -305,7 +305,11 @@ async fn notification_neither_waits_for_a_staged_commit_nor_discards_it() {
         {
             assert_blocked(request.as_mut()).await;
         }
-        notifier.query("LISTEN jobs;; NOTIFY jobs").await;
+        // `request` may be ahead of the notifier in the queue for a CPU slice, so it must be polled too.
+        tokio::select! {
+            _ = notifier.query("LISTEN jobs;; NOTIFY jobs") => {}
+            _ = request.as_mut() => panic!("the commit has passed max_staging_lsn"),
+        }
         fixture.storage.max_staging_lsn.set(None);
         request.await;
         assert_sum(&fixture, ROW_COUNT).await;
