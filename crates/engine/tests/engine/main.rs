@@ -22,6 +22,7 @@ mod index_changes;
 mod interleaving;
 mod interrupts;
 mod isolation;
+mod known_issues;
 mod large_moves;
 mod large_statements;
 mod large_transactions;
