@@ -20,7 +20,7 @@
 //!   Only these, `writeback` and `caching_allocator`, the process's allocator, use `unsafe`.
 //! - `foreign_keys` orders the actions and checks of foreign keys.
 //! - `pages` is the file that SQLite sees. A `spill_file` takes what a large transaction cannot keep in memory.
-//! - `cpu_share`, `memory` and `release` divide the thread and the node between databases.
+//! - `cpu_share`, `memory` and `deallocation` divide the thread and the node between databases.
 
 mod caching_allocator;
 mod changed_rows;
@@ -31,6 +31,7 @@ mod coroutine;
 mod coroutine_stack;
 mod cpu_share;
 mod database;
+mod deallocation;
 mod foreign_keys;
 mod freeze;
 mod handoff;
@@ -41,7 +42,6 @@ mod memory;
 mod migration;
 mod pages;
 mod prefetch;
-mod release;
 mod request;
 mod row_tracker;
 mod sequences;
@@ -62,12 +62,12 @@ pub use config::{DatabaseConfig, Limits};
 pub use connection::HotStatement;
 pub use cpu_share::get_thread_time;
 pub use database::{Database, Statistics};
+pub use deallocation::ReleasedMemory;
 pub use freeze::Blocker;
 pub use interface::{Completion, EngineError, OutputSink, Storage};
 pub use memory::NodeMemory;
 pub use pages::{STORED_FORMS_FIELD, write_form_record};
 pub use prefetch::Prefetch;
-pub use release::ReleasedMemory;
 pub use request::WorkerBatch;
 pub use sqlite::initialize_sqlite;
 pub use sqlite::{

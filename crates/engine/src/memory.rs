@@ -207,7 +207,7 @@ impl SqliteAccount {
     }
 
     #[inline]
-    pub fn has_room_for(&self, size: usize) -> bool {
+    pub fn has_capacity_for(&self, size: usize) -> bool {
         self.is_within_limit(size) && self.account.find_exceeded_limit(size).is_none()
     }
 

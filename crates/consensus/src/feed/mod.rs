@@ -26,7 +26,7 @@ use tenure_protocol::{Lsn, Route, SqlError, WriterId};
 
 use self::backlog::Backlog;
 pub use self::follower::{FeedTarget, FollowError, Follower, FollowerEvent};
-use self::readiness::{MAX_LATE_TIME, Readiness, Verdict};
+use self::readiness::{CandidateStatus, MAX_LATE_TIME, Readiness};
 use crate::writer::{Timestamp, Writer};
 
 /// The pause between two rounds of records, which is what a postponed handoff costs.
@@ -361,17 +361,17 @@ impl<S: FeedSource> Feed<S> {
 
     fn finish_round(&mut self, lag: Duration, now: Timestamp) {
         match self.readiness.evaluate_lag(lag) {
-            Verdict::Ready => {
+            CandidateStatus::Ready => {
                 self.push_report(FeedReport::Progress { is_ready: true });
                 self.stage = Stage::Following(Round::Acknowledged {
                     acknowledged_at: now,
                 });
             }
-            Verdict::Late => {
+            CandidateStatus::Late => {
                 self.push_report(FeedReport::Progress { is_ready: false });
                 self.start_round(now);
             }
-            Verdict::TooSlow => self.fail(FeedError::TooSlow),
+            CandidateStatus::TooSlow => self.fail(FeedError::TooSlow),
         }
     }
 

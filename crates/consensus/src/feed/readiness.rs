@@ -11,7 +11,7 @@ const MAX_DOUBLING_COUNT: u32 = 5;
 pub const MAX_LATE_TIME: Duration = Duration::from_secs(10);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Verdict {
+pub enum CandidateStatus {
     Ready,
     Late,
     TooSlow,
@@ -34,11 +34,11 @@ impl Readiness {
     }
 
     /// A late answer never shows readiness: the records of that time have not been sent yet.
-    pub fn evaluate_lag(&mut self, lag: Duration) -> Verdict {
+    pub fn evaluate_lag(&mut self, lag: Duration) -> CandidateStatus {
         if lag <= self.get_lag_limit() {
             self.accepted_lag = self.get_lag_limit().min(lag * 2);
             self.late_time = Duration::ZERO;
-            return Verdict::Ready;
+            return CandidateStatus::Ready;
         }
         self.late_time += lag;
         // A constant lag is distance, which no wait shortens.
@@ -47,8 +47,8 @@ impl Readiness {
             self.accepted_lag = (lag * 5 / 4).min(MIN_LAG_LIMIT * (1 << MAX_DOUBLING_COUNT));
         }
         match self.late_time < MAX_LATE_TIME {
-            true => Verdict::Late,
-            false => Verdict::TooSlow,
+            true => CandidateStatus::Late,
+            false => CandidateStatus::TooSlow,
         }
     }
 }
@@ -58,28 +58,32 @@ mod tests {
     use super::*;
 
     /// Returns the number of late answers before the verdict changes, and that verdict.
-    fn evaluate_constant_lag(lag_ms: u64) -> (usize, Verdict) {
+    fn evaluate_constant_lag(lag_ms: u64) -> (usize, CandidateStatus) {
         let mut readiness = Readiness::default();
         std::iter::repeat_with(|| readiness.evaluate_lag(Duration::from_millis(lag_ms)))
             .enumerate()
-            .find(|(_, verdict)| *verdict != Verdict::Late)
+            .find(|(_, verdict)| *verdict != CandidateStatus::Late)
             .unwrap()
     }
 
     #[test]
     fn slow_candidate_converges_and_stalled_one_is_given_up() {
-        assert_eq!(evaluate_constant_lag(5), (0, Verdict::Ready));
-        assert_eq!(evaluate_constant_lag(100), (5, Verdict::Ready));
-        assert_eq!(evaluate_constant_lag(450), (2, Verdict::Ready));
-        assert_eq!(evaluate_constant_lag(1000), (9, Verdict::TooSlow));
+        assert_eq!(evaluate_constant_lag(5), (0, CandidateStatus::Ready));
+        assert_eq!(evaluate_constant_lag(100), (5, CandidateStatus::Ready));
+        assert_eq!(evaluate_constant_lag(450), (2, CandidateStatus::Ready));
+        assert_eq!(evaluate_constant_lag(1000), (9, CandidateStatus::TooSlow));
     }
 
     #[test]
     fn candidate_stays_ready_at_the_lag_at_which_it_converged() {
         let mut readiness = Readiness::default();
         let mut evaluate_lag = |lag_ms| readiness.evaluate_lag(Duration::from_millis(lag_ms));
-        while evaluate_lag(450) == Verdict::Late {}
-        let expected = [Verdict::Ready, Verdict::Ready, Verdict::Late];
+        while evaluate_lag(450) == CandidateStatus::Late {}
+        let expected = [
+            CandidateStatus::Ready,
+            CandidateStatus::Ready,
+            CandidateStatus::Late,
+        ];
         assert_eq!([460, 5, 450].map(evaluate_lag), expected);
     }
 }

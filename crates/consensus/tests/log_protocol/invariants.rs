@@ -7,9 +7,9 @@ use tenure_protocol::Lsn;
 use crate::acceptor_node::{AcceptorNode, Disk};
 use crate::cluster::{Cluster, Writer};
 
-type Verdict = Result<(), &'static str>;
+type CandidateStatus = Result<(), &'static str>;
 
-fn check_invariant(condition: bool, violation: &'static str) -> Verdict {
+fn check_invariant(condition: bool, violation: &'static str) -> CandidateStatus {
     if condition { Ok(()) } else { Err(violation) }
 }
 
@@ -48,7 +48,7 @@ impl Cluster {
         }
     }
 
-    fn check_writer(&self, writer: &Writer) -> Verdict {
+    fn check_writer(&self, writer: &Writer) -> CandidateStatus {
         let (Some(log), Some(won_term)) = (&writer.log, writer.won_terms.last()) else {
             let has_diverged = writer.events.contains(&ProposerEvent::Diverged);
             return check_invariant(
@@ -76,7 +76,7 @@ impl Cluster {
         Ok(())
     }
 
-    fn check_acceptor(&self, node: &AcceptorNode) -> Verdict {
+    fn check_acceptor(&self, node: &AcceptorNode) -> CandidateStatus {
         if !node.is_synced() {
             return Ok(());
         }
@@ -108,7 +108,7 @@ impl Cluster {
     }
 
     /// Checks the outcome of every election that could be held now without a recovering voter.
-    fn check_durability(&self) -> Verdict {
+    fn check_durability(&self) -> CandidateStatus {
         let find_donors = |[first, second, third]: [usize; 3]| {
             let pairs = [[first, second], [first, third], [second, third]].into_iter();
             pairs

@@ -14,7 +14,7 @@ use tokio::time::Instant;
 
 use super::{Controller, RequestError};
 use crate::catalog::{Catalog, Database, DatabaseCommand, NodeEntry};
-use crate::planner::{Admission, Call, PROBE_INTERVAL, Verdict};
+use crate::planner::{Admission, AdmissionResult, Call, PROBE_INTERVAL};
 
 pub(super) struct Wakes {
     origin: Instant,
@@ -52,12 +52,12 @@ impl Controller {
             Ok(Some(node)) => {
                 (self.wakes).update(|admission, now| admission.request_wake(id, &node, now))
             }
-            Ok(None) | Err(_) => Verdict::Admitted,
+            Ok(None) | Err(_) => AdmissionResult::Admitted,
         };
         match verdict {
-            Verdict::Admitted => self.propose_wake(id).await,
-            Verdict::Queued => Ok(()),
-            Verdict::Refused => Err(RequestError::WakeQueueFull),
+            AdmissionResult::Admitted => self.propose_wake(id).await,
+            AdmissionResult::Queued => Ok(()),
+            AdmissionResult::Refused => Err(RequestError::WakeQueueFull),
         }
     }
 
@@ -122,7 +122,7 @@ pub(super) async fn admit_wakes(controller: Arc<Controller>) -> Infallible {
         }
         while proposals.try_join_next().is_some() {}
         while let Some((id, verdict)) = wakes.update(|admission, _| admission.poll_decision()) {
-            if verdict == Verdict::Admitted {
+            if verdict == AdmissionResult::Admitted {
                 let controller = Arc::clone(&controller);
                 proposals.spawn(async move { controller.propose_wake(id).await });
             } else {

@@ -27,7 +27,7 @@ const REFUSAL_TIME: Duration = Duration::from_secs(1);
 const RATE_INTERVAL: Duration = Duration::from_secs(1);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Verdict {
+pub enum AdmissionResult {
     Admitted,
     Queued,
     Refused,
@@ -37,13 +37,13 @@ pub enum Verdict {
 pub struct Admission {
     queues: BTreeMap<NodeId, Queue>,
     wakes: BTreeMap<DatabaseId, Wake>,
-    decisions: VecDeque<(DatabaseId, Verdict)>,
+    decisions: VecDeque<(DatabaseId, AdmissionResult)>,
 }
 
 #[derive(Clone, Debug)]
 struct Wake {
     page_server: NodeId,
-    verdict: Verdict,
+    verdict: AdmissionResult,
     /// When it got `verdict`.
     since: Duration,
     last_request_at: Duration,
@@ -68,19 +68,24 @@ impl Queue {
 
 impl Admission {
     /// A client waits for stopped database `id`, whose startup image comes from `page_server`. After
-    /// [`Verdict::Queued`], the outcome comes from [`Self::poll_decision`] and from later requests.
-    pub fn request_wake(&mut self, id: DatabaseId, page_server: &NodeId, now: Duration) -> Verdict {
+    /// [`AdmissionResult::Queued`], the outcome comes from [`Self::poll_decision`] and from later requests.
+    pub fn request_wake(
+        &mut self,
+        id: DatabaseId,
+        page_server: &NodeId,
+        now: Duration,
+    ) -> AdmissionResult {
         let wake = self.wakes.entry(id).or_insert_with(|| {
             let queue = self.queues.entry(page_server.clone()).or_default();
             let verdict = if queue.waiting.is_empty() && queue.has_room() {
                 queue.running_count += 1;
-                Verdict::Admitted
+                AdmissionResult::Admitted
             } else {
                 if queue.waiting.is_empty() {
                     queue.backlog_since = now;
                 }
                 queue.waiting.push_back(id);
-                Verdict::Queued
+                AdmissionResult::Queued
             };
             Wake {
                 page_server: page_server.clone(),
@@ -95,7 +100,7 @@ impl Admission {
 
     /// The writer of `id` serves, or its wake has failed. Any other database is ignored.
     pub fn finish_wake(&mut self, id: DatabaseId, now: Duration) {
-        if self.wakes.get(&id).map(|wake| wake.verdict) == Some(Verdict::Admitted)
+        if self.wakes.get(&id).map(|wake| wake.verdict) == Some(AdmissionResult::Admitted)
             && let Some(wake) = self.wakes.remove(&id)
             && let Some(queue) = self.queues.get_mut(&wake.page_server)
         {
@@ -117,10 +122,10 @@ impl Admission {
     pub fn handle_tick(&mut self, now: Duration) {
         let mut timed_out = Vec::new();
         self.wakes.retain(|id, wake| {
-            if wake.verdict == Verdict::Admitted && now >= wake.since + WAKE_TIMEOUT {
+            if wake.verdict == AdmissionResult::Admitted && now >= wake.since + WAKE_TIMEOUT {
                 timed_out.push(*id);
             }
-            wake.verdict != Verdict::Refused || now < wake.since + REFUSAL_TIME
+            wake.verdict != AdmissionResult::Refused || now < wake.since + REFUSAL_TIME
         });
         for id in timed_out {
             self.finish_wake(id, now);
@@ -146,8 +151,8 @@ impl Admission {
                     return false;
                 }
                 if expected_start > wake.since + MAX_QUEUE_TIME {
-                    (wake.verdict, wake.since) = (Verdict::Refused, now);
-                    self.decisions.push_back((*id, Verdict::Refused));
+                    (wake.verdict, wake.since) = (AdmissionResult::Refused, now);
+                    self.decisions.push_back((*id, AdmissionResult::Refused));
                     return false;
                 }
                 expected_start += time_per_wake;
@@ -157,7 +162,7 @@ impl Admission {
     }
 
     /// Returns the next queued wake that has been admitted or refused.
-    pub fn poll_decision(&mut self) -> Option<(DatabaseId, Verdict)> {
+    pub fn poll_decision(&mut self) -> Option<(DatabaseId, AdmissionResult)> {
         self.decisions.pop_front()
     }
 
@@ -172,9 +177,9 @@ impl Admission {
                 .wakes
                 .get_mut(&id)
                 .expect("a queued database has a wake");
-            (wake.verdict, wake.since) = (Verdict::Admitted, now);
+            (wake.verdict, wake.since) = (AdmissionResult::Admitted, now);
             queue.running_count += 1;
-            self.decisions.push_back((id, Verdict::Admitted));
+            self.decisions.push_back((id, AdmissionResult::Admitted));
         }
     }
 }

@@ -39,7 +39,7 @@ use std::time::Duration;
 
 use tenure_protocol::{DatabaseId, NodeId};
 
-pub use admission::{Admission, Verdict};
+pub use admission::{Admission, AdmissionResult};
 pub use autoscaler::{Autoscaler, LoadReports, SAMPLE_INTERVAL};
 pub use calls::{Call, CallId, Reply};
 pub use failure_detector::{

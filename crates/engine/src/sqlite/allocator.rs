@@ -92,7 +92,7 @@ pub(super) fn install_allocator() -> Result<(), EngineError> {
 fn can_grow(task: &Task, size: usize) -> bool {
     !is_stack_exhausted()
         && !task.usage.must_refuse_allocation(size)
-        && task.context.sqlite_account.has_room_for(size)
+        && task.context.sqlite_account.has_capacity_for(size)
         || handle_shortage(task, size)
 }
 
