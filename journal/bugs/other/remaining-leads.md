@@ -54,6 +54,7 @@ Testers of the operator's commands, of worker threads and of handoffs found thes
 
 | Finding | Note |
 | --- | --- |
-| Overloaded handoff benchmarks had one to three needless `40001` | They were not traced, and may be [this bug](../replay-and-locks/exemption-outlives-transaction.md) |
 | A sorting query that stays on the writer's thread took 3.5-5 s beside a busy neighbour, and 140 ms on a worker | Probably the stall budget |
-| `tenure-bench commit` ends with `ESRCH` when a node restarts | It reads that process's CPU time |
+| A branch gets 503 after 5 s while its uploader is cut off | It does not follow the upload to the other page server |
+| Test clusters had no leader, without a fault, at a load average of about 150 | Not traced |
+| After a wake overtakes a stop, the controller can warn that the log ends before a committed LSN | The stop's flush arrives late. Nothing is lost |
