@@ -20,6 +20,8 @@ use crate::snapshot::Snapshot;
 const MAX_READ_RETRY_COUNT: usize = 8;
 /// A read lasts at most this many wait timeouts, since the progress may be that of others.
 const MAX_WAIT_COUNT: usize = 12;
+/// A database with this many records that are not in a layer is busy.
+const MIN_BUSY_RECORD_COUNT: u64 = 512;
 
 /// What a read needs from its snapshot.
 #[derive(Debug)]
@@ -29,6 +31,14 @@ pub struct ReadTarget {
     /// The read may use any LSN from `min_lsn` through `max_lsn`.
     pub min_lsn: Lsn,
     pub max_lsn: Lsn,
+}
+
+/// The startup image of a busy database is for a failover that many requests wait for.
+fn choose_queue(class: ReadClass, unuploaded_record_count: u64) -> ReadClass {
+    match class {
+        ReadClass::Wake if unuploaded_record_count >= MIN_BUSY_RECORD_COUNT => ReadClass::Miss,
+        class => class,
+    }
 }
 
 impl Handler {
@@ -154,9 +164,13 @@ impl Handler {
             if lsn < oldest_lsn {
                 return Err(PageServerError::NotRetained { lsn, oldest_lsn });
             }
+            let class = choose_queue(
+                target.class,
+                lsn.0.saturating_sub(snapshot.index.get_end_lsn().0),
+            );
             let permit = timeout(
                 wait_timeout,
-                self.scheduler.request_permit(database.id, target.class)?,
+                self.scheduler.request_permit(database.id, class)?,
             )
             .await;
             let Ok(Ok(permit)) = permit else {
@@ -182,6 +196,26 @@ impl Handler {
                 tracing::warn!(database = %database.id, %lsn, %error, "a read failed");
                 return Err(error.into());
             }
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use ReadClass::{Miss, Prefetch, Wake};
+
+    use super::*;
+
+    #[test]
+    fn only_the_startup_image_of_a_busy_database_changes_its_queue() {
+        for (record_count, expected) in [
+            (100, [Miss, Wake, Prefetch]),
+            (1000, [Miss, Miss, Prefetch]),
+        ] {
+            assert_eq!(
+                [Miss, Wake, Prefetch].map(|class| choose_queue(class, record_count)),
+                expected
+            );
         }
     }
 }
