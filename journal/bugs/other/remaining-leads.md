@@ -46,9 +46,11 @@ The [runs of mass failovers](../../decisions/control-plane/mass-failovers.md) le
 
 | Finding | Note |
 | --- | --- |
-| On one overloaded cluster, hot databases waited up to 47 s after a zone's pause, and two handoffs never froze | No profile of their nodes was kept |
-| A restarted page server did not register within 60 s, once in `single_losses_are_invisible_1` | The test had almost no CPU, at a load average of up to 320. An acceptor was down |
-| A restarted page server takes 25 to 37 s to register with 50,000 databases awake | It checks each of them in the store first |
+| A zone's pause soon after another zone's restart delayed clients for 6 to 21 s | Empty caches in front of a saturated store. In one run the leader also lost its leadership meanwhile, which was not traced |
+| The controllers' memory grew by 7 MiB a minute at the end of [a soak](../../measurements/fleet-targets.md#soak) | No heap profile was taken |
+| Page servers log thousands of "another process published a newer index" after mass failovers | Probably the queued uploads of replaced uploaders. No history had a wrong answer |
+| After a wake has ended a stop, its late `Flush` logs that the acceptors' log lacks a committed LSN | Nothing is lost |
+| A branch gets 503 after 5 s if its ancestor's uploader is cut off | It does not try the other page server |
 
 Testers of the operator's commands, of worker threads and of handoffs found these, which have no test:
 

@@ -34,8 +34,32 @@ The hot load is open, so its waits include the backlog. The pauses lasted 9 and 
   In the second, that rate may be the window of 512 divided by the latency of a failover.
 - The second cluster is not comparable. Some of its processors were older, one load machine stalled for up to 44 s without any fault, and commits still took 180 ms at its end.
   Its build also had a bug, which delayed a held command's lookup by up to half a second.
-- **Its hot databases' waits are unexplained,** as are two of its ten final handoffs, which were still preparing after 30 s. The store's filer used 5.5 of 8 cores before the first fault,
+- Its hot databases' waits were [explained later](#the-long-waits), as were two of its ten final handoffs, which were still preparing after 30 s. The store's filer used 5.5 of 8 cores before the first fault,
   and the restarted page servers took 25 to 37 s to register. So the second fault left many databases a cold page server in front of a slow store. Larger databases now get a new uploader without pacing; that is not measured.
+
+## The long waits
+
+One machine reproduced them with 50,000 databases: 13 s after a pause, with 13 cores on the page servers and 1.4 on the leader. **So the leader was not the limit.**
+[Background uploads starved the reads](../../bugs/shared-resources/uploads-starve-failovers.md). [Slow registration](../../bugs/store-and-disk-identity/slow-registration.md) and
+[the stuck handoffs](../../bugs/other/candidate-check-with-jitter.md) were separate bugs.
+
+A third cluster of 37 machines ran the same load once for each build, in the order 1, 0, 2, 3, 4. Each fault lasted 12 s, and they were 50 s apart. No history had a wrong answer, and every requested handoff completed.
+
+| Longest wait, s | Zones | Kill: quiet | Kill: hot | Pause: quiet | Pause: hot |
+| --- | --- | --- | --- | --- | --- |
+| 0. Before | a, c | 6.3 | 6.6 | 27.1 | 25.1 |
+| 1. Background loads and uploads run 32 at a time; quick registration | a, b | 6.3 | 12.9 | 14.2 | 10.1 |
+| 2. Also: larger databases first, passes in order of arrival, a share for prefetch, and a slow failover keeps its slot for 3 s | a, c | 4.0 | 4.1 | 20.6 | 18.3 |
+| 3. As 2, and background work waits up to 3 s while all read slots are busy. **Dropped** | a, c | 4.9 | 4.6 | 19.7 | 19.3 |
+| 4. As 2, and a busy database's startup image queues with the misses. **Chosen** | c, b | 3.9 | 3.3 | 4.4 | 5.7 |
+
+- **The last row's gain is not separated from its zones.** The faults follow the leader, and the machines differ in speed. Only rows 0, 2 and 3 compare directly.
+- Row 1 doubled the hot databases' wait after a kill. They recovered when the queue of wakes ended, which suggested their starved prefetch.
+- In row 3, the restarted page servers read about 1,900 objects a second each, and refused reads after 5 s in their queues. The store was serving about 18,000 requests a second before the fault.
+  The leader's machine used 6.5 of 8 cores, of which the controller had 1.6, and it lost its leadership after 18 s.
+- In row 4, the verdicts came after 1.4 s, and then 2,700 writers were replaced a second, while 1,700 to 2,400 new clients began to wait.
+
+Not built: warming a restarted page server's cache, and startup pages in every index, which would save a failover's reads of the store.
 
 ## Wakes
 
