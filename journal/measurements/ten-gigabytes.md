@@ -25,6 +25,19 @@ This is one run, before the last three changes: pages overwritten in place, read
 
 The peak on disk was 47.8 GB, in `VACUUM`, with 21.3 GB of spill. The acceptors never had over 0.4 GB together.
 
+A second run, of 3b96429a with all changes, passed too. Its load average was 2-53, so the differences are not those changes' alone.
+
+| Step | Time, s | Slowest update |
+| --- | --- | --- |
+| Load; a cold scan | 188; 29 | |
+| `CREATE INDEX`; the partial index | 43; 53 | 51 ms; 119 ms |
+| `DROP COLUMN` | 136 | All of that time |
+| The `UPDATE` | 605 | Nearly all of that time |
+| `VACUUM` | 255 | All of that time |
+| Export | 60 | |
+
+It peaked at 49.9 GB on disk, and the export at 21.4 GB in memory.
+
 ## A concurrent index build
 
 1,000 open-loop updates a second of the indexed column, by a skewed key, timed from their scheduled arrival. Builds alternated with one PostgreSQL 15
