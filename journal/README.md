@@ -36,9 +36,11 @@ The [docs](../docs) describe the present. The bugs' causes are model-labelled. `
 - [Huge pages on compute](decisions/engine/huge-pages.md)
 - [Notifications are a queue in the writer's memory, which sessions read by position](decisions/engine/notifications.md)
 - [Warming a writer that has no predecessor](decisions/engine/prefetch.md)
+- [Short reads that miss the cache](decisions/engine/read-misses.md)
 - [Read-only logins and the size limit](decisions/engine/read-only-logins-and-size-limit.md)
 - [CPU for each request outside the engine](decisions/engine/request-cpu.md)
 - [Isolating tenants that share a process](decisions/engine/tenant-isolation.md)
+- [How many short reads go to a worker](decisions/engine/worker-batch-length.md)
 - [Reads on worker threads](decisions/engine/worker-threads.md)
 - [Writes that miss the cache](decisions/engine/write-misses.md)
 - [The writer's cache misses](decisions/engine/writer-cache-misses.md)
@@ -112,6 +114,7 @@ The [docs](../docs) describe the present. The bugs' causes are model-labelled. `
 - [Who owns the object store, and what shows a deletion](decisions/storage/store-ownership.md)
 - [Requests to the object store](decisions/storage/store-requests.md)
 - [Stored formats apart from wire formats](decisions/storage/stored-formats.md)
+- [Disk space and time for rewriting 10 GB](decisions/storage/ten-gigabyte-rewrites.md)
 - [Uploads beside commits](decisions/storage/upload-pacing.md)
 
 ## decisions/testing
@@ -131,6 +134,7 @@ The [docs](../docs) describe the present. The bugs' causes are model-labelled. `
 - [Why write buffers fell behind on a hot row](decisions/transactions/hot-row.md)
 - [Interactive transactions across a network](decisions/transactions/interactive-transactions.md) (superseded)
 - [Where a transaction's isolation level is chosen](decisions/transactions/isolation-settings.md)
+- [Lock holders run before the turn](decisions/transactions/lock-holder-priority.md)
 - [Why a backlog never cleared](decisions/transactions/lock-queues.md)
 - [One lock table for keys, tables and reads](decisions/transactions/lock-table.md)
 - [Locking a row when the query returns it](decisions/transactions/locking-clauses.md)
@@ -146,19 +150,27 @@ The [docs](../docs) describe the present. The bugs' causes are model-labelled. `
 
 - [What limits the application load](measurements/application-load.md)
 - [Audit of the assumptions about SQLite, the protocol, `openraft`, `object_store` and S3](measurements/assumptions-audit.md)
+- [Against the baseline and PostgreSQL 18](measurements/baseline-comparison.md)
 - [The baseline](measurements/baseline.md)
 - [What a commit costs outside the engine](measurements/commit-wakeups.md)
 - [What the fixes on the commit and handoff paths cost](measurements/correctness-costs.md)
 - [Measurements of earlier builds](measurements/earlier-measurements.md)
+- [The final check of cluster version 5](measurements/final-check-of-version-5.md)
+- [73034af7 against the last release and PostgreSQL 18](measurements/final-comparison.md)
 - [The promises at e82037e6, under faults and load](measurements/final-promise-check.md)
+- [The soak, and the fleet's latency targets](measurements/fleet-targets.md)
 - [Who times a handoff's phases](measurements/handoff-timeline.md)
 - [The fixed hot row against the last release](measurements/hot-row-comparison.md)
+- [Interfaces, database sizes and faults at the peak](measurements/interfaces-and-faults.md)
 - [Runs that are newer than the published figures](measurements/latest-runs.md)
+- [Fuzzing and reading of the code since 48f26e56](measurements/new-code-check.md)
 - [Speed against the baseline, and the peak on many machines](measurements/peak.md)
 - [Auditing the promises](measurements/promise-audit.md)
+- [What separates each speed target from its roofline](measurements/roofline.md)
 - [23ea805 against 765b528](measurements/round-comparison.md)
 - [An independent check of routines, types and notifications](measurements/routines-types-notifications-check.md)
 - [An independent check of the changes to stored data](measurements/stored-data-check.md)
+- [A database of 10 GB](measurements/ten-gigabytes.md)
 - [300 handoffs under application traffic](measurements/three-hundred-handoffs.md)
 - [Worker threads and a cheaper commit path against the last release](measurements/worker-threads-comparison.md)
 - [Audit of transactions as write buffers](measurements/write-buffer-audit.md)
@@ -244,16 +256,20 @@ The [docs](../docs) describe the present. The bugs' causes are model-labelled. `
 ## bugs/other
 
 - [An autocommit `nextval` got `40001`](bugs/other/autocommit-sequence-conflict.md)
+- [A restarted node ended the benchmark](bugs/other/benchmark-restarted-node.md)
 - [A branch of the head lacked a commit, and other branches were refused](bugs/other/branch-head.md)
+- [A handoff's candidate never passed its link check](bugs/other/candidate-check-with-jitter.md)
 - [A candidate missed a form that deaca46 wrote after its scan](bugs/other/candidate-misses-later-form.md)
 - [Some certificates failed every libpq login](bugs/other/channel-binding-hash.md)
 - [An export contained deleted rows](bugs/other/export-contains-deleted-rows.md)
+- [An index on a stored function failed on a large table](bugs/other/function-in-concurrent-index.md)
 - [A failed HTTP request kept some of its rows](bugs/other/http-error-after-partial-write.md)
 - [A forwarded admin call ran after its 503](bugs/other/late-admin-call.md)
 - [A name could denote another relation than in PostgreSQL](bugs/other/late-bound-names.md)
 - [Savepoint names differed after 63 bytes](bugs/other/long-savepoint-name.md)
 - [One lost database of an earlier release kept every page server down](bugs/other/lost-database-of-earlier-release.md)
 - [Derived columns and definitions lost their user's type](bugs/other/lost-user-types.md)
+- [Three misleading reports to operators](bugs/other/misleading-operator-reports.md)
 - [A new leader refused a forwarded change after it had answered a read](bugs/other/new-leader-refuses-change.md)
 - [A command's error lacked the controllers' notices](bugs/other/refusal-without-notices.md)
 - [Suspected bugs without a confirmed cause](bugs/other/remaining-leads.md)
@@ -275,12 +291,14 @@ The [docs](../docs) describe the present. The bugs' causes are model-labelled. `
 - [An autocommit FOR SHARE SKIP LOCKED skipped a shared row](bugs/replay-and-locks/autocommit-share-skips-shared-row.md)
 - [`TRUNCATE` and `REINDEX` ran beside other writers](bugs/replay-and-locks/buffered-truncate-and-reindex.md)
 - [The rows of a canceled query were never validated](bugs/replay-and-locks/canceled-read-not-validated.md)
+- [A statement that was canceled during a handoff kept its locks](bugs/replay-and-locks/canceled-step-keeps-locks.md)
 - [Three more bugs in declared cursors](bugs/replay-and-locks/cursor-check-after-failed-replay.md)
 - [A cursor ignored SKIP LOCKED after its first fetch](bugs/replay-and-locks/cursor-ignores-skip-locked.md)
 - [A locking cursor lost a row whose primary key changed](bugs/replay-and-locks/cursor-lost-a-moved-row.md)
 - [A cursor saw commits after its DECLARE](bugs/replay-and-locks/cursor-snapshot.md)
 - [A portal with a fetch size of 1 returned a later commit](bugs/replay-and-locks/cursor-unhashed-rows.md)
 - [An acceptor whose logs were removed blocked every restore](bugs/replay-and-locks/emptied-acceptor-blocks-restore.md)
+- [An exemption from a read lock outlived its transaction](bugs/replay-and-locks/exemption-outlives-transaction.md)
 - [Two small differences in locks](bugs/replay-and-locks/failed-block-keeps-locks.md)
 - [A failed advisory lock call kept its effect](bugs/replay-and-locks/failed-lock-call-has-effect.md)
 - [A failed query behind another result caused a false 40001](bugs/replay-and-locks/failed-query-digest.md)
@@ -289,16 +307,19 @@ The [docs](../docs) describe the present. The bugs' causes are model-labelled. `
 - [A read that outlasted an abandoned handoff lost its transaction](bugs/replay-and-locks/late-read-after-a-thaw.md)
 - [Two first statements deadlocked on one key range](bugs/replay-and-locks/listed-and-unlisted-deadlock.md)
 - [A locking cursor returns a row that its transaction has deleted (open)](bugs/replay-and-locks/locking-cursor-returns-deleted-row.md)
+- [A long statement got `40P01` instead of restarting](bugs/replay-and-locks/long-statement-deadlock.md)
 - [A gateway that missed a failover blocked every advisory lock call](bugs/replay-and-locks/missed-failover-blocks-advisory-locks.md)
 - [A view with a parenthesized join failed every rename](bugs/replay-and-locks/nested-join-blocks-rename.md)
 - [Two inserts of NULL into a unique column conflicted](bugs/replay-and-locks/null-key-read.md)
 - [A deadlock of two exclusive requests was not detected](bugs/replay-and-locks/overtaking-waiter-hid-deadlock.md)
 - [A plain read got `55P03` for a predicted lock](bugs/replay-and-locks/predicted-lock-caused-timeout.md)
+- [A predicted lock expired while its reply waited for the log](bugs/replay-and-locks/predicted-lock-expired-at-the-gate.md)
 - [A query showed writes that a savepoint had undone](bugs/replay-and-locks/private-pages-after-a-wait.md)
 - [ORDER BY random() FOR UPDATE locked other rows than it returned](bugs/replay-and-locks/random-choice-locks-other-rows.md)
 - [A key range did not exclude locks on its rows](bugs/replay-and-locks/range-lock-ignores-row-locks.md)
 - [A key range used another time zone than its statement](bugs/replay-and-locks/range-lock-time-zone.md)
 - [READ COMMITTED used one snapshot](bugs/replay-and-locks/read-committed-used-one-snapshot.md)
+- [Reads of definitions were both too wide and incomplete](bugs/replay-and-locks/reads-of-definitions.md)
 - [A rebuilt transaction committed other rows than its client had read](bugs/replay-and-locks/rebuild-changes-rows.md)
 - [Rebuilds after a handoff caused a statement timeout](bugs/replay-and-locks/rebuild-exceeds-gateway-timeout.md)
 - [The work that a handoff deferred had no bound](bugs/replay-and-locks/rebuild-waits.md)
@@ -324,7 +345,9 @@ The [docs](../docs) describe the present. The bugs' causes are model-labelled. `
 - [A handoff gave a first statement an old snapshot](bugs/replay-and-locks/suspended-first-snapshot.md)
 - [A trigger's DELETE ignored row locks](bugs/replay-and-locks/trigger-delete-ignores-locks.md)
 - [A trigger's query took no lock on its statement's table](bugs/replay-and-locks/trigger-query-takes-no-lock.md)
+- [An undone `DROP COLUMN` counted as a read of its table](bugs/replay-and-locks/undone-drop-column-is-a-read.md)
 - [A write that waited for a schema change got `40001`](bugs/replay-and-locks/undone-schema-read.md)
+- [Undone statements failed a commit under `optimistic`](bugs/replay-and-locks/undone-statements-fail-optimistic-commit.md)
 - [Large locking clauses deadlock without a common row (partly fixed)](bugs/replay-and-locks/unlisted-range-false-deadlock.md)
 - [Two large updates passed a row lock to each other for ever](bugs/replay-and-locks/unlisted-range-livelock.md)
 - [A rollback past a schema change left reads unlocked](bugs/replay-and-locks/unlocked-reads-after-exclusive-rollback.md)
@@ -370,6 +393,7 @@ The [docs](../docs) describe the present. The bugs' causes are model-labelled. `
 - [A new increment gave another next value than PostgreSQL](bugs/sequences/increment-change.md)
 - [Another session's open insert changed what an INSERT stored](bugs/sequences/last-insert-rowid-in-insert.md)
 - [A rolled-back move to bigint exhausted the old sequence](bugs/sequences/migration-keeps-id-floor.md) (superseded)
+- [`nextval` conflicted with a change of another table](bugs/sequences/nextval-conflicts-with-schema-change.md)
 - [Reading a table with a `nextval` default counted as a write](bugs/sequences/reads-counted-as-writes.md)
 - [A rollback took back generated ids and setval](bugs/sequences/rollback-reissues-id.md) (superseded)
 - [A rollback freed the ids of a temp table](bugs/sequences/rollback-reissues-temp-id.md) (superseded)
@@ -440,6 +464,7 @@ The [docs](../docs) describe the present. The bugs' causes are model-labelled. `
 - [Batched updates took row locks without a limit](bugs/shared-resources/unbounded-row-locks.md)
 - [A deadlock of two large updates stalled the compute node](bugs/shared-resources/unlisted-range-deadlock-stall.md)
 - [Clients that did not read ended the gateway](bugs/shared-resources/unread-output-memory.md)
+- [Background uploads starved the reads of failovers](bugs/shared-resources/uploads-starve-failovers.md)
 
 ## bugs/sql-semantics
 
@@ -452,6 +477,7 @@ The [docs](../docs) describe the present. The bugs' causes are model-labelled. `
 - [`COPY` stored values in other columns after a concurrent migration](bugs/sql-semantics/copy-during-migration.md)
 - [`COPY` fired triggers and checked keys before its last row](bugs/sql-semantics/copy-events-before-last-row.md)
 - [`COPY` stored other values than PostgreSQL around line endings](bugs/sql-semantics/copy-line-endings.md)
+- [Routines, triggers and keys differed from PostgreSQL without an error](bugs/sql-semantics/definitions-follow-the-caller.md)
 - [An argument of `EXECUTE` could name a column](bugs/sql-semantics/execute-argument-scope.md)
 - [A handoff revealed an error that a handler catches](bugs/sql-semantics/interrupt-reveals-handled-error.md)
 - [The interval `1_` was refused](bugs/sql-semantics/interval-punctuation.md)
@@ -467,6 +493,7 @@ The [docs](../docs) describe the present. The bugs' causes are model-labelled. `
 - [A random value was drawn too rarely or too often](bugs/sql-semantics/random-evaluation-count.md)
 - [Rare forms of SQL silently differed from PostgreSQL](bugs/sql-semantics/rare-sql-forms.md)
 - [Regular expression groups, and six smaller wrong answers](bugs/sql-semantics/regexp-groups-and-records.md)
+- [A rename and an import failed without need](bugs/sql-semantics/rename-and-import-refusals.md)
 - [A routine's statements shared one snapshot](bugs/sql-semantics/routine-shares-snapshot.md)
 - [A catalog query with OR returned no rows](bugs/sql-semantics/row-source-arguments-tested-again.md)
 - [postgres.js reordered two writes after an outdated literal](bugs/sql-semantics/stale-literal-retry.md)
@@ -475,6 +502,7 @@ The [docs](../docs) describe the present. The bugs' causes are model-labelled. `
 - [A view locked nothing beside a row of its table](bugs/sql-semantics/view-beside-its-table.md)
 - [A write to a view reported no rows](bugs/sql-semantics/view-row-count.md)
 - [Volatile calls ran for other rows, and in another order, than in PostgreSQL](bugs/sql-semantics/volatile-call-count-and-order.md)
+- [A volatile function missed its statement's earlier writes](bugs/sql-semantics/volatile-call-misses-earlier-writes.md)
 - [Two parts of a `WITH` statement changed one row](bugs/sql-semantics/with-changes-row-twice.md)
 
 ## bugs/store-and-disk-identity
@@ -550,6 +578,7 @@ The [docs](../docs) describe the present. The bugs' causes are model-labelled. `
 - [Removing a skipped database destroyed its branches](bugs/store-and-disk-identity/skipped-ancestor.md)
 - [A skipped branch lost its ancestor's layers](bugs/store-and-disk-identity/skipped-branch-layers.md)
 - [A slow listing, or writing only bundles, hid a rollback of the store](bugs/store-and-disk-identity/slow-listing-hides-rollback.md)
+- [A restarted page server stayed down for half a minute or more](bugs/store-and-disk-identity/slow-registration.md)
 - [A full disk left the empty catalog's id on an acceptor](bugs/store-and-disk-identity/stale-cluster-id-on-full-disk.md)
 - [A database with a damaged index could not finish a stop](bugs/store-and-disk-identity/stop-with-damaged-index.md)
 - [Ignored conditions and late writes in the object store](bugs/store-and-disk-identity/store-assumptions.md)

@@ -56,3 +56,7 @@ Three alternating runs of 12 handoffs on an idle 32-core virtual machine, with a
 
 **Neither change shows a gain in these waits, and the probes' target of 5 ms is missed.** The preparation was wrongly blamed for it: a probe's longest wait is
 the switch. That gap has the transfer and the election, the gateways' release, the successor's first turn on cold caches, and a round. Its roofline is 2 ms.
+
+## The first run's command on e5082f45
+
+One run, with no other cluster on the machine. As median / p99 in ms, probes waited 7.8 / 5,817 (5.5 / 5,780 without a handoff), and any statement 40 / 7,409 (31 / 7,505).
