@@ -26,10 +26,11 @@ typedef struct MergedCursor MergedCursor;
 enum CursorOperation {
   MERGE_FIRST, MERGE_LAST, MERGE_NEXT, MERGE_PREVIOUS, MERGE_RESTORE, MERGE_CLEAR, MERGE_FINISH_SEEK,
   MERGE_TEST_EMPTY, MERGE_LARGEST_ROWID, MERGE_DELETE, MERGE_CHECK_DUPLICATE, MERGE_LOCK_KEY_CHANGE,
-  MERGE_LOCK_UPSERT_TARGET, MERGE_REPORT_READS
+  MERGE_LOCK_UPDATE_TARGET, MERGE_LOCK_DELETE_TARGET, MERGE_REPORT_READS
 };
 enum FilterHint { FILTER_START, FILTER_EQUAL, FILTER_LESS, FILTER_AT_MOST, FILTER_GREATER, FILTER_AT_LEAST };
 #define MAX_FILTER_VALUE_COUNT 1024
+enum EntryUse { ENTRY_PARENT, ENTRY_DELETED, ENTRY_UPDATED };
 enum HookMode { HOOK_NONE, HOOK_BUFFER, HOOK_PAGES, HOOK_CHECKED_PAGES };
 
 int tenure_open_cursor(void *pHook, Pgno, int isWrite, BtCursor *pStored, void **ppState);
@@ -45,7 +46,7 @@ void tenure_add_filter_bound(void *pState, int eHint, UnpackedRecord *pRegisters
 int tenure_count_added_entries(void *pState, i64*);
 int tenure_prepare_page_write(void *pHook, Pgno);
 int tenure_check_new_entry(void *pHook, Pgno, i64, const void *pIndexRecord);
-int tenure_check_stored_entry(void *pHook, Pgno, BtCursor*, int isDeleted);
+int tenure_check_stored_entry(void *pHook, Pgno, BtCursor*, enum EntryUse);
 void tenure_set_new_key(void *pHook, const void *pRecord, int nRecord);
 int tenure_record_page_delete(void *pHook, Pgno, BtCursor*);
 void tenure_begin_statement(void *pHook, int iSavepoint);
@@ -181,17 +182,17 @@ static int hookedEof(BtCursor *pCur){
   return sqlite3BtreeEof(pCur);
 }
 
-/* Precedes the deletion of a real cursor's entry, or follows a seek that has found a parent's. */
-static int checkStoredEntry(BtCursor *pCur, int isDeleted){
+/* Precedes the deletion or the update of a real cursor's entry, or follows a seek that has found a parent's. */
+static int checkStoredEntry(BtCursor *pCur, enum EntryUse eUse){
   int rc = restoreCursorPosition(pCur);
   if( rc || pCur->eState!=CURSOR_VALID ) return rc;
-  return tenure_check_stored_entry(pCur->pBtree->pTreeHook, pCur->pgnoRoot, pCur, isDeleted);
+  return tenure_check_stored_entry(pCur->pBtree->pTreeHook, pCur->pgnoRoot, pCur, eUse);
 }
 
 /* Follows a seek of a real cursor, and returns its result. */
 static SQLITE_INLINE int checkParent(BtCursor *pCur, int rc, const int *pRes){
   if( (pCur->hints & BTREE_KEY_SHARE)==0 || rc || *pRes || !checksLocks(pCur) ) return rc;
-  return checkStoredEntry(pCur, 0);
+  return checkStoredEntry(pCur, ENTRY_PARENT);
 }
 
 static SQLITE_INLINE int hookedTableMoveto(BtCursor *pCur, i64 iRowid, int bias, int *pRes){
@@ -235,7 +236,7 @@ static int checkDuplicate(BtCursor *pCur){
 /* Precedes an update that changes a unique key of the cursor's row. */
 static int lockKeyChange(BtCursor *pCur){
   if( pCur->pMerged ) return operateCursor(pCur, MERGE_LOCK_KEY_CHANGE);
-  return checksLocks(pCur) ? checkStoredEntry(pCur, 1) : SQLITE_OK;
+  return checksLocks(pCur) ? checkStoredEntry(pCur, ENTRY_DELETED) : SQLITE_OK;
 }
 
 /* Directly precedes the deletion of a row that an update will insert again with the key in pRecord. */
@@ -243,9 +244,10 @@ static void setNewKey(BtCursor *pCur, const Mem *pRecord){
   if( pCur->pMerged || checksLocks(pCur) ) tenure_set_new_key(pCur->pBtree->pTreeHook, pRecord->z, pRecord->n);
 }
 
-/* Precedes the WHERE of an upsert that has found the cursor's row. */
-static int lockUpsertTarget(BtCursor *pCur){
-  return pCur->pMerged ? operateCursor(pCur, MERGE_LOCK_UPSERT_TARGET) : SQLITE_OK;
+/* Precedes the WHERE of an upsert or a BEFORE trigger, which decides whether the cursor's row is written. */
+static int lockTargetRow(BtCursor *pCur, int mayRemoveKey){
+  if( pCur->pMerged ) return operateCursor(pCur, mayRemoveKey ? MERGE_LOCK_DELETE_TARGET : MERGE_LOCK_UPDATE_TARGET);
+  return checksLocks(pCur) ? checkStoredEntry(pCur, mayRemoveKey ? ENTRY_DELETED : ENTRY_UPDATED) : SQLITE_OK;
 }
 
 /* Makes the cursors that stay open, such as a portal's, report what they have read so far. */
@@ -371,7 +373,7 @@ static int hookedInsert(BtCursor *pCur, const BtreePayload *pX, int flags, int s
 static int hookedDelete(BtCursor *pCur, u8 flags){
   int rc;
   if( pCur->pMerged==0 ){
-    rc = checksLocks(pCur) ? checkStoredEntry(pCur, 1) : SQLITE_OK;
+    rc = checksLocks(pCur) ? checkStoredEntry(pCur, ENTRY_DELETED) : SQLITE_OK;
     if( rc==SQLITE_OK && checksLocks(pCur) && pCur->eState==CURSOR_VALID ){
       rc = tenure_record_page_delete(pCur->pBtree->pTreeHook, pCur->pgnoRoot, pCur);
     }

@@ -95,7 +95,8 @@ static void queueChildCheck(Parse *pParse, FKey *pFKey, ChildWrite write){
   int isOwnAction = isKeyAction(pParse)
       && (pParse->pTrigCoded==pFKey->apTrigger[0] || pParse->pTrigCoded==pFKey->apTrigger[1]);
   pKey->hasChildUpdates |= write.regOld!=0;
-  pKey->nChildWrite += pParse->pTrigCoded && !isOwnAction ? 2 : 1;
+  /* An UPDATE can move a row to the identity of one that it has yet to visit. */
+  pKey->nChildWrite += write.isMoved || (pParse->pTrigCoded && !isOwnAction) ? 2 : 1;
 
   int regArgs = allocateRegisters(pParse, 3);
   int lblChanged = sqlite3VdbeMakeLabel(pParse), lblCheck = sqlite3VdbeMakeLabel(pParse);
@@ -161,9 +162,7 @@ static void queueChildChecks(Parse *pParse, Table *pTab, int *aChange, ChildWrit
     for(pFKey=pTab->u.tab.pFKey; pFKey->pNextFrom!=pPrevious; pFKey=pFKey->pNextFrom){}
     write.isAssigned =
         !aChange || pParse->mayChangeAnyKey || fkChildIsModified(pTab, pFKey, aChange, write.isMoved);
-    if( !isSetNullAction(pParse, pFKey) && (write.isAssigned || hasParentKey(pParse, pFKey)) ){
-      queueChildCheck(pParse, pFKey, write);
-    }
+    if( write.isAssigned || hasParentKey(pParse, pFKey) ) queueChildCheck(pParse, pFKey, write);
   }
 }
 
@@ -283,7 +282,9 @@ static int tenureQueueTrigger(Parse *pParse, Trigger *pTrigger, Table *pTab, int
   getKeyProgram(pParse)->hasTriggerEvents = 1;
   for(int isNew=0; isNew<=pRow->isUpdate; isNew++){
     int iBase = isNew * (pTab->nCol+1);
-    addEventValue(pParse, pHandler, iBase + getImageOffset(pTab, getIdentityColumn(pTab, 0)));
+    /* The mask omits the rowid, and an event needs at least one value. Of a table without rowids, a DELETE
+    ** loads only that register, and an UPDATE only the primary key. */
+    addEventValue(pParse, pHandler, pRow->isUpdate ? iBase + getImageOffset(pTab, getIdentityColumn(pTab, 0)) : 0);
     for(int iCol=0; iCol<pTab->nCol; iCol++){
       if( (pCode->aColmask[isNew] & COLUMN_MASK(iCol))==COLUMN_MASK(iCol) ){
         addEventValue(pParse, pHandler, iBase + getImageOffset(pTab, iCol));

@@ -14,6 +14,7 @@ enum { DEQUEUED_NONE, DEQUEUED_EVENT, DEQUEUED_VIOLATION };
 int tenure_enqueue_event(void **ppQueue, KeyEvent, _Bool isTrigger);
 int tenure_write_child(void **ppQueue, void *pChecks, const KeyDescription*,
     KeyEvent oldRow, KeyEvent newRow, _Bool isChanged, _Bool isTracked, _Bool canLoseParent);
+int tenure_find_queued_check(void *pQueue, KeyEvent, _Bool *pIsFound);
 _Bool tenure_is_check_deferred(void *pChecks, const KeyDescription*, int eCheck);
 int tenure_report_violation(
     void **ppQueue, void *pChecks, const KeyDescription*, KeyEvent, int eCheck, _Bool isChild);
@@ -33,7 +34,9 @@ void tenure_set_deferred_checks(sqlite3 *db, void *pChecks, void *pEvents){
 /* The next execution leaves the events at its end to tenure_release_events(), which must follow its reset. */
 void tenure_hold_events(sqlite3_stmt *pStmt){
   KeyProgram *pProgram = ((Vdbe*)pStmt)->pKeyProgram;
-  if( pProgram ) pProgram->holdsEvents = 1;
+  if( !pProgram || pProgram->holdsEvents ) return;
+  pProgram->holdsEvents = 1;
+  ((Vdbe*)pStmt)->db->nEventHolder++;
 }
 
 /* Unless isUndone, executes the statement from its last dispatch on. Returns the result of sqlite3_step(). */
@@ -42,6 +45,7 @@ int tenure_release_events(sqlite3_stmt *pStmt, _Bool isUndone){
   KeyProgram *pProgram = p->pKeyProgram;
   if( !pProgram ) return SQLITE_DONE;
   void *pQueue = pProgram->pHeldQueue;
+  p->db->nEventHolder -= pProgram->holdsEvents;
   pProgram->holdsEvents = pProgram->hasNewEvents = 0;
   pProgram->pHeldQueue = 0;
   if( !pQueue ) return SQLITE_DONE;
@@ -123,6 +127,37 @@ static int isKeyTracked(QueuedKey *pKey){
   return pKey->hasChildUpdates && pKey->nChildWrite>1;
 }
 
+/* Sets *pIsFound if a statement other than p has queued the check of pKey for the row whose identity is in oldRow. */
+static int findOuterCheck(Vdbe *p, QueuedKey *pKey, KeyEvent oldRow, _Bool *pIsFound){
+  int rc = SQLITE_OK, nLeft = p->db->nVdbeActive + p->db->nEventHolder;
+  for(Vdbe *v=p->db->pVdbe; v && nLeft>1 && !rc; v=v->pVNext){
+    KeyProgram *pProgram = v->pKeyProgram;
+    if( v==p ) continue;
+    nLeft -= v->eVdbeState==VDBE_RUN_STATE;
+    if( !pProgram ) continue;
+    nLeft -= pProgram->holdsEvents;
+    void *pQueue = v->pKeyQueue ? v->pKeyQueue : pProgram->pHeldQueue;
+    for(QueuedKey *pOther=pProgram->pKeys; pQueue && pOther; pOther=pOther->pNext){
+      if( !pOther->pChildCheck || strcmp(pOther->description.zSignature, pKey->description.zSignature) ) continue;
+      oldRow.iHandler = pOther->pChildCheck->iIndex;
+      rc = tenure_find_queued_check(pQueue, oldRow, pIsFound);
+    }
+  }
+  return rc;
+}
+
+/* aArg has the operands of KEY_OP_WRITE_CHILD. */
+static int writeChild(Vdbe *p, VdbeOp *pOp, QueuedKey *pKey, void **ppQueue, Mem *aArg){
+  if( ExpandBlob(aArg) || ExpandBlob(aArg+1) ) return SQLITE_NOMEM;
+  KeyEvent oldRow = createEvent(p, pOp, aArg), newRow = createEvent(p, pOp, aArg+1);
+  int isMoved = oldRow.nRecord!=newRow.nRecord || memcmp(oldRow.aRecord, newRow.aRecord, oldRow.nRecord);
+  /* Another statement's check will not find a moved row. As in PostgreSQL, this statement then checks it. */
+  _Bool needsCheck = aArg[2].u.i;
+  int rc = isMoved && !needsCheck ? findOuterCheck(p, pKey, oldRow, &needsCheck) : SQLITE_OK;
+  return rc ? rc : tenure_write_child(ppQueue, p->db->pDeferredChecks, &pKey->description, oldRow, newRow,
+      needsCheck, isKeyTracked(pKey), pKey->hasParentEvents);
+}
+
 /* Sets *pJump to the address of the next instruction, unless that follows pOp. */
 static int tenureRunKeyOp(Vdbe *p, VdbeOp *pOp, int *pJump){
   KeyProgram *pProgram = p->pKeyProgram;
@@ -138,9 +173,7 @@ static int tenureRunKeyOp(Vdbe *p, VdbeOp *pOp, int *pJump){
       if( ExpandBlob(aArg) ) return SQLITE_NOMEM;
       return tenure_enqueue_event(ppQueue, createEvent(p, pOp, aArg), pHandler->eKind==HANDLER_TRIGGER);
     case KEY_OP_WRITE_CHILD:
-      if( ExpandBlob(aArg) || ExpandBlob(aArg+1) ) return SQLITE_NOMEM;
-      return tenure_write_child(ppQueue, pChecks, &pKey->description, createEvent(p, pOp, aArg),
-          createEvent(p, pOp, aArg+1), aArg[2].u.i, isKeyTracked(pKey), pKey->hasParentEvents);
+      return writeChild(p, pOp, pKey, ppQueue, aArg);
     case KEY_OP_IF_QUEUED:
       isJump = pKey->hasParentEvents
           || tenure_is_check_deferred(pChecks, &pKey->description, KEY_CHECK_DEFERRABLE);

@@ -244,10 +244,20 @@ impl DeferredChecks {
         key: &KeyDescription<'_>,
         write: &ChildWrite<'_>,
     ) -> Result<(), SqlError> {
+        match write.has_new_value {
+            true => self.record_change(key, &Change::ChildWritten(write.check.record)),
+            false => self.record_child_move(key, write),
+        }
+    }
+
+    /// Makes a pending check of the row follow it to its new identity.
+    pub fn record_child_move(
+        &mut self,
+        key: &KeyDescription<'_>,
+        write: &ChildWrite<'_>,
+    ) -> Result<(), SqlError> {
         let (old_identity, identity) = (write.old_identity, write.check.record);
-        if write.has_new_value {
-            self.record_change(key, &Change::ChildWritten(identity))
-        } else if old_identity != identity
+        if old_identity != identity
             && (self.keys.get(&*key.signature)).is_some_and(KeyChanges::is_pending)
         {
             self.record_change(key, &Change::ChildMoved(old_identity, identity))

@@ -44,6 +44,19 @@ impl EventList {
         Some(event)
     }
 
+    /// Returns the events that have not been removed.
+    pub fn iter_events(&self) -> impl Iterator<Item = StoredEvent<'_>> {
+        [&self.front[self.next_offset..], &self.back]
+            .into_iter()
+            .flat_map(|mut rest| {
+                std::iter::from_fn(move || {
+                    let event;
+                    (event, rest) = (!rest.is_empty()).then(|| take_encoded(rest))?;
+                    Some(event)
+                })
+            })
+    }
+
     /// Returns the last result of [`Self::pop`] again.
     pub fn get_current(&self) -> StoredEvent<'_> {
         take_encoded(&self.front[self.current_offset..]).0

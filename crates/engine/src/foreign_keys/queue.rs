@@ -4,10 +4,11 @@
 //! an `AFTER` trigger usually runs before the outer statement's later rows are written. So a check that
 //! fails inside a trigger is repeated at the end of the client's statement, unless it is a `RESTRICT`.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use smallvec::SmallVec;
 use tenure_protocol::SqlError;
+use tenure_transaction::{FieldFormat, RecordFields, encode_field};
 
 use super::event_list::{EventList, StoredEvent};
 use super::memory_charge::MemoryCharge;
@@ -16,6 +17,13 @@ use super::memory_charge::MemoryCharge;
 type RowKey = (u32, SmallVec<[u8; 16]>);
 /// The nodes of a B-tree are at least half full.
 const ROW_VERSION_SIZE: usize = 2 * size_of::<(RowKey, u64)>();
+
+/// Equal identities have equal keys, although a record can hold a whole number as an integer or as a float.
+fn create_row_key(handler: u32, identity: &[u8]) -> RowKey {
+    let mut bytes = Vec::new();
+    RecordFields::new(identity).for_each(|it| encode_field(&mut bytes, it, FieldFormat::default()));
+    (handler, bytes[..].into())
+}
 
 #[derive(Clone, Copy)]
 pub struct Event<'a> {
@@ -107,6 +115,10 @@ pub struct EventQueue {
     /// As in PostgreSQL, only the check of a row's last version runs.
     row_versions: BTreeMap<RowKey, u64>,
     last_row_version: u64,
+    /// The handlers for which [`Self::has_check`] has been called.
+    indexed_handlers: BTreeSet<u32>,
+    /// The rows whose checks those have queued.
+    indexed_rows: BTreeSet<RowKey>,
     size: usize,
     charge: MemoryCharge,
 }
@@ -125,22 +137,37 @@ impl EventQueue {
         let (check, mut row_version) = (write.check, 0);
         let mut needs_check = write.has_new_value;
         if write.is_tracked {
-            let old_key = (check.handler, write.old_identity.into());
+            let old_key = create_row_key(check.handler, write.old_identity);
             if self.row_versions.remove(&old_key).is_some() {
-                self.size -= ROW_VERSION_SIZE + write.old_identity.len();
+                self.size -= ROW_VERSION_SIZE + old_key.1.len();
                 needs_check = true;
             }
             if needs_check || write.can_lose_parent {
                 self.last_row_version += 1;
                 row_version = self.last_row_version;
-                (self.row_versions).insert((check.handler, check.record.into()), row_version);
-                self.size += ROW_VERSION_SIZE + check.record.len();
+                let key = create_row_key(check.handler, check.record);
+                self.size += ROW_VERSION_SIZE + key.1.len();
+                self.row_versions.insert(key, row_version);
             }
         }
         match needs_check {
             true => self.push_event(Phase::Keys, check, row_version),
             false => self.charge.grow_to(self.size),
         }
+    }
+
+    /// Returns true if the child's `check` is queued, and may if it has already run.
+    pub fn has_check(&mut self, check: Event<'_>) -> Result<bool, SqlError> {
+        if self.indexed_handlers.insert(check.handler) {
+            let lists = self.scopes.iter().flat_map(|scope| &scope.lists);
+            for event in lists.flat_map(EventList::iter_events) {
+                if event.handler == check.handler {
+                    self.size += index_row(&mut self.indexed_rows, event);
+                    self.charge.grow_to(self.size)?;
+                }
+            }
+        }
+        Ok((self.indexed_rows).contains(&create_row_key(check.handler, check.record)))
     }
 
     /// Returns whether the statement at `depth` has events to run. `is_statement_end` is set for the last
@@ -180,7 +207,7 @@ impl EventQueue {
             };
             let is_current = |event: StoredEvent<'_>| {
                 event.row_version == 0
-                    || self.row_versions.get(&(event.handler, event.record.into()))
+                    || (self.row_versions).get(&create_row_key(event.handler, event.record))
                         == Some(&event.row_version)
             };
             if scope.lists[phase as usize].pop().is_some_and(is_current) {
@@ -237,11 +264,23 @@ impl EventQueue {
                 .reserve_exact(event.depth + 1 - self.scopes.len());
             self.scopes.resize_with(event.depth + 1, Scope::default);
         }
-        self.size += self.scopes[event.depth].lists[phase as usize].push(StoredEvent {
+        let stored_event = StoredEvent {
             handler: event.handler,
             row_version,
             record: event.record,
-        });
+        };
+        self.size += self.scopes[event.depth].lists[phase as usize].push(stored_event);
+        if self.indexed_handlers.contains(&event.handler) {
+            self.size += index_row(&mut self.indexed_rows, stored_event);
+        }
         self.charge.grow_to(self.size)
     }
+}
+
+/// Adds the row of `check` to `rows`, and returns the size of its entry.
+fn index_row(rows: &mut BTreeSet<RowKey>, check: StoredEvent<'_>) -> usize {
+    let key = create_row_key(check.handler, check.record);
+    let size = ROW_VERSION_SIZE + key.1.len();
+    rows.insert(key);
+    size
 }

@@ -267,13 +267,31 @@ extern "C" fn tenure_write_child(
         is_tracked,
         can_lose_parent,
     };
-    if let Some(checks) = checks
-        && let Some(key) = (key.describe_if_deferred(checks, CheckKind::Deferrable))
+    if let Some(checks) = checks {
+        if let Some(key) = (key.describe_if_deferred(checks, CheckKind::Deferrable))
             .or_else(|| key.describe_if_copied(checks))
-    {
-        return convert_result(checks.record_child_write(&key, &write));
+        {
+            return convert_result(checks.record_child_write(&key, &write));
+        }
+        // A rollback to a savepoint can restore the checks of a key that is no longer deferred.
+        if !checks.is_empty()
+            && let Some(key) = key.describe_key()
+            && let Err(error) = checks.record_child_move(&key, &write)
+        {
+            return convert_result(Err(error));
+        }
     }
     convert_result(get_queue(queue).record_child_write(&write))
+}
+
+/// Never clears `is_found`.
+#[unsafe(no_mangle)]
+extern "C" fn tenure_find_queued_check(
+    queue: &mut EventQueue,
+    check: RawEvent,
+    is_found: &mut bool,
+) -> c_int {
+    convert_result((queue.has_check(check.as_event())).map(|has_check| *is_found |= has_check))
 }
 
 #[unsafe(no_mangle)]

@@ -19,7 +19,8 @@ use tenure_transaction::{
 
 use super::cursor::{TreeCursor, report_access_error};
 use super::ffi::{
-    BtCursor, CursorOperation, KEY_SHARE_HINT, MergedEntry, SEEK_EQUAL_HINT, UnpackedRecord,
+    BtCursor, CursorOperation, EntryUse, KEY_SHARE_HINT, MergedEntry, SEEK_EQUAL_HINT,
+    UnpackedRecord,
 };
 use super::filter::FilterHint;
 use super::hook::TreeHook;
@@ -122,7 +123,8 @@ extern "C" fn tenure_operate_cursor(
             cursor.lock_row(access, &table, KeyLookup::Uniqueness)
         }
         CursorOperation::LockKeyChange => cursor.lock_entry(access, KeyLookup::KeyChange),
-        CursorOperation::LockUpsertTarget => cursor.lock_entry(access, KeyLookup::UpsertTarget),
+        CursorOperation::LockUpdateTarget => cursor.lock_entry(access, KeyLookup::UpdateTarget),
+        CursorOperation::LockDeleteTarget => cursor.lock_entry(access, KeyLookup::DeleteTarget),
         CursorOperation::Clear => {
             cursor.clear(access);
             Ok(())
@@ -289,18 +291,17 @@ unsafe extern "C" fn tenure_check_new_entry(
     })
 }
 
-/// `cursor` is at an entry that it deletes, or else at a foreign key's parent.
 #[unsafe(no_mangle)]
 unsafe extern "C" fn tenure_check_stored_entry(
     hook: &TreeHook,
     root: u32,
     cursor: *mut BtCursor,
-    is_deleted: c_int,
+    entry_use: EntryUse,
 ) -> c_int {
-    let mode = if is_deleted != 0 {
-        LockMode::Delete
-    } else {
-        LockMode::KeyShare
+    let mode = match entry_use {
+        EntryUse::Parent => LockMode::KeyShare,
+        EntryUse::Deleted => LockMode::Delete,
+        EntryUse::Updated => LockMode::Write,
     };
     check_page_entry(hook, root, mode, |schema| {
         let mut stored = unsafe { StoredTree::new(cursor, schema.clone()) };

@@ -63,8 +63,17 @@ pub enum CursorOperation {
     Delete,
     CheckDuplicate,
     LockKeyChange,
-    LockUpsertTarget,
+    LockUpdateTarget,
+    LockDeleteTarget,
     ReportReads,
+}
+
+#[repr(C)]
+#[expect(dead_code, reason = "the C side constructs these")]
+pub enum EntryUse {
+    Parent,
+    Deleted,
+    Updated,
 }
 
 #[repr(C)]

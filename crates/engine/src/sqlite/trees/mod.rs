@@ -39,8 +39,10 @@ pub enum KeyLookup {
     ForeignKeyParent,
     /// An update is about to change a unique key of the row.
     KeyChange,
-    /// An upsert has found the row, and has yet to test its `WHERE`.
-    UpsertTarget,
+    /// An update has found the row, and has yet to run its `BEFORE` triggers or to test an upsert's `WHERE`.
+    UpdateTarget,
+    /// The same for a delete, or for an update that assigns a unique key.
+    DeleteTarget,
 }
 
 impl KeyLookup {
@@ -49,7 +51,8 @@ impl KeyLookup {
             Self::Uniqueness => LockMode::DuplicateCheck,
             Self::ForeignKeyParent => LockMode::KeyShare,
             Self::KeyChange => LockMode::Delete,
-            Self::UpsertTarget => LockMode::NoKeyExclusive,
+            Self::UpdateTarget => LockMode::NoKeyExclusive,
+            Self::DeleteTarget => LockMode::Exclusive,
         }
     }
 }
