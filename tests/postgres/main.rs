@@ -9,6 +9,7 @@ mod actions;
 mod client;
 mod dumps;
 mod generator;
+mod handlers;
 mod migrations;
 mod pair;
 mod plans;

@@ -64,7 +64,7 @@ pub trait Host {
         subtransaction: Self::Subtransaction,
     ) -> Result<(), SqlError>;
 
-    /// Returns the cause of `error` if a handler may catch it, and otherwise fails with it.
+    /// Returns the cause of `error`, and fails instead if the routine must not go on.
     fn roll_back_subtransaction(
         &mut self,
         subtransaction: Self::Subtransaction,

@@ -34,6 +34,6 @@ pub use isolation::{DefaultIsolation, IsolationLevel, IsolationName, SessionIsol
 pub use limits::{GatewaySettings, IdleLeaseTimeout, ResourceLimits};
 pub use login::{Login, LoginAccess, LoginGrant};
 pub use service::{Service, ServiceKind};
-pub use sql_error::{ErrorFields, SqlError, SqlState};
+pub use sql_error::{ErrorFields, ErrorOrigin, SqlError, SqlState};
 pub use store_owner::StoreOwner;
 pub use version::{Build, ClusterVersion, UnsupportedVersion, VersionRange};

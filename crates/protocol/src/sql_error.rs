@@ -157,6 +157,20 @@ impl SqlState {
         ]
         .contains(&self)
     }
+
+    /// A class counts as Tenure's own unless it is listed here.
+    fn get_default_origin(self) -> ErrorOrigin {
+        match self {
+            Self::SYNTAX_ERROR_OR_ACCESS_RULE_VIOLATION => ErrorOrigin::Tenure,
+            Self::INSUFFICIENT_PRIVILEGE | Self::OBJECT_IN_USE => ErrorOrigin::Unknown,
+            _ => match &self.0[..2] {
+                [b'2' | b'3', _] | b"0Z" | b"42" | b"55" | b"P0" => ErrorOrigin::Program,
+                // PostgreSQL has most of these limits too, but higher ones.
+                b"54" => ErrorOrigin::Unknown,
+                _ => ErrorOrigin::Tenure,
+            },
+        }
+    }
 }
 
 impl fmt::Display for SqlState {
@@ -188,6 +202,31 @@ pub struct ErrorFields {
     pub routine: Option<String>,
     #[serde(default, with = "FieldSince::<5>")]
     pub diagnostics: Diagnostics,
+    /// `None` stands for the default of `state`. Only the node that has created the error knows it.
+    #[serde(skip)]
+    origin: Option<ErrorOrigin>,
+}
+
+/// Whether PostgreSQL would raise an error too. That decides which exception handlers catch it, since a routine
+/// that goes on after an error of Tenure's own commits other effects than in PostgreSQL.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub enum ErrorOrigin {
+    /// PostgreSQL raises it for the same statement and data, or a routine has raised it.
+    Program,
+    /// The program may be invalid, or may use what Tenure lacks. `WHEN OTHERS` does not catch it.
+    Unknown,
+    /// A refusal, a fault, or a signal that ends the attempt of a statement. No handler catches it.
+    Tenure,
+}
+
+impl ErrorOrigin {
+    /// For a name or a value that Tenure rejects.
+    pub fn for_rejected_input(is_valid_in_postgres: bool) -> Self {
+        match is_valid_in_postgres {
+            true => Self::Tenure,
+            false => Self::Program,
+        }
+    }
 }
 
 /// The fields from which a program learns what an error concerns.
@@ -212,7 +251,19 @@ impl SqlError {
             context: None,
             routine: None,
             diagnostics: Diagnostics::default(),
+            origin: None,
         }))
+    }
+
+    /// Overrides the default of the error's state.
+    #[must_use]
+    pub fn with_origin(mut self, origin: ErrorOrigin) -> Self {
+        self.origin = Some(origin);
+        self
+    }
+
+    pub fn get_origin(&self) -> ErrorOrigin {
+        (self.origin).unwrap_or_else(|| self.state.get_default_origin())
     }
 
     #[must_use]

@@ -2,11 +2,11 @@
 
 use std::borrow::Cow;
 
-use tenure_protocol::{SqlError, SqlState};
+use tenure_protocol::{ErrorOrigin, SqlError, SqlState};
 
 use crate::identifier::{Identifier, join_path};
 use crate::quoting::quote_string;
-use crate::types::Type;
+use crate::types::{BUILTIN_TYPES, Type};
 
 /// Starts the message of an error that a function of [`FUNCTIONS`](crate::FUNCTIONS) raised.
 const FUNCTION_ERROR_PREFIX: &str = "SQLSTATE ";
@@ -190,7 +190,17 @@ fn map_generic_error(message: &str) -> SqlError {
             message,
         );
         error.hint = find_pattern(HINT_PATTERNS, message).map(str::to_owned);
-        error
+        match error.state {
+            // The resolver has accepted the statement, so the mistake may be in its translation.
+            SqlState::SYNTAX_ERROR
+            | SqlState::UNDEFINED_COLUMN
+            | SqlState::UNDEFINED_FUNCTION
+            | SqlState::AMBIGUOUS_COLUMN
+            | SqlState::INVALID_COLUMN_REFERENCE
+            | SqlState::GROUPING_ERROR => error.with_origin(ErrorOrigin::Unknown),
+            SqlState::FOREIGN_KEY_VIOLATION => error.with_origin(ErrorOrigin::Tenure),
+            _ => error,
+        }
     })
 }
 
@@ -245,15 +255,16 @@ pub(crate) fn create_function_failure(state: SqlState, text: &str) -> SqlError {
     }
 }
 
-/// Returns a syntax error at the token with `text`, or at the end of the input.
+/// Returns a syntax error at the token with `text`, or at the end of the input. PostgreSQL's grammar may accept it.
 pub fn create_syntax_error(text: Option<&str>) -> SqlError {
     let message = match text {
         Some(text) => format!("syntax error at or near \"{}\"", abbreviate_text(text)),
         None => "syntax error at end of input".to_owned(),
     };
-    SqlError::new(SqlState::SYNTAX_ERROR, message)
+    SqlError::new(SqlState::SYNTAX_ERROR, message).with_origin(ErrorOrigin::Unknown)
 }
 
+/// No exception handler catches this error.
 pub fn create_unsupported_error(feature: &str, hint: &str) -> SqlError {
     SqlError::new(
         SqlState::FEATURE_NOT_SUPPORTED,
@@ -287,6 +298,13 @@ pub(crate) fn create_type_error(name: &str) -> SqlError {
         "The types are boolean, integer, bigint, real, numeric, text, bytea, date, time, timestamp, \
          timestamptz, uuid, json and jsonb.",
     )
+    .with_origin(ErrorOrigin::for_rejected_input(is_postgres_type(name)))
+}
+
+fn is_postgres_type(name: &str) -> bool {
+    let name = name.strip_prefix("pg_catalog.").unwrap_or(name);
+    let name = name.strip_prefix('_').unwrap_or(name);
+    name.starts_with("information_schema.") || BUILTIN_TYPES.iter().any(|it| it.name == name)
 }
 
 /// Shortens user text for an error message, whose fields end at a NUL byte.
@@ -312,5 +330,13 @@ pub(crate) fn create_relation_error(path: &[Identifier]) -> SqlError {
         "relation \"{}\" does not exist",
         abbreviate_text(&join_path(path))
     );
-    SqlError::new(SqlState::UNDEFINED_TABLE, message)
+    let is_system_name = |it: &Identifier| {
+        it.starts_with("pg_") && !it.starts_with("pg_temp") || it.text == "information_schema"
+    };
+    SqlError::new(SqlState::UNDEFINED_TABLE, message).with_origin(
+        match path.iter().any(is_system_name) {
+            true => ErrorOrigin::Unknown,
+            false => ErrorOrigin::Program,
+        },
+    )
 }

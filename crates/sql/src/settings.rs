@@ -4,7 +4,7 @@
 //! One that only asks for weaker guarantees is accepted and has no effect.
 
 use smol_str::{SmolStr, format_smolstr};
-use tenure_protocol::{IsolationName, SessionIsolation, SqlError, SqlState};
+use tenure_protocol::{ErrorOrigin, IsolationName, SessionIsolation, SqlError, SqlState};
 
 pub use crate::environment::SESSION_AUTHORIZATION;
 use crate::search_path::{SEARCH_PATH_PARAMETER, SearchPath};
@@ -281,7 +281,10 @@ fn is_any_of(value: &str, spellings: &[&str]) -> bool {
 
 pub fn create_unknown_error(name: &str) -> SqlError {
     let message = format!("unrecognized configuration parameter \"{name}\"");
-    SqlError::new(SqlState::UNDEFINED_OBJECT, message)
+    SqlError::new(SqlState::UNDEFINED_OBJECT, message).with_origin(match name.contains('.') {
+        true => ErrorOrigin::Program,
+        false => ErrorOrigin::Unknown,
+    })
 }
 
 fn create_value_error(name: &str, value: &str, expected: &str) -> SqlError {

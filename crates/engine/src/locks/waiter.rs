@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use futures::future::select;
 use tenure_protocol::statement::Step;
-use tenure_protocol::{SessionId, SqlError, SqlState};
+use tenure_protocol::{ErrorOrigin, SessionId, SqlError, SqlState};
 use tenure_transaction::{LockKind, LockMode, LockRequest, WaitOutcome};
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 
@@ -298,9 +298,11 @@ fn end_timed_out_wait(locks: &Locks, session: SessionId, is_read: bool) -> Optio
     })
 }
 
+/// Most waits follow the end of an attempt, where no handler is running. So none catches the timeout of any wait.
 fn create_lock_timeout_error() -> SqlError {
     SqlError::new(
         SqlState::LOCK_NOT_AVAILABLE,
         "canceling statement due to lock timeout",
     )
+    .with_origin(ErrorOrigin::Tenure)
 }

@@ -130,6 +130,11 @@ impl Handle {
         (self.get_tree_hook()).with_access(|access| access.is_read_committed()) == Some(true)
     }
 
+    /// See [`TreeAccess::must_repeat_at_head`](super::TreeAccess::must_repeat_at_head).
+    pub fn must_repeat_at_head(&self, error: &SqlError) -> bool {
+        (self.get_tree_hook()).with_access(|access| access.must_repeat_at_head(error)) == Some(true)
+    }
+
     /// See [`TreeAccess::try_set_snapshot_lsn`](super::TreeAccess::try_set_snapshot_lsn).
     pub fn try_set_snapshot_lsn(&self, lsn: Lsn) -> bool {
         (self.get_tree_hook()).with_access(|access| access.try_set_snapshot_lsn(lsn)) == Some(true)

@@ -4,7 +4,7 @@ use std::cell::{Cell, RefCell};
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use tenure_protocol::{IsolationLevel, Lsn, SessionId, SqlError, SqlState};
+use tenure_protocol::{ErrorOrigin, IsolationLevel, Lsn, SessionId, SqlError, SqlState};
 use tenure_sql::{LockStrength, WaitPolicy};
 use tenure_transaction::{
     Key, KeyRange, LockMode, LockRequest, Read, ReadSet, RemovedRow, RowLocation, RowWrite,
@@ -464,6 +464,11 @@ impl TreeAccess for StatementAccess<'_> {
         is_valid
     }
 
+    fn must_repeat_at_head(&self, error: &SqlError) -> bool {
+        self.outcome.borrow().has_found_outdated_row
+            && error.state == SqlState::FOREIGN_KEY_VIOLATION
+    }
+
     fn must_merge_tree(&self, tree: TreeId) -> bool {
         !self.options.is_query
             || self.options.records_reads
@@ -560,7 +565,8 @@ impl TreeAccess for StatementAccess<'_> {
             (self.options.write_target, self.options.is_query)
         else {
             let message = "a read-only statement attempted a write";
-            return Err(SqlError::new(SqlState::READ_ONLY_SQL_TRANSACTION, message));
+            return Err(SqlError::new(SqlState::READ_ONLY_SQL_TRANSACTION, message)
+                .with_origin(ErrorOrigin::Tenure));
         };
         self.last_rowid.set(None);
         let record = write.get_record();

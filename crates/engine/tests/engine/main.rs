@@ -13,6 +13,7 @@ mod copy;
 mod cursor_snapshots;
 mod definitions;
 mod differential;
+mod exception_handlers;
 mod exclusion;
 mod foreign_key_locks;
 mod foreign_keys;

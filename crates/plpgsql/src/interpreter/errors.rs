@@ -1,6 +1,6 @@
 //! Blocks and their handlers, `RAISE`, `ASSERT` and `GET DIAGNOSTICS`.
 
-use tenure_protocol::{SqlError, SqlState};
+use tenure_protocol::{ErrorOrigin, SqlError, SqlState};
 use tenure_sql::procedural::{Datum, create_unsupported_error};
 use tenure_sql::{Type, Value};
 
@@ -14,12 +14,14 @@ use crate::program::{Block, DiagnosticItem, ErrorField, Handler, Raise, Sql, Tar
 const MAX_FIELD_SIZE: usize = 64 << 10;
 
 impl Handler {
-    fn catches_state(&self, state: SqlState) -> bool {
-        self.catches_others && state != SqlState::ASSERT_FAILURE
-            || self
-                .conditions
-                .iter()
-                .any(|it| matches_condition(*it, state))
+    fn catches_error(&self, error: &SqlError) -> bool {
+        let is_named = (self.conditions.iter()).any(|it| matches_condition(*it, error.state));
+        let is_other = ![SqlState::ASSERT_FAILURE, SqlState::QUERY_CANCELED].contains(&error.state);
+        match error.get_origin() {
+            ErrorOrigin::Program => is_named || self.catches_others && is_other,
+            ErrorOrigin::Unknown => is_named,
+            ErrorOrigin::Tenure => false,
+        }
     }
 }
 
@@ -54,11 +56,7 @@ impl<H: Host> Frame<'_, H> {
         };
         let error = self.add_context(error);
         self.cursors.retain(|it| outer_cursors.contains(&it.slot));
-        let Some(handler) = block
-            .handlers
-            .iter()
-            .find(|it| it.catches_state(error.state))
-        else {
+        let Some(handler) = block.handlers.iter().find(|it| it.catches_error(&error)) else {
             return Err(error);
         };
         self.has_added_context = false;
@@ -145,7 +143,7 @@ impl<H: Host> Frame<'_, H> {
                     "Choose another code.",
                 ));
             }
-            None => return Err(error),
+            None => return Err(error.with_origin(ErrorOrigin::Program)),
         }
         Ok(())
     }

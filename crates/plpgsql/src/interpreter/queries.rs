@@ -4,7 +4,7 @@ use std::rc::Rc;
 use std::sync::Arc;
 
 use smallvec::SmallVec;
-use tenure_protocol::{SqlError, SqlState};
+use tenure_protocol::{ErrorOrigin, SqlError, SqlState};
 use tenure_sql::SearchPath;
 use tenure_sql::procedural::{
     ConflictPolicy, Datum, NestedStatement, RowShape, Variables, translate_nested,
@@ -140,10 +140,9 @@ impl<H: Host> Frame<'_, H> {
         } = &prepared.statement;
         let is_volatile = self.definition.volatility == Volatility::Volatile;
         if *can_write && !is_volatile {
-            return fail(
-                SqlState::FEATURE_NOT_SUPPORTED,
-                format!("{} is not allowed in a non-volatile function", tag.0),
-            );
+            let message = format!("{} is not allowed in a non-volatile function", tag.0);
+            return Err(SqlError::new(SqlState::FEATURE_NOT_SUPPORTED, message)
+                .with_origin(ErrorOrigin::Program));
         }
         let Some(plan) = &prepared.plan else {
             return Ok(StatementResult::default());

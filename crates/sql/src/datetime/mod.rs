@@ -5,6 +5,7 @@
 
 mod clock_literal;
 mod interval;
+mod other_formats;
 mod parser;
 mod time_zone;
 mod unit;
@@ -16,12 +17,13 @@ use std::ops::Range;
 use jiff::SignedDuration;
 use jiff::civil::DateTime;
 use jiff::tz::TimeZone;
-use tenure_protocol::{SqlError, SqlState};
+use tenure_protocol::{ErrorOrigin, SqlError, SqlState};
 
 pub use self::clock_literal::ClockLiteral;
 pub(crate) use self::interval::{
     DAYS_PER_MONTH, Interval, compare_intervals, create_interval_sort_key,
 };
+pub(crate) use self::other_formats::may_be_postgres_zone;
 pub(crate) use self::parser::{parse_stored, parse_text};
 pub(crate) use self::time_zone::{
     add_zone_offset, convert_to_local, convert_to_utc, find_named_zone, subtract_zone_offset,
@@ -70,10 +72,12 @@ pub(crate) fn create_value(data_type: Type, micros: i64) -> Result<Value<'static
     }
 }
 
+/// PostgreSQL has a far wider range of years.
 pub(crate) fn create_overflow_error(data_type: Type) -> SqlError {
     let message = format!("{data_type} out of range");
     SqlError::new(SqlState::DATETIME_FIELD_OVERFLOW, message)
         .with_hint("Use a year from 1 to 9999.")
+        .with_origin(ErrorOrigin::Tenure)
 }
 
 pub(crate) fn format_stored(data_type: Type, micros: i64) -> String {

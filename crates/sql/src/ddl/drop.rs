@@ -6,7 +6,7 @@
 
 use std::collections::HashSet;
 
-use tenure_protocol::SqlError;
+use tenure_protocol::{ErrorOrigin, SqlError};
 
 use super::dependencies::{
     create_dependency_error, describe_constraint, list_dependents, list_own_triggers,
@@ -165,7 +165,7 @@ pub(super) fn truncate_tables(
     {
         let feature = format!("truncating {parent} while {child} references it");
         let hint = "List the referencing tables too, or use TRUNCATE ... CASCADE.";
-        return Err(create_unsupported_error(&feature, hint));
+        return Err(create_unsupported_error(&feature, hint).with_origin(ErrorOrigin::Program));
     }
     fire_truncate_triggers(script, &tables, TriggerTiming::Before)?;
     let original_definitions = remove_references(script, &tables)?;

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use tenure_protocol::{SqlError, SqlState};
+use tenure_protocol::{ErrorOrigin, SqlError, SqlState};
 
 use super::dependencies::list_own_triggers;
 use super::drop::{accept_cascade, drop_object};
@@ -276,7 +276,7 @@ fn check_trigger(
     } else {
         return Ok(());
     };
-    Err(SqlError::new(state, message))
+    Err(SqlError::new(state, message).with_origin(ErrorOrigin::Program))
 }
 
 fn list_triggers(schema: Schema<'_>, table: &Relation) -> Result<Vec<StoredObject>, SqlError> {

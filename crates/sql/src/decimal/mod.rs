@@ -7,7 +7,7 @@ use std::fmt;
 
 use bigdecimal::num_bigint::BigInt;
 use bigdecimal::{BigDecimal, RoundingMode, Signed, ToPrimitive, Zero};
-use tenure_protocol::{SqlError, SqlState};
+use tenure_protocol::{ErrorOrigin, SqlError, SqlState};
 
 pub(crate) use self::transcendental::{create_logarithm_error, create_power_error};
 use crate::errors::{create_division_error, create_input_error, create_unsupported_error};
@@ -218,7 +218,10 @@ fn check_digit_counts(integer_digit_count: i64, scale: i64) -> Result<(), SqlErr
     let message = format!(
         "value overflows numeric format, which has {MAX_DIGIT_COUNT} digits on each side of the point"
     );
-    Err(SqlError::new(SqlState::NUMERIC_VALUE_OUT_OF_RANGE, message))
+    // PostgreSQL has up to 131,072 digits before the point, and 16,383 after it.
+    let is_valid_in_postgres = integer_digit_count <= 131_072 && scale <= 16_383;
+    Err(SqlError::new(SqlState::NUMERIC_VALUE_OUT_OF_RANGE, message)
+        .with_origin(ErrorOrigin::for_rejected_input(is_valid_in_postgres)))
 }
 
 pub(crate) fn create_non_finite_error() -> SqlError {

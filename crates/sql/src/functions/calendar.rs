@@ -1,7 +1,7 @@
 //! `age`, `to_timestamp` and the `make_*` functions.
 
 use jiff::civil::Date;
-use tenure_protocol::{SqlError, SqlState};
+use tenure_protocol::{ErrorOrigin, SqlError, SqlState};
 
 use super::{FunctionResult, get_type_argument};
 use crate::codec::format_value;
@@ -84,7 +84,7 @@ pub(super) fn combine_fields(
         let time = (hour * 60 + minute) * 60 * MICROS_PER_SECOND + micros;
         (time <= MICROS_PER_DAY).then(|| convert_from_civil(date.into()) + time)
     };
-    combine().ok_or_else(|| create_overflow_error(data_type))
+    combine().ok_or_else(|| create_overflow_error(data_type).with_origin(ErrorOrigin::Program))
 }
 
 /// Subtracts two timestamps field by field. A borrowed month has the length of the earlier one's.

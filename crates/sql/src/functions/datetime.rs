@@ -1,14 +1,14 @@
 //! PostgreSQL's functions of dates and times.
 
 use jiff::civil::DateTime;
-use tenure_protocol::SqlError;
+use tenure_protocol::{ErrorOrigin, SqlError};
 
 use super::{FunctionResult, get_type_argument};
 use crate::codec::format_value;
 use crate::datetime::{
     EPOCH_UNIX_MICROS, FINITE_RANGE, MICROS_PER_DAY, MICROS_PER_SECOND, add_zone_offset,
     convert_to_civil, convert_to_local, create_overflow_error, create_value, find_named_zone,
-    is_finite, parse_stored, subtract_zone_offset,
+    is_finite, may_be_postgres_zone, parse_stored, subtract_zone_offset,
 };
 use crate::decimal::{Decimal, create_non_finite_error};
 use crate::environment::Environment;
@@ -138,6 +138,7 @@ pub(super) fn convert_time_zone(arguments: &[Value<'_>], uses_history: bool) -> 
             abbreviate_text(&name)
         ))
         .with_hint("Use UTC, or a name such as Europe/Paris.")
+        .with_origin(ErrorOrigin::for_rejected_input(may_be_postgres_zone(&name)))
     })?;
     let source = get_type_argument(&arguments[2])?;
     let micros = parse_stored(source, &arguments[1])?;

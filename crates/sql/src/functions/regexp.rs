@@ -67,10 +67,8 @@ pub(super) fn match_pattern(arguments: &[Value<'_>], ignores_case: bool) -> Func
         };
         legacy::regexp::match_pattern(&last.insert(entry).1.as_str().into(), &arguments[1]).map_err(
             |error| {
-                SqlError::new(
-                    SqlState::INVALID_REGULAR_EXPRESSION,
-                    error.into_fields().message,
-                )
+                SqlError::new(SqlState::INVALID_REGULAR_EXPRESSION, &error.message)
+                    .with_origin(error.get_origin())
             },
         )
     })

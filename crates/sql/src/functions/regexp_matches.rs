@@ -43,10 +43,8 @@ impl Matcher {
     fn compile(source: Source) -> Result<Self, SqlError> {
         let compile = |text: &str| {
             compile_pattern(text).map_err(|error| {
-                SqlError::new(
-                    SqlState::INVALID_REGULAR_EXPRESSION,
-                    error.into_fields().message,
-                )
+                SqlError::new(SqlState::INVALID_REGULAR_EXPRESSION, &error.message)
+                    .with_origin(error.get_origin())
             })
         };
         let translation = translate_pattern(&source, Some([true; 2]))?;

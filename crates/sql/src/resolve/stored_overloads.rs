@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use sqlparser::ast::{self, Expr, FunctionArg, FunctionArgExpr};
-use tenure_protocol::{SqlError, SqlState};
+use tenure_protocol::{ErrorOrigin, SqlError, SqlState};
 
 use super::coercion::list_types;
 use super::names::{fold_alias, fold_path};
@@ -202,10 +202,11 @@ impl Resolver<'_> {
             (false, true) => {
                 Err(create_error("is not").with_hint("To call a function, use SELECT."))
             }
-            _ if routine.definition.result == RoutineResult::Trigger => fail(
+            _ if routine.definition.result == RoutineResult::Trigger => Err(SqlError::new(
                 SqlState::FEATURE_NOT_SUPPORTED,
                 "trigger functions can only be called as triggers",
-            ),
+            )
+            .with_origin(ErrorOrigin::Program)),
             _ if routine.get_namespace() == Namespace::Temp
                 && self.stored_in == Some(Namespace::Main) =>
             {

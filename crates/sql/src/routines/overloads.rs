@@ -123,7 +123,8 @@ pub(crate) fn choose_stored_overload(
         state,
         format!("{} {problem}", describe_call(name, arguments)),
     )
-    .with_hint("Add explicit type casts."))
+    .with_hint("Add explicit type casts.")
+    .with_origin(super::refusals::get_missing_function_origin(name)))
 }
 
 trait Overload {

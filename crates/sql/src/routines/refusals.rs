@@ -1,6 +1,6 @@
 //! The errors for operators and functions that do not resolve, with the alternative where one exists.
 
-use tenure_protocol::{SqlError, SqlState};
+use tenure_protocol::{ErrorOrigin, SqlError, SqlState};
 
 use crate::errors::{abbreviate_text, create_unsupported_error, matches_pattern};
 use crate::types::Type;
@@ -32,8 +32,14 @@ pub(crate) fn create_function_error(name: &str, arguments: &[Type]) -> SqlError 
     let has_name = |names: &str| names.split(' ').any(|known| matches_pattern(known, name));
     match FUNCTION_HINTS.iter().find(|(names, _)| has_name(names)) {
         Some((_, hint)) => create_unsupported_error(&call, hint),
-        None => create_undefined_error(&call),
+        None => create_undefined_error(&call).with_origin(get_missing_function_origin(name)),
     }
+}
+
+/// Tenure may lack a function of PostgreSQL or of an extension, or only some of its overloads.
+pub(super) fn get_missing_function_origin(name: &str) -> ErrorOrigin {
+    let mut names = include_str!("../catalog/postgres_function_names.txt").lines();
+    ErrorOrigin::for_rejected_input(names.any(|it| it == name))
 }
 
 pub(super) fn create_operator_error(symbol: &str, operands: &[Type]) -> SqlError {
@@ -61,4 +67,5 @@ fn create_undefined_error(call: &str) -> SqlError {
         format!("{call} does not exist"),
     )
     .with_hint("Add explicit type casts. docs/sql.md lists the functions and operators.")
+    .with_origin(ErrorOrigin::Unknown)
 }

@@ -2,7 +2,7 @@
 
 use tenure_plpgsql::{Host, RoutineCache, RunOptions, StatementResult};
 use tenure_protocol::statement::{NoticeLevel, Settings};
-use tenure_protocol::{SqlError, SqlState};
+use tenure_protocol::{ErrorOrigin, SqlError};
 use tenure_sql::schema::Schema;
 use tenure_sql::{Environment, SearchPath, Translation, Value};
 
@@ -12,16 +12,6 @@ use crate::coroutine::run_undivided;
 use crate::foreign_keys::DeferredPosition;
 use crate::sequences::SequencePosition;
 use crate::sqlite::{RawSubtransaction, SystemEnvironment};
-
-/// The states of the errors that end an attempt whatever handlers it has. A handler could not resolve a deadlock,
-/// because a subtransaction keeps its locks.
-const UNCATCHABLE_STATES: [SqlState; 5] = [
-    SqlState::QUERY_CANCELED,
-    SqlState::DEADLOCK_DETECTED,
-    SqlState::IO_ERROR,
-    SqlState::OUT_OF_MEMORY,
-    SqlState::DATA_CORRUPTED,
-];
 
 pub struct Subtransaction {
     /// Has the positions in the buffer and in the pages.
@@ -122,9 +112,9 @@ impl Host for NestedRunner<'_> {
             .get_session_schema()
             .insert_type_names(task.failure.take_error().unwrap_or(error));
         // A handler might have caught `error`, so an interrupt that prevents this takes its place.
-        let check_interrupt = || match UNCATCHABLE_STATES.contains(&error.state) {
-            true => Ok(()),
-            false => task.check_interrupt(),
+        let check_interrupt = || match error.get_origin() {
+            ErrorOrigin::Tenure => Ok(()),
+            _ => task.check_interrupt(),
         };
         if let Some(Subtransaction {
             raw,
@@ -161,8 +151,8 @@ impl Host for NestedRunner<'_> {
             }
         }
         check_interrupt()?;
-        match UNCATCHABLE_STATES.contains(&error.state) || task.has_deferred_miss() {
-            true => Err(error),
+        match task.has_deferred_miss() || self.connection.handle.must_repeat_at_head(&error) {
+            true => Err(error.with_origin(ErrorOrigin::Tenure)),
             false => Ok(error),
         }
     }

@@ -76,6 +76,11 @@ pub trait TreeAccess {
         false
     }
 
+    /// Returns whether `error` may be due to a row that has changed since the snapshot. It must then end the attempt.
+    fn must_repeat_at_head(&self, _error: &SqlError) -> bool {
+        false
+    }
+
     /// Returns false if a buffered statement may read `tree` with an ordinary cursor, which counts as a
     /// read of all its keys.
     fn must_merge_tree(&self, tree: TreeId) -> bool;

@@ -1,8 +1,9 @@
 //! Parses an interval in PostgreSQL's own syntax, or in ISO 8601's with designators.
 
-use tenure_protocol::{SqlError, SqlState};
+use tenure_protocol::{ErrorOrigin, SqlError, SqlState};
 
 use super::{DAYS_PER_MONTH, Interval};
+use crate::datetime::other_formats::may_be_postgres_interval;
 use crate::datetime::{MICROS_PER_DAY, Unit};
 use crate::errors::abbreviate_text;
 
@@ -39,7 +40,10 @@ impl Interval {
             ),
         };
         let message = format!("{problem}: \"{}\"", abbreviate_text(text));
+        let is_valid_in_postgres =
+            state == SqlState::INVALID_DATETIME_FORMAT && may_be_postgres_interval(text);
         Err(SqlError::new(state, message)
+            .with_origin(ErrorOrigin::for_rejected_input(is_valid_in_postgres))
             .with_hint("Use a form such as '1 month 2 days 03:04:05' or 'P1M2DT3H4M5S'."))
     }
 }

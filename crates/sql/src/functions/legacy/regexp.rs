@@ -3,7 +3,7 @@
 use std::cell::RefCell;
 
 use regex_lite::{Regex, RegexBuilder};
-use tenure_protocol::{SqlError, SqlState};
+use tenure_protocol::{ErrorOrigin, SqlError, SqlState};
 
 use crate::codec::format_value;
 use crate::functions::FunctionResult;
@@ -43,7 +43,8 @@ pub(in crate::functions) fn check_text_size(text: &str) -> Result<(), SqlError> 
             "a regular expression matches at most {MAX_TEXT_LENGTH} bytes, not {}",
             text.len()
         );
-        return Err(SqlError::new(SqlState::INVALID_PARAMETER_VALUE, message));
+        return Err(SqlError::new(SqlState::INVALID_PARAMETER_VALUE, message)
+            .with_origin(ErrorOrigin::Tenure));
     }
     Ok(())
 }
@@ -58,5 +59,8 @@ pub(in crate::functions) fn compile_pattern(pattern: &str) -> Result<Regex, SqlE
                 SqlState::INVALID_PARAMETER_VALUE,
                 format!("invalid regular expression: {error}"),
             )
+            .with_origin(ErrorOrigin::for_rejected_input(
+                error.to_string().contains("size limit"),
+            ))
         })
 }
