@@ -260,10 +260,13 @@ pub(super) fn create_default(relation: &Relation, column: &Column) -> Expression
 fn refuse_null_rowid(value: Expression, relation: &Relation, column: &Column) -> Expression {
     if !column.is_rowid
         || column.is_generated_from_null
-        || relation.has_before_insert_function
+        || (relation.has_before_insert_function && column.generation == Generation::None)
         || matches!(value.as_constant(), Some(Value::Integer(_)))
     {
         return value;
+    } else if relation.has_before_insert_function {
+        // `471-explicit-null-keys.patch` passes this to the function as NULL.
+        return Expression::from_syntax(&["ifnull(", ", x'')"], [value], column.data_type);
     }
     let message = format!(
         "null value in column \"{}\" of relation \"{}\" violates not-null constraint",
