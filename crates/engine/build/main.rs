@@ -8,6 +8,8 @@ use std::path::{Path, PathBuf};
 use std::{env, fs};
 
 const PATCH_DIRECTORY: &str = "patches";
+/// If set, enables SQLite's assertions, as `scripts/check-assertions` does. They make it several times slower.
+const DEBUG_VARIABLE: &str = "TENURE_SQLITE_DEBUG";
 const OPTIONS: &[(&str, &str)] = &[
     // Row locks need this.
     ("SQLITE_ENABLE_PREUPDATE_HOOK", "1"),
@@ -42,6 +44,10 @@ fn main() {
     let mut build = cc::Build::new();
     for (name, value) in OPTIONS {
         build.define(name, *value);
+    }
+    println!("cargo::rerun-if-env-changed={DEBUG_VARIABLE}");
+    if env::var_os(DEBUG_VARIABLE).is_some() {
+        build.define("SQLITE_DEBUG", "1");
     }
     build.include(PATCH_DIRECTORY).file(path);
     build.warnings(false).compile("sqlite3_patched");

@@ -34,6 +34,13 @@ static int isArrayParameter(const Select *pSelect){
   return pArray->op==TK_VARIABLE && pSelect->pEList->a[0].pExpr->op==TK_COLUMN;
 }
 
+/* Returns pExpr, or for `IN (SELECT ...)` the equality with one value, which it stores in *pEquality. */
+static const Expr *getComparison(const Expr *pExpr, Expr *pEquality){
+  if( !ExprUseXSelect(pExpr) ) return pExpr;
+  *pEquality = (Expr){.op = TK_EQ, .pLeft = pExpr->pLeft, .pRight = pExpr->x.pSelect->pEList->a[0].pExpr};
+  return pEquality;
+}
+
 /* Returns whether the loop at pLevel ignores each row whose column fails pTerm in a binary comparison. */
 static int isFilterTerm(WhereInfo *pWInfo, WhereLevel *pLevel, WhereTerm *pTerm){
   SrcItem *pItem = &pWInfo->pTabList->a[pLevel->iFrom];
@@ -57,8 +64,9 @@ static int isFilterTerm(WhereInfo *pWInfo, WhereLevel *pLevel, WhereTerm *pTerm)
     if( pLoop->aLTerm[i]==pTerm ) return 0;
   }
   if( pExpr->op==TK_ISNULL ) return 1;
-  if( !sqlite3IndexAffinityOk(pExpr, sqlite3TableColumnAffinity(pItem->pSTab, pTerm->u.x.leftColumn))
-   || !sqlite3IsBinary(sqlite3ExprCompareCollSeq(pWInfo->pParse, pExpr))
+  const Expr *pComparison = getComparison(pExpr, &(Expr){0});
+  if( !sqlite3IndexAffinityOk(pComparison, sqlite3TableColumnAffinity(pItem->pSTab, pTerm->u.x.leftColumn))
+   || !sqlite3IsBinary(sqlite3ExprCompareCollSeq(pWInfo->pParse, pComparison))
   ){
     return 0;
   }
@@ -83,7 +91,7 @@ static void codeFilterCondition(Parse *pParse, int iCursor, int iField, Expr *pE
   Vdbe *v = pParse->pVdbe;
   int regValue = ++pParse->nMem;
   int addrStart = sqlite3VdbeAddOp3(v, OP_CursorHint, iCursor, 0, iField);
-  char affinity = pExpr->op==TK_ISNULL ? SQLITE_AFF_BLOB : comparisonAffinity(pExpr);
+  char affinity = pExpr->op==TK_ISNULL ? SQLITE_AFF_BLOB : comparisonAffinity(getComparison(pExpr, &(Expr){0}));
   int i;
   if( pExpr->op!=TK_IN ){
     enum FilterHint eHint = pExpr->op==TK_LT ? FILTER_LESS : pExpr->op==TK_LE ? FILTER_AT_MOST

@@ -96,13 +96,14 @@ static KeyEvent createEvent(Vdbe *p, VdbeOp *pOp, Mem *pRecord){
 }
 
 /* Copies the values of pEvent into the row image at aImage. */
-static int loadEvent(KeyEvent *pEvent, KeyHandler *pHandler, Mem *aImage){
+static int loadEvent(Vdbe *p, KeyEvent *pEvent, KeyHandler *pHandler, Mem *aImage){
   u32 nHeader, serialType;
   const u8 *pType = pEvent->aRecord + getVarint32(pEvent->aRecord, nHeader);
   const u8 *pData = pEvent->aRecord + nHeader;
   for(int i=0; i<pHandler->nValue; i++){
     Mem *pValue = &aImage[pHandler->aiOffset[i]];
     pType += getVarint32(pType, serialType);
+    memAboutToChange(p, pValue);
     sqlite3VdbeMemSetNull(pValue);
     sqlite3VdbeSerialGet(pData, serialType, pValue);
     pValue->enc = ENC(pValue->db);
@@ -202,7 +203,7 @@ static int tenureRunKeyOp(Vdbe *p, VdbeOp *pOp, int *pJump){
       pHandler = pProgram->apHandler[event.iHandler];
       if( eResult==DEQUEUED_VIOLATION ) return reportKeyViolation(p, &pHandler->pKey->description);
       *pJump = pHandler->addr;
-      return loadEvent(&event, pHandler, aArg);
+      return loadEvent(p, &event, pHandler, aArg);
     }
   }
   if( isJump ) *pJump = pOp->p2;

@@ -251,7 +251,9 @@ static KeyHandler *getChildCheck(Parse *pParse, QueuedKey *pKey){
   return pKey->pChildCheck = pHandler;
 }
 
+/* lblJump is 0 if the operation never jumps. Its opcode still needs an address. */
 static void codeKeyOp(Parse *pParse, int eOp, int p1, int lblJump, KeyHandler *pHandler){
+  if( !lblJump ) lblJump = sqlite3VdbeCurrentAddr(pParse->pVdbe) + 1;
   sqlite3VdbeAddOp3(pParse->pVdbe, OP_FkIfZero, p1, lblJump, pHandler ? pHandler->iIndex : 0);
   sqlite3VdbeChangeP5(pParse->pVdbe, eOp);
 }
