@@ -1,4 +1,4 @@
-//! Handoffs between this build and the last release, whose open transactions cannot move.
+//! Handoffs between this build and 48f26e56, whose open transactions cannot move.
 
 use std::num::NonZeroUsize;
 use std::time::Duration;
@@ -13,7 +13,7 @@ use crate::upgrades::replace_process;
 
 const INSERT: &str = "INSERT INTO item DEFAULT VALUES RETURNING id";
 
-/// Starts the last release with a writer of `shop`, and upgrades the other compute node and `node_ids`.
+/// Starts 48f26e56 with a writer of `shop`, and upgrades the other compute node and `node_ids`.
 async fn start_mixed_cluster(node_ids: &[&str]) -> (TestCluster, TestDatabase) {
     let arguments = ["--no-restart", "--compute", "small=2", "--gateways", "2"];
     let mut cluster = TestCluster::new(&arguments, &[]);

@@ -1,4 +1,4 @@
-//! A rolling upgrade, a rollback and a second upgrade from the binary of the last release.
+//! A rolling upgrade, a rollback and a second upgrade from the binaries of earlier releases.
 
 use std::num::NonZeroUsize;
 
@@ -11,15 +11,25 @@ use crate::ledger::Ledger;
 use crate::operator::{expect_success, wait_for_log, wait_for_node_list};
 use crate::stopped_upgrades::{start_version_3_cluster, upgrade_stopped_cluster};
 use crate::support::{
-    RELEASED_TENURE, TENURE, TestCluster, query_integer, stop_error_free_load, wait_until,
+    LAST_RELEASE_TENURE, RELEASED_TENURE, TENURE, TestCluster, query_integer, stop_error_free_load,
+    wait_until,
 };
 use crate::upgrades::replace_process;
 
 #[tokio::test]
 async fn a_released_cluster_is_upgraded_under_load_without_a_client_error() {
+    upgrade_under_load(RELEASED_TENURE).await;
+}
+
+#[tokio::test]
+async fn a_cluster_of_the_last_release_is_upgraded_under_load_without_a_client_error() {
+    upgrade_under_load(LAST_RELEASE_TENURE).await;
+}
+
+async fn upgrade_under_load(released_executable: &str) {
     let arguments = ["--no-restart", "--compute", "small=2", "--gateways", "2"];
     let mut cluster = TestCluster::new(&arguments, &[]);
-    cluster.install_executable(RELEASED_TENURE);
+    cluster.install_executable(released_executable);
     cluster.start_again().await;
     let options = LoadOptions {
         workload: Workload::Transactions,
@@ -37,7 +47,7 @@ async fn a_released_cluster_is_upgraded_under_load_without_a_client_error() {
     let mut running = Ledger::create(&cluster, "running").await;
 
     let mut ids = Vec::from_iter(cluster.manifest.nodes.iter().map(|node| node.id.clone()));
-    for executable in [TENURE, RELEASED_TENURE, TENURE] {
+    for executable in [TENURE, released_executable, TENURE] {
         cluster.install_executable(executable);
         // The gateways go first in an upgrade, and last in a rollback.
         ids.sort_by_key(|id| id.starts_with("gateway") != (executable == TENURE));
@@ -67,9 +77,15 @@ async fn a_released_cluster_is_upgraded_under_load_without_a_client_error() {
 }
 
 #[tokio::test]
-async fn handoffs_to_and_from_the_last_release_repeat_no_id() {
+async fn handoffs_to_and_from_a_release_repeat_no_id() {
+    for released_executable in [RELEASED_TENURE, LAST_RELEASE_TENURE] {
+        assert_ids_increase_across_builds(released_executable).await;
+    }
+}
+
+async fn assert_ids_increase_across_builds(released_executable: &str) {
     let mut cluster = TestCluster::new(&["--no-restart", "--compute", "small=2"], &[]);
-    cluster.install_executable(RELEASED_TENURE);
+    cluster.install_executable(released_executable);
     cluster.start_again().await;
     let database = cluster.create_database("shop", json!({})).await;
     let mut client = cluster.connect(&database).await;
@@ -80,9 +96,9 @@ async fn handoffs_to_and_from_the_last_release_repeat_no_id() {
     }
     // This build leaves some of the sequences unused, so their floors must pass through it or its stop.
     for (executable, table_count, has_stop) in [
-        (RELEASED_TENURE, 3, false),
+        (released_executable, 3, false),
         (TENURE, 1, false),
-        (RELEASED_TENURE, 2, false),
+        (released_executable, 2, false),
         (TENURE, 1, true),
         (TENURE, 3, false),
     ] {

@@ -31,7 +31,7 @@ impl ClusterVersion {
     pub const OLDEST_SUPPORTED: Self = Self(4);
     pub const NEWEST: Self = Self(5);
     /// The golden files of this version and earlier ones never change.
-    pub const LAST_RELEASED: Self = Self(4);
+    pub const LAST_RELEASED: Self = Self(5);
 }
 
 impl fmt::Display for ClusterVersion {

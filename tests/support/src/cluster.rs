@@ -15,7 +15,12 @@ use super::ports::PortRange;
 use super::{wait_for_value, wait_until};
 
 pub const TENURE: &str = concat!(env!("PROFILE_DIRECTORY"), "/tenure");
-/// The last release, which `scripts/build-last-release` builds.
+/// The last release. `scripts/build-last-release` builds it and [`RELEASED_TENURE`].
+pub const LAST_RELEASE_TENURE: &str = concat!(
+    env!("WORKSPACE_DIRECTORY"),
+    "/target/test-clients/tenure-fdb380dc"
+);
+/// The oldest release that has a rolling upgrade. Its newest cluster version is 4.
 pub const RELEASED_TENURE: &str = concat!(
     env!("WORKSPACE_DIRECTORY"),
     "/target/test-clients/tenure-48f26e56"
