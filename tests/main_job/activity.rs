@@ -152,6 +152,45 @@ async fn statement_totals_have_no_values_and_survive_a_handoff() {
 }
 
 #[tokio::test]
+async fn statement_totals_show_no_text_that_may_have_misplaced_quotes() {
+    let (cluster, database) = start_default_shop().await;
+    let client = cluster.connect(&database).await;
+    let values = [
+        "O'Brien",
+        r"O\'Brien",
+        "Chris' ",
+        "a', secret, 'b",
+        "a' secret '",
+    ];
+    for (prefix, suffix) in [("", ""), ("SELECT 1; ", ""), ("BEGIN; ", "ROLLBACK")] {
+        for value in values {
+            let sql = format!("{prefix}SELECT '{value}', 'secret', '{value}', 'secret'");
+            // The second attempt in a block gets 25P02.
+            for _ in 0..2 {
+                client.batch_execute(&sql).await.unwrap_err();
+                client.query_typed(&sql, &[]).await.unwrap_err();
+            }
+            client.batch_execute(suffix).await.unwrap();
+        }
+    }
+    for sql in [
+        "SELECT ARRAY[['secret']]",
+        "SELECT (ARRAY [7654321])[1:7654321]",
+    ] {
+        client.batch_execute(sql).await.unwrap();
+    }
+    client.batch_execute("SELECT 1 / 0").await.unwrap_err();
+    let response = cluster.get("/v1/databases/shop/statements").await;
+    let text = response.expect_status(200).to_string();
+    for value in ["secret", "Brien", "7654321"] {
+        assert!(!text.contains(value), "{text}");
+    }
+    for expected in ["SELECT ARRAY[[?]]", "SELECT ? / ?", "<invalid statement>"] {
+        assert!(text.contains(expected), "{text}");
+    }
+}
+
+#[tokio::test]
 async fn a_copy_is_active_before_its_first_row() {
     let (cluster, database) = start_default_shop().await;
     let (observer, loader) = tokio::join!(cluster.connect(&database), cluster.connect(&database));

@@ -8,6 +8,7 @@ use serde_json::{Value, json};
 use crate::disasters::*;
 use crate::ledger::Ledger;
 use crate::operator::*;
+use crate::restore_in_place::{create_history, restore_position};
 use crate::restore_tests::start_restore_test;
 use crate::start_cluster;
 use crate::support::{TestCluster, get_sqlstate, wait_until};
@@ -87,6 +88,44 @@ async fn deleted_database_is_recovered_with_a_backup_from_after_the_deletion() {
     ledger
         .assert_complete(&test_restore_without_tombstones(&live).await)
         .await;
+}
+
+#[tokio::test]
+async fn recovery_gives_the_name_to_no_restored_state_of_a_later_database() {
+    let live = start_cluster(&[]).await;
+    let mut deleted = Ledger::create(&live, "shop").await;
+    let expected_id = live.get_database("shop").await["id"].clone();
+    expect_success(&live, &["db", "delete", "shop", "--yes"]).await;
+    let (_, lsn, _) = create_history(&live).await;
+    restore_position(&live, json!({ "lsn": lsn })).await;
+    let tombstone_directory = get_store_path(&live).join("deleted");
+    wait_until("the predecessor has a tombstone", async || {
+        count_files(&tombstone_directory) == 2
+    })
+    .await;
+    create_backup(&live).await;
+
+    let test_cluster = test_restore_without_tombstones(&live).await;
+    assert_eq!(test_cluster.get_database("shop").await["id"], expected_id);
+    deleted.assert_complete(&test_cluster).await;
+}
+
+#[tokio::test]
+async fn page_server_that_joins_later_records_a_password_reset() {
+    let cluster = start_cluster(&["--page-servers", "1"]).await;
+    cluster.kill_node("page-server-1").await;
+    cluster.wait_for_node_state("page-server-1", "down").await;
+    expect_success(&cluster, &["db", "reset-password", "demo"]).await;
+    cluster.wipe_node("page-server-1");
+    cluster.start_node_with("page-server-1", |argv| {
+        let index = argv.iter().position(|it| it == "--node-id").unwrap();
+        argv[index + 1] = "page-server-2".into();
+    });
+    let directory = get_store_path(&cluster).join("access");
+    wait_until("the reset is recorded", async || {
+        count_files(&directory) == 1
+    })
+    .await;
 }
 
 /// Returns the id of the second database, which is newer than the backup.

@@ -192,3 +192,30 @@ async fn each_revocation_ends_a_session_that_has_released_its_lease() {
         assert!(format!("{result:?}").contains(reason), "{result:?}");
     }
 }
+
+#[tokio::test]
+async fn change_of_the_admin_token_ends_its_operator_logins() {
+    let mut cluster = start_cluster(&[]).await;
+    let create_login = async |cluster: &TestCluster| {
+        let response = cluster.post("/v1/operator-logins", json!({})).await;
+        let mut login = response.expect_status(201);
+        (login["name"], login["uri"]) = ("demo".into(), "".into());
+        serde_json::from_value::<TestDatabase>(login).unwrap()
+    };
+    let earlier_login = create_login(&cluster).await;
+    cluster.connect(&earlier_login).await;
+
+    let ids = cluster.list_node_ids("controller");
+    let argv = cluster.get_node(&ids[0]).argv;
+    let token_index = argv.iter().position(|it| it == "--admin-token-file");
+    cluster.manifest.admin_token = "a-token-that-replaces-the-first".into();
+    let token_path = &argv[token_index.unwrap() + 1];
+    std::fs::write(token_path, &cluster.manifest.admin_token).unwrap();
+    for id in &ids {
+        cluster.kill_node(id).await;
+    }
+    ids.iter().for_each(|id| cluster.start_node(id));
+    cluster.get("/v1/nodes").await.expect_status(200);
+    assert_refused(&cluster, &earlier_login).await;
+    cluster.connect(&create_login(&cluster).await).await;
+}

@@ -27,6 +27,7 @@ mod node_identity;
 mod nodes;
 mod operator;
 mod outdated_stores;
+mod overlapping_restores;
 mod released_handoffs;
 mod released_stores;
 mod released_upgrade;

@@ -12,8 +12,8 @@ use crate::operator::*;
 use crate::start_cluster;
 use crate::support::{TestCluster, wait_for_value, wait_until};
 
-const RESTORE_PATH: &str = "/v1/databases/shop/restore";
-const UNDELETE_PATH: &str = "/v1/databases/shop/undelete";
+pub const RESTORE_PATH: &str = "/v1/databases/shop/restore";
+pub const UNDELETE_PATH: &str = "/v1/databases/shop/undelete";
 
 async fn get_lsn(cluster: &TestCluster) -> u64 {
     let snapshot = cluster.get("/v1/databases/shop/snapshot").await;
@@ -21,7 +21,7 @@ async fn get_lsn(cluster: &TestCluster) -> u64 {
 }
 
 /// Returns `previous_lsn`.
-async fn restore_position(cluster: &TestCluster, position: Value) -> u64 {
+pub async fn restore_position(cluster: &TestCluster, position: Value) -> u64 {
     let response = cluster
         .post(RESTORE_PATH, position)
         .await
@@ -32,7 +32,7 @@ async fn restore_position(cluster: &TestCluster, position: Value) -> u64 {
 }
 
 /// Returns the ledger `shop` and its LSN before some later inserts, and the ledger after those.
-async fn create_history(cluster: &TestCluster) -> (Ledger, u64, Ledger) {
+pub async fn create_history(cluster: &TestCluster) -> (Ledger, u64, Ledger) {
     let earlier = Ledger::create(cluster, "shop").await;
     let (lsn, mut later) = (get_lsn(cluster).await, earlier.clone());
     later.insert_rows(&earlier.connect(cluster).await, 5).await;
@@ -395,4 +395,64 @@ async fn login_that_times_out_names_the_restore() {
         error.message().contains("the restore of the database"),
         "{error}"
     );
+}
+
+#[tokio::test]
+async fn deletion_waits_for_the_commits_that_only_acceptors_have() {
+    let cluster = start_cluster(&[]).await;
+    let (_, _, mut ledger) = create_history(&cluster).await;
+    wait_until("the sessions have ended", async || {
+        cluster.get_database("shop").await["session_count"] == 0
+    })
+    .await;
+    let writer = cluster.get_writer_node("shop").await;
+    let ids = ["acceptor-1", "acceptor-2", &writer];
+    for id in ids {
+        cluster.kill_node(id).await;
+    }
+    cluster.wait_for_node_state(&writer, "down").await;
+    let delete = || cluster.call_controller(0, Method::DELETE, "/v1/databases/shop", None);
+    delete().await.unwrap().expect_status(503);
+    ids.iter().for_each(|id| cluster.start_node(id));
+    wait_until("the deletion succeeds", async || {
+        delete().await.unwrap().status == 204
+    })
+    .await;
+    (cluster.post(UNDELETE_PATH, json!({})).await).expect_status(200);
+    ledger.assert_complete(&cluster).await;
+}
+
+#[tokio::test]
+async fn earlier_states_end_with_the_grace_period_although_a_branch_remains() {
+    let cluster = start_cluster(&["--deletion-grace-seconds", "0"]).await;
+    let (mut earlier, lsn, _) = create_history(&cluster).await;
+    let mut marker_paths = Vec::new();
+    for _ in 0..2 {
+        let id = &cluster.get_database("shop").await["id"];
+        marker_paths.push(get_store_path(&cluster).join(format!("created/{id}")));
+        restore_position(&cluster, json!({ "lsn": lsn })).await;
+    }
+    earlier.assert_complete(&cluster).await;
+    let request = json!({"ancestor": {"name": "shop"}});
+    earlier.database = cluster.create_database("copy", request).await;
+    assert!(marker_paths[0].exists());
+    expect_success(&cluster, &["db", "delete", "shop", "--yes"]).await;
+    wait_until("the predecessors are deleted", async || {
+        !marker_paths.iter().any(|path| path.exists())
+    })
+    .await;
+    earlier.assert_complete(&cluster).await;
+}
+
+#[tokio::test]
+async fn restored_database_that_the_backup_lacks_is_reported_as_recovered() {
+    let cluster = start_cluster(&[]).await;
+    create_backup(&cluster).await;
+    let (_, lsn, _) = create_history(&cluster).await;
+    restore_position(&cluster, json!({ "lsn": lsn })).await;
+    let expected = format!("recovered-{}", cluster.get_database("shop").await["id"]);
+    wipe_nodes(&cluster, "controller").await;
+    let report = restore_backup(&cluster, ACCEPTORS).await;
+    assert_eq!(report["recovered_databases"], json!([expected]));
+    assert_eq!(report["database_count"], 1);
 }

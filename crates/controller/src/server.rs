@@ -54,7 +54,7 @@ pub async fn serve_controller(options: Options) -> Result<Infallible, Error> {
         secret: node.get_secret().clone(),
     })
     .await?;
-    let controller = Arc::new(Controller::new(replica, &node, &options));
+    let controller = Arc::new(Controller::new(replica, &node, &options, &admin_token));
     let api = admin::build_api(&controller);
     let public_api = admin::protect_api(api.clone(), &controller, &admin_token);
     // A process that Raft refuses must not take the member's id in the catalog.

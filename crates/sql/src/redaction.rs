@@ -1,14 +1,28 @@
 //! Removes the values from a statement's text, for its statistics.
 
-use crate::lexer::{Kind, Lexer};
+use crate::lexer::{Kind, Lexer, Token};
+
+/// Returns whether the quote that ends `literal` may belong to its value, as in `'O'Brien'` or `'a\' b'`.
+/// The rest of the value would then be taken for names, and so would later values.
+fn may_end_early(literal: &Token, rest: &str) -> bool {
+    literal.kind == Kind::String
+        && (literal.text.ends_with("\\'") || rest.starts_with(char::is_alphanumeric))
+}
 
 /// Appends `sql` to `output` without comments, and with `?` for each literal or list of literals.
-/// `sql` may be truncated anywhere.
+/// `sql` may be truncated anywhere. The output ends with `...` where its quotes may be misplaced.
 pub fn redact_statement(sql: &str, output: &mut String) {
-    let mut end_offset = 0;
-    for token in Lexer::new(sql) {
-        let is_value = token.is_string()
-            || matches!(token.kind, Kind::Blob | Kind::Number | Kind::Unterminated);
+    let (mut lexer, mut end_offset) = (Lexer::new(sql), 0);
+    while let Some(mut token) = lexer.next() {
+        // Only the parser tells SQLite's `[name]` and `:name` from an array, a subscript or an operator.
+        if token.kind == Kind::QuotedName && token.text.starts_with('[') {
+            token = lexer.enter_brackets(&token);
+        }
+        let is_value = match token.kind {
+            Kind::Blob | Kind::Number | Kind::Unterminated => true,
+            Kind::NamedParameter => token.text[1..].starts_with(|it: char| it.is_ascii_digit()),
+            _ => token.is_string(),
+        };
         if is_value && output.ends_with("?,") {
             output.pop();
         } else {
@@ -18,6 +32,9 @@ pub fn redact_statement(sql: &str, output: &mut String) {
             output.push_str(if is_value { "?" } else { token.text });
         }
         end_offset = token.get_end_offset();
+        if may_end_early(&token, &sql[end_offset..]) {
+            return output.push_str("...");
+        }
     }
 }
 
@@ -36,6 +53,10 @@ mod tests {
             ),
             ("SELECT 'truncated", "SELECT ?"),
             ("DO $$ truncated", "DO ?"),
+            ("ARRAY [['a', 1], ['b]', [c]]]", "ARRAY [[?], [?, [c]]]"),
+            ("a[1:23], @45, :name", "a[??], ?, :name"),
+            ("('O'Brien', 'x')", "(?..."),
+            (r"('a\' b', 'x')", "(?..."),
         ] {
             let mut output = String::new();
             super::redact_statement(sql, &mut output);

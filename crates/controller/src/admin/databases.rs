@@ -8,6 +8,7 @@ use axum::Json;
 use axum::extract::State;
 use axum::http::StatusCode;
 use serde::Deserialize;
+use tenure_node::wait_at_failpoint;
 use tenure_protocol::messages::compute_control::WriterCommand;
 use tenure_protocol::{
     ConcurrencyControl, DatabaseId, DatabaseSettings, DefaultIsolation, IdleLeaseTimeout,
@@ -18,6 +19,7 @@ use tokio::time::Instant;
 use super::creation::{Ancestor, create_branch};
 use super::credentials::{build_uri, generate_password};
 use super::limits::{LimitFields, NullableField, deserialize_nullable};
+use super::overlapping_restores::wait_across_restores;
 use super::status::{DatabaseView, describe_database, send_to_writer};
 use super::{ApiError, ApiResult, JsonBody, NamedDatabase};
 use crate::catalog::{Catalog, Command, Database, DatabaseCommand, NewDatabase, SettingsPatch};
@@ -242,14 +244,13 @@ pub(super) async fn change_access(
     command: DatabaseCommand,
 ) -> ApiResult<()> {
     controller.propose_edit(id, command).await?;
+    wait_at_failpoint("edit-committed").await;
     let deadline = Instant::now() + ACCESS_RECORD_TIMEOUT;
     let is_recorded =
         |_: &Catalog, database: &Database| (!database.needs_access_record()).then_some(());
     let description = "the object store to record a change of access";
-    if let Err(error) = controller
-        .wait_until(id, deadline, description, is_recorded)
-        .await
-    {
+    let wait = wait_across_restores(controller, id, deadline, description, is_recorded);
+    if let Err(error) = wait.await {
         tracing::warn!(database = %id, "{error}");
     }
     Ok(())
@@ -261,9 +262,7 @@ pub(super) async fn describe_with_password(
     password: String,
 ) -> ApiResult<Json<DatabaseView>> {
     let mut view = describe_database(controller, id).await?;
-    view.uri = controller.read_database(id, |catalog, database| {
-        build_uri(catalog, &database.name, &database.name, Some(&password))
-    })?;
+    view.uri = controller.read_catalog(|it| build_uri(it, &view.name, &view.name, Some(&password)));
     view.password = Some(password);
     Ok(Json(view))
 }
@@ -300,16 +299,14 @@ pub(super) async fn update_database(
         is_autoscaled: body.autoscale,
     });
     controller.propose_edit(id, command).await?;
+    wait_at_failpoint("edit-committed").await;
     // The planner delivers the settings too. This call makes them hold by the time of the response.
     let build_command = |catalog: &Catalog, database: &Database| {
         WriterCommand::Configure(catalog.get_nodes().resolve_config(database))
     };
-    send_to_writer(
-        &controller,
-        id,
-        controller.read_database(id, build_command)?,
-    )
-    .await;
+    if let Ok(command) = controller.read_database(id, build_command) {
+        send_to_writer(&controller, id, command).await;
+    }
     describe_database(&controller, id).await.map(Json)
 }
 

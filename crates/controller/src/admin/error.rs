@@ -34,6 +34,10 @@ impl ApiError {
         Self::new(StatusCode::GONE, "position_not_retained", message)
     }
 
+    pub fn is_not_retained(&self) -> bool {
+        self.status == StatusCode::GONE
+    }
+
     pub fn is_unavailable(&self) -> bool {
         self.status == StatusCode::SERVICE_UNAVAILABLE
     }

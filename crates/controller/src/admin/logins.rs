@@ -13,6 +13,7 @@ use tokio::time::Instant;
 
 use super::credentials::{build_uri, generate_password};
 use super::databases::{change_access, check_name};
+use super::overlapping_restores::wait_across_restores;
 use super::{ApiError, ApiResult, JsonBody, NamedDatabase};
 use crate::catalog::{Catalog, Database, DatabaseCommand};
 use crate::driver::Controller;
@@ -85,6 +86,6 @@ pub(super) async fn delete_login(
                        end once that gateway answers or is revoked";
     let is_revoked = |_: &Catalog, it: &Database| (!it.has_pending_revocation()).then_some(());
     let deadline = Instant::now() + REVOCATION_TIMEOUT;
-    (controller.wait_until(id, deadline, description, is_revoked)).await?;
+    wait_across_restores(&controller, id, deadline, description, is_revoked).await?;
     Ok(StatusCode::NO_CONTENT)
 }

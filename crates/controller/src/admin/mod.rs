@@ -20,6 +20,7 @@ mod listing;
 mod logins;
 mod nodes;
 pub(crate) mod operator_logins;
+mod overlapping_restores;
 mod public;
 mod recovery;
 mod replacement;
@@ -101,7 +102,11 @@ pub(crate) fn build_api(controller: &Arc<Controller>) -> Router {
         .route("/sessions/{id}", delete(inspection::terminate_session))
         .route("/snapshot", get(snapshots::get_snapshot))
         .route("/pages", get(snapshots::get_pages))
-        .route("/log", get(inspection::get_log));
+        .route("/log", get(inspection::get_log))
+        .route_layer(middleware::from_fn_with_state(
+            Arc::clone(controller),
+            overlapping_restores::report_overlap,
+        ));
     Router::new()
         .route(
             "/v1/databases",
@@ -237,7 +242,9 @@ impl FromRequestParts<Arc<Controller>> for NamedDatabase {
             .map_err(|error| ApiError::invalid(error.body_text()))?
             .0
             .name;
-        Self::find(controller, &name).await
+        let database = Self::find(controller, &name).await;
+        tenure_node::wait_at_failpoint("database-named").await;
+        database
     }
 }
 

@@ -1,6 +1,7 @@
 //! Logins that are valid for every database, for a short time.
 //!
-//! Nothing is stored: the user's name has the expiry time, and the password is derived from that name and the cluster's secret.
+//! Nothing is stored: the user's name has the expiry time, and the password is derived from that name, the cluster's secret
+//! and the admin token.
 
 use std::sync::Arc;
 use std::time::{Duration, SystemTime};
@@ -26,17 +27,28 @@ fn get_unix_time() -> Duration {
     SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default()
 }
 
-fn derive_password(secret: &ClusterSecret, user: &str) -> String {
-    let key = secret.derive_key("operator login", user.as_bytes());
-    key[..16].iter().map(|byte| format!("{byte:02x}")).collect()
-}
+/// It changes with the admin token, so the logins of a replaced token end with it.
+pub(crate) struct OperatorKey(ClusterSecret, [u8; 32]);
 
-/// Returns `None` unless `user` is an operator login that has not expired.
-pub(crate) fn find_operator_verifier(secret: &ClusterSecret, user: &str) -> Option<ScramVerifier> {
-    let expiry_s: u64 = user.strip_prefix(USER_PREFIX)?.parse().ok()?;
-    let salt = u128::from(expiry_s).to_be_bytes();
-    (get_unix_time().as_secs() < expiry_s)
-        .then(|| derive_verifier(&derive_password(secret, user), salt, ITERATION_COUNT))
+impl OperatorKey {
+    pub fn new(secret: &ClusterSecret, admin_token: &str) -> Self {
+        let token_key = secret.derive_key("admin token", admin_token.as_bytes());
+        Self(secret.clone(), token_key)
+    }
+
+    fn derive_password(&self, user: &str) -> String {
+        let Self(secret, token_key) = self;
+        let key = secret.derive_key("operator login", &[token_key, user.as_bytes()].concat());
+        key[..16].iter().map(|byte| format!("{byte:02x}")).collect()
+    }
+
+    /// Returns `None` unless `user` is an operator login that has not expired.
+    pub fn find_verifier(&self, user: &str) -> Option<ScramVerifier> {
+        let expiry_s: u64 = user.strip_prefix(USER_PREFIX)?.parse().ok()?;
+        let salt = u128::from(expiry_s).to_be_bytes();
+        (get_unix_time().as_secs() < expiry_s)
+            .then(|| derive_verifier(&self.derive_password(user), salt, ITERATION_COUNT))
+    }
 }
 
 pub(super) async fn create_operator_login(
@@ -54,7 +66,7 @@ pub(super) async fn create_operator_login(
         Vec::from_iter(gateways.filter_map(|it| it.registration.sql_address.clone()))
     });
     let login = json!({
-        "password": derive_password(controller.node.get_secret(), &user),
+        "password": controller.operator_key.derive_password(&user),
         "user": user,
         "expires_at_us": expiry_s * 1_000_000,
         "gateways": gateways,
@@ -68,8 +80,9 @@ mod tests {
 
     #[test]
     fn a_login_expires_and_belongs_to_one_cluster() {
-        let find_verifier =
-            |secret, user| find_operator_verifier(&ClusterSecret::new(secret), user);
+        let find_verifier = |secret, user| {
+            OperatorKey::new(&ClusterSecret::new(secret), "token").find_verifier(user)
+        };
         assert_eq!(find_verifier("a", "operator.1"), None);
         assert_ne!(
             find_verifier("a", "operator.99999999999").unwrap(),

@@ -14,6 +14,7 @@ use tenure_protocol::{DatabaseId, Lsn};
 use tokio::time::Instant;
 
 use super::creation::{abandon_on_error, finish_branch};
+use super::overlapping_restores::wait_across_restores;
 use super::snapshots::{
     Position, READ_TIMEOUT, StateLocation, build_response_error, call_any_page_server,
     fetch_page_count, locate_state, retry_while_unavailable,
@@ -34,6 +35,13 @@ pub(super) struct RestoreView {
     previous_lsn: Lsn,
 }
 
+/// What the caller found under the name. Another call may have changed that since.
+#[derive(Clone, Copy)]
+enum ReplacementKind {
+    Restore,
+    Undeletion,
+}
+
 pub(super) async fn restore_database(
     State(controller): State<Arc<Controller>>,
     NamedDatabase(id): NamedDatabase,
@@ -45,7 +53,9 @@ pub(super) async fn restore_database(
     let state = locate_state(&controller, id, position).await?;
     // A state that is not retained fails here, before any session is closed.
     retry_while_unavailable(|| fetch_page_count(&controller, state.database, state.lsn)).await?;
-    replace_database(&controller, id, state).await.map(Json)
+    wait_at_failpoint("restore-located").await;
+    let view = replace_database(&controller, id, state, ReplacementKind::Restore).await?;
+    Ok(Json(view))
 }
 
 pub(super) async fn undelete_database(
@@ -64,12 +74,13 @@ pub(super) async fn undelete_database(
         ApiResult::Ok((database.id, database.get_lineage().deleted_lsn))
     })?;
     let lsn = retry_while_unavailable(|| fetch_stored_lsn(&controller, id, deleted_lsn)).await?;
-    let view = replace_database(&controller, id, StateLocation { database: id, lsn }).await?;
+    let state = StateLocation { database: id, lsn };
+    let view = replace_database(&controller, id, state, ReplacementKind::Undeletion).await?;
     Ok(Json(view.database))
 }
 
-/// Returns the end of the index of the deleted database `id`, which must reach `deleted_lsn`.
-async fn fetch_stored_lsn(
+/// Returns the end of the index of database `id`, which an undeletion requires to reach `deleted_lsn`.
+pub(super) async fn fetch_stored_lsn(
     controller: &Controller,
     id: DatabaseId,
     deleted_lsn: Option<Lsn>,
@@ -92,15 +103,23 @@ async fn replace_database(
     controller: &Arc<Controller>,
     replaced: DatabaseId,
     state: StateLocation,
+    kind: ReplacementKind,
 ) -> ApiResult<RestoreView> {
     controller.admit_call()?;
     // A caller that disconnects must not leave the database stopped until the creation times out.
-    let task = tokio::spawn(run_replacement(Arc::clone(controller), replaced, state));
+    let task = tokio::spawn(run_replacement(
+        Arc::clone(controller),
+        replaced,
+        state,
+        kind,
+    ));
     let (id, previous_lsn) = task.await.map_err(ApiError::unavailable)??;
     let is_recorded =
         |_: &Catalog, it: &Database| (!it.get_lineage().is_record_pending).then_some(());
     let (deadline, description) = (Instant::now() + READ_TIMEOUT, "the object store");
-    if let Err(error) = (controller.wait_until(id, deadline, description, is_recorded)).await {
+    if let Err(error) =
+        wait_across_restores(controller, id, deadline, description, is_recorded).await
+    {
         return Err(ApiError::unavailable(format!(
             "the database is restored, and previous_lsn is {previous_lsn}. It starts once the \
              object store has recorded that: {error}"
@@ -118,6 +137,7 @@ async fn run_replacement(
     controller: Arc<Controller>,
     replaced: DatabaseId,
     state: StateLocation,
+    kind: ReplacementKind,
 ) -> ApiResult<(DatabaseId, Lsn)> {
     let controller = &controller;
     let entry = controller.read_catalog(|catalog| catalog.get_entry(replaced).cloned());
@@ -133,9 +153,10 @@ async fn run_replacement(
     let id = DatabaseId(revision.0);
     let write_successor = async {
         controller.extend_creation(id, STOP_TIMEOUT);
-        let previous_lsn = match entry.is_in_grace_period() {
-            true => state.lsn,
-            false => wait_for_seal(controller, replaced).await?,
+        let previous_lsn = match kind {
+            // This fails for a database that has been deleted meanwhile.
+            ReplacementKind::Restore => wait_for_seal(controller, replaced).await?,
+            ReplacementKind::Undeletion => state.lsn,
         };
         wait_at_failpoint("restore-fenced").await;
         let index = ReplacementIndex {

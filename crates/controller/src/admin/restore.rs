@@ -220,6 +220,7 @@ async fn prepare_restore(
     let dependent_names = restoration.list_dependent_names();
     let Restoration {
         mut databases,
+        recovered_ids,
         damaged_databases,
         skipped_pins,
     } = restoration;
@@ -265,7 +266,7 @@ async fn prepare_restore(
 
     let has_known_name = |database: &RestoredDatabase| {
         backup.get_database(database.id).is_some()
-            || (database.lineage.predecessor.is_some() && backup.get_entry(database.id).is_none())
+            || (!recovered_ids.contains(&database.id) && backup.get_entry(database.id).is_none())
     };
     let list_names = |is_deleted, is_in_backup| {
         let databases = databases.iter().filter(|database| {

@@ -19,6 +19,7 @@ use tenure_rpc::Endpoint;
 use super::ApiResult;
 use super::credentials::build_uri;
 use super::handoff_view::{HandoffView, build_handoff_view};
+use super::overlapping_restores::run_across_restores;
 use super::usage::UsageView;
 use crate::catalog::{Catalog, Database};
 use crate::driver::{Controller, LoadSample};
@@ -40,7 +41,7 @@ pub(super) enum DatabaseState {
 #[derive(Serialize)]
 pub(super) struct DatabaseView {
     id: DatabaseId,
-    name: String,
+    pub name: String,
     user: String,
     pub uri: Option<String>,
     #[serde(skip_serializing_if = "Option::is_none")]
@@ -157,10 +158,15 @@ pub(super) async fn fetch_log_statuses(
     Ok(join_all(statuses).await)
 }
 
+/// Describes the successor if `id` has been replaced.
 pub(super) async fn describe_database(
     controller: &Arc<Controller>,
     id: DatabaseId,
 ) -> ApiResult<DatabaseView> {
+    run_across_restores(controller, id, |id| describe_entry(controller, id)).await
+}
+
+async fn describe_entry(controller: &Arc<Controller>, id: DatabaseId) -> ApiResult<DatabaseView> {
     let status = fetch_writer_status(controller, id).await;
     let status = status.filter(|status| status.term.is_some());
     let sample = controller.get_load_sample();

@@ -7,6 +7,7 @@ use axum::extract::State;
 use tokio::time::Instant;
 
 use super::databases::change_access;
+use super::overlapping_restores::wait_across_restores;
 use super::status::{DatabaseView, describe_database};
 use super::stop::STOP_TIMEOUT;
 use super::{ApiResult, NamedDatabase};
@@ -27,9 +28,7 @@ pub(super) async fn suspend_database(
             .then_some(())
     };
     let deadline = Instant::now() + STOP_TIMEOUT;
-    controller
-        .wait_until(id, deadline, description, is_settled)
-        .await?;
+    wait_across_restores(&controller, id, deadline, description, is_settled).await?;
     describe_database(&controller, id).await.map(Json)
 }
 

@@ -20,7 +20,9 @@ use tokio::task::JoinSet;
 use tokio::time::Instant;
 
 use super::Controller;
-use crate::catalog::{Catalog, Command, Database, DatabaseCommand, HistoryCommand, Uptime};
+use crate::catalog::{
+    Catalog, Command, Database, DatabaseCommand, HistoryCommand, Lifecycle, Uptime,
+};
 use crate::planner::{Call, Reply};
 use crate::requests::{fetch_oldest_snapshot, fetch_released_lsn};
 
@@ -163,8 +165,10 @@ impl Controller {
         let database = catalog
             .get_entry(id)
             .filter(|entry| !entry.needs_tombstone())?;
-        // A predecessor has its successor's states from before the restore.
-        let successor = catalog.find_last_successor(database);
+        // A predecessor has its successor's states from before the restore, while a call can reach them.
+        let is_reachable =
+            |it: &&Database| it.lifecycle != Lifecycle::Deleted || it.is_in_grace_period();
+        let successor = catalog.find_last_successor(database).filter(is_reachable);
         let retention = Duration::from_millis(successor.map_or(0, |it| it.history.retention_ms));
         Some(
             (self.deletion_grace_period.max(retention))
@@ -177,12 +181,15 @@ impl Controller {
         let remaining = self.read_catalog(|catalog| self.get_remaining_grace_period(catalog, id));
         if remaining == Some(Duration::ZERO) {
             tracing::info!(database = %id, "deleting the objects of a deleted database");
+            let predecessor = self.read_catalog(|it| it.get_entry(id)?.get_lineage().predecessor);
             if self
                 .propose_edit(id, DatabaseCommand::Delete)
                 .await
                 .is_err()
             {
                 tokio::time::sleep(MIN_INTERVAL).await;
+            } else if let Some(predecessor) = predecessor {
+                self.schedule_collection(predecessor.id);
             }
             return Some(());
         }

@@ -44,6 +44,7 @@ use tokio::task::JoinSet;
 use tokio::time::Instant;
 
 use crate::Options;
+use crate::admin::operator_logins::OperatorKey;
 use crate::catalog::{
     Catalog, CatalogError, Command, Database, DatabaseCommand, Effect, LogEntry, Nodes, Outcome,
     ProposalTime, RestoreStep, Uptime,
@@ -69,6 +70,7 @@ pub(crate) struct Controller {
     pub replica: Replica<Catalog>,
     pub clients: NodeClients,
     pub acceptors_per_database: usize,
+    pub operator_key: OperatorKey,
     pub refusals: refusals::Refusals,
     /// Held by the restore that is running.
     pub restore_lock: tokio::sync::Mutex<()>,
@@ -103,13 +105,19 @@ pub(crate) struct Controller {
 }
 
 impl Controller {
-    pub fn new(replica: Replica<Catalog>, node: &Node, options: &Options) -> Self {
+    pub fn new(
+        replica: Replica<Catalog>,
+        node: &Node,
+        options: &Options,
+        admin_token: &str,
+    ) -> Self {
         let replace_after = Duration::from_millis(options.replace_after_ms);
         Self {
             clients: NodeClients::new(node.get_secret(), &replica),
             replica,
             node: node.clone(),
             acceptors_per_database: options.acceptors_per_database.into(),
+            operator_key: OperatorKey::new(node.get_secret(), admin_token),
             refusals: refusals::Refusals::default(),
             restore_lock: tokio::sync::Mutex::default(),
             build_lock: tokio::sync::RwLock::default(),

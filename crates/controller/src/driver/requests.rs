@@ -12,7 +12,6 @@ use tenure_protocol::{CatalogId, ClusterVersion, DatabaseId, NodeId, Peer, Revis
 
 use super::Controller;
 use super::clients::{CALL_TIMEOUT, SessionListing};
-use crate::admin::operator_logins::find_operator_verifier;
 use crate::batcher::SharedResult;
 use crate::catalog::{Catalog, Command, Effect};
 use crate::planner::{Call, Reply};
@@ -141,7 +140,7 @@ impl requests::Leader for Arc<Controller> {
     }
 
     fn find_operator_verifier(&self, user: &str) -> Option<ScramVerifier> {
-        find_operator_verifier(self.node.get_secret(), user)
+        self.operator_key.find_verifier(user)
     }
 
     fn get_watchers(&self) -> &Watchers {

@@ -3,15 +3,15 @@
 
 use std::time::Duration;
 
-use tenure_protocol::Revision;
 use tenure_protocol::messages::acceptor_control::AcceptorRequest;
 use tenure_protocol::messages::compute_control::{ComputeRequest, WriterCommand};
 use tenure_protocol::messages::gateway_control::GatewayRequest;
 use tenure_protocol::messages::page_server::PageServerRequest;
+use tenure_protocol::{NodeId, Revision, Role};
 
 use super::Call;
 use super::pass::{Pass, Timer, build_compute_call};
-use crate::catalog::{Cleanup, DatabaseCommand};
+use crate::catalog::{Cleanup, DatabaseCommand, NodeEntry};
 
 /// How long a writer that handed off keeps answering requests that were already on their way.
 const RETIREMENT_DELAY: Duration = Duration::from_secs(3);
@@ -36,7 +36,10 @@ impl Pass<'_> {
             if self.is_obsolete(cleanup) {
                 finished.push(cleanup.clone());
             } else if self.is_due(cleanup) {
-                match self.call_node(Revision::ZERO, self.build_cleanup_call(cleanup)) {
+                match self.call_node(
+                    Revision::ZERO,
+                    self.build_cleanup_call(cleanup, cleanup.get_node()),
+                ) {
                     Some(_) => finished.push(cleanup.clone()),
                     None => {
                         is_call_pending = true;
@@ -66,18 +69,19 @@ impl Pass<'_> {
         }
     }
 
-    /// The first answer finishes the cleanups of all page servers.
+    /// The first answer finishes the cleanups of all page servers, even that of one which has joined since.
     fn plan_single_write(&mut self, is_included: fn(&Cleanup) -> bool) {
         let mut cleanups = self.database.cleanups.to_vec();
         cleanups.retain(is_included);
         let call_count = match self.has_elapsed(Timer::TombstoneHedge, TOMBSTONE_HEDGE_DELAY) {
-            true => cleanups.len(),
+            true => usize::MAX,
             false => 1,
         };
         let (nodes, mut is_written) = (self.nodes, false);
-        let is_up = |cleanup: &&Cleanup| nodes[cleanup.get_node()].is_up();
-        for cleanup in cleanups.iter().filter(is_up).take(call_count) {
-            let call = self.build_cleanup_call(cleanup);
+        let page_servers = nodes.iter_role(Role::PageServer).filter(|it| it.is_up());
+        for id in page_servers.map(NodeEntry::get_id).take(call_count) {
+            let own_cleanup = cleanups.iter().find(|it| it.get_node() == id);
+            let call = self.build_cleanup_call(own_cleanup.unwrap_or(&cleanups[0]), id);
             is_written |= self.call_node(Revision::ZERO, call).is_some();
         }
         if is_written {
@@ -110,9 +114,9 @@ impl Pass<'_> {
             }
     }
 
-    fn build_cleanup_call(&self, cleanup: &Cleanup) -> Call {
+    fn build_cleanup_call(&self, cleanup: &Cleanup, node: &NodeId) -> Call {
         let database = self.database.id;
-        let peer = self.nodes[cleanup.get_node()].get_peer();
+        let peer = self.nodes[node].get_peer();
         match *cleanup {
             Cleanup::RemoveWriter { ref writer, .. } => {
                 let request = ComputeRequest::Writer(writer.location.id, WriterCommand::Remove);

@@ -237,6 +237,8 @@ impl Inventory {
 #[derive(Clone, Debug, Default)]
 pub struct Restoration {
     pub databases: Vec<RestoredDatabase>,
+    /// The databases that have the template's settings, since the backup has none of their lineage.
+    pub recovered_ids: BTreeSet<DatabaseId>,
     pub damaged_databases: Vec<DamagedDatabase>,
     /// The ancestors' objects that each branch without a restored entry may refer to.
     pub skipped_pins: BTreeMap<DatabaseId, Vec<BorrowedObject>>,
@@ -321,6 +323,9 @@ pub fn plan_restoration(
         let entry = backup.get_entry(id);
         let (mut lineage, origin) = (lineages.get_lineage(id), lineages.find_backup_entry(id));
         let mut definition = build_definition(id, origin, template);
+        restoration
+            .recovered_ids
+            .extend(origin.is_none().then_some(id));
         let mut is_suspended = origin.is_some_and(|entry| entry.is_suspended);
         let mut logins = origin.map_or_else(Vec::new, |entry| entry.logins.to_vec());
         if let Some(record) = inventory.access_records.get(&id)
@@ -414,7 +419,7 @@ pub fn plan_restoration(
         }
     }
     restoration.skipped_pins = collect_skipped_pins(&restoration, backup, inventory);
-    name_undeleted_databases(&mut restoration, inventory, template);
+    name_undeleted_databases(&mut restoration, inventory, &lineages, template);
     (restoration.databases).sort_by_key(|database| database.log == RestoredLog::Deleted);
     restoration
 }
@@ -449,20 +454,29 @@ fn collect_skipped_pins(
     pins
 }
 
-/// A name that was reused goes to the last of the undeleted databases and successors that had it.
+/// A name that was reused goes to the last undeleted database that had it, or else to the last successor
+/// of a database in the backup. An undeleted predecessor is only an earlier state, and ranks between them.
 fn name_undeleted_databases(
     restoration: &mut Restoration,
     inventory: &Inventory,
+    lineages: &RestoredLineages,
     template: &NewDatabase,
 ) {
     let mut names = inventory.undeleted_names.clone();
     names.extend((inventory.iter_undeleted()).map(|it| (it.database, it.name.clone())));
-    let successors = (inventory.access_records.values()).filter(|it| it.predecessor.is_some());
+    let undeleted_ids = BTreeSet::from_iter(names.keys().copied());
+    let successors = (inventory.access_records.values())
+        .filter(|it| it.predecessor.is_some() && lineages.find_backup_entry(it.database).is_some());
     names.extend(successors.map(|it| (it.database, it.name.clone())));
     let databases = restoration.databases.iter_mut();
     let databases = Vec::from_iter(databases.filter(|it| !it.log.is_deleted()));
-    let ids_by_name =
-        BTreeMap::from_iter((databases.iter()).filter_map(|it| Some((names.get(&it.id)?, it.id))));
+    let mut claims =
+        Vec::from_iter((databases.iter()).filter_map(|it| Some((names.get(&it.id)?, it.id))));
+    claims.sort_by_key(|&(_, id)| {
+        let is_last_state = lineages.get_lineage(id).successor.is_none();
+        (undeleted_ids.contains(&id), is_last_state, id)
+    });
+    let ids_by_name = BTreeMap::from_iter(claims);
     for database in databases {
         let name = names.get(&database.id).unwrap_or(&database.definition.name);
         database.definition.name = match ids_by_name.get(name) {

@@ -72,7 +72,12 @@ impl Activity {
     pub fn record_delivery(&mut self, delivery: &Delivery) {
         match delivery {
             Delivery::Partial(outputs) => return self.counters.record_outputs(outputs),
-            Delivery::Reply(reply) => self.counters.record_outputs(&reply.outputs),
+            Delivery::Reply(reply) => {
+                self.counters.record_outputs(&reply.outputs);
+                if let Some(error) = &reply.error {
+                    self.counters.record_error(error);
+                }
+            }
             Delivery::Failed(_) => {}
             _ => return,
         }

@@ -6,9 +6,9 @@ use std::time::Duration;
 
 use hashlink::LruCache;
 use rustc_hash::FxBuildHasher;
-use tenure_protocol::DatabaseId;
 use tenure_protocol::messages::activity::StatementTotals;
 use tenure_protocol::statement::{Output, Request, Step};
+use tenure_protocol::{DatabaseId, SqlError};
 use tenure_sql::{CommandTag, redact_statement};
 
 /// For one database. When it is reached, the half with the least total time is dropped.
@@ -20,6 +20,11 @@ const ENTRY_SIZE: usize = 160;
 
 /// PostgreSQL's default for `track_activity_query_size`.
 pub(super) const MAX_QUERY_SIZE: usize = 1024;
+
+/// Stands for every text that may not be a statement. With a misplaced quote, its values would look like names.
+const INVALID_TEXT: &str = "<invalid statement>";
+/// The starts of the SQLSTATEs that only a statement gets which has parsed, and whose names exist.
+const EXECUTION_STATES: [&str; 8] = ["22", "23", "27", "40P01", "55", "57014", "58", "P0"];
 
 /// Returns the start of the statement that `step` runs.
 fn get_step_text(step: &Step) -> Option<&[u8]> {
@@ -41,7 +46,14 @@ pub(super) fn iter_statement_texts(request: &Request) -> impl Iterator<Item = Op
         .map(move |step| get_step_text(step).filter(|_| is_execution(step) == has_execution))
 }
 
-type Counter = Rc<Cell<StatementTotals>>;
+#[derive(Default)]
+struct TextCounter {
+    totals: Cell<StatementTotals>,
+    /// A statement with this text has been executed, so the operator may see it.
+    is_valid: Cell<bool>,
+}
+
+type Counter = Rc<TextCounter>;
 type Statements = hashlink::LinkedHashMap<Box<[u8]>, Counter>;
 
 fn measure_statements(statements: &Statements) -> usize {
@@ -67,9 +79,16 @@ impl Default for StatementStatistics {
 impl StatementStatistics {
     pub fn list_statements(&self, database: DatabaseId) -> Vec<(String, StatementTotals)> {
         let statements = self.databases.peek(&database).into_iter().flatten();
-        (statements.filter(|(_, counter)| counter.get().call_count > 0))
-            .map(|(text, counter)| (String::from_utf8_lossy(text).into(), counter.get()))
-            .collect()
+        let (mut listed, mut invalid_totals) = (Vec::new(), StatementTotals::default());
+        for (text, counter) in statements {
+            match counter.is_valid.get() {
+                true => listed.push((String::from_utf8_lossy(text).into(), counter.totals.get())),
+                false => invalid_totals += counter.totals.get(),
+            }
+        }
+        listed.push((INVALID_TEXT.into(), invalid_totals));
+        listed.retain(|(_, totals)| totals.call_count > 0);
+        listed
     }
 
     fn get_counter(&mut self, database: DatabaseId, text: &[u8]) -> Counter {
@@ -99,7 +118,7 @@ impl StatementStatistics {
             .or_insert_with(Statements::new);
         if statements.len() >= MAX_STATEMENT_COUNT {
             let mut entries = Vec::from_iter(statements.drain());
-            entries.sort_by_key(|(_, counter)| counter.get().total_time);
+            entries.sort_by_key(|(_, counter)| counter.totals.get().total_time);
             statements.extend(entries.split_off(MAX_STATEMENT_COUNT / 2));
             self.size -= measure_statements(&entries.into_iter().collect());
         }
@@ -143,6 +162,7 @@ impl RequestCounters {
                 _ => continue,
             };
             if let Some(Some(counter)) = self.counters.get(self.finished_step_count) {
+                counter.is_valid.set(true);
                 add_totals(
                     counter,
                     StatementTotals {
@@ -152,6 +172,15 @@ impl RequestCounters {
                 );
             }
             self.finished_step_count += 1;
+        }
+    }
+
+    /// Records that the first unfinished step has failed with `error`.
+    pub fn record_error(&mut self, error: &SqlError) {
+        if let Some(Some(counter)) = self.counters.get(self.finished_step_count)
+            && (EXECUTION_STATES.iter()).any(|it| error.state.as_str().starts_with(it))
+        {
+            counter.is_valid.set(true);
         }
     }
 
@@ -173,8 +202,8 @@ impl RequestCounters {
 }
 
 fn add_totals(counter: &Counter, mut totals: StatementTotals) {
-    totals += counter.get();
-    counter.set(totals);
+    totals += counter.totals.get();
+    counter.totals.set(totals);
 }
 
 #[cfg(test)]
@@ -190,10 +219,9 @@ mod tests {
                 total_time: Duration::from_secs(seconds),
                 row_count: 0,
             };
-            add_totals(
-                &statistics.get_counter(DatabaseId(database), text.as_bytes()),
-                totals,
-            );
+            let counter = statistics.get_counter(DatabaseId(database), text.as_bytes());
+            counter.is_valid.set(true);
+            add_totals(&counter, totals);
         };
         (1..20_000).for_each(|database| run_statement(database, "a".repeat(1000), 1));
         run_statement(0, "slow".into(), 2);
