@@ -207,6 +207,10 @@ impl Runner<'_> {
             .coroutine
             .as_mut()
             .filter(|coroutine| !coroutine.done())?;
+        if self.frame.task.context.cpu_share.yields_always.get() {
+            UNCHECKED_WORK.set(WORK_PER_PROGRESS_CHECK);
+            UNINTERRUPTIBLE_WORK.set(WORK_PER_PROGRESS_CHECK);
+        }
         let _restore = RestoreFrame(CURRENT_FRAME.replace(ptr::from_ref(self.frame).cast()));
         let result = coroutine.resume(());
         self.frame.record_cpu_time();

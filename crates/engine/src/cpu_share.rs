@@ -54,6 +54,8 @@ pub fn get_thread_time() -> Duration {
 
 pub struct CpuShare {
     pub time_slice: Duration,
+    /// See [`Database::set_yields_always`](crate::Database::set_yields_always).
+    pub yields_always: Cell<bool>,
     slice_start: Cell<Instant>,
     /// The CPU time used since `slice_start`.
     slice_time: Cell<Duration>,
@@ -74,6 +76,7 @@ impl CpuShare {
     pub fn new(time_slice: Duration) -> Self {
         Self {
             time_slice,
+            yields_always: Cell::new(false),
             slice_start: Cell::new(Instant::now()),
             slice_time: Cell::default(),
             total_time: Cell::default(),
@@ -154,6 +157,9 @@ impl CpuShare {
 
     /// `request_time` is the CPU time that the request has used.
     pub async fn wait_for_slice(&self, request_time: Duration) {
+        if self.yields_always.get() {
+            return yield_now().await;
+        }
         let _preemption = (request_time < MAX_SHORT_REQUEST_TIME).then(|| Preemption::start(self));
         let _first_of_database = unconstrained(self.queue.acquire()).await;
         if self.slice_time.get() < self.time_slice {

@@ -256,6 +256,11 @@ impl Database {
     }
 
     /// Returns the LSN of the last local commit.
+    /// Makes requests yield at every point that can, so that a test can interrupt them at each one.
+    pub fn set_yields_always(&self, is_enabled: bool) {
+        (self.shared.task_context.cpu_share.yields_always).set(is_enabled);
+    }
+
     pub fn get_head_lsn(&self) -> Lsn {
         self.shared.store.get_head().lsn
     }

@@ -1,7 +1,8 @@
 //! Stops a database between steps, so that its transactions can move to another writer.
 //!
 //! A freeze waits for no client. It undoes each step that waits for a lock or has barely started, and
-//! lets a long read finish. It is refused while any other long step runs.
+//! lets a long read finish. It is refused while any other long step runs, and while a step has an effect that
+//! cannot be undone. So a suspended step has had no effect, and any other one keeps its effects and its locks.
 
 use std::time::Duration;
 
@@ -25,6 +26,8 @@ const MAX_UNSTAGED_SIZE: usize = 4 << 20;
 
 /// A step that has waited more often is too long to run again.
 const MAX_REPEATED_WAIT_COUNT: u32 = 256;
+/// So is one that first slept longer ago.
+const MAX_REPEATED_SLEEP_TIME: Duration = Duration::from_millis(100);
 
 /// A session that postpones a handoff.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -231,10 +234,14 @@ fn choose_request_action(task: &Task, has_locks: bool, max_cpu_time: Duration) -
     let (mobility, is_writing) = (progress.mobility.get(), progress.is_writing.get());
     let is_long = progress.work_time.get() > max_cpu_time
         || progress.wait_count.get() > MAX_REPEATED_WAIT_COUNT;
-    let can_repeat =
-        !progress.has_sent_partial.get() && (!is_long || progress.is_waiting_for_lock.get());
+    let has_slept_long =
+        (progress.first_sleep_time.get()).is_some_and(|it| it.elapsed() > MAX_REPEATED_SLEEP_TIME);
+    let can_repeat = !progress.has_sent_partial.get()
+        && !has_slept_long
+        && (!is_long || progress.is_waiting_for_lock.get());
     match mobility.block_reason {
         Some(reason) => FreezeAction::Postpone(reason),
+        None if progress.is_kept.get() => FreezeAction::Postpone(BlockReason::LongStatement),
         None if can_repeat => FreezeAction::Move,
         None if has_locks || is_writing || mobility.is_tied_to_connection => {
             FreezeAction::Postpone(BlockReason::LongStatement)

@@ -52,6 +52,12 @@ impl NodeMemory {
         self.working_bytes.load(Relaxed)
     }
 
+    /// Counts memory that no database owns. A test causes and ends a shortage with it.
+    pub fn add_working_bytes(&self, change: isize) {
+        self.working_bytes
+            .fetch_add(change.cast_unsigned(), Relaxed);
+    }
+
     pub fn get_cached_page_count(&self) -> usize {
         self.cached_page_count.load(Relaxed)
     }

@@ -11,10 +11,19 @@ use tenure_transaction::RowWrite;
 use super::Connection;
 use crate::sequences::Marks;
 
+/// What the running statement has opened, and its failure therefore rolls back.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum StatementScope {
+    Transaction,
+    /// SQLite's transaction was open before the statement.
+    Savepoint,
+}
+
 #[derive(Default)]
 pub(super) struct SqliteSavepoints {
-    /// The running statement has one, because SQLite's transaction was open before it.
-    has_statement: bool,
+    statement: Option<StatementScope>,
+    /// A finished statement has left writes in SQLite's transaction.
+    has_kept_writes: bool,
     /// The first of the client's savepoints that SQLite has. Its transaction started after the earlier ones.
     first_index: Option<usize>,
 }
@@ -22,16 +31,40 @@ pub(super) struct SqliteSavepoints {
 impl Connection {
     /// Returns whether it has anything that no other connection can see.
     pub fn has_private_state(&self) -> bool {
-        self.temp.has_objects || self.has_uncommitted_schema || !self.handle.is_autocommit()
+        self.temp.has_objects
+            || self.has_uncommitted_schema
+            || self.savepoints.has_kept_writes
+            || !self.handle.is_autocommit()
+    }
+
+    /// Fails if SQLite has rolled back the writes of earlier statements, as it does after some errors.
+    pub fn check_kept_writes(&self) -> Result<(), SqlError> {
+        if !self.savepoints.has_kept_writes || !self.handle.is_autocommit() {
+            return Ok(());
+        }
+        let message = "an error has rolled back the transaction's writes to temp objects";
+        Err(SqlError::new(SqlState::SERIALIZATION_FAILURE, message))
+    }
+
+    /// Precedes each use by a transaction that has changed the schema. After a handoff, another connection has
+    /// made that change.
+    pub fn adopt_uncommitted_schema(&mut self) {
+        if !self.has_uncommitted_schema {
+            self.begin_schema_change();
+            self.discard_uncommitted_schema();
+        }
     }
 
     /// Precedes a statement that writes.
     pub fn begin_statement(&mut self) -> Result<(), SqlError> {
+        self.check_kept_writes()?;
         if self.handle.is_autocommit() {
+            // SQLite can report an interrupt after `BEGIN` has taken effect.
+            self.savepoints.statement = Some(StatementScope::Transaction);
             self.handle.execute_cached("BEGIN")?;
         } else {
             self.handle.execute_cached("SAVEPOINT statement")?;
-            self.savepoints.has_statement = true;
+            self.savepoints.statement = Some(StatementScope::Savepoint);
         }
         // A small statement writes its pages only in SQLite's commit, which cannot spill.
         self.view.spill_excess_pages()
@@ -40,7 +73,9 @@ impl Connection {
     /// Makes virtual tables write what they have postponed, and ends SQLite's transaction on the main
     /// database. Runs on a coroutine.
     pub fn flush_statement(&self) -> Result<(), SqlError> {
-        if self.savepoints.has_statement || self.has_uncommitted_temp_objects() {
+        if self.savepoints.statement == Some(StatementScope::Savepoint)
+            || self.has_uncommitted_temp_objects()
+        {
             self.handle.commit_main_database()
         } else {
             self.commit_sqlite_transaction()
@@ -50,15 +85,20 @@ impl Connection {
     /// Follows [`Self::flush_statement`], or with `is_undone` a failure. After an error, the uncommitted
     /// writes to temp objects are lost.
     pub fn end_statement(&mut self, is_undone: bool) -> Result<(), SqlError> {
-        let has_savepoint = std::mem::take(&mut self.savepoints.has_statement);
         if is_undone {
             self.discard_uncommitted_schema();
         }
-        match (has_savepoint, is_undone) {
-            (false, false) => Ok(()),
-            (false, true) => self.roll_back_sqlite_transaction(),
-            (true, false) => self.handle.execute_cached("RELEASE statement"),
-            (true, true) => {
+        match (self.savepoints.statement.take(), is_undone) {
+            (None, _) => self.check_kept_writes(),
+            (Some(StatementScope::Transaction), false) => {
+                self.savepoints.has_kept_writes = !self.handle.is_autocommit();
+                Ok(())
+            }
+            (Some(StatementScope::Transaction), true) => self.roll_back_sqlite_transaction(),
+            (Some(StatementScope::Savepoint), false) => {
+                self.handle.execute_cached("RELEASE statement")
+            }
+            (Some(StatementScope::Savepoint), true) => {
                 self.handle.execute_cached("ROLLBACK TO statement")?;
                 self.handle.execute_cached("RELEASE statement")?;
                 self.handle.roll_back_main_database();
@@ -124,6 +164,7 @@ impl Connection {
     /// with any writes to temp objects. Runs on a coroutine.
     pub fn commit_changes(&mut self, changes: &[RowWrite], marks: &Marks) -> Result<(), SqlError> {
         self.synchronize_schema()?;
+        self.check_kept_writes()?;
         if self.handle.is_autocommit() {
             self.handle.execute_cached("BEGIN")?;
         }

@@ -7,14 +7,15 @@ use tenure_protocol::SqlError;
 use tenure_protocol::statement::SessionState;
 use tenure_transaction::{LockPosition, LockTarget, ReadSet};
 
-use super::exclusive::{become_exclusive, release_locks_after, start_page_writes};
+use super::exclusive::{become_exclusive, end_page_writes, start_page_writes};
 use super::head_attempts::{restore_original_snapshot, start_head_attempts};
 use super::index_change::{IndexPreparation, IndexTarget};
 use super::portal_snapshots::advance_with_portals;
 use super::scope::TransactionScope;
+use super::sequences::undo_sequence_use;
 use super::snapshots::{refresh_stale_snapshot, try_advance_reader};
 use crate::foreign_keys::DeferredPosition;
-use crate::pages::{PageMiss, UndoPosition};
+use crate::pages::PageMiss;
 use crate::sequences::SequencePosition;
 use crate::transaction::Restart;
 
@@ -82,8 +83,10 @@ impl Attempts {
 
     /// A transaction starts only after the schema change or exclusive transaction for which its first
     /// statement waits.
-    fn drop_own_snapshot(&self, scope: &mut TransactionScope<'_>) {
-        scope.transaction.snapshot.take_if(|_| !self.had_snapshot);
+    pub fn drop_own_snapshot(&self, scope: &mut TransactionScope<'_>) {
+        if !self.had_snapshot {
+            scope.transaction.discard_first_snapshot();
+        }
     }
 
     pub fn undo_writes(&self, scope: &mut TransactionScope<'_>) {
@@ -109,14 +112,11 @@ impl Attempts {
         }
         if !matches!(stop, Stop::Error(_)) {
             task.environment.state.set(self.state);
-            task.environment
-                .sequences
-                .borrow_mut()
-                .iter_mut()
-                .for_each(|it| it.undo_attempt());
+            undo_sequence_use(context, self.lock_position);
             task.environment.inputs.borrow_mut().rewind();
             task.environment.nested.borrow_mut().take_notices();
             task.environment.nested.borrow_mut().has_slept = false;
+            task.progress.first_sleep_time.set(None);
             task.check_interrupt()?;
             context.shared.restart_count.update(|count| count + 1);
         }
@@ -139,20 +139,22 @@ impl Attempts {
                 request.is_autocommit = scope.transaction.is_autocommit;
                 context.suspend_if_frozen()?;
                 // The holder could not commit otherwise.
-                let ends_page_writes = (scope.transaction.page_writes)
-                    .take_if(|_| !self.had_page_writes)
-                    .is_some();
+                let ends_page_writes =
+                    !self.had_page_writes && scope.transaction.page_writes.is_some();
                 if ends_page_writes {
-                    // The buffer still has the writes that were applied to the private pages.
-                    scope.get_snapshot().roll_back_to(UndoPosition::default());
-                    release_locks_after(scope, self.lock_position);
+                    end_page_writes(scope, self.lock_position);
                     self.drop_own_snapshot(scope);
                 }
                 scope.release_connection();
                 if request.target == LockTarget::Database {
                     self.drop_own_snapshot(scope);
                 }
+                let get_lock_position = || context.get_locks().get_position(context.session);
+                let lock_position = get_lock_position();
                 context.waiter.wait_before_restart(task, &request).await?;
+                if get_lock_position() < lock_position {
+                    task.environment.record_lock_loss();
+                }
                 (context.waiter.has_awaited_page_write_lock).update(|it| it || ends_page_writes);
                 // A wait can end with only a parent of the lock, which the next attempt would release again.
                 while ends_page_writes

@@ -12,7 +12,7 @@ use super::attempts::Attempts;
 use super::marks::write_private_marks;
 use super::notifications::{check_channel_actions, publish_channel_actions};
 use super::scope::{RequestContext, TransactionScope};
-use super::sequences::finish_sequence_use;
+use super::sequences::{finish_sequence_use, log_statement_marks};
 use super::snapshots::are_reads_current;
 use super::statement::run_command;
 use super::statement::start_statement;
@@ -32,10 +32,8 @@ pub enum CommitOutcome {
     Conflict,
 }
 
-/// Any error but a suspension must end the transaction.
-pub async fn commit_transaction(
-    scope: &mut TransactionScope<'_>,
-) -> Result<CommitOutcome, SqlError> {
+/// Fires the deferred triggers and runs the deferred checks. Any error but a suspension must end the transaction.
+pub async fn run_deferred_work(scope: &mut TransactionScope<'_>) -> Result<(), SqlError> {
     let context = scope.context;
     scope.forbid_recovery();
     (scope.transaction.portals.drain(..)).for_each(|portal| context.shared.close_portal(portal));
@@ -48,19 +46,32 @@ pub async fn commit_transaction(
         }))
         .await?;
     }
+    Ok(())
+}
+
+/// Any error but a suspension must end the transaction. Nothing can fail after the commit has taken effect.
+pub async fn commit_transaction(
+    scope: &mut TransactionScope<'_>,
+) -> Result<CommitOutcome, SqlError> {
+    let context = scope.context;
+    run_deferred_work(scope).await?;
     let has_channel_action = !scope.transaction.channel_actions.is_empty();
     if has_channel_action {
         check_channel_actions(scope)?;
-        if scope.transaction.page_writes.is_none()
-            && scope.transaction.buffer.iter_changes().next().is_none()
-        {
+    }
+    let changes = Vec::from_iter(scope.transaction.buffer.iter_changes());
+    if scope.transaction.page_writes.is_none() && changes.is_empty() {
+        // This commit stores no mark.
+        log_statement_marks(scope).await?;
+        if has_channel_action {
             context.wait_for_log_capacity().await?;
             context.suspend_if_frozen()?;
             context.task.begin_commit()?;
+        } else if scope.transaction.is_autocommit {
+            context.task.keep_step()?;
         }
     }
     let base_lsn = context.shared.store.get_head().lsn;
-    let changes = Vec::from_iter(scope.transaction.buffer.iter_changes());
     let mut outcome = CommitOutcome::Committed;
     if let Some(page_changes) =
         (scope.transaction.page_writes.as_ref()).map(|it| it.changes.clone())

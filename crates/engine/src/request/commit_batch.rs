@@ -91,6 +91,7 @@ fn find_changes(
         && !state.is_login_read_only
         && session.advisory_locks.id == state.advisory_locks
         && transaction.page_writes.is_none()
+        && transaction.has_snapshot_for_reads()
         && transaction.deferred_checks.is_empty()
         && transaction.channel_actions.is_empty()
         && (1..=MAX_BATCH_BUFFER_SIZE).contains(&size)

@@ -15,7 +15,7 @@ use super::portal::finish_private_queries;
 use super::scope::{RequestContext, TransactionScope};
 use super::snapshots::advance_snapshot;
 use crate::connection::Connection;
-use crate::pages::Snapshot;
+use crate::pages::{Snapshot, UndoPosition};
 use crate::transaction::{PageChanges, PageWrites};
 
 /// How long a schema change waits for the writers of all tables, before it waits only for those of its own.
@@ -55,6 +55,7 @@ pub async fn become_exclusive(
     .any(|(_, mode)| mode == LockMode::Table(TableMode::Exclusive));
     if !has_table_lock && !context.waiter.has_awaited_page_write_lock.get() {
         context.get_locks().release_statement_locks(context.session);
+        context.task.environment.record_lock_loss();
     }
     scope.release_connection();
     acquire_database(context, overtake_delay).await
@@ -93,8 +94,6 @@ pub async fn start_page_writes(
     context.get_sequences().mark_pages.clear();
     drop(mark_guard);
     advance_snapshot(scope)?;
-    // After an error, its reads must still be validated from here on.
-    scope.get_snapshot();
     let snapshot = Snapshot::open_at_head(&context.shared.store);
     let changes = Vec::from_iter(scope.transaction.buffer.iter_changes());
     let connection = scope.open_connection(&snapshot).await?;
@@ -111,9 +110,10 @@ pub async fn start_page_writes(
     };
     let result = connection.run(task, apply_buffer).await;
     task.postpone_commit();
-    let end_result = connection
-        .end_statement(result.is_err())
-        .inspect_err(|_| scope.forbid_recovery());
+    let end_result = connection.end_statement(result.is_err()).inspect_err(|_| {
+        scope.forbid_recovery();
+        task.progress.is_kept.set(true);
+    });
     let changes = result?;
     // A freeze was allowed for the transaction as it was before.
     end_result.and_then(|()| task.check_interrupt())?;
@@ -123,6 +123,15 @@ pub async fn start_page_writes(
         _write_guard: write_guard,
     });
     Ok(())
+}
+
+/// Undoes [`start_page_writes`], before which the locks were at `lock_position`. No statement has written since.
+pub fn end_page_writes(scope: &mut TransactionScope<'_>, lock_position: LockPosition) {
+    scope.transaction.page_writes = None;
+    // The buffer still has the writes that were applied to the private pages.
+    scope.get_snapshot().roll_back_to(UndoPosition::default());
+    release_locks_after(scope, lock_position);
+    scope.context.task.environment.record_lock_loss();
 }
 
 /// Releases the locks after `position`. Under

@@ -15,7 +15,10 @@ use crate::transaction::{AccessOutcome, create_update_conflict_error};
 
 /// Makes the next attempts take the head, until [`restore_original_snapshot`].
 pub fn start_head_attempts(scope: &mut TransactionScope<'_>) {
-    scope.transaction.original_snapshot = scope.transaction.snapshot.take();
+    // A statement can run a command of its own.
+    if scope.transaction.original_snapshot.is_none() {
+        scope.transaction.original_snapshot = scope.transaction.snapshot.take();
+    }
 }
 
 /// Precedes the first attempt of a statement.

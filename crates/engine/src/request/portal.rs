@@ -500,10 +500,11 @@ fn add_fetched_reads(
     reads: ReadSet,
 ) -> Result<(), SqlError> {
     let query_lsn = query.snapshot.get_version().lsn;
-    let transaction_lsn = scope.get_snapshot().get_version().lsn;
+    let transaction_lsn = (scope.transaction.get_original_lsn())
+        .unwrap_or_else(|| scope.get_snapshot().get_version().lsn);
     if transaction_lsn < query_lsn {
         validate_newer_reads(scope, &reads, transaction_lsn)?;
-    } else if scope.transaction.is_serializable() {
+    } else if scope.transaction.isolation != IsolationLevel::ReadCommitted {
         if query_lsn < transaction_lsn
             && (scope.context.get_locks().commits.borrow()).has_changed(&reads, query_lsn)
         {

@@ -14,7 +14,7 @@ use super::output::OutputBuffer;
 use super::pause::finish_pause;
 use super::portal::get_max_row_count;
 use super::scope::RequestContext;
-use super::step::run_step;
+use super::step::{StepPhase, run_step};
 use crate::locks::{LockWaiter, wait_for_resumptions};
 use crate::memory::{MIN_RESERVED_SIZE, Reservation};
 use crate::session::{Session, SessionSlot};
@@ -81,6 +81,8 @@ pub struct RunningRequest<'a> {
     /// A step's result can depend on data, as an empty result and a row count also do.
     can_observe_data: bool,
     observation: RequestObservation,
+    /// The triggers of the running `COMMIT` have raised a notice.
+    has_output_of_deferred_work: bool,
     is_finished: bool,
 }
 
@@ -134,6 +136,7 @@ impl<'a> RunningRequest<'a> {
             session,
             can_observe_data: request.steps.iter().any(can_observe_data),
             observation: RequestObservation::new(request.steps.len()),
+            has_output_of_deferred_work: false,
             is_finished: false,
         }))
     }
@@ -204,28 +207,30 @@ impl<'a> RunningRequest<'a> {
             {
                 return Err(error.clone());
             }
-            while !self.try_run_step(request, index, outputs).await? {
-                let (context, session) = (&mut self.context, &mut self.session);
-                if !Box::pin(finish_pause(
-                    context,
-                    session,
-                    step,
-                    request.timeouts.lock_ms,
-                ))
-                .await
-                {
-                    return Ok(Some(index));
+            let has_deferred_work = *step == Step::Commit
+                && (self.session.transaction.as_ref()).is_some_and(|it| {
+                    it.deferred_checks.has_trigger_event() || !it.deferred_checks.is_empty()
+                });
+            let phases = has_deferred_work.then_some(StepPhase::DeferredWork);
+            for phase in phases.into_iter().chain([StepPhase::Main]) {
+                while !self.try_run_step(request, index, phase, outputs).await? {
+                    let (context, session) = (&mut self.context, &mut self.session);
+                    let pause = finish_pause(context, session, step, request.timeouts.lock_ms);
+                    if !Box::pin(pause).await {
+                        return Ok(Some(index));
+                    }
                 }
             }
         }
         Ok(None)
     }
 
-    /// Returns false if a freeze has suspended the step at `index`, which has then had no effect.
+    /// Returns false if a freeze has suspended `phase` of the step at `index`, which has then had no effect.
     async fn try_run_step(
         &mut self,
         request: &Request,
         index: usize,
+        phase: StepPhase,
         outputs: &mut OutputBuffer<'_, impl OutputSink>,
     ) -> Result<bool, SqlError> {
         let (context @ RequestContext { shared, task, .. }, step) =
@@ -240,6 +245,8 @@ impl<'a> RunningRequest<'a> {
         result = result
             .and_then(|()| task.start_step(request.timeouts.statement_ms))
             .and_then(|()| context.suspend_if_frozen());
+        // A gateway keeps no output of a step that it sends again.
+        (task.progress.is_kept).set(std::mem::take(&mut self.has_output_of_deferred_work));
         if !was_in_transaction {
             task.environment
                 .set_transaction_time(matches!(step, Step::Begin(_)));
@@ -248,10 +255,16 @@ impl<'a> RunningRequest<'a> {
             result = run_step(
                 context,
                 &mut self.session,
-                (step, &request.steps[index + 1..]),
+                (step, phase, &request.steps[index + 1..]),
                 outputs,
             )
             .await;
+        }
+        if task.progress.is_kept.get() && result.as_ref().is_err_and(is_suspension_error) {
+            // Running it again would repeat its effect.
+            self.end_transaction();
+            let message = "a handoff interrupted a statement that could not be undone";
+            return Err(SqlError::new(SqlState::SERIALIZATION_FAILURE, message));
         }
         let is_undone = result.as_ref().is_err_and(is_suspension_error)
             && task.control.get_interrupt().is_some();
@@ -270,6 +283,11 @@ impl<'a> RunningRequest<'a> {
             .waiter
             .finish_step(context.get_locks(), is_suspended.then_some(step));
         if result.is_ok() && !is_suspended {
+            if phase == StepPhase::DeferredWork {
+                self.has_output_of_deferred_work = outputs.get_position() > output_position;
+                task.control.keep_deadline();
+                return Ok(true);
+            }
             self.observation.add_step(context, &self.session, step);
         }
         match &mut self.session.transaction {

@@ -56,7 +56,11 @@ impl<'a> RequestContext<'a> {
 
     /// A long read that the freeze let finish may not go on to another step, a lock or a write.
     pub fn suspend_if_frozen(&self) -> Result<(), SqlError> {
-        if !self.shared.is_frozen.get() && !self.task.progress.is_late.get() {
+        // A suspension outlasts a thaw.
+        if !self.shared.is_frozen.get()
+            && !self.task.progress.is_late.get()
+            && self.task.control.get_interrupt() != Some(Interrupt::Suspend)
+        {
             return Ok(());
         }
         self.task.control.interrupt(Interrupt::Suspend);
@@ -124,18 +128,16 @@ impl TransactionScope<'_> {
         &mut self,
         schema_lsn: Lsn,
     ) -> Result<&mut Connection, SqlError> {
-        let page_writes = self.transaction.page_writes.as_ref();
         if self.connection.is_none() {
-            let connection = self
-                .connection
-                .insert(self.context.take_connection(schema_lsn).await?);
-            // Only after a handoff does such a transaction lack a connection.
-            if page_writes.is_some_and(|it| it.changes.written_trees.contains(&SCHEMA_TREE)) {
-                connection.begin_schema_change();
-                connection.discard_uncommitted_schema();
-            }
+            *self.connection = Some(self.context.take_connection(schema_lsn).await?);
         }
-        Ok(self.get_connection())
+        let has_changed_schema = (self.transaction.page_writes.as_ref())
+            .is_some_and(|it| it.changes.written_trees.contains(&SCHEMA_TREE));
+        let connection = self.get_connection();
+        if has_changed_schema {
+            connection.adopt_uncommitted_schema();
+        }
+        Ok(connection)
     }
 
     /// Gives the session a connection whose view is at `snapshot`.

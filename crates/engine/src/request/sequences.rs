@@ -4,7 +4,7 @@ use tenure_protocol::statement::SessionState;
 use tenure_protocol::{Lsn, SessionId, SqlError, SqlState};
 use tenure_sql::schema::Namespace;
 use tenure_sql::sequence_calls::COUNTER_CONVERSION_PREFIX;
-use tenure_transaction::LockRequest;
+use tenure_transaction::{LockPosition, LockRequest, LockTarget};
 
 use super::marks::log_due_marks;
 use super::scope::{RequestContext, TransactionScope};
@@ -19,6 +19,22 @@ pub fn enable_sequences(task: &Task, session: SessionId, snapshot_lsn: Lsn) {
     statement
         .get_or_insert_with(|| StatementSequences::new(session))
         .snapshot_lsn = snapshot_lsn;
+}
+
+/// Follows an attempt that must run again. The statement's locks start at `first_position`.
+pub fn undo_sequence_use(context: &RequestContext<'_>, first_position: LockPosition) {
+    let Some(statement) = &mut *context.task.environment.sequences.borrow_mut() else {
+        return;
+    };
+    if let Some(value_position) = statement.lock_position.take() {
+        let table = context.get_locks().get_table();
+        let iter_locks = |position| table.iter_locks_after(context.session, position);
+        let count =
+            (iter_locks(first_position).count()).saturating_sub(iter_locks(value_position).count());
+        statement.has_value_under_lock |= (iter_locks(first_position).take(count))
+            .any(|(target, mode)| *target != LockTarget::Database && mode.conflicts_with(mode));
+    }
+    statement.undo_attempt();
 }
 
 /// Returns how the statement can go on if `error` may be due to another transaction's redefinition of a sequence.
@@ -168,33 +184,42 @@ fn store_exact_values(
     handle.read_sequence_tables(namespace)
 }
 
+/// Returns once the values that the statement has taken or assigned are in the log.
+pub async fn log_statement_marks(scope: &mut TransactionScope<'_>) -> Result<(), SqlError> {
+    let (context, statement) = (scope.context, &scope.context.task.environment.sequences);
+    if (statement.borrow().as_ref()).is_some_and(|it| it.has_unlogged_value)
+        && context.get_sequences().counters.has_unlogged_value()
+    {
+        scope.release_connection();
+        // Requests that each kept a connection of the pool could wait for each other.
+        (scope.connection.iter_mut()).for_each(|it| it.release_pool_slot());
+        Box::pin(log_due_marks(context)).await?;
+    }
+    (statement.borrow_mut().iter_mut()).for_each(|it| it.has_unlogged_value = false);
+    Ok(())
+}
+
 /// Follows the last attempt of a statement and any commit of its own, and precedes its output.
 pub async fn finish_sequence_use<T>(
     scope: &mut TransactionScope<'_>,
     result: Result<T, SqlError>,
 ) -> Result<T, SqlError> {
     let (context, task) = (scope.context, &scope.context.task);
+    let is_suspended = result.as_ref().is_err_and(is_suspension_error);
+    let mut log_result = Ok(());
+    if !is_suspended && task.environment.sequences.borrow().is_some() {
+        // Even an error may show a value.
+        task.progress.is_kept.set(true);
+        log_result = log_statement_marks(scope).await;
+    }
     let Some(statement) = task.environment.sequences.take() else {
         return result;
     };
-    if result.as_ref().is_err_and(is_suspension_error) {
+    if is_suspended {
         statement.release_values(&mut context.get_sequences());
         return result;
-    }
-    if statement.has_unlogged_value && context.get_sequences().counters.has_unlogged_value() {
-        scope.release_connection();
-        // Requests that each kept a connection of the pool could wait for each other.
-        scope
-            .connection
-            .iter_mut()
-            .for_each(|it| it.release_pool_slot());
-        // The statement can no longer be undone, so a freeze must wait.
-        let had_sent_partial = task.progress.has_sent_partial.replace(true);
-        let log_result = Box::pin(log_due_marks(context)).await;
-        task.progress.has_sent_partial.set(had_sent_partial);
-        if let Err(error) = log_result {
-            return result.and(Err(error));
-        }
+    } else if let Err(error) = log_result {
+        return result.and(Err(error));
     }
     let state = task.environment.state.get();
     let sequence_use_count =

@@ -2,33 +2,37 @@
 //!
 //! `READ COMMITTED` and autocommit statements take the head. `REPEATABLE READ` keeps its first snapshot.
 //! `SERIALIZABLE` moves to the head while nothing that it has read has changed, which no client can tell
-//! from having started there.
+//! from having started there. A transaction with reads always has a snapshot, from which they are validated.
 
 use tenure_protocol::{SqlError, SqlState};
 
 use super::scope::TransactionScope;
+use crate::pages::Snapshot;
 use crate::transaction::{create_conflict_error, create_update_conflict_error};
 
 /// Returns whether every read of the transaction would have the same result at the head.
 pub fn are_reads_current(scope: &TransactionScope<'_>) -> bool {
     let (transaction, head) = (&*scope.transaction, scope.context.shared.store.get_head());
-    transaction.snapshot.as_ref().is_none_or(|snapshot| {
-        let (commits, lsn) = (
-            scope.context.get_locks().commits.borrow(),
-            snapshot.get_version().lsn,
-        );
-        head.content_lsn <= lsn || !commits.has_changed(&transaction.read_set, lsn)
-    })
+    let Some(lsn) = transaction.snapshot.as_ref().map(|it| it.get_version().lsn) else {
+        return transaction.has_snapshot_for_reads();
+    };
+    head.content_lsn <= lsn
+        || !(scope.context.get_locks().commits.borrow()).has_changed(&transaction.read_set, lsn)
 }
 
-/// Makes the next statement run at the head, unless that would change a result of an earlier one.
+/// Moves the transaction to the head, unless that would change the result of an earlier statement.
 pub fn try_advance_snapshot(scope: &mut TransactionScope<'_>) -> bool {
     if scope.transaction.page_writes.is_some() {
         return true;
     }
     let can_advance = scope.transaction.has_statement_snapshots() || are_reads_current(scope);
-    let head = scope.context.shared.store.get_head();
-    (scope.transaction.snapshot).take_if(|it| can_advance && it.get_version().lsn < head.lsn);
+    let store = &scope.context.shared.store;
+    if let Some(snapshot) = &mut scope.transaction.snapshot
+        && can_advance
+        && snapshot.get_version().lsn < store.get_head().lsn
+    {
+        *snapshot = Snapshot::open_at_head(store);
+    }
     can_advance
 }
 

@@ -67,7 +67,9 @@ pub async fn describe_statement(
     };
     let had_snapshot = scope.transaction.snapshot.is_some();
     let plan = prepare_plan(scope, sql, parameter_types, settings).await?;
-    scope.transaction.snapshot.take_if(|_| !had_snapshot);
+    if !had_snapshot {
+        scope.transaction.discard_first_snapshot();
+    }
     Ok(describe_plan(&plan, &plan.columns))
 }
 
@@ -95,7 +97,10 @@ pub async fn prepare_plan(
 
 fn record_schema_read(scope: &mut TransactionScope<'_>, tree: TreeId) {
     let transaction = &mut *scope.transaction;
-    if transaction.isolation != IsolationLevel::ReadCommitted && !transaction.is_autocommit {
+    if transaction.isolation != IsolationLevel::ReadCommitted
+        && !transaction.is_autocommit
+        && transaction.snapshot.is_some()
+    {
         transaction.read_set.add_range(tree, KeyRange::all());
     }
 }
@@ -187,10 +192,7 @@ async fn run_plan(
     } else if let Some(tables) = &translation.locks.tables {
         let result = Box::pin(lock_tables(scope, tables)).await;
         // As in PostgreSQL, only the next query gives the transaction its snapshot.
-        scope
-            .transaction
-            .snapshot
-            .take_if(|_| !attempts.had_snapshot);
+        attempts.drop_own_snapshot(scope);
         result.map(|()| Portal::create_empty())?
     } else if let Some(assignment) = plan.effects.assignment {
         Box::pin(assign_pragma(scope, assignment)).await?;
@@ -206,7 +208,7 @@ async fn run_plan(
         {
             return Err(Stop::IndexChange(target));
         }
-        admit_statement(scope, &plan)?;
+        admit_statement(scope, attempts, &plan)?;
         if translation.is_definition && translation.statements.is_empty() {
             Portal::with_rows(Default::default(), Some(CommandTag::SKIPPED_ROW_COUNT))
         } else if plan.is_read_only
@@ -227,7 +229,11 @@ async fn run_plan(
 }
 
 /// Takes the lock on the database that `plan` is known to need. Anything else shows while it runs.
-fn admit_statement(scope: &mut TransactionScope<'_>, plan: &Plan) -> Result<(), Stop> {
+fn admit_statement(
+    scope: &mut TransactionScope<'_>,
+    attempts: &Attempts,
+    plan: &Plan,
+) -> Result<(), Stop> {
     let (context, transaction) = (scope.context, &*scope.transaction);
     // An integrity check counts the cells of pages.
     let needs_pages =
@@ -255,16 +261,20 @@ fn admit_statement(scope: &mut TransactionScope<'_>, plan: &Plan) -> Result<(), 
     if !context.get_locks().try_acquire(context.session, &request) {
         return Err(Stop::Restart(Restart::Wait(request)));
     }
-    let schema_lsn = scope.get_snapshot().get_version().schema_lsn;
+    let version = scope.get_snapshot().get_version();
     if scope.transaction.is_serializable() || scope.transaction.has_statement_snapshots() {
         // If what the transaction has read is outdated, it fails now instead of at `COMMIT`.
         advance_snapshot(scope)?;
+    } else if is_exclusive && version.lsn < context.shared.store.get_head().lsn {
+        // Another transaction has committed while the statement was compiled.
+        attempts.drop_own_snapshot(scope);
     }
-    if scope.transaction.snapshot.is_none() {
-        let (snapshot, connection) = (scope.get_snapshot(), scope.get_connection());
+    let snapshot = scope.get_snapshot();
+    if snapshot.get_version().lsn != version.lsn {
+        let connection = scope.get_connection();
         connection.end_read();
-        if snapshot.get_version().schema_lsn != schema_lsn || connection.view.is_locked() {
-            return Err(Stop::Restart(Restart::Stale));
+        if snapshot.get_version().schema_lsn != version.schema_lsn || connection.view.is_locked() {
+            return Err(Stop::Restart(Restart::Repeat));
         }
         connection.view.open_transaction_snapshot(&snapshot, false);
     }
@@ -587,7 +597,7 @@ impl Attempt<'_> {
             if is_autocommit {
                 checks.check_all(&*connection.handle)?;
             }
-            flush_write(connection, task).map(|()| result)
+            flush_write(connection, task, options.write_target).map(|()| result)
         };
         let mut result = self.run(scope, options, write).await;
         if newest_snapshot.is_some() {
@@ -643,16 +653,29 @@ async fn prepare_write(scope: &mut TransactionScope<'_>) -> Result<(), SqlError>
     Ok(())
 }
 
-/// Passes the last point at which a freeze or a cancel undoes the write. Runs on a coroutine.
-fn flush_write(connection: &Connection, task: &Task) -> Result<(), SqlError> {
-    task.check_interrupt()?;
-    connection.flush_statement()
+/// Passes the last point at which an interrupt undoes the write. The coroutine does not yield again.
+fn flush_write(connection: &Connection, task: &Task, target: WriteTarget) -> Result<(), SqlError> {
+    match target == WriteTarget::Pages && connection.has_uncommitted_temp_objects() {
+        // SQLite then changes the private pages without a call of its commit hook.
+        true => task.keep_step()?,
+        false => task.check_interrupt()?,
+    }
+    connection.flush_statement()?;
+    match task.is_committing() {
+        true => Ok(()),
+        false => task.begin_commit(),
+    }
 }
 
 /// Keeps or undoes what the attempt has left in SQLite's transaction.
 fn end_write<T>(scope: &mut TransactionScope<'_>, result: Result<T, Stop>) -> Result<T, Stop> {
     scope.context.task.postpone_commit();
-    let Err(error) = scope.get_connection().end_statement(result.is_err()) else {
+    let end_result = scope.get_connection().end_statement(result.is_err());
+    // The suspension of an autocommit statement rolls back its whole transaction.
+    if (result.is_ok() || end_result.is_err()) && !scope.transaction.is_autocommit {
+        scope.context.task.progress.is_kept.set(true);
+    }
+    let Err(error) = end_result else {
         return result;
     };
     scope.forbid_recovery();
@@ -690,7 +713,7 @@ async fn attempt_command(
     let run = |connection: &mut Connection, checks: &mut DeferredChecks| {
         connection.begin_statement()?;
         command(connection, checks)?;
-        flush_write(connection, task)
+        flush_write(connection, task, options.write_target)
     };
     let (result, mut outcome) = scope.run_with_access(None, options, run).await;
     if let Err(error) = validate_head_attempt(

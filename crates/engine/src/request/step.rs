@@ -4,8 +4,8 @@ use tenure_protocol::statement::{CursorId, Execution, Output, RowLimit, Step, Tr
 use tenure_protocol::{SqlError, SqlState};
 
 use super::attempts::{Attempts, Stop};
-use super::commit::{CommitOutcome, commit_transaction};
-use super::exclusive::become_exclusive;
+use super::commit::{CommitOutcome, commit_transaction, run_deferred_work};
+use super::exclusive::{become_exclusive, end_page_writes};
 use super::output::{OutputBuffer, describe_plan};
 use super::portal::{fetch_rows, get_max_row_count, keep_new_portal, open_stream, send_rows};
 use super::savepoint::{
@@ -23,11 +23,19 @@ use crate::transaction::{Portal, PortalQuery, Restart, Stream, Transaction};
 /// An autocommit statement whose reads have changed this often before its commit excludes all writers.
 const MAX_CONFLICT_COUNT: usize = 8;
 
+/// The unit that a freeze either undoes or leaves in effect.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum StepPhase {
+    /// The deferred triggers and checks of a `COMMIT`.
+    DeferredWork,
+    Main,
+}
+
 /// Leaves the session's transaction open, also after `COMMIT` and `ROLLBACK`.
 pub async fn run_step(
     context: &RequestContext<'_>,
     session: &mut Session,
-    (step, later_steps): (&Step, &[Step]),
+    (step, phase, later_steps): (&Step, StepPhase, &[Step]),
     outputs: &mut OutputBuffer<'_, impl OutputSink>,
 ) -> Result<(), SqlError> {
     let (shared, mut own_transaction) = (context.shared, None);
@@ -63,7 +71,13 @@ pub async fn run_step(
         later_steps,
     };
     let had_snapshot = scope.transaction.snapshot.is_some();
-    let result = match step {
+    let had_page_writes = scope.transaction.page_writes.is_some();
+    let lock_position = context.get_locks().get_position(context.session);
+    let mut result = match step {
+        _ if !scope.transaction.has_snapshot_for_reads() && *step != Step::Rollback => {
+            Err(abort_for_conflict(scope))
+        }
+        _ if phase == StepPhase::DeferredWork => Box::pin(run_deferred_work(scope)).await,
         Step::Execute(execution) => execute_statement(scope, execution, outputs).await,
         // The boxes keep the future of an ordinary request small.
         Step::Fetch(limit) => Box::pin(fetch_rows(scope, *limit, outputs)).await,
@@ -84,19 +98,29 @@ pub async fn run_step(
     };
     outputs.push_notices(&context.task);
     outputs.has_commit |= context.task.is_committing();
-    if result.as_ref().is_err_and(is_suspension_error)
-        && !had_snapshot
-        && scope.transaction.page_writes.is_none()
-    {
-        scope.transaction.snapshot = None;
+    match &result {
+        Ok(()) => {}
+        Err(error) if is_suspension_error(error) => {
+            // A suspended step can lose its locks, which include the exclusive one of its page writes.
+            if !had_page_writes && scope.transaction.page_writes.is_some() {
+                end_page_writes(scope, lock_position);
+            }
+            if !had_snapshot {
+                scope.transaction.discard_first_snapshot();
+            }
+        }
+        // As in PostgreSQL, an error releases at once what the client's `ROLLBACK TO` would. A failure of that
+        // ends the transaction.
+        Err(_) => {
+            if let Some(index) = scope.transaction.savepoints.len().checked_sub(1) {
+                let _ = roll_back_to_savepoint(scope, index);
+            }
+        }
     }
-    // As in PostgreSQL, an error releases at once what the client's `ROLLBACK TO` would.
-    if result
-        .as_ref()
-        .is_err_and(|error| !is_suspension_error(error))
-        && let Some(index) = scope.transaction.savepoints.len().checked_sub(1)
-    {
-        roll_back_to_savepoint(scope, index)?;
+    if let Some(Err(error)) = scope.connection.as_ref().map(|it| it.check_kept_writes()) {
+        scope.forbid_recovery();
+        context.task.progress.is_kept.set(true);
+        result = result.and(Err(error));
     }
     if !scope.transaction.is_autocommit {
         scope.release_connection();

@@ -2,11 +2,13 @@
 
 use tenure_protocol::{Lsn, SessionId};
 use tenure_sql::schema::Namespace;
+use tenure_transaction::LockPosition;
 
 use super::counter::Counter;
 use super::rowids::find_free_rowid;
 use super::state::{CurrentValues, SequenceId, Sequences};
 use super::usage::Usage;
+use crate::coroutine::with_current_task;
 
 /// See [`is_sentinel_id`].
 const MIN_SENTINEL_DISTANCE: i64 = 10_000;
@@ -39,6 +41,12 @@ pub struct StatementSequences {
     pub has_unlogged_value: bool,
     /// The attempt has taken a value after `currval` or `lastval` returned one of an earlier statement.
     pub has_outdated_read: bool,
+    /// That of the session's locks when the attempt last took a new value.
+    pub lock_position: Option<LockPosition>,
+    /// An undone attempt has taken a value after a lock, which may be meant to order the values.
+    pub has_value_under_lock: bool,
+    /// It has given up the locks of an undone attempt.
+    pub has_lost_locks: bool,
     /// The counter whose pending replacement has stopped the attempt.
     pub awaited_counter: Option<String>,
     /// The tables of the `currval` calls that returned such a value, or `None` for `lastval`.
@@ -74,6 +82,9 @@ impl StatementSequences {
             redefined_namespaces: &[],
             has_unlogged_value: false,
             has_outdated_read: false,
+            lock_position: None,
+            has_value_under_lock: false,
+            has_lost_locks: false,
             awaited_counter: None,
             early_reads: Vec::new(),
             uses: Vec::new(),
@@ -104,7 +115,12 @@ impl StatementSequences {
     ) -> Option<i64> {
         let (changes, counters) = sequences.get_changes(self.session, row.namespace);
         let mut counter = changes.load_counter(counters, row.table, row.stored_value);
+        let (session, mut lock_position) = (self.session, self.lock_position);
+        let can_be_overtaken = self.has_lost_locks && self.has_value_under_lock;
         let sequence_use = self.get_use(row, &counter);
+        if can_be_overtaken {
+            sequence_use.usage.discard_overtaken_values(counter.value);
+        }
         let value = match sequence_use
             .usage
             .reuse_value()
@@ -127,6 +143,7 @@ impl StatementSequences {
                     counter.discard_mark();
                 }
                 changes.update_counter(counters, row.table, counter);
+                lock_position = with_current_task(|it| it.context.locks.get_position(session));
                 value
             }
         };
@@ -134,6 +151,7 @@ impl StatementSequences {
         sequence_use.usage.record_value(value);
         sequence_use.current_value = Some(value);
         self.last_sequence = Some(sequence_use.id);
+        self.lock_position = lock_position;
         self.has_outdated_read |= self.has_early_read(None) || self.has_early_read(Some(row));
         self.has_unlogged_value |= row.namespace == Namespace::Main && !counter.is_logged();
         Some(value)

@@ -40,6 +40,15 @@ impl Usage {
         }
     }
 
+    /// Forgets the undone values if another statement has taken a later one.
+    pub fn discard_overtaken_values(&mut self, counter_value: i64) {
+        if matches!(self.undone.back(), Some(Operation::Take { last, .. }) if *last != counter_value)
+            && !(self.undone.iter()).any(|it| matches!(it, Operation::Assign(_)))
+        {
+            self.undone.clear();
+        }
+    }
+
     pub fn reuse_value(&mut self) -> Option<i64> {
         let Operation::Take { first, last } = self.undone.pop_front()? else {
             self.undone.clear();

@@ -16,6 +16,7 @@ use rusqlite::functions::Context;
 use tenure_protocol::page::PAGE_SIZE;
 use tenure_protocol::{SqlError, SqlState};
 
+use super::authorizer::Origin;
 use super::pager_cache::install_pager_cache;
 use crate::EngineError;
 use crate::coroutine::{is_stack_exhausted, record_allocation, with_current_task};
@@ -116,6 +117,14 @@ fn handle_shortage(task: &Task, size: usize) -> bool {
         .map_err(|error| task.failure.report_refused_allocation(error))
         .is_ok()
         || task.usage.is_loading_arguments.get()
+        || !is_stack_exhausted() && is_running_trusted_sql(task)
+}
+
+/// The engine reads the results of its own SQL with rusqlite, which panics if a value cannot be copied. So there
+/// too an allocation beyond a limit succeeds, and the next progress check fails instead.
+fn is_running_trusted_sql(task: &Task) -> bool {
+    (task.environment.handle.borrow().upgrade())
+        .is_some_and(|it| it.authorizer.origin.get() == Origin::Engine)
 }
 
 /// Must precede any use of a function's arguments. Reading one may copy it, and rusqlite panics if

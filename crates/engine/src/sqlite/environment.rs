@@ -76,6 +76,7 @@ impl Environment for SystemEnvironment {
         require_writer_thread()?;
         with_current_task(|task| {
             task.environment.nested.borrow_mut().has_slept = true;
+            task.progress.record_sleep();
             // Another attempt would sleep again.
             task.set_miss_deferral(false);
         });

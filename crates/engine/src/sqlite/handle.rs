@@ -45,7 +45,7 @@ pub enum TransactionState {
 pub struct Handle {
     connection: Connection,
     /// SQLite has pointers to these, so they are dropped after `connection`.
-    authorizer: Rc<Authorizer>,
+    pub(super) authorizer: Rc<Authorizer>,
     /// Belongs to the schema that the connection's statements were translated for.
     pub catalog_cache: RefCell<CatalogCache>,
     pub temp_types: Rc<super::TempTypes>,

@@ -210,6 +210,8 @@ fn set_value(
     let count = target
         .convert_to_count(value, is_called)
         .map_err(encode_error)?;
+    // Another writer would assign the value again, after other sessions have taken later ones.
+    with_current_task(|task| task.keep_step().map_err(encode_error)).transpose()?;
     with_sequences(|statement, sequences| {
         statement.assign_value(sequences, row, count + i64::from(!is_called), is_called);
         if is_called {

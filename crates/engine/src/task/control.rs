@@ -32,14 +32,14 @@ pub struct TaskControl {
     pub is_deadline_paused: Cell<bool>,
     /// Present if [`Interrupt::Suspend`] only pauses the step, until the sender is dropped.
     pub pause_end: Cell<Option<oneshot::Receiver<()>>>,
-    /// The next step repeats the previous one, within its deadline.
-    is_step_repeated: Cell<bool>,
+    /// The next step repeats or continues the previous one.
+    is_deadline_kept: Cell<bool>,
 }
 
 impl TaskControl {
     /// A `timeout_ms` of zero disables the timeout.
     pub(super) fn set_timeout(&self, timeout_ms: u32) {
-        if self.is_step_repeated.take() {
+        if self.is_deadline_kept.take() {
             return;
         }
         let timeout = (timeout_ms > 0).then(|| Duration::from_millis(timeout_ms.into()));
@@ -78,7 +78,12 @@ impl TaskControl {
     /// Lets a suspended step run again in the same request.
     pub fn revoke_suspension(&self) {
         (self.interrupt).update(|it| it.filter(|it| *it != Interrupt::Suspend));
-        self.is_step_repeated.set(true);
+        self.keep_deadline();
+    }
+
+    /// Makes the next step share the deadline of the previous one.
+    pub fn keep_deadline(&self) {
+        self.is_deadline_kept.set(true);
     }
 
     pub fn get_interrupt(&self) -> Option<Interrupt> {

@@ -50,6 +50,11 @@ impl StatementEnvironment {
             .get_or_insert_with(get_unix_time_us)
     }
 
+    /// Follows the release of the locks of an undone attempt.
+    pub fn record_lock_loss(&self) {
+        (self.sequences.borrow_mut().iter_mut()).for_each(|it| it.has_lost_locks = true);
+    }
+
     /// Records the step's time as the start of a transaction, or else clears that.
     pub fn set_transaction_time(&self, is_beginning: bool) {
         self.state.update(|state| SessionState {

@@ -121,6 +121,13 @@ impl Task {
             && self.progress.check_count.get() >= MIN_CHECK_COUNT
     }
 
+    /// Precedes an effect that a suspension would not undo. A cancel can still fail the step afterwards.
+    pub fn keep_step(&self) -> Result<(), SqlError> {
+        self.check_interrupt()?;
+        self.progress.is_kept.set(true);
+        Ok(())
+    }
+
     /// Passes the point after which the current step can no longer be interrupted.
     pub fn begin_commit(&self) -> Result<(), SqlError> {
         self.failure.check_error()?;
@@ -149,6 +156,9 @@ impl Task {
     }
 
     pub fn must_wait_for_slice(&self) -> bool {
+        if self.context.cpu_share.yields_always.get() {
+            return self.usage.can_yield;
+        }
         self.usage.can_yield
             && self.usage.cpu_time.get() > EXEMPT_TIME.max(self.usage.min_preemption_time.get())
             && !(self.context.cpu_share)

@@ -13,7 +13,7 @@ const MAX_TIME_PER_CHECK: Duration = Duration::from_micros(200);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum BlockReason {
-    /// A statement that is too long to repeat, in a session that writes or holds a lock.
+    /// A statement that cannot be undone, or is too long to repeat in a session that writes or holds a lock.
     LongStatement,
     /// A transaction that is too large to move, or whose cursors are too slow to open again.
     LargeTransaction,
@@ -63,6 +63,10 @@ pub struct StepProgress {
     pub is_vacuum: Cell<bool>,
     pub is_waiting_for_lock: Cell<bool>,
     pub has_sent_partial: Cell<bool>,
+    /// It has an effect that a suspension would not undo, so it postpones a freeze until it ends.
+    pub is_kept: Cell<bool>,
+    /// The start of the running attempt's first `pg_sleep`.
+    pub first_sleep_time: Cell<Option<Instant>>,
     /// Mostly for pages.
     pub wait_count: Cell<u32>,
     page_wait_time: Cell<Duration>,
@@ -89,6 +93,8 @@ impl StepProgress {
         self.is_writing.set(false);
         self.is_vacuum.set(false);
         self.has_sent_partial.set(false);
+        self.is_kept.set(false);
+        self.first_sleep_time.set(None);
         self.wait_count.set(0);
         self.check_count.set(0);
         self.work_time.take();
@@ -106,6 +112,10 @@ impl StepProgress {
             block_reason: Some(BlockReason::LargeTransaction),
             ..mobility
         });
+    }
+
+    pub fn record_sleep(&self) {
+        (self.first_sleep_time).update(|time| time.or_else(|| Some(Instant::now())));
     }
 
     pub fn record_page_wait(&self, started_at: Instant) {

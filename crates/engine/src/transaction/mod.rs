@@ -101,6 +101,18 @@ impl Transaction {
             || self.original_snapshot.is_some()
     }
 
+    /// Returns false if its reads cannot be validated. Only a handoff from an earlier release brings such a transaction.
+    pub fn has_snapshot_for_reads(&self) -> bool {
+        self.snapshot.is_some() || self.has_statement_snapshots() || self.read_set.is_empty()
+    }
+
+    /// Follows a step that has opened the snapshot and shown nothing of it.
+    pub fn discard_first_snapshot(&mut self) {
+        if self.page_writes.is_none() {
+            (self.snapshot, self.read_set) = (None, ReadSet::default());
+        }
+    }
+
     pub fn get_original_lsn(&self) -> Option<Lsn> {
         Some(self.original_snapshot.as_ref()?.get_version().lsn)
     }

@@ -330,7 +330,7 @@ async fn suspended_request_with_a_commit_resumes_on_the_successor() {
     );
     {
         let mut request = pin!(client.send_steps(steps.clone()));
-        // The insert postpones a freeze while it stores the mark of its sequence.
+        // The insert postpones a freeze while it stores the mark of its sequence. `interruption_points` tries each point.
         while !fixture.database.is_writing(session) || fixture.database.try_freeze().is_err() {
             assert!(futures::poll!(&mut request).is_pending());
             tokio::task::yield_now().await;

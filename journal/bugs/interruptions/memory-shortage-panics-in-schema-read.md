@@ -1,0 +1,8 @@
+# A memory shortage panicked in the engine's own queries
+
+- **Found by:** the test that causes a memory shortage at every yield point.
+- **Symptom:** A schema change or its commit panicked with "unexpected SQLITE_TEXT column type with NULL data".
+- **Cause:** Reading a text column can allocate, and rusqlite panics if that fails.
+- **Fix:** In the engine's own SQL such an allocation succeeds and records the error, as it does for a function's arguments.
+- **Cost:** The limit can be exceeded until the next progress check.
+- **Test:** `first_schema_change_is_atomic` and `commit_of_pages_is_atomic` in `crates/engine/tests/engine/interruption_points.rs`.

@@ -1,0 +1,8 @@
+# A restarted statement committed ids out of order
+
+- **Found by:** an independent tester of interrupts (a model).
+- **Symptom:** A function took a lock and then ids. A large call committed ids below those of an earlier commit, so a poller missed its rows.
+- **Cause:** The statement gave up its locks to wait for the whole database, and reused the ids of its undone attempt.
+- **Fix:** After any loss of its locks, a statement reuses ids only while no other has taken a later one.
+- **Cost:** Such a restart leaves a gap.
+- **Test:** `statement_that_gives_up_its_lock_takes_new_ids` in `crates/engine/tests/engine/step_effects.rs`.
