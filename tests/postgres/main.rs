@@ -26,7 +26,7 @@ use client::Address;
 use generator::{generate_container_script, generate_script, list_overload_scripts};
 use pair::{DatabasePair, Mutation, SessionPair};
 use report::Report;
-use statement::{PROTOCOLS, parse_script};
+use statement::{PROTOCOLS, Statement, parse_script};
 use support::{PostgresServer, TestCluster};
 use tenure_test_support as support;
 use verdict::Verdict;
@@ -126,8 +126,7 @@ async fn every_combination_of_types_resolves_alike() {
 }
 
 /// A blank line separates the cases of a file. Each starts with empty databases.
-#[tokio::test]
-async fn fixed_cases_match_in_every_protocol() {
+fn load_cases() -> Vec<(String, Vec<Statement>)> {
     let mut cases = Vec::new();
     for entry in
         std::fs::read_dir(concat!(env!("CARGO_MANIFEST_DIR"), "/tests/postgres/cases")).unwrap()
@@ -140,6 +139,12 @@ async fn fixed_cases_match_in_every_protocol() {
         let scripts = text.split("\n\n").map(parse_script).enumerate();
         cases.extend(scripts.map(|(index, script)| (format!("{name}-{index}"), script)));
     }
+    cases
+}
+
+#[tokio::test]
+async fn fixed_cases_match_in_every_protocol() {
+    let cases = load_cases();
     let report = run_jobs(cases.into_iter(), |(name, statements), sessions, report| {
         let mismatch_count = report.mismatches.len();
         for protocol in PROTOCOLS {

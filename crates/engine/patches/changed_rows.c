@@ -67,10 +67,10 @@ static void recheckTarget(sqlite3_context *pContext, int nArg, sqlite3_value **a
   if( rc ) sqlite3_result_error_code(pContext, rc);
 }
 
-/* Follows the BEFORE STATEMENT triggers, whose writes only a snapshot of the buffer can hide from the scan. */
+/* Follows the BEFORE STATEMENT triggers, whose writes only a snapshot can hide from the scan. */
 static void checkScan(sqlite3_context *pContext, int nArg, sqlite3_value **apArg){
   RowTracker *p = sqlite3_value_pointer(apArg[0], TRACKER_POINTER_TYPE);
-  int hasSnapshot = p->pOwner->iSnapshotEnd && !p->pFrame && p->pTab->pSchema==p->pOwner->db->aDb[0].pSchema;
+  int hasSnapshot = p->pOwner->iPageSnapshot && !p->pFrame;
   int rc = hasSnapshot ? SQLITE_OK : tenure_check_unbuffered_scan(p->pRows);
   if( rc ) sqlite3_result_error_code(pContext, rc);
 }

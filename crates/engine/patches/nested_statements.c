@@ -63,14 +63,6 @@ int tenure_count_running_writes(sqlite3 *db){
   return db->nVdbeWrite;
 }
 
-/* Returns whether a running statement with the nSql bytes of zSql as its text has written a row. */
-_Bool tenure_has_running_change(sqlite3 *db, const char *zSql, size_t nSql){
-  for(Vdbe *v=db->pVdbe; v; v=v->pVNext){
-    if( v->eVdbeState==VDBE_RUN_STATE && v->nChange && v->zSql && strncmp(v->zSql, zSql, nSql)==0 ) return 1;
-  }
-  return 0;
-}
-
 static int findFromClause(Walker *pWalker, Select *p){
   return p->pSrc->nSrc ? WRC_Abort : WRC_Continue;
 }

@@ -57,6 +57,8 @@ void tenure_end_statement(void *pHook, int iSavepoint, int isUndone);
 #define getStoredCursor(pCur) ((pCur)->pMerged ? &(pCur)->pMerged->stored : (pCur))
 #define checksLocks(pCur) ((pCur)->pBtree->eHookMode==HOOK_CHECKED_PAGES)
 
+#include "page_snapshots.h"
+
 /* ---- Cursors ---- */
 
 static int hookedCursorSize(void){
@@ -356,6 +358,7 @@ static int hookedInsert(BtCursor *pCur, const BtreePayload *pX, int flags, int s
   if( pMerged==0 ){
     rc = checksLocks(pCur) && (flags & BTREE_PREFORMAT)==0
       ? tenure_check_new_entry(pCur->pBtree->pTreeHook, pCur->pgnoRoot, pX->nKey, pX->pKey) : SQLITE_OK;
+    if( rc==SQLITE_OK ) rc = recordTreeWrite(pCur->pBtree, pCur->pgnoRoot, 0);
     return rc ? rc : sqlite3BtreeInsert(pCur, pX, flags, seekResult);
   }
   /* Only VACUUM copies cells, and it writes pages. */
@@ -377,6 +380,7 @@ static int hookedDelete(BtCursor *pCur, u8 flags){
     if( rc==SQLITE_OK && checksLocks(pCur) && pCur->eState==CURSOR_VALID ){
       rc = tenure_record_page_delete(pCur->pBtree->pTreeHook, pCur->pgnoRoot, pCur);
     }
+    if( rc==SQLITE_OK ) rc = recordTreeWrite(pCur->pBtree, pCur->pgnoRoot, 0);
     return rc ? rc : sqlite3BtreeDelete(pCur, flags);
   }
   rc = invalidateOtherCursors(pCur, &pCur->pMerged->entry.iRowid);
@@ -388,7 +392,10 @@ static int hookedPutData(BtCursor *pCur, u32 iOffset, u32 nByte, void *pData){
   u32 nRecord;
   u8 *pRecord;
   int rc;
-  if( pMerged==0 ) return sqlite3BtreePutData(pCur, iOffset, nByte, pData);
+  if( pMerged==0 ){
+    rc = recordTreeWrite(pCur->pBtree, pCur->pgnoRoot, 0);
+    return rc ? rc : sqlite3BtreePutData(pCur, iOffset, nByte, pData);
+  }
   if( (pCur->curFlags & BTCF_WriteFlag)==0 ) return SQLITE_READONLY;
   rc = restoreBlobCursor(pCur);
   if( rc ) return rc;
@@ -445,6 +452,7 @@ static int hookedClearTable(Btree *p, int iRoot, i64 *pnChange){
   int rc;
   if( !isBuffered(p) ){
     rc = preparePageWrite(p, iRoot);
+    if( rc==SQLITE_OK ) rc = recordTreeWrite(p, iRoot, 0);
     return rc ? rc : sqlite3BtreeClearTable(p, iRoot, pnChange);
   }
   rc = openTree(p->db, iRoot, findIndexByRoot(p->db, iRoot), &pCur, &pKeyInfo);
@@ -459,11 +467,13 @@ static int hookedClearTable(Btree *p, int iRoot, i64 *pnChange){
 
 static int hookedCreateTable(Btree *p, Pgno *piRoot, int flags){
   int rc = preparePageWrite(p, SCHEMA_ROOT);
-  return rc ? rc : sqlite3BtreeCreateTable(p, piRoot, flags);
+  if( rc==SQLITE_OK ) rc = sqlite3BtreeCreateTable(p, piRoot, flags);
+  return rc ? rc : recordTreeWrite(p, *piRoot, 1);
 }
 
 static int hookedDropTable(Btree *p, int iRoot, int *piMoved){
   int rc = preparePageWrite(p, iRoot);
+  if( rc==SQLITE_OK ) rc = recordTreeWrite(p, iRoot, 1);
   return rc ? rc : sqlite3BtreeDropTable(p, iRoot, piMoved);
 }
 

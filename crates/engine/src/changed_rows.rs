@@ -127,8 +127,10 @@ impl ChangedRows {
             return Ok(());
         }
         let feature = "a BEFORE STATEMENT trigger that updates or deletes rows of its own table";
-        Err(create_unsupported_error(feature, "Use an AFTER trigger.").with_detail(
-            "This applies to a temp table, to the action of a foreign key, and to a transaction that has changed the schema or is very large.",
-        ))
+        Err(
+            create_unsupported_error(feature, "Use an AFTER trigger.").with_detail(
+                "This applies to the action of a foreign key, and to a trigger in SQLite's syntax.",
+            ),
+        )
     }
 }

@@ -50,15 +50,12 @@ INSERT INTO t SELECT n, 5, sum_stable(n) FROM generate_series(41, 43) n RETURNIN
 INSERT INTO t VALUES (44, 5, sum_stable(1)), (45, 5, sum_stable(2)) RETURNING *;
 SELECT * FROM t;
 BEGIN;
--- refused
 UPDATE t SET w = count_copies(v) + (SELECT sum(w) FROM t x WHERE x.v = t.v) RETURNING *;
 ROLLBACK;
 BEGIN;
--- refused
 UPDATE t SET w = sum_stable(id) WHERE count_copies(v) > 0 RETURNING *;
 ROLLBACK;
 BEGIN;
--- refused
 UPDATE t SET w = 1 RETURNING sum_stable(id);
 ROLLBACK;
 DROP TABLE t;
@@ -90,17 +87,14 @@ INSERT INTO t VALUES (44, 5, sum_stable(1)), (45, 5, sum_stable(2)) RETURNING *;
 COMMIT;
 BEGIN;
 CREATE TABLE u (id int);
--- refused
 UPDATE t SET w = count_copies(v) + (SELECT sum(w) FROM t x WHERE x.v = t.v) RETURNING *;
 ROLLBACK;
 BEGIN;
 CREATE TABLE u (id int);
--- refused
 UPDATE t SET w = sum_stable(id) WHERE count_copies(v) > 0 RETURNING *;
 ROLLBACK;
 BEGIN;
 CREATE TABLE u (id int);
--- refused
 UPDATE t SET w = 1 RETURNING sum_stable(id);
 ROLLBACK;
 
@@ -167,6 +161,5 @@ UPDATE x SET v = sum_stable(count_rows()) RETURNING *;
 BEGIN;
 CREATE TABLE u (id int);
 UPDATE x SET v = sum_stable(v) RETURNING *;
--- refused
 UPDATE x SET v = sum_stable(count_rows()) RETURNING *;
 ROLLBACK;

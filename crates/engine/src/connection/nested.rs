@@ -13,7 +13,7 @@ use tenure_sql::{SearchPath, Translation, Value};
 use tenure_transaction::TreeId;
 
 use super::{Connection, Plan};
-use crate::sqlite::{Statement, StepResult, SystemEnvironment};
+use crate::sqlite::{Statement, StatementSnapshot, StepResult, SystemEnvironment};
 
 /// What a connection has loaded for routines since its schema last changed.
 #[derive(Default)]
@@ -99,10 +99,19 @@ impl Plan {
             .is_some_and(|it| it.has_volatile_call || !it.steps.is_empty())
     }
 
-    /// Until the next call, its reads see only the first `buffer_length` writes of the transaction's buffer.
-    pub fn set_snapshot(&self, buffer_length: Option<usize>) {
+    /// Returns whether it can read at its snapshot after a nested statement, or a routine that shares it after a write.
+    pub fn needs_page_snapshot(&self) -> bool {
+        self.has_nested_statements()
+            && (!self.is_read_only
+                || !self.steps.is_empty()
+                || self.program_use.opens_read_cursor
+                || self.program_use.calls_non_volatile_routine)
+    }
+
+    /// Applies until the next call.
+    pub fn set_snapshot(&self, snapshot: StatementSnapshot) {
         if let Some(statement) = &self.statement {
-            statement.borrow_mut().set_snapshot(buffer_length);
+            statement.borrow_mut().set_snapshot(snapshot);
         }
     }
 

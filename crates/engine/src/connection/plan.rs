@@ -19,7 +19,7 @@ use tenure_transaction::TreeId;
 use super::Connection;
 use crate::coroutine::with_current_task;
 use crate::memory::ProgramCharge;
-use crate::sqlite::{Effects, SCHEMA_TREE, Statement, TableUse, VIEW_AND_TRIGGER_TREE};
+use crate::sqlite::{Effects, ProgramUse, SCHEMA_TREE, Statement, TableUse, VIEW_AND_TRIGGER_TREE};
 use crate::task::Placement;
 
 /// A statement that is described without parameter types takes two entries.
@@ -51,6 +51,7 @@ pub struct Plan {
     pub(super) untyped_column_indexes: Vec<usize>,
     pub(super) name_checksum: u32,
     pub effects: Effects,
+    pub(super) program_use: ProgramUse,
     pub table_use: Rc<TableUse>,
     pub is_read_only: bool,
     pub needs_write_lock: bool,
@@ -94,8 +95,10 @@ impl Plan {
         {
             (statement, _) = handle.prepare_client_statement(&sql, has_volatile_call)?;
         }
+        let mut program_use =
+            (statement.as_ref()).map_or_else(ProgramUse::default, Statement::find_program_use);
         if statement.as_ref().is_some_and(Statement::is_explain) {
-            effects = Effects::default();
+            (effects, program_use) = Default::default();
         }
         // That setting belongs to the transaction, and not to the connection.
         if effects.has_pragma
@@ -149,6 +152,7 @@ impl Plan {
             columns: columns.into(),
             untyped_column_indexes,
             effects,
+            program_use,
             table_use: Rc::new(handle.take_table_use()),
             is_read_only,
             batch_exclusion_count: Cell::new(0),

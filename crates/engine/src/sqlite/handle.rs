@@ -17,6 +17,7 @@ use super::authorizer::{Authorizer, Decision, Effects, Origin, TableUse};
 use super::functions::register_functions;
 use super::key_hook::KeyPointers;
 use super::key_hook::enable_key_queue;
+use super::page_snapshots::PageSnapshots;
 use super::pager_cache::PagerCache;
 use super::routine_hook::RunnerSlot;
 use super::row_hook::set_row_hook;
@@ -54,6 +55,7 @@ pub struct Handle {
     pub(super) conflict_action: Cell<ConflictAction>,
     pub(super) routine_runner: RunnerSlot,
     pub(super) key_pointers: Cell<KeyPointers>,
+    pub(super) page_snapshots: PageSnapshots,
 }
 
 impl Handle {
@@ -73,6 +75,7 @@ impl Handle {
             conflict_action: Cell::default(),
             routine_runner: Cell::new(None),
             key_pointers: Cell::default(),
+            page_snapshots: PageSnapshots::default(),
             catalog_cache: RefCell::default(),
             temp_types: Rc::default(),
         };

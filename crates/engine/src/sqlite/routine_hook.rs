@@ -24,11 +24,6 @@ unsafe extern "C" {
     fn tenure_list_running_trees(connection: *mut ffi::sqlite3, trees: *mut c_void) -> bool;
     fn tenure_reload_pages(connection: *mut ffi::sqlite3) -> bool;
     fn tenure_count_running_writes(connection: *mut ffi::sqlite3) -> c_int;
-    fn tenure_has_running_change(
-        connection: *mut ffi::sqlite3,
-        sql: *const u8,
-        size: usize,
-    ) -> bool;
     fn tenure_count_running_actions(connection: *mut ffi::sqlite3) -> c_int;
     fn tenure_begin_subtransaction(
         connection: *mut ffi::sqlite3,
@@ -155,12 +150,6 @@ impl Handle {
     pub fn has_running_write(&self) -> bool {
         // SAFETY: the connection is open.
         unsafe { tenure_count_running_writes(self.get_raw()) > 0 }
-    }
-
-    /// Returns whether a running statement with SQLite's text `sql` has written a row.
-    pub fn has_running_change(&self, sql: &str) -> bool {
-        // SAFETY: the connection is open, and at most `sql.len()` bytes are read.
-        unsafe { tenure_has_running_change(self.get_raw(), sql.as_ptr(), sql.len()) }
     }
 
     /// Returns the number of writes in the transaction's buffer, unless the running statement writes pages.

@@ -12,8 +12,8 @@ use tenure_protocol::{SqlError, SqlState};
 use tenure_sql::Value;
 use tenure_transaction::TreeId;
 
-use super::Handle;
 use super::routine_hook::collect_trees;
+use super::{Handle, StatementSnapshot};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum StepResult {
@@ -33,6 +33,17 @@ pub enum ConflictAction {
     Fail,
 }
 
+/// What the instructions of a statement can do. `patches/program_uses.h` has the same fields.
+#[repr(C)]
+#[derive(Clone, Copy, Default)]
+pub struct ProgramUse {
+    pub opens_read_cursor: bool,
+    pub calls_non_volatile_routine: bool,
+    pub calls_volatile_routine: bool,
+    /// It calls a set-returning routine, of any volatility.
+    pub calls_set_routine: bool,
+}
+
 /// See `patches/routine_hooks.h`.
 const PREPARE_VOLATILE_CALL: u32 = 0x08;
 
@@ -42,6 +53,8 @@ unsafe extern "C" {
         trees: *mut std::ffi::c_void,
     ) -> bool;
     fn tenure_set_statement_snapshot(statement: *mut ffi::sqlite3_stmt, buffer_length: i64);
+    fn tenure_set_page_snapshot(statement: *mut ffi::sqlite3_stmt, id: u64);
+    fn tenure_find_program_use(statement: *mut ffi::sqlite3_stmt, output: &mut ProgramUse);
     fn tenure_has_held_events(statement: *mut ffi::sqlite3_stmt) -> bool;
     fn tenure_has_indirect_events(statement: *mut ffi::sqlite3_stmt) -> bool;
     fn tenure_hold_events(statement: *mut ffi::sqlite3_stmt);
@@ -178,14 +191,20 @@ impl Statement {
         self.handle.check_result(code)
     }
 
-    /// Its later reads see the first `buffer_length` writes of the transaction's buffer, or all of them.
-    pub fn set_snapshot(&mut self, buffer_length: Option<usize>) {
+    /// Applies to its later runs.
+    pub fn set_snapshot(&mut self, snapshot: StatementSnapshot) {
+        let buffer_length = snapshot.buffer_length.map_or(-1, |it| it as i64);
         unsafe {
-            tenure_set_statement_snapshot(
-                self.raw.as_ptr(),
-                buffer_length.map_or(-1, |it| it as i64),
-            )
-        };
+            tenure_set_statement_snapshot(self.raw.as_ptr(), buffer_length);
+            tenure_set_page_snapshot(self.raw.as_ptr(), snapshot.page_snapshot_id);
+        }
+    }
+
+    /// Takes time linear in the program's length.
+    pub fn find_program_use(&self) -> ProgramUse {
+        let mut program_use = ProgramUse::default();
+        unsafe { tenure_find_program_use(self.raw.as_ptr(), &mut program_use) };
+        program_use
     }
 
     /// Its next run keeps the events that are due at its end, until [`Self::release_events`].

@@ -46,6 +46,7 @@ mod moves;
 mod neighbours;
 mod optimistic;
 mod output_gate;
+mod page_snapshots;
 mod page_writes;
 mod predictions;
 mod private_pages;

@@ -301,14 +301,15 @@ async fn statement_that_cannot_order_a_routines_writes_is_refused() {
     let [mut client] = fixture.connect();
     client.query("CREATE FUNCTION delete_rows() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN DELETE FROM t; RETURN NULL; END';;
         CREATE TRIGGER a BEFORE UPDATE ON t EXECUTE FUNCTION delete_rows()").await;
-    for sql in [
-        "INSERT INTO calls VALUES (DEFAULT, 0), (0, increment_value(1)) ON CONFLICT DO NOTHING",
-        "BEGIN;; CREATE TABLE other (id int);; UPDATE t SET value = 1",
-    ] {
-        client
-            .expect_error(sql, SqlState::FEATURE_NOT_SUPPORTED)
-            .await;
-    }
+    let sql =
+        "INSERT INTO calls VALUES (DEFAULT, 0), (0, increment_value(1)) ON CONFLICT DO NOTHING";
+    client
+        .expect_error(sql, SqlState::FEATURE_NOT_SUPPORTED)
+        .await;
+    let sql = "BEGIN;; CREATE TABLE other (id int);; UPDATE t SET value = 1";
+    client
+        .expect_error(sql, SqlState::TRIGGERED_DATA_CHANGE_VIOLATION)
+        .await;
 }
 
 #[tokio::test]

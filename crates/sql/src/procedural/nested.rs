@@ -15,7 +15,7 @@ use crate::errors::create_unsupported_error;
 use crate::lexer::Token;
 use crate::quoting::decode_string;
 use crate::resolve::Resolver;
-use crate::schema::{RelationKind, Schema};
+use crate::schema::Schema;
 use crate::search_path::SearchPath;
 use crate::translate::{
     DATA_COMMANDS, ResultShape, Translation, translate, translate_with_resolver,
@@ -172,12 +172,8 @@ pub fn translate_nested(
         Some(command)
             if command.tag == CommandTag::CALL || Cursor::new(sql).accept_any(DATA_COMMANDS) =>
         {
-            let (mut translation, columns) = translate_with_resolver(sql, &mut resolver)
+            let (translation, columns) = translate_with_resolver(sql, &mut resolver)
                 .map_err(|error| schema.insert_type_names(error))?;
-            translation.read_tables = Vec::from_iter(resolver.read_relations.iter().map(|it| {
-                (!matches!(it.kind, RelationKind::View { .. }))
-                    .then(|| (it.namespace, it.name.clone()))
-            }));
             (Some(translation), columns)
         }
         Some(_) => (Some(translate(sql, &[], schema)?), Vec::new()),

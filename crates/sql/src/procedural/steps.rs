@@ -11,7 +11,7 @@ use crate::directives::check_grammar;
 use crate::identifier::Identifier;
 use crate::parse::parse_data_statement;
 use crate::resolve::Resolver;
-use crate::schema::{Column, Namespace};
+use crate::schema::Column;
 use crate::translate::{Translation, translate_single_statement};
 
 /// `tenure_find_earlier_change(database_index, table, key, ...)` returns an [`EarlierChange`].
@@ -33,11 +33,6 @@ pub struct NestedUse {
     pub has_volatile_call: bool,
     /// In the order of their execution.
     pub steps: Vec<Step>,
-    /// The tables that it reads while or after a nested statement runs, and in which it must not see that one's
-    /// writes. Only a write buffer can hide them.
-    pub snapshot_tables: Vec<(Namespace, String)>,
-    /// The same for its own writes.
-    pub reread_tables: Vec<(Namespace, String)>,
 }
 
 #[derive(Clone, Debug, PartialEq)]

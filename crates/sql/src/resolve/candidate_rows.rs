@@ -8,10 +8,10 @@ use super::joins::create_cross_join;
 use super::late_calls::{create_column, is_volatile_call};
 use super::{Resolver, Result};
 use crate::procedural::calls::has_volatile_call;
-use crate::schema::{Column, Namespace, RelationKind};
+use crate::schema::{Column, RelationKind};
 use crate::tree::{
-    Assignment, Expression, ExpressionKind, FromItem, Origin, Query, QueryBody, Select, SortKey,
-    SourceId, Target,
+    Assignment, Expression, ExpressionKind, FromItem, Origin, Query, Select, SortKey, SourceId,
+    Target,
 };
 use crate::types::Type;
 
@@ -92,9 +92,6 @@ impl Resolver<'_> {
 
         for value in (late_filter.iter_mut()).chain(assignments.iter_mut().map(|it| &mut it.value))
         {
-            target
-                .reread_tables
-                .extend(self.list_changed_reads(target.source, value));
             move_columns(value, &joined_sources, source, &mut outputs);
         }
         let columns = Vec::from_iter(outputs.iter().map(|it| Column::new("", it.data_type)));
@@ -126,38 +123,6 @@ impl Resolver<'_> {
         };
         target.candidates = Some(Query::from_select(select, Vec::new()).into());
         Ok(join_conjuncts(equalities))
-    }
-
-    /// Returns the relations that the subqueries of `value` may read, and that a write to `target` can change.
-    fn list_changed_reads(
-        &self,
-        target: SourceId,
-        value: &mut Expression,
-    ) -> Vec<(Namespace, String)> {
-        let (mut relations, mut reads_common_table) = (Vec::new(), false);
-        let mut add_sources = |query: &mut Query| {
-            let QueryBody::Select(select) = &query.body else {
-                return;
-            };
-            for (source, origin) in select.from.iter().flat_map(FromItem::list_sources) {
-                match origin {
-                    Origin::Relation { .. } => relations.push(self.get_relation(source)),
-                    Origin::CommonTable(_) => reads_common_table = true,
-                    _ => {}
-                }
-            }
-        };
-        value.rewrite(&mut |part| {
-            if let ExpressionKind::Subquery(query) = &mut part.kind {
-                query.rewrite_table_queries(&mut add_sources);
-            }
-            true
-        });
-        if reads_common_table {
-            relations = self.read_relations.iter().map(|it| &**it).collect();
-        }
-        relations.retain(|it| self.can_change_relation(target, it));
-        Vec::from_iter(relations.iter().map(|it| (it.namespace, it.name.clone())))
     }
 }
 

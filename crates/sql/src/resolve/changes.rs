@@ -97,7 +97,6 @@ impl Resolver<'_> {
             conflict_resolution,
             index_hint: None,
             candidates: None,
-            reread_tables: Vec::new(),
         })
     }
 
@@ -327,7 +326,7 @@ impl Resolver<'_> {
     }
 
     /// Returns whether a write to `target` can change the rows of `relation`.
-    pub(super) fn can_change_relation(&self, target: SourceId, relation: &Relation) -> bool {
+    fn can_change_relation(&self, target: SourceId, relation: &Relation) -> bool {
         let target = self.get_relation(target);
         (&relation.name, relation.namespace) == (&target.name, target.namespace)
             || match relation.kind {

@@ -88,20 +88,18 @@ impl OutputSplit {
     }
 
     /// Replaces what `part` reads with columns of `source`, and appends their values to `inner_outputs`.
-    /// Returns the number of the volatile calls that remain outside subqueries.
     pub(super) fn move_inner_values(
         &self,
         part: &mut Expression,
         source: SourceId,
         inner_outputs: &mut Vec<Expression>,
-    ) -> usize {
+    ) {
         let mut move_value = |value: &mut Expression| {
             let column = create_column(source, inner_outputs.len(), value);
             inner_outputs.push(std::mem::replace(value, column));
         };
         if self.is_inner_value(part) {
-            move_value(part);
-            return 0;
+            return move_value(part);
         }
         let is_subquery = |it: &Expression| matches!(it.kind, ExpressionKind::Subquery(_));
         let is_call = matches!(part.kind, ExpressionKind::Call(_));
@@ -113,13 +111,11 @@ impl OutputSplit {
                 }
                 !is_correlated
             });
-            return 0;
+            return;
         }
-        let operands = part.operands.iter_mut();
-        let call_count: usize = operands
-            .map(|it| self.move_inner_values(it, source, inner_outputs))
-            .sum();
-        call_count + usize::from(is_volatile_call(part))
+        for operand in &mut part.operands {
+            self.move_inner_values(operand, source, inner_outputs);
+        }
     }
 }
 
@@ -174,11 +170,7 @@ impl Resolver<'_> {
                     &mut select.outputs[index],
                     Expression::from_constant(Value::Null, Type::Text),
                 );
-                let call_count = split.move_inner_values(&mut output, source, &mut select.outputs);
-                self.nested.interleaved_call_count = self
-                    .nested
-                    .interleaved_call_count
-                    .saturating_sub(call_count);
+                split.move_inner_values(&mut output, source, &mut select.outputs);
             }
             outputs.push(output);
         }

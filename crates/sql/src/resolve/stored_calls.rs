@@ -70,8 +70,6 @@ impl Resolver<'_> {
         self.nested.has_call = true;
         if definition.volatility == Volatility::Volatile {
             self.nested.has_volatile_call = true;
-            self.nested.interleaved_call_count +=
-                usize::from(self.scopes.iter().any(|scope| !scope.columns.is_empty()));
         }
         // PostgreSQL lets any function use a sequence, and such a statement must run like a write.
         self.nested.has_volatile_call = self.nested.has_volatile_call

@@ -288,7 +288,6 @@ impl Resolver<'_> {
         self.sequence_change_count += resolver.sequence_change_count;
         self.nested.has_call |= resolver.nested.has_call;
         self.nested.has_volatile_call |= resolver.nested.has_volatile_call;
-        self.nested.interleaved_call_count += usize::from(resolver.nested.has_volatile_call);
         result
     }
 }

@@ -21,8 +21,6 @@ pub(crate) struct NestedState<'a> {
     pub output_slots: Vec<Option<usize>>,
     pub has_call: bool,
     pub has_volatile_call: bool,
-    /// The volatile calls that run while a table is being read.
-    pub interleaved_call_count: usize,
     /// The statement is one of several that a `WITH` clause has become.
     pub has_steps: bool,
     /// Reads the rows of each earlier step.

@@ -71,8 +71,6 @@ pub struct Translation {
     pub nested_use: Option<Box<NestedUse>>,
     /// The target of an `INSERT`, `UPDATE` or `DELETE`.
     pub written_table: Option<(Namespace, String)>,
-    /// Only for a statement of a routine. `None` stands for a view, which may read any table.
-    pub(crate) read_tables: Vec<Option<(Namespace, String)>>,
     /// The statement is DDL, even if it turns out to change nothing.
     pub is_definition: bool,
     pub parameter_source: ParameterSource,
@@ -91,11 +89,6 @@ pub struct Translation {
 impl Translation {
     pub fn get_steps(&self) -> &[Step] {
         self.nested_use.as_ref().map_or(&[], |it| &it.steps)
-    }
-
-    /// Returns false unless this is a statement of a routine.
-    pub fn may_read_table(&self, table: &(Namespace, String)) -> bool {
-        (self.read_tables.iter()).any(|it| it.as_ref().is_none_or(|it| it == table))
     }
 
     /// Returns whether a literal of `sql`, which has this translation, depends on the session's time zone.
@@ -307,34 +300,11 @@ fn resolve_command(sql: &str, resolver: &mut Resolver<'_>) -> Result<Statement, 
     Ok(statement)
 }
 
-/// `read_start` is the number of relations that `resolver` had read before `statement`.
-fn describe_nested_use(
-    resolver: &Resolver<'_>,
-    statement: &Statement,
-    read_start: usize,
-) -> Option<Box<NestedUse>> {
+fn describe_nested_use(resolver: &Resolver<'_>) -> Option<Box<NestedUse>> {
     let nested = Some(&resolver.nested).filter(|it| it.has_call || it.has_steps)?;
-    let searched_target = match statement {
-        Statement::Change(change)
-            if nested.has_steps && !matches!(change.action, Action::Insert { .. }) =>
-        {
-            Some(resolver.get_relation(change.target.source))
-        }
-        _ => None,
-    };
-    let tables = resolver.read_relations[read_start..]
-        .iter()
-        .map(|it| &**it)
-        .chain(searched_target);
-    let tables = tables.filter(|_| nested.has_steps || nested.interleaved_call_count > 0);
     Some(Box::new(NestedUse {
         has_volatile_call: nested.has_volatile_call,
         steps: Vec::new(),
-        snapshot_tables: tables.map(|it| (it.namespace, it.name.clone())).collect(),
-        reread_tables: match statement {
-            Statement::Change(change) => change.target.reread_tables.clone(),
-            Statement::Query(_) => Vec::new(),
-        },
     }))
 }
 
@@ -343,10 +313,9 @@ pub(crate) fn translate_single_statement(
     sql: &str,
     resolver: &mut Resolver<'_>,
 ) -> Result<(Translation, Vec<schema::Column>), SqlError> {
-    let (schema, read_start, mut written_table) =
-        (resolver.get_schema(), resolver.read_relations.len(), None);
+    let (schema, mut written_table) = (resolver.get_schema(), None);
     let statement = resolve_command(sql, resolver)?;
-    let nested_use = describe_nested_use(resolver, &statement, read_start);
+    let nested_use = describe_nested_use(resolver);
     let origins = resolver.list_column_origins(&statement)?;
     let sql = resolver.generate_sql(|generator| generator.render_statement(&statement))?;
     resolver.parameter_casts.sort_by_key(|cast| cast.index);

@@ -14,7 +14,7 @@ use tenure_protocol::statement::TypeOid;
 
 use crate::errors::{HINT_SEPARATOR, create_unsupported_error};
 use crate::routines::Routine;
-use crate::schema::{Column, Namespace, Relation};
+use crate::schema::{Column, Relation};
 use crate::types::Type;
 use crate::value::Value;
 
@@ -234,8 +234,6 @@ pub(crate) struct Target {
     pub index_hint: Option<IndexHint>,
     /// The statement runs once for each row of this query, and its expressions can read the query's only source.
     pub candidates: Option<Box<Query>>,
-    /// The relations that it can change, and that a subquery may read between its writes.
-    pub reread_tables: Vec<(Namespace, String)>,
 }
 
 #[derive(Debug)]

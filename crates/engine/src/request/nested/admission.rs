@@ -2,9 +2,9 @@
 
 use tenure_protocol::ConcurrencyControl;
 use tenure_protocol::{Lsn, SqlError};
+use tenure_sql::AdvisoryCall;
 use tenure_sql::procedural::create_unsupported_error;
 use tenure_sql::schema::Namespace;
-use tenure_sql::{AdvisoryCall, Translation};
 use tenure_transaction::{LockKind, LockPosition, LockRequest};
 
 use super::{NestedRunner, Result};
@@ -149,29 +149,15 @@ impl NestedRunner<'_> {
             .chain([translation]);
         writes
             .flat_map(|it| &it.written_table)
-            .try_for_each(|table| {
-                self.record_write(table);
-                self.check_callers(table)
-            })
-    }
-
-    pub(super) fn record_write(&mut self, table: &(Namespace, String)) {
-        if !self.is_buffered(table) {
-            self.unbuffered_write_count += 1;
-            (self.last_write_numbers).insert(table.clone(), self.unbuffered_write_count);
-        }
+            .try_for_each(|table| self.check_callers(table))
     }
 
     /// Fails if a statement that is waiting for a function's result cannot tolerate a write to `table`.
     fn check_callers(&self, table: &(Namespace, String)) -> Result<()> {
         for caller in self.callers.iter().map(|it| &it.translation) {
-            if caller
-                .nested_use
-                .as_ref()
-                .is_some_and(|it| it.has_volatile_call)
-            {
-                self.check_isolation_of(caller, table)?;
-            } else if caller.written_table.as_ref() == Some(table) {
+            let has_volatile_call =
+                (caller.nested_use.as_ref()).is_some_and(|it| it.has_volatile_call);
+            if !has_volatile_call && caller.written_table.as_ref() == Some(table) {
                 let feature = format!(
                     "a write to \"{}\" from a function that its default, a constraint or a view calls",
                     table.1
@@ -180,74 +166,6 @@ impl NestedRunner<'_> {
             }
         }
         Ok(())
-    }
-
-    /// Fails if `reader` would see a write to `table` that follows its snapshot.
-    pub(super) fn check_isolation_of(
-        &self,
-        reader: &Translation,
-        table: &(Namespace, String),
-    ) -> Result<()> {
-        let is_read = reader
-            .nested_use
-            .as_ref()
-            .is_some_and(|it| it.snapshot_tables.contains(table));
-        match is_read {
-            true => self.require_buffer(
-                table,
-                "in a statement whose function or WITH clause writes to it",
-            ),
-            false => Ok(()),
-        }
-    }
-
-    /// Fails if a subquery of `writer` would see its earlier writes.
-    pub(super) fn check_reread_tables(&self, writer: &Translation) -> Result<()> {
-        let mut tables = writer.nested_use.iter().flat_map(|it| &it.reread_tables);
-        tables.try_for_each(|table| {
-            self.require_buffer(table, "in a subquery beside a volatile function, in an UPDATE or DELETE that can change it,")
-        })
-    }
-
-    /// Fails if `reader`, a statement of a function that is not volatile, would see a write of the calling statement.
-    pub(super) fn check_outer_writes(&self, reader: &Translation) -> Result<()> {
-        let Some(owner) = self
-            .statement
-            .snapshot_owner
-            .as_ref()
-            .map(|it| &it.translation)
-        else {
-            return Ok(());
-        };
-        let own_table = owner.written_table.as_ref().filter(|table| {
-            reader.may_read_table(table)
-                && !self.is_buffered(table)
-                && (owner.statements.iter()).any(|it| self.connection.handle.has_running_change(it))
-        });
-        let nested_write = self.last_write_numbers.iter().find(|(table, number)| {
-            **number > self.statement.unbuffered_write_count && reader.may_read_table(table)
-        });
-        let situation =
-            "in a STABLE or IMMUTABLE function, after its calling statement has written to it,";
-        (own_table.or(nested_write.map(|(table, _)| table)))
-            .map_or(Ok(()), |table| self.require_buffer(table, situation))
-    }
-
-    fn is_buffered(&self, table: &(Namespace, String)) -> bool {
-        table.0 == Namespace::Main && self.connection.handle.find_buffer_length().is_some()
-    }
-
-    /// Only a buffer can hide a write to `table` from a read, which `situation` describes.
-    fn require_buffer(&self, table: &(Namespace, String), situation: &str) -> Result<()> {
-        if self.is_buffered(table) {
-            return Ok(());
-        }
-        let feature = format!("reading \"{}\" {situation}", table.1);
-        let error = create_unsupported_error(
-            &feature,
-            "Use separate statements, or a smaller transaction of its own.",
-        );
-        Err(error.with_detail("This applies to a temp table, and to a transaction that has changed the schema or is very large."))
     }
 
     /// Under `READ COMMITTED`, PostgreSQL gives the statement after a lock a new snapshot, in which the previous holder

@@ -44,7 +44,7 @@ impl NestedRunner<'_> {
             .map(|(_, name)| name);
         handle.use_deferred_checks(|checks| checks.copy_table = table);
         let result = match plan.has_nested_statements() {
-            true => self.run_compound(plan, &[], handle.find_buffer_length(), insert_rows),
+            true => self.run_at_new_snapshot(plan, &[], insert_rows),
             false => self.serve_calls(insert_rows),
         };
         handle.use_deferred_checks(|checks| checks.copy_table = None);

@@ -82,15 +82,18 @@ impl NestedRunner<'_> {
             keeps_rows: false,
             uses_outer_snapshot: false,
         };
-        let row_count = handle.run_schema_change(&plan.translation.statements, || {
+        let run_statements = || {
             self.run_each_statement(plan, |runner, plan| {
-                runner.run_compound(plan, &[], None, || plan.collect_rows(&[], options))?;
+                runner.run_at_new_snapshot(plan, &[], || plan.collect_rows(&[], options))?;
                 Ok(if plan.is_row_change() {
                     handle.get_change_count()
                 } else {
                     0
                 })
             })
+        };
+        let row_count = handle.track_definition_writes(|| {
+            handle.run_schema_change(&plan.translation.statements, run_statements)
         })?;
         redefinition.finish(&handle).map(|()| StatementResult {
             row_count,

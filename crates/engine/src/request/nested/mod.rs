@@ -18,14 +18,13 @@ mod snapshots;
 mod steps;
 mod triggers;
 
-use std::collections::HashMap;
 use std::rc::Rc;
 
 use tenure_plpgsql::{RunOptions, StatementResult};
 use tenure_protocol::statement::Execution;
 use tenure_protocol::{Lsn, SqlError};
 use tenure_sql::procedural::RowSet;
-use tenure_sql::schema::{Namespace, Row};
+use tenure_sql::schema::Row;
 use tenure_sql::{ParameterSource, Value};
 
 pub use self::admission::{Prerequisite, WritePermission};
@@ -34,6 +33,7 @@ use self::triggers::TriggerState;
 use super::scope::RequestContext;
 use super::sequences::check_read_order;
 use crate::connection::{Connection, Plan};
+use crate::sqlite::StatementSnapshot;
 
 type Result<T> = std::result::Result<T, SqlError>;
 
@@ -41,14 +41,10 @@ type Result<T> = std::result::Result<T, SqlError>;
 #[derive(Default)]
 struct StatementState {
     plan: Option<Rc<Plan>>,
-    /// `plan`, or the caller whose snapshot it shares.
-    snapshot_owner: Option<Rc<Plan>>,
     /// That of its snapshot.
     lsn: Option<Lsn>,
-    /// How many writes of the buffer it sees.
-    snapshot: Option<usize>,
-    /// The runner's count at that snapshot.
-    unbuffered_write_count: u64,
+    /// Its own, or that of the caller of a function that is not volatile.
+    snapshot: StatementSnapshot,
     /// The rows of its finished steps, by their indexes.
     step_rows: Vec<(usize, Rc<RowSet>)>,
     triggers: TriggerState,
@@ -73,10 +69,6 @@ pub struct NestedRunner<'a> {
     trigger_depth: usize,
     /// What the last `BEFORE` trigger has returned.
     trigger_row: Row,
-    /// Counts the nested statements and parts whose writes no snapshot can hide.
-    unbuffered_write_count: u64,
-    /// That count after the last such write to each table.
-    last_write_numbers: HashMap<(Namespace, String), u64>,
 }
 
 /// Runs `function`, which advances a query whose routines cannot write.
@@ -106,8 +98,6 @@ impl<'a> NestedRunner<'a> {
             read_only_depth: 0,
             trigger_depth: 0,
             trigger_row: Row::new(),
-            unbuffered_write_count: 0,
-            last_write_numbers: HashMap::new(),
         }
     }
 
@@ -136,12 +126,28 @@ impl<'a> NestedRunner<'a> {
         } else {
             plan.list_parameter_values(execution)?
         };
-        self.run_compound(
-            plan,
-            &parameters,
-            self.connection.handle.find_buffer_length(),
-            run_main,
-        )
+        self.run_at_new_snapshot(plan, &parameters, run_main)
+    }
+
+    /// Runs a statement whose reads see none of the writes from here on.
+    fn run_at_new_snapshot<T>(
+        &mut self,
+        plan: &Rc<Plan>,
+        parameters: &[Value<'_>],
+        run_main: impl FnOnce() -> Result<T>,
+    ) -> Result<T> {
+        let handle = self.connection.handle.clone();
+        let run = |page_snapshot_id| {
+            let snapshot = StatementSnapshot {
+                buffer_length: handle.find_buffer_length(),
+                page_snapshot_id,
+            };
+            self.run_compound(plan, parameters, snapshot, run_main)
+        };
+        match plan.needs_page_snapshot() {
+            true => handle.with_page_snapshot(run),
+            false => run(0),
+        }
     }
 
     /// Runs a statement that has nested ones.
@@ -149,25 +155,16 @@ impl<'a> NestedRunner<'a> {
         &mut self,
         plan: &Rc<Plan>,
         parameters: &[Value<'_>],
-        snapshot: Option<usize>,
+        snapshot: StatementSnapshot,
         run_main: impl FnOnce() -> Result<T>,
     ) -> Result<T> {
-        self.check_reread_tables(&plan.translation)?;
         let state = StatementState {
             plan: Some(plan.clone()),
-            snapshot_owner: match self.read_only_depth {
-                0 => Some(plan.clone()),
-                _ => self.statement.snapshot_owner.clone(),
-            },
             lsn: match self.read_only_depth {
                 0 => Some(self.connection.view.get_lsn()),
                 _ => self.statement.lsn,
             },
             snapshot,
-            unbuffered_write_count: match self.read_only_depth {
-                0 => self.unbuffered_write_count,
-                _ => self.statement.unbuffered_write_count,
-            },
             ..StatementState::default()
         };
         let outer_state = std::mem::replace(&mut self.statement, state);
@@ -192,20 +189,16 @@ impl<'a> NestedRunner<'a> {
     ) -> Result<StatementResult> {
         self.choose_snapshot(plan, parameters)?;
         let (task, translation) = (&self.context.task, &plan.translation);
-        if options.uses_outer_snapshot {
-            self.check_outer_writes(translation)?;
-        }
         if plan.is_read_only
             && !plan.needs_write_lock
             && !plan.effects.uses_sequence
             && !plan.has_nested_statements()
             && !plan.columns.is_empty()
         {
-            plan.set_snapshot(
-                self.statement
-                    .snapshot
-                    .filter(|_| options.uses_outer_snapshot),
-            );
+            plan.set_snapshot(match options.uses_outer_snapshot {
+                true => self.statement.snapshot,
+                false => StatementSnapshot::default(),
+            });
             return self.serve_calls(|| plan.collect_rows(parameters, options));
         }
         let lock_position = self.context.get_locks().get_position(self.context.session);
@@ -224,11 +217,6 @@ impl<'a> NestedRunner<'a> {
             return self.run_nested_definition(plan);
         }
         let (handle, is_row_change) = (self.connection.handle.clone(), plan.is_row_change());
-        let snapshot = if options.uses_outer_snapshot {
-            self.statement.snapshot
-        } else {
-            handle.find_buffer_length()
-        };
         let last_rowid = handle.get_last_insert_rowid();
         let outer_reads = task
             .environment
@@ -237,7 +225,7 @@ impl<'a> NestedRunner<'a> {
             .as_mut()
             .map(|it| it.replace_early_reads(Default::default()));
         let context = self.context;
-        let result = self.run_compound(plan, parameters, snapshot, || {
+        let run_main = || {
             let result = steps::collect_locked_rows(context, plan, parameters, options)?;
             match is_row_change {
                 true => check_read_order(task).map(|()| StatementResult {
@@ -246,7 +234,11 @@ impl<'a> NestedRunner<'a> {
                 }),
                 false => Ok(result),
             }
-        });
+        };
+        let result = match options.uses_outer_snapshot {
+            true => self.run_compound(plan, parameters, self.statement.snapshot, run_main),
+            false => self.run_at_new_snapshot(plan, parameters, run_main),
+        };
         handle.set_last_insert_rowid(last_rowid);
         task.environment
             .sequences

@@ -49,7 +49,7 @@ impl NestedRunner<'_> {
             let (mut parts, mut is_out_of_order) = (Vec::new(), false);
             let mut result = handle.track_statement_parts(|| {
                 self.run_step_group(plan, parameters, false, &mut parts)?;
-                self.start_part(plan, &mut parts)?;
+                self.start_part(plan, &mut parts);
                 let output = self.serve_calls(run_main)?;
                 (self.run_step_group(plan, parameters, true, &mut parts)).map(|()| output)
             });
@@ -88,7 +88,7 @@ impl NestedRunner<'_> {
         );
         for (step, step_plan) in plan.translation.get_steps().iter().zip(&plan.steps) {
             if step.follows_main_statement == follows_main_statement {
-                self.start_part(step_plan, finished)?;
+                self.start_part(step_plan, finished);
                 step_plan.set_snapshot(self.statement.snapshot);
                 let result = self
                     .serve_calls(|| collect_locked_rows(context, step_plan, parameters, options))?;
@@ -100,20 +100,12 @@ impl NestedRunner<'_> {
         Ok(())
     }
 
-    fn start_part(&mut self, part: &Rc<Plan>, earlier_parts: &mut Vec<Rc<Plan>>) -> Result<()> {
-        let mut written_tables = earlier_parts
-            .iter()
-            .flat_map(|it| &it.translation.written_table);
-        written_tables.try_for_each(|table| self.check_isolation_of(&part.translation, table))?;
-        self.check_reread_tables(&part.translation)?;
+    fn start_part(&mut self, part: &Rc<Plan>, earlier_parts: &mut Vec<Rc<Plan>>) {
         let previous_table =
             (earlier_parts.last()).and_then(|it| it.translation.written_table.clone());
-        previous_table.iter().for_each(|it| self.record_write(it));
         self.connection.handle.start_statement_part(previous_table);
         part.hold_events();
         earlier_parts.push(part.clone());
         self.statement.plan = Some(part.clone());
-        self.statement.snapshot_owner = Some(part.clone());
-        Ok(())
     }
 }

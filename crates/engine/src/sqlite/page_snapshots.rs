@@ -1,0 +1,154 @@
+//! Connects `patches/page_snapshots.h` to the [`SavedPages`] of a connection's two databases.
+
+use std::cell::{Cell, RefCell};
+use std::ffi::{c_int, c_void};
+
+use rusqlite::ffi;
+use tenure_protocol::SqlError;
+use tenure_sql::map_error;
+use tenure_transaction::TreeId;
+
+use super::Handle;
+use super::saved_pages::{SavedPages, TreeVersion};
+use crate::coroutine::report_failure;
+
+/// The writes that a statement's reads see. The default shows all of them.
+#[derive(Clone, Copy, Default)]
+pub struct StatementSnapshot {
+    /// How many writes of the transaction's buffer it sees.
+    pub buffer_length: Option<usize>,
+    /// That of [`Handle::with_page_snapshot`], or 0.
+    pub page_snapshot_id: u64,
+}
+
+#[derive(Default)]
+pub(super) struct PageSnapshots {
+    /// Those of the main and of the temp database.
+    databases: [RefCell<SavedPages>; 2],
+    last_id: Cell<u64>,
+}
+
+unsafe extern "C" {
+    fn tenure_start_saving_pages(
+        connection: *mut ffi::sqlite3,
+        main_pages: *const c_void,
+        temp_pages: *const c_void,
+    ) -> c_int;
+    fn tenure_end_page_snapshot(connection: *mut ffi::sqlite3, id: u64, is_outermost: bool);
+}
+
+/// Ends the snapshot with its id when it is dropped.
+struct SnapshotGuard<'a>(&'a Handle, u64);
+
+impl Drop for SnapshotGuard<'_> {
+    fn drop(&mut self) {
+        let databases = &self.0.page_snapshots.databases;
+        let is_outermost = databases[0].borrow().count_snapshots() == 1;
+        // SAFETY: the connection is open.
+        unsafe { tenure_end_page_snapshot(self.0.get_raw(), self.1, is_outermost) };
+        (databases.iter()).for_each(|it| it.borrow_mut().pop_snapshot());
+    }
+}
+
+impl Handle {
+    /// Passes `function` the id of a snapshot of the current pages, which lasts until it returns.
+    pub fn with_page_snapshot<T>(
+        &self,
+        function: impl FnOnce(u64) -> Result<T, SqlError>,
+    ) -> Result<T, SqlError> {
+        let PageSnapshots { databases, last_id } = &self.page_snapshots;
+        if databases[0].borrow().count_snapshots() == 0 {
+            let [main_pages, temp_pages] = databases.each_ref().map(|it| (&raw const *it).cast());
+            // SAFETY: the connection is open, and the guard removes the pointers within the borrow of `self`.
+            let code = unsafe { tenure_start_saving_pages(self.get_raw(), main_pages, temp_pages) };
+            if code != ffi::SQLITE_OK {
+                return Err(map_error(code, "cannot open the temp database"));
+            }
+        }
+        last_id.update(|id| id + 1);
+        let guard = SnapshotGuard(self, last_id.get());
+        (databases.iter()).for_each(|it| it.borrow_mut().push_snapshot(guard.1));
+        function(guard.1)
+    }
+
+    /// Runs `function`, all of whose writes are a schema change for the open snapshots.
+    pub fn track_definition_writes<T>(&self, function: impl FnOnce() -> T) -> T {
+        let databases = &self.page_snapshots.databases;
+        let set_depth =
+            |depth| (databases.iter()).for_each(|it| it.borrow_mut().definition_depth = depth);
+        let outer_depth = databases[0].borrow().definition_depth;
+        let depth = databases[0].borrow().count_snapshots();
+        set_depth(depth);
+        let output = function();
+        set_depth(outer_depth);
+        output
+    }
+}
+
+/// Gives an error to the task, and returns a code at which SQLite fails only the running statement.
+fn report_result(result: Result<(), SqlError>) -> c_int {
+    (result.map_err(report_failure)).map_or(ffi::SQLITE_LOCKED, |()| ffi::SQLITE_OK)
+}
+
+#[unsafe(no_mangle)]
+unsafe extern "C" fn tenure_save_page(
+    pages: &RefCell<SavedPages>,
+    number: u32,
+    contents: *const u8,
+    size: c_int,
+    page_count: u32,
+) {
+    // SAFETY: SQLite passes a page of `size` bytes, to which it holds a reference.
+    let contents = unsafe { std::slice::from_raw_parts(contents, size as usize) };
+    pages.borrow_mut().save_page(number, contents, page_count);
+}
+
+#[unsafe(no_mangle)]
+unsafe extern "C" fn tenure_read_saved_page(
+    pages: &RefCell<SavedPages>,
+    id: u64,
+    number: u32,
+    target: *mut u8,
+    size: c_int,
+    is_saved: &mut bool,
+) -> c_int {
+    // SAFETY: SQLite passes a buffer of `size` bytes, which this initializes first.
+    let target = unsafe {
+        target.write_bytes(0, size as usize);
+        std::slice::from_raw_parts_mut(target, size as usize)
+    };
+    report_result((pages.borrow().read_page(id, number, target)).map(|it| *is_saved = it))
+}
+
+#[unsafe(no_mangle)]
+extern "C" fn tenure_record_tree_write(
+    pages: &RefCell<SavedPages>,
+    root: u32,
+    is_definition: bool,
+) -> bool {
+    (pages.borrow_mut()).record_tree_write(TreeId(root), is_definition)
+}
+
+#[unsafe(no_mangle)]
+extern "C" fn tenure_choose_tree_version(
+    pages: &RefCell<SavedPages>,
+    id: u64,
+    root: u32,
+    version: &mut TreeVersion,
+) -> c_int {
+    report_result((pages.borrow().choose_tree_version(id, TreeId(root))).map(|it| *version = it))
+}
+
+#[unsafe(no_mangle)]
+extern "C" fn tenure_record_virtual_write(pages: &RefCell<SavedPages>, table: *const c_void) {
+    pages.borrow_mut().record_virtual_write(table.addr());
+}
+
+#[unsafe(no_mangle)]
+extern "C" fn tenure_check_virtual_read(
+    pages: &RefCell<SavedPages>,
+    id: u64,
+    table: *const c_void,
+) -> c_int {
+    report_result(pages.borrow().check_virtual_read(id, table.addr()))
+}

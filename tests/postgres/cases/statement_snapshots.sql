@@ -1,0 +1,40 @@
+-- A statement reads its snapshot through a view, beside its writes in WITH.
+CREATE TABLE orders (id int PRIMARY KEY, price int);
+CREATE TABLE archive (id int, total int);
+CREATE VIEW totals AS SELECT id, price * 2 AS total FROM orders;
+INSERT INTO orders SELECT n, n FROM generate_series(1, 5) n;
+WITH changed AS (UPDATE orders SET price = 9 RETURNING id) SELECT * FROM changed JOIN totals USING (id);
+WITH added AS (INSERT INTO orders VALUES (6, 1) RETURNING id) SELECT id FROM added WHERE id NOT IN (SELECT id FROM totals);
+WITH moved AS (DELETE FROM orders RETURNING id) INSERT INTO archive SELECT id, total FROM moved JOIN totals USING (id);
+
+-- It sees no write of its functions, of their cascades or of its triggers.
+CREATE TABLE orders (id int PRIMARY KEY, total int);
+CREATE TABLE lines (id int PRIMARY KEY REFERENCES orders ON DELETE CASCADE, amount int);
+CREATE TABLE jobs (id int PRIMARY KEY, amount bigint);
+INSERT INTO orders SELECT generate_series(1, 12);
+INSERT INTO lines SELECT id, id * 10 FROM orders;
+CREATE FUNCTION drop_line(k int) RETURNS int LANGUAGE plpgsql AS 'BEGIN DELETE FROM lines WHERE id = k; RETURN k; END';
+CREATE FUNCTION drop_order(k int) RETURNS int LANGUAGE plpgsql AS 'BEGIN DELETE FROM orders WHERE id = k; RETURN k; END';
+WITH dropped AS MATERIALIZED (SELECT drop_line(id) AS id FROM orders WHERE id < 3) SELECT * FROM dropped JOIN lines USING (id);
+SELECT drop_line(3) UNION ALL SELECT amount FROM lines;
+INSERT INTO jobs VALUES (drop_line(4), 0) RETURNING (SELECT sum(amount) FROM lines);
+INSERT INTO jobs VALUES (5, 0), (6, 0);
+UPDATE jobs SET amount = drop_order(id) + (SELECT amount FROM lines WHERE lines.id = jobs.id) RETURNING *;
+CREATE FUNCTION drop_own_line() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN PERFORM drop_line(OLD.id); RETURN NEW; END';
+CREATE TRIGGER a BEFORE UPDATE ON orders FOR EACH ROW EXECUTE FUNCTION drop_own_line();
+WITH changed AS (UPDATE orders SET total = 1 WHERE id IN (7, 8) RETURNING id) SELECT * FROM changed JOIN lines USING (id);
+CREATE FUNCTION clear_amounts() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN UPDATE lines SET amount = 0; RETURN NULL; END';
+CREATE TRIGGER a BEFORE INSERT ON jobs FOR EACH STATEMENT EXECUTE FUNCTION clear_amounts();
+INSERT INTO jobs SELECT * FROM lines RETURNING *;
+DO 'BEGIN CREATE TEMP TABLE copied AS SELECT drop_line(9) AS n UNION ALL SELECT id FROM lines; END';
+TABLE copied;
+
+-- A STABLE function in the condition of a trigger sees none of the statement's rows.
+CREATE TABLE visits (id int PRIMARY KEY, customer int);
+CREATE TABLE greetings (name text, id int);
+CREATE FUNCTION is_new(k int) RETURNS boolean STABLE LANGUAGE plpgsql AS 'BEGIN RETURN NOT EXISTS (SELECT FROM visits WHERE customer = k); END';
+CREATE FUNCTION greet() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN INSERT INTO greetings VALUES (TG_NAME, NEW.id); RETURN NEW; END';
+CREATE TRIGGER a BEFORE INSERT ON visits FOR EACH ROW WHEN (is_new(NEW.customer)) EXECUTE FUNCTION greet();
+CREATE TRIGGER b AFTER INSERT ON visits FOR EACH ROW WHEN (is_new(NEW.customer)) EXECUTE FUNCTION greet();
+INSERT INTO visits SELECT n, n / 2 FROM generate_series(2, 5) n;
+INSERT INTO visits VALUES (6, 2), (7, 3), (8, 3);
