@@ -20,6 +20,7 @@ typedef struct RowTracker {
   VdbeFrame *pFrame;  /* The sub-program of the statement, if it is a foreign key's action or in a trigger */
   Table *pTab;
   int isUpsert;
+  int isForCalls;     /* It gets only the changes of the routines that pFrame calls itself */
   void *pRows;
   struct RowTracker *pNext;
 } RowTracker;
@@ -32,7 +33,7 @@ static void freeTracker(void *pArg){
   sqlite3_free(p);
 }
 
-/* The arguments are the index of the database, the name of the table, and SQLITE_INSERT, _UPDATE or _DELETE. */
+/* The arguments are the index of the database, the name of the table, SQLITE_INSERT, _UPDATE or _DELETE, and isForCalls. */
 static void startTracker(sqlite3_context *pContext, int nArg, sqlite3_value **apArg){
   Vdbe *v = pContext->pVdbe;
   Schema *pSchema = v->db->aDb[sqlite3_value_int(apArg[0])].pSchema;
@@ -44,7 +45,8 @@ static void startTracker(sqlite3_context *pContext, int nArg, sqlite3_value **ap
     return;
   }
   *p = (RowTracker){
-    v, v->pFrame, pTab, eOperation==SQLITE_INSERT, tenure_create_changed_rows(eOperation), v->db->pRowTracker
+    v, v->pFrame, pTab, eOperation==SQLITE_INSERT, sqlite3_value_int(apArg[3]), tenure_create_changed_rows(eOperation),
+    v->db->pRowTracker
   };
   v->db->pRowTracker = p;
   sqlite3_result_pointer(pContext, p, TRACKER_POINTER_TYPE, freeTracker);
@@ -100,6 +102,11 @@ static int recordKey(sqlite3 *db, RowTracker *p, i64 iChange, int isNew){
   return rc;
 }
 
+/* A trigger in SQLite's syntax and the routines that it calls may change any row of its statement. */
+static int ignoresChange(RowTracker *p, int isOwn){
+  return p->isForCalls && (isOwn || p->pFrame!=p->pOwner->pFrame);
+}
+
 /* The hook has no result, so a failure ends all running statements. */
 static void tenureTrackRowChange(sqlite3 *db){
   PreUpdate *pChange = db->pPreUpdate;
@@ -107,6 +114,7 @@ static void tenureTrackRowChange(sqlite3 *db){
     int isOwn = p->pOwner==pChange->v;
     /* A trigger in SQLite's syntax is a sub-program of its statement, and may change any row. */
     if( p->pTab!=pChange->pTab || (isOwn && !(p->isUpsert && p->pFrame==pChange->v->pFrame)) ) continue;
+    if( ignoresChange(p, isOwn) ) continue;
     i64 iChange = isOwn ? 0 : ++db->nTrackedChange;
     if( (!isOwn && pChange->op!=SQLITE_INSERT && recordKey(db, p, iChange, 0))
      || (pChange->op!=SQLITE_DELETE && recordKey(db, p, iChange, 1))
@@ -119,7 +127,8 @@ static void tenureTrackRowChange(sqlite3 *db){
 /* A DELETE without WHERE calls no preupdate hook. */
 static void tenureTrackTableClear(sqlite3 *db, Schema *pSchema, Pgno iRoot){
   for(RowTracker *p=db->pRowTracker; p; p=p->pNext){
-    if( p->pTab->pSchema==pSchema && p->pTab->tnum==iRoot ) tenure_record_table_clear(p->pRows, ++db->nTrackedChange);
+    if( p->pTab->pSchema!=pSchema || p->pTab->tnum!=iRoot || ignoresChange(p, 0) ) continue;
+    tenure_record_table_clear(p->pRows, ++db->nTrackedChange);
   }
 }
 
@@ -139,33 +148,47 @@ static int countKeyColumns(Table *pTab){
   return HasRowid(pTab) ? 1 : sqlite3PrimaryKeyIndex(pTab)->nKeyCol;
 }
 
-/* Returns whether a routine can write before the scan ends. The scan then needs read cursors, which have a snapshot. */
-static int tenureMustScanFirst(Parse *pParse, Table *pTab, int op, ExprList *pChanges){
+/* Returns whether the whole program has a volatile call, which can then be in any expression of this statement. */
+static int mayHaveStoredCall(Parse *pParse){
+  return (pParse->prepFlags & (PREPARE_VOLATILE_CALL|PREPARE_STORED_CALL)) && !pParse->nested;
+}
+
+static int hasBeforeStatementTrigger(Table *pTab, int op, ExprList *pChanges){
   for(Trigger *p=pTab->pTrigger; p; p=p->pNext){
     if( isStub(p) && getStubTiming(p, op, pChanges, 0)==TRIGGER_BEFORE ) return 1;
   }
-  return hasVolatileCall(pParse);
+  return 0;
+}
+
+/* Returns whether a routine can write before the scan ends. The scan then needs read cursors, which have a snapshot. */
+static int tenureMustScanFirst(Parse *pParse, Table *pTab, int op, ExprList *pChanges){
+  return hasBeforeStatementTrigger(pTab, op, pChanges) || (mayHaveStoredCall(pParse) && !isKeyAction(pParse));
 }
 
 static int mayRunRoutine(Parse *pParse, Table *pTab, int op, ExprList *pChanges){
-  return tenureMustScanFirst(pParse, pTab, op, pChanges) || tenureHasBeforeFunction(pTab, op, pChanges);
+  return hasVolatileCall(pParse)
+      || hasBeforeStatementTrigger(pTab, op, pChanges) || tenureHasBeforeFunction(pTab, op, pChanges);
 }
 
 /* Starts a tracker and fires the BEFORE STATEMENT triggers. Returns the tracker's register, which those for a key
 ** follow, or 0 if no routine runs before the statement's last write. */
 static int tenureCodeStatementStart(Parse *pParse, Table *pTab, int op, ExprList *pChanges, Upsert *pUpsert){
   int regTracker = 0, isTracked = op!=TK_INSERT && mayRunRoutine(pParse, pTab, op, pChanges);
+  /* A foreign key's deletion has no expression with a call. */
+  int changesRows = op==TK_UPDATE || (op==TK_DELETE && !isKeyAction(pParse));
   for(Upsert *p=pUpsert; p; p=p->pNextUpsert){
+    changesRows |= p->isDoUpdate;
     isTracked |= p->isDoUpdate
         && (mayRunRoutine(pParse, pTab, TK_INSERT, 0) || mayRunRoutine(pParse, pTab, TK_UPDATE, p->pUpsertSet));
   }
-  if( isTracked && IsOrdinaryTable(pTab) ){
-    int regArgs = allocateRegisters(pParse, 3);
+  if( (isTracked || (changesRows && mayHaveStoredCall(pParse))) && IsOrdinaryTable(pTab) ){
+    int regArgs = allocateRegisters(pParse, 4);
     int eOperation = op==TK_INSERT ? SQLITE_INSERT : op==TK_UPDATE ? SQLITE_UPDATE : SQLITE_DELETE;
     sqlite3VdbeAddOp2(pParse->pVdbe, OP_Integer, sqlite3SchemaToIndex(pParse->db, pTab->pSchema), regArgs);
     sqlite3VdbeLoadString(pParse->pVdbe, regArgs+1, pTab->zName);
     sqlite3VdbeAddOp2(pParse->pVdbe, OP_Integer, eOperation, regArgs+2);
-    regTracker = codeTrackerCall(pParse, &startTrackerFunction, regArgs, 3);
+    sqlite3VdbeAddOp2(pParse->pVdbe, OP_Integer, !isTracked, regArgs+3);
+    regTracker = codeTrackerCall(pParse, &startTrackerFunction, regArgs, 4);
     allocateRegisters(pParse, countKeyColumns(pTab));
   }
   if( op==TK_INSERT ){

@@ -5,6 +5,7 @@ typedef struct ProgramUse {
   _Bool opensReadCursor;
   _Bool callsNonVolatileRoutine;
   _Bool callsVolatileRoutine;
+  _Bool hasVolatileCheck;
   _Bool callsSetRoutine;  /* Its call does not show its volatility */
 } ProgramUse;
 
@@ -30,4 +31,12 @@ void tenure_find_program_use(sqlite3_stmt *pStmt, ProgramUse *pUse){
   Vdbe *v = (Vdbe*)pStmt;
   for(SubProgram *p=v->pProgram; p; p=p->pNext) findInstructionUses(p->aOp, p->nOp, pUse);
   findInstructionUses(v->aOp, v->nOp, pUse);
+  pUse->hasVolatileCheck = v->hasVolatileCheck;
+}
+
+/* Returns whether the instructions from addrStart on call a volatile routine. */
+static int tenureHasVolatileCallSince(Parse *pParse, int addrStart){
+  ProgramUse use = {0};
+  findInstructionUses(pParse->pVdbe->aOp + addrStart, pParse->pVdbe->nOp - addrStart, &use);
+  return use.callsVolatileRoutine;
 }

@@ -19,6 +19,9 @@ typedef struct StubEvent {
 #define PREPARE_VOLATILE_CALL 0x08
 #define hasVolatileCall(pParse) (((pParse)->prepFlags & PREPARE_VOLATILE_CALL) && !(pParse)->pToplevel && !(pParse)->nested)
 
+/* Another such flag: the statement's program can call one, if only in a trigger, a view or a constraint. */
+#define PREPARE_STORED_CALL 0x02
+
 static int findVolatileCall(Walker*, Expr*);
 static int isStub(Trigger*);
 static int hasOwnBeforeTrigger(Trigger*);
@@ -31,5 +34,6 @@ static int tenureHasBeforeFunction(Table*, int op, ExprList *pChanges);
 static ExprList *tenureAssignAllColumns(Parse*, SrcItem *pTarget, ExprList *pChanges);
 static void tenureCodeEarlyTriggers(Parse*, Table*, int op, ExprList *pChanges, int regImage);
 static int tenureHasCompiledCall(Parse*, const char *zName);
+static int tenureHasVolatileCallSince(Parse*, int addrStart);
 static int tenureHasLateCalls(Select*);
 static int tenureMustInterleaveRows(Parse*, Trigger*, int hasLateCalls, int readsTarget);

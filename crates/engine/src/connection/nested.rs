@@ -99,9 +99,22 @@ impl Plan {
             .is_some_and(|it| it.has_volatile_call || !it.steps.is_empty())
     }
 
+    /// Like [`Self::has_nested_statements`], but also for a call in a constraint, an index or a generated column.
+    pub fn needs_snapshot(&self) -> bool {
+        self.has_nested_statements()
+            || self.program_use.calls_non_volatile_routine
+            || self.program_use.may_call_volatile_routine()
+    }
+
+    /// Returns whether a function that it calls may write to its own target.
+    pub fn allows_nested_target_write(&self) -> bool {
+        (self.translation.nested_use.as_ref()).is_some_and(|it| it.has_volatile_call)
+            || self.program_use.has_volatile_check
+    }
+
     /// Returns whether it can read at its snapshot after a nested statement, or a routine that shares it after a write.
     pub fn needs_page_snapshot(&self) -> bool {
-        self.has_nested_statements()
+        self.needs_snapshot()
             && (!self.is_read_only
                 || !self.steps.is_empty()
                 || self.program_use.opens_read_cursor

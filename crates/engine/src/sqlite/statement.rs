@@ -40,12 +40,21 @@ pub struct ProgramUse {
     pub opens_read_cursor: bool,
     pub calls_non_volatile_routine: bool,
     pub calls_volatile_routine: bool,
+    /// A constraint of its own target makes such a call.
+    pub has_volatile_check: bool,
     /// It calls a set-returning routine, of any volatility.
     pub calls_set_routine: bool,
 }
 
-/// See `patches/routine_hooks.h`.
+impl ProgramUse {
+    pub fn may_call_volatile_routine(self) -> bool {
+        self.calls_volatile_routine || self.calls_set_routine
+    }
+}
+
+/// See `patches/routine_hooks.h` for both.
 const PREPARE_VOLATILE_CALL: u32 = 0x08;
+const PREPARE_STORED_CALL: u32 = 0x02;
 
 unsafe extern "C" {
     fn tenure_list_statement_trees(
@@ -76,6 +85,24 @@ impl Statement {
         sql: &str,
         has_volatile_call: bool,
     ) -> Result<Option<Self>, SqlError> {
+        if has_volatile_call {
+            return Self::prepare_with_flags(handle, sql, PREPARE_VOLATILE_CALL);
+        }
+        match Self::prepare_with_flags(handle, sql, 0)? {
+            // Only the program shows every call, and a write must be compiled for those.
+            Some(it) if !it.is_read_only() && it.find_program_use().may_call_volatile_routine() => {
+                drop(it);
+                Self::prepare_with_flags(handle, sql, PREPARE_STORED_CALL)
+            }
+            statement => Ok(statement),
+        }
+    }
+
+    fn prepare_with_flags(
+        handle: &Rc<Handle>,
+        sql: &str,
+        flags: u32,
+    ) -> Result<Option<Self>, SqlError> {
         let (mut raw, mut tail) = (ptr::null_mut(), ptr::null());
         let length = c_int::try_from(sql.len()).unwrap_or(c_int::MAX);
         let code = unsafe {
@@ -84,8 +111,7 @@ impl Statement {
                 sql.as_ptr().cast(),
                 length,
                 // Cached plans would otherwise occupy the lookaside slots that running ones need.
-                ffi::SQLITE_PREPARE_PERSISTENT
-                    | (u32::from(has_volatile_call) * PREPARE_VOLATILE_CALL),
+                ffi::SQLITE_PREPARE_PERSISTENT | flags,
                 &mut raw,
                 &mut tail,
             )

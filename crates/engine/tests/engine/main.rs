@@ -44,6 +44,7 @@ mod move_schedules;
 mod moved_children;
 mod moves;
 mod neighbours;
+mod nested_writes;
 mod optimistic;
 mod output_gate;
 mod page_snapshots;

@@ -154,12 +154,12 @@ impl NestedRunner<'_> {
 
     /// Fails if a statement that is waiting for a function's result cannot tolerate a write to `table`.
     fn check_callers(&self, table: &(Namespace, String)) -> Result<()> {
-        for caller in self.callers.iter().map(|it| &it.translation) {
-            let has_volatile_call =
-                (caller.nested_use.as_ref()).is_some_and(|it| it.has_volatile_call);
-            if !has_volatile_call && caller.written_table.as_ref() == Some(table) {
+        for caller in &self.callers {
+            if !caller.allows_nested_target_write()
+                && caller.translation.written_table.as_ref() == Some(table)
+            {
                 let feature = format!(
-                    "a write to \"{}\" from a function that its default, a constraint or a view calls",
+                    "a write to \"{}\" from a function that its default, a view or a trigger in SQLite's syntax calls",
                     table.1
                 );
                 return Err(create_unsupported_error(&feature, "Use a trigger."));

@@ -43,9 +43,9 @@ impl NestedRunner<'_> {
             .filter(|_| has_last_execution)
             .map(|(_, name)| name);
         handle.use_deferred_checks(|checks| checks.copy_table = table);
-        let result = match plan.has_nested_statements() {
+        let result = match plan.needs_snapshot() {
             true => self.run_at_new_snapshot(plan, &[], insert_rows),
-            false => self.serve_calls(insert_rows),
+            false => self.run_compound(plan, &[], Default::default(), insert_rows),
         };
         handle.use_deferred_checks(|checks| checks.copy_table = None);
         result

@@ -3,11 +3,25 @@
 use std::rc::Rc;
 
 use tenure_plpgsql::{RunOptions, StatementResult};
+use tenure_protocol::SqlError;
 use tenure_sql::procedural::create_unsupported_error;
 
 use super::{NestedRunner, Result};
 use crate::connection::Plan;
 use crate::request::sequences::Redefinition;
+
+const SCRIPT_OPTIONS: RunOptions = RunOptions {
+    max_row_count: u64::MAX,
+    keeps_rows: false,
+    uses_outer_snapshot: false,
+};
+
+fn create_nested_change_error() -> SqlError {
+    create_unsupported_error(
+        "a schema change in a trigger, or in a function that a write or another schema change calls",
+        "Call the function with SELECT, PERFORM or CALL.",
+    )
+}
 
 impl NestedRunner<'_> {
     /// Passes each SQLite statement of `plan` to `run_statement`, and returns the last result.
@@ -16,15 +30,54 @@ impl NestedRunner<'_> {
         plan: &Rc<Plan>,
         run_statement: impl Fn(&mut Self, &Rc<Plan>) -> Result<T>,
     ) -> Result<T> {
-        if !plan.is_script() {
-            return self.track_schema_change(plan, run_statement);
+        let output = match plan.is_script() {
+            false => self.track_schema_change(plan, run_statement)?,
+            true => (0..plan.translation.statements.len()).try_fold(T::default(), |_, index| {
+                let plan = self
+                    .connection
+                    .compile_script_statement(&plan.translation, index)?;
+                self.track_schema_change(&plan, &run_statement)
+            })?,
+        };
+        self.run_postponed_scripts().map(|()| output)
+    }
+
+    /// Returns whether a statement that a new schema would invalidate has yet to finish.
+    fn is_inside_write(&self) -> bool {
+        let is_change = |it: &Rc<Plan>| {
+            !it.is_read_only || it.translation.is_definition || !it.steps.is_empty()
+        };
+        self.callers.iter().any(is_change) || self.connection.handle.has_running_write()
+    }
+
+    /// Runs a routine's script that is no definition.
+    pub(super) fn run_nested_script(&mut self, plan: &Rc<Plan>) -> Result<()> {
+        let is_inside_write = self.is_inside_write();
+        // Statistics change no result, but SQLite loads them with a new schema.
+        if (is_inside_write || self.with_depth > 0)
+            && plan.translation.statements[0].starts_with("ANALYZE")
+        {
+            let is_same = |it: &Rc<Plan>| it.translation.statements == plan.translation.statements;
+            if !self.postponed_scripts.iter().any(is_same) {
+                self.postponed_scripts.push(plan.clone());
+            }
+            return Ok(());
         }
-        (0..plan.translation.statements.len()).try_fold(T::default(), |_, index| {
-            let plan = self
-                .connection
-                .compile_script_statement(&plan.translation, index)?;
-            self.track_schema_change(&plan, &run_statement)
+        self.run_each_statement(plan, |runner, plan| {
+            if is_inside_write && plan.effects.changes_schema {
+                return Err(create_nested_change_error());
+            }
+            (runner.serve_calls(|| plan.collect_rows(&[], SCRIPT_OPTIONS))).map(drop)
         })
+    }
+
+    /// Follows each statement.
+    pub(super) fn run_postponed_scripts(&mut self) -> Result<()> {
+        if self.postponed_scripts.is_empty() || self.with_depth > 0 || self.is_inside_write() {
+            return Ok(());
+        }
+        (std::mem::take(&mut self.postponed_scripts).iter())
+            .try_for_each(|plan| self.run_nested_script(plan))
     }
 
     fn track_schema_change<T>(
@@ -48,18 +101,8 @@ impl NestedRunner<'_> {
     }
 
     pub(super) fn run_nested_definition(&mut self, plan: &Rc<Plan>) -> Result<StatementResult> {
-        let is_change = |it: &Rc<Plan>| {
-            !it.is_read_only || it.translation.is_definition || !it.steps.is_empty()
-        };
-        if self.trigger_depth > 0
-            || self.callers.iter().any(is_change)
-            || self.connection.handle.has_running_write()
-        {
-            let feature = "a schema change in a trigger, or in a function that a write or another schema change calls";
-            return Err(create_unsupported_error(
-                feature,
-                "Call the function with SELECT, PERFORM or CALL.",
-            ));
+        if self.trigger_depth > 0 || self.is_inside_write() {
+            return Err(create_nested_change_error());
         }
         let handle = self.connection.handle.clone();
         // The engine's own edits would otherwise go to the buffer.
@@ -77,14 +120,9 @@ impl NestedRunner<'_> {
             &plan.translation.statements,
             handle.find_buffer_length().is_none(),
         )?;
-        let options = RunOptions {
-            max_row_count: u64::MAX,
-            keeps_rows: false,
-            uses_outer_snapshot: false,
-        };
         let run_statements = || {
             self.run_each_statement(plan, |runner, plan| {
-                runner.run_at_new_snapshot(plan, &[], || plan.collect_rows(&[], options))?;
+                runner.run_at_new_snapshot(plan, &[], || plan.collect_rows(&[], SCRIPT_OPTIONS))?;
                 Ok(if plan.is_row_change() {
                     handle.get_change_count()
                 } else {

@@ -69,6 +69,8 @@ pub struct NestedRunner<'a> {
     trigger_depth: usize,
     /// What the last `BEFORE` trigger has returned.
     trigger_row: Row,
+    /// The `ANALYZE` statements that wait for the end of the running writes.
+    postponed_scripts: Vec<Rc<Plan>>,
 }
 
 /// Runs `function`, which advances a query whose routines cannot write.
@@ -98,6 +100,7 @@ impl<'a> NestedRunner<'a> {
             read_only_depth: 0,
             trigger_depth: 0,
             trigger_row: Row::new(),
+            postponed_scripts: Vec::new(),
         }
     }
 
@@ -118,8 +121,9 @@ impl<'a> NestedRunner<'a> {
     ) -> Result<T> {
         if plan.translation.parameter_source == ParameterSource::CopyRows {
             return self.run_copy_part(plan, execution, run_main);
-        } else if !plan.has_nested_statements() {
-            return self.serve_calls(run_main);
+        } else if !plan.needs_snapshot() {
+            // The conversion of a value can still call a routine, which must know its caller.
+            return self.run_compound(plan, &[], StatementSnapshot::default(), run_main);
         }
         let parameters = if plan.steps.is_empty() {
             Row::new()
@@ -208,11 +212,7 @@ impl<'a> NestedRunner<'a> {
                 .set_constraint_mode(mode)
                 .map(|()| StatementResult::default());
         } else if plan.is_script() && !translation.is_definition {
-            return self
-                .run_each_statement(plan, |runner, plan| {
-                    runner.serve_calls(|| plan.collect_rows(&[], options))
-                })
-                .map(|_| StatementResult::default());
+            return (self.run_nested_script(plan)).map(|()| StatementResult::default());
         } else if plan.is_script() || plan.effects.changes_schema {
             return self.run_nested_definition(plan);
         }
@@ -239,6 +239,7 @@ impl<'a> NestedRunner<'a> {
             true => self.run_compound(plan, parameters, self.statement.snapshot, run_main),
             false => self.run_at_new_snapshot(plan, parameters, run_main),
         };
+        let result = result.and_then(|it| self.run_postponed_scripts().map(|()| it));
         handle.set_last_insert_rowid(last_rowid);
         task.environment
             .sequences
