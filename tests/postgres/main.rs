@@ -18,6 +18,7 @@ mod restrictions;
 mod statement;
 mod user_types;
 mod verdict;
+mod write_modes;
 
 use std::ops::Range;
 use std::sync::Mutex;

@@ -16,17 +16,32 @@ int tenure_check_unbuffered_scan(void *pRows);
 #define TRACKER_POINTER_TYPE "tenure_row_tracker"
 
 typedef struct RowTracker {
-  Vdbe *pOwner;
+  sqlite3 *db;
+  Vdbe *pOwner;       /* 0 for a tracker of the parts of a statement with writes inside WITH */
   VdbeFrame *pFrame;  /* The sub-program of the statement, if it is a foreign key's action or in a trigger */
-  Table *pTab;
+  Schema *pSchema;
+  Pgno iRoot;         /* That of the table, or 0 once the tracker is paused */
   int isUpsert;
-  int isForCalls;     /* It gets only the changes of the routines that pFrame calls itself */
+  int isForCalls;     /* It gets only the changes of the routines that pFrame calls itself, or that a part calls */
+  int nPartDepth;     /* The number of running statements while a part is the innermost */
   void *pRows;
   struct RowTracker *pNext;
 } RowTracker;
 
+/* Returns 0 if there is no memory or no such table. */
+static RowTracker *addTracker(sqlite3 *db, int iDb, const char *zTable, int eOperation){
+  Table *pTab = sqlite3HashFind(&db->aDb[iDb].pSchema->tblHash, zTable);
+  RowTracker *p = pTab ? sqlite3Malloc(sizeof(*p)) : 0;
+  if( !p ) return 0;
+  *p = (RowTracker){
+    .db = db, .pSchema = pTab->pSchema, .iRoot = pTab->tnum, .isUpsert = eOperation==SQLITE_INSERT,
+    .pRows = tenure_create_changed_rows(eOperation), .pNext = db->pRowTracker
+  };
+  return db->pRowTracker = p;
+}
+
 static void freeTracker(void *pArg){
-  RowTracker *p = pArg, **pp = &p->pOwner->db->pRowTracker;
+  RowTracker *p = pArg, **pp = &p->db->pRowTracker;
   while( *pp!=p ) pp = &(*pp)->pNext;
   *pp = p->pNext;
   tenure_free_changed_rows(p->pRows);
@@ -36,19 +51,15 @@ static void freeTracker(void *pArg){
 /* The arguments are the index of the database, the name of the table, SQLITE_INSERT, _UPDATE or _DELETE, and isForCalls. */
 static void startTracker(sqlite3_context *pContext, int nArg, sqlite3_value **apArg){
   Vdbe *v = pContext->pVdbe;
-  Schema *pSchema = v->db->aDb[sqlite3_value_int(apArg[0])].pSchema;
-  Table *pTab = sqlite3HashFind(&pSchema->tblHash, (const char*)sqlite3_value_text(apArg[1]));
-  int eOperation = sqlite3_value_int(apArg[2]);
-  RowTracker *p = sqlite3Malloc(sizeof(*p));
+  const char *zTable = (const char*)sqlite3_value_text(apArg[1]);
+  RowTracker *p = addTracker(v->db, sqlite3_value_int(apArg[0]), zTable, sqlite3_value_int(apArg[2]));
   if( !p ){
     sqlite3_result_error_nomem(pContext);
     return;
   }
-  *p = (RowTracker){
-    v, v->pFrame, pTab, eOperation==SQLITE_INSERT, sqlite3_value_int(apArg[3]), tenure_create_changed_rows(eOperation),
-    v->db->pRowTracker
-  };
-  v->db->pRowTracker = p;
+  p->pOwner = v;
+  p->pFrame = v->pFrame;
+  p->isForCalls = sqlite3_value_int(apArg[3]);
   sqlite3_result_pointer(pContext, p, TRACKER_POINTER_TYPE, freeTracker);
 }
 
@@ -102,21 +113,29 @@ static int recordKey(sqlite3 *db, RowTracker *p, i64 iChange, int isNew){
   return rc;
 }
 
-/* A trigger in SQLite's syntax and the routines that it calls may change any row of its statement. */
-static int ignoresChange(RowTracker *p, int isOwn){
-  return p->isForCalls && (isOwn || p->pFrame!=p->pOwner->pFrame);
+/* Returns whether p records a change of its table by pWriter. *piChange gets its number, or 0 if no handler can undo it. */
+static int acceptChange(RowTracker *p, Vdbe *pWriter, i64 *piChange){
+  int isOwn = p->pOwner ? p->pOwner==pWriter : p->db->nVdbeActive==p->nPartDepth, isAccepted;
+  /* A trigger in SQLite's syntax is a sub-program of its statement, and may change any row. */
+  if( !p->pOwner ){
+    isAccepted = isOwn!=p->isForCalls;
+  }else if( p->isForCalls ){
+    isAccepted = !isOwn && p->pFrame==p->pOwner->pFrame;
+  }else{
+    isAccepted = !isOwn || (p->isUpsert && p->pFrame==pWriter->pFrame);
+  }
+  *piChange = isAccepted && !isOwn ? ++p->db->nTrackedChange : 0;
+  return isAccepted;
 }
 
 /* The hook has no result, so a failure ends all running statements. */
 static void tenureTrackRowChange(sqlite3 *db){
   PreUpdate *pChange = db->pPreUpdate;
+  i64 iChange;
   for(RowTracker *p=db->pRowTracker; p; p=p->pNext){
-    int isOwn = p->pOwner==pChange->v;
-    /* A trigger in SQLite's syntax is a sub-program of its statement, and may change any row. */
-    if( p->pTab!=pChange->pTab || (isOwn && !(p->isUpsert && p->pFrame==pChange->v->pFrame)) ) continue;
-    if( ignoresChange(p, isOwn) ) continue;
-    i64 iChange = isOwn ? 0 : ++db->nTrackedChange;
-    if( (!isOwn && pChange->op!=SQLITE_INSERT && recordKey(db, p, iChange, 0))
+    if( p->pSchema!=pChange->pTab->pSchema || p->iRoot!=pChange->pTab->tnum ) continue;
+    if( !acceptChange(p, pChange->v, &iChange) ) continue;
+    if( ((iChange || !p->pOwner) && pChange->op!=SQLITE_INSERT && recordKey(db, p, iChange, 0))
      || (pChange->op!=SQLITE_DELETE && recordKey(db, p, iChange, 1))
     ){
       sqlite3OomFault(db);
@@ -126,14 +145,40 @@ static void tenureTrackRowChange(sqlite3 *db){
 
 /* A DELETE without WHERE calls no preupdate hook. */
 static void tenureTrackTableClear(sqlite3 *db, Schema *pSchema, Pgno iRoot){
+  i64 iChange;
   for(RowTracker *p=db->pRowTracker; p; p=p->pNext){
-    if( p->pTab->pSchema!=pSchema || p->pTab->tnum!=iRoot || ignoresChange(p, 0) ) continue;
-    tenure_record_table_clear(p->pRows, ++db->nTrackedChange);
+    if( p->pSchema==pSchema && p->iRoot==iRoot && acceptChange(p, 0, &iChange) ){
+      tenure_record_table_clear(p->pRows, iChange);
+    }
   }
 }
 
 static void tenureUndoTrackedChanges(sqlite3 *db, i64 nKeptChange){
   for(RowTracker *p=db->pRowTracker; p; p=p->pNext) tenure_undo_changed_keys(p->pRows, nKeptChange);
+}
+
+/* ---- The parts of a statement with writes inside WITH ---- */
+
+/* Precedes the first part. The tracker gets the changes of the parts, or with isForCalls those of their routines. */
+RowTracker *tenure_start_part_tracker(sqlite3 *db, int iDb, const char *zTable, _Bool isForCalls){
+  RowTracker *p = addTracker(db, iDb, zTable, SQLITE_UPDATE);
+  if( p ){
+    p->isForCalls = isForCalls;
+    p->nPartDepth = db->nVdbeActive + 1;
+  }
+  return p;
+}
+
+void *tenure_get_tracked_rows(RowTracker *p){
+  return p->pRows;
+}
+
+void tenure_pause_part_tracker(RowTracker *p){
+  p->iRoot = 0;
+}
+
+void tenure_end_part_tracker(RowTracker *p){
+  freeTracker(p);
 }
 
 /* ---- Code generation ---- */

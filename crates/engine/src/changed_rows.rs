@@ -3,6 +3,7 @@
 use std::collections::HashMap;
 
 use tenure_protocol::{SqlError, SqlState};
+use tenure_sql::Value;
 use tenure_sql::procedural::create_unsupported_error;
 
 use crate::foreign_keys::MemoryCharge;
@@ -17,8 +18,35 @@ pub enum Operation {
 /// A row's key as a position in a sparse bitmap, so that a run of integer keys takes one bit for each.
 #[derive(Clone, Default)]
 pub struct RowKey {
-    pub word_key: Vec<u8>,
-    pub bit_index: u8,
+    word_key: Vec<u8>,
+    bit_index: u8,
+}
+
+impl RowKey {
+    /// `is_last` is true for the last field of the key.
+    pub fn push_field(&mut self, value: Value<'_>, is_last: bool) {
+        let mut append_field = |type_code: u8, bytes: &[u8]| {
+            self.word_key.push(type_code);
+            self.word_key.extend((bytes.len() as u32).to_le_bytes());
+            self.word_key.extend(bytes);
+        };
+        let value = match value {
+            // A record can store such a number as an integer.
+            Value::Real(number) if number as i64 as f64 == number => Value::Integer(number as i64),
+            value => value,
+        };
+        match value {
+            Value::Integer(number) if is_last => {
+                append_field(b'i', &number.div_euclid(64).to_le_bytes());
+                self.bit_index = number.rem_euclid(64) as u8;
+            }
+            Value::Integer(number) => append_field(b'i', &number.to_le_bytes()),
+            Value::Real(number) => append_field(b'r', &number.to_le_bytes()),
+            Value::Text(text) => append_field(b't', text.as_bytes()),
+            Value::Blob(bytes) => append_field(b'b', &bytes),
+            Value::Null => append_field(b'n', &[]),
+        }
+    }
 }
 
 pub struct ChangedRows {
@@ -56,6 +84,15 @@ impl ChangedRows {
     fn has_key(&self, is_new: bool, key: &RowKey) -> bool {
         let word = self.bitmaps[usize::from(is_new)].get(&key.word_key);
         word.is_some_and(|word| word >> key.bit_index & 1 == 1)
+    }
+
+    /// Returns whether the row that had `key` at the start has been updated or deleted.
+    pub fn has_changed_row(&self, key: &RowKey) -> bool {
+        self.clear_number.is_some() || self.has_key(false, key)
+    }
+
+    pub fn has_new_row(&self, key: &RowKey) -> bool {
+        self.has_key(true, key)
     }
 
     /// `change_number` is `None` for a write of the statement itself, which no exception block can undo.
@@ -105,7 +142,7 @@ impl ChangedRows {
     }
 
     pub fn recheck_target(&self) -> Result<(), SqlError> {
-        if self.clear_number.is_none() && !self.has_key(false, &self.target) {
+        if !self.has_changed_row(&self.target) {
             return Ok(());
         }
         let action = match self.operation {

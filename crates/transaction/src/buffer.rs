@@ -141,11 +141,6 @@ impl<'a> TreeWrites<'a> {
         self.iter_versions(*self.keys?.get(key)?).next()
     }
 
-    /// Returns the index of the last write of `key` in [`WriteBuffer::get_writes`].
-    pub fn find_write_position(self, key: &Key) -> Option<usize> {
-        self.iter_version_indexes(*self.keys?.get(key)?).next()
-    }
-
     /// Returns the last write of the first key from `start` on in `direction`.
     pub fn find_next_write(self, start: Bound<&Key>, direction: Direction) -> Option<&'a RowWrite> {
         let find_version = |(_, index): (_, &usize)| self.iter_versions(*index).next();

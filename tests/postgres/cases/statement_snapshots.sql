@@ -38,3 +38,17 @@ CREATE TRIGGER a BEFORE INSERT ON visits FOR EACH ROW WHEN (is_new(NEW.customer)
 CREATE TRIGGER b AFTER INSERT ON visits FOR EACH ROW WHEN (is_new(NEW.customer)) EXECUTE FUNCTION greet();
 INSERT INTO visits SELECT n, n / 2 FROM generate_series(2, 5) n;
 INSERT INTO visits VALUES (6, 2), (7, 3), (8, 3);
+
+-- A later part fails at a row that only a routine has changed, and skips one that a part has changed first.
+CREATE TABLE t (id int PRIMARY KEY, v int);
+CREATE TABLE log (id int);
+INSERT INTO t SELECT n, n FROM generate_series(1, 6) n;
+CREATE FUNCTION run(text) RETURNS int LANGUAGE plpgsql AS 'BEGIN EXECUTE $1; RETURN 1; END';
+CREATE FUNCTION undo(text) RETURNS int LANGUAGE plpgsql AS 'BEGIN EXECUTE $1; RETURN 1 / 0; EXCEPTION WHEN division_by_zero THEN RETURN 1; END';
+WITH a AS (INSERT INTO log VALUES (run('UPDATE t SET v = 0')) RETURNING id) DELETE FROM t WHERE id IN (TABLE a);
+WITH a AS (INSERT INTO log VALUES (run('DELETE FROM t WHERE id = 1')) RETURNING id) DELETE FROM t WHERE id IN (TABLE a);
+WITH a AS (INSERT INTO log VALUES (run('DELETE FROM t')) RETURNING id) UPDATE t SET v = 0 WHERE id IN (TABLE a);
+WITH a AS (INSERT INTO log VALUES (undo('DELETE FROM t')) RETURNING id) UPDATE t SET v = 0 WHERE id IN (TABLE a);
+WITH a AS (INSERT INTO log VALUES (run('UPDATE t SET v = 0 WHERE id = 2')) RETURNING id) DELETE FROM t WHERE id IN (TABLE a);
+WITH a AS (UPDATE t SET v = 7 WHERE id = 3 RETURNING id), b AS (INSERT INTO log SELECT run('UPDATE t SET v = 8 WHERE id = 3') + id FROM a RETURNING id) DELETE FROM t WHERE id <= (SELECT id FROM b) RETURNING id;
+WITH a AS (INSERT INTO log VALUES (run('WITH x AS (DELETE FROM log RETURNING id) DELETE FROM t WHERE id = 5 AND EXISTS (TABLE x)')) RETURNING id) DELETE FROM t WHERE id > (SELECT id FROM a);

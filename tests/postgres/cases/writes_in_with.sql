@@ -87,13 +87,11 @@ WITH a AS (UPDATE c SET n = id / $2) DELETE FROM p WHERE id = $1 RETURNING id;
 -- parameters: ["6", "1"]
 WITH a AS (UPDATE c SET n = id / $2) DELETE FROM p WHERE id = $1 RETURNING id;
 
--- Without a write buffer, an upsert cannot tell whether an earlier part has written its row.
+-- On a temp table, an upsert can tell whether an earlier part has written its row.
 CREATE TEMP TABLE t (id int PRIMARY KEY, v int);
 WITH a AS (INSERT INTO t VALUES (1) ON CONFLICT (id) DO UPDATE SET v = 0) INSERT INTO t VALUES (2);
 WITH a AS (INSERT INTO t VALUES (1) ON CONFLICT (id) DO UPDATE SET v = 0) SELECT 1;
--- refused
 WITH a AS (INSERT INTO t VALUES (1) ON CONFLICT (id) DO UPDATE SET v = 0) INSERT INTO t VALUES (2) ON CONFLICT DO NOTHING;
--- may be refused
 WITH a AS (INSERT INTO t VALUES (3) ON CONFLICT (id) DO UPDATE SET v = 0) INSERT INTO t VALUES (3);
 
 -- Actions, checks and AFTER triggers run in the order of their rows.

@@ -4,7 +4,6 @@ use std::ffi::c_int;
 
 use rusqlite::ffi;
 use tenure_protocol::SqlError;
-use tenure_sql::Value;
 
 use super::scalar_calls::read_argument;
 use crate::changed_rows::{ChangedRows, Operation, RowKey};
@@ -17,28 +16,9 @@ unsafe fn read_key(
 ) -> Result<RowKey, SqlError> {
     let mut key = RowKey::default();
     for index in 0..field_count as usize {
-        let mut append_field = |type_code: c_int, bytes: &[u8]| {
-            key.word_key.push(type_code as u8);
-            key.word_key.extend((bytes.len() as u32).to_le_bytes());
-            key.word_key.extend(bytes);
-        };
         // SAFETY: the index is in bounds, and SQLite does not run while the value is borrowed.
-        let value = match unsafe { read_argument(*fields.add(index)) }? {
-            // A record can store such a number as an integer.
-            Value::Real(number) if number as i64 as f64 == number => Value::Integer(number as i64),
-            value => value,
-        };
-        match value {
-            Value::Integer(number) if index + 1 == field_count as usize => {
-                append_field(ffi::SQLITE_INTEGER, &number.div_euclid(64).to_le_bytes());
-                key.bit_index = number.rem_euclid(64) as u8;
-            }
-            Value::Integer(number) => append_field(ffi::SQLITE_INTEGER, &number.to_le_bytes()),
-            Value::Real(number) => append_field(ffi::SQLITE_FLOAT, &number.to_le_bytes()),
-            Value::Text(text) => append_field(ffi::SQLITE_TEXT, text.as_bytes()),
-            Value::Blob(bytes) => append_field(ffi::SQLITE_BLOB, &bytes),
-            Value::Null => append_field(ffi::SQLITE_NULL, &[]),
-        }
+        let value = unsafe { read_argument(*fields.add(index)) }?;
+        key.push_field(value, index + 1 == field_count as usize);
     }
     Ok(key)
 }

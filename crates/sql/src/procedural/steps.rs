@@ -17,7 +17,7 @@ use crate::translate::{Translation, translate_single_statement};
 /// `tenure_find_earlier_change(database_index, table, key, ...)` returns an [`EarlierChange`].
 pub const EARLIER_CHANGE_FUNCTION: &str = "tenure_find_earlier_change";
 
-/// What has last written a row during the earlier parts of the running statement.
+/// What has first written a row during the earlier parts of the running statement.
 #[derive(Clone, Copy)]
 pub enum EarlierChange {
     None,

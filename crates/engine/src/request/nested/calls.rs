@@ -34,9 +34,7 @@ impl RoutineRunner for NestedRunner<'_> {
         self.reset_poll_detection();
         let caller_count = self.callers.len();
         self.callers.extend(self.statement.plan.clone());
-        let result = (self.connection.handle.clone()).track_routine_writes(|| {
-            tenure_plpgsql::call_routine(self, oid, arguments, expands_result)
-        });
+        let result = tenure_plpgsql::call_routine(self, oid, arguments, expands_result);
         self.callers.truncate(caller_count);
         result
     }
@@ -62,7 +60,7 @@ impl RoutineRunner for NestedRunner<'_> {
     }
 
     fn fire_trigger(&mut self, call: TriggerCall<'_>) -> Result<TriggerOutcome> {
-        (self.connection.handle.clone()).track_routine_writes(|| self.handle_trigger_event(call))
+        self.handle_trigger_event(call)
     }
 
     fn announce_trigger(&mut self, call: TriggerCall<'_>) -> Result<()> {

@@ -5,7 +5,8 @@ use std::rc::Rc;
 
 use tenure_plpgsql::{RunOptions, StatementResult};
 use tenure_sql::Value;
-use tenure_sql::procedural::create_unsupported_error;
+use tenure_sql::procedural::{EARLIER_CHANGE_FUNCTION, create_unsupported_error};
+use tenure_sql::schema::Namespace;
 
 use super::{NestedRunner, Result};
 use crate::connection::Plan;
@@ -35,6 +36,22 @@ pub(super) fn collect_locked_rows(
     result
 }
 
+/// Yields the target of each part of `plan` in the order of their execution, if that part asks for earlier changes.
+fn list_checked_targets(plan: &Plan) -> impl Iterator<Item = Option<&(Namespace, String)>> {
+    let iter_steps = |follows_main_statement| {
+        (plan.translation.get_steps().iter())
+            .filter(move |it| it.follows_main_statement == follows_main_statement)
+            .map(|it| &it.translation)
+    };
+    let parts = iter_steps(false)
+        .chain([&*plan.translation])
+        .chain(iter_steps(true));
+    parts.map(|part| {
+        let has_check = (part.statements.iter()).any(|it| it.contains(EARLIER_CHANGE_FUNCTION));
+        part.written_table.as_ref().filter(|_| has_check)
+    })
+}
+
 impl NestedRunner<'_> {
     pub(super) fn run_steps<T>(
         &mut self,
@@ -47,7 +64,7 @@ impl NestedRunner<'_> {
             handle.use_deferred_checks(|it| it.defers_all()) == Some(false);
         handle.postpone_key_checks(|| {
             let (mut parts, mut is_out_of_order) = (Vec::new(), false);
-            let mut result = handle.track_statement_parts(|| {
+            let mut result = handle.track_statement_parts(list_checked_targets(plan), || {
                 self.run_step_group(plan, parameters, false, &mut parts)?;
                 self.start_part(plan, &mut parts);
                 let output = self.serve_calls(run_main)?;
@@ -101,9 +118,7 @@ impl NestedRunner<'_> {
     }
 
     fn start_part(&mut self, part: &Rc<Plan>, earlier_parts: &mut Vec<Rc<Plan>>) {
-        let previous_table =
-            (earlier_parts.last()).and_then(|it| it.translation.written_table.clone());
-        self.connection.handle.start_statement_part(previous_table);
+        (self.connection.handle).start_statement_part(earlier_parts.len());
         part.hold_events();
         earlier_parts.push(part.clone());
         self.statement.plan = Some(part.clone());

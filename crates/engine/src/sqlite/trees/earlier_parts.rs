@@ -1,105 +1,142 @@
-//! Implements [`tenure_sql::procedural::EARLIER_CHANGE_FUNCTION`], from the positions of a statement's writes in the transaction's buffer.
+//! Implements [`tenure_sql::procedural::EARLIER_CHANGE_FUNCTION`], with the trackers of `patches/changed_rows.c`.
 
-use std::ops::Range;
+use std::ffi::{CString, c_char, c_int, c_void};
+use std::ptr::NonNull;
 
+use rusqlite::ffi;
 use rusqlite::functions::Context;
 use tenure_protocol::SqlError;
-use tenure_sql::procedural::{EarlierChange, create_unsupported_error};
+use tenure_sql::map_error;
+use tenure_sql::procedural::EarlierChange;
 use tenure_sql::schema::Namespace;
 
 use super::hook::TreeHook;
-use super::lock_functions::encode_key;
-use crate::sqlite::Handle;
+use crate::changed_rows::{ChangedRows, RowKey};
+use crate::sqlite::{Handle, convert_value};
 
-/// What the finished parts of a statement with writes inside `WITH` have written.
-#[derive(Default)]
-pub(super) struct EarlierParts {
-    /// Their positions in the buffer, or `None` if the transaction writes pages.
-    writes: Option<Range<usize>>,
-    /// The positions of the writes of functions and triggers, in ascending order.
-    routine_writes: Vec<Range<usize>>,
-    tables: Vec<(Namespace, String)>,
+type TableName = (Namespace, String);
+
+unsafe extern "C" {
+    fn tenure_start_part_tracker(
+        connection: *mut ffi::sqlite3,
+        database_index: c_int,
+        table: *const c_char,
+        is_for_calls: bool,
+    ) -> Option<NonNull<c_void>>;
+    fn tenure_get_tracked_rows(tracker: NonNull<c_void>) -> *const c_void;
+    fn tenure_pause_part_tracker(tracker: NonNull<c_void>);
+    fn tenure_end_part_tracker(tracker: NonNull<c_void>);
+}
+
+// SAFETY, for all its methods: the tracker is live until the drop, which precedes that of its connection.
+struct Tracker(NonNull<c_void>);
+
+impl Tracker {
+    fn start(handle: &Handle, table: &TableName, is_for_calls: bool) -> Result<Self, SqlError> {
+        let raw = CString::new(&*table.1).ok().and_then(|name| unsafe {
+            tenure_start_part_tracker(
+                handle.get_raw(),
+                table.0 as c_int,
+                name.as_ptr(),
+                is_for_calls,
+            )
+        });
+        (raw.map(Self))
+            .ok_or_else(|| map_error(ffi::SQLITE_NOMEM, "cannot track a table's changes"))
+    }
+
+    /// No statement may write during the borrow.
+    fn get_rows(&self) -> &ChangedRows {
+        unsafe { &*tenure_get_tracked_rows(self.0).cast() }
+    }
+
+    fn pause(&self) {
+        unsafe { tenure_pause_part_tracker(self.0) }
+    }
+}
+
+impl Drop for Tracker {
+    fn drop(&mut self) {
+        unsafe { tenure_end_part_tracker(self.0) }
+    }
+}
+
+/// What a statement with writes inside `WITH` has changed in the target of one of its parts.
+pub(super) struct TableChanges {
+    table: TableName,
+    /// The index of the last part that asks for them.
+    last_part_index: usize,
+    by_parts: Tracker,
+    /// Those of the functions and triggers that the parts call.
+    by_routines: Tracker,
 }
 
 impl Handle {
-    /// Runs the parts of one statement. [`Self::start_statement_part`] must precede each.
-    pub fn track_statement_parts<T>(&self, run_parts: impl FnOnce() -> T) -> T {
-        let slot = &self.get_tree_hook().earlier_parts;
-        slot.replace(Some(Box::new(EarlierParts {
-            writes: self.find_buffer_length().map(|length| length..length),
-            ..EarlierParts::default()
-        })));
-        let output = run_parts();
-        slot.take();
-        output
-    }
-
-    /// `previous_table` is the target of the part before this one.
-    pub fn start_statement_part(&self, previous_table: Option<(Namespace, String)>) {
-        if let Some(parts) = &mut *self.get_tree_hook().earlier_parts.borrow_mut() {
-            parts.tables.extend(previous_table);
-            if let (Some(writes), Some(length)) = (&mut parts.writes, self.find_buffer_length()) {
-                writes.end = length;
+    /// Runs the parts of one statement. `targets` has an element for each, which is its table if it asks for
+    /// earlier changes. [`Self::start_statement_part`] must precede each part.
+    pub fn track_statement_parts<'a, T>(
+        &self,
+        targets: impl Iterator<Item = Option<&'a TableName>>,
+        run_parts: impl FnOnce() -> Result<T, SqlError>,
+    ) -> Result<T, SqlError> {
+        let mut tables: Vec<TableChanges> = Vec::new();
+        for (index, table) in targets
+            .enumerate()
+            .skip(1)
+            .filter_map(|it| Some((it.0, it.1?)))
+        {
+            match tables.iter_mut().find(|it| it.table == *table) {
+                Some(changes) => changes.last_part_index = index,
+                None => tables.push(TableChanges {
+                    table: table.clone(),
+                    last_part_index: index,
+                    by_parts: Tracker::start(self, table, false)?,
+                    by_routines: Tracker::start(self, table, true)?,
+                }),
             }
         }
+        let slot = &self.get_tree_hook().earlier_parts;
+        let outer_tables = slot.replace(tables);
+        let output = run_parts();
+        slot.replace(outer_tables);
+        output
     }
 
-    /// Runs a function or trigger, whose statements are no parts of the running one.
-    pub fn track_routine_writes<T>(&self, run_routine: impl FnOnce() -> T) -> T {
-        let slot = &self.get_tree_hook().earlier_parts;
-        let Some(mut parts) = slot.take() else {
-            return run_routine();
-        };
-        let start = self.find_buffer_length().unwrap_or(0);
-        let output = run_routine();
-        let writes = start..self.find_buffer_length().unwrap_or(0);
-        (parts.routine_writes).extend(Some(writes).filter(|it| !it.is_empty()));
-        slot.replace(Some(parts));
-        output
+    pub fn start_statement_part(&self, index: usize) {
+        let tables = self.get_tree_hook().earlier_parts.borrow();
+        for changes in tables.iter().filter(|it| it.last_part_index == index) {
+            changes.by_parts.pause();
+            changes.by_routines.pause();
+        }
     }
 }
 
 /// The arguments of `context` after the first two are the key of a row of `table`.
 pub(super) fn find_earlier_change(
     hook: &TreeHook,
-    (namespace, table): (Namespace, &str),
+    table: (Namespace, &str),
     context: &Context<'_>,
 ) -> Result<EarlierChange, SqlError> {
-    let Some(parts) = &*hook.earlier_parts.borrow() else {
+    let tables = hook.earlier_parts.borrow();
+    let Some(changes) = tables.iter().find(|it| (it.table.0, &*it.table.1) == table) else {
         return Ok(EarlierChange::None);
     };
-    let Some(writes) = (parts.writes.as_ref()).filter(|_| namespace == Namespace::Main) else {
-        return match (parts.tables.iter()).any(|it| (it.0, &*it.1) == (namespace, table)) {
-            true => Err(create_unsupported_error(
-                &format!(
-                    "updating a row of \"{table}\" after another part of the statement has written to that table, \
-                     if it is a temp table or the transaction is exclusive,"
-                ),
-                "Use separate statements.",
-            )),
-            false => Ok(EarlierChange::None),
-        };
-    };
-    let Some(tree) = (!writes.is_empty())
-        .then(|| hook.find_table_tree(table))
-        .flatten()
-    else {
-        return Ok(EarlierChange::None);
-    };
-    let values = Vec::from_iter((2..context.len()).map(|index| context.get_raw(index)));
-    let key = encode_key(&*hook.get_tree_schema(tree)?, &values);
-    let position = hook.with_access(|access| {
-        let buffer = access.get_buffer().borrow();
-        buffer.view_tree(tree, writes.end).find_write_position(&key)
-    });
-    let Some(position) = position.flatten().filter(|it| writes.contains(it)) else {
-        return Ok(EarlierChange::None);
-    };
-    let index = parts
-        .routine_writes
-        .partition_point(|it| it.end <= position);
-    Ok(match parts.routine_writes.get(index) {
-        Some(range) if range.contains(&position) => EarlierChange::ByRoutine,
-        _ => EarlierChange::ByPart,
+    let mut key = RowKey::default();
+    for index in 2..context.len() {
+        key.push_field(
+            convert_value(context.get_raw(index))?,
+            index + 1 == context.len(),
+        );
+    }
+    let (by_parts, by_routines) = (changes.by_parts.get_rows(), changes.by_routines.get_rows());
+    // The first change of the snapshot's row decides. Only an upsert reaches a newer row.
+    Ok(if by_parts.has_changed_row(&key) {
+        EarlierChange::ByPart
+    } else if by_routines.has_changed_row(&key) || by_routines.has_new_row(&key) {
+        EarlierChange::ByRoutine
+    } else if by_parts.has_new_row(&key) {
+        EarlierChange::ByPart
+    } else {
+        EarlierChange::None
     })
 }

@@ -12,7 +12,7 @@ use tenure_protocol::{SqlError, SqlState};
 use tenure_transaction::{Collation, FieldFormat, Removal, TreeId, TreeSchema};
 
 use super::TreeAccess;
-use super::earlier_parts::EarlierParts;
+use super::earlier_parts::TableChanges;
 use super::ffi::{self, HookMode, TreeDescription};
 use crate::sqlite::Handle;
 use crate::sqlite::statement::convert_string;
@@ -26,8 +26,8 @@ pub struct TreeHook {
     pub(super) statement_starts: RefCell<Vec<(c_int, usize)>>,
     /// The new key of the row that an update deletes next.
     pub(super) new_key: Cell<Option<Box<Bytes>>>,
-    /// Present while a part of a statement with writes inside `WITH` is the innermost running statement.
-    pub(super) earlier_parts: RefCell<Option<Box<EarlierParts>>>,
+    /// Those of the innermost running statement with writes inside `WITH`.
+    pub(super) earlier_parts: RefCell<Vec<TableChanges>>,
     /// See [`Handle::with_blind_page_writes`].
     pub(super) are_page_writes_blind: Cell<bool>,
     /// The trees that have been used, and the version of the schema that describes them.

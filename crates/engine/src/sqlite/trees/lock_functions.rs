@@ -202,7 +202,7 @@ fn convert_field(field: KeyValue<'_>) -> ValueRef<'_> {
     }
 }
 
-pub(super) fn encode_key(tree: &TreeSchema, values: &[ValueRef<'_>]) -> Key {
+fn encode_key(tree: &TreeSchema, values: &[ValueRef<'_>]) -> Key {
     if let (&[ValueRef::Integer(rowid)], true) = (values, tree.has_rowid_keys()) {
         return Key::from_rowid(rowid);
     }
