@@ -68,5 +68,6 @@ mod transactions;
 mod trigger_locks;
 mod trigger_rows;
 mod values;
+mod view_writes;
 mod workers;
 mod write_misses;
