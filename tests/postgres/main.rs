@@ -6,7 +6,9 @@
 //! syntax of the files in `cases`.
 
 mod actions;
+mod bindings;
 mod client;
+mod compound_changes;
 mod dumps;
 mod generator;
 mod handlers;

@@ -5,7 +5,7 @@ use tenure_protocol::{SqlError, SqlState};
 use crate::errors::abbreviate_text;
 use crate::lexer::Lexer;
 use crate::quoting::quote_name;
-use crate::schema::Schema;
+use crate::schema::{Namespace, Schema};
 use crate::search_path::parse_names;
 use crate::value::Value;
 
@@ -29,7 +29,20 @@ pub(crate) fn qualify_relation_name(
         let rows = schema.query_rows("SELECT tenure_catalog(?1, ?2)", &[function, name])?;
         Ok(rows.into_iter().flatten().next().unwrap_or(Value::Null))
     };
-    if parse_names(name, '.').is_some_and(|path| path.len() == 1) {
+    let create_error = || {
+        let message = format!("relation \"{}\" does not exist", abbreviate_text(name));
+        SqlError::new(SqlState::UNDEFINED_TABLE, message)
+    };
+    let path = parse_names(name, '.').unwrap_or_default();
+    // An error of `qualify_relation` would fail the running statement, even if the caller handles it.
+    if let [schema_name, _] = &path[..]
+        && call_function("to_regclass", name)? == Value::Null
+    {
+        let is_builtin = Namespace::from_name(schema_name).is_some()
+            || ["pg_catalog", "information_schema"].contains(&&**schema_name);
+        schema.check_schema_exists((!is_builtin).then_some(schema_name))?;
+        return Err(create_error());
+    } else if path.len() == 1 {
         for schema_name in ["pg_catalog"]
             .into_iter()
             .chain(schema.list_path_schemas()?)
@@ -39,8 +52,7 @@ pub(crate) fn qualify_relation_name(
                 return call_function("qualify_relation", &candidate);
             }
         }
-        let message = format!("relation \"{}\" does not exist", abbreviate_text(name));
-        return Err(SqlError::new(SqlState::UNDEFINED_TABLE, message));
+        return Err(create_error());
     }
     call_function("qualify_relation", name)
 }

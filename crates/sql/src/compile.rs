@@ -1,6 +1,6 @@
 //! Translates the expressions, queries and trigger statements that a schema definition contains.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use tenure_protocol::SqlError;
@@ -10,7 +10,7 @@ use crate::errors::create_unsupported_error;
 use crate::generate::Naming;
 use crate::identifier::Identifier;
 use crate::parse::{parse_data_statement, parse_expression, parse_query};
-use crate::resolve::Resolver;
+use crate::resolve::{Binding, Resolver, RoutineScope};
 use crate::routines::Volatility;
 use crate::schema::{Namespace, Relation, Schema};
 use crate::types::{FIRST_USER_OID, RecordType, Type, TypeBody};
@@ -36,6 +36,8 @@ pub(crate) struct CompiledQuery {
     pub domain_oids: BTreeMap<usize, TypeOid>,
     /// The tables and views that it names, once for each use.
     pub relations: Vec<Arc<Relation>>,
+    /// Only for a temp view.
+    pub bindings: BTreeSet<Binding>,
 }
 
 /// Compiles a default, a constraint, a generated column or a part of an index. The columns of `table`
@@ -46,7 +48,19 @@ pub(crate) fn compile_table_expression(
     target: Option<Type>,
     schema: Schema<'_>,
 ) -> Result<CompiledExpression, SqlError> {
+    compile_in_scope(source, RoutineScope::SearchPath, table, target, schema)
+}
+
+/// Like [`compile_table_expression`], with the routines of `scope`.
+pub(crate) fn compile_in_scope(
+    source: &str,
+    scope: RoutineScope,
+    table: Option<&Relation>,
+    target: Option<Type>,
+    schema: Schema<'_>,
+) -> Result<CompiledExpression, SqlError> {
     let mut resolver = Resolver::new(schema, Some(Namespace::Main), source.len());
+    resolver.routine_scope = scope;
     resolver.is_default = table.is_none();
     if let Some(table) = table {
         resolver.enter_table(table.clone().into())?;
@@ -73,6 +87,7 @@ pub(crate) fn compile_stored_query(
     schema: Schema<'_>,
 ) -> Result<CompiledQuery, SqlError> {
     let mut resolver = Resolver::new(schema, stored_in, source.len());
+    resolver.bindings = (stored_in == Some(Namespace::Temp)).then(Default::default);
     resolver.foldable_branch_types = stored_in.is_none().then(Default::default);
     let query = resolver.resolve_result_query(&*parse_query(source)?)?;
     // PostgreSQL takes the type modifiers of a new table from its plan.
@@ -132,6 +147,7 @@ pub(crate) fn compile_stored_query(
             .filter_map(|(index, it)| Some((index, it.domain_oid?)))
             .collect(),
         relations: resolver.read_relations,
+        bindings: resolver.bindings.unwrap_or_default().into_inner(),
     })
 }
 
@@ -141,9 +157,10 @@ pub(crate) fn compile_trigger_statement(
     source: &str,
     table: &Relation,
     stored_in: Namespace,
+    scope: &RoutineScope,
     schema: Schema<'_>,
 ) -> Result<TriggerSql, SqlError> {
-    let mut resolver = create_trigger_resolver(source, table, stored_in, schema);
+    let mut resolver = create_trigger_resolver(source, table, stored_in, scope, schema);
     let statement = resolver.resolve_statement(&parse_data_statement(source)?)?;
     let sql = resolver.generate_sql(|generator| generator.render_statement(&statement))?;
     Ok(TriggerSql::new(sql, &resolver))
@@ -154,9 +171,10 @@ pub(crate) fn compile_trigger_condition(
     source: &str,
     table: &Relation,
     stored_in: Namespace,
+    scope: &RoutineScope,
     schema: Schema<'_>,
 ) -> Result<TriggerSql, SqlError> {
-    let mut resolver = create_trigger_resolver(source, table, stored_in, schema);
+    let mut resolver = create_trigger_resolver(source, table, stored_in, scope, schema);
     let condition = resolver.resolve_standalone(&parse_expression(source)?, Some(Type::Bool))?;
     let sql = resolver.generate_sql(|generator| generator.render_expression(&condition))?;
     Ok(TriggerSql::new(sql, &resolver))
@@ -186,6 +204,7 @@ fn create_trigger_resolver<'a>(
     source: &str,
     table: &Relation,
     stored_in: Namespace,
+    scope: &RoutineScope,
     schema: Schema<'a>,
 ) -> Resolver<'a> {
     let schema = match stored_in {
@@ -193,6 +212,7 @@ fn create_trigger_resolver<'a>(
         Namespace::Temp => schema,
     };
     let mut resolver = Resolver::new(schema, Some(stored_in), source.len());
+    resolver.routine_scope = scope.clone();
     resolver.enter_trigger(&table.clone().into());
     resolver
 }

@@ -293,6 +293,15 @@ pub(crate) fn create_argument_error(message: impl Into<String>) -> SqlError {
     SqlError::new(SqlState::INVALID_PARAMETER_VALUE, message)
 }
 
+/// Returns whether a text's own meaning has caused `error`. The other classes are
+/// failures of the running statement, such as a timeout.
+pub(crate) fn is_source_error(error: &SqlError) -> bool {
+    let state = error.state.to_string();
+    ["0A", "22", "3F", "42"]
+        .iter()
+        .any(|class| state.starts_with(class))
+}
+
 pub(crate) fn create_type_error(name: &str) -> SqlError {
     SqlError::new(SqlState::UNDEFINED_OBJECT, format!("type \"{}\" does not exist", abbreviate_text(name))).with_hint(
         "The types are boolean, integer, bigint, real, numeric, text, bytea, date, time, timestamp, \
@@ -323,6 +332,15 @@ pub(crate) fn abbreviate_text(text: &str) -> Cow<'_, str> {
 /// Returns the SQLite expression that fails with this error.
 pub(crate) fn render_error(state: SqlState, message: &str) -> String {
     format!("pg_raise('{state}', {})", quote_string(message))
+}
+
+/// Returns the SQLite expression that fails like [`create_unsupported_error`].
+pub(crate) fn render_unsupported_error(feature: &str, hint: &str) -> String {
+    let error = create_unsupported_error(feature, hint);
+    render_error(
+        error.state,
+        &[&error.message, HINT_SEPARATOR, hint].concat(),
+    )
 }
 
 pub(crate) fn create_relation_error(path: &[Identifier]) -> SqlError {

@@ -74,7 +74,8 @@ pub use copy::{
 pub use datetime::{has_zone_history, load_time_zone, parse_time_zone};
 pub use ddl::{
     IndexAction, IndexChange, MIGRATION_STATEMENT, MigrationCursor, MigrationOutcome,
-    find_index_change, is_catalog_update, is_migration_step, is_schema_edit, run_migration_step,
+    find_index_change, has_generated_call, is_catalog_update, is_migration_step, is_schema_edit,
+    run_migration_step,
 };
 pub use directives::{EMPTY_PATH_DIRECTIVE, SYNTAX_CHECK_DIRECTIVE, is_grammar_error};
 pub use environment::{

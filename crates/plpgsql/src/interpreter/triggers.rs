@@ -19,7 +19,7 @@ pub struct TriggerEvent<'a> {
 }
 
 /// Returns the row that the function of a `BEFORE` or `INSTEAD OF` row trigger returns, unless that is NULL.
-pub fn call_trigger<H: Host>(host: &mut H, event: TriggerEvent<'_>) -> Result<Option<Row>> {
+pub fn call_trigger<H: Host>(host: &mut H, mut event: TriggerEvent<'_>) -> Result<Option<Row>> {
     let LoadedTrigger {
         definition, shape, ..
     } = event.trigger;
@@ -34,6 +34,13 @@ pub fn call_trigger<H: Host>(host: &mut H, event: TriggerEvent<'_>) -> Result<Op
             ),
         );
     }
+    let convert_row = |row: &mut Option<Row>| {
+        row.as_mut()
+            .map(|it| event.trigger.convert_legacy_values(it))
+            .transpose()
+    };
+    convert_row(&mut event.old_row)?;
+    let converted_values = convert_row(&mut event.new_row)?.unwrap_or_default();
     let mut rows = [event.new_row, event.old_row].into_iter();
     for (name, slot) in TRIGGER_VARIABLES.into_iter().zip(FIRST_PARAMETER_SLOT..) {
         let datum = match rows.next() {
@@ -51,7 +58,7 @@ pub fn call_trigger<H: Host>(host: &mut H, event: TriggerEvent<'_>) -> Result<Op
             datum,
         )?;
     }
-    frame.run_program(|frame| match frame.returned.take() {
+    let mut result = frame.run_program(|frame| match frame.returned.take() {
         None => fail(
             SqlState::NO_RETURN_STATEMENT,
             "control reached end of trigger procedure without RETURN",
@@ -62,7 +69,13 @@ pub fn call_trigger<H: Host>(host: &mut H, event: TriggerEvent<'_>) -> Result<Op
         Some(datum) => frame
             .host
             .run_conversion(|| datum.into_fields_of(shape, frame.environment)),
-    })
+    })?;
+    if let Some(row) = &mut result {
+        converted_values
+            .into_iter()
+            .for_each(|it| it.restore_form(row));
+    }
+    Ok(result)
 }
 
 fn read_variable(trigger: &LoadedTrigger, operation: TriggerOperation, name: &str) -> Datum {

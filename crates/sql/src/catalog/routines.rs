@@ -313,20 +313,18 @@ fn format_options(definition: &RoutineDefinition) -> String {
             &format!(" ROWS {row_count}"),
         ),
     ];
-    let settings = definition
-        .settings
-        .iter()
-        .map(|(name, value)| match &**name {
-            "search_path" => format!(
-                " SET {name} TO {}",
-                join_items(
-                    Lexer::new(value)
-                        .filter(|it| it.text != ",")
-                        .map(|it| quote_string(&unquote_text(it.text)))
-                )
-            ),
-            _ => format!(" SET {} TO {}", format_name(name), quote_string(value)),
-        });
+    let settings = definition.list_displayed_settings();
+    let settings = settings.iter().map(|(name, value)| match &**name {
+        "search_path" => format!(
+            " SET {name} TO {}",
+            join_items(
+                Lexer::new(value)
+                    .filter(|it| it.text != ",")
+                    .map(|it| quote_string(&unquote_text(it.text)))
+            )
+        ),
+        _ => format!(" SET {} TO {}", format_name(name), quote_string(value)),
+    });
     let language = format!(
         " LANGUAGE {}",
         if definition.language == Language::Sql {

@@ -48,7 +48,7 @@ pub(super) fn drop_objects(
     if kind == ObjectKind::Table && (cascades || script.is_pragma_enabled("foreign_keys")?) {
         if !cascades
             && let Some((parent, child, constraint)) =
-                ReferenceGraph::load_for(script.schema, &objects)?.find_outside_reference(&objects)
+                ReferenceGraph::load_for(script, &objects)?.find_outside_reference(&objects)
         {
             let dependent = describe_constraint(&constraint.name, &child.name);
             return Err(create_dependency_error(&parent.to_string(), &dependent));
@@ -96,11 +96,7 @@ pub(super) fn drop_object(script: &mut Script<'_>, object: &StoredObject) -> Res
     script
         .dropped_counters
         .extend(iter_counter_names(&object.sql).map(str::to_owned));
-    if matches!(object.kind, ObjectKind::Table | ObjectKind::View) {
-        script
-            .dropped_relations
-            .insert((object.namespace, object.name.clone()));
-    }
+    script.pending.set_dropped(object, true);
     script.record_change(object.namespace);
     script.add_statement(format!("DROP {kind} IF EXISTS {name}"))
 }
@@ -158,10 +154,10 @@ pub(super) fn truncate_tables(
     let checks_references = script.is_pragma_enabled("foreign_keys")?;
     let mut tables = find_objects(script.schema, ObjectKind::Table, &names, false)?;
     if cascades {
-        ReferenceGraph::load_all(script.schema)?.add_descendants(&mut tables);
+        ReferenceGraph::load_all(script)?.add_descendants(&mut tables);
     } else if checks_references
         && let Some((parent, child, _)) =
-            ReferenceGraph::load_for(script.schema, &tables)?.find_outside_reference(&tables)
+            ReferenceGraph::load_for(script, &tables)?.find_outside_reference(&tables)
     {
         let feature = format!("truncating {parent} while {child} references it");
         let hint = "List the referencing tables too, or use TRUNCATE ... CASCADE.";
@@ -211,7 +207,7 @@ pub(super) fn remove_references(
     script: &mut Script<'_>,
     parents: &[StoredObject],
 ) -> Result<Vec<(Namespace, Vec<TableDefinition>)>, SqlError> {
-    let references = ReferenceGraph::load_for(script.schema, parents)?;
+    let references = ReferenceGraph::load_for(script, parents)?;
     let remove_in_namespace = |namespace| {
         let parents = parents
             .iter()

@@ -1,41 +1,101 @@
 //! Passes the expressions and queries of a definition through the resolver.
 
+use std::collections::BTreeSet;
+
 use tenure_protocol::{SqlError, SqlState};
 
 use super::names::check_column_name;
-use crate::compile::{
-    CompiledExpression, CompiledQuery, compile_stored_query, compile_table_expression,
-};
+use crate::bound_names::iter_bound_names;
+use crate::compile::{CompiledExpression, CompiledQuery, compile_in_scope, compile_stored_query};
 use crate::datetime::mark_zone_calls;
+use crate::errors::create_unsupported_error;
 use crate::identifier::Identifier;
+use crate::resolve::{RoutineScope, list_routine_oids};
 use crate::routines::Volatility;
 use crate::schema::definition::Expression;
 use crate::schema::{Namespace, Relation, Schema};
 use crate::types::Type;
 
-/// Replaces the SQLite text of `expression` with the translation of its source.
+/// Decides what the names in the source of an expression denote.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum SourceKind {
+    /// It is a part of the statement, and follows the `search_path`.
+    New,
+    /// It keeps the objects of its earlier translation.
+    Stored,
+    /// The same, but a column that it reads has changed its type, for which a call may need another overload.
+    Retyped,
+}
+
+/// Replaces the SQLite text of `expression` with the translation of its source. `schema` is the session's.
 pub(super) fn translate_source(
     expression: &mut Expression,
+    kind: SourceKind,
     table: Option<&Relation>,
     target: Option<Type>,
     schema: Schema<'_>,
 ) -> Result<CompiledExpression, SqlError> {
-    let source = expression
-        .source
-        .get_or_insert_with(|| expression.sql.clone());
-    let translation = compile_table_expression(source, table, target, schema)?;
+    let source = (expression.source).get_or_insert_with(|| expression.sql.clone());
+    let compile = |scope| compile_in_scope(source, scope, table, target, schema);
+    let oids = list_routine_oids(&expression.sql);
+    let translation = match kind {
+        SourceKind::New => compile(RoutineScope::SearchPath)?,
+        SourceKind::Stored => compile(RoutineScope::Exact(oids))?,
+        SourceKind::Retyped => match (
+            compile(RoutineScope::Exact(oids.clone())),
+            compile(RoutineScope::Overloads(oids)),
+        ) {
+            // PostgreSQL's choice depends on the implicit casts that it has stored.
+            (Ok(kept), Ok(best))
+                if list_routine_oids(&kept.sql) != list_routine_oids(&best.sql) =>
+            {
+                return Err(create_rebinding_error("a call", "overload"));
+            }
+            (Ok(kept), _) => kept,
+            (Err(_), best) => best?,
+        },
+    };
+    let [old_names, new_names] =
+        [&expression.sql, &translation.sql].map(|sql| BTreeSet::from_iter(iter_bound_names(sql)));
+    if kind != SourceKind::New && !new_names.is_subset(&old_names) {
+        return Err(create_rebinding_error("a regclass literal", "relation"));
+    }
     expression.sql = mark_zone_calls(&translation.sql);
+    Ok(translation)
+}
+
+fn create_rebinding_error(subject: &str, object: &str) -> SqlError {
+    create_unsupported_error(
+        &format!(
+            "a change after which {subject} in a default, check, index or generated column could denote another {object}"
+        ),
+        "Drop that definition first, and create it again afterwards.",
+    )
+}
+
+/// Like [`translate_source`], with the parentheses that SQLite requires around a default that is no literal.
+pub(super) fn translate_default_source(
+    default: &mut Expression,
+    kind: SourceKind,
+    target: Type,
+    schema: Schema<'_>,
+) -> Result<CompiledExpression, SqlError> {
+    let translation = translate_source(default, kind, None, Some(target), schema)?;
+    if !translation.is_constant {
+        default.sql = format!("({})", default.sql);
+    }
     Ok(translation)
 }
 
 /// Like [`translate_source`], for an expression whose value is stored in a row or an index.
 pub(super) fn translate_immutable_source(
     expression: &mut Expression,
+    kind: SourceKind,
     table: &Relation,
     target: Option<Type>,
     schema: Schema<'_>,
 ) -> Result<Type, SqlError> {
-    let translation = translate_source(expression, Some(table), target, schema)?;
+    let translation = translate_source(expression, kind, Some(table), target, schema)?;
     if translation.volatility != Volatility::Immutable {
         let message = "functions in an index or a generated column must be immutable";
         return Err(SqlError::new(SqlState::INVALID_OBJECT_DEFINITION, message));

@@ -130,7 +130,13 @@ pub(super) fn create_trigger(
     script.require_stored_catalog("a trigger that executes a function")?;
     let table = get_relation(script.schema, &table_name)?;
     let translate_condition = |source: &String| {
-        compile_trigger_condition(source, &table, table.namespace, script.session_schema)
+        compile_trigger_condition(
+            source,
+            &table,
+            table.namespace,
+            &crate::resolve::RoutineScope::SearchPath,
+            script.session_schema,
+        )
     };
     let condition_sql = condition
         .as_ref()

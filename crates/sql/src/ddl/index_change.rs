@@ -3,6 +3,7 @@
 use super::script::is_catalog_update;
 use crate::cursor::Cursor;
 use crate::procedural::calls::iter_routine_ids;
+use crate::schema::definition::TableDefinition;
 use crate::translate::Translation;
 
 /// A `CREATE INDEX` or `DROP INDEX` in the main database. Its names are SQLite's.
@@ -52,6 +53,18 @@ pub fn find_index_change(sql: &str, translation: &Translation) -> Option<IndexCh
         has_concurrently: cursor.accept("CONCURRENTLY"),
         action,
     })
+}
+
+/// Returns whether a virtual column of the table with the stored text `table_sql` calls a routine.
+pub fn has_generated_call(table_sql: &str) -> bool {
+    let table = TableDefinition::parse_stored(table_sql).ok().flatten();
+    let columns = table
+        .iter()
+        .flat_map(|it| &it.columns)
+        .filter(|it| !it.is_stored);
+    columns
+        .flat_map(|it| &it.generated)
+        .any(|it| iter_routine_ids(&it.sql).next().is_some())
 }
 
 const CREATE_PHRASES: &[&str] = &["CREATE INDEX", "CREATE UNIQUE INDEX"];

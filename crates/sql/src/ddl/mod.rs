@@ -19,6 +19,7 @@ mod maintenance;
 mod migration;
 mod names;
 mod outline;
+mod pending_schema;
 mod reference_graph;
 mod routine;
 mod schemas;
@@ -33,7 +34,7 @@ mod whole_rows;
 
 use tenure_protocol::SqlError;
 
-pub use self::index_change::{IndexAction, IndexChange, find_index_change};
+pub use self::index_change::{IndexAction, IndexChange, find_index_change, has_generated_call};
 pub use self::migration::{
     MIGRATION_STATEMENT, MigrationCursor, MigrationOutcome, is_migration_step, run_migration_step,
 };
@@ -51,16 +52,19 @@ pub(crate) const COMMANDS: [&str; 8] = [
 
 /// The script is valid until the schema changes.
 pub(crate) fn translate_definition(sql: &str, schema: Schema<'_>) -> Result<Vec<String>, SqlError> {
-    build_script(&mut Parser::for_session(sql, schema), Script::new(schema))
+    let mut script = build_script(&mut Parser::for_session(sql, schema), schema)?;
+    routine::add_binding_check(&mut script, sql)?;
+    script.into_statements()
 }
 
 pub(crate) fn check_definition_syntax(sql: &str, schema: Schema<'_>) -> Result<(), SqlError> {
     let mut parser = Parser::for_client(sql);
     parser.is_syntax_check = true;
-    check_grammar(build_script(&mut parser, Script::new(schema)))
+    check_grammar(build_script(&mut parser, schema))
 }
 
-fn build_script(parser: &mut Parser<'_>, mut script: Script<'_>) -> Result<Vec<String>, SqlError> {
+fn build_script<'a>(parser: &mut Parser<'_>, schema: Schema<'a>) -> Result<Script<'a>, SqlError> {
+    let mut script = Script::new(schema);
     match parser.take_phrase(&COMMANDS)? {
         "CREATE" if parser.accept("SCHEMA") => schemas::create_schema(parser, &mut script),
         "ALTER" if parser.accept("SCHEMA") => schemas::alter_schema(parser, &script),
@@ -100,7 +104,7 @@ fn build_script(parser: &mut Parser<'_>, mut script: Script<'_>) -> Result<Vec<S
         command => maintenance::vacuum_or_analyze(parser, &mut script, command == "ANALYZE"),
     }?;
     parser.expect_end()?;
-    script.into_statements()
+    Ok(script)
 }
 
 fn is_at_routine(parser: &Parser<'_>) -> bool {

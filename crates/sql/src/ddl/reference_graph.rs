@@ -5,8 +5,9 @@ use std::collections::{BTreeSet, HashMap, HashSet};
 use tenure_protocol::SqlError;
 
 use super::dependencies::list_candidates;
+use super::script::Script;
 use crate::schema::definition::{Constraint, TableDefinition};
-use crate::schema::{Namespace, ObjectKind, Schema, StoredObject};
+use crate::schema::{Namespace, ObjectKind, StoredObject};
 
 /// The database and the lowercase name of a table.
 type TableKey = (Namespace, String);
@@ -19,22 +20,26 @@ pub(super) struct ReferenceGraph {
 }
 
 impl ReferenceGraph {
-    pub fn load_all(schema: Schema<'_>) -> Result<Self, SqlError> {
-        Self::load_matching(schema, "references")
+    pub fn load_all(script: &Script<'_>) -> Result<Self, SqlError> {
+        Self::load_matching(script, "references")
     }
 
     /// The result has at least the foreign keys to `parents`.
-    pub fn load_for(schema: Schema<'_>, parents: &[StoredObject]) -> Result<Self, SqlError> {
+    pub fn load_for(script: &Script<'_>, parents: &[StoredObject]) -> Result<Self, SqlError> {
         match parents {
-            [parent] => Self::load_matching(schema, &parent.name),
-            _ => Self::load_all(schema),
+            [parent] => Self::load_matching(script, &parent.name),
+            _ => Self::load_all(script),
         }
     }
 
-    fn load_matching(schema: Schema<'_>, name: &str) -> Result<Self, SqlError> {
+    fn load_matching(script: &Script<'_>, name: &str) -> Result<Self, SqlError> {
         let mut graph = Self::default();
-        for object in list_candidates(schema, ObjectKind::Table, name)? {
-            let Some(table) = TableDefinition::parse_stored(&object.sql)? else {
+        for object in
+            script
+                .pending
+                .remove_dropped(list_candidates(script.schema, ObjectKind::Table, name)?)
+        {
+            let Some(table) = script.pending.load_table(&object)? else {
                 continue;
             };
             for key in table

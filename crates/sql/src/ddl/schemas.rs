@@ -90,7 +90,7 @@ pub(super) fn drop_schemas(
     relations
         .iter()
         .try_for_each(|object| drop_object(script, object))?;
-    drop_with_dependents(script, types, true, &relations)?;
+    drop_with_dependents(script, types, true)?;
     for name in names {
         drop_routines_where(script, &format!("schema \"{name}\""), cascades, |it| {
             it.schema.as_ref() == Some(&name.text)

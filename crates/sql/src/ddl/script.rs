@@ -8,6 +8,7 @@ use std::collections::{BTreeMap, HashSet};
 use tenure_protocol::{ClusterVersion, SqlError, SqlState};
 
 use super::names::qualify_name;
+use super::pending_schema::PendingSchema;
 use super::verification::EditedTable;
 use crate::bound_names::{BOUND_NAME_PREFIX, iter_bound_names};
 use crate::errors::render_error;
@@ -52,6 +53,8 @@ pub(super) struct Script<'a> {
     pub schema: Schema<'a>,
     /// The same with the session's `search_path`, for the statement's own text.
     pub session_schema: Schema<'a>,
+    /// The source of every definition that an action edits or stores again.
+    pub pending: PendingSchema<'a>,
     statements: Vec<String>,
     size: usize,
     /// By qualified name in lower case.
@@ -70,11 +73,11 @@ pub(super) struct Script<'a> {
     pub dropped_counters: Vec<String>,
     /// These run last, on the complete schema.
     pub final_statements: Vec<String>,
-    /// The tables and views that the script drops.
-    pub dropped_relations: HashSet<(Namespace, String)>,
     pub dropped_routines: HashSet<u32>,
-    /// The indexes and triggers that it drops with those routines.
-    pub dropped_callers: Vec<StoredObject>,
+    /// The routine to which it gives a new text.
+    pub replaced_routine: Option<u32>,
+    /// It adds, drops and renames nothing that a statement can name, and changes no column's type.
+    pub keeps_bindings: bool,
 }
 
 impl<'a> Script<'a> {
@@ -82,6 +85,7 @@ impl<'a> Script<'a> {
         Self {
             schema: schema.with_default_path(),
             session_schema: schema,
+            pending: PendingSchema::new(schema.with_default_path()),
             statements: Vec::new(),
             size: 0,
             edited_tables: BTreeMap::new(),
@@ -92,10 +96,14 @@ impl<'a> Script<'a> {
             last_counter_number: 0,
             dropped_counters: Vec::new(),
             final_statements: Vec::new(),
-            dropped_relations: HashSet::new(),
             dropped_routines: HashSet::new(),
-            dropped_callers: Vec::new(),
+            replaced_routine: None,
+            keeps_bindings: false,
         }
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.statements.is_empty() && self.catalog_edits.is_empty()
     }
 
     pub fn into_statements(mut self) -> Result<Vec<String>, SqlError> {
@@ -247,21 +255,15 @@ impl<'a> Script<'a> {
 
     /// Fails the statement if SQLite reads a table that was edited so far in another way than intended.
     pub fn verify_edited_tables(&mut self) -> Result<(), SqlError> {
-        let mut tables = std::mem::take(&mut self.edited_tables).into_values();
-        tables.try_for_each(|mut table| {
-            let callers =
-                (self.dropped_callers.iter()).filter(|it| it.namespace == table.namespace);
-            (table.dropped_parts)
-                .extend(callers.map(|it| (it.kind.get_name(), it.name.to_ascii_lowercase())));
-            self.add_statement(table.render_verification(self.schema)?)
-        })
-    }
-
-    /// Returns the definition that the script so far has given the table `name`.
-    pub fn find_edited_table(&self, namespace: Namespace, name: &str) -> Option<&TableDefinition> {
-        self.edited_tables
-            .get(&format_table_key(namespace, name))
-            .map(|it| &it.definition)
+        let mut queries = Vec::new();
+        for table in self.edited_tables.values_mut() {
+            if !std::mem::replace(&mut table.is_verified, true) {
+                queries.push(table.render_verification(self.schema, &self.pending)?);
+            }
+        }
+        queries
+            .into_iter()
+            .try_for_each(|query| self.add_statement(query))
     }
 
     pub fn record_edit(
@@ -269,17 +271,12 @@ impl<'a> Script<'a> {
         namespace: Namespace,
         table: &TableDefinition,
     ) -> &mut EditedTable {
-        let entry = self
-            .edited_tables
-            .entry(format_table_key(namespace, &table.name));
-        entry
-            .and_modify(|it| it.definition = table.clone())
-            .or_insert_with(|| EditedTable {
-                namespace,
-                definition: table.clone(),
-                is_rebuilt: false,
-                dropped_parts: HashSet::new(),
-            })
+        self.pending.set_table(namespace, table);
+        let edited = (self.edited_tables)
+            .entry(format_table_key(namespace, &table.name))
+            .or_insert_with(|| EditedTable::new(namespace, &table.name));
+        edited.is_verified = false;
+        edited
     }
 
     /// `table` is the definition after its column or index `name` was dropped.
@@ -297,7 +294,9 @@ impl<'a> Script<'a> {
                 &EntryKey::new(EntryKind::Column, &table.name, name),
             );
         }
-        self.record_edit(namespace, table)
+        let edited = self.record_edit(namespace, table);
+        edited.column_count_change -= isize::from(kind == "column");
+        edited
             .dropped_parts
             .insert((kind, name.to_ascii_lowercase()));
     }
@@ -391,6 +390,7 @@ impl<'a> Script<'a> {
 
     /// Creates a trigger again after its relation was dropped and created.
     pub fn restore_trigger(&mut self, trigger: &StoredObject) -> Result<(), SqlError> {
+        self.pending.set_dropped(trigger, false);
         self.add_statement(match trigger.namespace {
             Namespace::Main => trigger
                 .sql

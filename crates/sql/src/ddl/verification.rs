@@ -8,9 +8,10 @@ use std::collections::HashSet;
 
 use tenure_protocol::{SqlError, SqlState};
 
+use super::pending_schema::PendingSchema;
 use crate::quoting::quote_string;
-use crate::schema::definition::{Constraint, TableDefinition, join_items};
-use crate::schema::{Namespace, Schema, get_text};
+use crate::schema::definition::{Constraint, join_items};
+use crate::schema::{Namespace, ObjectKind, Schema, get_text};
 
 /// Yields the kind, the name and the description of each part of the table `?1` in the database `?2`, or `?3` as a name.
 const PARTS_QUERY: &str = "\
@@ -31,9 +32,12 @@ const PARTS_QUERY: &str = "\
 
 /// A table whose text a statement has replaced.
 pub(super) struct EditedTable {
-    pub namespace: Namespace,
-    /// The latest definition.
-    pub definition: TableDefinition,
+    namespace: Namespace,
+    name: String,
+    /// The script has no edit after the last verification.
+    pub is_verified: bool,
+    /// The added columns minus the dropped ones. They are counted apart from the definition, which this checks.
+    pub column_count_change: isize,
     /// Its rows and indexes were written again.
     pub is_rebuilt: bool,
     /// The kind and the lowercase name of each column or index that the statement has dropped.
@@ -41,9 +45,27 @@ pub(super) struct EditedTable {
 }
 
 impl EditedTable {
+    pub fn new(namespace: Namespace, name: &str) -> Self {
+        Self {
+            namespace,
+            name: name.to_owned(),
+            is_verified: false,
+            column_count_change: 0,
+            is_rebuilt: false,
+            dropped_parts: HashSet::new(),
+        }
+    }
+
     /// Returns a query that fails unless the table has the intended parts. `schema` is from before the edits.
-    pub fn render_verification(&self, schema: Schema<'_>) -> Result<String, SqlError> {
-        let (table, query) = (&self.definition, self.render_parts_query());
+    pub fn render_verification(
+        &self,
+        schema: Schema<'_>,
+        pending: &PendingSchema<'_>,
+    ) -> Result<String, SqlError> {
+        let table = pending
+            .find_edited_table(self.namespace, &self.name)
+            .expect("an edit records its definition");
+        let query = self.render_parts_query();
         let foreign_keys = table
             .constraints
             .iter()
@@ -58,9 +80,17 @@ impl EditedTable {
             ]),
         ];
         for row in schema.query_rows(&query, &[])? {
-            let part @ [kind, name, _] = [0, 1, 2].map(|index| get_text(&row[index]));
+            let part @ [kind, name, description] = [0, 1, 2].map(|index| get_text(&row[index]));
+            if let ("count of", "columns", Ok(count)) = (kind, name, description.parse::<isize>()) {
+                let count = count + self.column_count_change;
+                expected_parts.push(render_part([kind, name, &count.to_string()]));
+            }
             let is_replaced = kind == "count of" || self.is_rebuilt && kind != "trigger";
-            if !is_replaced && !self.dropped_parts.contains(&(kind, name.to_owned())) {
+            let is_dropped = self.dropped_parts.contains(&(kind, name.to_owned()))
+                || (ObjectKind::ALL.into_iter()).any(|it| {
+                    it.get_name() == kind && pending.has_dropped(self.namespace, it, name)
+                });
+            if !is_replaced && !is_dropped {
                 expected_parts.push(render_part(part));
             }
         }
@@ -78,8 +108,7 @@ impl EditedTable {
 
     fn render_parts_query(&self) -> String {
         let namespace = self.namespace.get_sqlite_name();
-        let (table, namespace_literal) =
-            (quote_string(&self.definition.name), quote_string(namespace));
+        let (table, namespace_literal) = (quote_string(&self.name), quote_string(namespace));
         (PARTS_QUERY
             .replace("?3", namespace)
             .replace("?2", &namespace_literal))

@@ -96,6 +96,7 @@ pub(super) fn create_view(
         column_types: Some(column_types),
         ascii_columns: query.ascii_columns,
         domain_oids: query.domain_oids,
+        used_columns: schema.list_used_columns(&query.bindings, &query.relations)?,
         revision: ViewDefinition::CURRENT_REVISION,
         query: Expression {
             sql: query.sql,
@@ -113,6 +114,7 @@ pub(super) fn create_view(
         table_name: relation.name.clone(),
         sql: String::new(),
     };
+    script.pending.set_dropped(&object, false);
     if is_replacement {
         update_whole_rows(script, &object, &relation)?;
     }

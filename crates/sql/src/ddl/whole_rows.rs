@@ -75,6 +75,7 @@ fn update_trigger_condition(
         }
     }
     drop_object(script, trigger)?;
+    script.pending.set_dropped(trigger, false);
     script.add_statement(stub.render_creation(trigger.namespace, &trigger.table_name))
 }
 

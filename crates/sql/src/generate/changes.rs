@@ -59,7 +59,10 @@ impl Generator<'_> {
         append_clause(
             &mut sql,
             "RETURNING",
-            &join_list(&change.returning, |it| self.render_unconverted(it)),
+            &join_list(&change.returning, |it| match self.converts_results {
+                true => self.render_expression(it),
+                false => self.render_unconverted(it),
+            }),
         );
         sql
     }

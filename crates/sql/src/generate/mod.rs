@@ -30,6 +30,9 @@ pub(crate) struct Generator<'a> {
     sources: &'a [Source],
     /// The database whose schema will hold the text, as part of a view or trigger.
     stored_in: Option<Namespace>,
+    /// The statement's rows go to a routine or to another part of it. Only the encoder for clients accepts every
+    /// form of a legacy value.
+    pub converts_results: bool,
     remaining_size: Cell<usize>,
     /// The first failure, after which the text is discarded.
     error: OnceCell<SqlError>,
@@ -47,6 +50,7 @@ impl<'a> Generator<'a> {
             sources,
             error: OnceCell::new(),
             stored_in,
+            converts_results: false,
             remaining_size: Cell::new(BASE_COPY_LIMIT + COPY_LIMIT_PER_BYTE * source_size),
         }
     }
@@ -66,6 +70,9 @@ impl<'a> Generator<'a> {
 
     pub fn render_statement(&self, statement: &Statement) -> String {
         match statement {
+            Statement::Query(query) if self.converts_results => {
+                self.render_query(query, Naming::Unnamed)
+            }
             Statement::Query(query) => self.render_query(query, Naming::Result),
             Statement::Change(change) => self.render_change(change),
         }

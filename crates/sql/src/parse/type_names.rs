@@ -65,12 +65,10 @@ fn parse_type_name(text: &str) -> Result<Type, SqlError> {
         })
         .collect::<Result<Vec<i64>, _>>()?;
     Type::from_name(&format!("{head}{tail}"), &modifiers).or_else(|error| {
-        // SQLite derives a type from a part of any name, such as `tinyint` or `clob`.
-        match Type::from_legacy_declaration(text) {
-            _ if error.state != SqlState::UNDEFINED_OBJECT || text.contains("range") => Err(error),
-            Type::Any => Err(error),
-            data_type => Ok(data_type),
-        }
+        let is_undefined = error.state == SqlState::UNDEFINED_OBJECT;
+        Type::from_sqlite_name(&format!("{head}{tail}"))
+            .filter(|data_type| is_undefined && *data_type != Type::Any)
+            .ok_or(error)
     })
 }
 

@@ -4,7 +4,7 @@ use std::rc::Rc;
 
 use tenure_protocol::SqlError;
 
-use super::{LoadedTrigger, RoutineDefinition, RowSet, TriggerOperation};
+use super::{BindingCheck, LoadedTrigger, RoutineDefinition, RowSet, TriggerOperation};
 use crate::advisory::AdvisoryCall;
 use crate::environment::Environment;
 use crate::errors::create_argument_error;
@@ -29,6 +29,8 @@ pub trait RoutineRunner {
     fn run_block(&mut self, body: &str) -> Result<()>;
 
     fn check_routine(&mut self, definition: RoutineDefinition) -> Result<()>;
+
+    fn check_bindings(&mut self, check: &BindingCheck) -> Result<()>;
 
     /// Returns the rows of the [`Step`](super::Step) with `index`.
     fn find_step_rows(&self, index: usize) -> Option<Rc<RowSet>>;
@@ -66,6 +68,7 @@ pub enum TriggerOutcome {
 
 pub(crate) const BLOCK_FUNCTION: &str = "tenure_run_block";
 pub(crate) const CHECK_FUNCTION: &str = "tenure_check_routine";
+pub(crate) const BINDING_FUNCTION: &str = "tenure_check_bindings";
 pub(crate) const TRIGGER_FUNCTION: &str = "tenure_fire_trigger";
 pub(crate) const ADVISORY_FUNCTION: &str = "tenure_advisory_lock";
 /// The names of two calls in the arguments of [`crate::row_source`].
@@ -107,6 +110,7 @@ pub(crate) static ROUTINE_FUNCTIONS: &[Function] = &[
     define_function(get_call_function(Volatility::Volatile), -1, call_scalar_routine),
     define_function(BLOCK_FUNCTION, 1, run_block),
     define_function(CHECK_FUNCTION, 1, check_routine),
+    define_function(BINDING_FUNCTION, 1, check_bindings),
     define_function(ADVISORY_FUNCTION, 3, acquire_advisory_lock),
     define_function(TRIGGER_FUNCTION, -1, fire_trigger),
     define_function("tenure_announce_trigger", 3, announce_trigger),
@@ -175,6 +179,12 @@ fn check_routine(arguments: &[Value<'_>], environment: &dyn Environment) -> Func
         use_runner(environment, |runner| runner.check_routine(definition))?;
     }
     Ok(Value::Null)
+}
+
+fn check_bindings(arguments: &[Value<'_>], environment: &dyn Environment) -> FunctionResult {
+    let check =
+        serde_json::from_str(get_text(&arguments[0])).map_err(|_| create_malformed_error())?;
+    use_runner(environment, |runner| runner.check_bindings(&check)).map(|()| Value::Null)
 }
 
 /// `tenure_advisory_lock(name of PostgreSQL's function, its argument count, key)`.

@@ -172,6 +172,20 @@ impl RoutineDefinition {
         types.map(|it| it.get_element_type().unwrap_or(it).get_oid())
     }
 
+    /// Returns whether they differ at most in options that change no call's result.
+    pub(crate) fn has_same_behavior(&self, other: &Self) -> bool {
+        *self
+            == Self {
+                volatility: self.volatility,
+                is_security_definer: self.is_security_definer,
+                is_leakproof: self.is_leakproof,
+                parallel_safety: self.parallel_safety,
+                cost: self.cost,
+                estimated_row_count: self.estimated_row_count,
+                ..other.clone()
+            }
+    }
+
     pub(crate) fn get_noun(&self) -> &'static str {
         if self.is_procedure {
             "procedure"

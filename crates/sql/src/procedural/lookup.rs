@@ -84,6 +84,10 @@ impl Schema<'_> {
         )))
     }
 
+    pub(crate) fn list_all_routines(&self) -> Result<Routines, SqlError> {
+        Ok([self.load_routines("true", &[])?, self.list_temp_routines()?].concat())
+    }
+
     /// Returns the overloads of `name` in one schema.
     pub(crate) fn list_overloads(&self, schema: &str, name: &str) -> Result<Routines, SqlError> {
         let (directory, name) = (self.get_routine_directory(), truncate_name(name));

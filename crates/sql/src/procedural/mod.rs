@@ -3,6 +3,7 @@
 //! A call is translated to one of the SQL functions in `calls`, which passes it to the engine's [`RoutineRunner`].
 //! That runs the body's statements *nested* in the calling one, on the same connection.
 
+mod bindings;
 pub(crate) mod calls;
 mod datum;
 pub(crate) mod definition;
@@ -14,6 +15,7 @@ pub(crate) mod steps;
 mod tokens;
 pub(crate) mod trigger;
 
+pub use self::bindings::BindingCheck;
 pub use self::calls::{RoutineRunner, TriggerCall, TriggerOutcome, is_routine_function};
 pub use self::datum::{Datum, RowShape};
 pub use self::definition::{

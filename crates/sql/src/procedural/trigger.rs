@@ -15,13 +15,14 @@ use super::{Datum, RowShape};
 use crate::codec::array::build_array;
 use crate::domain_checks::check_domain_value;
 use crate::environment::{Environment, NoEnvironment};
+use crate::functions::{Forms, cast_value, classify_form};
 use crate::quoting::quote_name;
 use crate::quoting::quote_string;
 use crate::schema::definition::{Marker, Parser};
 use crate::schema::{Generation, Namespace, Schema, StoredObject, split_stored_name};
 use crate::search_path::PUBLIC_SCHEMA;
 use crate::types::Type;
-use crate::value::Value;
+use crate::value::{Row, Value};
 
 /// A stub's name continues with the type in 3 digits, a unique number in 9 and the trigger's name, after a space each.
 pub(crate) const STUB_PREFIX: &str = "tenure trigger";
@@ -228,9 +229,46 @@ pub struct LoadedTrigger {
     pub arguments: Datum,
     /// The columns with a domain whose new values the function can replace.
     domain_indexes: Vec<usize>,
+    /// The legacy columns that may hold a value in another form than its stored one.
+    legacy_indexes: Vec<usize>,
+}
+
+/// A legacy value of a row that [`LoadedTrigger::convert_legacy_values`] has replaced.
+pub struct ConvertedValue {
+    index: usize,
+    original: Value<'static>,
+    converted: Value<'static>,
+}
+
+impl ConvertedValue {
+    /// Keeps the column's form if the function has kept its value, since a foreign key matches by form.
+    pub fn restore_form(self, row: &mut Row) {
+        if row[self.index] == self.converted {
+            row[self.index] = self.original;
+        }
+    }
 }
 
 impl LoadedTrigger {
+    /// Gives each value of `row` the stored form of its type, as a query does.
+    pub fn convert_legacy_values(&self, row: &mut Row) -> Result<Vec<ConvertedValue>, SqlError> {
+        let mut values = Vec::new();
+        for &index in &self.legacy_indexes {
+            let data_type = self.shape.fields[index].data_type.without_modifier();
+            if classify_form(&row[index], data_type) != Forms::Stored {
+                let converted =
+                    cast_value(&row[index], Type::Any, data_type, false, &NoEnvironment)?;
+                let original = std::mem::replace(&mut row[index], converted.clone());
+                values.push(ConvertedValue {
+                    index,
+                    original,
+                    converted,
+                });
+            }
+        }
+        Ok(values)
+    }
+
     /// PostgreSQL checks a value's domain before the triggers, and the table's definition only after them.
     pub fn check_domains(
         &self,
@@ -319,6 +357,9 @@ impl Schema<'_> {
             .filter_map(|(index, _)| (definition.timing != TriggerTiming::After).then_some(index));
         Ok(LoadedTrigger {
             domain_indexes: domain_indexes.collect(),
+            legacy_indexes: (0..table.columns.len())
+                .filter(|index| table.columns[*index].origin.is_some())
+                .collect(),
             shape: RowShape::from_user_type(&row_type).into(),
             table_oid: self
                 .find_relation_oid(namespace, &table.name)?

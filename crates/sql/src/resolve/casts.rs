@@ -7,7 +7,7 @@ use tenure_protocol::SqlState;
 
 use super::ascii_collation::{ASCII_COLLATION, UNICODE_COLLATION};
 use super::names::fold_builtin_name;
-use super::{Resolver, Result, fail, refuse};
+use super::{Binding, Resolver, Result, fail, refuse};
 use crate::errors::abbreviate_text;
 use crate::routines::CastContext;
 use crate::tree::Expression;
@@ -43,6 +43,9 @@ impl Resolver<'_> {
         data_type: &ast::DataType,
     ) -> Result<Option<Arc<UserType>>> {
         let user_type = self.schema.find_named_type(data_type)?;
+        if let Some(user_type) = &user_type {
+            self.record_binding(|| Binding::Type(user_type.oid.0));
+        }
         if self.stored_in.is_some()
             && user_type
                 .as_ref()

@@ -43,7 +43,9 @@ impl Resolver<'_> {
                     self.charge_work(NODE_WORK * check.source.len())?;
                     let source = parse_expression(&check.source)?;
                     let outer_value = self.domain_value.replace(copy);
-                    let condition = self.resolve_condition(&source, "CHECK");
+                    let condition = self.run_in_stored_scope(&check.sql, |it| {
+                        it.resolve_condition(&source, "CHECK")
+                    });
                     self.domain_value = outer_value;
                     condition?.negate_if(true)
                 }

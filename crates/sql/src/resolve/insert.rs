@@ -19,7 +19,8 @@ use crate::parse::{self, ConflictTarget, fold_identifier};
 use crate::quoting::unquote_text;
 use crate::schema::{Generation, Relation, matches_name};
 use crate::tree::{
-    Action, Assignment, Expression, ExpressionKind, Query, QueryBody, SourceId, Target, Upsert,
+    Action, Assignment, ColumnReference, Expression, ExpressionKind, Query, QueryBody, SourceId,
+    Target, Upsert,
 };
 use crate::types::Type;
 
@@ -48,6 +49,12 @@ impl Resolver<'_> {
         let start = self.get_scope().get_end();
         let (mut column_indexes, mut rows) =
             self.run_from_position(start, |resolver| resolver.resolve_rows(insert, &relation))?;
+        for &index in &column_indexes {
+            self.record_column(ColumnReference {
+                source: target.source,
+                index,
+            });
+        }
         if let Some(index) = find_required_column(&relation, &column_indexes, !upserts.is_empty()) {
             column_indexes.push(index);
             rows = self.append_default(rows, &relation, index)?;

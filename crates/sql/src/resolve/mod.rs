@@ -8,6 +8,7 @@ mod advisory;
 mod arrays;
 mod ascii_collation;
 mod assignments;
+mod bindings;
 mod calls;
 mod candidate_rows;
 mod casts;
@@ -53,13 +54,15 @@ mod unique_search;
 mod variables;
 mod windows;
 
-use std::collections::HashSet;
+use std::cell::RefCell;
+use std::collections::{BTreeSet, HashSet};
 use std::sync::Arc;
 
 use sqlparser::ast;
 use tenure_protocol::statement::TypeOid;
 use tenure_protocol::{SqlError, SqlState};
 
+pub(crate) use self::bindings::{Binding, RoutineScope, list_routine_oids};
 use self::common_tables::CommonTableEntry;
 pub(crate) use self::records::MAX_FIELD_COUNT;
 use self::scope::{Clause, Scope};
@@ -117,6 +120,9 @@ pub(crate) struct Resolver<'a> {
     pub is_default: bool,
     /// The text is a part of a routine whose names PostgreSQL binds at its creation.
     pub binds_object_names: bool,
+    /// If present, collects what the names denote.
+    pub bindings: Option<RefCell<BTreeSet<Binding>>>,
+    pub routine_scope: RoutineScope,
     /// The calls of `nextval` and `setval` so far.
     sequence_change_count: usize,
     /// If present, collects the types of the branches to which PostgreSQL's planner may reduce a `CASE`
@@ -165,6 +171,8 @@ impl<'a> Resolver<'a> {
             inserted_row: None,
             is_default: false,
             binds_object_names: false,
+            bindings: None,
+            routine_scope: RoutineScope::default(),
             sequence_change_count: 0,
             foldable_branch_types: None,
             has_domain_array: false,
@@ -190,8 +198,10 @@ impl<'a> Resolver<'a> {
 
     /// Returns the text that `render` produces for a tree that this resolver has built.
     pub fn generate_sql(&self, render: impl FnOnce(&Generator<'_>) -> String) -> Result<String> {
-        Generator::new(self.schema, &self.sources, self.stored_in, self.source_size)
-            .generate_sql(render)
+        let mut generator =
+            Generator::new(self.schema, &self.sources, self.stored_in, self.source_size);
+        generator.converts_results = self.nested.variables.is_some() || self.nested.has_steps;
+        generator.generate_sql(render)
     }
 
     pub fn resolve_statement(&mut self, parsed: &DataStatement) -> Result<Statement> {

@@ -1,6 +1,6 @@
 //! `regclass` and `regtype` literals, which in a definition must not follow the `search_path` of its reader.
 
-use super::{Resolver, Result, refuse};
+use super::{Binding, Resolver, Result, refuse};
 use crate::bound_names::{BOUND_NAME_PREFIX, qualify_relation_name};
 use crate::codec::array::list_elements;
 use crate::codec::format_value;
@@ -49,6 +49,9 @@ impl Resolver<'_> {
     /// A definition keeps the relation that `name` denotes under this session's `search_path`.
     fn bind_relation(&self, name: &str) -> Result<Expression> {
         let qualified_name = qualify_relation_name(self.schema, name)?;
+        self.record_binding(|| {
+            Binding::RelationLiteral(format_value(&qualified_name).into_owned())
+        });
         let operand = Expression::from_constant(qualified_name, Type::Text);
         let template = [BOUND_NAME_PREFIX, "{0})"].concat();
         let mut routine = Routine::new(vec![Type::Text], Type::REGCLASS, template);
@@ -73,6 +76,7 @@ impl Resolver<'_> {
             }
             return Ok(None);
         };
+        self.record_binding(|| Binding::Type(user_type.oid.0));
         // The OID of an array follows from that of its element, whatever kind of type that is.
         let array_type = Type::Record(RecordType::Named(user_type.oid)).to_array();
         let type_oid = array_type

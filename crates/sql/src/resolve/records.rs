@@ -119,7 +119,8 @@ impl Resolver<'_> {
         if self.scalar_sources.contains(&source) {
             return Ok(self.create_reference(source, 0));
         }
-        let (columns, fields) = split_outputs(self.expand_star(qualifier)?);
+        let (columns, fields) =
+            split_outputs(self.run_without_bindings(|it| it.expand_star(qualifier))?);
         let record = self.create_whole_row(source, columns, fields)?;
         let (relation, name) = (
             &self.sources[source].relation,

@@ -8,7 +8,7 @@ use sqlparser::ast;
 use tenure_protocol::{SqlError, SqlState};
 
 use super::set_functions::SetCalls;
-use super::{NODE_WORK, Resolver, Result, fail};
+use super::{Binding, NODE_WORK, Resolver, Result, fail};
 use crate::errors::abbreviate_text;
 use crate::identifier::{Identifier, join_path};
 use crate::parse::fold_identifier;
@@ -143,6 +143,9 @@ impl Resolver<'_> {
             }
             qualifier
         });
+        if !is_derived {
+            self.record_binding(|| Binding::Relation(relation.name.clone()));
+        }
         self.sources.push(Source {
             relation,
             qualifier,
@@ -242,7 +245,10 @@ impl Resolver<'_> {
 
     pub(super) fn read_column(&mut self, column: &ScopeColumn) -> Result<Output> {
         let value = match column {
-            ScopeColumn::Source(it) => self.create_reference(it.source, it.index),
+            ScopeColumn::Source(it) => {
+                self.record_column(*it);
+                self.create_reference(it.source, it.index)
+            }
             ScopeColumn::Merged(output) => self.copy_expression(&output.value)?,
         };
         let definition = self.get_definition(column);
@@ -464,6 +470,9 @@ impl Resolver<'_> {
     /// Expands `*`, or `qualifier.*`.
     pub(super) fn expand_star(&mut self, qualifier: &[Identifier]) -> Result<Vec<Output>> {
         if let Some(outputs) = self.expand_variable(qualifier) {
+            for output in outputs.iter().flatten() {
+                self.record_binding(|| Binding::Field(output.column.name.clone()));
+            }
             return outputs;
         }
         let mut columns = match qualifier {

@@ -109,7 +109,7 @@ impl Resolver<'_> {
         is_procedure: bool,
     ) -> Result<Option<StoredCall>> {
         let path = fold_path(name);
-        let routines = self.schema.list_visible_routines(&path)?;
+        let routines = self.list_callable_routines(&path)?;
         let Some(name) = routines.first().map(|it| &*it.definition.name) else {
             return Ok(None);
         };
@@ -177,6 +177,7 @@ impl Resolver<'_> {
                 .map(|()| None);
         };
         let routine = candidates[index].routine.clone();
+        self.record_binding(|| super::Binding::Routine(routine.oid));
         self.check_stored_call(&routine, &describe_call(name, &types), is_procedure)?;
         Ok(Some(StoredCall {
             arguments: self.bind_stored_arguments(&candidates[index], values)?,

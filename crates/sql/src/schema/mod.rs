@@ -16,6 +16,7 @@ mod search;
 mod sequences;
 pub(crate) mod stored_catalog;
 mod stored_name;
+mod temp_uses;
 mod user_types;
 
 use std::cell::{OnceCell, RefCell};
@@ -38,6 +39,7 @@ pub use self::stored_catalog::update_stored_catalog;
 pub(crate) use self::stored_name::{
     format_stored_name, join_stored_name, join_table_schema, split_stored_name,
 };
+pub(crate) use self::temp_uses::UsedColumn;
 pub use self::user_types::load_user_type;
 use crate::environment::SystemCatalog;
 use crate::errors::create_unsupported_error;

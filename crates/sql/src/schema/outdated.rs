@@ -27,6 +27,7 @@ pub(super) struct OutdatedCache {
 impl Schema<'_> {
     /// Fails if `name`, which a statement uses as a view or trigger, is outdated.
     pub fn check_stored_query(&self, name: &str) -> Result<(), SqlError> {
+        self.check_temp_view(name)?;
         let cache = &self.cache.outdated;
         let candidates = match cache.candidates.get() {
             Some(candidates) => candidates,
@@ -64,8 +65,10 @@ impl Schema<'_> {
         Ok(())
     }
 
-    /// Fails if a check, generated column or unique index of `table` compares other forms without converting them.
+    /// Fails if a check, generated column or unique index of `table` compares other forms without converting them,
+    /// or if another session has outdated a default.
     pub(crate) fn check_table_expressions(&self, table: &Relation) -> Result<(), SqlError> {
+        self.check_temp_defaults(table)?;
         for column in &table.columns {
             let Some(origin) = &column.origin else {
                 continue;

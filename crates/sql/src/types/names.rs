@@ -42,6 +42,12 @@ const UNSUPPORTED_TYPES: &[(&[&str], &str)] = &[
             "daterange",
             "tsrange",
             "tstzrange",
+            "int4multirange",
+            "int8multirange",
+            "nummultirange",
+            "datemultirange",
+            "tsmultirange",
+            "tstzmultirange",
         ],
         "Use a column for each bound.",
     ),
@@ -50,6 +56,14 @@ const UNSUPPORTED_TYPES: &[(&[&str], &str)] = &[
         "Use text.",
     ),
     (&["macaddr8", "pg_lsn", "jsonpath", "xml"], "Use text."),
+];
+
+/// The words that, with those of a built-in type, make up the other type names in schemas for SQLite.
+#[rustfmt::skip]
+const SQLITE_TYPE_WORDS: [&str; 22] = [
+    "big", "clob", "int1", "int3", "long", "longblob", "longtext", "mediumblob", "mediumint",
+    "mediumtext", "native", "nclob", "ntext", "nvarchar", "signed", "tinyblob", "tinyint", "tinytext", "unsigned",
+    "varchar2", "varying", "zerofill",
 ];
 
 impl Type {
@@ -70,6 +84,9 @@ impl Type {
             let element = Self::from_name(element_name, modifiers)?;
             // As in PostgreSQL, the type does not limit the dimensions.
             return Ok(element.to_array().unwrap_or(element));
+        }
+        if matches!(name, "nchar" | "nchar varying") {
+            return Self::from_name(&name[1..], modifiers);
         }
         // Neither this precision nor fields that end with seconds change a value.
         if name.starts_with("interval")
@@ -131,6 +148,21 @@ impl Type {
                 return Err(SqlError::new(SqlState::SYNTAX_ERROR, message));
             }
         })
+    }
+
+    /// Returns the type of a new column or cast whose lowercase `name` PostgreSQL lacks. SQLite derives one from a
+    /// part of any name, which would turn a misspelled type, or one outside the `search_path`, into another.
+    pub(crate) fn from_sqlite_name(name: &str) -> Option<Self> {
+        let is_known = |word: &str| SQLITE_TYPE_WORDS.contains(&word) || find_type(word).is_some();
+        let has_known_words = name
+            .replace("double precision", "double")
+            .split(' ')
+            .all(is_known);
+        match name {
+            "" | "any" => Some(Self::Any),
+            _ => Some(Self::from_legacy_declaration(name))
+                .filter(|it| has_known_words && *it != Self::Any),
+        }
     }
 
     /// Returns the type of an unmarked table's column that was declared as `declared_type`.

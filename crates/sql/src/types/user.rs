@@ -71,6 +71,9 @@ pub struct Domain {
     pub is_not_null: bool,
     /// As the client wrote it.
     pub default: Option<String>,
+    /// The translation of `default`, with the routines and the times that it denoted then. Earlier releases stored none.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub default_sql: Option<String>,
     /// Sorted by name, which is the order of their evaluation.
     pub checks: Vec<DomainCheck>,
 }

@@ -22,7 +22,7 @@ fn a_change_of_type_keeps_the_stored_rows() {
                 "3",
             ),
             (
-                "ALTER TABLE u ALTER code TYPE string; SELECT bits FROM u WHERE code = '5'",
+                "ALTER TABLE u ALTER code TYPE any; SELECT bits FROM u WHERE code = '5'",
                 "3",
             ),
             (

@@ -126,7 +126,7 @@ fn resolve_change(
             TargetKind::Create(IndexDefinition {
                 statement,
                 index_name,
-                calls_routine,
+                calls_routine: calls_routine || tenure_sql::has_generated_call(&table.sql),
                 has_rowids: handle
                     .run_trusted(|it| it.query_row(SQL, [&table.table_name], |row| row.get(0)))?,
                 table,

@@ -4,7 +4,7 @@ use std::rc::Rc;
 
 use tenure_protocol::{SqlError, SqlState};
 use tenure_sql::procedural::{
-    RoutineDefinition, RoutineRunner, RowSet, TriggerCall, TriggerOutcome,
+    BindingCheck, RoutineDefinition, RoutineRunner, RowSet, TriggerCall, TriggerOutcome,
 };
 use tenure_sql::{AdvisoryCall, Value};
 
@@ -45,6 +45,10 @@ impl RoutineRunner for NestedRunner<'_> {
 
     fn check_routine(&mut self, definition: RoutineDefinition) -> Result<()> {
         tenure_plpgsql::check_routine(self, definition)
+    }
+
+    fn check_bindings(&mut self, check: &BindingCheck) -> Result<()> {
+        tenure_plpgsql::Host::read_schema(self, |schema| check.verify(schema))
     }
 
     fn find_step_rows(&self, index: usize) -> Option<Rc<RowSet>> {

@@ -55,13 +55,16 @@ pub(super) fn read_routine<'a>(entry: &'a RoutineEntry, name: &str) -> Option<Va
             create_array(1, parameters.map(|it| it.name.clone()))
         }
         "prosrc" => definition.body.as_str().into(),
-        "proconfig" if !definition.settings.is_empty() => create_array(
-            1,
-            definition
-                .settings
-                .iter()
-                .map(|(name, value)| format!("{name}={value}")),
-        ),
+        "proconfig" => {
+            let settings =
+                Some(definition.list_displayed_settings()).filter(|it| !it.is_empty())?;
+            create_array(
+                1,
+                settings
+                    .iter()
+                    .map(|(name, value)| format!("{name}={value}")),
+            )
+        }
         _ => return None,
     })
 }

@@ -15,9 +15,10 @@ use crate::procedural::calls::iter_routine_ids;
 use crate::procedural::calls::render_routine_id;
 use crate::procedural::{RoutineDefinition, StoredRoutine};
 use crate::schema::definition::Parser;
-use crate::schema::definition::{ConstraintKind, Expression, TableDefinition};
+use crate::schema::definition::{ConstraintKind, Expression};
 use crate::schema::stored_catalog::ROW_TYPE_OFFSET;
 use crate::schema::{Namespace, ObjectKind, Schema, StoredObject};
+use crate::types::Domain;
 
 fn describe_routine(definition: &RoutineDefinition) -> String {
     format!(
@@ -57,11 +58,7 @@ pub(in crate::ddl) fn drop_routines_where(
     cascades: bool,
     is_dependent: impl Fn(&RoutineDefinition) -> bool,
 ) -> Result<(), SqlError> {
-    let routines = script
-        .schema
-        .load_routines("true", &[])?
-        .into_iter()
-        .chain(script.schema.list_temp_routines()?);
+    let routines = script.schema.list_all_routines()?.into_iter();
     routines
         .filter(|it| is_dependent(&it.definition))
         .try_for_each(|routine| match cascades {
@@ -107,10 +104,7 @@ pub(in crate::ddl) fn check_no_stored_result(
     schema: Schema<'_>,
     type_oid: TypeOid,
 ) -> Result<(), SqlError> {
-    let routines = schema
-        .load_routines("true", &[])?
-        .into_iter()
-        .chain(schema.list_temp_routines()?);
+    let routines = schema.list_all_routines()?.into_iter();
     for routine in routines.filter(|it| it.definition.iter_named_types().any(|it| it == type_oid)) {
         if let Some(caller) = schema
             .list_objects("instr(sql, ?1)", &[&render_routine_id(routine.oid)])?
@@ -140,6 +134,21 @@ pub(in crate::ddl) fn check_no_stored_row(
     })
 }
 
+/// Describes a domain whose default or check calls the routine with `oid`.
+pub(super) fn find_calling_domain(
+    schema: Schema<'_>,
+    oid: u32,
+) -> Result<Option<String>, SqlError> {
+    let has_call = |domain: &Domain| {
+        let mut texts = (domain.checks.iter().map(|it| &it.sql)).chain(&domain.default_sql);
+        texts.any(|sql| iter_routine_ids(sql).any(|it| it == oid))
+    };
+    let mut types = schema.list_declared_types()?.iter();
+    Ok(types
+        .find(|it| it.as_domain().is_some_and(has_call))
+        .map(|it| format!("domain \"{}\"", it.name)))
+}
+
 fn drop_routine(
     script: &mut Script<'_>,
     routine: &Arc<StoredRoutine>,
@@ -149,19 +158,16 @@ fn drop_routine(
         return Ok(());
     }
     let description = describe_routine(&routine.definition);
-    let mut dependents = script
-        .schema
-        .list_objects("instr(sql, ?1)", &[&render_routine_id(routine.oid)])?;
-    dependents.retain(|it| {
-        !script
-            .dropped_relations
-            .contains(&(it.namespace, it.table_name.clone()))
-    });
+    let mut dependents =
+        (script.pending).list_objects("instr(sql, ?1)", &[&render_routine_id(routine.oid)])?;
     if let (false, Some(dependent)) = (cascades, dependents.first()) {
         return Err(create_dependency_error(
             &description,
             &dependent.to_string(),
         ));
+    }
+    if !cascades && let Some(domain) = find_calling_domain(script.schema, routine.oid)? {
+        return Err(create_dependency_error(&description, &domain));
     }
     let tables = Vec::from_iter(dependents.extract_if(.., |it| it.kind == ObjectKind::Table));
     let (mut views, others): (Vec<_>, Vec<_>) = dependents
@@ -175,7 +181,6 @@ fn drop_routine(
     tables
         .iter()
         .try_for_each(|table| remove_dropped_calls(script, table))?;
-    script.dropped_callers.extend(others);
     drop_routines_of_relations(script, &views, true)?;
     match routine.get_namespace() {
         Namespace::Temp => {
@@ -194,7 +199,7 @@ fn remove_dropped_calls(script: &mut Script<'_>, object: &StoredObject) -> Resul
     let has_call = |it: &Expression| {
         iter_routine_ids(&it.sql).any(|oid| script.dropped_routines.contains(&oid))
     };
-    let table = TableDefinition::parse_stored(&object.sql)?;
+    let table = script.pending.load_table(object)?;
     let Some(mut table) = table.filter(|table| {
         !table
             .columns
@@ -214,11 +219,7 @@ fn remove_dropped_calls(script: &mut Script<'_>, object: &StoredObject) -> Resul
         .constraints
         .retain(|constraint| match &constraint.kind {
             ConstraintKind::Check { condition, .. } => !has_call(condition),
-            // `object` predates the script's own edits.
-            ConstraintKind::Foreign(key) => !script
-                .dropped_relations
-                .contains(&(object.namespace, key.parent.text.clone())),
-            ConstraintKind::Key(_) => true,
+            ConstraintKind::Foreign(_) | ConstraintKind::Key(_) => true,
         });
     script.replace_definitions(object.namespace, [table])
 }

@@ -1,16 +1,20 @@
 //! `CREATE`, `ALTER`, `DROP` and `COMMENT ON` for functions and procedures.
 
+mod bindings;
 mod drop;
+mod stored_results;
 mod syntax;
 
 use std::sync::Arc;
 
 use tenure_protocol::{SqlError, SqlState};
 
+pub(super) use self::bindings::add_binding_check;
 pub(super) use self::drop::{
     check_no_stored_result, check_no_stored_row, drop_routines, drop_routines_of_relations,
     drop_routines_where,
 };
+use self::stored_results::update_stored_results;
 pub(super) use self::syntax::RoutineName;
 use self::syntax::{RoutineSyntax, take_option};
 use super::names::{qualify_name, skip_owner};
@@ -21,6 +25,7 @@ use crate::lexer::Lexer;
 use crate::procedural::calls::{CHECK_FUNCTION, render_routine_id};
 use crate::procedural::definition::{FIRST_TEMP_ROUTINE_OID, create_time_literal_error};
 use crate::procedural::lookup::TEMP_ROUTINE_PREFIX;
+use crate::procedural::trigger::STUB_PREFIX;
 use crate::procedural::{
     Language, Parameter, ParameterMode, RoutineDefinition, RoutineResult, StoredRoutine,
 };
@@ -60,9 +65,20 @@ pub(super) fn create_routine(
     };
     let mut definition = resolve_definition(syntax, script.session_schema)?;
     let namespace = move_to_schema(&mut definition, &schema_name, script.schema)?;
+    definition.qualify_names(script.schema)?;
     let json = encode_definition(&definition);
-    match find_duplicate(script.schema, &schema_name, &definition)? {
+    // An invalid body is reported before anything calls it.
+    (script.final_statements).push(format!("SELECT {CHECK_FUNCTION}({})", quote_string(&json)));
+    let duplicate = find_duplicate(script.schema, &schema_name, &definition)?;
+    if duplicate.is_none() {
+        update_stored_results(script, None, &definition)?;
+    }
+    match duplicate {
         Some(old) if is_replacement => {
+            // An earlier release has stored the text as it was written.
+            let mut old = StoredRoutine::clone(&old);
+            old.definition.qualify_names(script.schema)?;
+            script.replaced_routine = Some(old.oid);
             check_replacement(script.schema, &old, &definition)?;
             replace_routine(script, &old, definition)?;
         }
@@ -88,9 +104,6 @@ pub(super) fn create_routine(
             .into_iter())
         .for_each(|edit| script.edit_catalog(namespace, edit)),
     }
-    script
-        .final_statements
-        .push(format!("SELECT {CHECK_FUNCTION}({})", quote_string(&json)));
     Ok(())
 }
 
@@ -341,8 +354,7 @@ pub(super) fn check_standard_bodies(
     }
     let (schema_name, relation_name) = split_stored_name(&relation.name);
     let schema_name = schema_name.unwrap_or(PUBLIC_SCHEMA);
-    let routines = script.schema.load_routines("true", &[])?.into_iter();
-    for routine in routines.chain(script.schema.list_temp_routines()?) {
+    for routine in script.schema.list_all_routines()? {
         let definition = &routine.definition;
         let has_name = |name: &str| {
             Lexer::new(&definition.body)
@@ -393,6 +405,9 @@ fn replace_routine(
     definition: RoutineDefinition,
 ) -> Result<(), SqlError> {
     check_stored_calls(script.schema, old, &definition)?;
+    if !old.definition.has_same_behavior(&definition) {
+        update_stored_results(script, Some(old.oid), &definition)?;
+    }
     if old.get_namespace() == Namespace::Temp {
         script.add_statement(format!("DROP VIEW {}", format_temp_view_name(old.oid)))?;
         return create_temp_routine(
@@ -448,10 +463,12 @@ pub(super) fn alter_routine(
         && let Some(caller) = script
             .schema
             .list_objects(
-                "type <> 'trigger' AND instr(sql, ?1)",
-                &[&render_routine_id(old.oid)],
+                "NOT (type = 'trigger' AND instr(name, ?2) = 1) AND instr(sql, ?1)",
+                &[&render_routine_id(old.oid), STUB_PREFIX],
             )?
             .first()
+            .map(ToString::to_string)
+            .or(drop::find_calling_domain(script.schema, old.oid)?)
     {
         // The catalog shows the text that the client wrote.
         return Err(create_unsupported_error(

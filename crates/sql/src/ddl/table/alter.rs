@@ -140,6 +140,12 @@ pub(in crate::ddl) fn alter_table(
         }
         TableChange::Actions(actions) => actions,
     };
+    script.keeps_bindings = actions.iter().all(|action| {
+        matches!(
+            action,
+            Action::AddConstraint { .. } | Action::ChangeColumn(_, ColumnChange::Default(Some(_)))
+        )
+    });
     let mut editor = TableEditor::open(script, &table)?;
     actions.sort_by_key(Action::get_pass);
     check_dropped_operands(&actions)?;
@@ -294,6 +300,7 @@ impl TableEditor<'_, '_> {
                 let mut sequence =
                     options.create_sequence(self.current.table.columns[index].data_type)?;
                 self.set_identity(index, false, Some(identity))?;
+                self.release_sequence(index, sequence.get_start())?;
                 let name = std::mem::take(&mut sequence.name);
                 self.generate_values(index, identity, sequence)?;
                 self.set_sequence_name(index, name)

@@ -3,8 +3,9 @@
 use tenure_protocol::{SqlError, SqlState};
 
 use super::TableEditor;
-use crate::ddl::expressions::{translate_immutable_source, translate_source};
+use crate::ddl::expressions::{SourceKind, translate_default_source, translate_immutable_source};
 use crate::ddl::names::check_column_name;
+use crate::ddl::types::translate_domain_default;
 use crate::quoting::quote_name;
 use crate::routines::Volatility;
 use crate::schema::definition::{ColumnDefinition, Expression, Identity};
@@ -20,6 +21,12 @@ impl TableEditor<'_, '_> {
             {
                 let message = format!("collations are not supported by type {}", column.data_type);
                 return Err(SqlError::new(SqlState::DATATYPE_MISMATCH, message));
+            }
+            if let Some(stored) = &self.stored {
+                let edited = self
+                    .script
+                    .record_edit(self.object.namespace, &stored.table);
+                edited.column_count_change += 1;
             }
             self.current.table.columns.push(ColumnDefinition {
                 is_added: self.stored.is_some(),
@@ -40,12 +47,12 @@ impl TableEditor<'_, '_> {
                 .domain_oid
                 .take();
             self.set_domain(index, domain_oid)?;
-            match self.translate_default(index)? {
+            match self.translate_default(index, SourceKind::New)? {
                 None => {}
                 Some(Volatility::Volatile) => self.needs_rebuild = true,
                 Some(_) => self.evaluate_default_once(index),
             }
-            self.translate_generation(index)?;
+            self.translate_generation(index, SourceKind::New)?;
             let column = &self.current.table.columns[index];
             self.needs_rebuild |= column.is_stored;
             let value = column
@@ -73,6 +80,7 @@ impl TableEditor<'_, '_> {
     pub(super) fn translate_default(
         &mut self,
         index: usize,
+        kind: SourceKind,
     ) -> Result<Option<Volatility>, SqlError> {
         let column = &mut self.current.table.columns[index];
         let Some(default) = &mut column.default else {
@@ -82,27 +90,32 @@ impl TableEditor<'_, '_> {
             .type_name
             .find_declared_numeric()
             .filter(|_| column.is_legacy);
-        let translation = translate_source(
-            default,
-            None,
-            declared_type.or(Some(column.data_type)),
-            self.script.session_schema,
-        )?;
-        if !translation.is_constant {
-            default.sql = format!("({})", default.sql);
-        }
+        let translation = match column.domain.as_ref().is_some_and(|it| it.provides_default) {
+            true => {
+                translate_domain_default(default, column.data_type, self.script.session_schema)?
+            }
+            false => {
+                let target = declared_type.unwrap_or(column.data_type);
+                translate_default_source(default, kind, target, self.script.session_schema)?
+            }
+        };
         Ok((!translation.is_constant).then_some(translation.volatility))
     }
 
-    pub(super) fn translate_generation(&mut self, index: usize) -> Result<(), SqlError> {
+    pub(super) fn translate_generation(
+        &mut self,
+        index: usize,
+        kind: SourceKind,
+    ) -> Result<(), SqlError> {
         if let Some(mut expression) = self.current.table.columns[index].generated.clone() {
             let relation = self.build_relation();
             let column = &relation.columns[index];
             translate_immutable_source(
                 &mut expression,
+                kind,
                 &relation,
                 Some(column.data_type),
-                self.script.schema,
+                self.script.session_schema,
             )?;
             self.current.table.columns[index].generated = Some(expression);
         }
@@ -147,7 +160,7 @@ impl TableEditor<'_, '_> {
         column.default = default;
         let domain_oid = column.domain.take().map(|it| it.get_oid());
         self.set_domain(index, domain_oid)?;
-        self.translate_default(index).map(drop)
+        self.translate_default(index, SourceKind::New).map(drop)
     }
 
     pub(super) fn set_not_null(&mut self, index: usize) {

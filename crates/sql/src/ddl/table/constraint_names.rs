@@ -130,7 +130,10 @@ pub(super) fn get_key_label(key: &IndexKey) -> String {
         let mut parser = Parser::for_client(&expression.sql);
         while parser.accept("(") {}
         parser.peek().filter(|token| token.is_name())?;
-        let name = parser.take_name().ok()?;
+        let mut name = parser.take_name().ok()?;
+        if parser.accept(".") {
+            name = parser.take_name().ok()?;
+        }
         parser
             .take_optional_list(|cursor| cursor.take_until(&[")"]))
             .ok()?;

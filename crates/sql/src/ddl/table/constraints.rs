@@ -7,7 +7,7 @@ use super::TableEditor;
 use super::constraint_names::get_key_label;
 use crate::catalog::find_operator_class;
 use crate::ddl::dependencies::describe_constraint;
-use crate::ddl::expressions::{translate_immutable_source, translate_source};
+use crate::ddl::expressions::{SourceKind, translate_immutable_source, translate_source};
 use crate::ddl::names::create_missing_error;
 use crate::errors::create_unsupported_error;
 use crate::identifier::{Identifier, LookupName};
@@ -108,6 +108,7 @@ impl TableEditor<'_, '_> {
                 let relation = self.build_relation();
                 translate_source(
                     condition,
+                    SourceKind::New,
                     Some(&relation),
                     Some(Type::Bool),
                     self.script.session_schema,
@@ -170,7 +171,11 @@ impl TableEditor<'_, '_> {
             if key.kind == KeyKind::Primary {
                 self.set_not_null(self.get_column_index(name)?);
             }
-            check_operator_class("btree", None, self.resolve_index_key(column)?)?;
+            check_operator_class(
+                "btree",
+                None,
+                self.resolve_index_key(column, SourceKind::New)?,
+            )?;
         }
         self.resolve_included_columns(&mut key.included_columns)
     }
@@ -227,16 +232,21 @@ impl TableEditor<'_, '_> {
             index.name = self.choose_name(generate_names(&self.object.name, &labels, "idx"))?;
         }
         index.table_name.clone_from(&self.object.name);
-        self.resolve_index(&mut index)?;
+        self.resolve_index(&mut index, SourceKind::New)?;
         self.current.indexes.push(index);
         Ok(())
     }
 
-    pub(super) fn resolve_index(&self, index: &mut IndexDefinition) -> Result<(), SqlError> {
+    pub(super) fn resolve_index(
+        &self,
+        index: &mut IndexDefinition,
+        kind: SourceKind,
+    ) -> Result<(), SqlError> {
         if let Some(predicate) = &mut index.predicate {
             let relation = self.build_relation();
             translate_immutable_source(
                 predicate,
+                kind,
                 &relation,
                 Some(Type::Bool),
                 self.script.session_schema,
@@ -251,12 +261,16 @@ impl TableEditor<'_, '_> {
         }
         for (position, key) in index.keys.iter_mut().enumerate() {
             let class_name = index.options.get_key(position).operator_class;
-            check_operator_class(method, class_name.as_deref(), self.resolve_index_key(key)?)?;
+            check_operator_class(
+                method,
+                class_name.as_deref(),
+                self.resolve_index_key(key, kind)?,
+            )?;
         }
         Ok(())
     }
 
-    fn resolve_index_key(&self, key: &mut IndexKey) -> Result<Type, SqlError> {
+    fn resolve_index_key(&self, key: &mut IndexKey, kind: SourceKind) -> Result<Type, SqlError> {
         let data_type = match &mut key.operand {
             KeyOperand::Column(name) => {
                 let column = &self.current.table.columns[self.get_column_index(name)?];
@@ -266,6 +280,7 @@ impl TableEditor<'_, '_> {
             KeyOperand::Expression(expression) => {
                 let data_type = translate_immutable_source(
                     expression,
+                    kind,
                     &self.build_relation(),
                     None,
                     self.script.session_schema,

@@ -5,7 +5,7 @@ use std::mem;
 use tenure_protocol::SqlError;
 
 use super::TableEditor;
-use crate::ddl::expressions::translate_named_query;
+use crate::ddl::expressions::{SourceKind, translate_named_query};
 use crate::ddl::names::{NewName, qualify_name};
 use crate::ddl::script::Script;
 use crate::ddl::take_change;
@@ -135,17 +135,18 @@ fn create_table_from_query(
     let mut editor = TableEditor::create(script, new_name.get_namespace(), table);
     for (index, domain_oid) in query.domain_oids {
         editor.set_domain(index, Some(domain_oid))?;
-        editor.translate_default(index)?;
+        editor.translate_default(index, SourceKind::New)?;
     }
     editor.finish()?;
     if source.has_data {
-        script.add_statement(format!(
+        // The last statement gives the row count.
+        script.final_statements.push(format!(
             "WITH tenure_rows ({}) AS ({}) INSERT INTO {} SELECT {} FROM tenure_rows",
             join_items(aliases),
             query.sql,
             qualify_name(new_name.get_namespace(), &new_name.name),
             join_items(values)
-        ))?;
+        ));
     }
     Ok(())
 }

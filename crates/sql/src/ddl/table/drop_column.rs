@@ -99,7 +99,8 @@ impl TableEditor<'_, '_> {
         kind: ObjectKind,
         name: &str,
     ) -> Result<Vec<StoredObject>, SqlError> {
-        let mut dependents = list_dependents(self.script.schema, kind, &self.object)?;
+        let dependents = list_dependents(self.script.schema, kind, &self.object)?;
+        let mut dependents = self.script.pending.remove_dropped(dependents);
         dependents.retain(|dependent| {
             find_column_use(dependent, &self.object.name, name) != ColumnUse::None
         });

@@ -148,11 +148,12 @@ impl TableEditor<'_, '_> {
         }
         let (key_index, mut is_autoincrement) =
             (table.find_rowid_candidate(), table.is_autoincrement());
-        for index in 0..table.columns.len() {
-            self.assign_counter(
-                index,
-                key_index == Some(index) && self.can_generate_rowids(index)?,
-            )?;
+        // The former key must give up the table's counter before the new one takes it.
+        for index in (0..table.columns.len()).filter(|it| key_index != Some(*it)) {
+            self.assign_counter(index, false)?;
+        }
+        if let Some(index) = key_index {
+            self.assign_counter(index, self.can_generate_rowids(index)?)?;
         }
         let table = &mut self.current.table;
         for (index, column) in table

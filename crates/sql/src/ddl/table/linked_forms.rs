@@ -26,7 +26,7 @@ impl TableEditor<'_, '_> {
                     .iter()
                     .filter_map(|it| match it.name == self.object.name {
                         true => Some(self.current.table.clone()),
-                        false => TableDefinition::parse_stored(&it.sql).ok()?,
+                        false => self.script.pending.load_table(it).ok()?,
                     }),
             );
         let own_name = create_name(&self.object.name, &self.current.table.columns[index].name);

@@ -4,6 +4,7 @@
 //! then yields the statements: usually an edit of the stored text, and a rebuild if the rows must change.
 
 mod alter;
+mod column_operands;
 mod columns;
 mod constraint_names;
 mod constraints;
@@ -110,34 +111,16 @@ impl<'a, 'schema> TableEditor<'a, 'schema> {
     }
 
     pub fn open(script: &'a mut Script<'schema>, object: &StoredObject) -> Result<Self, SqlError> {
-        let table = TableDefinition::parse_stored(&object.sql)?;
+        let table = script.pending.load_table(object)?;
         let table = table.ok_or_else(|| create_kind_error(&object.name, ObjectKind::Table))?;
         script.record_change(object.namespace);
-        let schema = script.schema;
+        let indexes = script
+            .pending
+            .load_indexes(object.namespace, &object.name)?;
+        let children =
+            ReferenceGraph::load_for(script, std::slice::from_ref(object))?.list_children([object]);
         let mut editor = Self::create(script, object.namespace, table);
-        for index in schema.list_objects(
-            "type = 'index' AND tbl_name = ?1 COLLATE NOCASE",
-            &[&object.name],
-        )? {
-            if index.namespace == object.namespace {
-                editor
-                    .current
-                    .indexes
-                    .push(IndexDefinition::parse_stored(&index.sql)?);
-            }
-        }
-        editor.current.children =
-            ReferenceGraph::load_for(schema, std::slice::from_ref(object))?.list_children([object]);
-        // An earlier editor of the same statement may have dropped foreign keys.
-        for table in std::iter::once(&mut editor.current.table).chain(&mut editor.current.children)
-        {
-            if let Some(edited_table) = editor
-                .script
-                .find_edited_table(object.namespace, &table.name)
-            {
-                *table = edited_table.clone();
-            }
-        }
+        (editor.current.indexes, editor.current.children) = (indexes, children);
         editor
             .current
             .children
@@ -266,6 +249,9 @@ impl<'a, 'schema> TableEditor<'a, 'schema> {
             self.script
                 .add_statement(index.render_statement(&qualifier))?;
         }
+        self.script
+            .pending
+            .set_indexes(&self.object, &self.current.indexes);
         self.stored = Some(self.current.clone());
         self.column_values.clear();
         self.needs_rebuild = false;

@@ -4,7 +4,6 @@ use tenure_protocol::{SqlError, SqlState};
 
 use super::{Definitions, TableEditor};
 use crate::ddl::dependencies::list_own_triggers;
-use crate::ddl::drop::drop_object;
 use crate::ddl::names::{get_qualifier, qualify_name};
 use crate::errors::render_error;
 use crate::quoting::{quote_name, quote_string};
@@ -47,7 +46,8 @@ impl TableEditor<'_, '_> {
         });
         self.script
             .replace_definitions(namespace, unlinked_tables)?;
-        drop_object(self.script, &self.object)?;
+        self.script
+            .add_statement(format!("DROP TABLE {}", self.get_qualified_name()))?;
 
         // `RENAME TO` would reject each view of the table that has just been dropped.
         let sql = self.current.table.render_statement("");
@@ -68,7 +68,7 @@ impl TableEditor<'_, '_> {
         self.script
             .replace_definitions(namespace, self.current.children.clone())?;
         let triggers = list_own_triggers(self.script.schema, &self.object)?;
-        triggers
+        (self.script.pending.remove_dropped(triggers))
             .iter()
             .try_for_each(|trigger| self.script.restore_trigger(trigger))
     }

@@ -3,6 +3,7 @@
 use tenure_protocol::SqlError;
 
 use super::TableEditor;
+use super::column_operands::replace_operand;
 use crate::ddl::dependencies::list_dependents;
 use crate::ddl::names::{NewName, qualify_name};
 use crate::ddl::routine::check_standard_bodies;
@@ -11,38 +12,10 @@ use crate::ddl::trigger::{record_rename, refresh_triggers, replace_conflicting_a
 use crate::ddl::types::check_row_type_name;
 use crate::ddl::whole_rows::update_whole_rows;
 use crate::identifier::Identifier;
-use crate::lexer::Lexer;
-use crate::quoting::{format_name, quote_name, unquote_text};
-use crate::schema::definition::{TableDefinition, ViewDefinition};
+use crate::quoting::{format_name, quote_name};
+use crate::schema::definition::{Expression, TableDefinition, ViewDefinition};
 use crate::schema::stored_catalog::EntryKind;
 use crate::schema::{ObjectKind, Relation, StoredObject, join_table_schema};
-
-/// In an expression, these denote a column only in quotes.
-const RESERVED_WORDS: [&str; 23] = [
-    "AND",
-    "AS",
-    "CASE",
-    "COLLATE",
-    "CURRENT_DATE",
-    "CURRENT_TIMESTAMP",
-    "DISTINCT",
-    "ELSE",
-    "END",
-    "FALSE",
-    "FROM",
-    "ILIKE",
-    "IN",
-    "IS",
-    "LIKE",
-    "NOT",
-    "NULL",
-    "OR",
-    "SIMILAR",
-    "THEN",
-    "TO",
-    "TRUE",
-    "WHEN",
-];
 
 pub(super) fn rename_table(
     script: &mut Script<'_>,
@@ -109,6 +82,7 @@ fn remove_view_sources(script: &mut Script<'_>, views: Vec<StoredObject>) -> Res
     for object in views {
         let mut view = ViewDefinition::parse_stored(&object.sql)?;
         if view.query.source.take().is_some() {
+            view.used_columns.clear();
             script.edit_definition(
                 object.namespace,
                 ObjectKind::View,
@@ -137,8 +111,16 @@ impl TableEditor<'_, '_> {
             self.script,
             self.list_column_dependents(ObjectKind::View, &name)?,
         )?;
-        let update_source =
-            |source: &mut String| *source = replace_column(source, &name, &format_name(new_name));
+        let (old_relation, schema) = (self.build_relation(), self.script.session_schema);
+        let update_source = |expression: &mut Expression| {
+            replace_operand(
+                expression,
+                &old_relation,
+                column_index,
+                &format_name(new_name),
+                schema,
+            )
+        };
         let update_names = |names: &mut [Identifier]| {
             for old_name in names.iter_mut().filter(|it| it.eq_ignore_ascii_case(&name)) {
                 old_name.text.clone_from(&new_name.text);
@@ -150,10 +132,7 @@ impl TableEditor<'_, '_> {
             .iter_mut()
             .filter(|index| !index.is_legacy)
         {
-            index
-                .iter_expressions_mut()
-                .flat_map(|it| &mut it.source)
-                .for_each(update_source);
+            index.iter_expressions_mut().try_for_each(update_source)?;
             update_names(&mut index.included_columns);
             self.script.edit_definition(
                 namespace,
@@ -167,8 +146,7 @@ impl TableEditor<'_, '_> {
         column.ignores_case = column.is_legacy || new_name.ignores_case;
         definition
             .iter_expressions_mut()
-            .flat_map(|it| &mut it.source)
-            .for_each(update_source);
+            .try_for_each(update_source)?;
         for constraint in &mut definition.constraints {
             if let crate::schema::definition::ConstraintKind::Key(key) = &mut constraint.kind {
                 update_names(&mut key.included_columns);
@@ -199,34 +177,4 @@ impl TableEditor<'_, '_> {
             Some((&name, new_name)),
         )
     }
-}
-
-/// `source` is an expression over one table. A name before a parenthesis or a string, or after `::`
-/// or `AS`, is a function or a type, and the first word in `EXTRACT` is a field.
-pub(super) fn replace_column(source: &str, name: &str, replacement: &str) -> String {
-    let tokens = Vec::from_iter(Lexer::new(source));
-    let (mut output, mut copied_end) = (String::new(), 0);
-    for (index, token) in tokens.iter().enumerate() {
-        let follows = |distance: usize, texts: &[&str]| {
-            index >= distance && tokens[index - distance].is_any(texts)
-        };
-        let is_keyword = token.is_any(&RESERVED_WORDS)
-            || token.matches_text("PRECISION") && follows(1, &["DOUBLE"])
-            || token.matches_text("VARYING") && follows(1, &["CHARACTER", "CHAR"])
-            || token.matches_text("ZONE") && follows(1, &["TIME"])
-            || token.matches_text("TIME") && follows(1, &["AT", "WITH", "WITHOUT"]);
-        let is_column = token.is_name()
-            && !is_keyword
-            && !(follows(1, &["::", "AS", "COLLATE"])
-                || follows(1, &["."]) && follows(3, &["::", "AS"])
-                || follows(2, &["EXTRACT"]))
-            && tokens
-                .get(index + 1)
-                .is_none_or(|next| !next.is_any(&["(", "."]) && !next.is_string());
-        if is_column && unquote_text(token.text).eq_ignore_ascii_case(name) {
-            output.extend([&source[copied_end..token.start], replacement]);
-            copied_end = token.get_end_offset();
-        }
-    }
-    output + &source[copied_end..]
 }

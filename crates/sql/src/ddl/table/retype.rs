@@ -5,13 +5,14 @@ use std::mem;
 use tenure_protocol::{SqlError, SqlState};
 
 use super::TableEditor;
-use super::rename::replace_column;
+use super::column_operands::replace_operand;
 use super::retyped_default::retype_default;
-use crate::compile::compile_table_expression;
-use crate::ddl::expressions::translate_source;
+use crate::compile::compile_in_scope;
+use crate::ddl::expressions::{SourceKind, translate_source};
 use crate::errors::{create_unsupported_error, render_error};
 use crate::identifier::Identifier;
 use crate::quoting::{format_name, quote_name, quote_string};
+use crate::resolve::RoutineScope;
 use crate::routines::{CastContext, find_cast, render_conversion};
 
 use crate::ddl::routine::check_no_stored_row;
@@ -103,9 +104,10 @@ impl TableEditor<'_, '_> {
         let mut value = change.using.unwrap_or(Expression { sql, source });
         translate_source(
             &mut value,
+            SourceKind::New,
             Some(old_relation),
             Some(data_type),
-            self.script.schema,
+            self.script.session_schema,
         )?;
         if column.is_legacy && data_type != Type::Any {
             value.sql = render_conversion(&value.sql, data_type);
@@ -126,13 +128,22 @@ impl TableEditor<'_, '_> {
             .identity
             .take_if(|identity| *identity == Identity::Rowid && !data_type.is_integer());
         if let Some(default) = &mut column.default {
-            retype_default(default, column.data_type, data_type, self.script.schema)?;
+            retype_default(
+                default,
+                column.data_type,
+                data_type,
+                self.script.session_schema,
+            )?;
         }
         column.is_legacy = false;
         column.data_type = data_type;
         column.collation = change.collation;
         column.has_ascii_collation = change.has_ascii_collation;
-        column.type_name = change.type_name;
+        // Outside a `STRICT` table, SQLite's `ANY` would turn the stored digit strings into numbers.
+        column.type_name = match data_type {
+            Type::Any if !self.current.table.is_strict => TypeName::default(),
+            _ => change.type_name,
+        };
         column.type_name.adjust_affinity(data_type);
         let domain_oid = column.type_name.domain_oid.take();
         self.set_domain(index, domain_oid)?;
@@ -165,10 +176,14 @@ impl TableEditor<'_, '_> {
             .chain(index_expressions)
         {
             let old_expression = expression.clone();
-            match &mut expression.source {
-                Some(source) if keeps_old_arithmetic(old_type, column.data_type) => {
-                    *source = replace_column(source, &column.name, &operand)
-                }
+            match expression.source {
+                Some(_) if keeps_old_arithmetic(old_type, column.data_type) => replace_operand(
+                    expression,
+                    old_relation,
+                    index,
+                    &operand,
+                    self.script.session_schema,
+                )?,
                 None if has_operand(&expression.sql, &column.name) => {
                     let dependent =
                         "a check, index or generated column of Tenure 0.1.0 or of an imported file";
@@ -176,11 +191,16 @@ impl TableEditor<'_, '_> {
                 }
                 _ => {}
             }
-            if is_dependent(&expression.sql) {
+            if is_dependent(&expression.sql) || column.generated.as_ref() == Some(&old_expression) {
                 check_literals(
                     (&old_expression, old_relation),
                     (expression, &relation),
-                    self.script.schema,
+                    if is_dependent(&expression.sql) {
+                        SourceKind::Retyped
+                    } else {
+                        SourceKind::Stored
+                    },
+                    self.script.session_schema,
                 )?;
             }
         }
@@ -188,7 +208,7 @@ impl TableEditor<'_, '_> {
             .iter_mut()
             .filter(|it| !it.is_legacy && is_dependent(&it.render_target()))
         {
-            self.resolve_index(dependent)?;
+            self.resolve_index(dependent, SourceKind::Retyped)?;
         }
         self.current.indexes = indexes;
         let mut changed_checks = Vec::new();
@@ -199,9 +219,10 @@ impl TableEditor<'_, '_> {
                 let old_sql = condition.sql.clone();
                 translate_source(
                     condition,
+                    SourceKind::Retyped,
                     Some(&relation),
                     Some(Type::Bool),
-                    self.script.schema,
+                    self.script.session_schema,
                 )?;
                 changed_checks.extend((condition.sql != old_sql).then(|| constraint.clone()));
             }
@@ -214,14 +235,19 @@ impl TableEditor<'_, '_> {
             .as_ref()
             .is_some_and(|it| it.source.is_some())
         {
-            self.translate_default(index)?;
+            self.translate_default(index, SourceKind::Stored)?;
         }
         for generated_index in self
             .list_generated_dependents(index)
             .into_iter()
             .chain([index])
         {
-            self.translate_generation(generated_index)?;
+            let kind = if generated_index == index {
+                SourceKind::Stored
+            } else {
+                SourceKind::Retyped
+            };
+            self.translate_generation(generated_index, kind)?;
             if self.current.table.columns[generated_index].generated
                 != table.columns[generated_index].generated
             {
@@ -275,13 +301,15 @@ impl TableEditor<'_, '_> {
 fn check_literals(
     (old, old_relation): (&Expression, &Relation),
     (new, new_relation): (&Expression, &Relation),
+    kind: SourceKind,
     schema: Schema<'_>,
 ) -> Result<(), SqlError> {
-    let (Some(old_source), Some(new_source)) = (&old.source, &new.source) else {
+    let Some(old_source) = &old.source else {
         return Ok(());
     };
-    let before = compile_table_expression(old_source, Some(old_relation), None, schema)?;
-    let after = compile_table_expression(new_source, Some(new_relation), None, schema)?;
+    let scope = RoutineScope::from_stored(&old.sql);
+    let before = compile_in_scope(old_source, scope, Some(old_relation), None, schema)?;
+    let after = translate_source(&mut new.clone(), kind, Some(new_relation), None, schema)?;
     let normalize = |data_type: &Type| match data_type {
         Type::Varchar(_) => Type::Text,
         _ if data_type.is_integer() => Type::Int8,

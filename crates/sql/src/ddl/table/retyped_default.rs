@@ -2,9 +2,10 @@
 
 use tenure_protocol::{SqlError, SqlState};
 
-use crate::compile::compile_table_expression;
+use crate::compile::compile_in_scope;
 use crate::errors::create_unsupported_error;
 use crate::lexer::Lexer;
+use crate::resolve::RoutineScope;
 use crate::routines::{CastContext, find_cast, render_conversion};
 use crate::schema::Schema;
 use crate::schema::definition::{Expression, encode_type};
@@ -31,7 +32,13 @@ pub(super) fn retype_default(
     };
     // PostgreSQL reads a string literal once, with the column's type, the clock and the time zone of that time.
     let mut is_literal = Lexer::new(source).all(|it| it.is_string() || it.is_any(&["(", ")"]));
-    let repeated = compile_table_expression(source, None, Some(old_type), schema)?;
+    let repeated = compile_in_scope(
+        source,
+        RoutineScope::from_stored(&default.sql),
+        None,
+        Some(old_type),
+        schema,
+    )?;
     if repeated.has_local_time_literal
         && ![&repeated.sql, &format!("({})", repeated.sql)].contains(&&default.sql)
     {

@@ -5,11 +5,11 @@ use tenure_protocol::{SqlError, SqlState};
 use super::TableEditor;
 use crate::errors::create_unsupported_error;
 use crate::quoting::quote_string;
-use crate::schema::Namespace;
 use crate::schema::definition::{
-    Expression, Identity, Parser, Sequence, SequenceOptions, generate_names,
+    Expression, Identity, Parser, Placeholder, Sequence, SequenceOptions, generate_names,
 };
 use crate::schema::stored_catalog::EntryKind;
+use crate::schema::{Namespace, join_table_schema};
 
 impl TableEditor<'_, '_> {
     /// Applies `OWNED BY`.
@@ -59,6 +59,29 @@ impl TableEditor<'_, '_> {
         let mut sequence = column.sequence.take().unwrap_or_default();
         sequence.data_type.get_or_insert(column.data_type);
         self.finish().map(|()| sequence)
+    }
+
+    /// Precedes a new identity that starts at `start`. A column stores one sequence, so its present one loses its owner.
+    pub(super) fn release_sequence(&mut self, index: usize, start: i64) -> Result<(), SqlError> {
+        if self.current.table.columns[index].sequence.is_none() {
+            return Ok(());
+        }
+        self.assign_counter(index, false)?;
+        let column = &mut self.current.table.columns[index];
+        let mut sequence = column.sequence.take().unwrap_or_default();
+        sequence.data_type.get_or_insert(column.data_type);
+        self.initial_sequences.remove(&column.name);
+        self.initial_key_names.retain(|name| *name != sequence.name);
+        self.next_values.insert(column.name.clone(), start);
+        // No statement can create a temp sequence by itself.
+        if self.get_namespace() == Namespace::Temp {
+            return Err(create_unsupported_error(
+                "an identity for a temp table's column that owns a sequence",
+                "Drop that sequence first.",
+            ));
+        }
+        let stored_name = join_table_schema(&self.object.name, &sequence.name);
+        (self.script).create_placeholder(&stored_name, Placeholder::Sequence(sequence))
     }
 
     /// Removes the sequence from its column, with the default of a serial column.

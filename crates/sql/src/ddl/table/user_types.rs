@@ -4,6 +4,7 @@ use tenure_protocol::statement::TypeOid;
 use tenure_protocol::{SqlError, SqlState};
 
 use super::TableEditor;
+use crate::ddl::expressions::SourceKind;
 use crate::ddl::types::describe_domain;
 use crate::schema::definition::{ColumnDefinition, ConstraintKind, Expression};
 use crate::types::{Domain, UserType};
@@ -38,7 +39,10 @@ impl TableEditor<'_, '_> {
         let copy = column.domain.insert(describe_domain(user_type, domain));
         copy.provides_default = column.default.is_none() && column.generated.is_none();
         if copy.provides_default {
-            column.default = domain.default.clone().map(Expression::from_source);
+            column.default = domain.default.clone().map(|source| Expression {
+                sql: domain.default_sql.clone().unwrap_or_default(),
+                source: Some(source),
+            });
         }
         if let Some(check) = copy.render_check(&column.name) {
             self.validate_rows(
@@ -62,14 +66,17 @@ impl TableEditor<'_, '_> {
                 .is_some_and(|it| it.get_oid() == user_type.oid)
         };
         let indexes = Vec::from_iter((0..self.current.table.columns.len()).filter(has_domain));
+        let has_same_default = (user_type.as_domain()).is_some_and(|old| {
+            (&old.default, &old.default_sql) == (&domain.default, &domain.default_sql)
+        });
         for &index in &indexes {
+            let old_default = self.current.table.columns[index].default.clone();
             self.replace_domain(index, Some((user_type, domain)));
-            if self.current.table.columns[index]
-                .domain
-                .as_ref()
-                .is_some_and(|it| it.provides_default)
-            {
-                self.translate_default(index)?;
+            let column = &mut self.current.table.columns[index];
+            if has_same_default {
+                column.default = old_default;
+            } else if column.domain.as_ref().is_some_and(|it| it.provides_default) {
+                self.translate_default(index, SourceKind::Stored)?;
             }
         }
         Ok(indexes.len())

@@ -7,8 +7,9 @@ mod temp;
 
 use tenure_protocol::{SqlError, SqlState};
 
-pub(super) use self::refresh::refresh_triggers;
+pub(super) use self::refresh::{refresh_triggers, store_action};
 pub(super) use self::rename::{record_rename, replace_conflicting_aliases};
+pub(super) use self::source::find_source_error;
 
 pub(crate) use self::temp::check_temp_triggers;
 use self::temp::find_table_rowid;
@@ -19,6 +20,7 @@ use crate::errors::create_unsupported_error;
 use crate::identifier::Identifier;
 use crate::parse::{parse_data_statement, parse_expression};
 use crate::quoting::quote_name;
+use crate::resolve::RoutineScope;
 use crate::schema::definition::{Parser, Rename, TriggerDefinition, join_names};
 use crate::schema::{Namespace, Relation, Schema};
 
@@ -80,7 +82,14 @@ pub(super) fn create_trigger(
         event.extend([" OF ", &join_names(names)]);
     }
     let namespace = new_name.get_namespace();
-    let action = translate_action(&source, &table, namespace, script.schema, None)?;
+    let action = translate_action(
+        &source,
+        &table,
+        namespace,
+        &RoutineScope::SearchPath,
+        script.schema,
+        None,
+    )?;
     let mut renames: Vec<Rename> = Vec::new();
     for relation in &action.relations {
         if !renames
@@ -124,6 +133,7 @@ fn translate_action(
     source: &str,
     table: &Relation,
     namespace: Namespace,
+    scope: &RoutineScope,
     schema: Schema<'_>,
     error: Option<&SqlError>,
 ) -> Result<TriggerSql, SqlError> {
@@ -137,7 +147,7 @@ fn translate_action(
     if let Some(condition) = condition {
         append(
             "WHEN ",
-            compile_trigger_condition(condition, table, namespace, schema)?,
+            compile_trigger_condition(condition, table, namespace, scope, schema)?,
             " ",
         );
     }
@@ -149,7 +159,7 @@ fn translate_action(
     for statement in statements {
         append(
             "  ",
-            compile_trigger_statement(statement, table, namespace, schema)?,
+            compile_trigger_statement(statement, table, namespace, scope, schema)?,
             ";\n",
         );
     }

@@ -23,7 +23,8 @@ pub(in crate::ddl) fn refresh_triggers(
     old_relation: Option<&Relation>,
     new_relation: &Relation,
 ) -> Result<(), SqlError> {
-    for trigger in list_dependents(script.schema, ObjectKind::Trigger, object)? {
+    let triggers = list_dependents(script.schema, ObjectKind::Trigger, object)?;
+    for trigger in script.pending.remove_dropped(triggers) {
         if let Some(old) = TriggerDefinition::parse_stored(&trigger.sql) {
             let mut new = old.clone();
             for column in old_relation.iter().flat_map(|it| &it.columns) {
@@ -71,14 +72,16 @@ pub(super) fn retranslate_trigger(
     mut new: TriggerDefinition,
     relation: &Relation,
 ) -> Result<bool, SqlError> {
+    let mut relations = script.pending.list_edited_relations()?;
+    relations.push(relation.clone());
     let Some((action, renames)) =
-        translate_stored_source(script.schema, trigger, old, &new, Some(relation))?
+        translate_stored_source(script.schema, trigger, old, &new, &relations)?
     else {
         return Ok(false);
     };
     (new.action, new.renames) = (action.sql, renames);
     if action.has_session_literal && new.action != old.action {
-        match translate_stored_source(script.schema, trigger, old, old, None)? {
+        match translate_stored_source(script.schema, trigger, old, old, &[])? {
             Some((unchanged, _)) if unchanged.sql == old.action => {}
             // The change does not affect the text, which keeps the values of its literals.
             Some((unchanged, _)) if unchanged.sql == new.action => {
@@ -88,16 +91,24 @@ pub(super) fn retranslate_trigger(
         }
     }
     if new.render_action() != old.render_action() {
-        // A rename has changed the names before the marker.
-        let [prefix, action, name] =
-            [MARKER_PREFIX, &new.render_action(), &trigger.name].map(quote_string);
-        script.edit_schema(
-            trigger.namespace,
-            &format!("sql = substr(sql, 1, instr(sql, {prefix}) - 1) || {action} WHERE type = 'trigger' AND name = {name}"),
-        )?;
-        script.request_reload(trigger.namespace);
+        store_action(script, trigger, &new)?;
     }
     Ok(true)
+}
+
+pub(in crate::ddl) fn store_action(
+    script: &mut Script<'_>,
+    trigger: &StoredObject,
+    definition: &TriggerDefinition,
+) -> Result<(), SqlError> {
+    // A rename has changed the names before the marker.
+    let [prefix, action, name] =
+        [MARKER_PREFIX, &definition.render_action(), &trigger.name].map(quote_string);
+    script.request_reload(trigger.namespace);
+    script.edit_schema(
+        trigger.namespace,
+        &format!("sql = substr(sql, 1, instr(sql, {prefix}) - 1) || {action} WHERE type = 'trigger' AND name = {name}"),
+    )
 }
 
 pub(super) fn create_dependency_error(

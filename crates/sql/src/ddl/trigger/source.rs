@@ -6,8 +6,10 @@ use super::translate_action;
 use crate::compile::TriggerSql;
 use crate::ddl::dependencies::find_trigger_namespace;
 use crate::ddl::names::get_relation;
+use crate::errors::is_source_error;
 use crate::lexer::Lexer;
 use crate::quoting::{quote_name, unquote_text};
+use crate::resolve::RoutineScope;
 use crate::schema::definition::{QualifiedName, Rename, TriggerDefinition};
 use crate::schema::{Namespace, Relation, Schema, SchemaCache, StoredObject};
 
@@ -18,14 +20,42 @@ pub(super) fn translate_stored_source(
     trigger: &StoredObject,
     old: &TriggerDefinition,
     new: &TriggerDefinition,
-    changed_relation: Option<&Relation>,
+    changed_relations: &[Relation],
 ) -> Result<Option<(TriggerSql, Vec<Rename>)>, SqlError> {
+    match translate_with_renames(schema, trigger, old, new, changed_relations) {
+        Err(error) if is_source_error(&error) => Ok(None),
+        result => result,
+    }
+}
+
+/// Returns the error that `trigger`, which has `definition`, would get if its source were `source`.
+pub(in crate::ddl) fn find_source_error(
+    schema: Schema<'_>,
+    trigger: &StoredObject,
+    definition: &TriggerDefinition,
+    source: &str,
+) -> Option<SqlError> {
+    let new = TriggerDefinition {
+        source: source.to_owned(),
+        ..definition.clone()
+    };
+    translate_with_renames(schema, trigger, definition, &new, &[]).err()
+}
+
+fn translate_with_renames(
+    schema: Schema<'_>,
+    trigger: &StoredObject,
+    old: &TriggerDefinition,
+    new: &TriggerDefinition,
+    changed_relations: &[Relation],
+) -> Result<Option<(TriggerSql, Vec<Rename>)>, SqlError> {
+    let scope = RoutineScope::from_stored(&old.action);
     let (cache, namespace) = (
         SchemaCache::default(),
         find_trigger_namespace(schema, trigger)?,
     );
     let schema = schema.with_cache(&cache);
-    if let Some(relation) = changed_relation {
+    for relation in changed_relations {
         schema.replace_relation(relation.clone())?;
     }
     let (mut relations, mut extended_renames) = (Vec::new(), new.renames.clone());
@@ -53,7 +83,14 @@ pub(super) fn translate_stored_source(
             schema.replace_relation(relation.with_source_names(rename))?;
         }
         let table = get_relation(schema, &name)?;
-        let action = translate_action(&new.source, &table, trigger.namespace, schema, error)?;
+        let action = translate_action(
+            &new.source,
+            &table,
+            trigger.namespace,
+            &scope,
+            schema,
+            error,
+        )?;
         let is_shadowed = action.relations.iter().any(|relation| {
             relation.namespace == Namespace::Temp
                 && !renames
@@ -62,7 +99,7 @@ pub(super) fn translate_stored_source(
         });
         Ok((!is_shadowed).then_some((action, renames)))
     };
-    let result = match translate(extended_renames, None) {
+    match translate(extended_renames, None) {
         // As in PostgreSQL and SQLite, the trigger fails until `*` fits again. Its statements stay, with
         // the previous columns, so that later changes still find it among their dependents.
         Err(error) if is_source_error(&error) => {
@@ -73,19 +110,7 @@ pub(super) fn translate_stored_source(
             )
         }
         result => result,
-    };
-    match result {
-        Err(error) if is_source_error(&error) => Ok(None),
-        result => result,
     }
-}
-
-/// The other classes are failures of the running statement, such as a timeout.
-fn is_source_error(error: &SqlError) -> bool {
-    let state = error.state.to_string();
-    ["0A", "22", "42"]
-        .iter()
-        .any(|class| state.starts_with(class))
 }
 
 /// Returns whether `relation` was created again without a column that `definition` may read without a

@@ -24,7 +24,7 @@ pub(crate) fn check_temp_triggers(schema: Schema<'_>, target: &Relation) -> Resu
         };
         let is_on_target = trigger.table_name.eq_ignore_ascii_case(&target.name);
         let mut is_outdated = is_on_target
-            && translate_stored_source(schema, &trigger, &definition, &definition, None)?
+            && translate_stored_source(schema, &trigger, &definition, &definition, &[])?
                 .is_some_and(|(it, _)| !it.has_session_literal && it.sql != definition.action);
         // `VACUUM` only lowers the rowid of a table, and a rebuild leaves the old one unused.
         if let (Some(rowid), Namespace::Main) = (definition.table_rowid, target.namespace)

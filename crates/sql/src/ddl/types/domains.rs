@@ -4,14 +4,15 @@ use tenure_protocol::{SqlError, SqlState};
 
 use super::drop::{Dependents, refuse_if_used_by_other_session};
 use super::{add_type, take_new_name};
-use crate::compile::compile_table_expression;
+use crate::compile::{CompiledExpression, compile_table_expression};
 use crate::ddl::drop::accept_cascade;
+use crate::ddl::expressions::{SourceKind, translate_default_source};
 use crate::ddl::names::create_missing_error;
 use crate::ddl::script::Script;
 use crate::ddl::table::TableEditor;
 use crate::errors::{create_unsupported_error, render_error};
 use crate::quoting::quote_name;
-use crate::schema::definition::{ColumnDomain, Parser, ViewDefinition, generate_names};
+use crate::schema::definition::{ColumnDomain, Expression, Parser, ViewDefinition, generate_names};
 use crate::schema::{
     Column, Namespace, ObjectKind, Relation, RelationKind, Schema, split_stored_name,
 };
@@ -29,15 +30,16 @@ pub(in crate::ddl) fn create_domain(
         base_type: parser.take_component_type()?,
         is_not_null: false,
         default: None,
+        default_sql: None,
         checks: Vec::new(),
     };
     while parser.peek().is_some_and(|token| !token.matches_text(";")) {
         let constraint_name = take_constraint_name(parser)?;
         match parser.take_phrase(&["DEFAULT", "NOT NULL", "NULL", "CHECK"])? {
-            "DEFAULT" => set_default(parser, script.schema, &mut domain)?,
+            "DEFAULT" => set_default(parser, script.session_schema, &mut domain)?,
             "CHECK" => add_check(
                 parser,
-                script.schema,
+                script.session_schema,
                 split_stored_name(&name).1,
                 constraint_name,
                 &mut domain,
@@ -60,8 +62,43 @@ fn set_default(
     schema: Schema<'_>,
     domain: &mut Domain,
 ) -> Result<(), SqlError> {
-    let source = domain.default.insert(parser.take_default()?.sql);
-    compile_table_expression(source, None, Some(domain.base_type), schema).map(drop)
+    let mut default = parser.take_default()?;
+    translate_default_source(&mut default, SourceKind::New, domain.base_type, schema)?;
+    (domain.default, domain.default_sql) = (default.source, Some(default.sql));
+    Ok(())
+}
+
+/// Translates a column's copy of its domain's default, whose `sql` is [`Domain::default_sql`] or empty.
+pub(in crate::ddl) fn translate_domain_default(
+    default: &mut Expression,
+    base_type: Type,
+    schema: Schema<'_>,
+) -> Result<CompiledExpression, SqlError> {
+    let mut original = default.clone();
+    if !default.sql.is_empty() {
+        // A sequence's options may have changed, but a time literal keeps its value.
+        let translation = translate_default_source(default, SourceKind::Stored, base_type, schema)?;
+        if translation.has_local_time_literal {
+            *default = original;
+        }
+        return Ok(translation);
+    }
+    // An earlier release checked the source under the default `search_path`, and recorded no time zone.
+    let translation = translate_default_source(
+        default,
+        SourceKind::New,
+        base_type,
+        schema.with_default_path(),
+    )?;
+    let is_ambiguous = translate_default_source(&mut original, SourceKind::New, base_type, schema)
+        .is_ok_and(|it| it.sql != translation.sql);
+    match is_ambiguous || translation.has_local_time_literal {
+        false => Ok(translation),
+        true => Err(create_unsupported_error(
+            "a domain's default from an earlier release that depends on the search_path, the clock or TimeZone",
+            "Set it again with ALTER DOMAIN ... SET DEFAULT.",
+        )),
+    }
 }
 
 /// Returns a table whose one column is the `VALUE` of a domain.
@@ -139,15 +176,15 @@ pub(super) fn alter_domain(
     ];
     let old_check = describe_domain(user_type, domain).check;
     match parser.take_phrase(&ACTIONS)? {
-        "SET DEFAULT" => set_default(parser, script.schema, domain)?,
-        "DROP DEFAULT" => domain.default = None,
+        "SET DEFAULT" => set_default(parser, script.session_schema, domain)?,
+        "DROP DEFAULT" => (domain.default, domain.default_sql) = (None, None),
         action @ ("SET NOT NULL" | "DROP NOT NULL") => {
             domain.is_not_null = action == "SET NOT NULL"
         }
         "ADD" => {
             let name = take_constraint_name(parser)?;
             parser.expect("CHECK")?;
-            add_check(parser, script.schema, &user_type.name, name, domain)?;
+            add_check(parser, script.session_schema, &user_type.name, name, domain)?;
             if parser.accept("NOT VALID") {
                 return Err(create_unsupported_error(
                     "NOT VALID for a domain's constraint",
@@ -177,9 +214,9 @@ pub(super) fn alter_domain(
     }
     let changes_check = describe_domain(user_type, domain).check != old_check;
     if changes_check
-        || user_type
-            .as_domain()
-            .is_some_and(|it| it.default != domain.default)
+        || user_type.as_domain().is_some_and(|it| {
+            (&it.default, &it.default_sql) != (&domain.default, &domain.default_sql)
+        })
     {
         refuse_if_used_by_other_session(script, user_type, "changing");
     }

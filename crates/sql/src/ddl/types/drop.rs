@@ -102,15 +102,13 @@ pub(in crate::ddl) fn drop_types(
             false => Some(get_type(script.session_schema, &path, is_domain)?),
         });
     }
-    drop_with_dependents(script, types, cascades, &[])
+    drop_with_dependents(script, types, cascades)
 }
 
-/// The script has dropped `dropped_relations` already.
 pub(in crate::ddl) fn drop_with_dependents(
     script: &mut Script<'_>,
     mut types: Vec<Arc<UserType>>,
     cascades: bool,
-    dropped_relations: &[StoredObject],
 ) -> Result<(), SqlError> {
     let Some(first) = types.first() else {
         return Ok(());
@@ -119,11 +117,7 @@ pub(in crate::ddl) fn drop_with_dependents(
         script.schema,
         &Vec::from_iter(types.iter().map(|it| it.oid)),
     )?;
-    dependents.objects.retain(|object| {
-        !dropped_relations
-            .iter()
-            .any(|it| it.namespace == object.namespace && it.name == object.table_name)
-    });
+    dependents.objects = script.pending.remove_dropped(dependents.objects);
     if let (false, Some(dependent)) = (cascades, dependents.describe_first()) {
         return Err(create_dependency_error(
             &format!("type \"{}\"", first.name),
@@ -145,7 +139,7 @@ pub(in crate::ddl) fn drop_with_dependents(
         ));
     } else if !dependents.types.is_empty() {
         types.append(&mut dependents.types);
-        return drop_with_dependents(script, types, cascades, dropped_relations);
+        return drop_with_dependents(script, types, cascades);
     }
     drop_routines_where(
         script,
@@ -158,7 +152,7 @@ pub(in crate::ddl) fn drop_with_dependents(
         },
     )?;
     let (mut queries, mut tables) = (Vec::new(), Vec::new());
-    for object in &dependents.objects {
+    for object in (dependents.objects.iter()).filter(|it| !script.pending.is_dropped(it)) {
         let table = QualifiedName {
             namespace: Some(object.namespace),
             name: object.table_name.clone().into(),

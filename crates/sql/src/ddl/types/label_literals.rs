@@ -4,12 +4,15 @@ use tenure_protocol::SqlError;
 
 use super::domains::create_value_relation;
 use super::store_definition;
-use crate::compile::{compile_stored_query, compile_table_expression};
+use crate::compile::{compile_in_scope, compile_stored_query};
 use crate::ddl::script::Script;
+use crate::ddl::trigger::{find_source_error, store_action};
 use crate::lexer::Lexer;
 use crate::quoting::{decode_string, quote_string};
+use crate::resolve::RoutineScope;
+use crate::schema::definition::TriggerDefinition;
 use crate::schema::stored_catalog::ParsedObject;
-use crate::schema::{Namespace, Relation, Schema, StoredObject};
+use crate::schema::{Namespace, ObjectKind, Relation, Schema, StoredObject};
 use crate::types::{Type, TypeBody, UserType};
 
 struct LabelRename<'a> {
@@ -38,7 +41,17 @@ pub(super) fn rename_literals(
         .max_by_key(|it| it.len())
         .unwrap_or_default();
     for object in schema.list_objects("instr(sql, ?1)", &[fragment])? {
-        if let Some(sql) = rename
+        if object.kind == ObjectKind::Trigger
+            && let Some(old) = TriggerDefinition::parse_stored(&object.sql)
+        {
+            let mut new = old.clone();
+            rename.update_source(Some(&mut new.source), |it| {
+                find_source_error(script.schema, &object, &old, it)
+            });
+            if new.source != old.source {
+                store_action(script, &object, &new)?;
+            }
+        } else if let Some(sql) = rename
             .update_object(&object)?
             .filter(|sql| *sql != object.sql)
         {
@@ -50,9 +63,16 @@ pub(super) fn rename_literals(
         let mut altered = UserType::clone(original);
         if let TypeBody::Domain(domain) = &mut altered.body {
             let relation = create_value_relation(domain.base_type);
-            rename.update_expression(domain.default.as_mut(), None, Some(domain.base_type));
+            let scope = (domain.default_sql.as_deref()).map(RoutineScope::from_stored);
+            rename.update_expression(
+                domain.default.as_mut(),
+                &scope.unwrap_or_default(),
+                None,
+                Some(domain.base_type),
+            );
             for check in &mut domain.checks {
-                rename.update_expression(Some(&mut check.source), Some(&relation), None);
+                let scope = RoutineScope::from_stored(&check.sql);
+                rename.update_expression(Some(&mut check.source), &scope, Some(&relation), None);
             }
         }
         if altered != **original {
@@ -72,21 +92,35 @@ impl LabelRename<'_> {
             Some(ParsedObject::Table(original)) => {
                 let (mut table, relation) = (original.clone(), find_table()?);
                 table.iter_expressions_mut().for_each(|it| {
-                    self.update_expression(it.source.as_mut(), relation.as_deref(), None)
+                    self.update_expression(
+                        it.source.as_mut(),
+                        &RoutineScope::from_stored(&it.sql),
+                        relation.as_deref(),
+                        None,
+                    )
                 });
                 for column in &mut table.columns {
-                    self.update_expression(
-                        column.default.as_mut().and_then(|it| it.source.as_mut()),
-                        None,
-                        Some(column.data_type),
-                    );
+                    if let Some(default) = &mut column.default {
+                        let scope = RoutineScope::from_stored(&default.sql);
+                        self.update_expression(
+                            default.source.as_mut(),
+                            &scope,
+                            None,
+                            Some(column.data_type),
+                        );
+                    }
                 }
                 (table != original).then(|| table.render_statement(""))
             }
             Some(ParsedObject::Index(mut index)) if !index.is_legacy => {
                 let relation = find_table()?;
                 index.iter_expressions_mut().for_each(|it| {
-                    self.update_expression(it.source.as_mut(), relation.as_deref(), None)
+                    self.update_expression(
+                        it.source.as_mut(),
+                        &RoutineScope::from_stored(&it.sql),
+                        relation.as_deref(),
+                        None,
+                    )
                 });
                 Some(index.render_statement(""))
             }
@@ -103,11 +137,12 @@ impl LabelRename<'_> {
     fn update_expression(
         &self,
         source: Option<&mut String>,
+        scope: &RoutineScope,
         table: Option<&Relation>,
         target: Option<Type>,
     ) {
         self.update_source(source, |it| {
-            compile_table_expression(it, table, target, self.schema).err()
+            compile_in_scope(it, scope.clone(), table, target, self.schema).err()
         });
     }
 

@@ -185,6 +185,8 @@ impl Parser<'_> {
         let data_type = match &marker.type_name {
             Some(name) => decode_type(name)?,
             None if self.is_stored => type_name.resolve_legacy_type(),
+            // An earlier statement of the request may create the type.
+            None if self.is_syntax_check => type_name.resolve_type().unwrap_or(Type::Text),
             None => type_name.resolve_type()?,
         };
         let is_serial = !self.is_stored && type_name.find_serial_type().is_some();

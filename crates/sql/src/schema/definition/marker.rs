@@ -10,6 +10,7 @@ use serde::{Deserialize, Serialize};
 use super::{ColumnDomain, Identity, IndexOptions, KeyKind, Rename, Sequence};
 use crate::identifier::Identifier;
 use crate::procedural::{FunctionTrigger, StoredRoutine};
+use crate::schema::UsedColumn;
 
 pub(crate) const MARKER_PREFIX: &str = "/*tenure ";
 
@@ -30,6 +31,9 @@ pub(crate) struct Marker {
     /// After a view's name: the index of each column that has a domain, and that domain's bound qualifier.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub domain_columns: Vec<(usize, String)>,
+    /// After a temp view's name.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub used_columns: Vec<UsedColumn>,
     /// After a column's name: its PostgreSQL type.
     #[serde(rename = "type", skip_serializing_if = "Option::is_none")]
     pub type_name: Option<String>,

@@ -78,7 +78,7 @@ impl TypeName {
         }
     }
 
-    /// Returns the type of a new column. A name that PostgreSQL lacks has SQLite's meaning.
+    /// Returns the type of a new column. It also accepts the names of [`Type::from_sqlite_name`].
     pub fn resolve_type(&self) -> Result<Type, SqlError> {
         if let Some(data_type) = self.resolved_type.or_else(|| self.find_serial_type()) {
             return Ok(data_type);
@@ -97,10 +97,10 @@ impl TypeName {
         })?;
         match Type::from_name(&self.get_folded_name(), &modifiers) {
             Err(error) if error.state == SqlState::UNDEFINED_OBJECT => {
-                Ok(match self.resolve_legacy_type() {
-                    Type::LegacyNumeric => Type::NUMERIC,
-                    data_type => data_type,
-                })
+                match Type::from_sqlite_name(&self.get_folded_name()).ok_or(error)? {
+                    Type::LegacyNumeric => Ok(Type::NUMERIC),
+                    data_type => Ok(data_type),
+                }
             }
             // SQLite ignores the display width in `int(11)` and `float(10, 2)`, which PostgreSQL cannot parse.
             Err(error) if error.state == SqlState::SYNTAX_ERROR => {

@@ -9,6 +9,7 @@ use super::type_name::{decode_type, encode_type};
 use super::{Expression, Marker, Parser, join_names};
 use crate::identifier::Identifier;
 use crate::quoting::quote_name;
+use crate::schema::UsedColumn;
 use crate::types::{Type, format_bound_qualifier, parse_bound_qualifier};
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -23,6 +24,8 @@ pub(crate) struct ViewDefinition {
     /// The domain of each column that has one, by index.
     pub domain_oids: BTreeMap<usize, TypeOid>,
     pub query: Expression,
+    /// Only for a temp view.
+    pub used_columns: Vec<UsedColumn>,
     /// Of the translator that generated `query`. The first one, which was 0, did not record it.
     pub revision: u8,
 }
@@ -51,6 +54,7 @@ impl ViewDefinition {
             domain_oids: (marker.domain_columns.iter())
                 .filter_map(|(index, it)| Some((*index, parse_bound_qualifier(it)?)))
                 .collect(),
+            used_columns: marker.used_columns,
             revision: marker.revision.unwrap_or_default(),
             query: parser.take_expression(&[";"])?,
         })
@@ -68,6 +72,7 @@ impl ViewDefinition {
             domain_columns: (self.domain_oids.iter())
                 .map(|(index, it)| (*index, format_bound_qualifier(*it)))
                 .collect(),
+            used_columns: self.used_columns.clone(),
             revision: Some(self.revision).filter(|revision| *revision > 0),
             type_names: self.column_types.as_ref().map(encode_types),
             ..Marker::default()

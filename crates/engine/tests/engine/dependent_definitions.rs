@@ -1,0 +1,93 @@
+//! A trigger in SQLite's syntax, or another session's temp object, keeps its meaning through schema changes or fails.
+
+use tenure_protocol::SqlState;
+
+use crate::support::*;
+
+#[tokio::test]
+async fn trigger_keeps_its_labels_and_functions_when_it_is_translated_again() {
+    let [mut client] = Fixture::create(
+        "CREATE TYPE tier AS ENUM ('gold', 'iron');; CREATE TABLE t (n int);; CREATE TABLE log (tier tier, n int);;
+        CREATE FUNCTION get_code(bigint) RETURNS int LANGUAGE sql AS 'SELECT 1';;
+        CREATE TRIGGER g AFTER INSERT ON t BEGIN INSERT INTO log VALUES ('gold', get_code(new.n)); END;;
+        ALTER TYPE tier RENAME VALUE 'gold' TO 'best';; ALTER TYPE tier RENAME VALUE 'iron' TO 'gold';;
+        CREATE FUNCTION get_code(int) RETURNS int LANGUAGE sql AS 'SELECT 2';;
+        ALTER TABLE t ADD note text;; ALTER TABLE log ADD note text DEFAULT 'new'",
+    )
+    .await
+    .connect();
+    let rows = client
+        .query("INSERT INTO t VALUES (0);; SELECT concat(tier, n, note) FROM log")
+        .await;
+    assert_eq!(rows, ["best1new"]);
+    let rename = "ALTER FUNCTION get_code(bigint) RENAME TO get_old_code";
+    client
+        .expect_error(rename, SqlState::FEATURE_NOT_SUPPORTED)
+        .await;
+}
+
+const TEMP_OBJECTS: &str = "CREATE TABLE t (a int, b int, c int);; INSERT INTO t VALUES (1, 2, 3);; CREATE SEQUENCE s;;
+    CREATE TEMP VIEW v AS SELECT b FROM t;; CREATE TEMP TABLE u (n bigint DEFAULT nextval('s') + 1)";
+const READ: &str = "TABLE v";
+const WRITE: &str = "INSERT INTO u DEFAULT VALUES RETURNING n";
+
+#[tokio::test]
+async fn temp_object_keeps_its_result_or_fails_after_another_sessions_change() {
+    for (statement, change, is_outdated) in [
+        (READ, "ALTER TABLE t ALTER b TYPE numeric", true),
+        (
+            READ,
+            "ALTER TABLE t RENAME b TO old;; ALTER TABLE t RENAME a TO b",
+            true,
+        ),
+        (
+            READ,
+            "ALTER TABLE t RENAME b TO old;; ALTER TABLE t RENAME c TO b",
+            true,
+        ),
+        (READ, "ALTER TABLE t DROP b, ADD b int", true),
+        (
+            READ,
+            "ALTER TABLE t RENAME TO old;; CREATE TABLE t (a int, b int, c int)",
+            true,
+        ),
+        (READ, "ALTER TABLE t DROP a", false),
+        (
+            READ,
+            "ALTER TABLE t ADD d int, ALTER c TYPE text;; ALTER TABLE t RENAME a TO z;; VACUUM",
+            false,
+        ),
+        (WRITE, "ALTER SEQUENCE s INCREMENT 5", true),
+        (
+            WRITE,
+            "DROP SEQUENCE s;; CREATE SEQUENCE other START 70",
+            true,
+        ),
+        (WRITE, "ALTER SEQUENCE s RESTART", false),
+    ] {
+        let fixture = Fixture::create("").await;
+        let [mut client, mut other] = fixture.connect();
+        client.query(TEMP_OBJECTS).await;
+        assert_eq!(client.query(statement).await, ["2"]);
+        for sql in change.split(";;") {
+            other.query(sql).await;
+        }
+        let expected = match is_outdated {
+            true => Err(SqlState::OBJECT_NOT_IN_PREREQUISITE_STATE),
+            false => Ok(vec!["2".to_owned()]),
+        };
+        assert_eq!(
+            client.try_query(statement).await.map_err(|it| it.state),
+            expected,
+            "{change}"
+        );
+    }
+}
+
+#[tokio::test]
+async fn temp_objects_follow_their_own_sessions_changes() {
+    let [mut client] = Fixture::create("").await.connect();
+    client.query(TEMP_OBJECTS).await;
+    client.query("ALTER TABLE t RENAME b TO old;; ALTER TABLE t RENAME a TO b;; ALTER SEQUENCE s INCREMENT 5").await;
+    assert_eq!(client.query(&format!("{READ};; {WRITE}")).await, ["2", "2"]);
+}

@@ -1,0 +1,141 @@
+//! The schema as the statements that a script has so far will leave it.
+//!
+//! A script is translated before any of it runs, so [`Schema`] shows none of its edits. An action that started from
+//! a stored definition would undo an earlier action's edit, or create a dropped index or trigger again.
+
+use std::collections::{BTreeMap, HashSet};
+
+use tenure_protocol::SqlError;
+
+use crate::schema::definition::{IndexDefinition, TableDefinition};
+use crate::schema::{Namespace, ObjectKind, Relation, Schema, StoredObject};
+
+/// Whether it is a temp table, and its lowercase name.
+type TableKey = (bool, String);
+
+pub(super) struct PendingSchema<'a> {
+    stored: Schema<'a>,
+    tables: BTreeMap<TableKey, TableDefinition>,
+    indexes: BTreeMap<TableKey, Vec<IndexDefinition>>,
+    /// With lowercase names.
+    dropped_objects: HashSet<(Namespace, &'static str, String)>,
+}
+
+fn create_key(namespace: Namespace, table_name: &str) -> TableKey {
+    (
+        namespace == Namespace::Temp,
+        table_name.to_ascii_lowercase(),
+    )
+}
+
+impl<'a> PendingSchema<'a> {
+    pub fn new(stored: Schema<'a>) -> Self {
+        Self {
+            stored,
+            tables: BTreeMap::new(),
+            indexes: BTreeMap::new(),
+            dropped_objects: HashSet::new(),
+        }
+    }
+
+    pub fn set_table(&mut self, namespace: Namespace, table: &TableDefinition) {
+        self.tables
+            .insert(create_key(namespace, &table.name), table.clone());
+    }
+
+    pub fn set_indexes(&mut self, table: &StoredObject, indexes: &[IndexDefinition]) {
+        self.indexes
+            .insert(create_key(table.namespace, &table.name), indexes.to_vec());
+    }
+
+    pub fn set_dropped(&mut self, object: &StoredObject, is_dropped: bool) {
+        let key = (
+            object.namespace,
+            object.kind.get_name(),
+            object.name.to_ascii_lowercase(),
+        );
+        match is_dropped {
+            true => self.dropped_objects.insert(key),
+            false => self.dropped_objects.remove(&key),
+        };
+    }
+
+    pub fn has_dropped(&self, namespace: Namespace, kind: ObjectKind, name: &str) -> bool {
+        (self.dropped_objects).contains(&(namespace, kind.get_name(), name.to_ascii_lowercase()))
+    }
+
+    /// Returns whether `object` is dropped, by itself or with its relation.
+    pub fn is_dropped(&self, object: &StoredObject) -> bool {
+        self.has_dropped(object.namespace, object.kind, &object.name)
+            || [ObjectKind::Table, ObjectKind::View]
+                .into_iter()
+                .any(|kind| self.has_dropped(object.namespace, kind, &object.table_name))
+    }
+
+    pub fn remove_dropped(&self, mut objects: Vec<StoredObject>) -> Vec<StoredObject> {
+        objects.retain(|object| !self.is_dropped(object));
+        objects
+    }
+
+    /// Returns the remaining objects whose stored rows satisfy `condition`. Their `sql` lacks the script's edits.
+    pub fn list_objects(
+        &self,
+        condition: &str,
+        parameters: &[&str],
+    ) -> Result<Vec<StoredObject>, SqlError> {
+        Ok(self.remove_dropped(self.stored.list_objects(condition, parameters)?))
+    }
+
+    pub fn find_edited_table(&self, namespace: Namespace, name: &str) -> Option<&TableDefinition> {
+        self.tables.get(&create_key(namespace, name))
+    }
+
+    /// Returns `None` for a virtual table.
+    pub fn load_table(&self, table: &StoredObject) -> Result<Option<TableDefinition>, SqlError> {
+        match self.find_edited_table(table.namespace, &table.name) {
+            Some(definition) => Ok(Some(definition.clone())),
+            None => TableDefinition::parse_stored(&table.sql),
+        }
+    }
+
+    pub fn load_indexes(
+        &self,
+        namespace: Namespace,
+        table_name: &str,
+    ) -> Result<Vec<IndexDefinition>, SqlError> {
+        let mut indexes = match self.indexes.get(&create_key(namespace, table_name)) {
+            Some(indexes) => indexes.clone(),
+            None => {
+                let condition = "type = 'index' AND tbl_name = ?1 COLLATE NOCASE";
+                let objects = self
+                    .stored
+                    .list_objects_in(namespace, condition, &[table_name])?;
+                objects
+                    .iter()
+                    .map(|it| IndexDefinition::parse_stored(&it.sql))
+                    .collect::<Result<_, _>>()?
+            }
+        };
+        indexes.retain(|it| !self.has_dropped(namespace, ObjectKind::Index, &it.get_stored_name()));
+        Ok(indexes)
+    }
+
+    pub fn list_edited_relations(&self) -> Result<Vec<Relation>, SqlError> {
+        let mut relations = Vec::new();
+        for ((is_temp, name), table) in &self.tables {
+            let namespace = if *is_temp {
+                Namespace::Temp
+            } else {
+                Namespace::Main
+            };
+            if !self.has_dropped(namespace, ObjectKind::Table, name) {
+                relations.push(Relation::from_table(
+                    namespace,
+                    table,
+                    &self.load_indexes(namespace, name)?,
+                ));
+            }
+        }
+        Ok(relations)
+    }
+}

@@ -1,0 +1,86 @@
+//! Makes a schema change fail if it would give a name in a routine another object.
+
+use tenure_protocol::SqlError;
+
+use crate::cursor::Cursor;
+use crate::ddl::script::Script;
+use crate::lexer::Lexer;
+use crate::procedural::BindingCheck;
+use crate::procedural::calls::BINDING_FUNCTION;
+use crate::quoting::quote_string;
+
+/// Returns the lowercase text that a routine must contain for `sql` to affect its names, or `None` if that is impossible.
+/// Without this filter, restoring a dump would translate every routine for each statement.
+fn find_required_text(sql: &str) -> Option<String> {
+    let mut cursor = Cursor::new(sql);
+    let is_creation = cursor.accept("CREATE");
+    if !is_creation && !cursor.accept_any(&["ALTER", "DROP"]) {
+        return None;
+    }
+    while cursor.accept_any(&[
+        "OR REPLACE",
+        "UNLOGGED",
+        "TEMP",
+        "TEMPORARY",
+        "VIRTUAL",
+        "UNIQUE",
+        "CONSTRAINT",
+    ]) {}
+    if cursor.advance()?.is_any(&["INDEX", "TRIGGER", "DATABASE"]) {
+        return None;
+    } else if !is_creation {
+        return Some(String::new());
+    }
+    cursor.accept("IF NOT EXISTS");
+    let mut name = cursor.take_name().unwrap_or_default();
+    if cursor.accept(".") {
+        name = cursor.take_name().unwrap_or_default();
+    }
+    // A routine has a long name in full or truncated, and its quotes doubled.
+    let characters = name
+        .chars()
+        .take_while(|it| it.is_alphanumeric() || *it == '_');
+    Some(String::from_iter(characters.take(15)).to_ascii_lowercase())
+}
+
+/// `script` has all other statements of `sql`.
+pub(in crate::ddl) fn add_binding_check(
+    script: &mut Script<'_>,
+    sql: &str,
+) -> Result<(), SqlError> {
+    let Some(required_text) =
+        find_required_text(sql).filter(|_| !script.keeps_bindings && !script.is_empty())
+    else {
+        return Ok(());
+    };
+    let mut routines = Vec::new();
+    for routine in script.schema.list_all_routines()? {
+        let definition = &routine.definition;
+        let mut texts =
+            (definition.parameters.iter().flat_map(|it| &it.default)).chain([&definition.body]);
+        if definition.has_bound_text()
+            && !script.dropped_routines.contains(&routine.oid)
+            && script.replaced_routine != Some(routine.oid)
+            && texts.any(|text| text.to_ascii_lowercase().contains(&required_text))
+        {
+            let hashes = definition.hash_bindings(script.schema)?;
+            routines.push((routine.oid, hashes.into_iter().map(Result::ok).collect()));
+        }
+    }
+    if !routines.is_empty() {
+        let is_restricted_drop =
+            Cursor::new(sql).is_at("DROP") && !Lexer::new(sql).any(|it| it.matches_text("CASCADE"));
+        let check = serde_json::json!(BindingCheck {
+            is_restricted_drop,
+            routines
+        });
+        (script.final_statements).insert(
+            0,
+            format!(
+                "SELECT {BINDING_FUNCTION}({})",
+                quote_string(&check.to_string())
+            ),
+        );
+    }
+    Ok(())
+}
