@@ -17,6 +17,7 @@ use super::head_attempts::{
 };
 use super::nested::{NestedRunner, WritePermission, serve_query_calls};
 use super::observation::observe_statement;
+use super::outdated_definitions::{check_definitions, has_outdated_schema};
 use super::output::describe_plan;
 use super::placement::{QueryThread, choose_thread, is_streamed, start_on_worker};
 use super::portal::{
@@ -136,6 +137,9 @@ async fn run_attempt(
     execution: &Execution,
     first_part_size: usize,
 ) -> Result<StartedStatement, Stop> {
+    if has_outdated_schema(scope) {
+        Box::pin(check_definitions(scope, execution)).await?;
+    }
     let plan = prepare_plan(
         scope,
         &execution.sql,

@@ -48,6 +48,7 @@ mod moves;
 mod neighbours;
 mod nested_writes;
 mod optimistic;
+mod outdated_definitions;
 mod output_gate;
 mod page_snapshots;
 mod page_writes;

@@ -1,0 +1,92 @@
+//! Keeps a `REPEATABLE READ` transaction from writing by definitions that have been replaced since its snapshot.
+//!
+//! In PostgreSQL, definitions have no snapshot. Here a statement has those of its pages, which is consistent for a
+//! transaction that only reads. One that writes, with or after such a statement, gets `40001`.
+
+use tenure_protocol::statement::Execution;
+use tenure_protocol::{IsolationLevel, SqlError, SqlState};
+use tenure_sql::SearchPath;
+use tenure_sql::schema::{DefinitionSet, DefinitionUse};
+use tenure_transaction::{KeyRange, TreeId};
+
+use super::scope::TransactionScope;
+use super::statement::prepare_plan;
+use crate::connection::Connection;
+use crate::pages::Snapshot;
+
+/// No tree has this root. A read of it records that a query has used an outdated definition.
+const OUTDATED_DEFINITION_TREE: TreeId = TreeId(u32::MAX);
+
+/// Returns whether the transaction's next statement needs [`check_definitions`].
+pub fn has_outdated_schema(scope: &TransactionScope<'_>) -> bool {
+    let transaction = &*scope.transaction;
+    transaction.isolation == IsolationLevel::RepeatableRead
+        && !transaction.is_autocommit
+        && !transaction.is_read_only
+        && transaction.page_writes.is_none()
+        && (transaction.snapshot.as_ref()).is_some_and(|it| {
+            it.get_version().schema_lsn != scope.context.shared.store.get_head().schema_lsn
+        })
+}
+
+pub async fn check_definitions(
+    scope: &mut TransactionScope<'_>,
+    execution: &Execution,
+) -> Result<(), SqlError> {
+    let plan = prepare_plan(
+        scope,
+        &execution.sql,
+        &execution.parameter_types,
+        &execution.settings,
+    )
+    .await?;
+    let (is_definition, calls_routine) =
+        (plan.translation.is_definition, plan.has_nested_statements());
+    let may_write = is_definition || plan.needs_write_lock || plan.may_have_nested_write();
+    let table_use = plan.table_use.clone();
+    drop(plan);
+    let mut is_outdated =
+        (scope.transaction.read_set.iter()).any(|read| read.tree == OUTDATED_DEFINITION_TREE);
+    // A schema change is translated again at the head.
+    if !is_outdated && !is_definition {
+        let [old, new] = load_definitions(scope).await?;
+        let statement = DefinitionUse {
+            sql: &String::from_utf8_lossy(&execution.sql),
+            search_path: &SearchPath::from_settings(&execution.settings),
+            nested_names: &table_use.nested_names,
+            calls_routine,
+            may_write,
+        };
+        is_outdated = old.has_relevant_change(&new, &statement);
+    }
+    if is_outdated && may_write {
+        let message = "could not serialize access due to a concurrent schema change";
+        return Err(SqlError::new(SqlState::SERIALIZATION_FAILURE, message)
+            .with_hint("Retry the transaction."));
+    } else if is_outdated {
+        (scope.transaction.read_set).add_range(OUTDATED_DEFINITION_TREE, KeyRange::all());
+    }
+    Ok(())
+}
+
+/// Returns those of the transaction's snapshot, at which the session's connection is open, and those of the head.
+async fn load_definitions(
+    scope: &mut TransactionScope<'_>,
+) -> Result<[DefinitionSet; 2], SqlError> {
+    let context = scope.context;
+    let load = |connection: &mut Connection| {
+        connection.synchronize_schema()?;
+        DefinitionSet::load(connection.get_session_schema())
+    };
+    let old = scope.get_connection().run(&context.task, load).await?;
+    // A wait for a second connection could exhaust the pool.
+    scope.release_connection();
+    let head = Snapshot::open_at_head(&context.shared.store);
+    let mut connection = context
+        .take_connection(head.get_version().schema_lsn)
+        .await?;
+    connection.view.open_transaction_snapshot(&head, false);
+    let new = connection.run(&context.task, load).await;
+    context.shared.return_connection(connection);
+    Ok([old, new?])
+}

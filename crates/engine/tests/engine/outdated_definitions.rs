@@ -1,0 +1,77 @@
+//! A transaction with an older snapshot writes nothing by a definition that has been replaced.
+
+use crate::support::*;
+
+const SETUP: &str = "CREATE TABLE unrelated (n int);; CREATE TABLE log (n int);;
+    CREATE TABLE first AS SELECT 1 AS n;; CREATE TABLE second AS SELECT 2 AS n;;
+    CREATE VIEW inner_view AS TABLE first;; CREATE VIEW outer_view AS TABLE inner_view;;
+    CREATE FUNCTION get_inner() RETURNS int LANGUAGE sql AS 'SELECT 1';;
+    CREATE FUNCTION get_outer() RETURNS int LANGUAGE sql AS 'SELECT get_inner()';;
+    CREATE TABLE checked (n int CHECK (n = get_outer()));;
+    CREATE TYPE size AS ENUM ('a', 'b');; CREATE TABLE sizes AS SELECT 'a'::size AS s, 1 AS n";
+
+/// A query whose result is 1, and a change that makes it another.
+const CASES: [(&str, &str); 4] = [
+    (
+        "SELECT n FROM outer_view",
+        "CREATE OR REPLACE VIEW inner_view AS TABLE second",
+    ),
+    (
+        "SELECT get_outer()",
+        "CREATE OR REPLACE FUNCTION get_inner() RETURNS int LANGUAGE sql AS 'SELECT 2'",
+    ),
+    (
+        "SELECT n FROM first",
+        "ALTER TABLE first RENAME TO third;; ALTER TABLE second RENAME TO first",
+    ),
+    (
+        "SELECT n FROM sizes WHERE s = 'a'",
+        "ALTER TYPE size RENAME VALUE 'a' TO 'c';; ALTER TYPE size RENAME VALUE 'b' TO 'a'",
+    ),
+];
+
+async fn run_after_change(change: &str, statements: &str) -> Result<Vec<String>, String> {
+    let fixture = Fixture::create(SETUP).await;
+    let [mut client, mut other] = fixture.connect();
+    client.state.isolation.database = tenure_protocol::IsolationLevel::RepeatableRead;
+    client.query("BEGIN;; TABLE unrelated").await;
+    other.query(change).await;
+    let result = client.try_query(&format!("{statements};; COMMIT")).await;
+    result.map_err(|error| error.state.to_string())
+}
+
+#[tokio::test]
+async fn repeatable_read_reads_by_an_old_definition_but_does_not_write() {
+    let (conflict, one) = (Err("40001".to_owned()), Ok(vec!["1".to_owned()]));
+    for (query, change) in CASES {
+        let write = format!("INSERT INTO log {query} RETURNING n");
+        assert_eq!(run_after_change(change, &write).await, conflict, "{write}");
+        let later_write = format!("{query};; INSERT INTO log VALUES (1)");
+        assert_eq!(
+            run_after_change(change, &later_write).await,
+            conflict,
+            "{later_write}"
+        );
+        if !query.contains("get_outer") {
+            assert_eq!(
+                run_after_change("CREATE TABLE other (n int)", &write).await,
+                one,
+                "{write}"
+            );
+            assert_eq!(run_after_change(change, query).await, one, "{query}");
+        }
+        let unrelated_write = "INSERT INTO log VALUES (1) RETURNING n";
+        assert_eq!(
+            run_after_change(change, unrelated_write).await,
+            one,
+            "{change}"
+        );
+    }
+}
+
+#[tokio::test]
+async fn repeatable_read_stores_no_row_by_the_old_function_of_a_check() {
+    let change = "CREATE OR REPLACE FUNCTION get_inner() RETURNS int LANGUAGE sql AS 'SELECT 2'";
+    let result = run_after_change(change, "INSERT INTO checked VALUES (1)").await;
+    assert_eq!(result, Err("40001".to_owned()));
+}

@@ -1,0 +1,121 @@
+//! Decides whether a statement would have another meaning under a later schema.
+
+use std::collections::{BTreeSet, HashSet};
+
+use tenure_protocol::SqlError;
+
+use super::stored_catalog::{EntryKind, INTERNAL_NAME_PREFIX, ROW_TYPE_OFFSET};
+use super::{Schema, get_text, split_stored_name};
+use crate::procedural::calls::iter_routine_ids;
+use crate::search_path::SearchPath;
+use crate::types::iter_used_types;
+
+#[derive(PartialEq, Eq, Hash)]
+struct Definition {
+    /// The stored name by which a statement reaches it. For a trigger, that of its relation.
+    name: String,
+    /// The name that SQLite reports if a statement uses this view or trigger.
+    nested_name: Option<String>,
+    /// Tells apart two tables that have swapped their names.
+    root_page: i64,
+    type_oid: Option<u32>,
+    text: String,
+}
+
+/// The tables, views, triggers, types and routines of the main database.
+pub struct DefinitionSet(HashSet<Definition>);
+
+/// What a statement's plan shows of its dependencies.
+pub struct DefinitionUse<'a> {
+    pub sql: &'a str,
+    pub search_path: &'a SearchPath,
+    /// The views and triggers that it uses, directly or not.
+    pub nested_names: &'a BTreeSet<String>,
+    pub calls_routine: bool,
+    pub may_write: bool,
+}
+
+fn iter_words(text: &str) -> impl Iterator<Item = String> {
+    let words = text.split(|it: char| !it.is_alphanumeric() && it != '_');
+    words
+        .filter(|it| !it.is_empty())
+        .map(|it| super::truncate_name(it).to_ascii_lowercase())
+}
+
+impl DefinitionSet {
+    pub fn load(schema: Schema<'_>) -> Result<Self, SqlError> {
+        let sql = format!(
+            "SELECT tbl_name, name, rootpage, sql FROM main.sqlite_schema WHERE type <> 'index' AND name NOT GLOB '{INTERNAL_NAME_PREFIX}*'"
+        );
+        let mut definitions = HashSet::new();
+        for row in schema.query_rows(&sql, &[])? {
+            let root_page = row[2].to_exact_integer().unwrap_or_default();
+            definitions.insert(Definition {
+                name: get_text(&row[0]).to_owned(),
+                nested_name: (root_page == 0).then(|| get_text(&row[1]).to_owned()),
+                root_page,
+                type_oid: None,
+                text: get_text(&row[3]).to_owned(),
+            });
+        }
+        let kinds = [EntryKind::Type, EntryKind::Routine].map(EntryKind::get_name);
+        for entry in schema.list_entries("kind IN (?1, ?2)", &kinds)? {
+            definitions.insert(Definition {
+                // The input types follow the name of a routine.
+                name: entry
+                    .key
+                    .name
+                    .split('[')
+                    .next()
+                    .unwrap_or_default()
+                    .to_owned(),
+                nested_name: None,
+                root_page: 0,
+                type_oid: (entry.key.kind == EntryKind::Type)
+                    .then_some(entry.oid + ROW_TYPE_OFFSET),
+                text: entry.definition.unwrap_or_default(),
+            });
+        }
+        Ok(Self(definitions))
+    }
+
+    /// Returns whether `newer` adds, changes or lacks a definition that `statement` may use. A routine may use any.
+    pub fn has_relevant_change(&self, newer: &Self, statement: &DefinitionUse<'_>) -> bool {
+        let is_nested = |it: &&Definition| {
+            let mut names = statement.nested_names.iter();
+            (it.nested_name.as_ref())
+                .is_some_and(|name| names.any(|it| it.eq_ignore_ascii_case(name)))
+        };
+        let nested_texts = self.0.iter().filter(is_nested).map(|it| &*it.text);
+        let texts = nested_texts
+            .chain([statement.sql])
+            .chain(statement.search_path.iter_schemas());
+        let words: HashSet<_> = texts.flat_map(iter_words).collect();
+        let is_named = |it: &&Definition| {
+            let (schema_name, name) = split_stored_name(&it.name);
+            !name.is_empty()
+                && schema_name
+                    .into_iter()
+                    .chain([name])
+                    .flat_map(iter_words)
+                    .all(|word| words.contains(&word))
+        };
+        let used_types = self
+            .0
+            .iter()
+            .filter(is_named)
+            .flat_map(|it| iter_used_types(&it.text));
+        let type_oids: HashSet<_> = used_types.map(|it| it.0).collect();
+        // The plan does not show the calls in the checks of a table.
+        let has_call =
+            |it: &Definition| it.root_page != 0 && iter_routine_ids(&it.text).next().is_some();
+        let calls_routine = statement.calls_routine
+            || statement.may_write && self.0.iter().filter(is_named).any(has_call);
+        self.0.symmetric_difference(&newer.0).any(|it| {
+            calls_routine
+                || is_named(&it)
+                || is_nested(&it)
+                || it.type_oid.is_some_and(|oid| type_oids.contains(&oid))
+        })
+    }
+}
