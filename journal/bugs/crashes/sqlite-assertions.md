@@ -20,3 +20,6 @@
 **Cost.** One instruction for each statement that uses a sequence. The assertions make the engine's suite several times slower, and add instructions that one test counts, so they are a second run in CI.
 
 **Test.** `scripts/check-assertions`.
+
+`generated_triggers` in the suite `engine` mixes both kinds of trigger, routines, key actions, tables without rowids and conflict clauses. It checks the indexes and the keys after each statement.
+Its first runs found the `UPDATE OR REPLACE` that corrupted an index, in 1 of 250 schemas.

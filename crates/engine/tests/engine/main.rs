@@ -19,6 +19,7 @@ mod exclusion;
 mod foreign_key_locks;
 mod foreign_keys;
 mod functions;
+mod generated_triggers;
 mod handoff;
 mod index_changes;
 mod interleaving;
