@@ -18,6 +18,7 @@ mod plans;
 mod report;
 mod restrictions;
 mod statement;
+mod subtransactions;
 mod user_types;
 mod verdict;
 mod write_modes;

@@ -23,21 +23,31 @@ int tenure_begin_subtransaction(sqlite3 *db, Subtransaction *p){
   return isBuffered(db->aDb[0].pBt) ? sqlite3BtreeBeginStmt(db->aDb[0].pBt, db->nSavepoint) : SQLITE_OK;
 }
 
-static int endSavepoint(sqlite3 *db, int op, int iSavepoint){
+static int endTreeSavepoints(sqlite3 *db, int op, int iSavepoint){
   int rc = SQLITE_OK;
   for(int i=0; rc==SQLITE_OK && i<db->nDb; i++) rc = sqlite3BtreeSavepoint(db->aDb[i].pBt, op, iSavepoint);
-  return rc ? rc : sqlite3VtabSavepoint(db, op, iSavepoint);
+  return rc;
 }
 
-/* Returns SQLITE_ABORT if an error has rolled back SQLite's whole transaction. */
+/* Has the order and the error handling of the end of a statement's journal: a failed rollback ends SQLite's whole
+** transaction. Returns SQLITE_ABORT if an earlier error has done that. */
 int tenure_end_subtransaction(sqlite3 *db, const Subtransaction *p, _Bool isUndone, _Bool hasSchemaChange){
   int iSavepoint = p->nSavepoint + p->nStatement;
   if( db->autoCommit ) return SQLITE_ABORT;
-  int rc = isUndone ? endSavepoint(db, SAVEPOINT_ROLLBACK, iSavepoint) : SQLITE_OK;
-  if( rc==SQLITE_OK ) rc = endSavepoint(db, SAVEPOINT_RELEASE, iSavepoint);
+  int rc = isUndone ? endTreeSavepoints(db, SAVEPOINT_ROLLBACK, iSavepoint) : SQLITE_OK;
+  if( rc==SQLITE_OK ) rc = endTreeSavepoints(db, SAVEPOINT_RELEASE, iSavepoint);
+  /* A virtual table can write below, and each write opens as many savepoints as these counts say. */
   db->nSavepoint = p->nSavepoint;
   db->nStatement = p->nStatement;
+  if( rc==SQLITE_OK && isUndone ) rc = sqlite3VtabSavepoint(db, SAVEPOINT_ROLLBACK, iSavepoint);
   if( isUndone ) tenureUndoTrackedChanges(db, p->nTrackedChange);
+  if( rc ){
+    sqlite3RollbackAll(db, SQLITE_ABORT_ROLLBACK);
+    sqlite3CloseSavepoints(db);
+    db->autoCommit = 1;
+    return rc;
+  }
+  rc = sqlite3VtabSavepoint(db, SAVEPOINT_RELEASE, iSavepoint);
   if( isUndone && hasSchemaChange ){
     sqlite3ResetAllSchemasOfConnection(db);
     db->mDbFlags |= DBFLAG_SchemaChange;

@@ -125,6 +125,17 @@ impl Handle {
         (self.get_tree_hook()).with_access(|access| access.is_read_committed()) == Some(true)
     }
 
+    pub fn count_page_removals(&self) -> usize {
+        (self
+            .get_tree_hook()
+            .with_access(|access| access.count_page_removals()))
+        .unwrap_or(0)
+    }
+
+    pub fn truncate_page_removals(&self, row_count: usize) {
+        (self.get_tree_hook()).with_access(|access| access.truncate_page_removals(row_count));
+    }
+
     /// See [`TreeAccess::must_repeat_at_head`](super::TreeAccess::must_repeat_at_head).
     pub fn must_repeat_at_head(&self, error: &SqlError) -> bool {
         (self.get_tree_hook()).with_access(|access| access.must_repeat_at_head(error)) == Some(true)

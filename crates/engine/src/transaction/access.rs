@@ -639,6 +639,14 @@ impl TreeAccess for StatementAccess<'_> {
         self.outcome.borrow_mut().page_removals.push(row);
     }
 
+    fn count_page_removals(&self) -> usize {
+        self.outcome.borrow().page_removals.get_rows().len()
+    }
+
+    fn truncate_page_removals(&self, row_count: usize) {
+        self.outcome.borrow_mut().page_removals.truncate(row_count);
+    }
+
     fn checks_page_entries(&self) -> bool {
         let context = &self.task.context;
         context.locks.has_other_writer(self.session) || !context.row_trackers.is_empty()

@@ -190,6 +190,27 @@ async fn waiting_fetch_follows_buffered_and_page_writes_that_have_moved() {
     }
 }
 
+#[tokio::test(start_paused = true)]
+async fn fetch_ignores_page_writes_that_a_handler_has_undone() {
+    let block = "DO $$ BEGIN
+        UPDATE item SET id = 20 WHERE id = 2; DELETE FROM item WHERE id = 3; RAISE 'undo';
+    EXCEPTION WHEN raise_exception THEN END $$";
+    for table in ITEM_TABLES {
+        for (change, expected) in KEY_CHANGES {
+            let (_fixture, [mut client, mut other]) = open_item_cursor(table, "UPDATE").await;
+            other
+                .query(&format!(
+                    "BEGIN;; CREATE TABLE unrelated(x int);; {block};; {change}"
+                ))
+                .await;
+            let mut fetch = pin!(fetch_rows(&mut client, 9));
+            assert_blocked(fetch.as_mut()).await;
+            other.query("COMMIT").await;
+            assert_eq!(fetch.await, expected, "{table}: {change}");
+        }
+    }
+}
+
 #[tokio::test]
 async fn fetch_follows_cascades_and_updates_of_referenced_columns() {
     let setup = "CREATE TABLE parent(id INTEGER PRIMARY KEY, code int UNIQUE, peer int REFERENCES parent);;\

@@ -67,6 +67,7 @@ mod single_row_portals;
 mod snapshot_advances;
 mod step_effects;
 mod streaming;
+mod subtransactions;
 mod support;
 mod temp_triggers;
 mod transactions;

@@ -7,6 +7,7 @@
 //! - `definitions` runs schema changes, `steps` the writes in `WITH`, and `copy` the parts of a `COPY`.
 //! - `host` serves the interpreter, and `calls` the SQL functions that start it.
 //! - `snapshots` lets a statement see the commits since the start of its caller.
+//! - `subtransactions` undoes an exception block.
 //! - `triggers` fires, postpones or defers a trigger.
 
 mod admission;
@@ -16,6 +17,7 @@ mod definitions;
 mod host;
 mod snapshots;
 mod steps;
+mod subtransactions;
 mod triggers;
 
 use std::rc::Rc;

@@ -76,6 +76,14 @@ pub trait TreeAccess {
         false
     }
 
+    /// Counts the rows that [`Self::record_page_removal`] has kept.
+    fn count_page_removals(&self) -> usize {
+        0
+    }
+
+    /// Follows the rollback of the later removals.
+    fn truncate_page_removals(&self, _row_count: usize) {}
+
     /// Returns whether `error` may be due to a row that has changed since the snapshot. It must then end the attempt.
     fn must_repeat_at_head(&self, _error: &SqlError) -> bool {
         false
