@@ -18,6 +18,7 @@ pub struct PreparedSql<P> {
     /// `None` if the statement has no effect in Tenure.
     pub plan: Option<P>,
     pub statement: NestedStatement,
+    pub text: Rc<str>,
     pub schema_version: u64,
     pub search_path: SearchPath,
 }

@@ -6,7 +6,7 @@ use tenure_sql::procedural::RowSet;
 use tenure_sql::schema::Schema;
 use tenure_sql::{Environment, SearchPath, Translation, Value};
 
-use crate::RoutineCache;
+use crate::{CallingRoutine, RoutineCache};
 
 #[derive(Clone, Copy)]
 pub struct RunOptions {
@@ -22,6 +22,19 @@ pub struct StatementResult {
     pub rows: RowSet,
     /// The rows that a write has changed, or that a query has produced.
     pub row_count: u64,
+}
+
+pub struct FailedStatement {
+    pub error: SqlError,
+    /// What it has produced before `error`.
+    pub rows: RowSet,
+}
+
+impl From<SqlError> for FailedStatement {
+    fn from(error: SqlError) -> Self {
+        let rows = RowSet::default();
+        Self { error, rows }
+    }
 }
 
 /// Runs statements inside the client's statement.
@@ -55,7 +68,7 @@ pub trait Host {
         plan: &Self::Plan,
         parameters: &[Value<'_>],
         options: RunOptions,
-    ) -> Result<StatementResult, SqlError>;
+    ) -> Result<StatementResult, FailedStatement>;
 
     fn begin_subtransaction(&mut self) -> Result<Self::Subtransaction, SqlError>;
 
@@ -71,7 +84,13 @@ pub trait Host {
         error: SqlError,
     ) -> Result<SqlError, SqlError>;
 
-    fn replace_settings(&mut self, settings: Settings);
+    /// Only the interpreter changes the list.
+    fn get_calling_routines(&mut self) -> &mut Vec<CallingRoutine>;
+
+    /// `settings` apply until the matching [`Self::pop_settings`].
+    fn push_settings(&mut self, settings: Settings);
+
+    fn pop_settings(&mut self);
 
     fn send_notice(&mut self, level: NoticeLevel, notice: SqlError);
 }

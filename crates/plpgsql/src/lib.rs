@@ -12,6 +12,8 @@ mod parser;
 mod program;
 
 pub use cache::RoutineCache;
-pub use host::{Host, RunOptions, StatementResult};
-pub use interpreter::{TriggerEvent, call_routine, call_trigger, check_routine, run_block};
+pub use host::{FailedStatement, Host, RunOptions, StatementResult};
+pub use interpreter::{
+    CallingRoutine, TriggerEvent, call_routine, call_trigger, check_routine, run_block,
+};
 pub use parser::check_block_syntax;

@@ -7,7 +7,7 @@ use std::rc::Rc;
 use tenure_plpgsql::{RoutineCache, RunOptions, StatementResult};
 use tenure_protocol::SqlError;
 use tenure_protocol::statement::Execution;
-use tenure_sql::procedural::LoadedTrigger;
+use tenure_sql::procedural::{LoadedTrigger, RowSet};
 use tenure_sql::schema::{Namespace, Row, Schema};
 use tenure_sql::{SearchPath, Translation, Value};
 use tenure_transaction::TreeId;
@@ -185,7 +185,8 @@ impl Plan {
         } else {
             u64::MAX
         };
-        let run_statement = |statement: &mut Statement| {
+        let mut result = StatementResult::default();
+        let mut run_statement = |statement: &mut Statement| {
             for (index, value) in parameters
                 .iter()
                 .take(statement.get_parameter_count())
@@ -193,7 +194,6 @@ impl Plan {
             {
                 statement.bind_parameter(index, value)?;
             }
-            let mut result = StatementResult::default();
             while result.row_count < max_row_count && statement.step()? == StepResult::Row {
                 result.row_count += 1;
                 if options.keeps_rows && result.row_count <= options.max_row_count {
@@ -204,11 +204,19 @@ impl Plan {
                     result.rows.push_row(row, &SystemEnvironment)?;
                 }
             }
-            Ok(result)
+            Ok(())
         };
         let mut statement = statement.borrow_mut();
-        let result = run_statement(&mut statement);
+        let outcome = run_statement(&mut statement);
         statement.reset();
-        result
+        if outcome.is_err() && self.is_running.get() {
+            self.rows_before_error.set(std::mem::take(&mut result.rows));
+        }
+        outcome.map(|()| result)
+    }
+
+    /// Must follow a failure in [`Self::run_exclusively`].
+    pub fn take_rows_before_error(&self) -> RowSet {
+        self.rows_before_error.take()
     }
 }

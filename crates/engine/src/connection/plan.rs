@@ -11,6 +11,7 @@ use hashlink::linked_hash_map::RawEntryMut;
 use serde::{Deserialize, Serialize};
 use tenure_protocol::statement::{Column, TypeOid, checksum_names};
 use tenure_protocol::{SqlError, SqlState};
+use tenure_sql::procedural::RowSet;
 use tenure_sql::procedural::Step;
 use tenure_sql::schema::Schema;
 use tenure_sql::{ParameterSource, SearchPath, Translation, format_with_initial_rowid, oid};
@@ -61,6 +62,7 @@ pub struct Plan {
     pub placement: Cell<Placement>,
     shared_translation: OnceCell<Arc<Translation>>,
     pub(super) is_running: Cell<bool>,
+    pub(super) rows_before_error: Cell<RowSet>,
 }
 
 impl Plan {
@@ -159,6 +161,7 @@ impl Plan {
             placement: Cell::default(),
             shared_translation: OnceCell::new(),
             is_running: Cell::new(false),
+            rows_before_error: Cell::default(),
         })
     }
 

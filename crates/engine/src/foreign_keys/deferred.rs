@@ -128,6 +128,9 @@ pub struct DeferredChecks {
     pub copy_table: Option<String>,
     #[serde(skip)]
     charge: MemoryCharge,
+    /// Orders the events of different triggers. `None` until it is derived from the stored ones.
+    #[serde(skip)]
+    pub(super) next_event_number: Option<usize>,
 }
 
 /// A savepoint of [`DeferredChecks`].

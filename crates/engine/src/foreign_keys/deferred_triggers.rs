@@ -23,9 +23,26 @@ impl DeferredChecks {
         trigger: &KeyDescription<'_>,
         event: &Row,
     ) -> Result<(), SqlError> {
-        // The size so far orders the events of different triggers.
-        self.append_entry(trigger, &(self.get_size(), event))
-            .map(drop)
+        let number = match self.next_event_number {
+            Some(number) => number,
+            None => self.find_next_event_number()?,
+        };
+        self.next_event_number = Some(number + 1);
+        self.append_entry(trigger, &(number, event)).map(drop)
+    }
+
+    /// Includes the events that have fired, since a rollback to a savepoint makes them pending again.
+    fn find_next_event_number(&self) -> Result<usize, SqlError> {
+        let is_trigger = |it: &&KeyChanges| it.key.index == TRIGGER_INDEX && it.key.is_deferrable;
+        let mut next_number = 0;
+        for trigger in self.keys.values().filter(is_trigger) {
+            let mut rest = &trigger.changes[..];
+            while !rest.is_empty() {
+                crate::coroutine::record_instructions(1)?;
+                next_number = next_number.max(take_event::<(usize, Row)>(&mut rest)?.0 + 1);
+            }
+        }
+        Ok(next_number)
     }
 
     pub fn has_trigger_event(&self) -> bool {

@@ -2,7 +2,6 @@
 
 use std::rc::Rc;
 
-use tenure_plpgsql::Host;
 use tenure_protocol::SqlError;
 use tenure_protocol::statement::{Column, Execution};
 use tenure_sql::ParameterSource;

@@ -105,3 +105,39 @@ async fn batches_share_the_buffer_limit_of_one_statement() {
     }
     assert!(fixture.database.holds_write_lock(client.id));
 }
+
+#[tokio::test]
+async fn events_that_a_sqlite_trigger_causes_keep_their_operation() {
+    let setup = "CREATE TABLE source (id int);; CREATE TABLE target (id int);; INSERT INTO target VALUES (1), (2);;
+        CREATE TABLE log (entry text);;
+        CREATE FUNCTION log_event() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN
+            INSERT INTO log VALUES (concat_ws(' ', TG_LEVEL, TG_OP, OLD.id, NEW.id)); RETURN NULL;
+        END $$;;
+        CREATE TRIGGER log_row AFTER INSERT OR UPDATE OR DELETE ON target FOR EACH ROW EXECUTE FUNCTION log_event();;
+        CREATE TRIGGER log_statement AFTER INSERT OR UPDATE OR DELETE ON target EXECUTE FUNCTION log_event()";
+    for write in [
+        "DELETE FROM target WHERE id = NEW.id",
+        "UPDATE target SET id = -id WHERE id = NEW.id",
+        "INSERT INTO target VALUES (NEW.id)",
+    ] {
+        let mut logs = Vec::new();
+        for load in [
+            "INSERT INTO source VALUES (1), (2)",
+            "COPY source FROM STDIN 1 2",
+        ] {
+            let [mut client] = Fixture::create(setup).await.connect();
+            client
+                .query(&format!(
+                    "CREATE TRIGGER write_target AFTER INSERT ON source BEGIN {write}; END;; {load}"
+                ))
+                .await;
+            logs.push(
+                client
+                    .query("SELECT DISTINCT entry FROM log ORDER BY entry")
+                    .await,
+            );
+        }
+        assert_eq!(logs[0].len(), 3, "{write}: {logs:?}");
+        assert_eq!(logs[0], logs[1], "{write}");
+    }
+}

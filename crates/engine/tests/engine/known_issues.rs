@@ -24,14 +24,3 @@ async fn known_issue_array_keeps_the_domain_of_its_elements() {
     let query = "SELECT pg_typeof(ARRAY[1::amount])::text";
     assert_result("CREATE DOMAIN amount AS int", query, "amount[]").await;
 }
-
-#[tokio::test]
-#[should_panic(expected = "the result is false.")]
-async fn known_issue_pg_context_names_the_callers() {
-    let setup = "CREATE FUNCTION get_context(OUT context text) LANGUAGE plpgsql AS $$ BEGIN
-            GET DIAGNOSTICS context = PG_CONTEXT;
-        END $$;;
-        CREATE FUNCTION call_routine() RETURNS text LANGUAGE plpgsql AS $$ BEGIN RETURN get_context(); END $$";
-    let query = "SELECT (call_routine() LIKE '%call_routine%')::text";
-    assert_result(setup, query, "true").await;
-}

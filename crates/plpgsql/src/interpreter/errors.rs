@@ -168,15 +168,17 @@ impl<H: Host> Frame<'_, H> {
                 DiagnosticItem::RowCount => {
                     Datum::Value(Type::Int8, Value::Integer(self.row_count as i64))
                 }
-                DiagnosticItem::Context => {
-                    Datum::Value(Type::Text, self.describe_location().into())
-                }
+                DiagnosticItem::Context => Datum::Value(
+                    Type::Text,
+                    self.append_callers(self.describe_location())?.into(),
+                ),
                 DiagnosticItem::Stacked(field) => {
                     let error = self.get_caught_error("GET STACKED DIAGNOSTICS")?;
-                    Datum::Value(
-                        Type::Text,
-                        read_field(error.clone(), field).unwrap_or_default().into(),
-                    )
+                    let mut text = read_field(error.clone(), field).unwrap_or_default();
+                    if matches!(field, ErrorField::Context) {
+                        text = self.append_callers(text)?;
+                    }
+                    Datum::Value(Type::Text, text.into())
                 }
             };
             self.assign_target(target, datum)?;

@@ -1,5 +1,6 @@
 //! Runs a program. This module has the entry points, and each of the others one group of statements.
 
+mod context;
 mod control;
 mod cursors;
 mod errors;
@@ -17,6 +18,7 @@ use tenure_sql::procedural::{
 };
 use tenure_sql::{Environment, Value};
 
+pub use self::context::CallingRoutine;
 use self::cursors::OpenCursor;
 pub use self::triggers::{TriggerEvent, call_trigger};
 use self::variables::Slot;
@@ -200,7 +202,7 @@ impl<'a, H: Host> Frame<'a, H> {
             .iter()
             .map(|(name, value)| (&**name, &**value));
         let is_kept = |(name, _): &(&str, &str)| own_settings.clone().all(|it| it.0 != *name);
-        self.host.replace_settings(
+        self.host.push_settings(
             outer_settings
                 .iter()
                 .filter(is_kept)
@@ -208,35 +210,8 @@ impl<'a, H: Host> Frame<'a, H> {
                 .collect(),
         );
         let result = function(self);
-        self.host.replace_settings(outer_settings);
+        self.host.pop_settings();
         result
-    }
-
-    fn add_context(&mut self, mut error: SqlError) -> SqlError {
-        /// Unlimited recursion would otherwise add a line for each call.
-        const MAX_CONTEXT_SIZE: usize = 2048;
-        if !std::mem::replace(&mut self.has_added_context, true) {
-            error.context = Some(match error.context.take() {
-                Some(context) if context.len() > MAX_CONTEXT_SIZE => context,
-                Some(context) => format!("{context}\n{}", self.describe_location()).into(),
-                None => self.describe_location().into(),
-            });
-        }
-        error
-    }
-
-    fn describe_location(&self) -> String {
-        let signature = self.compiled.routine.format_signature(self.environment);
-        match (self.definition.language, self.location) {
-            (Language::Sql, (number, _)) => format!(
-                "SQL function \"{}\" statement {number}",
-                self.definition.name
-            ),
-            (Language::Plpgsql, (0, _)) => format!("PL/pgSQL function {signature}"),
-            (Language::Plpgsql, (line_number, name)) => {
-                format!("PL/pgSQL function {signature} line {line_number} at {name}")
-            }
-        }
     }
 }
 

@@ -16,7 +16,7 @@ use super::variables::Slot;
 use super::{Frame, Result, fail};
 use crate::cache::PreparedSql;
 use crate::program::{Program, Query, Scope, Sql, Target};
-use crate::{Host, RunOptions, StatementResult};
+use crate::{CallingRoutine, FailedStatement, Host, RunOptions, StatementResult};
 
 /// A trigger function needs one plan for each of its tables.
 const MAX_PLAN_COUNT_PER_TEXT: usize = 128;
@@ -28,7 +28,11 @@ pub(super) enum RowDemand {
     None,
     First(u64),
     All,
+    /// The statement is the `SELECT` of an expression.
+    Value,
 }
+
+type PreparedQuery<P> = (Rc<PreparedSql<P>>, Option<Vec<Slot>>);
 
 struct ProgramVariables<'a> {
     program: &'a Program,
@@ -80,6 +84,7 @@ fn prepare_text<H: Host>(
     Ok(Rc::new(PreparedSql {
         plan: translation.map(|it| host.prepare_plan(it)).transpose()?,
         statement,
+        text: text.into(),
         schema_version: host.get_schema_version(),
         search_path: host.get_search_path().clone(),
     }))
@@ -131,7 +136,7 @@ impl<H: Host> Frame<'_, H> {
         prepared: &PreparedSql<H::Plan>,
         arguments: Option<&[Slot]>,
         demand: RowDemand,
-    ) -> Result<StatementResult> {
+    ) -> std::result::Result<StatementResult, FailedStatement> {
         let NestedStatement {
             parameters,
             tag,
@@ -142,7 +147,8 @@ impl<H: Host> Frame<'_, H> {
         if *can_write && !is_volatile {
             let message = format!("{} is not allowed in a non-volatile function", tag.0);
             return Err(SqlError::new(SqlState::FEATURE_NOT_SUPPORTED, message)
-                .with_origin(ErrorOrigin::Program));
+                .with_origin(ErrorOrigin::Program)
+                .into());
         }
         let Some(plan) = &prepared.plan else {
             return Ok(StatementResult::default());
@@ -155,15 +161,22 @@ impl<H: Host> Frame<'_, H> {
             values.push(parameter.read_value(&slots[parameter.slot].datum, self.environment)?);
         }
         let options = RunOptions {
-            max_row_count: if let RowDemand::First(count) = demand {
-                count
-            } else {
-                u64::MAX
+            max_row_count: match demand {
+                RowDemand::First(count) => count,
+                RowDemand::Value => 2,
+                RowDemand::None | RowDemand::All => u64::MAX,
             },
             keeps_rows: !matches!(demand, RowDemand::None),
             uses_outer_snapshot: !is_volatile,
         };
-        self.host.run_plan(plan, &values, options)
+        self.host.get_calling_routines().push(CallingRoutine {
+            routine: self.compiled.routine.clone(),
+            location: self.location,
+            statement_text: (!matches!(demand, RowDemand::Value)).then(|| prepared.text.clone()),
+        });
+        let result = self.host.run_plan(plan, &values, options);
+        self.host.get_calling_routines().pop();
+        result
     }
 
     pub(super) fn run_query(
@@ -171,7 +184,14 @@ impl<H: Host> Frame<'_, H> {
         query: &Query,
         demand: RowDemand,
     ) -> Result<(Rc<PreparedSql<H::Plan>>, StatementResult)> {
-        let (prepared, arguments) = match query {
+        let (prepared, arguments) = self.prepare_query(query)?;
+        let result = self.run_prepared(&prepared, arguments.as_deref(), demand);
+        Ok((prepared, result.map_err(|it| it.error)?))
+    }
+
+    /// Runs all but the last statement of `query`. The arguments are those of `EXECUTE`.
+    fn prepare_query(&mut self, query: &Query) -> Result<PreparedQuery<H::Plan>> {
+        Ok(match query {
             Query::Static(sql) => (self.prepare_sql(sql)?, None),
             Query::Dynamic { text, arguments } => {
                 let Some(text) = self.evaluate_text(text)? else {
@@ -197,22 +217,34 @@ impl<H: Host> Frame<'_, H> {
                 let last_text = texts.pop().unwrap_or_default();
                 for text in texts {
                     let prepared = prepare_text(self.host, text, &arguments)?;
-                    self.run_prepared(&prepared, Some(&arguments.0), RowDemand::None)?;
+                    self.run_prepared(&prepared, Some(&arguments.0), RowDemand::None)
+                        .map_err(|it| it.error)?;
                 }
                 (
                     prepare_text(self.host, last_text, &arguments)?,
                     Some(arguments.0),
                 )
             }
-        };
-        let result = self.run_prepared(&prepared, arguments.as_deref(), demand)?;
-        Ok((prepared, result))
+        })
     }
 
     /// Returns all rows of `query`, which must have columns.
     pub(super) fn read_rows(&mut self, query: &Query) -> Result<(Arc<RowShape>, StatementResult)> {
-        let (prepared, result) = self.run_query(query, RowDemand::All)?;
-        match prepared.statement.result.fields.is_empty() {
+        let (shape, result) = self.try_read_rows(query)?;
+        Ok((shape, result.map_err(|it| it.error)?))
+    }
+
+    /// Like [`Self::read_rows`], with the rows that precede an error.
+    pub(super) fn try_read_rows(
+        &mut self,
+        query: &Query,
+    ) -> Result<(
+        Arc<RowShape>,
+        std::result::Result<StatementResult, FailedStatement>,
+    )> {
+        let (prepared, arguments) = self.prepare_query(query)?;
+        let result = self.run_prepared(&prepared, arguments.as_deref(), RowDemand::All);
+        match prepared.statement.result.fields.is_empty() && result.is_ok() {
             true => fail(
                 SqlState::INVALID_CURSOR_DEFINITION,
                 format!("cannot open {} query as cursor", prepared.statement.tag.0),
@@ -235,7 +267,9 @@ impl<H: Host> Frame<'_, H> {
                 format!("query returned {} columns", fields.len()),
             );
         };
-        let mut result = self.run_prepared(&prepared, None, RowDemand::First(2))?;
+        let mut result = self
+            .run_prepared(&prepared, None, RowDemand::Value)
+            .map_err(|it| it.error)?;
         if result.row_count > 1 {
             return fail(
                 SqlState::CARDINALITY_VIOLATION,

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use tenure_protocol::{SqlError, SqlState};
+use tenure_protocol::{ErrorOrigin, SqlError, SqlState};
 use tenure_sql::procedural::{Datum, Language, RoutineResult, RowShape};
 use tenure_sql::routines::{CastContext, find_cast};
 use tenure_sql::schema::Row;
@@ -98,7 +98,17 @@ impl<'a, H: Host> Frame<'a, H> {
     }
 
     pub(super) fn return_query(&mut self, query: &Query) -> Result<()> {
-        let (shape, mut result) = self.read_rows(query)?;
+        let (shape, result) = self.try_read_rows(query)?;
+        // A handler can catch the error, and the earlier rows then stay in the result.
+        let (mut rows, outcome) = match result {
+            Ok(result) => (result.rows, Ok(result.row_count)),
+            Err(failure)
+                if failure.rows.is_empty() || failure.error.get_origin() == ErrorOrigin::Tenure =>
+            {
+                return Err(failure.error);
+            }
+            Err(failure) => (failure.rows, Err(failure.error)),
+        };
         let result_shape = self.get_result_shape()?;
         let expected_types = result_shape.map_or_else(
             || vec![self.definition.result.get_type()],
@@ -108,17 +118,18 @@ impl<'a, H: Host> Frame<'a, H> {
             let message = "structure of query does not match function result type";
             return Err(SqlError::new(SqlState::DATATYPE_MISMATCH, message).with_detail(detail));
         }
-        self.row_count = result.row_count;
-        self.set_found(result.row_count > 0);
         (0..)
-            .map_while(|index| result.rows.take_row(index))
+            .map_while(|index| rows.take_row(index))
             .try_for_each(|row| {
                 self.add_result(create_datum(
                     result_shape.unwrap_or(&shape),
                     row,
                     result_shape.is_some(),
                 ))
-            })
+            })?;
+        self.row_count = outcome?;
+        self.set_found(self.row_count > 0);
+        Ok(())
     }
 
     /// Returns whether the columns of a SQL function's last query are the fields of its result.

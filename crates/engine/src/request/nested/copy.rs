@@ -4,7 +4,7 @@
 
 use std::rc::Rc;
 
-use tenure_plpgsql::{Host, RunOptions};
+use tenure_plpgsql::RunOptions;
 use tenure_protocol::ClusterVersion;
 use tenure_protocol::statement::Execution;
 use tenure_sql::procedural::{TriggerCall, TriggerOperation, TriggerTiming};

@@ -1,6 +1,8 @@
 //! Serves the interpreter.
 
-use tenure_plpgsql::{Host, RoutineCache, RunOptions, StatementResult};
+use tenure_plpgsql::{
+    CallingRoutine, FailedStatement, Host, RoutineCache, RunOptions, StatementResult,
+};
 use tenure_protocol::SqlError;
 use tenure_protocol::statement::{NoticeLevel, Settings};
 use tenure_sql::schema::Schema;
@@ -11,6 +13,14 @@ use super::{NestedRunner, Result};
 use crate::connection::NestedPlan;
 use crate::coroutine::run_undivided;
 use crate::sqlite::SystemEnvironment;
+
+impl NestedRunner<'_> {
+    pub fn replace_settings(&mut self, settings: Settings) {
+        self.connection
+            .set_search_path(SearchPath::from_settings(&settings));
+        self.context.task.environment.settings.replace(settings);
+    }
+}
 
 impl Host for NestedRunner<'_> {
     type Plan = NestedPlan;
@@ -49,13 +59,17 @@ impl Host for NestedRunner<'_> {
         plan: &NestedPlan,
         parameters: &[Value<'_>],
         options: RunOptions,
-    ) -> Result<StatementResult> {
+    ) -> std::result::Result<StatementResult, FailedStatement> {
         let plan = self.connection.choose_idle_copy(plan)?;
         self.read_only_depth += usize::from(options.uses_outer_snapshot);
         let result = plan.run_exclusively(|| self.run_nested(&plan, parameters, options));
         self.read_only_depth -= usize::from(options.uses_outer_snapshot);
         // A callback's own error takes the place of SQLite's.
-        self.context.task.failure.take_error().map_or(result, Err)
+        let result = self.context.task.failure.take_error().map_or(result, Err);
+        result.map_err(|error| FailedStatement {
+            error,
+            rows: plan.take_rows_before_error(),
+        })
     }
 
     fn begin_subtransaction(&mut self) -> Result<Subtransaction> {
@@ -74,10 +88,20 @@ impl Host for NestedRunner<'_> {
         subtransaction.roll_back(self, error)
     }
 
-    fn replace_settings(&mut self, settings: Settings) {
-        self.connection
-            .set_search_path(SearchPath::from_settings(&settings));
-        self.context.task.environment.settings.replace(settings);
+    fn get_calling_routines(&mut self) -> &mut Vec<CallingRoutine> {
+        &mut self.calling_routines
+    }
+
+    fn push_settings(&mut self, settings: Settings) {
+        let outer_settings = self.context.task.environment.settings.borrow().clone();
+        self.outer_settings.push(outer_settings);
+        self.replace_settings(settings);
+    }
+
+    fn pop_settings(&mut self) {
+        if let Some(settings) = self.outer_settings.pop() {
+            self.replace_settings(settings);
+        }
     }
 
     fn send_notice(&mut self, level: NoticeLevel, notice: SqlError) {

@@ -22,8 +22,8 @@ mod triggers;
 
 use std::rc::Rc;
 
-use tenure_plpgsql::{RunOptions, StatementResult};
-use tenure_protocol::statement::Execution;
+use tenure_plpgsql::{CallingRoutine, RunOptions, StatementResult};
+use tenure_protocol::statement::{Execution, Settings};
 use tenure_protocol::{Lsn, SqlError};
 use tenure_sql::procedural::RowSet;
 use tenure_sql::schema::Row;
@@ -66,6 +66,10 @@ pub struct NestedRunner<'a> {
     with_depth: usize,
     /// The running statements that are waiting for a function's result.
     callers: Vec<Rc<Plan>>,
+    /// The routines that are waiting for a statement, the innermost last.
+    calling_routines: Vec<CallingRoutine>,
+    /// The settings before each running routine with a `SET` clause. The first are the client's.
+    outer_settings: Vec<Settings>,
     /// How many of the running statements belong to a function that is not volatile.
     read_only_depth: usize,
     trigger_depth: usize,
@@ -99,6 +103,8 @@ impl<'a> NestedRunner<'a> {
             snapshots: SnapshotState::default(),
             with_depth: 0,
             callers: Vec::new(),
+            calling_routines: Vec::new(),
+            outer_settings: Vec::new(),
             read_only_depth: 0,
             trigger_depth: 0,
             trigger_row: Row::new(),

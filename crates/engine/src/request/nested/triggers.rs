@@ -2,7 +2,7 @@
 
 use std::borrow::Cow;
 
-use tenure_plpgsql::{Host, TriggerEvent, call_trigger};
+use tenure_plpgsql::{TriggerEvent, call_trigger};
 use tenure_protocol::statement::Settings;
 use tenure_sql::procedural::{
     LoadedTrigger, TriggerCall, TriggerOperation, TriggerOutcome, TriggerTiming,
@@ -67,8 +67,15 @@ impl NestedRunner<'_> {
             .connection
             .load_trigger(call.namespace, call.stored_name)?;
         let (definition, state) = (&trigger.definition, &mut self.statement.triggers);
-        let is_copy = (self.statement.plan.as_ref())
-            .is_some_and(|it| it.translation.parameter_source == ParameterSource::CopyRows);
+        // A trigger in SQLite's syntax and a conflict clause cause other events in the same program.
+        let is_copy = call.operation == TriggerOperation::Insert
+            && (self.statement.plan.as_ref())
+                .filter(|it| it.translation.parameter_source == ParameterSource::CopyRows)
+                .and_then(|it| it.translation.written_table.as_ref())
+                .is_some_and(|(namespace, name)| {
+                    *namespace == call.namespace
+                        && name.eq_ignore_ascii_case(&trigger.stored_table_name)
+                });
         state.has_after_event |= definition.timing == TriggerTiming::After;
         if is_copy && !definition.is_for_each_row {
             // `copy.rs` fires them once.
@@ -126,7 +133,7 @@ impl NestedRunner<'_> {
         })
     }
 
-    /// A `COMMIT` has no settings, so the event keeps those of its statement. If they change, the gateway
+    /// A `COMMIT` has no settings, so the event keeps those of the client's statement. If they change, the gateway
     /// sends `SET CONSTRAINTS` first.
     fn try_defer_event(&mut self, trigger: &LoadedTrigger, call: TriggerCall<'_>) -> Result<bool> {
         if !trigger.definition.is_deferrable {
@@ -138,16 +145,10 @@ impl NestedRunner<'_> {
                 return Ok(false);
             }
             let mut event = call.to_row();
-            event.push(Value::Blob(
-                self.context
-                    .task
-                    .environment
-                    .settings
-                    .borrow()
-                    .0
-                    .to_vec()
-                    .into(),
-            ));
+            let current_settings = self.context.task.environment.settings.borrow();
+            let settings = self.outer_settings.first().unwrap_or(&current_settings);
+            event.push(Value::Blob(settings.0.to_vec().into()));
+            drop(current_settings);
             checks
                 .record_trigger_event(&description, &event)
                 .map(|()| true)
