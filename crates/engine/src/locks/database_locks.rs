@@ -4,9 +4,11 @@ use std::cell::{Ref, RefCell};
 use std::rc::Rc;
 use std::sync::Arc;
 
+use rustc_hash::FxHashMap;
 use tenure_protocol::{Lsn, SessionId, SqlError};
 use tenure_transaction::{
-    CommitIndex, LockMode, LockPosition, LockRequest, LockTable, LockTarget, RowWrite,
+    CommitIndex, LockMode, LockPosition, LockRequest, LockTable, LockTarget, RowWrite, TableMode,
+    TreeId,
 };
 
 use super::state::LockState;
@@ -30,6 +32,9 @@ pub struct Locks {
     pub mark_lock: Rc<WriteLock>,
     pub predictions: RefCell<Predictions>,
     pub advisory_releases: RefCell<ReleaseHistory>,
+    /// For each table, the last commit of a transaction that kept writers from a row without writing it. Only a running
+    /// statement needs that, so no handoff moves it.
+    unwritten_lock_lsns: RefCell<FxHashMap<TreeId, Lsn>>,
     account: Arc<MemoryAccount>,
 }
 
@@ -56,6 +61,7 @@ impl Locks {
             mark_lock: Rc::default(),
             predictions: RefCell::default(),
             advisory_releases: RefCell::default(),
+            unwritten_lock_lsns: RefCell::default(),
             account: account.clone(),
         }
     }
@@ -251,7 +257,25 @@ impl Locks {
             (writes.binary_search_by_key(&(tree, key), |write| (write.tree, &write.key)))
                 .is_ok_and(|index| writes[index].new_record.is_some())
         };
+        let is_written = |tree, key| {
+            (writes.binary_search_by_key(&(tree, key), |write| (write.tree, &write.key))).is_ok()
+        };
         for lock in table.iter_transaction_locks(session) {
+            let guarded_table = match lock {
+                (
+                    LockTarget::Key(tree, key),
+                    LockMode::Share | LockMode::NoKeyExclusive | LockMode::Exclusive,
+                ) if !is_written(*tree, key) => Some(*tree),
+                (LockTarget::Table(tree), mode)
+                    if mode.conflicts_with(LockMode::Table(TableMode::RowExclusive)) =>
+                {
+                    Some(*tree)
+                }
+                _ => None,
+            };
+            if let Some(tree) = guarded_table {
+                self.unwritten_lock_lsns.borrow_mut().insert(tree, lsn);
+            }
             match lock {
                 (LockTarget::Key(tree, key), mode @ LockMode::KeyShare) => {
                     key_locks.push((*tree, key.clone(), mode))
@@ -270,6 +294,11 @@ impl Locks {
         if commits.get_size() > MAX_SMALL_COMMIT_INDEX_SIZE && !self.account.has_spare_memory() {
             commits.shrink_to(MAX_SMALL_COMMIT_INDEX_SIZE);
         }
+    }
+
+    /// Returns an LSN that includes what the earlier holders of locks on unchanged rows of `table` have committed.
+    pub fn find_unwritten_lock_lsn(&self, table: TreeId) -> Option<Lsn> {
+        self.unwritten_lock_lsns.borrow().get(&table).copied()
     }
 
     pub fn set_frozen(&self, is_frozen: bool) {

@@ -1,7 +1,7 @@
 //! What the routines of one step leave for its output and for its next attempt.
 
 use tenure_protocol::statement::{NoticeLevel, Output};
-use tenure_protocol::{SqlError, SqlState};
+use tenure_protocol::{Lsn, SqlError, SqlState};
 use tenure_sql::AdvisoryCall;
 
 /// No notice leaves before the statement's last attempt.
@@ -15,6 +15,8 @@ pub struct NestedRecord {
     pub advisory_results: Vec<(AdvisoryCall, i64, bool)>,
     /// The attempts that were repeated only for a newer snapshot.
     pub refresh_count: usize,
+    /// A routine's next snapshot must include this, because a write has taken over a lock from that commit.
+    pub required_lsn: Lsn,
     /// An earlier attempt has advanced to a snapshot at which it could not go on.
     pub keeps_snapshot: bool,
     /// The current attempt has called `pg_sleep`, or has waited in a loop on the clock.

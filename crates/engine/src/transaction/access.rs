@@ -228,6 +228,14 @@ impl<'a> StatementAccess<'a> {
             .check_memory(self.session)
             .map_err(|error| self.handle_memory_error(error))?;
         self.check_durability(tree.id, &key, mode);
+        if matches!(
+            mode,
+            LockMode::NoKeyExclusive | LockMode::Write | LockMode::Delete
+        ) && let Some(lsn) = locks.find_unwritten_lock_lsn(tree.table)
+        {
+            let required_lsn = &mut self.task.environment.nested.borrow_mut().required_lsn;
+            *required_lsn = lsn.max(*required_lsn);
+        }
         let mode = match mode {
             // A duplicate is none if a later commit has deleted it.
             LockMode::DuplicateCheck if self.options.can_refresh => LockMode::KeyShare,

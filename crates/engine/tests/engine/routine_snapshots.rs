@@ -237,3 +237,40 @@ async fn concurrent_routines_lose_no_write_across_snapshots_and_page_misses() {
     let sql = "SELECT sum(value) FROM t WHERE value = (SELECT count(*) FROM children WHERE parent_id = id);; PRAGMA integrity_check";
     assert_eq!(clients[0].query(sql).await, ["600", "ok"]);
 }
+
+/// The commit to `t` pins the snapshot of a statement that uses that table.
+#[tokio::test(start_paused = true)]
+async fn statement_after_a_write_sees_the_previous_holder_of_its_lock() {
+    let functions = "CREATE FUNCTION count_after_update() RETURNS bigint LANGUAGE plpgsql AS $$ BEGIN
+            UPDATE other SET result = 'closed' WHERE id = 1; RETURN (SELECT count(*) FROM t);
+        END $$;;
+        CREATE FUNCTION store_count() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN
+            UPDATE other SET result = (SELECT count(*) FROM t) WHERE id = 2; RETURN NULL;
+        END $$;;
+        CREATE TRIGGER store_count AFTER UPDATE ON other FOR EACH ROW WHEN (NEW.result = 'trigger') EXECUTE FUNCTION store_count()";
+    for lock in [
+        "SELECT 1 FROM other WHERE id = 1 FOR SHARE",
+        "SELECT 1 FROM other WHERE id = 1 FOR UPDATE",
+        "LOCK other IN SHARE MODE",
+    ] {
+        for sql in [
+            "SELECT count_after_update() FROM (SELECT pg_sleep(10) FROM t WHERE id = 1) AS sleeps",
+            "UPDATE other SET result = 'trigger' WHERE id = 1 AND (SELECT pg_sleep(10)::text FROM t WHERE id = 1) = '';; SELECT result FROM other WHERE id = 2",
+        ] {
+            let (_fixture, [mut client, mut holder]) =
+                connect_at(IsolationLevel::ReadCommitted).await;
+            client.query(functions).await;
+            let insert_rows = async {
+                tokio::time::sleep(Duration::from_secs(5)).await;
+                holder
+                    .query(&format!("BEGIN;; {lock};; {INSERT_ROWS};; COMMIT"))
+                    .await;
+            };
+            assert_eq!(
+                tokio::join!(client.query(sql), insert_rows).0,
+                ["101"],
+                "{lock}: {sql}"
+            );
+        }
+    }
+}

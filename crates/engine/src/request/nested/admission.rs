@@ -179,17 +179,28 @@ impl NestedRunner<'_> {
             && locks.get_position(context.session) != earlier_position
             && !self.try_advance_snapshot()?
         {
-            let refresh_count = &mut context.task.environment.nested.borrow_mut().refresh_count;
-            *refresh_count += 1;
-            self.prerequisite = Some(Prerequisite::Restart(
-                if *refresh_count < MAX_REFRESH_COUNT {
-                    Restart::Stale
-                } else {
-                    Restart::Exclusive
-                },
-            ));
+            self.repeat_at_newer_snapshot();
         }
         Ok(())
+    }
+
+    /// The attempt goes on, but does not count.
+    pub(super) fn repeat_at_newer_snapshot(&mut self) {
+        let refresh_count = &mut self
+            .context
+            .task
+            .environment
+            .nested
+            .borrow_mut()
+            .refresh_count;
+        *refresh_count += 1;
+        self.prerequisite = Some(Prerequisite::Restart(
+            if *refresh_count < MAX_REFRESH_COUNT {
+                Restart::Stale
+            } else {
+                Restart::Exclusive
+            },
+        ));
     }
 
     /// The lock is requested between two attempts, so the routine's statements see what its last holder committed.

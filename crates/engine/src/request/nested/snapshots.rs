@@ -94,6 +94,13 @@ impl NestedRunner<'_> {
             self.check_outer_snapshot(plan)?;
         } else if !self.try_advance_snapshot()? {
             self.snapshots.repetitions.get_or_insert_default();
+            let required_lsn = self.context.task.environment.nested.borrow().required_lsn;
+            if self.prerequisite.is_none()
+                && uses_table(plan)
+                && required_lsn > self.connection.view.get_lsn()
+            {
+                self.repeat_at_newer_snapshot();
+            }
         }
         self.detect_clock_loop(plan);
         self.check_polling(plan, parameters)
