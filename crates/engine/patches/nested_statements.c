@@ -97,15 +97,24 @@ static int tenureHasCompiledCall(Parse *pParse, const char *zName){
   return 0;
 }
 
+/* Returns whether pOp uses a virtual table that keeps its rows in ordinary ones. */
+static int hasShadowTables(const VdbeOp *pOp){
+  const sqlite3_module *pModule = pOp->p4type==P4_VTAB && pOp->p4.pVtab ? pOp->p4.pVtab->pMod->pModule : 0;
+  return pModule && pModule->iVersion>=3 && pModule->xShadowName;
+}
+
 /* Returns whether an INSERT must store each row of its compiled query before it computes the next, because a volatile
-** function sees the earlier rows. Neither those rows nor the writes of pTrigger may reach the query itself. */
+** function sees the earlier rows. Neither those rows nor the writes of pTrigger may reach the query itself. The
+** statement's snapshot hides them, except from a virtual table with shadow tables and in a trigger's program. */
 static int tenureMustInterleaveRows(Parse *pParse, Trigger *pTrigger, int hasLateCalls, int readsTarget){
   int hasCall = hasVolatileCall(pParse) || tenureHasCompiledCall(pParse, VOLATILE_CALL_NAME), readsAnyTable = 0;
+  int hasSnapshot = sqlite3IsToplevel(pParse);
   for(VdbeOp *pOp=pParse->pVdbe->aOp, *pEnd=pOp+pParse->pVdbe->nOp; pOp<pEnd; pOp++){
     readsAnyTable |= pOp->opcode==OP_OpenRead;
+    if( hasShadowTables(pOp) ) hasSnapshot = 0;
   }
   int hasTrigger = pTrigger && (pTrigger->pNext || !pTrigger->bReturning);
-  return hasCall && (hasLateCalls || !(readsTarget || (readsAnyTable && hasTrigger)));
+  return hasCall && (hasLateCalls || hasSnapshot || !(readsTarget || (readsAnyTable && hasTrigger)));
 }
 
 /* ---- Moving running statements to a newer snapshot ---- */
@@ -116,9 +125,8 @@ static int listProgramTrees(const VdbeOp *aOp, int nOp, void *pTrees){
   for(const VdbeOp *pOp=aOp; pOp<aOp+nOp; pOp++){
     if( (pOp->opcode==OP_OpenRead || pOp->opcode==OP_OpenWrite || pOp->opcode==OP_ReopenIdx) && pOp->p3==0 ){
       tenure_add_tree(pTrees, (Pgno)pOp->p2);
-    }else if( pOp->p4type==P4_VTAB && pOp->p4.pVtab ){
-      const sqlite3_module *pModule = pOp->p4.pVtab->pMod->pModule;
-      if( pModule->iVersion>=3 && pModule->xShadowName ) return 0;
+    }else if( hasShadowTables(pOp) ){
+      return 0;
     }
   }
   return 1;

@@ -1,0 +1,60 @@
+-- A call in the source of an INSERT sees the earlier rows, and the source does not.
+CREATE TABLE t (n int, source int);
+INSERT INTO t VALUES (1, NULL);
+CREATE FUNCTION take_number() RETURNS int LANGUAGE plpgsql AS $$ BEGIN RETURN (SELECT max(n) + 1 FROM t); END $$;
+CREATE FUNCTION has_room(int) RETURNS boolean LANGUAGE plpgsql AS $$ BEGIN RETURN (SELECT count(*) < 3 FROM t); END $$;
+ALTER TABLE t ALTER n SET DEFAULT take_number();
+BEGIN;
+SAVEPOINT s;
+INSERT INTO t VALUES (take_number(), (SELECT max(n) FROM t)), (take_number(), (SELECT count(*) + 10 FROM t)) RETURNING *;
+ROLLBACK TO s;
+INSERT INTO t VALUES (DEFAULT, (SELECT min(n) FROM t)), (DEFAULT, NULL) RETURNING *;
+ROLLBACK TO s;
+INSERT INTO t SELECT take_number(), n FROM t UNION ALL SELECT take_number(), n FROM t RETURNING *;
+ROLLBACK TO s;
+INSERT INTO t SELECT taken, t.n FROM t, generate_series(1, 2) s, LATERAL (SELECT take_number() + 0 * s + 0 * t.n AS taken) AS calls RETURNING *;
+ROLLBACK TO s;
+INSERT INTO t SELECT s + 1, s FROM generate_series(1, 4) s WHERE has_room(s) AND NOT EXISTS (SELECT 1 FROM t WHERE n = s + 1 OR n = s + 10) RETURNING *;
+ROLLBACK TO s;
+COMMIT;
+
+-- A call in the source of an INSERT sees the earlier rows, and the source does not.
+CREATE TABLE t (n int, source int);
+INSERT INTO t VALUES (1, NULL);
+CREATE FUNCTION take_number() RETURNS int LANGUAGE plpgsql AS $$ BEGIN RETURN (SELECT max(n) + 1 FROM t); END $$;
+CREATE FUNCTION has_room(int) RETURNS boolean LANGUAGE plpgsql AS $$ BEGIN RETURN (SELECT count(*) < 3 FROM t); END $$;
+ALTER TABLE t ALTER n SET DEFAULT take_number();
+BEGIN;
+CREATE TABLE other (n int);
+SAVEPOINT s;
+INSERT INTO t VALUES (take_number(), (SELECT max(n) FROM t)), (take_number(), (SELECT count(*) + 10 FROM t)) RETURNING *;
+ROLLBACK TO s;
+INSERT INTO t VALUES (DEFAULT, (SELECT min(n) FROM t)), (DEFAULT, NULL) RETURNING *;
+ROLLBACK TO s;
+INSERT INTO t SELECT take_number(), n FROM t UNION ALL SELECT take_number(), n FROM t RETURNING *;
+ROLLBACK TO s;
+INSERT INTO t SELECT taken, t.n FROM t, generate_series(1, 2) s, LATERAL (SELECT take_number() + 0 * s + 0 * t.n AS taken) AS calls RETURNING *;
+ROLLBACK TO s;
+INSERT INTO t SELECT s + 1, s FROM generate_series(1, 4) s WHERE has_room(s) AND NOT EXISTS (SELECT 1 FROM t WHERE n = s + 1 OR n = s + 10) RETURNING *;
+ROLLBACK TO s;
+COMMIT;
+
+-- A call in the source of an INSERT sees the earlier rows, and the source does not.
+CREATE TEMP TABLE t (n int, source int);
+INSERT INTO t VALUES (1, NULL);
+CREATE FUNCTION take_number() RETURNS int LANGUAGE plpgsql AS $$ BEGIN RETURN (SELECT max(n) + 1 FROM t); END $$;
+CREATE FUNCTION has_room(int) RETURNS boolean LANGUAGE plpgsql AS $$ BEGIN RETURN (SELECT count(*) < 3 FROM t); END $$;
+ALTER TABLE t ALTER n SET DEFAULT take_number();
+BEGIN;
+SAVEPOINT s;
+INSERT INTO t VALUES (take_number(), (SELECT max(n) FROM t)), (take_number(), (SELECT count(*) + 10 FROM t)) RETURNING *;
+ROLLBACK TO s;
+INSERT INTO t VALUES (DEFAULT, (SELECT min(n) FROM t)), (DEFAULT, NULL) RETURNING *;
+ROLLBACK TO s;
+INSERT INTO t SELECT take_number(), n FROM t UNION ALL SELECT take_number(), n FROM t RETURNING *;
+ROLLBACK TO s;
+INSERT INTO t SELECT taken, t.n FROM t, generate_series(1, 2) s, LATERAL (SELECT take_number() + 0 * s + 0 * t.n AS taken) AS calls RETURNING *;
+ROLLBACK TO s;
+INSERT INTO t SELECT s + 1, s FROM generate_series(1, 4) s WHERE has_room(s) AND NOT EXISTS (SELECT 1 FROM t WHERE n = s + 1 OR n = s + 10) RETURNING *;
+ROLLBACK TO s;
+COMMIT;
