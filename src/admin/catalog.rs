@@ -50,7 +50,8 @@ pub struct RestoreOptions {
     #[arg(long)]
     pub ignore_backup_nodes: bool,
     /// Declare that each acceptor has the disk that it last ran on, where the object store has no
-    /// record of that. If one was replaced, commits can be lost
+    /// record of that, and that all others are lost. If one was replaced, or a database lacks a
+    /// majority of its acceptors, commits can be lost
     #[arg(long)]
     // Controllers of the last release refuse an unknown field.
     #[serde(skip_serializing_if = "std::ops::Not::not")]

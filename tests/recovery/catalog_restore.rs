@@ -288,3 +288,24 @@ async fn restore_without_one_zone_keeps_a_member_of_each_log_there() {
     wait_until("acceptor-3 has joined", has_joined).await;
     running.assert_complete(&cluster).await;
 }
+
+#[tokio::test]
+async fn restore_refuses_to_omit_the_only_acceptor_that_has_a_commit() {
+    let cluster = start_cluster(&[]).await;
+    let mut ledger = Ledger::create(&cluster, "ledger").await;
+    create_backup(&cluster).await;
+    cluster.kill_node("acceptor-1").await;
+    ledger.assert_complete(&cluster).await;
+    for id in ["compute-small-1", "acceptor-2", "acceptor-3"] {
+        cluster.kill_node(id).await;
+    }
+    cluster.wipe_node("acceptor-2");
+    wipe_nodes(&cluster, "controller").await;
+    for id in ["compute-small-1", "acceptor-1", "acceptor-2"] {
+        cluster.start_node(id);
+    }
+    expect_restore_failure_with(&cluster, "acceptor-1,acceptor-2", MINORITY_ERROR).await;
+    cluster.start_node("acceptor-3");
+    restore_backup(&cluster, ACCEPTORS).await;
+    ledger.assert_complete(&cluster).await;
+}

@@ -10,6 +10,7 @@ use serde_json::Value;
 use crate::operator::*;
 use crate::support::TestCluster;
 
+pub const MINORITY_ERROR: &str = "lack a majority of their acceptors";
 pub const ACCEPTORS: &str = "acceptor-1,acceptor-2,acceptor-3";
 
 pub fn get_backup_path(cluster: &TestCluster) -> String {
@@ -23,6 +24,10 @@ pub async fn create_backup(cluster: &TestCluster) {
 
 pub async fn restore_backup(cluster: &TestCluster, acceptors: &str) -> Value {
     restore_with_flags(cluster, &["--acceptors", acceptors]).await
+}
+
+pub async fn restore_with_trusted_disks(cluster: &TestCluster, acceptors: &str) -> Value {
+    restore_with_flags(cluster, &["--acceptors", acceptors, "--trust-disks"]).await
 }
 
 pub async fn restore_with_flags(cluster: &TestCluster, flags: &[&str]) -> Value {

@@ -195,8 +195,7 @@ async fn restore_ignores_the_discarded_records_that_only_a_page_server_disproves
 }
 
 #[tokio::test]
-#[should_panic(expected = "left: {1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 10")]
-async fn known_issue_restore_ignores_the_discarded_records_of_an_unrecorded_election() {
+async fn restore_refuses_a_sole_survivor_that_may_have_discarded_records() {
     assert_discarded_records_are_ignored(NextTerm::Unrecorded).await;
 }
 
@@ -279,8 +278,12 @@ async fn assert_discarded_records_are_ignored(next_term: NextTerm) {
     for id in [&["compute-small-1", "acceptor-1"], &lost_ids[..]].concat() {
         cluster.start_node(id);
     }
-    restore_backup(&cluster, ACCEPTORS).await;
-    assert_complete_across_stop(&cluster, &mut ledger).await;
+    expect_restore_failure(&cluster, MINORITY_ERROR).await;
+    // Without any evidence of the next term, only that refusal is possible.
+    if next_term != NextTerm::Unrecorded {
+        restore_with_trusted_disks(&cluster, ACCEPTORS).await;
+        assert_complete_across_stop(&cluster, &mut ledger).await;
+    }
 }
 
 /// An acceptor that answers the leader may still be cut off from the new writer.

@@ -270,13 +270,15 @@ async fn restore_refuses_a_replaced_disk_after_the_store_has_lost_its_records() 
 }
 
 #[tokio::test]
-async fn restore_with_every_acceptor_needs_no_records_and_survives_a_replaced_disk() {
+async fn restore_with_every_acceptor_reports_lost_records_and_survives_a_replaced_disk() {
     let cluster = start_cluster(&[]).await;
     let mut ledger = lose_catalog_after_disk_swap(&cluster).await;
     fs::remove_dir_all(get_store_path(&cluster).join("acceptors")).unwrap();
     swap_disks(&cluster).await;
     cluster.start_node("acceptor-2");
-    restore_backup(&cluster, ACCEPTORS).await;
+    // Nothing else tells this from the loss of an acceptor that the backup lacks.
+    expect_restore_failure(&cluster, UNRECORDED_ERROR).await;
+    restore_with_trusted_disks(&cluster, ACCEPTORS).await;
     ledger.assert_complete(&cluster).await;
 }
 

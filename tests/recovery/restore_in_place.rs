@@ -399,7 +399,8 @@ async fn login_that_times_out_names_the_restore() {
 
 #[tokio::test]
 async fn deletion_waits_for_the_commits_that_only_acceptors_have() {
-    let cluster = start_cluster(&[]).await;
+    // The second compute node gets the writer that cannot start.
+    let cluster = TestCluster::start(&["--no-restart", "--compute", "small=2"]).await;
     let (_, _, mut ledger) = create_history(&cluster).await;
     wait_until("the sessions have ended", async || {
         cluster.get_database("shop").await["session_count"] == 0

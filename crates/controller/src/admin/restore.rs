@@ -13,7 +13,7 @@ use futures::StreamExt;
 use serde::Deserialize;
 use serde_json::{Value, json};
 use tenure_protocol::messages::controller::Registration;
-use tenure_protocol::{Build, ClusterVersion, Epoch, NodeId, Peer, Revision, Role};
+use tenure_protocol::{Build, ClusterVersion, DatabaseId, Epoch, NodeId, Peer, Revision, Role};
 use tokio::task::block_in_place;
 use tokio::time::{Instant, timeout_at};
 
@@ -23,7 +23,9 @@ use super::error::build_body_size_error;
 use super::{ApiError, ApiResult, parse_body};
 use crate::catalog::{Catalog, CatalogError, Command, RestoreStep, RestoredDatabase};
 use crate::driver::{Controller, InventoryError, StoreEndpoint};
-use crate::planner::{DamagedDatabase, Restoration, place_restored_databases, plan_restoration};
+use crate::planner::{
+    DamagedDatabase, Inventory, Restoration, place_restored_databases, plan_restoration,
+};
 use crate::requests::RequestError;
 
 /// A step ends at this many databases, or at one that refers to objects of another.
@@ -229,6 +231,7 @@ async fn prepare_restore(
         // A late process may have the disk that is missing.
         controller.check_no_late_acceptor(&fenced_acceptors)?;
         controller.check_disks_are_recorded(&inventory, &backup, &databases)?;
+        check_majorities(&inventory, &backup, &databases)?;
     }
     (controller.fence_object_store(&store, &inventory, &databases)).await?;
     (controller.truncate_logs(epoch, &inventory, &databases)).await?;
@@ -319,6 +322,30 @@ fn build_acceptor_registration(peer: Peer, version: ClusterVersion) -> Registrat
         previous_store_locations: Vec::new(),
         build: Build::create_unknown(version),
     }
+}
+
+/// A restore without any surviving log is exempt: it is known to give each database's last upload.
+fn check_majorities(
+    inventory: &Inventory,
+    backup: &Catalog,
+    databases: &[RestoredDatabase],
+) -> ApiResult<()> {
+    let has_log = |id: &DatabaseId| {
+        (inventory.list_logs(*id).iter()).any(|(acceptor, _)| inventory.has_complete_disk(acceptor))
+    };
+    let uncertain = (databases.iter()).filter(|it| inventory.lacks_majority(backup, it));
+    let names = Vec::from_iter(uncertain.map(|it| it.definition.name.as_str()));
+    if names.is_empty() || !inventory.logs.keys().any(has_log) {
+        return Ok(());
+    }
+    tracing::error!(?names, "databases lack a majority of their acceptors");
+    Err(ApiError::unavailable(format!(
+        "databases that lack a majority of their acceptors: {}, such as {}. They can lose their newest \
+         commits, and get transactions that had failed. Start each acceptor that still exists on the \
+         disk that it last ran on, or accept that with --trust-disks. The leader's log lists all",
+        names.len(),
+        names[..names.len().min(MAX_REPORTED_DAMAGE_COUNT)].join(", "),
+    )))
 }
 
 fn report_damage(databases: &[DamagedDatabase], may_skip: bool) -> ApiResult<()> {

@@ -139,7 +139,11 @@ impl Controller {
             let records = catalog.get_acceptor_records();
             ids.retain(|id| inventory.has_complete_disk(id) && records.get_disk_id(id).is_none());
         });
-        match ids.is_empty() || !inventory.has_lost_acceptor(backup, databases) {
+        // The lost records may have been the only trace of a further acceptor.
+        let has_lost_record =
+            (ids.iter()).any(|id| backup.get_acceptor_records().get_disk_id(id).is_some());
+        match ids.is_empty() || !(has_lost_record || inventory.has_lost_acceptor(backup, databases))
+        {
             true => Ok(()),
             false => Err(InventoryError::UnrecordedDisks(
                 ids.iter().map(ToString::to_string).collect(),

@@ -73,7 +73,7 @@ pub(crate) enum InventoryError {
     )]
     ReplacedAcceptor(Peer, SmolStr),
     #[error(
-        "an acceptor is missing or empty, and the object store has no record of the disk of {}. \
+        "an acceptor may be missing or empty, and the object store has no record of the disk of {}. \
          A disk that had been replaced would now lose commits. Start each acceptor \
          that still exists on the disk that it last ran on, and repeat the restore with --trust-disks",
         .0.join(", ")

@@ -118,6 +118,28 @@ impl Inventory {
             || databases.iter().any(lacks_copy)
     }
 
+    /// Returns whether a majority of the acceptors of `database` may be missing or empty. They may have
+    /// made commits, or discarded records, of which no other disk knows.
+    pub fn lacks_majority(&self, backup: &Catalog, database: &RestoredDatabase) -> bool {
+        let acceptor_count = database.definition.acceptor_count;
+        let mut logs = self.list_logs(database.id);
+        logs.retain(|(acceptor, _)| self.has_complete_disk(acceptor));
+        if database.log.is_deleted() || logs.len() >= acceptor_count.div_ceil(2) {
+            return false;
+        }
+        let mut lost_ids = match backup.get_database(database.id) {
+            Some(entry) => BTreeSet::from_iter(entry.iter_acceptors()),
+            None => (backup.get_nodes().iter_role(Role::Acceptor))
+                .map(NodeEntry::get_id)
+                .chain(self.disks.keys())
+                .collect(),
+        };
+        lost_ids.retain(|id| !self.has_complete_disk(id));
+        // Until its first writer, only the acceptors that have restarted know a log.
+        lost_ids.len() > acceptor_count / 2
+            || logs.iter().any(|(_, log)| log.position.term > Term::ZERO)
+    }
+
     /// Fails if a restore test has extended or deleted a database that has no log to show that.
     fn check_restore_test_changes(
         &self,
