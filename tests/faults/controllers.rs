@@ -11,7 +11,7 @@ use crate::promises::Faults;
 use crate::quiet_database::QuietDatabase;
 use crate::restarts::LONG_PAUSE;
 use crate::run::Run;
-use crate::support::wait_until;
+use crate::support::{wait_for_value, wait_until};
 
 async fn lose_every_controller(fault: Fault) {
     let cluster = FaultCluster::start(&[]).await;
@@ -180,4 +180,24 @@ async fn new_leader_resumes_the_replacement_of_an_acceptor() {
 
     cluster.kill_nodes(&acceptors[..2]).await;
     run.check_promises(&Faults::default()).await;
+}
+
+#[tokio::test]
+async fn controllers_with_slow_disks_elect_a_leader() {
+    let cluster = FaultCluster::start(&[]).await;
+    let quiet = QuietDatabase::create(&cluster, "quiet").await;
+    // Without a backoff, an election can still succeed by chance.
+    for _ in 0..3 {
+        let leader = cluster.find_leader().await;
+        let slow_syncs = cluster.arm_failpoint("slow-raft-sync");
+        cluster.pause_node(&leader);
+        tokio::time::sleep(std::time::Duration::from_millis(1500)).await;
+        cluster.resume_node(&leader);
+        let client = wait_for_value("the database wakes", async || {
+            cluster.try_connect(&quiet.database, 0).await.ok()
+        });
+        quiet.check_and_insert(&client.await).await;
+        drop(slow_syncs);
+        quiet.wait_for_state("stopped").await;
+    }
 }

@@ -338,3 +338,22 @@ async fn leader_that_accepts_no_connection_passes_leadership_on() {
     quiet.wake_and_stop().await;
     assert_ne!(cluster.find_leader().await, leader[0]);
 }
+
+#[tokio::test]
+async fn leader_that_is_far_from_its_majority_fails_a_silent_writer_over() {
+    let (cluster, proxies) = FaultCluster::start_behind_proxies().await;
+    let quiet = QuietDatabase::create(&cluster, "quiet").await;
+    let _session = quiet.connect().await;
+    let writer_node = cluster.get_writer_node("quiet").await;
+    let ids = cluster.list_node_ids("controller");
+    proxies.impair_links(&ids, &ids, Delay(Duration::from_millis(360)));
+    let mut others = Vec::from_iter(cluster.manifest.nodes.iter().map(|node| node.id.clone()));
+    others.retain(|id| *id != writer_node);
+    proxies.impair_links(&others, &[&writer_node], Cut);
+    proxies.impair_links(&[&writer_node], &others, Cut);
+    cluster.wait_for_node_state(&writer_node, "down").await;
+    let client = wait_for_value("the writer has failed over", async || {
+        cluster.try_connect(&quiet.database, 0).await.ok()
+    });
+    quiet.check_and_insert(&client.await).await;
+}

@@ -18,8 +18,9 @@ pub async fn supervise_rejoin(node: &Node, replica: &Replica<Catalog>) -> Infall
                 .to_owned()
         }
         peers if peers.is_empty() => "waiting for a leader to send the catalog".to_owned(),
-        peers if has_torn_tail => format!(
-            "waiting for the controller at {peers}, because this disk's last write is torn or damaged"
+        peers if has_torn_tail && replica.has_log() => format!(
+            "waiting for the controller at {peers}, because this disk has not caught up since it \
+             was empty, or its last write is torn or damaged"
         ),
         peers if replica.has_log() => format!(
             "waiting for the controller at {peers}; if it cannot return and this disk is current, \

@@ -25,3 +25,13 @@ pub async fn wait_at_failpoint(name: &str) {
 /// Does nothing in this build.
 #[cfg(not(debug_assertions))]
 pub async fn wait_at_failpoint(_name: &str) {}
+
+/// Blocks the thread for `delay` while a test has armed the failpoint `name`, which it does not consume.
+pub fn delay_at_failpoint(name: &str, delay: std::time::Duration) {
+    if cfg!(debug_assertions)
+        && let Some(directory) = std::env::var_os("TENURE_FAILPOINT_DIR")
+        && std::path::Path::new(&directory).join(name).exists()
+    {
+        std::thread::sleep(delay);
+    }
+}

@@ -27,7 +27,7 @@ pub use build::get_build;
 pub use clock::get_unix_time_us;
 pub use controller_client::{ATTEMPT_TIMEOUT, ControllerClient};
 pub use durable_file::{remove_file_durably, replace_file, sync_parent_directory};
-pub use failpoint::wait_at_failpoint;
+pub use failpoint::{delay_at_failpoint, wait_at_failpoint};
 pub use failures::FailureTracker;
 pub use http_server::{get_max_http_connection_count, serve_http};
 pub use memory::MemoryOptions;

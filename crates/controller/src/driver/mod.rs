@@ -59,8 +59,6 @@ use reconciler::WorkQueue;
 use state_machine::Proposal;
 pub(crate) use usage::LoadSample;
 
-/// A leader whose last acknowledged heartbeat is older than this may have been replaced.
-const QUORUM_TIMEOUT: Duration = Duration::from_millis(500);
 /// The pause before the leader's own work is repeated after Raft has refused it.
 const PROPOSAL_RETRY_DELAY: Duration = Duration::from_millis(50);
 /// A scan of this many entries takes under a millisecond.
@@ -249,8 +247,7 @@ impl Controller {
     }
 
     pub fn has_quorum(&self) -> bool {
-        let confirmation_time = self.replica.get_quorum_confirmation_time();
-        confirmation_time.is_some_and(|time| time.elapsed() < QUORUM_TIMEOUT)
+        self.replica.has_quorum()
     }
 
     pub fn read_failure_detector<T>(&self, reader: impl FnOnce(&FailureDetector) -> T) -> T {

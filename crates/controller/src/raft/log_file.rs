@@ -176,6 +176,7 @@ impl LogWriter {
             self.file.write_all_at(&vec![0; GROWTH_SIZE], end_offset)?;
             self.allocated_size = end_offset + GROWTH_SIZE as u64;
         }
+        tenure_node::delay_at_failpoint("slow-raft-sync", std::time::Duration::from_millis(1200));
         self.file.sync_data()
     }
 }

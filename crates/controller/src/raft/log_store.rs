@@ -9,10 +9,12 @@ use std::sync::{Arc, Mutex, MutexGuard};
 use openraft::storage::{IOFlushed, LogState, RaftLogReader, RaftLogStorage};
 use openraft::type_config::TypeConfigExt;
 use openraft::{EntryPayload, Membership, OptionalSend};
-use tokio::sync::mpsc;
+use tokio::sync::{mpsc, watch};
+use tokio::time::Instant;
 
 use super::log_file::{Change, Log, WriteRequest};
 use super::restart::MemberState;
+use super::timeouts::VoteWrite;
 use super::types::{EncodedCommand, Entry, LogId, Types, Vote};
 
 /// A replication message stops growing at this many bytes of commands.
@@ -90,6 +92,7 @@ impl RaftLogReader<Types> for LogReader {
 #[derive(Clone)]
 pub struct LogStore {
     pub reader: LogReader,
+    pub last_vote_write: watch::Sender<VoteWrite>,
     writer: mpsc::Sender<WriteRequest>,
 }
 
@@ -97,6 +100,7 @@ impl LogStore {
     pub fn new(log: Log, writer: mpsc::Sender<WriteRequest>) -> Self {
         Self {
             reader: LogReader(Arc::new(Mutex::new(log))),
+            last_vote_write: watch::Sender::default(),
             writer,
         }
     }
@@ -161,7 +165,17 @@ impl RaftLogStorage<Types> for LogStore {
     }
 
     async fn save_vote(&mut self, vote: &Vote) -> io::Result<()> {
-        self.sync_change(Change::SetVote(*vote)).await
+        self.last_vote_write.send_modify(|write| {
+            write.duration = None;
+            write.undecided_count = match vote.is_committed() {
+                true => 0,
+                false => write.undecided_count.saturating_add(1),
+            };
+        });
+        let started_at = Instant::now();
+        let result = self.sync_change(Change::SetVote(*vote)).await;
+        (self.last_vote_write).send_modify(|write| write.duration = Some(started_at.elapsed()));
+        result
     }
 
     async fn append<I>(&mut self, entries: I, callback: IOFlushed<Types>) -> io::Result<()>

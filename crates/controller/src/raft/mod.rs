@@ -26,6 +26,7 @@ mod storage;
 mod supervisor;
 #[cfg(test)]
 mod tests;
+mod timeouts;
 mod types;
 
 use std::io;

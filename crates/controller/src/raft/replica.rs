@@ -22,6 +22,7 @@ use super::restart::{LogOrigin, Restart};
 use super::restore_epoch::RestoreEpoch;
 use super::state_store::{self, AppliedState, StateStore};
 use super::storage::{self, OpenError, Storage};
+use super::timeouts::QuorumLatency;
 use super::types::{EncodedCommand, Types};
 use super::{Payload, StateMachine, service, supervisor};
 use crate::batcher::Batcher;
@@ -71,6 +72,7 @@ pub(super) struct Shared<S: StateMachine> {
     /// Set once the restart rules let Raft start.
     pub raft: OnceLock<Raft<S>>,
     pub leadership: watch::Sender<Leadership>,
+    pub quorum_latency: parking_lot::Mutex<QuorumLatency>,
     pub directory: PathBuf,
     sync_timer: SyncTimer,
     pub applied: Arc<AppliedState<S>>,
@@ -135,6 +137,7 @@ impl<S: StateMachine> Replica<S> {
             restart: watch::Sender::default(),
             raft: OnceLock::new(),
             leadership: watch::Sender::default(),
+            quorum_latency: Default::default(),
             applied: Arc::default(),
             confirmations: Arc::default(),
             shutdown_request: Notify::new(),
@@ -279,6 +282,12 @@ impl<S: StateMachine> Replica<S> {
             .and_then(|time| Instant::now().checked_sub(time.elapsed()))
     }
 
+    /// Returns whether this replica leads, and a majority has answered as recently as its links permit.
+    pub fn has_quorum(&self) -> bool {
+        let timeout = self.0.quorum_latency.lock().get_timeout();
+        (self.get_quorum_confirmation_time()).is_some_and(|time| time.elapsed() < timeout)
+    }
+
     /// Returns the current address of each member.
     pub fn list_addresses(&self) -> Vec<String> {
         self.0.network.members.list_addresses()
@@ -314,7 +323,7 @@ impl<S: StateMachine> Replica<S> {
         self.0.log_reader.get_member_state().last_log_id.is_some()
     }
 
-    /// Returns whether the log has lost a last frame that may have been acknowledged.
+    /// Returns whether the log may lack acknowledged entries, since it was torn or empty at a start.
     pub fn has_torn_tail(&self) -> bool {
         storage::has_torn_tail(&self.0.directory)
     }

@@ -15,7 +15,7 @@ use super::snapshot::SnapshotFile;
 
 /// Log writes that may wait for the disk. When the queue is full, Raft waits.
 const WRITE_QUEUE_LENGTH: usize = 1024;
-/// An empty file. It exists from a start that drops a torn last frame until the replica has rejoined.
+/// An empty file. It exists from a start that drops a torn last frame, or has no log, until the replica has rejoined.
 const TORN_FILE_NAME: &str = "log.torn";
 
 #[derive(Debug, thiserror::Error)]
@@ -78,6 +78,9 @@ pub fn open_storage(data_dir: &Path, identity: MemberIdentity) -> Result<Storage
 
     origin_file.ensure_file().map_err(wrap_io_error)?;
     if log.has_torn_tail {
+        tracing::warn!("the last write to the catalog's log is torn or damaged, and is dropped");
+    }
+    if log.has_torn_tail || log.get_last_log_id().is_none() {
         mark_torn_tail(&directory).map_err(wrap_io_error)?;
     }
     let writer =
@@ -103,7 +106,6 @@ pub fn open_storage(data_dir: &Path, identity: MemberIdentity) -> Result<Storage
 }
 
 fn mark_torn_tail(directory: &Path) -> io::Result<()> {
-    tracing::warn!("the last write to the catalog's log is torn or damaged, and is dropped");
     let path = directory.join(TORN_FILE_NAME);
     File::create(&path)?.sync_all()?;
     sync_parent_directory(&path)
@@ -160,7 +162,8 @@ fn create_directory(directory: &Path) -> io::Result<()> {
 /// Replaces `directory` with an empty one, and returns where its contents are now. Blocks.
 pub fn replace_directory(directory: &Path) -> io::Result<PathBuf> {
     let path = quarantine_directory(directory, "replaced")?;
-    create_directory(directory).map(|()| path)
+    create_directory(directory)?;
+    mark_torn_tail(directory).map(|()| path)
 }
 
 fn quarantine_directory(directory: &Path, reason: &str) -> io::Result<PathBuf> {

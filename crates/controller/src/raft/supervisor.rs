@@ -7,9 +7,10 @@ use std::time::Duration;
 
 use openraft::async_runtime::WatchReceiver;
 use openraft::storage::RaftLogStorage;
-use openraft::{Config, RaftMetrics, SnapshotPolicy};
+use openraft::{Config, Instant as _, RaftMetrics, SnapshotPolicy};
 use tenure_rpc::RpcError;
-use tokio::time::{Instant, sleep};
+use tokio::sync::watch;
+use tokio::time::{Instant, sleep, timeout};
 
 use super::StateMachine;
 use super::compaction::compact_log;
@@ -21,6 +22,7 @@ use super::restart::{LogOrigin, Restart, StartPlan};
 use super::snapshot::SnapshotFile;
 use super::state_store::StateStore;
 use super::storage::{clear_torn_tail, replace_directory};
+use super::timeouts::VoteWrite;
 use super::types::Types;
 
 const PROBE_INTERVAL: Duration = Duration::from_millis(50);
@@ -67,9 +69,14 @@ pub async fn supervise_replica<S: StateMachine>(
         };
         let state_store = StateStore::new(shared.applied.clone(), snapshot_file);
         let raft = start_raft(shared, plan, log_store.clone(), state_store).await?;
+        let control_campaigns = async {
+            let vote_writes = log_store.last_vote_write.subscribe();
+            enable_campaigns(shared, raft, plan, log_store).await?;
+            pace_campaigns(raft, vote_writes).await
+        };
         let (_, _, failure) = tokio::try_join!(
             async { Ok(compact_log(shared, raft).await?) },
-            enable_campaigns(shared, raft, plan, log_store),
+            control_campaigns,
             publish_leadership(shared, raft)
         )?;
         Ok(failure)
@@ -229,12 +236,41 @@ pub(super) async fn enable_campaigns<S: StateMachine>(
     Ok(())
 }
 
+/// Starts no campaign while the election of this member's last vote may still succeed.
+async fn pace_campaigns<S: StateMachine>(
+    raft: &Raft<S>,
+    mut vote_writes: watch::Receiver<VoteWrite>,
+) -> Result<(), Failure> {
+    // The channel closes when Raft stops, which `publish_leadership` reports.
+    while vote_writes.changed().await.is_ok() {
+        raft.runtime_config().elect(false);
+        let Some(delay) = vote_writes.borrow_and_update().get_campaign_delay() else {
+            continue;
+        };
+        let delay = delay.mul_f64(rand::random_range(1.0..1.5));
+        match timeout(delay, vote_writes.changed()).await {
+            Ok(_) => vote_writes.mark_changed(),
+            Err(_) => raft.runtime_config().elect(true),
+        }
+        if vote_writes.has_changed().is_err() {
+            break;
+        }
+    }
+    Ok(())
+}
+
 async fn publish_leadership<S: StateMachine>(
     shared: &Shared<S>,
     raft: &Raft<S>,
 ) -> Result<Infallible, Failure> {
-    let mut metrics = raft.metrics();
+    let (mut metrics, mut last_confirmation) = (raft.metrics(), None);
     loop {
+        let confirmation = metrics.borrow_watched().last_quorum_acked.map(|time| *time);
+        if std::mem::replace(&mut last_confirmation, confirmation) != confirmation
+            && let Some(sent_at) = confirmation
+        {
+            (shared.quorum_latency.lock()).record_round_trip(sent_at.elapsed());
+        }
         let leadership = get_leadership(&metrics.borrow_watched(), &shared.network.members)?;
         if *shared.leadership.borrow() != leadership {
             tracing::info!(?leadership, "controller leadership changed");

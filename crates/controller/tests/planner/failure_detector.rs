@@ -274,3 +274,32 @@ fn page_servers_that_fail_together_expire_later() {
     leader.run_rounds(500, true, &[]);
     assert_eq!(leader.get_health("pages-3"), Health::Expired);
 }
+
+#[test]
+fn gateways_outlast_a_silence_of_all_nodes_but_not_their_own() {
+    let mut leader = Leader::new(Script::create_stopped());
+    leader.run_rounds(1, true, &[]);
+    leader.run_rounds(3000, true, &NODES);
+    assert_eq!(leader.get_health("gateway-1"), Health::Down);
+    leader.run_rounds(10, true, &["gateway-2"]);
+    assert_eq!(leader.get_health("gateway-1"), Health::Up);
+    assert_eq!(leader.get_health("gateway-2"), Health::Down);
+    leader.run_rounds(600, true, &["gateway-2"]);
+    assert_eq!(leader.get_health("gateway-2"), Health::Expired);
+}
+
+#[test]
+fn compute_nodes_return_together_after_a_silence_of_all_nodes() {
+    for (late_round_count, expected) in [(20, Health::Down), (40, Health::Up)] {
+        let mut leader = Leader::new(Script::create_stopped());
+        leader.run_rounds(1, true, &[]);
+        leader.run_rounds(70, true, &NODES);
+        leader.run_rounds(late_round_count, true, &["small-1"]);
+        assert_eq!(leader.get_health("acceptor-1"), Health::Up);
+        assert_eq!(leader.get_health("small-2"), expected);
+        leader.run_rounds(1, true, &[]);
+        for name in ["small-1", "small-2"] {
+            assert_eq!(leader.get_health(name), Health::Up);
+        }
+    }
+}

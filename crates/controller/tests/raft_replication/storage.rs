@@ -175,3 +175,18 @@ async fn only_copy_opens_without_its_origin_but_not_without_its_log() {
         assert_eq!(result.is_ok(), expected, "{name}: {result:?}");
     }
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn disk_that_started_empty_is_marked_until_it_has_caught_up() {
+    let mut cluster = Cluster::start(3).await;
+    cluster.stop_all().await;
+    fs::remove_dir_all(cluster.get_raft_directory(0)).unwrap();
+    cluster.start_replica(0).await;
+    cluster.stop_replica(0).await;
+    // Any log that a later start finds may be only the first part of the leader's.
+    assert!(cluster.get_raft_directory(0).join("log.torn").exists());
+    cluster.start_all().await;
+    cluster.assert_convergence().await;
+    cluster.get_replica(0).wait_until_rejoined().await;
+    assert!(!cluster.get_replica(0).has_torn_tail());
+}

@@ -26,8 +26,8 @@ use self::link_table::{LinkTable, Report};
 use self::observation::{DOWN_AFTER, MAX_RESPONSIVE_SILENCE, MIN_DOWN_AFTER, Observation};
 use self::topology::Topology;
 use crate::catalog::{
-    Catalog, Command, HealthChange, LinkFault, NodeEntry, Nodes, grade_alternative, grade_current,
-    grade_majority,
+    Catalog, Command, Health, HealthChange, LinkFault, NodeEntry, Nodes, grade_alternative,
+    grade_current, grade_majority,
 };
 
 pub const PROBE_INTERVAL: Duration = ROUND_INTERVAL;
@@ -40,6 +40,8 @@ const MIN_SILENCE_REPORT_COUNT: usize = 2;
 /// Page servers that fail together expire this many times later than a single one.
 const MASS_FAILURE_EXPIRY_FACTOR: u32 = 30;
 const MIN_MASS_FAILURE_COUNT: usize = 3;
+/// After a silence of all compute nodes and gateways, a compute node waits this long for the others to answer too.
+const JOINT_RETURN_ROUND_COUNT: u64 = 30;
 const MIN_TRANSFER_INTERVAL_ROUND_COUNT: u64 = 100;
 
 /// Pass it back with the result.
@@ -81,6 +83,8 @@ pub struct FailureDetector {
     has_quorum: bool,
     round_count: u64,
     next_transfer_round: u64,
+    /// The round until which returning compute nodes wait for each other.
+    joint_return_round: u64,
 }
 
 impl FailureDetector {
@@ -96,6 +100,7 @@ impl FailureDetector {
             has_quorum: false,
             round_count: 0,
             next_transfer_round: 0,
+            joint_return_round: 0,
         }
     }
 
@@ -137,6 +142,35 @@ impl FailureDetector {
         self.suspects = Suspects::new(nodes, self.links.iter_suspect_links(&reports));
         self.collect_reported_silence();
         self.delay_mass_expiry(nodes);
+        self.excuse_common_silence(nodes);
+    }
+
+    /// Returns whether `node` has stopped answering, although nothing shows that its process has ended.
+    fn is_silent(&self, node: &NodeEntry) -> bool {
+        (self.find_observation(node))
+            .is_some_and(|seen| seen.silence >= MIN_DOWN_AFTER && seen.is_alive != Some(false))
+    }
+
+    /// If every gateway and compute node is silent, probably only the controllers are cut off, and the
+    /// sessions work. So that time hardly counts toward a revocation, and no failover follows it at once.
+    fn excuse_common_silence(&mut self, nodes: &Nodes) {
+        let has_answered = |node: &NodeEntry| {
+            (self.find_observation(node)).is_some_and(|seen| seen.silence < MIN_DOWN_AFTER)
+        };
+        let is_role_silent = |role| {
+            !nodes.iter_role(role).any(has_answered)
+                && nodes.iter_role(role).any(|it| self.is_silent(it))
+        };
+        if !is_role_silent(Role::Gateway) || !is_role_silent(Role::Compute) {
+            return;
+        }
+        self.joint_return_round = self.round_count + JOINT_RETURN_ROUND_COUNT;
+        for node in nodes.iter_role(Role::Gateway) {
+            if self.is_silent(node) {
+                self.get_observation(node.get_id(), node.incarnation)
+                    .expiry_delay += PROBE_INTERVAL - PROBE_INTERVAL / MASS_FAILURE_EXPIRY_FACTOR;
+            }
+        }
     }
 
     /// Only the reports of nodes that answer promptly count.
@@ -385,6 +419,9 @@ impl FailureDetector {
         } else {
             MIN_DOWN_AFTER
         };
+        // The first compute node that is up would get the writers of all the others.
+        let is_return_postponed = self.round_count < self.joint_return_round
+            && nodes.iter_role(Role::Compute).any(|it| self.is_silent(it));
         observed_nodes()
             .map(|(node, seen)| {
                 (
@@ -393,6 +430,11 @@ impl FailureDetector {
                 )
             })
             .filter(|(node, health)| *health != node.health)
+            .filter(|(node, health)| {
+                !(is_return_postponed
+                    && node.registration.role == Role::Compute
+                    && *health == Health::Up)
+            })
             .map(|(node, health)| HealthChange {
                 node: node.get_id().clone(),
                 incarnation: node.incarnation,
