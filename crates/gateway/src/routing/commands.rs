@@ -7,7 +7,7 @@ use tenure_protocol::messages::session::{
     GatewayMessage, Pins, RequestId, SessionCommand, SessionResponse, TransactionVersion,
 };
 use tenure_protocol::notification::NotificationRead;
-use tenure_protocol::statement::{PragmaSet, Reply, Request};
+use tenure_protocol::statement::{PragmaSet, Reply, Request, Step};
 use tenure_protocol::{SessionId, SqlError, SqlState, WriterId};
 
 use super::attachment::Phase;
@@ -23,6 +23,8 @@ pub(super) struct Session {
     pub pins: Pins,
     /// The transaction that the current or next request continues.
     pub transaction: Option<TransactionVersion>,
+    /// False only if that transaction is known to have set none.
+    pub may_have_savepoint: bool,
     /// The id of the latest transmission. A response with any other is outdated.
     pub request_id: RequestId,
     pub command: Option<Command>,
@@ -46,6 +48,8 @@ pub(super) struct Command {
     pub is_answer_promised: bool,
     sent_at: Duration,
     pub may_commit: bool,
+    /// Its transaction may outlast its error.
+    pub may_have_savepoint: bool,
     pub is_cancelable: bool,
     pub interrupt: Option<Interrupt>,
     /// The session closes with this error when the request ends.
@@ -76,6 +80,7 @@ impl Session {
             has_lease: false,
             pins: Pins::default(),
             transaction: None,
+            may_have_savepoint: true,
             request_id: RequestId(0),
             command: None,
             notification_read: None,
@@ -164,6 +169,12 @@ impl Router {
         let is_listening = request.state.listener.is_some();
         let interrupt = Interrupt::from_timeout(&request, now);
         let is_cancelable = !request.steps.is_empty();
+        let may_have_savepoint = (request.steps.iter()).any(|it| matches!(it, Step::Savepoint(_)))
+            || transaction.is_some()
+                && self
+                    .sessions
+                    .get(&id)
+                    .is_some_and(|it| it.may_have_savepoint);
         let execute = SessionCommand::Execute {
             id: RequestId(0),
             has_prepared_statement,
@@ -172,6 +183,7 @@ impl Router {
         };
         let command = Command {
             may_commit,
+            may_have_savepoint,
             is_cancelable,
             interrupt,
             ..self.create_command(id, execute, HOLD_TIMEOUT, now)
@@ -182,6 +194,7 @@ impl Router {
         assert!(session.command.is_none(), "session {id} has two commands");
         session.pins.has_prepared_statement = has_prepared_statement;
         session.transaction = transaction;
+        session.may_have_savepoint = may_have_savepoint;
         session.is_listening = is_listening;
         session.command = Some(command);
         self.dispatch_command(id, now);
@@ -370,6 +383,7 @@ impl Router {
             is_answer_promised: false,
             sent_at: now,
             may_commit: false,
+            may_have_savepoint: false,
             is_cancelable: false,
             interrupt: None,
             termination: None,

@@ -37,11 +37,11 @@ impl DeliveredSteps {
 
 impl Command {
     /// Returns since when the writer has been able to report an interrupt of `interrupted_at`. It waits for a
-    /// slow client, which must not cost that client its session.
+    /// slow client, which must not cost that client its session or its savepoints.
     pub(super) fn find_unblocked_time(&self, interrupted_at: Duration) -> Option<Duration> {
         if !matches!(self.stage, Stage::Sent(_))
             || self.termination.is_some()
-            || self.find_lost_state_error().is_none()
+            || !self.may_have_savepoint && self.find_lost_state_error().is_none()
         {
             return Some(interrupted_at);
         }

@@ -3,7 +3,7 @@
 use tenure_protocol::WriterId;
 use tenure_protocol::messages::session::SessionResponse;
 use tenure_protocol::statement::{
-    Execution, Output, Request, SessionState, StateId, Step, Timeouts,
+    Execution, Output, Reply, Request, SessionState, StateId, Step, Timeouts, TransactionMode,
 };
 
 use crate::script::{Script, create_session_id};
@@ -65,4 +65,28 @@ fn slow_reader_keeps_the_lock_that_a_partial_result_confirmed() {
         .router
         .continue_request(create_session_id(1), script.now);
     assert_fails_after(&mut script, 1000, "57P02");
+}
+
+#[test]
+fn slow_reader_keeps_its_savepoints() {
+    for has_savepoint in [true, false] {
+        let mut script = Script::with_sessions(1);
+        let step = match has_savepoint {
+            true => Step::Savepoint("s".into()),
+            false => Step::Begin(TransactionMode::Deferred),
+        };
+        script.submit_step(1, step, false);
+        let reply = Reply {
+            outputs: Vec::new(),
+            error: None,
+            state: SessionState::default(),
+        };
+        script.send_response(1, 1, SessionResponse::Reply(reply));
+        submit_with_timeout(&mut script, "SELECT 1", Some(1));
+        script.advance_ms(0);
+        let rows = Output::Rows("row".into());
+        script.send_response(1, 1, SessionResponse::Partial(vec![rows]));
+        let actions = script.advance_ms(30_000);
+        assert_eq!(actions.contains("57014"), !has_savepoint, "{actions}");
+    }
 }
