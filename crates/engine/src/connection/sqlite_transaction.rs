@@ -99,6 +99,8 @@ impl Connection {
                 self.handle.execute_cached("RELEASE statement")
             }
             (Some(StatementScope::Savepoint), true) => {
+                // After a failed commit, the main database could not roll back to a savepoint.
+                self.handle.roll_back_main_database();
                 self.handle.execute_cached("ROLLBACK TO statement")?;
                 self.handle.execute_cached("RELEASE statement")?;
                 self.handle.roll_back_main_database();

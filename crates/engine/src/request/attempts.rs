@@ -116,7 +116,7 @@ impl Attempts {
             task.environment.inputs.borrow_mut().rewind();
             task.environment.nested.borrow_mut().take_notices();
             task.environment.nested.borrow_mut().has_slept = false;
-            task.progress.first_sleep_time.set(None);
+            task.progress.restart_attempt();
             task.check_interrupt()?;
             context.shared.restart_count.update(|count| count + 1);
         }

@@ -15,6 +15,7 @@ use super::functions::encode_error;
 use super::sequence_table::read_sequence_tables;
 use crate::coroutine::with_current_task;
 use crate::sequences::{SequenceRow, Sequences, StatementSequences};
+use crate::task::{Task, create_stop_error};
 
 type Function = fn(&Context<'_>, &SequenceTarget, SequenceRow<'_>) -> rusqlite::Result<i64>;
 
@@ -210,8 +211,12 @@ fn set_value(
     let count = target
         .convert_to_count(value, is_called)
         .map_err(encode_error)?;
-    // Another writer would assign the value again, after other sessions have taken later ones.
-    with_current_task(|task| task.keep_step().map_err(encode_error)).transpose()?;
+    // No undo takes the assignment back, since other sessions may take later values at once.
+    let begin_assignment = |task: &Task| match task.progress.is_attempt_stale.get() {
+        true => Err(create_stop_error()),
+        false => task.keep_step(),
+    };
+    with_current_task(|task| begin_assignment(task).map_err(encode_error)).transpose()?;
     with_sequences(|statement, sequences| {
         statement.assign_value(sequences, row, count + i64::from(!is_called), is_called);
         if is_called {

@@ -88,6 +88,7 @@ struct OpenFile {
     /// Present for a main file.
     cache: Option<Rc<PagerCache>>,
     is_main_journal: bool,
+    is_temp_database: bool,
 }
 
 /// Registers the VFS. The default VFS supplies random numbers.
@@ -205,6 +206,7 @@ unsafe extern "C" fn open_file(
             file: contents,
             cache: None,
             is_main_journal,
+            is_temp_database: flags & ffi::SQLITE_OPEN_TEMP_DB != 0,
         });
         if !output_flags.is_null() {
             output_flags.write(flags);
@@ -308,15 +310,26 @@ unsafe extern "C" fn write_file(
 ) -> c_int {
     let no_stamp = BufferStamp::default();
     let stamp = unsafe { find_stamp(file, buffer, offset, true) }.unwrap_or(&no_stamp);
-    let (file, data) = unsafe {
+    let (is_database, file, data) = unsafe {
         (
+            (*file.cast::<OpenFile>()).is_temp_database || get_cache(file).is_some(),
             get_file(file),
             slice::from_raw_parts(buffer.cast(), size as usize),
         )
     };
+    // After `SQLITE_FULL` the pager can roll back only the whole transaction. A page that a running statement
+    // has failed to append stays in SQLite's cache, so a savepoint remains valid.
+    let is_append = is_database
+        && offset as u64 >= file.get_size()
+        && with_current_task(|task| !task.failure.has_error() && !task.is_committing())
+            == Some(true);
     convert_result(
         file.write_stamped(offset as u64, data, stamp),
-        ffi::SQLITE_FULL,
+        if is_append {
+            ffi::SQLITE_INTERRUPT
+        } else {
+            ffi::SQLITE_FULL
+        },
     )
 }
 

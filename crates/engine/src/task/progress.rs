@@ -65,6 +65,8 @@ pub struct StepProgress {
     pub has_sent_partial: Cell<bool>,
     /// It has an effect that a suspension would not undo, so it postpones a freeze until it ends.
     pub is_kept: Cell<bool>,
+    /// The running attempt will be undone, and only goes on to collect its locks.
+    pub is_attempt_stale: Cell<bool>,
     /// The start of the running attempt's first `pg_sleep`.
     pub first_sleep_time: Cell<Option<Instant>>,
     /// Mostly for pages.
@@ -94,7 +96,7 @@ impl StepProgress {
         self.is_vacuum.set(false);
         self.has_sent_partial.set(false);
         self.is_kept.set(false);
-        self.first_sleep_time.set(None);
+        self.restart_attempt();
         self.wait_count.set(0);
         self.check_count.set(0);
         self.work_time.take();
@@ -104,6 +106,11 @@ impl StepProgress {
         self.access_count.set(0);
         self.observation.set(None);
         self.page_wait_time.take();
+    }
+
+    pub fn restart_attempt(&self) {
+        self.is_attempt_stale.set(false);
+        self.first_sleep_time.set(None);
     }
 
     /// Postpones a freeze until the session's mobility is next computed.

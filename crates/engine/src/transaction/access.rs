@@ -158,6 +158,7 @@ impl<'a> StatementAccess<'a> {
     /// Returns the error that ends the attempt.
     fn stop_for(&self, restart: Restart) -> SqlError {
         self.outcome.borrow_mut().restart.get_or_insert(restart);
+        self.task.progress.is_attempt_stale.set(true);
         create_stop_error()
     }
 

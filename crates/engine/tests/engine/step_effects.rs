@@ -198,3 +198,63 @@ async fn statement_that_gives_up_its_lock_takes_new_ids() {
         ["1"]
     );
 }
+
+#[tokio::test(start_paused = true)]
+async fn stale_attempt_does_not_call_setval() {
+    let schema = format!(
+        "{SCHEMA};; CREATE FUNCTION create_invoice(new_year int) RETURNS bigint LANGUAGE plpgsql AS $$ BEGIN
+            UPDATE period SET year = new_year WHERE year < new_year;
+            IF FOUND THEN PERFORM setval('invoice_number', 1, false); END IF;
+            RETURN nextval('invoice_number');
+        END $$"
+    );
+    // Every attempt then waits for its locks without ending.
+    let config = DatabaseConfig {
+        time_slice: Duration::from_nanos(1),
+        ..DatabaseConfig::default()
+    };
+    for level in [IsolationLevel::ReadCommitted, IsolationLevel::Serializable] {
+        let fixture = Fixture::create_with_config(config, &schema).await;
+        let [mut first, mut second] = fixture.connect();
+        second.state.isolation.database = level;
+        let call = "SELECT create_invoice(2027)";
+        assert_eq!(
+            first.query(&format!("BEGIN;; {call};; {call}")).await,
+            ["1", "2"]
+        );
+        let mut request = pin!(second.query(call));
+        assert!(timeout(Duration::from_secs(5), &mut request).await.is_err());
+        first.query("COMMIT").await;
+        assert_eq!(request.await, ["3"], "{level:?}");
+    }
+}
+
+#[tokio::test]
+async fn size_limit_under_a_savepoint_keeps_earlier_temp_writes() {
+    let limits = Limits {
+        max_temp_size_bytes: 8 << 20,
+        max_transaction_size_bytes: 16 << 20,
+        ..Limits::default()
+    };
+    let schema = "CREATE TABLE file(body text);; CREATE TABLE audit(id int)";
+    // The first exceeds the limit only at its end, and the others while they run.
+    for (table, row_count) in [("file", 45), ("file", 120), ("staged", 400)] {
+        let fixture = Fixture::create_with_limits(limits, schema).await;
+        fixture.database.set_max_size_bytes(Some(4 << 20));
+        let [mut client] = fixture.connect();
+        let sql = "CREATE TEMP TABLE staged(body text);; BEGIN;; INSERT INTO audit VALUES (1);;
+            INSERT INTO staged VALUES ('kept');; SAVEPOINT s";
+        client.query(sql).await;
+        let insert = format!(
+            "INSERT INTO {table} SELECT repeat('x', 100000) FROM generate_series(1, {row_count})"
+        );
+        client.expect_error(&insert, SqlState::DISK_FULL).await;
+        let sql = "ROLLBACK TO s;; INSERT INTO file VALUES ('later');; INSERT INTO staged VALUES ('later');; COMMIT;;
+            SELECT * FROM audit;; SELECT * FROM file;; SELECT * FROM staged;; PRAGMA integrity_check";
+        assert_eq!(
+            client.query(sql).await,
+            ["1", "later", "kept", "later", "ok"],
+            "{insert}"
+        );
+    }
+}

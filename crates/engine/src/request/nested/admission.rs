@@ -194,6 +194,7 @@ impl NestedRunner<'_> {
             .borrow_mut()
             .refresh_count;
         *refresh_count += 1;
+        self.context.task.progress.is_attempt_stale.set(true);
         self.prerequisite = Some(Prerequisite::Restart(
             if *refresh_count < MAX_REFRESH_COUNT {
                 Restart::Stale
