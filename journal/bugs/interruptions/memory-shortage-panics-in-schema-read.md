@@ -5,4 +5,4 @@
 - **Cause:** Reading a text column can allocate, and rusqlite panics if that fails.
 - **Fix:** In the engine's own SQL such an allocation succeeds and records the error, as it does for a function's arguments.
 - **Cost:** The limit can be exceeded until the next progress check.
-- **Test:** `first_schema_change_is_atomic` and `commit_of_pages_is_atomic` in `crates/engine/tests/engine/interruption_points.rs`.
+- **Test:** `commit_of_pages_is_atomic` in `crates/engine/tests/engine/interruption_points.rs`.

@@ -5,4 +5,4 @@
 - **Cause:** The deferred triggers and checks stayed in effect, but their locks counted as those of an undone step, and expired.
 - **Fix:** The deferred work is a phase of its own, which ends like a step. A freeze undoes only the phase that is running.
 - **Cost:** None.
-- **Test:** `commit_with_deferred_update_is_atomic` and `commit_with_deferred_check_is_atomic` in `crates/engine/tests/engine/interruption_points.rs`.
+- **Test:** `commit_with_deferred_update_is_atomic` in `crates/engine/tests/engine/interruption_points.rs`, and `suspended_commit_keeps_the_locks_of_its_deferred_checks` in `step_effects.rs`.

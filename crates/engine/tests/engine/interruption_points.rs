@@ -38,6 +38,9 @@ const INCREMENT: &str = "UPDATE counter SET total = total + 1";
 const BLOCK: &str = "BEGIN;; INSERT INTO event(body) VALUES ('earlier');; SAVEPOINT s";
 const TEMP_BLOCK: &str = "BEGIN;; INSERT INTO event(body) VALUES ('earlier');; INSERT INTO staged VALUES (1);; SAVEPOINT s";
 const PAGE_BLOCK: &str = "BEGIN;; CREATE INDEX by_total ON counter(total);; SAVEPOINT s";
+/// The connection must compile every statement again, including those that end a write.
+const COLD_BLOCK: &str =
+    "BEGIN;; SAVEPOINT s;; CREATE INDEX by_total ON counter(total);; ROLLBACK TO s;; SAVEPOINT s";
 /// Such rows exceed one partial result.
 const LARGE_VALUE: &str = "repeat('x', 300000)";
 const MEMORY_LIMIT: usize = 1 << 30;
@@ -332,6 +335,9 @@ check_requests! {
     autocommit_write_with_deferred_trigger_is_atomic: "", "INSERT INTO item VALUES ('temp')";
     write_with_large_result_is_atomic: BLOCK, "{INCREMENT} RETURNING {LARGE_VALUE}";
     write_that_logs_a_mark_is_atomic: BLOCK, "INSERT INTO event(body) VALUES ('a'), ('b')";
+    cold_write_with_large_result_is_atomic: COLD_BLOCK, "{INCREMENT} RETURNING {LARGE_VALUE}";
+    cold_write_that_logs_a_mark_is_atomic: COLD_BLOCK, "INSERT INTO event(body) VALUES ('a')";
+    virtual_table_write_with_large_result_is_atomic: BLOCK, "INSERT INTO document VALUES ('word'), ('word') RETURNING {LARGE_VALUE}";
     first_temp_write_is_atomic: BLOCK, "INSERT INTO staged VALUES (1), (2) RETURNING {LARGE_VALUE}";
     page_write_with_large_result_is_atomic: PAGE_BLOCK, "{INCREMENT} RETURNING {LARGE_VALUE}";
     commit_with_deferred_notice_is_atomic: "BEGIN;; INSERT INTO item VALUES ('notice')", "COMMIT";

@@ -203,6 +203,7 @@ async fn statement_that_gives_up_its_lock_takes_new_ids() {
 async fn stale_attempt_does_not_call_setval() {
     let schema = format!(
         "{SCHEMA};; CREATE FUNCTION create_invoice(new_year int) RETURNS bigint LANGUAGE plpgsql AS $$ BEGIN
+            PERFORM count(*) FROM generate_series(1, 20000);
             UPDATE period SET year = new_year WHERE year < new_year;
             IF FOUND THEN PERFORM setval('invoice_number', 1, false); END IF;
             RETURN nextval('invoice_number');
@@ -257,4 +258,33 @@ async fn size_limit_under_a_savepoint_keeps_earlier_temp_writes() {
             "{insert}"
         );
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn suspended_commit_keeps_the_locks_of_its_deferred_checks() {
+    let schema = format!(
+        "{SCHEMA};; CREATE TABLE invoice(period_id int REFERENCES period DEFERRABLE INITIALLY DEFERRED)"
+    );
+    let fixture = Fixture::create(&schema).await;
+    let [mut client, mut other] = fixture.connect();
+    client.query("BEGIN;; INSERT INTO invoice VALUES (1)").await;
+    fixture.storage.is_log_full.set(true);
+    {
+        let mut commit = pin!(client.send_sql("COMMIT"));
+        assert_blocked(commit.as_mut()).await;
+        fixture.database.try_freeze().unwrap();
+        assert_eq!(commit.await.resume_step, Some(0));
+    }
+    fixture.storage.is_log_full.set(false);
+    hand_off(&fixture, [&mut client, &mut other]);
+    other.timeouts.lock_ms = 5000;
+    other
+        .expect_error("DELETE FROM period", SqlState::LOCK_NOT_AVAILABLE)
+        .await;
+    assert!(
+        client
+            .query("COMMIT;; PRAGMA foreign_key_check")
+            .await
+            .is_empty()
+    );
 }
