@@ -220,6 +220,12 @@ async fn buffer_queries(
     is_selected: impl Fn(&PortalQuery) -> bool,
 ) -> Result<bool, SqlError> {
     let mut are_all_done = true;
+    let locks_rows = (scope.transaction.portals.iter().flat_map(|it| &it.query))
+        .any(|it| is_selected(it) && it.definition.inputs.clause_state.is_some());
+    if locks_rows {
+        // A suspension would keep the rows, and could release their locks.
+        scope.context.task.keep_step()?;
+    }
     for index in 0..scope.transaction.portals.len() {
         let Some(mut query) = scope.transaction.portals[index]
             .query

@@ -4,6 +4,7 @@ use std::pin::pin;
 use std::time::Duration;
 
 use tenure_engine::{BlockReason, DatabaseConfig, Limits};
+use tenure_protocol::statement::{CursorId, Execution, RowLimit, Step};
 use tenure_protocol::{ConcurrencyControl, IsolationLevel, SqlState};
 use tokio::time::{Instant, timeout};
 
@@ -287,4 +288,34 @@ async fn suspended_commit_keeps_the_locks_of_its_deferred_checks() {
             .await
             .is_empty()
     );
+}
+
+#[tokio::test(start_paused = true)]
+async fn write_that_has_locked_the_rows_of_a_cursor_postpones_a_freeze() {
+    let fixture = Fixture::create(&format!("{SCHEMA};; {}", format_filled_table("job", 10))).await;
+    let [mut holder, mut client] = fixture.connect();
+    holder.query(LOCK_PERIOD).await;
+    // The cursor of a session with temp objects produces all its rows before a write.
+    client
+        .query("CREATE TEMP TABLE scratch(id int);; BEGIN")
+        .await;
+    let row_limit = Some(RowLimit {
+        cursor: CursorId(1),
+        row_count: 1,
+    });
+    let query = Execution {
+        row_limit,
+        ..create_execution("SELECT id FROM job FOR UPDATE")
+    };
+    assert_eq!(
+        client
+            .send_steps(vec![Step::Execute(query)])
+            .await
+            .reply
+            .error,
+        None
+    );
+    let mut request = pin!(client.query("UPDATE period SET year = 2027"));
+    assert!(timeout(Duration::from_secs(5), &mut request).await.is_err());
+    assert_eq!(list_block_reasons(&fixture), [BlockReason::LongStatement]);
 }
