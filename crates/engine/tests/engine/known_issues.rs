@@ -24,3 +24,42 @@ async fn known_issue_array_keeps_the_domain_of_its_elements() {
     let query = "SELECT pg_typeof(ARRAY[1::amount])::text";
     assert_result("CREATE DOMAIN amount AS int", query, "amount[]").await;
 }
+
+#[tokio::test]
+#[should_panic(expected = "the result is -5.")]
+async fn known_issue_parameter_gets_a_later_check_of_its_domain() {
+    let setup = "CREATE DOMAIN amount AS int;; CREATE FUNCTION copy_amount(amount) RETURNS int LANGUAGE sql AS 'SELECT $1';;
+        ALTER DOMAIN amount ADD CHECK (VALUE > 0);;
+        CREATE FUNCTION try_copy() RETURNS text LANGUAGE plpgsql AS $$ BEGIN
+            RETURN copy_amount(-5);
+        EXCEPTION WHEN check_violation THEN RETURN 'refused'; END $$";
+    assert_result(setup, "SELECT try_copy()", "refused").await;
+}
+
+#[tokio::test]
+#[should_panic(expected = "the result is amount.")]
+async fn known_issue_overload_for_a_domain_keeps_that_of_its_base_type() {
+    let setup =
+        "CREATE DOMAIN amount AS int;; CREATE FUNCTION get_type(int) RETURNS text RETURN 'int';;
+        CREATE OR REPLACE FUNCTION get_type(amount) RETURNS text RETURN 'amount'";
+    assert_result(setup, "SELECT get_type(1)", "int").await;
+}
+
+#[tokio::test]
+#[should_panic(expected = "the result is 4.")]
+async fn known_issue_filter_of_an_insert_sees_its_earlier_rows() {
+    let setup = "CREATE TABLE t (n bigint);;
+        CREATE FUNCTION count_rows() RETURNS bigint LANGUAGE plpgsql AS 'BEGIN RETURN (SELECT count(*) FROM t); END'";
+    let query = "INSERT INTO t SELECT count_rows() FROM generate_series(1, 4) s WHERE count_rows() + 0 * s < 2;; SELECT count(*) FROM t";
+    assert_result(setup, query, "2").await;
+}
+
+#[tokio::test]
+#[should_panic(expected = "the result is caught.")]
+async fn known_issue_cursor_of_a_routine_fails_only_at_the_failing_row() {
+    let setup = "CREATE FUNCTION fetch_first(OUT result text) LANGUAGE plpgsql AS $$
+        DECLARE quotients CURSOR FOR SELECT 6 / (3 - n) FROM generate_series(1, 3) n;
+        BEGIN OPEN quotients; FETCH quotients INTO result;
+        EXCEPTION WHEN division_by_zero THEN result := 'caught'; END $$";
+    assert_result(setup, "SELECT fetch_first()", "3").await;
+}

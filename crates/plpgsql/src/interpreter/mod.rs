@@ -173,7 +173,7 @@ impl<'a, H: Host> Frame<'a, H> {
             self.declare_slot(
                 slot,
                 parameter.data_type,
-                Datum::Value(parameter.data_type, value),
+                Datum::Value(parameter.data_type.without_modifier(), value),
             )?;
         }
         Ok(())

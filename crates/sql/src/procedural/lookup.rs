@@ -175,22 +175,27 @@ impl Schema<'_> {
         })
     }
 
-    /// Resolves the name of a type, `table.column%TYPE` or `table%ROWTYPE`.
-    pub fn resolve_declared_type(&self, text: &str) -> Result<Type, SqlError> {
+    /// Resolves the type of a parameter or a result. As in PostgreSQL, it keeps only the modifier of a domain.
+    pub fn resolve_signature_type(&self, text: &str) -> Result<Type, SqlError> {
         let (data_type, domain_oid) = self.resolve_variable_type(text)?;
         if let Some(domain_oid) = domain_oid {
             refuse_domain_constraints(&*self.get_user_type(domain_oid)?)?;
+            return Ok(data_type);
         }
-        Ok(data_type)
+        let mut cursor = Cursor::new(text);
+        let path = Vec::from_iter(take_type_path(&mut cursor)?.into_iter().map(|it| it.text));
+        let is_domain = cursor.peek().is_none()
+            && (self.find_user_type(&path)?).is_some_and(|it| it.as_domain().is_some());
+        Ok(match is_domain {
+            true => data_type,
+            false => data_type.without_modifier(),
+        })
     }
 
-    /// Like [`Self::resolve_declared_type`], but also returns the domain of a column.
+    /// Resolves the name of a type, `table.column%TYPE` or `table%ROWTYPE`. Also returns the domain of a column.
     pub fn resolve_variable_type(&self, text: &str) -> Result<(Type, Option<TypeOid>), SqlError> {
         let mut cursor = Cursor::new(text);
-        let mut path = vec![cursor.take_identifier()?];
-        while cursor.accept(".") {
-            path.push(cursor.take_identifier()?);
-        }
+        let mut path = take_type_path(&mut cursor)?;
         if cursor.accept("% TYPE")
             && let Some(column_name) = path.pop()
         {
@@ -250,6 +255,14 @@ impl Schema<'_> {
             }
         }
     }
+}
+
+fn take_type_path(cursor: &mut Cursor<'_>) -> Result<Vec<Identifier>, SqlError> {
+    let mut path = vec![cursor.take_identifier()?];
+    while cursor.accept(".") {
+        path.push(cursor.take_identifier()?);
+    }
+    Ok(path)
 }
 
 fn refuse_domain_constraints(user_type: &UserType) -> Result<(), SqlError> {

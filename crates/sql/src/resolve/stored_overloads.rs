@@ -84,6 +84,7 @@ impl<'r> Candidate<'r> {
             .get_element_type()
             .filter(|_| self.collects_elements && mode == ParameterMode::Variadic)
             .unwrap_or(data_type)
+            .without_modifier()
     }
 }
 

@@ -172,8 +172,8 @@ fn resolve_definition(
             "Remove the function.",
         )),
         _ => schema
-            .resolve_declared_type(text)
-            .map(|it| RoutineResult::Value(it.without_modifier())),
+            .resolve_signature_type(text)
+            .map(RoutineResult::Value),
     };
     definition.result = match (
         syntax.result_type.map(resolve_result).transpose()?,
@@ -271,20 +271,25 @@ fn check_replacement(
     old: &StoredRoutine,
     new: &RoutineDefinition,
 ) -> Result<(), SqlError> {
-    let load_shape =
-        |it: &RoutineDefinition| it.load_result_shape(|type_oid| schema.get_user_type(type_oid));
+    // An earlier release has stored a domain without its modifier.
+    let describe_result = |definition: &RoutineDefinition| {
+        let shape = definition.load_result_shape(|type_oid| schema.get_user_type(type_oid))?;
+        let fields = shape.iter().flat_map(|it| &it.fields);
+        let fields =
+            Vec::from_iter(fields.map(|it| (it.name.clone(), it.data_type.without_modifier())));
+        let result = match definition.result {
+            RoutineResult::Value(data_type) => RoutineResult::Value(data_type.without_modifier()),
+            result => result,
+        };
+        Ok::<_, SqlError>((result, definition.returns_set, fields))
+    };
     let mut input_pairs = old.definition.iter_inputs().zip(new.iter_inputs());
     if old.definition.is_procedure != new.is_procedure {
         Err(SqlError::new(
             SqlState::WRONG_OBJECT_TYPE,
             "cannot change routine kind",
         ))
-    } else if (
-        old.definition.result,
-        old.definition.returns_set,
-        load_shape(&old.definition)?,
-    ) != (new.result, new.returns_set, load_shape(new)?)
-    {
+    } else if describe_result(&old.definition)? != describe_result(new)? {
         Err(create_definition_error(
             "cannot change return type of existing function",
         ))

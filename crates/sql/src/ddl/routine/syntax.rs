@@ -79,14 +79,11 @@ impl<'a> ParameterSyntax<'a> {
         }
     }
 
-    /// As in PostgreSQL, the type loses its modifier.
     pub fn resolve(&self, schema: Schema<'_>) -> Result<Parameter, SqlError> {
         Ok(Parameter {
             name: self.name.clone(),
             mode: self.mode,
-            data_type: schema
-                .resolve_declared_type(self.type_text)?
-                .without_modifier(),
+            data_type: schema.resolve_signature_type(self.type_text)?,
             default: self.default.map(str::to_owned),
         })
     }
