@@ -139,3 +139,23 @@ async fn a_migration_behind_an_open_transaction_times_out() {
     )
     .await;
 }
+
+#[tokio::test]
+async fn a_migration_that_clears_every_table_keeps_the_records() {
+    for command in ["DELETE FROM", "DROP TABLE"] {
+        let (cluster, database) = start_default_shop().await;
+        let client = cluster.connect(&database).await;
+        let earlier = "INSERT INTO _tenure_migrations VALUES ('earlier', 'x', '2020-01-01Z')";
+        assert_migration(&cluster, earlier, [1, 0, 0, 0], "").await;
+        let rename = "UPDATE _tenure_migrations SET name = 'first' WHERE name <> 'earlier'";
+        client.batch_execute(rename).await.unwrap();
+        let sql = format!("DELETE FROM items; {command} _tenure_migrations");
+        assert_migration(&cluster, &sql, [1, 0, 0, 0], "").await;
+        let insert = client.batch_execute("INSERT INTO items DEFAULT VALUES");
+        insert.await.unwrap();
+        assert_migration(&cluster, &sql, [0, 1, 0, 0], "").await;
+        assert_eq!(count_items(&client).await, 1);
+        let count = "SELECT count(*) FROM _tenure_migrations WHERE applied_at < '2021-01-01Z'";
+        assert_eq!(query_integer(&client, count).await.unwrap(), 1);
+    }
+}

@@ -3,14 +3,18 @@
 use anyhow::ensure;
 use sha2::{Digest, Sha256};
 use tenure_sql::{Statement, classify_statement, split_statements};
-use tokio_postgres::Client;
 use tokio_postgres::types::Type;
+use tokio_postgres::{Client, Row};
 
 /// `IMMEDIATE` orders the attempts of concurrent commands. The timeout keeps a client's open transaction from blocking one.
-const BEGIN_SQL: &str = "SET lock_timeout = '10s'; BEGIN IMMEDIATE; CREATE TABLE IF NOT EXISTS public._tenure_migrations (
+const BEGIN_SQL: &str = "SET lock_timeout = '10s'; BEGIN IMMEDIATE";
+const CREATE_SQL: &str = "CREATE TABLE IF NOT EXISTS public._tenure_migrations (
     name text PRIMARY KEY, checksum bytea NOT NULL, applied_at timestamptz NOT NULL DEFAULT now())";
 const LOOKUP_SQL: &str = "SELECT checksum FROM public._tenure_migrations WHERE name = $1";
 const RECORD_SQL: &str = "INSERT INTO public._tenure_migrations (name, checksum) VALUES ($1, $2)";
+const LIST_SQL: &str = "SELECT name, checksum, applied_at::text FROM public._tenure_migrations";
+const RESTORE_SQL: &str =
+    "INSERT INTO public._tenure_migrations VALUES ($1, $2, $3::timestamptz) ON CONFLICT DO NOTHING";
 
 #[derive(Debug, PartialEq, Eq)]
 pub enum Outcome {
@@ -68,10 +72,7 @@ impl Script {
     /// whatever was not committed.
     pub async fn apply_once(&self, client: Client) -> Result<Outcome, tokio_postgres::Error> {
         client.batch_execute(BEGIN_SQL).await?;
-        let rows = client
-            .query_typed(LOOKUP_SQL, &[(&self.name, Type::TEXT)])
-            .await?;
-        if let Some(row) = rows.first() {
+        if let Some(row) = self.find_record(&client).await? {
             return Ok(match row.try_get::<_, &[u8]>(0)? == self.checksum {
                 true => Outcome::AlreadyApplied,
                 false => Outcome::Failed(format!(
@@ -86,8 +87,40 @@ impl Script {
                 &[(&self.name, Type::TEXT), (&self.checksum, Type::BYTEA)],
             )
             .await?;
+        let records = client.query_typed(LIST_SQL, &[]).await?;
         client.batch_execute(&self.sql).await?;
+        // A file that empties or drops every table must not make it and its predecessors run again.
+        if self.find_record(&client).await?.is_none() {
+            restore_records(&client, &records).await?;
+        }
         client.batch_execute("COMMIT").await?;
         Ok(Outcome::Applied)
     }
+
+    /// Creates the table of records if it is missing.
+    async fn find_record(&self, client: &Client) -> Result<Option<Row>, tokio_postgres::Error> {
+        client.batch_execute(CREATE_SQL).await?;
+        let rows = client
+            .query_typed(LOOKUP_SQL, &[(&self.name, Type::TEXT)])
+            .await;
+        Ok(rows?.pop())
+    }
+}
+
+async fn restore_records(client: &Client, records: &[Row]) -> Result<(), tokio_postgres::Error> {
+    for record in records {
+        let (name, checksum, time): (&str, &[u8], &str) =
+            (record.try_get(0)?, record.try_get(1)?, record.try_get(2)?);
+        client
+            .query_typed(
+                RESTORE_SQL,
+                &[
+                    (&name, Type::TEXT),
+                    (&checksum, Type::BYTEA),
+                    (&time, Type::TEXT),
+                ],
+            )
+            .await?;
+    }
+    Ok(())
 }
