@@ -357,3 +357,14 @@ async fn leader_that_is_far_from_its_majority_fails_a_silent_writer_over() {
     });
     quiet.check_and_insert(&client.await).await;
 }
+
+/// A read barrier takes up to two round trips, and both it and the request have fixed timeouts.
+#[tokio::test]
+#[should_panic(expected = "E57P03")]
+async fn known_issue_leader_that_is_far_from_its_majority_wakes_a_database() {
+    let (cluster, proxies) = FaultCluster::start_behind_proxies().await;
+    let quiet = QuietDatabase::create(&cluster, "quiet").await;
+    let ids = cluster.list_node_ids("controller");
+    proxies.impair_links(&ids, &ids, Delay(Duration::from_millis(1100)));
+    quiet.wake_and_stop().await;
+}
