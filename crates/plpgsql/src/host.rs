@@ -28,12 +28,17 @@ pub struct FailedStatement {
     pub error: SqlError,
     /// What it has produced before `error`.
     pub rows: RowSet,
+    /// It may have left writes that only the rollback of a block undoes.
+    pub may_have_written: bool,
 }
 
 impl From<SqlError> for FailedStatement {
     fn from(error: SqlError) -> Self {
-        let rows = RowSet::default();
-        Self { error, rows }
+        Self {
+            error,
+            rows: RowSet::default(),
+            may_have_written: false,
+        }
     }
 }
 

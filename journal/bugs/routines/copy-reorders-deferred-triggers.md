@@ -10,4 +10,4 @@
 
 **Cost.** One pass over the events after a handoff.
 
-**Test.** The last case of `tests/postgres/cases/routine_state.sql`.
+**Test.** The case with `COPY` in `tests/postgres/cases/routine_state.sql`.

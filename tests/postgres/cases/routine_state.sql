@@ -64,3 +64,13 @@ COPY t FROM STDIN;
 INSERT INTO t VALUES (11);
 COMMIT;
 TABLE log;
+
+-- A cursor and a loop deliver the rows before the one that fails.
+CREATE FUNCTION fetch_rows(row_count int) RETURNS SETOF int LANGUAGE plpgsql AS $$ DECLARE q int; c CURSOR FOR SELECT 6 / (3 - n) FROM generate_series(1, 5) n; BEGIN OPEN c; FOR i IN 1..row_count LOOP FETCH c INTO q; RETURN NEXT q; END LOOP; CLOSE c; EXCEPTION WHEN division_by_zero THEN RETURN NEXT -1; END $$;
+SELECT n, ARRAY(SELECT fetch_rows(n)) FROM generate_series(0, 4) n;
+CREATE FUNCTION fetch_last(OUT q int) LANGUAGE plpgsql AS $$ DECLARE c SCROLL CURSOR FOR SELECT 6 / (3 - n) FROM generate_series(1, 5) n; BEGIN OPEN c; FETCH LAST FROM c INTO q; END $$;
+SELECT fetch_last();
+CREATE FUNCTION count_rows(failing int, last int, OUT row_count int, OUT state text) LANGUAGE plpgsql AS $$ DECLARE q int; BEGIN row_count := 0; FOR q IN SELECT 1 / (failing - n) FROM generate_series(1, 200) n LOOP row_count := row_count + 1; EXIT WHEN row_count = last; END LOOP; EXCEPTION WHEN division_by_zero THEN state := SQLSTATE; END $$;
+SELECT * FROM unnest(ARRAY[1, 2, 10, 11, 12, 60, 61, 62, 111, 201]) failing, unnest(ARRAY[5, 30, 1000]) last, count_rows(failing, last);
+CREATE FUNCTION list_rows() RETURNS SETOF int LANGUAGE plpgsql AS $$ DECLARE c CURSOR FOR SELECT 6 / (3 - n) AS q FROM generate_series(1, 5) n; BEGIN FOR r IN c LOOP RETURN NEXT r.q; END LOOP; EXCEPTION WHEN division_by_zero THEN RETURN NEXT -1; END $$;
+SELECT * FROM list_rows();

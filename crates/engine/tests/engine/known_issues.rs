@@ -56,9 +56,11 @@ async fn known_issue_filter_of_an_insert_sees_its_earlier_rows() {
 
 #[tokio::test]
 #[should_panic(expected = "the result is caught.")]
-async fn known_issue_cursor_of_a_routine_fails_only_at_the_failing_row() {
-    let setup = "CREATE FUNCTION fetch_first(OUT result text) LANGUAGE plpgsql AS $$
-        DECLARE quotients CURSOR FOR SELECT 6 / (3 - n) FROM generate_series(1, 3) n;
+async fn known_issue_cursor_with_a_volatile_call_fails_only_at_the_failing_row() {
+    let setup =
+        "CREATE FUNCTION divide(n int) RETURNS int LANGUAGE plpgsql AS 'BEGIN RETURN 6 / n; END';;
+        CREATE FUNCTION fetch_first(OUT result text) LANGUAGE plpgsql AS $$
+        DECLARE quotients CURSOR FOR SELECT divide(3 - n) FROM generate_series(1, 3) n;
         BEGIN OPEN quotients; FETCH quotients INTO result;
         EXCEPTION WHEN division_by_zero THEN result := 'caught'; END $$";
     assert_result(setup, "SELECT fetch_first()", "3").await;

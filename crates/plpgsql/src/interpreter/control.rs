@@ -172,14 +172,15 @@ impl<H: Host> Frame<'_, H> {
                 })
             }
             LoopKind::Rows(targets, query) => {
-                let (shape, mut result) = self.read_rows(query)?;
+                let mut result = self.read_rows(query)?;
                 if result.rows.is_empty() {
-                    self.assign_row(targets, &shape, None)?;
+                    self.assign_row(targets, &result.shape, None)?;
                 }
-                let mut rows = (0..).map_while(|index| result.rows.take_row(index));
+                let mut rows = (0..self.count_loop_rows(&result))
+                    .map_while(|index| result.rows.take_row(index));
                 self.repeat_body(definition, &mut |frame| match rows.next() {
-                    None => Ok(false),
-                    row => frame.assign_row(targets, &shape, row).map(|()| true),
+                    None => result.error.take().map_or(Ok(false), Err),
+                    row => frame.assign_row(targets, &result.shape, row).map(|()| true),
                 })
             }
             LoopKind::Cursor(target, opening) => {

@@ -228,13 +228,7 @@ impl<H: Host> Frame<'_, H> {
         })
     }
 
-    /// Returns all rows of `query`, which must have columns.
-    pub(super) fn read_rows(&mut self, query: &Query) -> Result<(Arc<RowShape>, StatementResult)> {
-        let (shape, result) = self.try_read_rows(query)?;
-        Ok((shape, result.map_err(|it| it.error)?))
-    }
-
-    /// Like [`Self::read_rows`], with the rows that precede an error.
+    /// Returns all rows of `query`, which must have columns, or those that precede an error.
     pub(super) fn try_read_rows(
         &mut self,
         query: &Query,

@@ -69,6 +69,7 @@ impl Host for NestedRunner<'_> {
         result.map_err(|error| FailedStatement {
             error,
             rows: plan.take_rows_before_error(),
+            may_have_written: !plan.is_read_only || plan.may_have_nested_write(),
         })
     }
 
