@@ -11,4 +11,5 @@ That also covers the routines of earlier releases. Comparing the generated SQL w
 
 **Test.** `definitions_keep_their_objects_through_later_changes`, which crosses 18 definitions with 13 changes, and `tests/postgres/cases/bindings.sql`.
 
-**Cost.** An `ALTER` or `DROP` translates each such routine twice, and a `CREATE` those that contain the new name. Changes that PostgreSQL lets a routine follow, or drops it for, are refused.
+**Cost.** An `ALTER` or `DROP` translates each such routine twice, and a `CREATE` those that contain the new name: with 500 routines,
+three runs of `ADD COLUMN` on a busy machine took 144 to 149 ms instead of 5 to 7 ms. Changes that PostgreSQL lets a routine follow, or drops it for, are refused.

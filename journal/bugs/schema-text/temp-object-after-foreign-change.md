@@ -8,6 +8,7 @@
 
 **Fix.** A temp view records the type, the position and the table's OID of each column that it reads. A statement compares those, and a default's options, with
 the schema, and fails with `55000`. Refusing the change, as for types, was rejected: an idle session could block a migration.
+The check of temp triggers now also covers the tables that a write reaches through actions and triggers.
 
 **Test.** `temp_object_keeps_its_result_or_fails_after_another_sessions_change`.
 

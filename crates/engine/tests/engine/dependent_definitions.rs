@@ -91,3 +91,47 @@ async fn temp_objects_follow_their_own_sessions_changes() {
     client.query("ALTER TABLE t RENAME b TO old;; ALTER TABLE t RENAME a TO b;; ALTER SEQUENCE s INCREMENT 5").await;
     assert_eq!(client.query(&format!("{READ};; {WRITE}")).await, ["2", "2"]);
 }
+
+#[tokio::test]
+async fn cascade_drops_no_trigger_for_the_function_of_a_default() {
+    let [mut client] = Fixture::create(
+        "CREATE FUNCTION get_code() RETURNS int LANGUAGE sql IMMUTABLE AS 'SELECT 1';;
+        CREATE TABLE t (n int);; CREATE TABLE log (n int, code int DEFAULT get_code());;
+        CREATE TRIGGER g AFTER INSERT ON t BEGIN INSERT INTO log VALUES (new.n, DEFAULT); END",
+    )
+    .await
+    .connect();
+    let drop = "DROP FUNCTION get_code CASCADE";
+    client
+        .expect_error(drop, SqlState::FEATURE_NOT_SUPPORTED)
+        .await;
+    client
+        .query(&format!("ALTER TABLE log ALTER code DROP DEFAULT;; {drop}"))
+        .await;
+    assert_eq!(
+        client
+            .query("INSERT INTO t VALUES (5);; SELECT n FROM log")
+            .await,
+        ["5"]
+    );
+}
+
+#[tokio::test]
+#[should_panic(expected = "the copy counts 2 rows")]
+async fn known_issue_dumped_atomic_body_keeps_its_parameter_after_a_new_column() {
+    let [mut client] = Fixture::create(
+        "CREATE TABLE t (n int);; INSERT INTO t VALUES (1), (2);;
+        CREATE FUNCTION count_rows(key int) RETURNS bigint RETURN (SELECT count(*) FROM t WHERE n = key);;
+        DO $$ BEGIN EXECUTE pg_get_functiondef('count_rows'::regproc); END $$",
+    )
+    .await
+    .connect();
+    if client
+        .try_query("ALTER TABLE t ADD key int;; UPDATE t SET key = n")
+        .await
+        .is_ok()
+    {
+        let count = client.query("SELECT count_rows(1)").await.remove(0);
+        assert_eq!(count, "1", "the copy counts {count} rows");
+    }
+}

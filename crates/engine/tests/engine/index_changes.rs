@@ -189,6 +189,27 @@ async fn replaced_function_restarts_the_build() {
 }
 
 #[tokio::test]
+async fn replaced_function_of_a_virtual_column_restarts_the_build() {
+    let fixture = create_fixture().await;
+    let [mut client] = fixture.connect();
+    client
+        .query(&format_function("sql AS 'SELECT upper(s)'"))
+        .await;
+    client
+        .query("ALTER TABLE t ADD folded text AS (fold(label))")
+        .await;
+    let mut request = pin!(client.query("CREATE INDEX t_label ON t(folded)"));
+    write_during_load(
+        &fixture,
+        request.as_mut(),
+        &format_function("sql AS 'SELECT reverse(s)'"),
+    )
+    .await;
+    request.await;
+    assert_index_count(&fixture, "1").await;
+}
+
+#[tokio::test]
 async fn every_kind_of_index_is_built_and_dropped_beside_writes() {
     let rowid_table = format!("({COLUMNS}, doubled INT GENERATED ALWAYS AS (value * 2) VIRTUAL)");
     let keyed_table =

@@ -51,3 +51,18 @@ async fn index_follows_each_change_of_a_function_that_it_reaches() {
         }
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn replacement_sees_the_generated_values_of_an_open_transaction() {
+    let setup = format!(
+        "CREATE {INNER} AS 'SELECT 10';; CREATE TABLE t (n int, k int GENERATED ALWAYS AS (get_offset(n)) STORED)"
+    );
+    let script = format!(
+        "a: BEGIN;; INSERT INTO t VALUES (1)
+        b: CREATE OR REPLACE {INNER} AS 'SELECT 100' -> waits
+        a: COMMIT
+        b: -> 0A000
+        a: UPDATE t SET n = n RETURNING k -> 10"
+    );
+    run_schedule(&setup, &script).await;
+}

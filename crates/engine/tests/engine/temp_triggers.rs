@@ -36,3 +36,27 @@ async fn a_write_fails_until_an_outdated_temp_trigger_is_dropped() {
         owner.query(&insert).await;
     }
 }
+
+#[tokio::test]
+async fn a_write_fails_if_an_action_or_a_trigger_reaches_the_table_of_an_outdated_trigger() {
+    for change in [
+        "ALTER TABLE t RENAME TO u",
+        "ALTER TABLE log ALTER x SET DEFAULT 2",
+    ] {
+        let fixture = Fixture::create(
+            "CREATE TABLE parent (id int PRIMARY KEY);; CREATE TABLE t (id int REFERENCES parent ON DELETE CASCADE);;
+            CREATE TABLE log (x int DEFAULT 1);; CREATE TABLE source (x int);; CREATE TABLE unrelated (x int);;
+            CREATE TRIGGER clear AFTER DELETE ON source BEGIN DELETE FROM parent; END",
+        )
+        .await;
+        let [mut owner, mut other] = fixture.connect();
+        owner.query("CREATE TEMP TRIGGER g AFTER DELETE ON t BEGIN INSERT INTO log VALUES (DEFAULT); END").await;
+        other.query(change).await;
+        for sql in ["DELETE FROM parent", "DELETE FROM source"] {
+            owner
+                .expect_error(sql, SqlState::OBJECT_NOT_IN_PREREQUISITE_STATE)
+                .await;
+        }
+        owner.query("DELETE FROM unrelated").await;
+    }
+}

@@ -11,11 +11,13 @@ use crate::ddl::dependencies::create_dependency_error;
 use crate::ddl::drop::{accept_cascade, add_dependent_views, drop_object};
 use crate::ddl::script::Script;
 use crate::errors::create_unsupported_error;
+use crate::lexer::Lexer;
 use crate::procedural::calls::iter_routine_ids;
 use crate::procedural::calls::render_routine_id;
 use crate::procedural::{RoutineDefinition, StoredRoutine};
+use crate::quoting::unquote_text;
 use crate::schema::definition::Parser;
-use crate::schema::definition::{ConstraintKind, Expression};
+use crate::schema::definition::{ConstraintKind, Expression, TriggerDefinition};
 use crate::schema::stored_catalog::ROW_TYPE_OFFSET;
 use crate::schema::{Namespace, ObjectKind, Schema, StoredObject};
 use crate::types::Domain;
@@ -149,6 +151,15 @@ pub(super) fn find_calling_domain(
         .map(|it| format!("domain \"{}\"", it.name)))
 }
 
+/// A trigger in SQLite's syntax has a copy of the defaults that it uses, and must not be dropped for those.
+fn has_call_only_in_default(caller: &StoredObject, routine: &RoutineDefinition) -> bool {
+    caller.kind == ObjectKind::Trigger
+        && TriggerDefinition::parse_stored(&caller.sql).is_some_and(|trigger| {
+            !Lexer::new(&trigger.source)
+                .any(|it| it.is_name() && unquote_text(it.text).eq_ignore_ascii_case(&routine.name))
+        })
+}
+
 fn drop_routine(
     script: &mut Script<'_>,
     routine: &Arc<StoredRoutine>,
@@ -168,6 +179,15 @@ fn drop_routine(
     }
     if !cascades && let Some(domain) = find_calling_domain(script.schema, routine.oid)? {
         return Err(create_dependency_error(&description, &domain));
+    }
+    if let Some(trigger) = dependents
+        .iter()
+        .find(|it| has_call_only_in_default(it, &routine.definition))
+    {
+        return Err(create_unsupported_error(
+            &format!("dropping {description} while {trigger} uses a default that calls it"),
+            "Drop that default first.",
+        ));
     }
     let tables = Vec::from_iter(dependents.extract_if(.., |it| it.kind == ObjectKind::Table));
     let (mut views, others): (Vec<_>, Vec<_>) = dependents

@@ -11,7 +11,7 @@ use crate::ddl::script::Script;
 use crate::errors::render_unsupported_error;
 use crate::procedural::RoutineDefinition;
 use crate::procedural::calls::{get_call_function, iter_routine_ids};
-use crate::quoting::quote_name;
+use crate::quoting::{quote_name, quote_string};
 use crate::routines::Volatility;
 use crate::schema::{ObjectKind, Schema};
 
@@ -47,6 +47,14 @@ pub(super) fn update_stored_results(
         );
         if !generated.iter().any(|(_, sql)| has_call(sql)) {
             continue;
+        }
+        if generated.iter().any(|it| it.0.is_stored) {
+            // Only a change of the table's text waits for the open transactions that have written old results to it.
+            let condition = format!("type = 'table' AND name = {}", quote_string(&object.name));
+            script.edit_schema(
+                object.namespace,
+                &format!("sql = sql || ' ' WHERE {condition}"),
+            )?;
         }
         for (column, sql) in generated.iter().filter(|it| it.0.is_stored) {
             let feature = format!(
