@@ -10,4 +10,4 @@
 
 **Test.** `tests/postgres/cases/compound_changes.sql`.
 
-**Cost.** Unlike in PostgreSQL, that sequence is not dropped with the table. On a temp table the change is refused.
+**Cost.** Unlike in PostgreSQL, that sequence is not dropped with the table.

@@ -404,6 +404,13 @@ impl<'a> Script<'a> {
         name: &str,
         placeholder: Placeholder,
     ) -> Result<(), SqlError> {
+        // A temp table's column may have owned the sequence.
+        let namespace = match &placeholder {
+            Placeholder::Sequence(it) if it.counter.as_ref().is_some_and(|it| it.is_temp) => {
+                Namespace::Temp
+            }
+            _ => Namespace::Main,
+        };
         let value = match placeholder {
             Placeholder::Schema | Placeholder::Routine(_) => "NULL".to_owned(),
             Placeholder::Sequence(_) => render_error(
@@ -415,7 +422,7 @@ impl<'a> Script<'a> {
             placeholder: Some(placeholder),
             ..Marker::default()
         };
-        let name = qualify_name(Namespace::Main, name);
+        let name = qualify_name(namespace, name);
         self.add_statement(format!(
             "CREATE VIEW {name} {marker} AS SELECT NULL WHERE {value}"
         ))

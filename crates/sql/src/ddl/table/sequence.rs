@@ -73,13 +73,6 @@ impl TableEditor<'_, '_> {
         self.initial_sequences.remove(&column.name);
         self.initial_key_names.retain(|name| *name != sequence.name);
         self.next_values.insert(column.name.clone(), start);
-        // No statement can create a temp sequence by itself.
-        if self.get_namespace() == Namespace::Temp {
-            return Err(create_unsupported_error(
-                "an identity for a temp table's column that owns a sequence",
-                "Drop that sequence first.",
-            ));
-        }
         let stored_name = join_table_schema(&self.object.name, &sequence.name);
         (self.script).create_placeholder(&stored_name, Placeholder::Sequence(sequence))
     }
