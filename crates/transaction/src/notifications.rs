@@ -129,14 +129,18 @@ impl NotificationQueue {
     }
 
     /// Applies the `actions` of a commit. `listener_id` is the session's, and the result is its next one.
+    ///
+    /// Only their net effect counts, so a channel that the session leaves and joins again has no gap.
     pub fn commit_actions(
         &mut self,
         session: SessionId,
         actions: ChannelActions,
-        mut listener_id: Option<StateId>,
+        listener_id: Option<StateId>,
         create_id: impl Fn() -> StateId,
     ) -> Option<StateId> {
         let (position, mut sent) = (self.get_end_position(), HashSet::new());
+        // Whether the session listens to each named channel afterwards, and to the other ones of before.
+        let (mut changes, mut keeps_other_channels) = (BTreeMap::new(), true);
         for action in actions.actions {
             match action {
                 ChannelAction::Notify(notification) => {
@@ -145,38 +149,49 @@ impl NotificationQueue {
                         self.notifications.push_back(notification);
                     }
                 }
-                ChannelAction::Listen(channel) => {
-                    if listener_id.is_none() {
-                        let id = *listener_id.insert(create_id());
-                        let listener = Listener {
-                            id,
-                            channels: BTreeMap::new(),
-                            position,
-                            waiting_read: None,
-                        };
-                        self.listeners.insert(session, listener);
-                    }
-                    if let Some(listener) = self.find_listener(session, listener_id) {
-                        listener.channels.entry(channel).or_insert(position);
-                    }
-                }
-                ChannelAction::Unlisten(channel) => {
-                    let is_last = match (channel, self.find_listener(session, listener_id)) {
-                        (None, _) => true,
-                        (Some(_), None) => false,
-                        (Some(channel), Some(listener)) => {
-                            listener.channels.remove(&channel);
-                            listener.channels.is_empty()
-                        }
-                    };
-                    if is_last {
-                        self.remove_listener(session);
-                        listener_id = None;
-                    }
+                ChannelAction::Listen(channel) => _ = changes.insert(channel, true),
+                ChannelAction::Unlisten(Some(channel)) => _ = changes.insert(channel, false),
+                ChannelAction::Unlisten(None) => {
+                    changes.clear();
+                    keeps_other_channels = false;
                 }
             }
         }
-        listener_id
+        if changes.is_empty() && keeps_other_channels {
+            return listener_id;
+        }
+        let has_listen = changes.values().any(|is_listening| *is_listening);
+        let id = listener_id.unwrap_or_else(create_id);
+        if listener_id.is_none() {
+            let listener = Listener {
+                id,
+                channels: BTreeMap::new(),
+                position,
+                waiting_read: None,
+            };
+            self.listeners.insert(session, listener);
+        }
+        let Some(listener) = self.find_listener(session, Some(id)) else {
+            // The listener has missed notifications, which its next read reports.
+            return listener_id.filter(|_| has_listen || keeps_other_channels);
+        };
+        if !keeps_other_channels {
+            listener
+                .channels
+                .retain(|channel, _| changes.contains_key(channel));
+        }
+        for (channel, is_listening) in changes {
+            if is_listening {
+                listener.channels.entry(channel).or_insert(position);
+            } else {
+                listener.channels.remove(&channel);
+            }
+        }
+        if listener.channels.is_empty() {
+            self.remove_listener(session);
+            return None;
+        }
+        Some(id)
     }
 
     /// Returns the answer if the listener is unknown. Otherwise [`Self::take_batches`] yields it.

@@ -3,6 +3,7 @@
 mod key_order;
 mod lock_model;
 mod lock_schedules;
+mod notifications;
 mod removals;
 mod validation;
 
