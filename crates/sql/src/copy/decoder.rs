@@ -11,6 +11,8 @@ use crate::quoting::take_escaped_byte;
 /// The most that the decoder buffers for one row.
 const MAX_ROW_LENGTH: usize = 64 << 20;
 
+const BINARY_TRAILER: [u8; 2] = (-1i16).to_be_bytes();
+
 type Row = Vec<Option<Bytes>>;
 
 #[derive(Debug)]
@@ -48,7 +50,7 @@ impl CopyDecoder {
     }
 
     pub fn push(&mut self, data: &[u8]) {
-        if !self.has_seen_end_marker {
+        if !self.has_seen_end_marker || self.options.format == CopyFormat::Binary {
             self.buffer.extend_from_slice(data);
         }
     }
@@ -107,10 +109,17 @@ impl CopyDecoder {
             self.buffer.advance(self.buffer.len() - rest.len());
             self.is_header_pending = false;
         }
+        if !self.has_seen_end_marker && self.buffer.starts_with(&BINARY_TRAILER) {
+            self.has_seen_end_marker = true;
+            self.buffer.advance(BINARY_TRAILER.len());
+        }
+        if self.has_seen_end_marker && !self.buffer.is_empty() {
+            let error = self.create_error("data follows the trailer of the binary file");
+            return Err(error.with_hint("Use one COPY for each file."));
+        }
         let mut rest = &self.buffer[..];
         match rest.try_get_i16() {
             Err(_) => return Ok(None),
-            Ok(-1) => return Ok(self.end_data()),
             Ok(field_count) => self.check_field_count(field_count.cast_unsigned().into())?,
         }
         if !(0..self.column_count).all(|_| take_field(&mut rest).is_some()) {

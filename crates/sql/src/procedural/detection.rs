@@ -7,6 +7,7 @@ use std::collections::HashSet;
 use std::sync::LazyLock;
 
 use crate::lexer::{Kind, Lexer, Token};
+use crate::quoting::unquote_text;
 use crate::routines::iter_function_names;
 use crate::types::BUILTIN_TYPES;
 
@@ -15,6 +16,9 @@ const OTHER_NAMES: &str = "all and any array as between by case cast char charac
     exists extract filter float from generate_series group having if iif ilike in intersect is join json_each json_to_record \
     json_to_recordset json_tree jsonb_to_record jsonb_to_recordset lateral like limit materialized not nullif offset on \
     only operator or over overlaps overlay position row select some substring then to trim union using values when where zone";
+
+/// Like a routine, it has an effect.
+const NOTIFY_FUNCTION: &str = "pg_notify";
 
 static BUILTIN_NAMES: LazyLock<HashSet<&[u8]>> = LazyLock::new(|| {
     let names = OTHER_NAMES
@@ -31,8 +35,7 @@ fn is_builtin_name(name: &[u8]) -> bool {
     };
     folded.copy_from_slice(name);
     folded.make_ascii_lowercase();
-    // Like a routine, it has an effect.
-    if folded == b"pg_notify" {
+    if folded == NOTIFY_FUNCTION.as_bytes() {
         return false;
     }
     folded.starts_with(b"pg_advisory_")
@@ -78,7 +81,10 @@ fn has_unknown_call(sql: &str) -> bool {
         token.text == "("
             && name.is_name()
             && match separator.text {
-                "." => !schema.is_any(&["pg_catalog", "information_schema"]),
+                "." => {
+                    !schema.is_any(&["pg_catalog", "information_schema"])
+                        || unquote_text(name.text).eq_ignore_ascii_case(NOTIFY_FUNCTION)
+                }
                 // The names of columns follow an alias or a common table.
                 _ => {
                     !separator.is_any(&["AS", "WITH", "RECURSIVE"])
@@ -103,6 +109,8 @@ mod tests {
             "SELECT f -- lower\n(1)",
             "SELECT * FROM t, é(1)",
             "SELECT s. /**/ abs(1)",
+            "SELECT 1, pg_catalog.PG_NOTIFY('a', 'b')",
+            "SELECT 1, pg_catalog.\"pg_notify\"('a', 'b')",
         ] {
             assert!(may_call_stored_routine(sql.as_bytes()), "{sql}");
         }

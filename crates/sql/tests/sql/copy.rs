@@ -139,6 +139,11 @@ fn refuses_malformed_data() {
             b"PGCOPY\n\xff\r\n\0\0\0\0\0\0\0\0\0\0\x02\0\0\0\x09a",
             "COPY line 1: the data ends inside a value",
         ),
+        (
+            "BINARY",
+            b"PGCOPY\n\xff\r\n\0\0\0\0\0\0\0\0\0\xff\xffPGCOPY",
+            "COPY line 1: data follows the trailer of the binary file",
+        ),
     ] {
         assert_eq!(decode_rows(clause, data, 3).unwrap_err().message, message);
     }
