@@ -227,3 +227,30 @@ async fn writes_run_once_while_releases_race_stops_handoffs_replacements_and_a_f
         commit_count.get()
     );
 }
+
+/// Drivers send `BEGIN` and the first statement together.
+#[tokio::test]
+async fn block_that_gets_no_lease_runs_no_statement_outside_a_transaction() {
+    let (cluster, database) = start_with_options(json!({"idle_lease_timeout_ms": 20})).await;
+    let (client, other) = (
+        cluster.connect(&database).await,
+        cluster.connect(&database).await,
+    );
+    cluster.stop_writer("shop").await;
+    cluster
+        .patch(PATH, json!({"max_sessions": 1}))
+        .await
+        .expect_status(200);
+    other.batch_execute("BEGIN").await.unwrap();
+    let empty_result = client.batch_execute("BEGIN; COMMIT").await;
+    let begin_result = client.batch_execute("BEGIN").await;
+    other.batch_execute("COMMIT").await.unwrap();
+    cluster.stop_writer("shop").await;
+    let insert_result = insert_item(&client, "undone").await;
+    client.batch_execute("ROLLBACK").await.unwrap();
+    assert_eq!(count_items(&client).await, 0);
+    assert_eq!(
+        [&empty_result, &begin_result, &insert_result].map(get_sqlstate),
+        [None, None, Some("53300")]
+    );
+}

@@ -13,6 +13,7 @@ mod limit_settings;
 mod notifications;
 mod routines;
 mod sequences;
+mod session_settings;
 mod transactions;
 mod user_types;
 

@@ -218,3 +218,33 @@ async fn full_queue_disconnects_only_the_listener_that_is_behind() {
         Some("57P02")
     );
 }
+
+#[tokio::test]
+async fn pending_notifications_follow_the_channels_at_the_commit() {
+    let (cluster, database) = start_default_shop().await;
+    let mut listener = cluster.connect_listener(&database).await;
+    let sender = cluster.connect(&database).await;
+    for (changes, expected) in [
+        ("UNLISTEN *; LISTEN events; LISTEN other", "a,b"),
+        ("UNLISTEN other; LISTEN other", "a,b"),
+        ("UNLISTEN other", "a"),
+    ] {
+        listener.client.batch_execute("LISTEN other").await.unwrap();
+        listener
+            .client
+            .batch_execute(&format!("BEGIN; {changes}"))
+            .await
+            .unwrap();
+        sender
+            .batch_execute("NOTIFY events, 'a'; NOTIFY other, 'b'")
+            .await
+            .unwrap();
+        listener.client.batch_execute("COMMIT").await.unwrap();
+        sender.batch_execute(SEND_END).await.unwrap();
+        assert_eq!(
+            listener.receive_until_end().await.unwrap().join(","),
+            expected,
+            "{changes}"
+        );
+    }
+}

@@ -73,9 +73,7 @@ async fn old_process_resumes_an_unconfirmed_session_if_the_new_one_dies_or_hangs
         let inject_fault = async {
             let is_reached = async || failpoint.with_extension("reached").exists();
             wait_until("the successor has the lease", is_reached).await;
-            let pid = cluster.get_node(GATEWAY).pid;
-            let children = std::fs::read_to_string(format!("/proc/{pid}/task/{pid}/children"));
-            send_signal(children.unwrap().trim().parse().unwrap(), signal);
+            signal_successor(&cluster, signal);
         };
         // The operator gets an error only if the fault comes within a second.
         let _ = tokio::join!(try_replace_gateway(&cluster), inject_fault);
@@ -91,6 +89,37 @@ async fn old_process_resumes_an_unconfirmed_session_if_the_new_one_dies_or_hangs
         query_integer(&client, "SELECT n FROM notes").await.unwrap(),
         7
     );
+}
+
+#[cfg(debug_assertions)]
+#[tokio::test]
+async fn resumed_listener_gets_notifications_after_the_new_process_dies() {
+    let (cluster, database) = crate::start_shop().await;
+    let mut listener = cluster.connect_listener(&database).await;
+    crate::wait_for_session_count(&cluster, 1).await;
+    let failpoint = cluster.arm_failpoint("gateway-adopt-session");
+    let kill_successor = async {
+        failpoint.wait_until_reached().await;
+        signal_successor(&cluster, Signal::KILL);
+    };
+    let _ = tokio::join!(try_replace_gateway(&cluster), kill_successor);
+    let sender = cluster.connect(&database).await;
+    sender
+        .batch_execute("NOTIFY events, 'a'; NOTIFY events, 'end'")
+        .await
+        .unwrap();
+    wait_until("a notification arrives", async || {
+        !listener.notifications.is_empty()
+    })
+    .await;
+    assert_eq!(listener.receive_until_end().await.unwrap(), ["a"]);
+}
+
+#[cfg(debug_assertions)]
+fn signal_successor(cluster: &TestCluster, signal: Signal) {
+    let pid = cluster.get_node(GATEWAY).pid;
+    let children = std::fs::read_to_string(format!("/proc/{pid}/task/{pid}/children"));
+    send_signal(children.unwrap().trim().parse().unwrap(), signal);
 }
 
 #[tokio::test]

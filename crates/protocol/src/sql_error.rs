@@ -22,6 +22,7 @@ macro_rules! define_sql_states {
 define_sql_states! {
     SUCCESSFUL_COMPLETION = b"00000",
     WARNING = b"01000",
+    PRIVILEGE_NOT_REVOKED = b"01006",
     CONNECTION_FAILURE = b"08006",
     TRANSACTION_RESOLUTION_UNKNOWN = b"08007",
     PROTOCOL_VIOLATION = b"08P01",

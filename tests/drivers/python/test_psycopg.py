@@ -276,3 +276,16 @@ def test_portal_outside_a_block_sees_no_later_commit(
         connection.execute("INSERT INTO items (n) VALUES (1)")
         connection.commit()
         assert b"SELECT 0" in send_messages([(b"E", bytes(5)), (b"S", b"")], b"Z\0\0\0\5I")
+
+
+def test_idle_listener_gets_a_notification_after_a_pipeline(database: Database) -> None:
+    """psycopg sends a Flush after the Sync of a pipeline."""
+    with (
+        psycopg.connect(database.uri, autocommit=True) as listener,
+        psycopg.connect(database.uri, autocommit=True) as sender,
+    ):
+        listener.execute("LISTEN jobs")
+        with listener.pipeline():
+            listener.execute("SELECT 1")
+        sender.execute("NOTIFY jobs, 'first'")
+        assert [it.payload for it in listener.notifies(timeout=30, stop_after=1)] == ["first"]

@@ -12,7 +12,7 @@ use tenure_protocol::{SessionId, SqlError, SqlState, WriterId};
 
 use super::attachment::Phase;
 use super::idle_leases::DeferredRequest;
-use super::interrupts::Interrupt;
+use super::interrupts::{Interrupt, is_bookkeeping};
 use super::partial_results::DeliveredSteps;
 use super::timeouts::{HOLD_TIMEOUT, RESEND_DELAY, STALL_TIMEOUT, SUPERSEDED_TIMEOUT};
 use super::{Action, Delivery, Envelope, Recipient, Router};
@@ -46,12 +46,14 @@ pub(super) struct Command {
     pub delivered_steps: DeliveredSteps,
     /// The writer has handed off and will still answer, so the request is a late read.
     pub is_answer_promised: bool,
-    sent_at: Duration,
+    pub sent_at: Duration,
     pub may_commit: bool,
     /// Its transaction may outlast its error.
     pub may_have_savepoint: bool,
     pub is_cancelable: bool,
     pub interrupt: Option<Interrupt>,
+    /// The writer has been sent a cancel for the expired `statement_timeout`.
+    pub is_timeout_forwarded: bool,
     /// The session closes with this error when the request ends.
     pub termination: Option<SqlError>,
     /// How much longer the command may be held. Time at a writer does not count for a request, or
@@ -120,12 +122,16 @@ impl Router {
         timeout: Duration,
         now: Duration,
     ) {
+        let deferred = session.deferred_request.as_ref();
+        let interrupt = deferred.and_then(|it| Interrupt::from_timeout(&it.request, now));
         session.command = Some(Command {
-            is_cancelable: session.deferred_request.is_some(),
+            is_cancelable: deferred.is_some(),
+            interrupt,
             ..self.create_command(id, SessionCommand::Open(RequestId(0)), timeout, now)
         });
         self.sessions.insert(id, session);
         self.dispatch_command(id, now);
+        self.check_interrupt(id, now);
         if self.get_phase() == Phase::Detached {
             self.request_lookup(now);
         }
@@ -152,7 +158,7 @@ impl Router {
     pub fn submit_request(
         &mut self,
         id: SessionId,
-        request: Request,
+        mut request: Request,
         has_prepared_statement: bool,
         may_commit: bool,
         now: Duration,
@@ -167,7 +173,11 @@ impl Router {
         }
         let transaction = TransactionVersion::from_state(&request.state);
         let is_listening = request.state.listener.is_some();
+        self.settings.limits.limit_timeouts(&mut request.timeouts);
         let interrupt = Interrupt::from_timeout(&request, now);
+        if is_bookkeeping(&request.steps) {
+            request.timeouts.statement_ms = 0;
+        }
         let is_cancelable = !request.steps.is_empty();
         let may_have_savepoint = (request.steps.iter()).any(|it| matches!(it, Step::Savepoint(_)))
             || transaction.is_some()
@@ -305,6 +315,7 @@ impl Router {
                     session.pins.has_advisory_lock || reply.state.advisory_locks.is_some();
                 session.adopt_state(&reply);
                 if let Some(command) = &mut session.command {
+                    (reply.error.iter_mut()).for_each(|error| command.correct_cancel_error(error));
                     command.prepend_earlier_result(&mut reply);
                 }
                 self.finish_command(id, Delivery::Reply(reply), now);
@@ -386,6 +397,7 @@ impl Router {
             may_have_savepoint: false,
             is_cancelable: false,
             interrupt: None,
+            is_timeout_forwarded: false,
             termination: None,
             hold_budget,
             stage: Stage::Held,
@@ -422,6 +434,9 @@ impl Router {
             command.deadline = deadline.filter(|_| !session.has_lease);
             command.stage = Stage::Sent(recipient);
             (command.sent_at, command.is_answer_promised) = (now, false);
+            if command.interrupt.is_some() && session.has_lease {
+                self.check_interrupt(id, now);
+            }
         } else {
             self.held.insert(command.submission_index, id);
             self.request_deferred_lookup(now);

@@ -4,7 +4,7 @@
 //! | --- | --- |
 //! | was sent, or partly run, and may have committed | `08007` |
 //! | was sent, and may have changed the advisory locks of a session that has some | FATAL `57P02` |
-//! | has confirmed a temp object or an advisory lock in a partial result | FATAL `57P02` |
+//! | may have confirmed a temp object, an advisory lock or a `LISTEN` in a partial result | FATAL `57P02` |
 //! | was sent and cannot have committed, or continues a transaction that has ended | `40001` |
 //! | is held and starts a session or a transaction | `57P03` |
 
@@ -103,6 +103,11 @@ impl Router {
         self.abandon_command(id, error, now);
     }
 
+    /// Returns whether a writer is expected to have the session's transaction.
+    pub fn has_transaction(&self, id: SessionId) -> bool {
+        (self.sessions.get(&id)).is_some_and(|session| session.transaction.is_some())
+    }
+
     /// Ends the transaction of a session that has no command, without waiting for a writer.
     pub fn abandon_transaction(&mut self, id: SessionId) {
         if (self.sessions.get_mut(&id)).is_some_and(|session| session.transaction.take().is_some())
@@ -138,6 +143,8 @@ impl Router {
         self.deliver_failure(id, error, now);
         if may_have_transaction && self.has_session(id) {
             self.state_transaction(id);
+            // An `UNLISTEN` of the request may have removed the listener together with its read.
+            self.send_notification_read(id);
         }
         if may_have_lock {
             self.state_pins(id);

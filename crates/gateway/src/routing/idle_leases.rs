@@ -11,6 +11,7 @@ use tenure_protocol::statement::Request;
 use tenure_protocol::{GatewaySettings, Route, SessionId, SqlError};
 
 use super::commands::Session;
+use super::interrupts::Interrupt;
 use super::{Action, Delivery, HOLD_TIMEOUT, Router, create_cancel_error};
 
 /// A check reads every session, so a release may wait this long to share one with others.
@@ -127,13 +128,14 @@ impl Router {
         }
     }
 
-    /// `statement_timeout` starts here, so the time for a wake does not count.
+    /// `statement_timeout` starts again here, under the limits that the writer has just stated.
     pub(super) fn finish_acquisition(&mut self, id: SessionId, now: Duration) {
         let Some(session) = self.sessions.get_mut(&id) else {
             return;
         };
         session.has_lease = true;
-        let is_canceled = (session.command.as_ref()).is_some_and(|it| it.interrupt.is_some());
+        let interrupt = session.command.as_ref().and_then(|it| it.interrupt);
+        let is_canceled = matches!(interrupt, Some(Interrupt::Cancel { .. }));
         match session.deferred_request.take() {
             None => self.finish_command(id, Delivery::Opened, now),
             Some(_) if is_canceled => {

@@ -2,11 +2,14 @@
 //!
 //! The writer does that if it can. The router does it for a request that no writer has, or whose
 //! writer does not answer.
+//!
+//! Drivers ignore the error of a step that leaves a savepoint or closes a cursor, so its failure loses the
+//! transaction. A request of only such *bookkeeping* steps waits for its writer in spite of an interrupt.
 
 use std::time::Duration;
 
 use tenure_protocol::messages::session::SessionCommand;
-use tenure_protocol::statement::Request;
+use tenure_protocol::statement::{Request, Step};
 use tenure_protocol::{SessionId, SqlError, SqlState};
 
 use super::Router;
@@ -50,15 +53,52 @@ pub(crate) fn create_cancel_error(is_timeout: bool) -> SqlError {
     SqlError::new(SqlState::QUERY_CANCELED, message)
 }
 
+pub(super) fn is_bookkeeping(steps: &[Step]) -> bool {
+    !steps.is_empty()
+        && steps.iter().all(|step| {
+            matches!(
+                step,
+                Step::Savepoint(_)
+                    | Step::ReleaseSavepoint(_)
+                    | Step::RollbackToSavepoint(_)
+                    | Step::CloseCursor(_)
+            )
+        })
+}
+
 impl Command {
     pub(super) fn get_interrupt_deadline(&self) -> Option<Duration> {
         let interrupt = self.interrupt?;
-        let delay = match self.stage {
-            Stage::Held => Duration::ZERO,
+        let delay = match (&self.stage, interrupt) {
+            // This leaves the time for a wake to a statement with a short timeout.
+            (_, Interrupt::StatementTimeout { .. }) if self.get_request().is_none() => {
+                return Some(interrupt.get_time() + INTERRUPT_TIMEOUT);
+            }
+            (Stage::Held, _) if is_bookkeeping(self.get_steps()) => return None,
+            (Stage::Held, _) => return Some(interrupt.get_time()),
             _ if self.may_commit => RESOLUTION_TIMEOUT,
             _ => INTERRUPT_TIMEOUT,
         };
-        Some(self.find_unblocked_time(interrupt.get_time())? + delay)
+        Some(self.find_unblocked_time(interrupt.get_time().max(self.sent_at))? + delay)
+    }
+
+    /// Returns when the router passes an expired `statement_timeout` on as a cancel. The writer's own timer
+    /// lacks the time for which the request was held, and does not run while the writer holds it for a handoff.
+    fn get_forwarding_time(&self) -> Option<Duration> {
+        let is_due = matches!(self.interrupt, Some(Interrupt::StatementTimeout { .. }))
+            && matches!(self.stage, Stage::Sent(_))
+            && self
+                .get_request()
+                .is_some_and(|it| !is_bookkeeping(&it.steps))
+            && !(self.may_commit || self.is_timeout_forwarded);
+        Some(self.get_interrupt_deadline().filter(|_| is_due)? - INTERRUPT_TIMEOUT / 2)
+    }
+
+    /// Restores the cause of an error that the writer took for a client's cancel.
+    pub(super) fn correct_cancel_error(&self, error: &mut SqlError) {
+        if self.is_timeout_forwarded && error.state == SqlState::QUERY_CANCELED {
+            error.message.clone_from(&create_cancel_error(true).message);
+        }
     }
 
     /// The writer is reopening a cursor after a handoff, which `statement_timeout` does not count.
@@ -88,10 +128,14 @@ impl Router {
         if command
             .interrupt
             .is_none_or(|earlier| earlier.get_time() > now)
+            || command.get_request().is_none()
+                && !matches!(command.interrupt, Some(Interrupt::Cancel { .. }))
         {
             command.interrupt = Some(Interrupt::Cancel { requested_at: now });
         }
-        self.send_to_recipient(id, SessionCommand::Cancel);
+        if !is_bookkeeping(command.get_steps()) {
+            self.send_to_recipient(id, SessionCommand::Cancel);
+        }
         self.check_interrupt(id, now);
     }
 
@@ -105,7 +149,17 @@ impl Router {
         };
         match command.get_interrupt_deadline() {
             None => return,
-            Some(deadline) if deadline > now => return self.schedule_timeout(deadline),
+            Some(deadline) if deadline > now => {
+                match command.get_forwarding_time() {
+                    Some(time) if time > now => self.schedule_timeout(time),
+                    Some(_) => {
+                        command.is_timeout_forwarded = true;
+                        self.send_to_recipient(id, SessionCommand::Cancel);
+                    }
+                    None => {}
+                }
+                return self.schedule_timeout(deadline);
+            }
             Some(_) => {}
         }
         let Some(error) = command.interrupt.take().map(Interrupt::to_error) else {

@@ -34,10 +34,10 @@ impl Router {
         }
     }
 
-    fn send_notification_read(&mut self, id: SessionId) {
+    pub(super) fn send_notification_read(&mut self, id: SessionId) {
         if let (Some(recipient), Some(read)) = (
             self.get_attached_recipient(),
-            self.sessions[&id].notification_read,
+            self.sessions.get(&id).and_then(|it| it.notification_read),
         ) {
             let command = SessionCommand::ReadNotifications(read);
             self.send_message(recipient, GatewayMessage::Session(id, command));

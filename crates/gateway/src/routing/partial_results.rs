@@ -4,7 +4,9 @@ use std::time::Duration;
 
 use tenure_protocol::statement::{Output, PragmaSet, Step};
 use tenure_protocol::{SqlError, SqlState};
-use tenure_sql::{apply_pragma_statement, may_create_temp_object};
+use tenure_sql::{
+    CommandTag, Statement, apply_pragma_statement, classify_statement, may_create_temp_object,
+};
 
 use super::advisory_locks::is_advisory_lock_step;
 use super::commands::{Command, Stage};
@@ -51,11 +53,18 @@ impl Command {
 
     /// Returns the error that ends the session if the request gets no final reply.
     pub(super) fn find_lost_state_error(&self) -> Option<SqlError> {
-        let may_change_state = |step: &Step| {
-            is_advisory_lock_step(step) || get_sql(step).is_some_and(may_create_temp_object)
+        let state = self.get_request()?.state;
+        let may_change_state = |step: &Step| match get_sql(step) {
+            Some(sql) => {
+                is_advisory_lock_step(step)
+                    || may_create_temp_object(sql)
+                    || state.listener.is_none() && is_listen_statement(sql)
+            }
+            // It also commits the temp objects and channels of earlier requests.
+            None => matches!(step, Step::Commit) && self.may_commit && state.transaction.is_some(),
         };
-        let message = "the request ended without its result after it had changed the session's \
-                       temp objects or advisory locks";
+        let message = "the request ended without its result after it may have changed the session's \
+                       temp objects, advisory locks or channels";
         (self
             .get_steps()
             .iter()
@@ -73,6 +82,10 @@ impl Command {
                 apply_pragma_statement(pragmas, sql).unwrap_or(pragmas)
             })
     }
+}
+
+fn is_listen_statement(sql: &str) -> bool {
+    matches!(classify_statement(sql), Ok(Statement::Engine(it)) if it.tag == CommandTag("LISTEN"))
 }
 
 fn get_sql(step: &Step) -> Option<&str> {

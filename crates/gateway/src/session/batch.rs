@@ -66,7 +66,7 @@ pub(super) enum Response {
 /// What becomes of a step's output.
 pub(super) enum StepOutput {
     Discard,
-    /// Nothing, but an error replaces the `CommandComplete` of the transaction's last statement.
+    /// Nothing, but the step is part of a commit: an error replaces the `CommandComplete` of the transaction's last statement.
     ImplicitCommit,
     /// Nothing. This step changes the savepoints or closes a cursor, which a lost block also can.
     Bookkeeping(Box<Step>),
@@ -157,15 +157,30 @@ impl Batch {
 
     /// Returns whether its steps only close cursors and commit an implicit transaction.
     pub fn is_only_implicit_commit(&self) -> bool {
-        matches!(&self.steps[..], [steps @ .., Step::Commit]
-            if steps.iter().all(|step| matches!(step, Step::CloseCursor(_))))
-            && matches!(
-                self.responses.back(),
-                Some(Response::Step {
-                    output: StepOutput::ImplicitCommit,
-                    ..
-                })
-            )
+        let mut steps = self.steps.iter().zip(self.iter_step_outputs());
+        matches!(self.steps.last(), Some(Step::Commit))
+            && steps.all(|it| {
+                matches!(
+                    it,
+                    (Step::CloseCursor(_), _) | (_, StepOutput::ImplicitCommit)
+                )
+            })
+    }
+
+    /// Returns the [`StepOutput::Bookkeeping`] steps that precede every other unanswered step.
+    pub fn list_leading_bookkeeping(&self) -> Vec<Step> {
+        let steps = self.iter_step_outputs().map_while(|output| match output {
+            StepOutput::Bookkeeping(step) => Some(Step::clone(step)),
+            _ => None,
+        });
+        steps.collect()
+    }
+
+    fn iter_step_outputs(&self) -> impl Iterator<Item = &StepOutput> {
+        self.responses.iter().filter_map(|response| match response {
+            Response::Step { output, .. } => Some(output),
+            _ => None,
+        })
     }
 
     pub fn can_request_lock(&self) -> bool {

@@ -25,8 +25,6 @@ use crate::wire::{Interrupt, Outcome};
 
 /// Rows are sent to the writer once they have this many bytes.
 const ROW_BATCH_SIZE: usize = 256 << 10;
-/// The writer measures idle time between requests, so data that fills no batch must also cause some.
-const REQUESTS_PER_IDLE_TIMEOUT: u32 = 16;
 
 /// `None` without a `statement_timeout`.
 type StatementTimer = Option<Pin<Box<Sleep>>>;
@@ -127,9 +125,6 @@ impl Session {
     ) -> Outcome<u64> {
         let mut charge = self.handle.get_limits().create_charge();
         let (mut row_count, mut is_finished) = (0, false);
-        let idle_timeout =
-            Duration::from_millis(self.parameters.get_timeouts().idle_in_transaction_ms.into());
-        let mut sent_at = Instant::now();
         while !is_finished {
             is_finished = self.read_copy_data(&mut decoder, timer).await?;
             charge.resize_beyond_allowance(decoder.get_buffered_size())?;
@@ -139,15 +134,11 @@ impl Session {
                 if rows.len() >= ROW_BATCH_SIZE {
                     self.push_rows(statement, format, take(rows));
                     self.run_batch().await?;
-                    sent_at = Instant::now();
                 }
             }
-            if !idle_timeout.is_zero()
-                && sent_at.elapsed() > idle_timeout / REQUESTS_PER_IDLE_TIMEOUT
-            {
+            if self.is_idle_timer_outdated() {
                 self.push_empty_step();
                 self.run_batch().await?;
-                sent_at = Instant::now();
             }
         }
         Ok(row_count)

@@ -63,7 +63,8 @@ impl Session {
         if !self.is_running_script && !is_held {
             self.check_in_block("DECLARE CURSOR")?;
         }
-        let mut portal = Portal::new(self.describe_query(sql, parameter_types).await?, arguments);
+        let query = self.describe_query(sql, parameter_types).await?;
+        let mut portal = Portal::new(query, arguments, self.parameters.get_settings().clone());
         self.check_named_portal(name, &portal)?;
         if is_held {
             self.hold_rows(&mut portal).await?;

@@ -21,6 +21,8 @@ const MAX_ENTRY_SIZE: usize = 2048;
 #[derive(PartialEq, Eq, Hash)]
 struct Key {
     schema: SchemaId,
+    /// All of the session's, so that none that a description depends on is missing, such as `search_path`.
+    settings: Bytes,
     sql: Bytes,
     declared_types: Vec<TypeOid>,
 }
@@ -50,7 +52,10 @@ impl Session {
             && let Some(key) = self.create_key(statement)
             && let Some(description) = statement.description.get()
             && let types_size = size_of_val(&description.parameter_types[..])
-            && statement.get_size() + statement.get_description_size() + types_size
+            && statement.get_size()
+                + statement.get_description_size()
+                + types_size
+                + key.settings.len()
                 <= MAX_ENTRY_SIZE
         {
             DESCRIPTIONS.with_borrow_mut(|it| it.insert(key, description.clone()));
@@ -60,6 +65,7 @@ impl Session {
     fn create_key(&self, statement: &Prepared) -> Option<Key> {
         Some(Key {
             schema: self.state.schema?,
+            settings: self.parameters.get_settings().0.clone(),
             sql: statement.sql.clone(),
             declared_types: statement.declared_types.clone(),
         })

@@ -52,44 +52,67 @@ impl Session {
             && !self.has_write
             && self.batch.can_request_lock();
         self.submit_request();
+        let error = self.receive_result(may_commit, is_cursor_commit).await?;
+        if (error.as_ref()).is_some_and(|it| it.state == SqlState::QUERY_CANCELED)
+            && matches!(
+                self.batch.responses.front(),
+                Some(Response::Step {
+                    is_in_block: false,
+                    ..
+                })
+            )
+            && self.state.transaction.take().is_some()
+        {
+            // A `Rollback` request would delay the error until a writer answers.
+            self.handle.abandon_transaction();
+        }
+        let error = match error {
+            Some(error) if is_cursor_commit => {
+                return self.fail_cursor_commit(error, may_commit || self.has_implicit_lock);
+            }
+            Some(error) if error.state == SqlState::QUERY_CANCELED => {
+                Box::pin(self.repeat_interrupted_bookkeeping(error)).await?
+            }
+            error => error,
+        };
+        match error {
+            Some(error) => self.fail_batch(error),
+            None => self.check_completion(),
+        }
+    }
+
+    /// Writes the outputs of the submitted request, and returns the error of the step that failed.
+    pub(super) async fn receive_result(
+        &mut self,
+        may_commit: bool,
+        is_cursor_commit: bool,
+    ) -> Outcome<Option<SqlError>> {
         let submitted_at = Instant::now();
-        let error = loop {
+        loop {
             match self.handle.wait_for_delivery(&mut self.client).await? {
                 Delivery::Partial(outputs) => {
                     self.has_unreported_commit |= may_commit;
                     self.write_outputs(outputs)?;
                 }
                 Delivery::Reply(reply) => {
-                    REQUEST_DURATIONS.with(|durations| durations.record(submitted_at.elapsed()));
+                    self.last_reply_at = Instant::now();
+                    REQUEST_DURATIONS.with(|it| it.record(self.last_reply_at - submitted_at));
                     self.state = reply.state;
                     self.has_unreported_commit |= may_commit
                         && !reply.outputs.is_empty()
                         && !(is_cursor_commit && reply.error.is_some());
                     self.write_outputs(reply.outputs)?;
-                    match reply.error {
-                        None => return self.check_completion(),
-                        Some(error) => break error,
-                    }
+                    return Ok(reply.error);
                 }
                 Delivery::Failed(error) => {
                     // A request that was interrupted while held leaves its transaction intact. If the
                     // writer has rolled it back instead, it refuses the next request.
                     if error.state != SqlState::QUERY_CANCELED {
                         self.state.transaction = None;
-                    } else if matches!(
-                        self.batch.responses.front(),
-                        Some(Response::Step {
-                            is_in_block: false,
-                            ..
-                        })
-                    ) && self.state.transaction.take().is_some()
-                    {
-                        // A `Rollback` request would delay the error until a writer answers.
-                        self.handle.abandon_transaction();
                     }
                     self.has_unreported_commit |=
                         error.state == SqlState::TRANSACTION_RESOLUTION_UNKNOWN;
-                    break error;
+                    return Ok(Some(error));
                 }
                 Delivery::Terminated(error) => return Err(Interrupt::Fatal(error)),
                 Delivery::Opened => return Err(create_mismatch_error()),
@@ -97,11 +120,26 @@ impl Session {
             self.batch.bind_offset = None;
             self.flush_all_but_uncommitted_tag().await?;
             self.handle.continue_request();
-        };
-        match is_cursor_commit {
-            true => self.fail_cursor_commit(error, may_commit || self.has_implicit_lock),
-            false => self.fail_batch(error),
         }
+    }
+
+    /// Sends a request without steps, and returns whether a writer has answered. After an error that is not
+    /// fatal the state stays as it was, and the client's next request gets that error.
+    pub(super) async fn exchange_empty_request(&mut self) -> Outcome<bool> {
+        self.submit_request();
+        let delivery = self.handle.receive_delivery().await;
+        self.last_reply_at = Instant::now();
+        match delivery {
+            Delivery::Reply(reply) => match reply.error {
+                None => self.state = reply.state,
+                Some(error) if error.state.is_fatal() => return Err(error.into()),
+                Some(_) => {}
+            },
+            Delivery::Terminated(error) => return Err(Interrupt::Fatal(error)),
+            Delivery::Failed(_) => return Ok(false),
+            Delivery::Opened | Delivery::Partial(_) => return Err(create_mismatch_error()),
+        }
+        Ok(true)
     }
 
     pub(super) fn submit_request(&mut self) {
@@ -118,6 +156,8 @@ impl Session {
             steps: take(&mut self.batch.steps),
         };
         self.is_prepared_pin_reported = self.statements.has_named();
+        self.has_unlisten |= request.state.listener.is_some()
+            && request.steps.iter().any(|it| it.contains_sql("unlisten"));
         let may_commit = take(&mut self.batch.may_commit);
         let limits =
             (self.handle).submit_request(request, self.is_prepared_pin_reported, may_commit);

@@ -5,7 +5,7 @@ use std::rc::Rc;
 
 use smol_str::SmolStr;
 use tenure_protocol::SqlState;
-use tenure_protocol::statement::{CursorId, Format, RowLimit, Step, TypeOid};
+use tenure_protocol::statement::{CursorId, Execution, Format, RowLimit, Step, TypeOid};
 use tenure_sql::{
     CommandTag, Statement, classify_statement, may_call_set_config, split_statements,
 };
@@ -114,7 +114,7 @@ impl Session {
         };
         let mut portal = Portal {
             result_formats: bind.result_formats,
-            ..Portal::new(statement, arguments)
+            ..Portal::new(statement, arguments, self.parameters.get_settings().clone())
         };
         if !bind.portal.is_empty() {
             self.check_named_portal(&bind.portal, &portal)?;
@@ -251,7 +251,9 @@ impl Session {
         self.cursor_count = self.cursor_count.wrapping_add(1) % CursorId::UNUSED.0;
         let cursor = (row_count > 0).then_some(CursorId(self.cursor_count));
         self.has_implicit_cursor |= row_count > 0 && tag.is_none() && !self.transaction.is_block();
+        let current_settings = self.parameters.get_settings().clone();
         let portal = self.get_portal(name)?;
+        let settings = portal.get_setting_overrides(&current_settings)?;
         let cursor = portal.declared_cursor.or(cursor);
         let row_count = if row_count == 0 {
             RowLimit::UNLIMITED
@@ -294,7 +296,10 @@ impl Session {
             };
         };
         engine_statement.tag = tag.unwrap_or(engine_statement.tag);
-        let execution = arguments.bind_to(&statement, self.get_literal_context());
+        let execution = Execution {
+            settings,
+            ..arguments.bind_to(&statement, self.get_literal_context())
+        };
         if engine_statement.tag == CommandTag::SELECT && may_call_set_config(&execution.sql) {
             Box::pin(self.apply_setting_calls(&execution)).await?;
         }

@@ -16,6 +16,22 @@ use crate::wire::backend::{self, Severity, TransactionStatus};
 use crate::wire::{Interrupt, Outcome};
 
 impl Session {
+    /// Runs the savepoint and cursor steps that `interrupt` kept from starting, as during a handoff. The router
+    /// interrupts no request that has only such steps. Returns the error for the next step, if there is one.
+    pub(super) async fn repeat_interrupted_bookkeeping(
+        &mut self,
+        interrupt: SqlError,
+    ) -> Outcome<Option<SqlError>> {
+        let steps = self.batch.list_leading_bookkeeping();
+        if steps.is_empty() || !self.handle.has_transaction() {
+            return Ok(Some(interrupt));
+        }
+        self.batch.steps = steps;
+        self.submit_request();
+        let error = self.receive_result(false, false).await?;
+        Ok(error.or((!self.batch.responses.is_empty()).then_some(interrupt)))
+    }
+
     /// Handles the failure of the batch's first remaining step.
     pub(super) fn fail_batch(&mut self, error: SqlError) -> Outcome {
         let error = match error.into() {

@@ -4,6 +4,7 @@
 //! `replacement::messages` has the rules for changing an image.
 
 use std::rc::Rc;
+use std::time::Instant;
 
 use bytes::Bytes;
 use rustc_hash::FxHashMap;
@@ -111,6 +112,8 @@ impl Session {
             parameters,
             state,
             notification_read,
+            has_unlisten: _,
+            last_reply_at: _,
             batch: _,
             transaction,
             transaction_number,
@@ -153,6 +156,7 @@ impl Session {
                 failure,
                 is_uncommitted,
                 declared_cursor,
+                bound_settings: _,
             } = portal;
             PortalImage {
                 name: name.clone(),
@@ -163,10 +167,12 @@ impl Session {
                 held_rows: held_rows.as_ref().map(|it| it.borrow().copy_rows()),
                 time_settings: *time_settings,
                 next_savepoint_index: *next_savepoint_index,
-                failure: failure.clone().or_else(|| {
-                    (portal.has_outdated_rows(parameters.get_time_settings()))
-                        .then(create_time_settings_error)
-                }),
+                failure: (failure.clone())
+                    .or_else(|| {
+                        (portal.has_outdated_rows(parameters.get_time_settings()))
+                            .then(create_time_settings_error)
+                    })
+                    .or_else(|| portal.check_transferable(parameters.get_settings()).err()),
                 is_uncommitted: *is_uncommitted,
                 declared_cursor: *declared_cursor,
             }
@@ -246,6 +252,7 @@ impl SessionImage {
                 failure: image.failure,
                 is_uncommitted: image.is_uncommitted,
                 declared_cursor: image.declared_cursor,
+                bound_settings: parameters.get_settings().clone(),
             };
             portals.insert(image.name, portal);
         }
@@ -268,6 +275,8 @@ impl SessionImage {
             parameters,
             state: self.state,
             notification_read: self.notification_read,
+            has_unlisten: self.state.transaction.is_some(),
+            last_reply_at: Instant::now(),
             batch: Batch::default(),
             transaction: lost_transaction.unwrap_or(self.transaction),
             savepoints,

@@ -5,13 +5,23 @@ use tenure_protocol::statement::Step;
 
 use super::Session;
 use super::batch::StepOutput;
-use crate::wire::Outcome;
+use crate::wire::{Interrupt, Outcome};
 
 impl Session {
-    /// Any request acquires the lease, so this sends one that has no effect outside a transaction.
+    /// Precedes a `BEGIN`, which must not fail: drivers send the next statement without waiting, and it would
+    /// commit by itself. So a block that gets no lease begins as a lost one.
     pub(super) async fn reacquire_lease(&mut self) -> Outcome {
+        self.run_batch().await?;
+        if !self.handle.is_lease_released() {
+            return Ok(());
+        }
+        // Any request acquires the lease, and this one has no effect outside a transaction.
         self.push_step(Step::Rollback, StepOutput::Discard);
-        self.run_batch().await
+        match self.run_batch().await {
+            Err(Interrupt::Error(error)) => self.transaction_loss = Some(error),
+            outcome => outcome?,
+        }
+        Ok(())
     }
 
     pub(super) fn update_lease_retention(&self) {

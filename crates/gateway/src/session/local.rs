@@ -1,9 +1,11 @@
 //! The statements about a session's own state: parameters, prepared statements and portals.
 
+use std::time::Instant;
+
 use tenure_protocol::statement::{
     Column, Description, Execution, PragmaSet, SessionState, Step, TypeOid,
 };
-use tenure_protocol::{SessionIsolation, SqlState};
+use tenure_protocol::{SessionIsolation, SqlError, SqlState};
 use tenure_sql::{
     CommandTag, Statement, TransactionOptions, classify_statement, list_setting_calls, oid,
 };
@@ -15,6 +17,7 @@ use super::prepared::Prepared;
 use super::statements::ResultOptions;
 use super::statements::decode_sql;
 use super::transaction::Transaction;
+use crate::routing::HOLD_TIMEOUT;
 use crate::wire::{Interrupt, Outcome, backend};
 
 pub(super) const UNLOCK_ALL_QUERY: &str = "SELECT pg_advisory_unlock_all()";
@@ -300,21 +303,38 @@ impl Session {
         self.parameters.commit_changes();
         self.portals.clear();
         self.drop_portals();
-        if previous_state.advisory_locks.is_some() {
+        // A pooler ignores an error of this statement, and would give the remaining state to its next client.
+        let deadline = Instant::now() + HOLD_TIMEOUT;
+        loop {
+            self.push_discard_steps(previous_state.pragmas);
+            match self.run_batch().await {
+                Err(Interrupt::Error(error))
+                    if error.state == SqlState::QUERY_CANCELED && Instant::now() < deadline => {}
+                Err(Interrupt::Error(error)) => {
+                    let message =
+                        format!("terminating connection because DISCARD ALL failed ({error})");
+                    return Err(SqlError::new(SqlState::CRASH_SHUTDOWN, message).into());
+                }
+                outcome => return outcome,
+            }
+        }
+    }
+
+    fn push_discard_steps(&mut self, previous_pragmas: PragmaSet) {
+        if self.state.advisory_locks.is_some() {
             let execution = Execution::new(UNLOCK_ALL_QUERY.into());
             self.push_step(Step::Execute(execution), StepOutput::Discard);
         }
-        if previous_state.listener.is_some() {
+        if self.state.listener.is_some() {
             self.push_step(
                 Step::Execute(Execution::new("UNLISTEN *".into())),
                 StepOutput::Discard,
             );
         }
         // The request also tells the writer that no PRAGMA pins the session any more.
-        if previous_state.temp_objects.is_some() || previous_state.pragmas != PragmaSet::default() {
+        if self.state.temp_objects.is_some() || previous_pragmas != PragmaSet::default() {
             self.push_step(Step::DiscardTempObjects, StepOutput::Discard);
         }
-        self.run_batch().await
     }
 
     fn discard_temp_objects(&mut self) {

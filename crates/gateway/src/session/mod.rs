@@ -6,6 +6,7 @@
 //! will succeed, and the batch records how to take it back if one does not.
 
 mod batch;
+mod bound_settings;
 mod copy;
 mod cursors;
 mod descriptions;
@@ -14,6 +15,7 @@ mod exchange;
 mod extended;
 mod failures;
 mod held_cursors;
+mod idle_timeout;
 mod image;
 mod isolation;
 mod leases;
@@ -31,6 +33,7 @@ mod transfer;
 mod yield_points;
 
 use std::task::{Context, Poll, ready};
+use std::time::Instant;
 
 use rustc_hash::FxHashMap;
 use smol_str::SmolStr;
@@ -59,6 +62,9 @@ pub(crate) struct Session {
     state: SessionState,
     /// The client has the notifications before its position.
     notification_read: Option<NotificationRead>,
+    /// Whether the session may have left a channel since it last wrote notifications.
+    has_unlisten: bool,
+    last_reply_at: Instant,
     batch: Batch,
     transaction: Transaction,
     /// Changes whenever a transaction ends.
@@ -99,7 +105,7 @@ pub(crate) struct Session {
     /// Set by an error in an extended-protocol message.
     is_skipping_to_sync: bool,
     error_source: error_source::ErrorSource,
-    /// Whether the client has sent a message since the last `ReadyForQuery`.
+    /// Whether the client has started work since the last `ReadyForQuery`.
     is_awaiting_sync: bool,
 }
 
@@ -123,6 +129,8 @@ impl Session {
             parameters,
             state: SessionState::default(),
             notification_read: None,
+            has_unlisten: false,
+            last_reply_at: Instant::now(),
             batch: Batch::default(),
             transaction: Transaction::Idle,
             transaction_number: 0,
@@ -167,10 +175,10 @@ impl Session {
                 },
                 Ok(Event::Message(message)) => self.serve_messages(message).await,
                 Ok(Event::Export) => match Box::pin(self.export()).await {
-                    Some(session) => {
+                    Some((session, outcome)) => {
                         self = session;
                         self.update_lease_retention();
-                        Ok(())
+                        outcome
                     }
                     None => return,
                 },
@@ -223,7 +231,12 @@ impl Session {
         self.handle.advance_cancel_sequence();
         // This future is large and seldom waits, so all sessions reuse one block that stays in the CPU's cache.
         let is_at_sync_point = Box::pin(self.plan_messages(first_message)).await?;
-        self.is_awaiting_sync = !is_at_sync_point;
+        if self.is_idle_timer_outdated()
+            && (!is_at_sync_point || self.batch.steps.is_empty())
+            && let Err(interrupt) = Box::pin(self.restart_idle_timer()).await
+        {
+            Box::pin(self.handle_interrupt(interrupt)).await?;
+        }
         if is_at_sync_point {
             if !self.is_skipping_to_sync
                 && let Err(interrupt) = self.run_batch().await
@@ -232,6 +245,7 @@ impl Session {
             }
             self.is_running_script = false;
             self.is_skipping_to_sync = false;
+            self.is_awaiting_sync = false;
             self.report_ready().await?;
         }
         Ok(())
@@ -240,6 +254,20 @@ impl Session {
     /// Returns `true` after a message that `ReadyForQuery` answers, and `false` at the end of the input.
     async fn plan_messages(&mut self, mut message: Message) -> Outcome<bool> {
         loop {
+            // An error of the earlier messages skips a `Query` too, and all others up to the `Sync`.
+            if self.is_awaiting_sync
+                && !self.is_skipping_to_sync
+                && matches!(message, Message::Query(_) | Message::FunctionCall)
+            {
+                self.check_unnamed_statement();
+                if let Err(interrupt) = Box::pin(self.run_batch()).await {
+                    Box::pin(self.handle_interrupt(interrupt)).await?;
+                }
+            }
+            self.is_awaiting_sync |= !matches!(
+                message,
+                Message::Flush | Message::CopyData(_) | Message::CopyDone | Message::CopyFail(_)
+            );
             let is_skipped =
                 self.is_skipping_to_sync && !matches!(message, Message::Sync | Message::Terminate);
             if !is_skipped {

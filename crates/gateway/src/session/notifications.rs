@@ -24,11 +24,10 @@ impl Session {
             listener,
             position: 0,
         }));
-        if let Some(batch) = self
-            .handle
-            .take_notifications()
-            .filter(|it| Some(it.read) == read)
-        {
+        let mut batch = (self.handle.take_notifications()).filter(|it| Some(it.read) == read);
+        // The batch may have a channel that the session has left. The writer keeps the others' notifications.
+        let is_outdated = std::mem::take(&mut self.has_unlisten) && batch.take().is_some();
+        if let Some(batch) = batch {
             for notification in batch.notifications.ok_or_else(create_loss_error)? {
                 backend::write_notification(&mut self.client.output, &notification);
             }
@@ -37,7 +36,7 @@ impl Session {
                 ..batch.read
             });
         }
-        if std::mem::replace(&mut self.notification_read, read) != read {
+        if std::mem::replace(&mut self.notification_read, read) != read || is_outdated {
             self.handle.read_notifications(read);
         }
         Ok(())

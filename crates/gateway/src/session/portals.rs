@@ -7,7 +7,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use smol_str::SmolStr;
 use tenure_protocol::statement::{
-    CursorId, Execution, Format, IntervalStyle, RowLimit, Step, TimeZoneId,
+    CursorId, Execution, Format, IntervalStyle, RowLimit, Settings, Step, TimeZoneId,
 };
 use tenure_protocol::{SqlError, SqlState};
 use tenure_sql::CommandTag;
@@ -40,6 +40,8 @@ pub(super) struct Portal {
     pub is_uncommitted: bool,
     /// The id under which the writer knows its query before the first execution.
     pub declared_cursor: Option<CursorId>,
+    /// The session's settings at its `Bind` or `DECLARE`.
+    pub bound_settings: Settings,
 }
 
 /// The values of a statement's parameters.
@@ -73,7 +75,7 @@ impl Arguments {
 }
 
 impl Portal {
-    pub fn new(statement: Rc<Prepared>, arguments: Arguments) -> Self {
+    pub fn new(statement: Rc<Prepared>, arguments: Arguments, bound_settings: Settings) -> Self {
         Self {
             statement,
             result_formats: Vec::new(),
@@ -85,6 +87,7 @@ impl Portal {
             failure: None,
             is_uncommitted: true,
             declared_cursor: None,
+            bound_settings,
         }
     }
 
@@ -118,9 +121,17 @@ impl Session {
         let context = self.get_literal_context();
         let mut executions = Vec::new();
         for (name, portal) in &mut self.portals {
-            if portal.progress != Progress::Bound || !portal.is_query() {
+            if portal.progress != Progress::Bound || !portal.is_query() || portal.failure.is_some()
+            {
                 continue;
             }
+            let settings = match portal.get_setting_overrides(self.parameters.get_settings()) {
+                Ok(settings) => settings,
+                Err(error) => {
+                    portal.failure = Some(error);
+                    continue;
+                }
+            };
             self.cursor_count = self.cursor_count.wrapping_add(1) % CursorId::UNUSED.0;
             let cursor = portal
                 .declared_cursor
@@ -130,6 +141,7 @@ impl Session {
             portal.time_settings = self.parameters.get_time_settings();
             let arguments = std::mem::take(&mut portal.arguments);
             let execution = Execution {
+                settings,
                 result_formats: portal.result_formats.clone(),
                 result_types: portal.statement.get_result_types(),
                 row_limit: Some(RowLimit {

@@ -264,8 +264,9 @@ impl PreparedStatements {
         named.chain(self.unnamed.iter().map(|it| ("", it)))
     }
 
+    /// An empty statement, which is pgJDBC's ping, does not count.
     pub fn has_named(&self) -> bool {
-        !self.named.is_empty()
+        self.named_size > 0
     }
 
     pub fn is_unnamed(&self, statement: &Rc<Prepared>) -> bool {

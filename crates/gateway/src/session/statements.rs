@@ -60,12 +60,12 @@ impl Session {
                 self.run_batch().await?;
             }
             self.wait_to_parse(text.len()).await;
-            if self.handle.take_cancel_request() {
+            let (statement, sql) = (classify_statement(text)?, query.slice_ref(text.as_bytes()));
+            // Without its `BEGIN`, a pipelined statement would commit by itself.
+            if !matches!(statement, Statement::Begin { .. }) && self.handle.take_cancel_request() {
                 return Err(create_cancel_error(false).into());
             }
-            let sql = query.slice_ref(text.as_bytes());
-            (self.run_statement(classify_statement(text)?, &sql, ResultOptions::SIMPLE_QUERY))
-                .await?;
+            (self.run_statement(statement, &sql, ResultOptions::SIMPLE_QUERY)).await?;
         }
         self.end_implicit_transaction(StepOutput::ImplicitCommit);
         Ok(())
@@ -206,6 +206,12 @@ impl Session {
                 return Ok(());
             }
             Statement::Unlisten => CommandTag::UNLISTEN,
+            Statement::NoOp(tag @ CommandTag("REVOKE")) => {
+                let message = "REVOKE has no effect: every login of this database can connect, \
+                    read all data and call all functions";
+                self.push_warning(SqlState::PRIVILEGE_NOT_REVOKED, message);
+                tag
+            }
             Statement::NoOp(tag) => tag,
             statement => {
                 // These change or read state for which the batch has no undo.

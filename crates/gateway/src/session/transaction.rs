@@ -65,7 +65,11 @@ impl Session {
         if let Step::Execute(Execution { sql, settings, .. })
         | Step::Describe { sql, settings, .. } = &mut step
         {
-            *settings = self.create_settings(sql);
+            // The entries that the step already has take precedence.
+            *settings = match self.create_settings(sql) {
+                current if settings.0.is_empty() => current,
+                current => settings.iter().chain(current.iter()).collect(),
+            };
             if self.handle.get_cluster_version() < SETTINGS_VERSION
                 && SearchPath::from_settings(settings)
                     .iter_schemas()
@@ -361,6 +365,10 @@ impl Session {
     fn push_commit(&mut self, output: StepOutput) {
         let previous = std::mem::replace(&mut self.transaction, Transaction::Idle);
         self.transaction_number = self.transaction_number.wrapping_add(1);
+        if matches!(previous, Transaction::Declared(_)) {
+            // An empty block commits even without a lease.
+            self.transaction_loss = None;
+        }
         if matches!(previous, Transaction::Implicit | Transaction::Open) {
             // Deferred triggers need the current settings, which `Step::Commit` lacks. Each change reallocates them.
             if self.has_write
@@ -369,7 +377,11 @@ impl Session {
                 && self.handle.get_cluster_version() >= SETTINGS_VERSION
             {
                 let execution = Execution::new("SET CONSTRAINTS ALL IMMEDIATE".into());
-                self.push_step(Step::Execute(execution), StepOutput::Discard);
+                let output = match output {
+                    StepOutput::ImplicitCommit => StepOutput::ImplicitCommit,
+                    _ => StepOutput::Discard,
+                };
+                self.push_step(Step::Execute(execution), output);
             }
             self.push_step(Step::Commit, output);
         }

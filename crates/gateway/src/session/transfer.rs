@@ -13,15 +13,15 @@ use super::image::SessionImage;
 use crate::drain::CountedSession;
 use crate::limits::ConnectionSlot;
 use crate::replacement::{ReplacementError, Responder, Response, decode, encode};
-use crate::routing::{Delivery, HOLD_TIMEOUT};
+use crate::routing::HOLD_TIMEOUT;
 use crate::shard::Shard;
-use crate::wire::{Client, Interrupt, Outcome};
+use crate::wire::{Client, Outcome};
 
 const LEASE_RETRY_DELAY: Duration = Duration::from_millis(50);
 
 impl Session {
-    /// Returns the session if it stays with this process.
-    pub(super) async fn export(self: Box<Self>) -> Option<Box<Self>> {
+    /// Returns the session if it stays with this process, and whether it can go on.
+    pub(super) async fn export(mut self: Box<Self>) -> Option<(Box<Self>, Outcome)> {
         // The successor takes over the lease that the image states.
         self.handle.set_lease_retained(true);
         let send = async {
@@ -34,10 +34,14 @@ impl Session {
             Ok(Some(relay_socket)) => self.handle.spawn_relay(self.client.relay_to(relay_socket)),
             // After a response that cannot be decoded, the successor may be using the socket.
             Ok(None) | Err(ReplacementError::Malformed(_)) => drop(self.client),
-            Err(ReplacementError::Closed) => return Some(self),
+            Err(ReplacementError::Closed) => {
+                // The successor may have taken the lease before it ended.
+                let outcome = self.take_lease().await;
+                return Some((self, outcome));
+            }
             Err(error) => {
                 tracing::warn!(%error, "a session cannot move, and stays with this process");
-                return Some(self);
+                return Some((self, Ok(())));
             }
         }
         tenure_node::wait_at_failpoint("gateway-exported-session").await;
@@ -63,46 +67,35 @@ impl Session {
             Err(error) => return responder.refuse(error).await,
         };
         session.update_lease_retention();
-        let outcome = match session.handle.is_lease_released() {
-            true => Ok(()),
-            false => session.take_lease().await,
-        };
-        session.handle.read_notifications(session.notification_read);
+        let outcome = session.take_lease().await;
         tenure_node::wait_at_failpoint("gateway-adopt-session").await;
         responder.respond(&Response::Done).await;
         // A separate task does not keep the memory of this one.
         tokio::task::spawn_local(session.serve(outcome));
     }
 
-    /// Any request moves the lease to the shard that sends it, so this sends an empty one. After an
-    /// error that is not fatal the state stays as it was, and the client's next request gets that error.
+    /// Any request moves the lease to the shard that sends it, so this sends an empty one.
     ///
-    /// The predecessor then closes the session, which drops its temp objects, advisory locks and channels if the
+    /// The other process then closes the session, which drops its temp objects, advisory locks and channels if the
     /// lease has not moved. So a session with those continues only after a writer's reply.
     async fn take_lease(&mut self) -> Outcome {
+        if self.handle.is_lease_released() {
+            return Ok(());
+        }
         let deadline = Instant::now() + HOLD_TIMEOUT;
         let has_state = self.state.temp_objects.is_some()
             || self.state.advisory_locks.is_some()
             || self.state.listener.is_some();
         while Instant::now() < deadline {
-            self.submit_request();
-            match self.handle.receive_delivery().await {
-                Delivery::Reply(reply) => match reply.error {
-                    None => self.state = reply.state,
-                    Some(error) if error.state.is_fatal() => return Err(error.into()),
-                    Some(_) => {}
-                },
-                Delivery::Terminated(error) => return Err(Interrupt::Fatal(error)),
-                Delivery::Failed(_) if has_state => {
-                    sleep(LEASE_RETRY_DELAY).await;
-                    continue;
-                }
-                Delivery::Failed(_) | Delivery::Opened | Delivery::Partial(_) => {}
+            if self.exchange_empty_request().await? || !has_state {
+                // The writer answers a read only to the lease's holder.
+                self.handle.read_notifications(self.notification_read);
+                return Ok(());
             }
-            return Ok(());
+            sleep(LEASE_RETRY_DELAY).await;
         }
-        let message = "the gateway's new process cannot reach the writer that holds this session's \
-            temp objects, advisory locks or notifications";
+        let message = "during its replacement, the gateway cannot reach the writer that holds this \
+            session's temp objects, advisory locks or notifications";
         Err(SqlError::new(SqlState::CRASH_SHUTDOWN, message).into())
     }
 }

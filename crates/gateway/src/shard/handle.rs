@@ -267,6 +267,11 @@ impl SessionHandle {
         (state.databases.get(&self.database)).is_some_and(|it| it.router.is_lease_released(self.id))
     }
 
+    pub fn has_transaction(&self) -> bool {
+        let state = self.shard.state.borrow();
+        (state.databases.get(&self.database)).is_some_and(|it| it.router.has_transaction(self.id))
+    }
+
     pub fn set_lease_retained(&self, is_retained: bool) {
         if self.entry.is_lease_retained.replace(is_retained) == is_retained {
             return;
@@ -371,7 +376,7 @@ impl SessionHandle {
         self.entry.application_name.replace(name.into());
     }
 
-    /// Returns the database's limits, which it has applied to `request`.
+    /// Returns the database's limits, which the router applies to `request`.
     pub fn submit_request(
         &self,
         mut request: Request,
@@ -388,7 +393,6 @@ impl SessionHandle {
         );
         self.shard.update_router(self.database, |router, now| {
             limits = router.get_settings().limits;
-            limits.limit_timeouts(&mut request.timeouts);
             router.submit_request(self.id, request, has_prepared_statement, may_commit, now);
         });
         limits

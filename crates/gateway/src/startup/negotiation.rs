@@ -59,6 +59,7 @@ pub(crate) async fn read_startup(
                         .await;
                     let _ = completed.await;
                 }
+                client.close_output().await;
                 return Err(Interrupt::Disconnected);
             }
             _ if config.is_tls_required && !is_encrypted => {

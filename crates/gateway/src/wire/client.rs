@@ -311,6 +311,12 @@ impl Client {
         }
     }
 
+    /// Ends the output in order. libpq reports the end of a TLS connection without `close_notify` as an error.
+    pub async fn close_output(&mut self) {
+        let shutdown = poll_fn(|context| Pin::new(&mut self.socket).poll_shutdown(context));
+        let _ = tokio::time::timeout(CLOSE_TIMEOUT, shutdown).await;
+    }
+
     /// Closing a socket with unread input resets it, which could discard the error on its way.
     async fn shut_down(&mut self) -> Outcome {
         self.charge_output()?;

@@ -14,7 +14,7 @@ use tenure_protocol::messages::controller::{
 use tenure_protocol::messages::gateway_control::{
     GatewayControlService, GatewayRequest, GatewayResponse,
 };
-use tenure_protocol::{DatabaseId, Revision, Route, Service};
+use tenure_protocol::{ClusterVersion, DatabaseId, Revision, Route, Service};
 use tenure_rpc::{Client, ClusterSecret, Endpoint, Listener};
 use tokio_postgres::NoTls;
 
@@ -40,6 +40,7 @@ pub struct Catalog {
 
 pub struct Cluster {
     pub address: SocketAddr,
+    pub http_address: Option<SocketAddr>,
     pub catalog: Arc<Mutex<Catalog>>,
     pub writer: Writer,
 }
@@ -82,10 +83,11 @@ impl Cluster {
         };
         configure(&mut options);
         let gateway = Gateway::bind(&options).await?;
-        let address = gateway.get_sql_address();
+        let (address, http_address) = (gateway.get_sql_address(), gateway.get_http_address());
         tokio::spawn(gateway.serve());
         Ok(Self {
             address,
+            http_address,
             catalog,
             writer,
         })
@@ -112,8 +114,25 @@ impl Cluster {
     }
 
     pub async fn call_gateway<S: Service>(&self, request: S::Request) -> S::Response {
+        self.call_with_secret::<S>(request, create_secret()).await
+    }
+
+    /// A cluster version spreads along connections.
+    pub async fn commit_newest_version(&self) {
+        let secret = create_secret();
+        secret.raise_cluster_version(ClusterVersion::NEWEST);
+        let request = GatewayRequest::CountSessions(DATABASE);
+        self.call_with_secret::<GatewayControlService>(request, secret)
+            .await;
+    }
+
+    async fn call_with_secret<S: Service>(
+        &self,
+        request: S::Request,
+        secret: ClusterSecret,
+    ) -> S::Response {
         let address = self.catalog.lock().unwrap().gateway_address.clone();
-        let client = Client::<S>::new(Endpoint::new(address, 0), create_secret());
+        let client = Client::<S>::new(Endpoint::new(address, 0), secret);
         client.call(&request, TIMEOUT).await.unwrap()
     }
 

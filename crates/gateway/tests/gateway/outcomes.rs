@@ -210,3 +210,28 @@ async fn sync_after_a_cursor_reports_no_error_in_an_open_session() {
         assert_eq!(client.push_close("P").run_sync().await, expected, "{sql}");
     }
 }
+
+#[tokio::test]
+async fn revoke_warns_that_it_restricts_no_login() {
+    let cluster = Cluster::start().await;
+    let mut client = cluster.connect_raw().await;
+    let transcript = client.run_query("REVOKE ALL ON t FROM PUBLIC").await;
+    assert_eq!(transcript, "N(01006) C(REVOKE) Z(I)");
+}
+
+/// Changed settings add a step for the deferred triggers to the commit.
+#[tokio::test]
+async fn commit_of_a_cursor_fails_alike_after_a_change_of_settings() {
+    let cluster = Cluster::start().await;
+    let mut client = cluster.connect_raw().await;
+    cluster.commit_newest_version().await;
+    cluster.writer.lock_state().do_commits_fail = true;
+    client.push_parse("", "INSERT INTO t SELECT 9");
+    client.push_bind("rows", "", &[]).push_execute("rows", 2);
+    client.push_statement("SET app.id = 1");
+    client.push_message(b'H', &[]).read_until('C').await;
+    cluster.writer.take_steps();
+    let transcript = client.push_close("Prows").run_sync().await;
+    assert_eq!(cluster.writer.take_steps(), "CloseCursor Execute Commit");
+    assert_eq!(transcript, "3 E(FATAL 57P02) EOF");
+}

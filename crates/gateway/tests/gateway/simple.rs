@@ -105,7 +105,7 @@ async fn parameters_follow_their_transaction() {
         ("ROLLBACK TO s", "C(ROLLBACK) S(application_name=b) Z(T)"),
         ("ROLLBACK", "C(ROLLBACK) S(application_name=a) Z(I)"),
         ("BEGIN; SET LOCAL app.user = 'u'; SHOW app.user", "C(BEGIN) C(SET) T D(u) C(SHOW) Z(T)"),
-        ("COMMIT; SHOW app.user", "C(COMMIT) E(42704) Z(I)"),
+        ("COMMIT; SHOW app.user", "C(COMMIT) T D() C(SHOW) Z(I)"),
         ("SET application_name = 'd'; UPDATE fail", "C(SET) E(23505) Z(I)"),
         ("SET LOCAL application_name = 'e'", "N(25P01) C(SET) Z(I)"),
         ("BEGIN; SET application_name = 'f'; UPDATE fail", "C(BEGIN) C(SET) E(23505) Z(E)"),

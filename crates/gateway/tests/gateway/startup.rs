@@ -6,7 +6,9 @@ use bytes::BufMut;
 use postgres_protocol::message::frontend;
 use tenure_gateway::Error;
 use tokio::io::AsyncReadExt;
+use tokio::net::TcpStream;
 use tokio_rustls::TlsConnector;
+use tokio_rustls::client::TlsStream;
 use tokio_rustls::rustls::{ClientConfig, RootCertStore, crypto};
 
 use crate::cluster::{Cluster, PASSWORD, wait_until};
@@ -92,8 +94,7 @@ async fn unsupported_encryption_and_protocol_versions_are_negotiated() {
     }
 }
 
-#[tokio::test]
-async fn session_runs_over_tls() {
+async fn connect_over_tls() -> RawClient<TlsStream<TcpStream>> {
     let certified = rcgen::generate_simple_self_signed(["localhost".to_owned()]).unwrap();
     let directory = tempfile::tempdir().unwrap();
     let write_file = |name: &str, pem: String| {
@@ -118,7 +119,20 @@ async fn session_runs_over_tls() {
         .with_no_client_auth();
     let connector = TlsConnector::from(Arc::new(config));
     let handshake = connector.connect("localhost".try_into().unwrap(), client.socket.into_inner());
-    let mut client = RawClient::new(handshake.await.unwrap());
+    RawClient::new(handshake.await.unwrap())
+}
+
+#[tokio::test]
+async fn cancel_connection_over_tls_ends_with_close_notify() {
+    let mut client = connect_over_tls().await;
+    frontend::cancel_request(1, 2, &mut client.output);
+    client.send_messages().await;
+    assert_eq!(client.socket.read(&mut [0]).await.unwrap(), 0);
+}
+
+#[tokio::test]
+async fn session_runs_over_tls() {
+    let mut client = connect_over_tls().await;
     assert!(
         client
             .log_in(&[("user", "shop")], PASSWORD)

@@ -2,6 +2,7 @@
 
 mod advisory_locks;
 mod idle_leases;
+mod partial_results;
 mod quiescence;
 mod random;
 mod resumption;

@@ -55,7 +55,16 @@ pub(super) fn confirm_setting(
 ) -> FunctionResult {
     let name = format_value(&arguments[0]);
     let value = normalize_value(&name, &format_value(&arguments[1]))?;
-    let current = find_setting(&name, environment)?.filter(|current| *current == value);
+    // A custom parameter's last entry is the value that outlasts the transaction.
+    let settings = environment.get_settings();
+    let entries = settings
+        .iter()
+        .filter(|it| it.0.eq_ignore_ascii_case(&name));
+    let changes_session = arguments[2] != Value::Integer(1)
+        && find_definition(&name).is_none()
+        && entries.last().is_some_and(|it| it.1 != value);
+    let current =
+        find_setting(&name, environment)?.filter(|current| *current == value && !changes_session);
     current.map(Value::from).ok_or_else(|| {
         create_unsupported_error(
             "changing a parameter in this statement",

@@ -75,7 +75,8 @@ impl Values {
 }
 
 pub(crate) struct Parameters {
-    /// What the startup packet set, to which `RESET` returns.
+    /// What the startup packet set, to which `RESET` returns. As in PostgreSQL, it also has an empty value for each
+    /// custom parameter that the session has ever set.
     initial: Rc<Values>,
     current: Rc<Values>,
     /// What the client was last told.
@@ -290,7 +291,7 @@ impl Parameters {
     pub(super) fn get_value(&self, name: &str) -> Result<&str, SqlError> {
         let value = match (get_canonical_name(name), &self.limited_statement_timeout) {
             (STATEMENT_TIMEOUT, Some(value)) => Some(value.as_str()),
-            (name, _) => self.current.get(name),
+            (name, _) => self.current.get(name).or_else(|| self.initial.get(name)),
         };
         value.ok_or_else(|| settings::create_unknown_error(name))
     }
@@ -322,7 +323,24 @@ impl Parameters {
             return Err(SqlError::new(SqlState::PROGRAM_LIMIT_EXCEEDED, message));
         }
         values.charge_memory(self.snapshots.len(), limits)?;
+        self.declare_custom_name(name, limits)?;
         self.change_values(Rc::new(values));
+        Ok(())
+    }
+
+    /// Half of the limit stays free for the parameters that follow a `RESET ALL`.
+    fn declare_custom_name(
+        &mut self,
+        name: &str,
+        limits: &Arc<DatabaseLimits>,
+    ) -> Result<(), SqlError> {
+        if self.initial.get(name).is_none() && self.initial.session.len() < MAX_PARAMETER_COUNT / 2
+        {
+            let mut initial = Values::clone(&self.initial);
+            initial.session.insert(name.into(), SmolStr::default());
+            initial.charge_memory(0, limits)?;
+            self.initial = Rc::new(initial);
+        }
         Ok(())
     }
 
@@ -421,7 +439,9 @@ impl Parameters {
             Some("iso_8601") => IntervalStyle::Iso8601,
             _ => IntervalStyle::Postgres,
         };
-        let entries = self.current.local.iter().chain(&self.current.session);
+        let unset_entries = (self.initial.session.iter())
+            .filter(|(name, _)| !self.current.session.contains_key(*name));
+        let entries = (self.current.local.iter().chain(&self.current.session)).chain(unset_entries);
         self.settings = (self.limited_statement_timeout.iter())
             .map(|value| (STATEMENT_TIMEOUT, value.as_str()))
             .chain(entries.map(|(name, value)| (name.as_str(), value.as_str())))

@@ -1,0 +1,46 @@
+//! A session ends if a request loses its reply after a partial result that may have confirmed session state.
+
+use tenure_protocol::WriterId;
+use tenure_protocol::messages::session::SessionResponse;
+use tenure_protocol::statement::{
+    Execution, Output, Request, SessionState, StateId, Step, Timeouts,
+};
+
+use crate::script::{Script, create_failover_route, create_session_id};
+
+#[test]
+fn confirmed_listen_is_never_forgotten() {
+    let execute = |sql: &'static str| Step::Execute(Execution::new(sql.into()));
+    let id = Some(StateId {
+        writer: WriterId(1),
+        sequence: 1,
+    });
+    for (step, transaction, listener, is_closed) in [
+        (execute("listen jobs"), None, None, true),
+        (Step::Commit, id, None, true),
+        (execute("LISTEN jobs"), None, id, false),
+        (execute("UPDATE a"), None, None, false),
+    ] {
+        let mut script = Script::with_sessions(1);
+        let request = Request {
+            state: SessionState {
+                transaction,
+                listener,
+                ..SessionState::default()
+            },
+            timeouts: Timeouts::default(),
+            steps: vec![step.clone(), execute("SELECT 1")],
+        };
+        (script.router).submit_request(create_session_id(1), request, false, true, script.now);
+        script.advance_ms(0);
+        let outputs = vec![Output::Done { row_count: 0 }];
+        script.send_response(1, 1, SessionResponse::Partial(outputs));
+        let actions = script.push_route(create_failover_route(2, 2, 1));
+        assert!(actions.contains("s1 08007"), "{step:?}: {actions}");
+        assert_eq!(
+            actions.contains("FATAL 57P02"),
+            is_closed,
+            "{step:?}: {actions}"
+        );
+    }
+}

@@ -1,0 +1,96 @@
+//! Statements, cursors and parameters under a session's changing settings.
+
+use std::time::Duration;
+
+use tokio_postgres::types::Type;
+
+use crate::support::{get_sqlstate, query_integer};
+use crate::{count_items, insert_item, start_default_shop};
+
+const TENANTS: &str = "CREATE SCHEMA a; CREATE TABLE a.t (n int8, amount real); INSERT INTO a.t VALUES (1);
+    CREATE SCHEMA b; CREATE TABLE b.t (n int8, amount numeric); INSERT INTO b.t VALUES (2);
+    CREATE FUNCTION public.read_n() RETURNS int8 STABLE LANGUAGE plpgsql AS 'BEGIN RETURN (SELECT n FROM t); END'";
+
+#[tokio::test]
+async fn shared_description_has_the_types_of_its_search_path() {
+    let (cluster, database) = start_default_shop().await;
+    let client = cluster.connect(&database).await;
+    client.batch_execute(TENANTS).await.unwrap();
+    for (schema, expected) in [("a", Type::FLOAT4), ("b", Type::NUMERIC)] {
+        let setup = format!("BEGIN; SET LOCAL search_path = {schema}; SELECT * FROM t");
+        client.batch_execute(&setup).await.unwrap();
+        let statement = client.prepare("UPDATE t SET amount = $1").await.unwrap();
+        assert_eq!(statement.params(), [expected]);
+        client.batch_execute("COMMIT").await.unwrap();
+    }
+}
+
+#[tokio::test]
+async fn portal_resolves_names_with_the_search_path_of_its_bind() {
+    let (cluster, database) = start_default_shop().await;
+    let mut client = cluster.connect(&database).await;
+    client.batch_execute(TENANTS).await.unwrap();
+    for (sql, next_statement, expected) in [
+        ("SELECT n FROM t", "", Ok(1i64)),
+        ("SELECT n FROM t", "INSERT INTO t VALUES (3)", Ok(1)),
+        ("SELECT n * 10 + public.read_n() FROM t", "", Err("0A000")),
+        ("DELETE FROM t RETURNING n", "", Err("0A000")),
+    ] {
+        let transaction = client.transaction().await.unwrap();
+        transaction
+            .batch_execute("SET LOCAL search_path = a")
+            .await
+            .unwrap();
+        let portal = transaction.bind(sql, &[]).await.unwrap();
+        let change = format!("SET LOCAL search_path = b; {next_statement}");
+        transaction.batch_execute(&change).await.unwrap();
+        let result = transaction.query_portal(&portal, 0).await;
+        let actual =
+            get_sqlstate(&result).map_or_else(|| Ok(result.as_ref().unwrap()[0].get(0)), Err);
+        assert_eq!(actual, expected, "{sql}; {next_statement}");
+    }
+    let script =
+        "BEGIN; SET search_path = a; DECLARE c CURSOR FOR SELECT n FROM t; SET search_path = b";
+    client.batch_execute(script).await.unwrap();
+    assert_eq!(query_integer(&client, "FETCH c").await.unwrap(), 1);
+}
+
+#[tokio::test]
+async fn custom_parameter_is_empty_after_its_scope() {
+    let (cluster, database) = start_default_shop().await;
+    for (script, sqlstate) in [
+        ("BEGIN; SET LOCAL app.id = 7; COMMIT", None),
+        ("BEGIN; SET app.id = 7; ROLLBACK", None),
+        ("SET app.id = 7; RESET ALL", None),
+        (
+            "SET LOCAL app.id = 7; SELECT set_config('app.id', v, false) FROM (VALUES ('7')) t (v)",
+            Some("0A000"),
+        ),
+    ] {
+        let client = cluster.connect(&database).await;
+        assert_eq!(
+            get_sqlstate(&client.batch_execute(script).await),
+            sqlstate,
+            "{script}"
+        );
+        for sql in ["SHOW app.id", "SELECT current_setting('app.id', true)"] {
+            let row = client.query_one(sql, &[]).await.unwrap();
+            assert_eq!(row.get::<_, Option<&str>>(0), Some(""), "{script}");
+        }
+    }
+}
+
+#[tokio::test]
+async fn statements_that_the_gateway_answers_restart_the_idle_timeout() {
+    let (cluster, database) = start_default_shop().await;
+    let client = cluster.connect(&database).await;
+    let script = "SET idle_in_transaction_session_timeout = '4s'; BEGIN";
+    client.batch_execute(script).await.unwrap();
+    insert_item(&client, "kept").await.unwrap();
+    for _ in 0..50 {
+        tokio::time::sleep(Duration::from_millis(100)).await;
+        client.batch_execute("-- ping").await.unwrap();
+    }
+    client.batch_execute("COMMIT").await.unwrap();
+    assert_eq!(count_items(&client).await, 1);
+}
