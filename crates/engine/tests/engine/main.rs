@@ -6,6 +6,7 @@ mod batches;
 mod caching;
 mod commit_batches;
 mod committed_writes;
+mod conflict_clauses;
 mod connection_reuse;
 mod connection_state;
 mod contention;
