@@ -22,4 +22,5 @@
 **Test.** `scripts/check-assertions`.
 
 `generated_triggers` in the suite `engine` mixes both kinds of trigger, routines, key actions, tables without rowids and conflict clauses. It checks the indexes and the keys after each statement.
-Its first runs found the `UPDATE OR REPLACE` that corrupted an index, in 1 of 250 schemas.
+Its first runs found the `UPDATE OR REPLACE` that corrupted an index, in 1 of 250 schemas, and with the two crashes restored it crashes within 2 s.
+After the fixes, several thousand schemas passed with the assertions, and 12 also under Valgrind.

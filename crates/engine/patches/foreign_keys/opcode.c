@@ -34,9 +34,7 @@ void tenure_set_deferred_checks(sqlite3 *db, void *pChecks, void *pEvents){
 /* The next execution leaves the events at its end to tenure_release_events(), which must follow its reset. */
 void tenure_hold_events(sqlite3_stmt *pStmt){
   KeyProgram *pProgram = ((Vdbe*)pStmt)->pKeyProgram;
-  if( !pProgram || pProgram->holdsEvents ) return;
-  pProgram->holdsEvents = 1;
-  ((Vdbe*)pStmt)->db->nEventHolder++;
+  if( pProgram ) pProgram->holdsEvents = 1;
 }
 
 /* Unless isUndone, executes the statement from its last dispatch on. Returns the result of sqlite3_step(). */
@@ -45,7 +43,6 @@ int tenure_release_events(sqlite3_stmt *pStmt, _Bool isUndone){
   KeyProgram *pProgram = p->pKeyProgram;
   if( !pProgram ) return SQLITE_DONE;
   void *pQueue = pProgram->pHeldQueue;
-  p->db->nEventHolder -= pProgram->holdsEvents;
   pProgram->holdsEvents = pProgram->hasNewEvents = 0;
   pProgram->pHeldQueue = 0;
   if( !pQueue ) return SQLITE_DONE;
@@ -128,20 +125,17 @@ static int isKeyTracked(QueuedKey *pKey){
   return pKey->hasChildUpdates && pKey->nChildWrite>1;
 }
 
-/* Sets *pIsFound if a statement other than p has queued the check of pKey for the row whose identity is in oldRow. */
+/* Sets *pIsFound if a statement other than p has queued the check of pKey for the row whose identity is in oldRow.
+** A held queue has no such check, since the parts of a WITH postpone theirs. */
 static int findOuterCheck(Vdbe *p, QueuedKey *pKey, KeyEvent oldRow, _Bool *pIsFound){
-  int rc = SQLITE_OK, nLeft = p->db->nVdbeActive + p->db->nEventHolder;
+  int rc = SQLITE_OK, nLeft = p->db->nVdbeActive;
   for(Vdbe *v=p->db->pVdbe; v && nLeft>1 && !rc; v=v->pVNext){
-    KeyProgram *pProgram = v->pKeyProgram;
-    if( v==p ) continue;
-    nLeft -= v->eVdbeState==VDBE_RUN_STATE;
-    if( !pProgram ) continue;
-    nLeft -= pProgram->holdsEvents;
-    void *pQueue = v->pKeyQueue ? v->pKeyQueue : pProgram->pHeldQueue;
-    for(QueuedKey *pOther=pProgram->pKeys; pQueue && pOther; pOther=pOther->pNext){
+    if( v==p || v->eVdbeState!=VDBE_RUN_STATE ) continue;
+    nLeft--;
+    for(QueuedKey *pOther=v->pKeyQueue ? v->pKeyProgram->pKeys : 0; pOther; pOther=pOther->pNext){
       if( !pOther->pChildCheck || strcmp(pOther->description.zSignature, pKey->description.zSignature) ) continue;
       oldRow.iHandler = pOther->pChildCheck->iIndex;
-      rc = tenure_find_queued_check(pQueue, oldRow, pIsFound);
+      rc = tenure_find_queued_check(v->pKeyQueue, oldRow, pIsFound);
     }
   }
   return rc;

@@ -89,7 +89,6 @@ typedef struct KeyProgram {
 static char dispatcherToken, actionToken;
 
 static void tenureFreeKeyProgram(sqlite3 *db, KeyProgram *pProgram){
-  if( !db->pnBytesFreed ) db->nEventHolder -= pProgram->holdsEvents;
   for(QueuedKey *pKey=pProgram->pKeys, *pNext; pKey; pKey=pNext){
     pNext = pKey->pNext;
     sqlite3DbFree(db, pKey->description.zSignature);
