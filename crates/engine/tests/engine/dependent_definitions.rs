@@ -135,3 +135,50 @@ async fn known_issue_dumped_atomic_body_keeps_its_parameter_after_a_new_column()
         assert_eq!(count, "1", "the copy counts {count} rows");
     }
 }
+
+#[tokio::test]
+async fn temp_view_is_still_checked_after_its_own_sessions_renames() {
+    let [mut client, mut other] = Fixture::create("").await.connect();
+    client.query(TEMP_OBJECTS).await;
+    client
+        .query(
+            "ALTER TABLE t RENAME b TO x;; ALTER TABLE t RENAME TO w;; ALTER TABLE w RENAME x TO y",
+        )
+        .await;
+    assert_eq!(client.query(READ).await, ["2"]);
+    other.query("ALTER TABLE w ALTER y TYPE numeric").await;
+    client
+        .expect_error(READ, SqlState::OBJECT_NOT_IN_PREREQUISITE_STATE)
+        .await;
+}
+
+#[tokio::test]
+#[should_panic(expected = "the view reads the new column")]
+async fn known_issue_temp_view_notices_that_the_last_column_was_dropped_and_added() {
+    let [mut client, mut other] = Fixture::create("CREATE TABLE t AS SELECT 1 AS a, 2 AS b")
+        .await
+        .connect();
+    client.query("CREATE TEMP VIEW v AS SELECT b FROM t").await;
+    if other
+        .try_query("ALTER TABLE t DROP b, ADD b int DEFAULT 9")
+        .await
+        .is_ok()
+    {
+        assert!(
+            client.try_query(READ).await.is_err(),
+            "the view reads the new column"
+        );
+    }
+}
+
+#[tokio::test]
+#[should_panic(expected = "42883")]
+async fn known_issue_cascade_drops_the_check_of_a_domain_with_its_function() {
+    let [mut client] = Fixture::create(
+        "CREATE FUNCTION is_valid(int) RETURNS bool LANGUAGE sql IMMUTABLE AS 'SELECT true';;
+        CREATE DOMAIN code AS int CHECK (is_valid(VALUE));; DROP FUNCTION is_valid CASCADE",
+    )
+    .await
+    .connect();
+    assert_eq!(client.query("SELECT 1::code").await, ["1"]);
+}

@@ -16,9 +16,9 @@ use crate::types::Type;
 /// A column of a permanent table, as it was when a temp view that reads it was created. Its JSON is a stored format.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct UsedColumn {
-    table: String,
+    pub table: String,
     table_oid: Option<u32>,
-    name: String,
+    pub name: String,
     data_type: Type,
     index: usize,
     column_count: usize,

@@ -15,7 +15,7 @@ use crate::identifier::Identifier;
 use crate::quoting::{format_name, quote_name};
 use crate::schema::definition::{Expression, TableDefinition, ViewDefinition};
 use crate::schema::stored_catalog::EntryKind;
-use crate::schema::{ObjectKind, Relation, StoredObject, join_table_schema};
+use crate::schema::{Namespace, ObjectKind, Relation, StoredObject, UsedColumn, join_table_schema};
 
 pub(super) fn rename_table(
     script: &mut Script<'_>,
@@ -39,6 +39,11 @@ pub(super) fn rename_table(
     remove_view_sources(
         script,
         list_dependents(script.schema, ObjectKind::View, table)?,
+        |column| {
+            if table.namespace == Namespace::Main && column.table == table.name {
+                column.table.clone_from(&new_name.name.text)
+            }
+        },
     )?;
     if let Some(mut definition) = TableDefinition::parse_stored(&table.sql).ok().flatten()
         && !definition.is_legacy
@@ -78,11 +83,15 @@ pub(super) fn rename_table(
 }
 
 /// Without a source, the catalog shows the text that SQLite keeps up to date.
-fn remove_view_sources(script: &mut Script<'_>, views: Vec<StoredObject>) -> Result<(), SqlError> {
+fn remove_view_sources(
+    script: &mut Script<'_>,
+    views: Vec<StoredObject>,
+    rename: impl Fn(&mut UsedColumn),
+) -> Result<(), SqlError> {
     for object in views {
         let mut view = ViewDefinition::parse_stored(&object.sql)?;
-        if view.query.source.take().is_some() {
-            view.used_columns.clear();
+        view.used_columns.iter_mut().for_each(&rename);
+        if view.query.source.take().is_some() || !view.used_columns.is_empty() {
             script.edit_definition(
                 object.namespace,
                 ObjectKind::View,
@@ -110,6 +119,14 @@ impl TableEditor<'_, '_> {
         remove_view_sources(
             self.script,
             self.list_column_dependents(ObjectKind::View, &name)?,
+            |column| {
+                if namespace == Namespace::Main
+                    && column.table == self.object.name
+                    && column.name == name
+                {
+                    column.name.clone_from(&new_name.text)
+                }
+            },
         )?;
         let (old_relation, schema) = (self.build_relation(), self.script.session_schema);
         let update_source = |expression: &mut Expression| {
