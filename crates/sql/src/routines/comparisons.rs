@@ -98,7 +98,8 @@ pub(super) fn resolve_nullif(left: Type, right: Type) -> Result<Option<Routine>,
 }
 
 /// A comparison of two kinds of date or timestamp casts one operand, which hides that column's
-/// index. This adds a range on the bare column that the comparison implies.
+/// index. This adds a range on the bare column that the comparison implies. `repeated_operands.c` removes a range
+/// with volatile bounds, also from stored text.
 #[derive(Clone, Debug, PartialEq)]
 pub(super) struct IndexRange {
     operator: &'static str,

@@ -206,7 +206,7 @@ impl TableDefinition {
     }
 
     /// SQLite skips a check when an `UPDATE` changes none of its columns. So one that depends on the
-    /// clock or the session gets a copy that names every column.
+    /// clock or the session gets a copy that names every column. `480-call-counts.patch` evaluates only one of the two.
     fn render_recheck(&self, constraint: &Constraint) -> Option<String> {
         let ConstraintKind::Check { condition, .. } = &constraint.kind else {
             return None;
