@@ -83,6 +83,23 @@ async fn full_text_option_that_was_rolled_back_has_no_effect() {
 }
 
 #[tokio::test]
+async fn kept_connection_sees_the_rank_that_follows_its_undone_one() {
+    let fixture = Fixture::create(
+        "CREATE VIRTUAL TABLE page USING fts5(title, body);;
+        INSERT INTO page VALUES ('x x', 'y'), ('y', 'x x'), ('a', 'b'), ('c', 'd'), ('e', 'f')",
+    )
+    .await;
+    let [mut client, mut other] = fixture.connect();
+    let set_rank =
+        |weights| format!("INSERT INTO page(page, rank) VALUES ('rank', 'bm25({weights})')");
+    client.query("CREATE TEMP TABLE scratch(x)").await;
+    (client.query(&format!("BEGIN;; {};; ROLLBACK", set_rank("50.0, 1.0")))).await;
+    other.query(&set_rank("1.0, 50.0")).await;
+    let sql = "SELECT rowid FROM page WHERE page MATCH 'x' ORDER BY rank";
+    assert_eq!(client.query(sql).await, ["2", "1"]);
+}
+
+#[tokio::test]
 async fn definition_converts_its_literal_in_the_time_zone_of_its_own_execution() {
     let fixture = Fixture::create("CREATE TABLE event(id integer, moment timestamptz)").await;
     let [mut client, mut other] = fixture.connect();
