@@ -90,3 +90,7 @@ SET TimeZone = 'Asia/Tokyo';
 -- refused
 FETCH c;
 ROLLBACK;
+
+-- The time of a statement precedes its work, even if it is evaluated later.
+SELECT pg_sleep(0.02) IS NULL, clock_timestamp() - now() >= interval '10 ms';
+SELECT pg_sleep(0.02) IS NULL, clock_timestamp() - statement_timestamp() >= interval '10 ms';

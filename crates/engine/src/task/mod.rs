@@ -84,6 +84,8 @@ impl Task {
         self.control.set_timeout(timeout_ms);
         self.is_committing.set(false);
         self.environment.inputs.take();
+        // `now()` must precede the step's work and its snapshot, however late it is evaluated.
+        self.environment.get_step_time_us();
         self.environment.nested.take();
         self.failure.take_error();
         self.progress.restart();
