@@ -7,11 +7,13 @@
 
 mod actions;
 mod bindings;
+mod call_counts;
 mod client;
 mod compound_changes;
 mod dumps;
 mod generator;
 mod handlers;
+mod known_issues;
 mod migrations;
 mod pair;
 mod plans;

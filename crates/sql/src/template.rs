@@ -135,11 +135,16 @@ impl<'a> Template<'a> {
     /// A number's parameter has that literal's type, and a string's takes its type from its context as
     /// the literal would. So the translation means what that of the statement itself does.
     pub fn translate(&self, schema: Schema<'_>) -> Option<Translation> {
-        Some(Translation {
-            parameter_source: ParameterSource::Literals,
-            gap_lengths: self.gap_lengths.clone(),
-            ..translate(&self.sql, &self.parameter_types, schema).ok()?
-        })
+        let translation = translate(&self.sql, &self.parameter_types, schema).ok()?;
+        // A cast to a domain truncates a literal, but not a parameter.
+        translation
+            .parameter_domains
+            .is_empty()
+            .then(|| Translation {
+                parameter_source: ParameterSource::Literals,
+                gap_lengths: self.gap_lengths.clone(),
+                ..translation
+            })
     }
 
     /// Returns whether each literal converts to the types that it has in `translation`. A statement must

@@ -114,3 +114,13 @@ SELECT ((SELECT 2) UNION (SELECT 1) ORDER BY 1 LIMIT 1), ((SELECT 1) + (SELECT 2
 SELECT 2 = ANY ((SELECT 1) UNION (SELECT 2)), 2 <> ALL ((SELECT 1) UNION (SELECT 2));
 -- refused
 SELECT interval(0) '1.6 seconds';
+
+-- A cast to citext is the cast to text, jsonb_insert is not SQLite's function, and a foreign key can repeat a column.
+CREATE EXTENSION IF NOT EXISTS citext;
+SELECT false::citext::text, '10.1.2.3'::inet::citext::text, '10.0.0.0/8'::cidr::citext::text;
+-- refused
+SELECT jsonb_insert('[1]'::jsonb, NULL, '2');
+CREATE TABLE pairs (a int, b int, PRIMARY KEY (a, b));
+CREATE TABLE twins (id int, a int, FOREIGN KEY (a, a) REFERENCES pairs);
+SELECT conkey, pg_get_constraintdef(oid) FROM pg_constraint WHERE conrelid = 'twins'::regclass;
+DROP EXTENSION citext;

@@ -17,7 +17,7 @@ use rand::seq::IndexedRandom;
 use rand::{RngExt, SeedableRng};
 
 pub use self::containers::generate_container_script;
-pub use self::overloads::list_overload_scripts;
+pub use self::overloads::{list_counted_overloads, list_overload_scripts};
 use self::values::{Type, quote_string};
 use crate::statement::{Expectation, Facts, PROTOCOLS, Parameter, Protocol, Statement};
 

@@ -1,6 +1,6 @@
 //! Applies each operator, function and cast to every combination of types.
 
-use super::values::{TYPES, quote_string};
+use super::values::{TYPES, TypeInfo, quote_string};
 use crate::statement::{Expectation, Parameter, Protocol, Statement};
 
 /// `@` stands for an operand, and `#` for a type's name.
@@ -43,12 +43,36 @@ pub fn list_overload_scripts() -> Vec<Vec<(Statement, Protocol)>> {
         }
         queries.into_iter().map(create_statement).collect()
     };
-    TEMPLATES
-        .lines()
-        .skip(1)
-        .flat_map(|line| line.trim().split("; "))
-        .map(expand_template)
-        .collect()
+    iter_templates().map(expand_template).collect()
+}
+
+fn iter_templates() -> impl Iterator<Item = &'static str> {
+    (TEMPLATES.lines().skip(1)).flat_map(|line| line.trim().split("; "))
+}
+
+/// Returns one list of queries for each type, in the syntax of `call_counts.txt`. The first operand has that type,
+/// and the others have it too, or are integers or texts.
+pub fn list_counted_overloads() -> Vec<Vec<String>> {
+    let format_call = |it: &TypeInfo| format!("{{{} {}}}", it.name, quote_string(it.get_example()));
+    let list_queries = |data_type| {
+        let (first, mut queries) = (format_call(data_type), Vec::new());
+        // A known issue covers `lag`, whose argument PostgreSQL evaluates only for the rows that it returns.
+        for template in iter_templates().filter(|it| !it.starts_with("lag(")) {
+            let query = format!("SELECT {}", template.replacen('@', &first, 1));
+            for other in [&first, "{int4 1}", "{text 'a'}"] {
+                queries.push(query.replace('@', other));
+            }
+        }
+        queries.dedup();
+        let expand_cast = |query: &String| {
+            let targets = TYPES
+                .iter()
+                .take(if query.contains('#') { TYPES.len() } else { 1 });
+            Vec::from_iter(targets.map(|it| query.replace('#', it.spellings[0])))
+        };
+        queries.iter().flat_map(expand_cast).collect()
+    };
+    TYPES.iter().map(list_queries).collect()
 }
 
 fn create_statement(sql: String) -> (Statement, Protocol) {

@@ -65,3 +65,18 @@ async fn known_issue_cursor_with_a_volatile_call_fails_only_at_the_failing_row()
         EXCEPTION WHEN division_by_zero THEN result := 'caught'; END $$";
     assert_result(setup, "SELECT fetch_first()", "3").await;
 }
+
+#[tokio::test]
+#[should_panic(expected = "the result is 4.")]
+async fn known_issue_lag_evaluates_only_the_arguments_that_it_returns() {
+    let query = "SELECT lag(nextval('s')) OVER () FROM generate_series(1, 3);; SELECT nextval('s')";
+    assert_result("CREATE SEQUENCE s", query, "3").await;
+}
+
+#[tokio::test]
+#[should_panic(expected = "the result is 7.")]
+async fn known_issue_windows_share_a_key_with_a_correlated_subquery() {
+    let query = "SELECT rank() OVER w, sum(n) OVER w FROM generate_series(1, 3) n
+        WINDOW w AS (ORDER BY (SELECT n + nextval('s')));; SELECT nextval('s')";
+    assert_result("CREATE SEQUENCE s", query, "4").await;
+}

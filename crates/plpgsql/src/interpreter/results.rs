@@ -34,6 +34,13 @@ impl<'a, H: Host> Frame<'a, H> {
                 .run_conversion(|| datum.into_fields_of(shape, environment))?
             {
                 fields if self.expands_result => fields.unwrap_or_default(),
+                // `RETURN NEXT` makes a row of NULLs of a NULL.
+                None if self.definition.returns_set
+                    && self.definition.language != Language::Sql =>
+                {
+                    let fields = vec![Value::Null; shape.fields.len()];
+                    vec![Datum::Row(shape.clone(), Some(fields)).into_value(environment)?]
+                }
                 fields => vec![Datum::Row(shape.clone(), fields).into_value(environment)?],
             },
             None => vec![datum.into_value_of(self.definition.result.get_type(), environment)?],

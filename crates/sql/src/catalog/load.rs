@@ -586,11 +586,14 @@ impl Loader<'_> {
                     key.is_validated != Some(false),
                 ),
             };
-            let column_numbers = table
-                .list_constraint_columns(&constraint.kind)
-                .iter()
-                .map(|index| index + 1)
-                .collect();
+            let column_indexes = match &constraint.kind {
+                // It can repeat a column.
+                ConstraintKind::Foreign(key) => (key.columns.iter())
+                    .filter_map(|name| table.find_stored_column(name))
+                    .collect(),
+                kind => table.list_constraint_columns(kind),
+            };
+            let column_numbers = column_indexes.iter().map(|index| index + 1).collect();
             let name = constraint.name.clone();
             self.add_constraint(
                 object,

@@ -17,6 +17,7 @@ mod index;
 mod index_change;
 mod maintenance;
 mod migration;
+mod mistranslations;
 mod names;
 mod outline;
 mod pending_schema;
@@ -38,6 +39,7 @@ pub use self::index_change::{IndexAction, IndexChange, find_index_change, has_ge
 pub use self::migration::{
     MIGRATION_STATEMENT, MigrationCursor, MigrationOutcome, is_migration_step, run_migration_step,
 };
+pub(crate) use self::mistranslations::is_mistranslated;
 pub(crate) use self::names::get_relation;
 use self::script::Script;
 pub use self::script::{is_catalog_update, is_schema_edit};

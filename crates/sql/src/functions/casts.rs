@@ -207,7 +207,7 @@ fn convert_value(
             let micros = datetime::Interval::from_value(value)?.micros;
             datetime::create_value(target, micros.rem_euclid(MICROS_PER_DAY))
         }
-        (Type::INET, Type::CIDR | Text | Varchar(_) | Char(_)) => {
+        (Type::INET, Type::CIDR | Type::CITEXT | Text | Varchar(_) | Char(_)) => {
             let mut network = Network::parse(&format_value(value), source)?;
             network.bits &= if target == Type::CIDR {
                 network.get_mask()
@@ -227,7 +227,7 @@ fn convert_value(
             Decimal::from_real(value.get_real()?, Some(digit_count))?.to_value()
         }
         (Jsonb, _) if target == Bool || target.is_number() => convert_json_scalar(value, target),
-        (Bool, Text | Varchar(_) | Char(_))
+        (Bool, Type::CITEXT | Text | Varchar(_) | Char(_))
             if let Ok(letter) = format_text(value, Bool, environment) =>
         {
             Ok((letter == "t").to_string().into())

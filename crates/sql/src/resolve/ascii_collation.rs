@@ -67,31 +67,80 @@ impl Resolver<'_> {
         mut call: Expression,
     ) -> Result<Expression> {
         let name = name.trim_start_matches('!');
-        if !matches!(name, "lower" | "upper" | "~~*" | "~" | "~*")
-            || !is_ascii(self.derive_collation(&call.operands))
-        {
-            return Ok(call);
-        }
-        let lacks_classes = |pattern: &Expression| {
-            matches!(pattern.as_constant(), Some(Value::Text(text))
-                if !text.contains("[:") && !text.contains("(?")
-                    && !text.split('\\').skip(1).any(|escape| escape.starts_with(char::is_alphabetic)))
-        };
-        match (name, &mut call.kind, &mut call.operands[..]) {
-            ("~", _, [_, pattern]) if lacks_classes(pattern) => {}
-            ("~" | "~*", _, [subject, _]) => {
-                let error = Expression::from_refusal(
-                    "matching non-ASCII text by case or class under COLLATE \"C\"",
-                    "Add COLLATE \"default\", or list the characters in the pattern.",
-                );
-                let [first, second] = [(); 2].map(|()| self.copy_expression(subject));
-                let syntax = &["iif(length(", ") < length(CAST(", " AS BLOB)), ", ", ", ")"];
-                let operands = [first?, second?, error, subject.clone()];
-                *subject = Expression::from_syntax(syntax, operands, subject.data_type);
+        match (name, &mut call.kind) {
+            ("lower" | "upper" | "~~*", ExpressionKind::Call(routine)) => {
+                if is_ascii(self.derive_collation(&call.operands)) {
+                    routine.use_ascii_case();
+                }
             }
-            (_, ExpressionKind::Call(routine), _) => routine.use_ascii_case(),
-            _ => {}
+            _ => self.require_ascii_subject(name, &mut call.operands)?,
         }
         Ok(call)
     }
+
+    /// Makes the first of `arguments` fail unless it is ASCII, if they have the collation and the result of the
+    /// function or operator `name` can depend on it.
+    pub(super) fn require_ascii_subject(
+        &mut self,
+        name: &str,
+        arguments: &mut [Expression],
+    ) -> Result<()> {
+        let uses_classes = match (name, &*arguments) {
+            ("initcap" | "~*", _) => true,
+            ("substring", [_, pattern]) if pattern.data_type.is_string() => may_have_class(pattern),
+            ("regexp_replace", [subject, pattern, _, flags @ ..])
+            | (
+                "~"
+                | "regexp_like"
+                | "regexp_match"
+                | "regexp_matches"
+                | "regexp_split_to_array"
+                | "regexp_split_to_table",
+                [subject, pattern, flags @ ..],
+            ) => {
+                may_have_class(pattern)
+                    || flags.iter().any(may_ignore_case)
+                    || name != "~" && subject.data_type == Type::CITEXT
+            }
+            _ => false,
+        };
+        if !uses_classes || !is_ascii(self.derive_collation(&*arguments)) {
+            return Ok(());
+        }
+        let error = Expression::from_refusal(
+            "matching non-ASCII text by case or class under COLLATE \"C\"",
+            "Add COLLATE \"default\", or list the characters in the pattern.",
+        );
+        let subject = self.copy_expression(&arguments[0])?;
+        let subject = self.apply_default_type(subject)?;
+        let [first, second] = [(); 2].map(|()| self.copy_expression(&subject));
+        // `repeated_operands.c` removes the copies of a volatile subject.
+        let syntax = &["iif(length(", ") < length(CAST(", " AS BLOB)), ", ", ", ")"];
+        let data_type = subject.data_type;
+        let operands = [first?, second?, error, subject];
+        arguments[0] = Expression::from_syntax(syntax, operands, data_type);
+        Ok(())
+    }
+}
+
+/// Returns whether the regular expression `pattern` can have a character class or an embedded option.
+fn may_have_class(pattern: &Expression) -> bool {
+    match (&pattern.kind, &pattern.operands[..]) {
+        (ExpressionKind::Constant(Value::Text(text)), _) => {
+            let mut escapes = text.split('\\').skip(1);
+            text.contains("[:")
+                || text.contains("(?")
+                || escapes.any(|escape| escape.starts_with(char::is_alphabetic))
+        }
+        (ExpressionKind::Call(routine), [pattern])
+            if routine.is_call_of("pg_similar_to_escape") =>
+        {
+            may_have_class(pattern)
+        }
+        _ => true,
+    }
+}
+
+fn may_ignore_case(flags: &Expression) -> bool {
+    !matches!(flags.as_constant(), Some(Value::Text(text)) if !text.contains('i'))
 }

@@ -15,6 +15,7 @@ use super::{Resolver, Result, fail, refuse};
 use crate::advisory::AdvisoryCall;
 use crate::errors::create_syntax_error;
 use crate::execute::ARGUMENT_FUNCTION;
+use crate::parse::strip_parentheses;
 use crate::routines::{self, CastContext, RoutineKind};
 use crate::tree::{Aggregate, Expression, ExpressionKind, SortKey};
 use crate::types::{Type, UNKNOWN};
@@ -79,7 +80,7 @@ impl Resolver<'_> {
             _ if let Some(table) = whole_row => vec![self.resolve_whole_row(&fold_path(table))?],
             "row" => self.resolve_fields(sources.iter().copied())?,
             "jsonb_set" => self.resolve_operands(sources.iter().copied())?,
-            _ => self.resolve_each(sources.iter().copied())?,
+            _ => self.resolve_arguments(sources.iter().copied())?,
         };
         if name == "row" {
             if whole_row.is_some() {
@@ -127,6 +128,7 @@ impl Resolver<'_> {
                 routine
             }
             Ok(routine) if routine.kind == RoutineKind::Set && !has_clauses => {
+                self.require_ascii_subject(&name, &mut arguments)?;
                 return self.add_set_call(routine, arguments);
             }
             Err(error) if has_clauses => return Err(error),
@@ -210,6 +212,27 @@ impl Resolver<'_> {
         })
     }
 
+    /// Returns whether a call omits its argument `source`. pgJDBC passes a `void` parameter for each output.
+    pub(super) fn is_omitted_argument(&self, source: &Expr) -> bool {
+        let find_type = |text: &str| {
+            let number: usize = text.get(1..)?.parse().ok()?;
+            self.parameter_types.get(number.checked_sub(1)?).copied()
+        };
+        self.nested.variables.is_none()
+            && matches!(strip_parentheses(source), Expr::Value(literal)
+                if matches!(&literal.value, ast::Value::Placeholder(text) if find_type(text) == Some(Type::VOID)))
+    }
+
+    /// Resolves the arguments of a built-in function.
+    pub(super) fn resolve_arguments<'e>(
+        &mut self,
+        sources: impl IntoIterator<Item = &'e Expr>,
+    ) -> Result<Vec<Expression>> {
+        let sources = sources.into_iter();
+        let sources = Vec::from_iter(sources.filter(|it| !self.is_omitted_argument(it)));
+        self.resolve_each(sources)
+    }
+
     /// Resolves the arguments of `make_interval`, which have names and default to zero.
     fn resolve_interval_fields(&mut self, arguments: &[FunctionArg]) -> Result<Vec<Expression>> {
         const NAMES: [&str; 7] = ["years", "months", "weeks", "days", "hours", "mins", "secs"];
@@ -284,17 +307,34 @@ impl Resolver<'_> {
                     value.domain_oid.unwrap_or(value.data_type.get_oid())
                 };
                 let type_oid = Expression::from_constant(type_oid.0.into(), Type::REGTYPE);
-                let operands = [type_oid, self.apply_default_type(arguments.remove(0))?];
-                return Ok(Expression::from_syntax(
-                    &["coalesce(", ", ", ")"],
-                    operands,
-                    Type::REGTYPE,
-                ));
+                let value = self.apply_default_type(arguments.remove(0))?;
+                return Ok(match value.has_side_effect() {
+                    true => Expression::from_syntax(
+                        &["(length(typeof(", ")) * 0 + ", ")"],
+                        [value, type_oid],
+                        Type::REGTYPE,
+                    ),
+                    false => Expression::from_syntax(
+                        &["coalesce(", ", ", ")"],
+                        [type_oid, value],
+                        Type::REGTYPE,
+                    ),
+                });
             }
             // A path such as `$.a` selects SQLite's function.
             ("jsonb_set", [_, path, ..]) if matches!(path.as_constant(), Some(Value::Text(text)) if text.starts_with('$')) =>
             {
                 arguments[1].data_type = Type::Text;
+            }
+            ("jsonb_insert", [document, path, ..])
+                if document.data_type == Type::Jsonb
+                    && matches!(path.data_type, Type::Unknown | Type::Array(_))
+                    && !matches!(path.as_constant(), Some(Value::Text(text)) if text.starts_with('$')) =>
+            {
+                return refuse(
+                    "jsonb_insert with an array as its path",
+                    "Use jsonb_set or ||.",
+                );
             }
             ("json_object" | "jsonb_object", [keys] | [keys, _])
                 if matches!(keys.data_type, Type::Array(_))
@@ -400,7 +440,9 @@ impl Resolver<'_> {
                 let arguments =
                     self.resolve_each([&**pattern].into_iter().chain(escape_char.as_deref()))?;
                 let pattern = self.call_function("similar_to_escape", arguments)?;
-                return self.call_operator(if *negated { "!~" } else { "~" }, vec![text, pattern]);
+                let symbol = if *negated { "!~" } else { "~" };
+                let test = self.call_operator(symbol, vec![text, pattern])?;
+                return self.apply_ascii_rules(symbol, test);
             }
             Expr::AtTimeZone {
                 timestamp,

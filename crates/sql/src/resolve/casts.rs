@@ -4,14 +4,15 @@ use std::sync::Arc;
 
 use sqlparser::ast::{self, Expr};
 use tenure_protocol::SqlState;
+use tenure_protocol::statement::TypeOid;
 
 use super::ascii_collation::{ASCII_COLLATION, UNICODE_COLLATION};
 use super::names::fold_builtin_name;
 use super::{Binding, Resolver, Result, fail, refuse};
 use crate::errors::abbreviate_text;
 use crate::routines::CastContext;
-use crate::tree::Expression;
-use crate::types::{Type, TypeBody, UserType, is_ascii_collation};
+use crate::tree::{Expression, ExpressionKind};
+use crate::types::{Type, TypeBody, UserType, is_ascii_collation, split_user_oid};
 
 impl Resolver<'_> {
     pub(super) fn resolve_cast(
@@ -26,15 +27,45 @@ impl Resolver<'_> {
             let syntax = &["CAST(", " AS BLOB)"];
             return Ok(Expression::from_syntax(syntax, [operand], Type::Bytea));
         }
-        let value = self.cast_expression(
-            operand,
-            self.schema.resolve_type(data_type)?,
-            CastContext::Explicit,
-        )?;
-        match self.find_named_type(data_type)? {
+        let target = self.schema.resolve_type(data_type)?;
+        let user_type = self.find_named_type(data_type)?;
+        let context = match user_type.as_deref().and_then(find_length_domain) {
+            Some(domain_oid) if self.infer_domain(&operand, domain_oid) => CastContext::Assignment,
+            _ => CastContext::Explicit,
+        };
+        let value = self.cast_expression(operand, target, context)?;
+        match user_type {
             Some(user_type) => self.check_domain(value, &user_type),
             None => Ok(value.with_domain(None)),
         }
+    }
+
+    /// Returns whether `operand` is a parameter that has the type `domain_oid`, or gets it now. Its value is then
+    /// the domain's input, which must not be truncated.
+    fn infer_domain(&mut self, operand: &Expression, domain_oid: TypeOid) -> bool {
+        let ExpressionKind::Parameter(index) = operand.kind else {
+            return operand.kind == ExpressionKind::Argument;
+        };
+        if self.parameter_types[index] == Type::Unknown {
+            self.parameter_domains.push((index, domain_oid));
+        }
+        self.parameter_domains.contains(&(index, domain_oid))
+    }
+
+    /// Adds the next parameter, whose type the client has declared.
+    pub fn declare_parameter(&mut self, type_oid: TypeOid) -> Result<()> {
+        let Some(mut data_type) = self.schema.find_type_by_oid(type_oid)? else {
+            let feature = format!("a parameter of the type with OID {}", type_oid.0);
+            return refuse(&feature, "Send the value as text.");
+        };
+        if let Some((_, false)) = split_user_oid(type_oid) {
+            let domain_oid = find_length_domain(&*self.schema.get_user_type(type_oid)?);
+            let index = self.parameter_types.len();
+            (self.parameter_domains).extend(domain_oid.map(|it| (index, it)));
+            data_type = data_type.without_modifier();
+        }
+        self.parameter_types.push(data_type);
+        Ok(())
     }
 
     /// Returns the user's type that `data_type` names, or whose array it names.
@@ -93,4 +124,12 @@ impl Resolver<'_> {
         let domain_oid = operand.domain_oid;
         Ok(Expression::from_syntax(syntax, [operand], data_type).with_domain(domain_oid))
     }
+}
+
+/// Returns the OID of `user_type` if it is a domain to whose length an explicit cast would truncate a text.
+fn find_length_domain(user_type: &UserType) -> Option<TypeOid> {
+    let base_type = user_type.get_type();
+    let element_type = base_type.get_element_type().unwrap_or(base_type);
+    let has_length = matches!(element_type, Type::Varchar(Some(_)) | Type::Char(Some(_)));
+    user_type.get_domain_oid().filter(|_| has_length)
 }

@@ -7,6 +7,7 @@ use super::calls::find_whole_row_argument;
 use super::calls::list_plain_arguments;
 use super::membership::is_json_scalar;
 use super::names::fold_builtin_name;
+use super::select::split_outputs;
 use super::{Resolver, Result, fail};
 use crate::parse::strip_parentheses;
 use crate::routines::{CastContext, find_common_type, resolve_operator};
@@ -16,6 +17,15 @@ use crate::types::Type;
 impl Resolver<'_> {
     /// Returns the fields of a row value, or the one value of any other expression.
     pub(super) fn resolve_row(&mut self, source: &Expr) -> Result<Vec<Expression>> {
+        if is_whole_row_constructor(source) {
+            let record = self.resolve_expression(source)?;
+            let fields = split_outputs(self.expand_record(&record)?).1;
+            return Ok(if fields.is_empty() {
+                vec![record]
+            } else {
+                fields
+            });
+        }
         let sources = list_row_fields(source)?;
         if std::ptr::eq(sources[0], source) {
             return self.resolve_each(sources);
@@ -35,6 +45,20 @@ impl Resolver<'_> {
         if matches!(strip_parentheses(left), Expr::Subquery(_)) && list_row_fields(right)?.len() > 1
         {
             return self.resolve_comparison(right, mirror_operator(operator), left);
+        }
+        // Beside a single value, the constructor is a composite value too. For `IS DISTINCT FROM`, that gives the same result.
+        let is_composite = |source, other| {
+            is_whole_row_constructor(source)
+                && (!is_whole_row_constructor(other) || operator.starts_with("IS"))
+                && !matches!(strip_parentheses(other), Expr::Subquery(_))
+                && list_row_fields(other).is_ok_and(|it| std::ptr::eq(it[0], other))
+        };
+        if is_composite(left, right) || is_composite(right, left) {
+            let (left, right) = (
+                self.resolve_expression(left)?,
+                self.resolve_expression(right)?,
+            );
+            return self.compare_values(left, operator, right);
         }
         let (left_source, mut left) = (left, self.resolve_row(left)?);
         if let ([_, _, ..], Expr::Subquery(query)) = (&left[..], strip_parentheses(right)) {
@@ -165,6 +189,12 @@ impl Resolver<'_> {
         let query = self.cast_query(query, &column_types, CastContext::Implicit)?;
         Ok((create_row(row), query))
     }
+}
+
+/// Returns whether `source` is `ROW(table.*)`.
+pub(super) fn is_whole_row_constructor(source: &Expr) -> bool {
+    matches!(strip_parentheses(source), Expr::Function(call)
+        if fold_builtin_name(&call.name) == "row" && find_whole_row_argument(call).is_some())
 }
 
 pub(super) fn list_row_fields(source: &Expr) -> Result<Vec<&Expr>> {

@@ -6,7 +6,7 @@ use sqlparser::ast::{self, Expr};
 use tenure_protocol::SqlState;
 
 use super::calls::list_plain_arguments;
-use super::comparisons::list_row_fields;
+use super::comparisons::{is_whole_row_constructor, list_row_fields};
 use super::names::{fold_builtin_name, fold_path, get_expression_name};
 use super::operators::get_symbol;
 use super::records::{create_native_call, find_constructor_fields};
@@ -287,7 +287,10 @@ impl Resolver<'_> {
         operand: &Expr,
         syntax: &'static [&'static str],
     ) -> Result<Expression> {
-        let mut fields = self.resolve_row(operand)?;
+        let mut fields = match is_whole_row_constructor(operand) {
+            true => self.resolve_each([operand])?,
+            false => self.resolve_row(operand)?,
+        };
         // A row constructor's fields are already listed, and a nested record counts as one value.
         if matches!(list_row_fields(operand)?[..], [field] if std::ptr::eq(strip_parentheses(field), strip_parentheses(operand)))
             && let Type::Record(_) = fields[0].data_type

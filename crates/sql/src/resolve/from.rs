@@ -35,7 +35,7 @@ impl Resolver<'_> {
                 with_ordinality: true,
                 ..
             } => {
-                let arguments = self.resolve_each(list_argument_values(args)?)?;
+                let arguments = self.resolve_arguments(list_argument_values(args)?)?;
                 self.resolve_set_function(&fold_builtin_name(name), arguments, true, alias.as_ref())
             }
             TableFactor::Table {
@@ -113,7 +113,7 @@ impl Resolver<'_> {
     ) -> Result<FromItem> {
         let path = fold_path(name);
         if let Some(arguments) = arguments {
-            let arguments = self.resolve_each(list_argument_values(arguments)?)?;
+            let arguments = self.resolve_arguments(list_argument_values(arguments)?)?;
             return self.resolve_table_function(&fold_builtin_name(name), &path, arguments, alias);
         }
         if let Some(item) = self.find_common_table(&path, alias, true)? {
@@ -123,7 +123,13 @@ impl Resolver<'_> {
         if alias.is_some_and(|alias| !alias.columns.is_empty()) {
             let query = self.resolve_whole_table(name, None, &[])?;
             let columns = query.columns.clone();
-            return self.add_derived_item(Origin::Subquery(query.into()), columns, None, alias);
+            let origin = Origin::Subquery(query.into());
+            let item = self.add_derived_item(origin, columns.clone(), None, alias)?;
+            if let FromItem::Source(source, _) = item {
+                let relation = self.find_relation(&path)?;
+                self.renamed_sources.push((source, relation, columns));
+            }
+            return Ok(item);
         }
         if let Some(relation) = self.find_relation(&path)?
             && !self.schema.is_sequence(&relation)?

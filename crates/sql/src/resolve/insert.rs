@@ -16,8 +16,10 @@ use crate::errors::{abbreviate_text, create_syntax_error};
 use crate::lexer::{Lexer, Token};
 use crate::parse::strip_parentheses;
 use crate::parse::{self, ConflictTarget, fold_identifier};
+use crate::procedural::calls::has_volatile_call;
 use crate::quoting::unquote_text;
 use crate::schema::{Generation, Relation, matches_name};
+use crate::sequence_calls::DEFAULT_VALUE_FUNCTION;
 use crate::tree::{
     Action, Assignment, ColumnReference, Expression, ExpressionKind, Query, QueryBody, SourceId,
     Target, Upsert,
@@ -69,11 +71,21 @@ impl Resolver<'_> {
                     "Rename the table.",
                 );
             }
-            self.add_pseudo_table(relation, "excluded");
+            self.add_pseudo_table(relation.clone(), "excluded");
         }
-        let upserts = (upserts.iter())
+        let upserts: Vec<_> = (upserts.iter())
             .map(|upsert| self.resolve_upsert(upsert, target.source, alias, has_several_rows))
             .collect::<Result<_>>()?;
+        // The search for duplicates would compute the default of an omitted key again.
+        for (index, column) in relation.columns.iter().enumerate() {
+            if (column.default_sql.as_deref()).is_some_and(has_side_effect)
+                && !column_indexes.contains(&index)
+                && upserts.iter().any(|it| searches_duplicates_by(it, index))
+            {
+                column_indexes.push(index);
+                rows = self.append_default(rows, &relation, index)?;
+            }
+        }
         Ok((
             target,
             Action::Insert {
@@ -347,6 +359,24 @@ impl Resolver<'_> {
             }
         }
     }
+}
+
+/// Returns whether the column with `index` is part of the key that two rows of `upsert` must not share.
+fn searches_duplicates_by(upsert: &Upsert, index: usize) -> bool {
+    // The text of a legacy index does not tell its columns.
+    let may_read_column = |part: &Expression| match part.kind {
+        ExpressionKind::Column(column) => column.index == index,
+        ExpressionKind::Stored(_) => part.operands.is_empty(),
+        _ => false,
+    };
+    let mut parts = upsert.keys.iter().chain(&upsert.predicate);
+    upsert.refuses_duplicates && parts.any(|it| it.contains(may_read_column))
+}
+
+/// `default_sql` is SQLite's text.
+fn has_side_effect(default_sql: &str) -> bool {
+    has_volatile_call(default_sql)
+        || Lexer::for_stored(default_sql).any(|it| it.is_any(&[DEFAULT_VALUE_FUNCTION]))
 }
 
 /// Returns whether a partial or expression index of a legacy table is spelled like this conflict target.

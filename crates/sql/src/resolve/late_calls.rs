@@ -39,6 +39,8 @@ pub(super) fn is_volatile_call(part: &Expression) -> bool {
 pub(super) struct OutputSplit {
     sources: Vec<SourceId>,
     group_keys: Vec<Expression>,
+    /// The volatile ones, whose value an equal output shares.
+    window_keys: Vec<Expression>,
     /// The [`crate::tree::Source::level`] of the query.
     level: usize,
     /// PostgreSQL postpones a subquery past a sort only for its cost, and so only under a limit.
@@ -48,7 +50,18 @@ pub(super) struct OutputSplit {
 impl OutputSplit {
     pub(super) fn new(select: &Select, level: usize, has_late_subqueries: bool) -> Self {
         let sources = Vec::from_iter(select.from.iter().flat_map(list_source_ids));
+        let mut window_keys = Vec::new();
+        for output in &select.outputs {
+            output.visit(&mut |part| {
+                if let ExpressionKind::Aggregate(call) = &part.kind {
+                    let keys = call.window.iter().flat_map(|it| it.iter_parts());
+                    window_keys.extend(keys.filter(|it| it.is_volatile()).cloned());
+                }
+                !matches!(part.kind, ExpressionKind::Subquery(_))
+            });
+        }
         Self {
+            window_keys,
             level,
             sources,
             group_keys: select.group_keys.clone().unwrap_or_default(),
@@ -69,6 +82,7 @@ impl OutputSplit {
             has_call
         };
         self.group_keys.contains(part)
+            || self.window_keys.contains(part)
             || match part.kind {
                 ExpressionKind::Column(_) | ExpressionKind::Aggregate(_) => true,
                 ExpressionKind::Subquery(_) => !is_late(),

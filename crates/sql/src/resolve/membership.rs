@@ -110,6 +110,18 @@ impl Resolver<'_> {
     /// string or parameter matches both, in a list, which unlike a cast can still use an index.
     pub(super) fn search_json_scalar(
         &mut self,
+        mut subject: Expression,
+        candidates: Vec<Expression>,
+    ) -> Result<Expression> {
+        let document = subject.operands.remove(0);
+        self.share_operand(document, |resolver, document| {
+            subject.operands.insert(0, document);
+            resolver.search_json_forms(subject, candidates)
+        })
+    }
+
+    fn search_json_forms(
+        &mut self,
         subject: Expression,
         candidates: Vec<Expression>,
     ) -> Result<Expression> {

@@ -104,6 +104,8 @@ pub(crate) struct Resolver<'a> {
     /// [`Type::Unknown`] until the client or a context gives one.
     pub parameter_types: Vec<Type>,
     pub parameter_casts: Vec<ParameterCast>,
+    /// The index of each parameter whose type is a domain that limits a length, and that domain.
+    pub parameter_domains: Vec<(usize, TypeOid)>,
     /// The value of a string literal depends on the session's time zone.
     pub has_local_time_literal: bool,
     pub clock_literal: Option<ClockLiteral>,
@@ -140,6 +142,8 @@ pub(crate) struct Resolver<'a> {
     scalar_sources: Vec<crate::tree::SourceId>,
     /// The functions in `FROM` that return a named composite type.
     record_sources: Vec<(crate::tree::SourceId, TypeOid)>,
+    /// The relations in `FROM` that have column aliases, with their own columns. A system relation is `None`.
+    renamed_sources: Vec<(crate::tree::SourceId, Option<Arc<Relation>>, Vec<Column>)>,
     pub sources: Vec<Source>,
     /// The qualifiers of `sources`, in lower case.
     qualifiers: HashSet<String>,
@@ -160,6 +164,7 @@ impl<'a> Resolver<'a> {
             source_size,
             parameter_types: Vec::new(),
             parameter_casts: Vec::new(),
+            parameter_domains: Vec::new(),
             has_local_time_literal: false,
             clock_literal: None,
             literal_types: Vec::new(),
@@ -181,6 +186,7 @@ impl<'a> Resolver<'a> {
             domain_value: None,
             scalar_sources: Vec::new(),
             record_sources: Vec::new(),
+            renamed_sources: Vec::new(),
             sources: Vec::new(),
             qualifiers: HashSet::new(),
             scopes: vec![Scope::default()],
@@ -265,6 +271,24 @@ impl<'a> Resolver<'a> {
     fn copy_expression(&mut self, expression: &Expression) -> Result<Expression> {
         self.charge_work(measure_expression(expression))?;
         Ok(expression.clone())
+    }
+
+    /// Calls `build`, which may copy its argument, so that a volatile `value` is computed once.
+    fn share_operand(
+        &mut self,
+        value: Expression,
+        build: impl FnOnce(&mut Self, Expression) -> Result<Expression>,
+    ) -> Result<Expression> {
+        if !value.is_volatile() {
+            return build(self, value);
+        } else if self.stored_in.is_some() {
+            let feature = "a volatile operand in this position of a definition";
+            return refuse(feature, "Compute it in a subquery.");
+        }
+        let operand = Expression::from_syntax(&["tenure_operand(0)"], [], value.data_type);
+        let body = build(self, operand)?;
+        let (syntax, data_type) = (&["tenure_bind(", ", ", ")"], body.data_type);
+        Ok(Expression::from_syntax(syntax, [value, body], data_type))
     }
 
     /// Runs `resolve` one level deeper.

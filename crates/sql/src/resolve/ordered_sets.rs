@@ -10,12 +10,23 @@ use crate::tree::{Aggregate, Expression};
 use crate::types::Type;
 
 impl Resolver<'_> {
-    /// Returns the array of each `value` that is not NULL, with the clauses of `aggregate`.
+    /// Returns the array of each `value` that is not NULL, with the clauses of `aggregate`. A volatile `value` requires
+    /// `DISTINCT`, and the array then keeps one NULL beside other values.
     pub(super) fn collect_values(
         &mut self,
         mut aggregate: Aggregate,
         value: Expression,
     ) -> Result<Expression> {
+        aggregate.routine = resolve_function("array_agg", &[value.data_type])?;
+        if value.is_volatile() {
+            let array = self.register_aggregate(aggregate, vec![value])?;
+            let data_type = array.data_type;
+            return Ok(Expression::from_syntax(
+                &["nullif(", ", '[null]')"],
+                [array],
+                data_type,
+            ));
+        }
         let is_present = Expression::from_syntax(
             &["(", " IS NOT NULL)"],
             [self.copy_expression(&value)?],
@@ -29,7 +40,6 @@ impl Resolver<'_> {
             )
         };
         aggregate.filter = Some(aggregate.filter.into_iter().fold(is_present, add_filter));
-        aggregate.routine = resolve_function("array_agg", &[value.data_type])?;
         self.register_aggregate(aggregate, vec![value])
     }
 

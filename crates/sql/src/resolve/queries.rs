@@ -86,15 +86,15 @@ impl Resolver<'_> {
         self.apply_default_types(query)
     }
 
-    /// Gives equal trees for equal text, so that a subquery can match a key of `GROUP BY` or `DISTINCT`.
+    /// Gives equal trees for equal syntax, so that a subquery can match a key of `GROUP BY` or `DISTINCT`.
     pub(super) fn resolve_subquery(
         &mut self,
         source: &ast::Query,
         finish: fn(&mut Self, Query) -> Result<Expression>,
-        keyword: &str,
+        keyword: &'static str,
     ) -> Result<Expression> {
-        let key = (self.get_scope().subqueries.as_ref()).map(|_| format!("{keyword} {source}"));
-        self.charge_work(key.as_ref().map_or(0, String::len))?;
+        let key = (self.get_scope().subqueries.as_ref()).map(|_| (keyword, source.clone()));
+        self.charge_work(key.as_ref().map_or(0, |_| source.to_string().len()))?;
         let known = self.get_scope().subqueries.as_ref().zip(key.as_ref());
         if let Some(expression) = known.and_then(|(known, key)| known.get(key).cloned()) {
             return self.copy_expression(&expression);

@@ -12,7 +12,7 @@ use crate::codec::{FieldNames, format_header};
 use crate::errors::abbreviate_text;
 use crate::functions::WHOLE_ROW_FUNCTION;
 use crate::identifier::Identifier;
-use crate::parse::ALL_FIELDS_MARKER;
+use crate::parse::{ALL_FIELDS_MARKER, strip_parentheses};
 use crate::routines::{CastContext, Routine, find_cast};
 use crate::schema::Column;
 use crate::tree::{Expression, ExpressionKind, SourceId};
@@ -165,6 +165,15 @@ impl Resolver<'_> {
         let relation = self.sources[source].relation.clone();
         if let Some((_, type_oid)) = self.record_sources.iter().find(|it| it.0 == source) {
             return create_named_record(&*self.schema.get_user_type(*type_oid)?, fields);
+        } else if let Some((_, relation, columns)) =
+            self.renamed_sources.iter().find(|it| it.0 == source)
+        {
+            let relation = relation.as_ref().filter(|_| self.stored_in.is_none());
+            let row_type = relation.map(|it| self.schema.find_row_type(it));
+            return match row_type.transpose()?.flatten() {
+                Some(row_type) => create_named_record(&row_type, fields),
+                None => self.create_record(columns.clone(), fields),
+            };
         } else if self.sources[source].is_derived {
             return self.create_record(columns, fields);
         } else if self.stored_in.is_none() {
@@ -267,6 +276,7 @@ impl Resolver<'_> {
 
     /// Returns the columns for which `source` stands, if it is `table.*` or `(record).*`.
     pub(super) fn expand_wildcard(&mut self, source: &Expr) -> Result<Option<Vec<Output>>> {
+        let source = strip_parentheses(source);
         match source {
             Expr::QualifiedWildcard(name, _) => self.expand_star(&fold_path(name)).map(Some),
             Expr::CompoundFieldAccess { root, access_chain }
@@ -283,6 +293,7 @@ impl Resolver<'_> {
 
     /// Like [`Self::expand_wildcard`], but returns the syntax of each column.
     pub(super) fn expand_wildcard_syntax(&mut self, source: &Expr) -> Result<Option<Vec<Expr>>> {
+        let source = strip_parentheses(source);
         let Some(outputs) = self.expand_wildcard(source)? else {
             return Ok(None);
         };

@@ -35,8 +35,8 @@ pub(super) struct Scope {
     pub visible_start: ScopePosition,
     pub clause: Clause,
     pub has_aggregate: bool,
-    /// The subqueries so far, by their text. Only a query that groups its rows keeps them.
-    pub subqueries: Option<HashMap<String, Rc<Expression>>>,
+    /// The subqueries so far, by their keyword and syntax. Only a query that groups its rows keeps them.
+    pub subqueries: Option<HashMap<(&'static str, sqlparser::ast::Query), Rc<Expression>>>,
     pub windows: Vec<(String, Window)>,
     /// Present while the select list is resolved.
     pub set_calls: Option<SetCalls>,

@@ -125,6 +125,7 @@ impl Resolver<'_> {
                 .select_routine(&mut arguments, |types| resolve_function(name, types))?
             {
                 routine if routine.kind == RoutineKind::Set => {
+                    self.require_ascii_subject(name, &mut arguments)?;
                     self.create_call(routine, arguments)?
                 }
                 routine if routine.kind == RoutineKind::Scalar => {
@@ -161,12 +162,20 @@ impl Resolver<'_> {
         self.add_function_source(create_origin(calls)?, columns, name, alias)
     }
 
+    /// Like [`list_columns`]. A result takes the collation of the arguments.
+    fn list_collated_columns(&self, call: &Expression, name: &str) -> Vec<Column> {
+        let has_ascii_collation = self.has_ascii_collation(call);
+        let mut columns = list_columns(call, name);
+        (columns.iter_mut()).for_each(|it| it.has_ascii_collation = has_ascii_collation);
+        columns
+    }
+
     /// Returns the columns of `call` in `FROM`, where a result of a named composite type becomes its fields.
     fn expand_result(&mut self, call: &mut Expression, column_name: &str) -> Result<Vec<Column>> {
         let (ExpressionKind::Call(routine), Type::Record(record_type @ RecordType::Named(_))) =
             (&mut call.kind, call.data_type)
         else {
-            return Ok(list_columns(call, column_name));
+            return Ok(self.list_collated_columns(call, column_name));
         };
         let columns = self.list_record_columns(record_type)?;
         routine.expand_fields(columns.len());
@@ -254,7 +263,7 @@ impl Resolver<'_> {
         self.run_in_scope(|resolver| {
             let call = resolver
                 .create_call(resolve_function("unnest", &[array.data_type])?, vec![array])?;
-            let columns = list_columns(&call, "unnest");
+            let columns = resolver.list_collated_columns(&call, "unnest");
             let from = resolver.add_function_source(
                 create_origin(vec![call])?,
                 columns,
@@ -295,7 +304,7 @@ impl Resolver<'_> {
         };
         let call = self.create_call(routine, arguments)?;
         let (columns, relation) = (
-            list_columns(&call, ""),
+            self.list_collated_columns(&call, ""),
             Arc::make_mut(&mut self.sources[source].relation),
         );
         let indexes = relation.columns.len()..relation.columns.len() + columns.len();

@@ -213,6 +213,14 @@ impl Resolver<'_> {
             return Err(create_syntax_error(Some("CALL")));
         };
         self.set_clause(super::scope::Clause::Scalar("CALL"));
+        // A procedure has an argument for each output, so pgJDBC's `void` parameters stay, and get those types.
+        for data_type in self
+            .parameter_types
+            .iter_mut()
+            .filter(|it| **it == Type::VOID)
+        {
+            *data_type = Type::Unknown;
+        }
         let Some(call) = self.find_stored_call(name, &list.args, true)? else {
             return fail(
                 SqlState::UNDEFINED_FUNCTION,

@@ -115,7 +115,10 @@ impl Resolver<'_> {
             return Ok(None);
         };
         self.charge_work(routines.len() * (sources.len() + 1))?;
-        let (names, sources): (Vec<_>, Vec<_>) = sources.iter().map(split_argument).unzip();
+        let is_omitted = |source: &FunctionArgExpr| matches!(source, FunctionArgExpr::Expr(value) if self.is_omitted_argument(value));
+        let (names, sources): (Vec<_>, Vec<_>) = (sources.iter().map(split_argument))
+            .filter(|(_, source)| !is_omitted(source))
+            .unzip();
         if !names.is_sorted_by_key(Option::is_some) {
             return fail(
                 SqlState::SYNTAX_ERROR,

@@ -12,7 +12,7 @@ use crate::identifier::Identifier;
 use crate::routines::{find_common_type, resolve_operator};
 use crate::schema::{Column, Relation, RelationKind};
 use crate::tree::{Expression, ExpressionKind, FromItem, Origin, Query, Select};
-use crate::types::Type;
+use crate::types::{RecordType, Type};
 use crate::value::Value;
 
 const SERIES_FUNCTION: &str = "generate_series";
@@ -137,7 +137,11 @@ impl Resolver<'_> {
     ) -> Result<FromItem> {
         // Where possible, a view avoids the virtual table, which plain SQLite lacks.
         let is_portable = |array: &Expression| {
-            name == "unnest" && self.stored_in.is_some() && !self.reads_current_level(array)
+            let element_type = array.data_type.get_element_type();
+            name == "unnest"
+                && self.stored_in.is_some()
+                && !self.reads_current_level(array)
+                && !matches!(element_type, Some(Type::Record(RecordType::Named(_))))
         };
         let element_types = arrays
             .iter()
@@ -150,11 +154,12 @@ impl Resolver<'_> {
         let name = alias
             .filter(|_| arrays.len() == 1)
             .map_or(name.to_owned(), |alias| fold_alias(&alias.name).text);
-        let mut columns = Vec::from_iter(
-            element_types
-                .into_iter()
-                .map(|data_type| Column::new(&name, data_type)),
-        );
+        let mut columns = Vec::from_iter((element_types.into_iter().zip(&arrays)).map(
+            |(data_type, array)| Column {
+                has_ascii_collation: self.has_ascii_collation(array),
+                ..Column::new(&name, data_type)
+            },
+        ));
         columns.extend(has_ordinality.then(|| Column::new("ordinality", Type::Int8)));
         self.add_function_source(Origin::Elements(arrays), columns, "unnest", alias)
     }
@@ -208,13 +213,15 @@ impl Resolver<'_> {
             "json_each of a json object",
             "Use json_each(document, '$'), which is SQLite's function.",
         );
-        let operands = [self.copy_expression(&document)?, error, document];
         let syntax = &[
             "(CASE json_type(",
             ") WHEN 'object' THEN ",
             " ELSE ",
             " END)",
         ];
-        Ok(Expression::from_syntax(syntax, operands, Type::Any))
+        self.share_operand(document, |resolver, document| {
+            let operands = [resolver.copy_expression(&document)?, error, document];
+            Ok(Expression::from_syntax(syntax, operands, Type::Any))
+        })
     }
 }

@@ -11,9 +11,11 @@ use tenure_protocol::SqlError;
 use super::definition::{Expression, TriggerDefinition, ViewDefinition};
 use super::{Column, Generation, ObjectKind, Relation, RelationKind, Schema, StoredObject};
 use crate::cursor::Cursor;
+use crate::ddl::is_mistranslated;
 use crate::errors::create_unsupported_error;
 use crate::functions::Forms;
 use crate::lexer::{Kind, Lexer, Token};
+use crate::procedural::trigger::get_trigger_name;
 use crate::quoting::{quote_name, unquote_text};
 use crate::types::Type;
 
@@ -54,7 +56,9 @@ impl Schema<'_> {
                     .is_ok_and(|view| view.column_types.is_some() && view.revision == 0)
                     && (is_outdated_view(&object.sql) || self.compares_other_forms(object)?)
             };
-            if is_outdated || self.has_false_assumption(object)? {
+            if is_outdated || self.has_false_assumption(object)? || is_mistranslated(*self, object)?
+            {
+                let name = get_trigger_name(name);
                 return Err(create_unsupported_error(
                     &format!("using \"{name}\", which an earlier version translated incorrectly,"),
                     "Drop that view or trigger, and create it again.",

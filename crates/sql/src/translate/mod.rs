@@ -78,6 +78,8 @@ pub struct Translation {
     pub(crate) gap_lengths: Vec<usize>,
     /// In the order of the parameters.
     pub(crate) parameter_casts: Vec<ParameterCast>,
+    /// The indexes of the parameters that are described with a domain instead of its base type, and those domains.
+    pub(crate) parameter_domains: Vec<(usize, TypeOid)>,
     pub(crate) has_local_time_literal: bool,
     pub clock_literal: Option<ClockLiteral>,
     /// The statement is `SET CONSTRAINTS`, and has nothing for SQLite to run.
@@ -103,7 +105,11 @@ impl Translation {
     pub fn describe_parameters(&self) -> Vec<TypeOid> {
         match self.parameter_source {
             ParameterSource::Literals => Vec::new(),
-            _ => self.parameter_types.clone(),
+            _ => {
+                let mut types = self.parameter_types.clone();
+                (self.parameter_domains.iter()).for_each(|(index, oid)| types[*index] = *oid);
+                types
+            }
         }
     }
 
@@ -256,12 +262,7 @@ pub(crate) fn translate_data_statement(
 ) -> Result<Translation, SqlError> {
     let mut resolver = Resolver::new(schema, None, sql.len());
     for &type_oid in declared_types {
-        resolver
-            .parameter_types
-            .push(schema.find_type_by_oid(type_oid)?.ok_or_else(|| {
-                let feature = format!("a parameter of the type with OID {}", type_oid.0);
-                create_unsupported_error(&feature, "Send the value as text.")
-            })?);
+        resolver.declare_parameter(type_oid)?;
     }
     translate_with_resolver(sql, &mut resolver).map(|(mut translation, _)| {
         if let Some(nested_use) = &mut translation.nested_use {
@@ -355,6 +356,7 @@ pub(crate) fn translate_single_statement(
             .map(find_static_oid)
             .collect(),
         parameter_casts: resolver.parameter_casts.clone(),
+        parameter_domains: resolver.parameter_domains.clone(),
         has_local_time_literal: resolver.has_local_time_literal,
         clock_literal: resolver.clock_literal,
         needs_write_lock: resolver.requested_locks != RequestedLocks::default(),

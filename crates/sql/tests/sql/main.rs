@@ -16,6 +16,7 @@ mod legacy_forms;
 mod legacy_numbers;
 mod legacy_oracle;
 mod legacy_scans;
+mod mistranslations;
 mod plans;
 mod portable;
 mod renames;

@@ -9,7 +9,7 @@ use tenure_protocol::{SqlError, SqlState};
 
 pub(super) use self::refresh::{refresh_triggers, store_action};
 pub(super) use self::rename::{record_rename, replace_conflicting_aliases};
-pub(super) use self::source::find_source_error;
+pub(super) use self::source::{find_source_error, translate_stored_source};
 
 pub(crate) use self::temp::check_temp_triggers;
 use self::temp::find_table_rowid;

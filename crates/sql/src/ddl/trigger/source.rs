@@ -15,7 +15,7 @@ use crate::schema::{Namespace, Relation, Schema, SchemaCache, StoredObject};
 
 /// Returns the translation of the source of `new`, and its names with the columns that `*` has gained.
 /// `old` is what `trigger` has.
-pub(super) fn translate_stored_source(
+pub(in crate::ddl) fn translate_stored_source(
     schema: Schema<'_>,
     trigger: &StoredObject,
     old: &TriggerDefinition,

@@ -1,0 +1,97 @@
+//! Detects the views and triggers to whose text cluster version 5 gave another meaning than their source has.
+//!
+//! Only a few forms of a new translation are compared, because the source's names can denote other columns by now.
+
+use tenure_protocol::SqlError;
+
+use super::trigger::translate_stored_source;
+use crate::compile::{compile_stored_query, compile_trigger_condition};
+use crate::errors::is_source_error;
+use crate::procedural::trigger::TriggerStub;
+use crate::resolve::RoutineScope;
+use crate::schema::definition::{TriggerDefinition, ViewDefinition};
+use crate::schema::{Namespace, ObjectKind, Schema, StoredObject};
+
+/// A definition without any of these, in lower case, needs no new translation.
+const AFFECTED_WORDS: [&str; 9] = [
+    "pg_record(",
+    "unnest",
+    "regexp",
+    "initcap",
+    "ilike",
+    "~~*",
+    "string_agg",
+    "pg_typeof",
+    "_to_array",
+];
+/// An incorrect text has too few of these: the fields of `unnest`, the test for ASCII under `COLLATE "C"`, and the single
+/// evaluation of a volatile value in `pg_typeof` and in `string_agg(DISTINCT ...)`.
+const REQUIRED_FORMS: [&str; 4] = [
+    "'unnest_fields'",
+    "'matching non-ASCII text",
+    "(length(typeof(",
+    ", '[null]')",
+];
+/// An incorrect text has too many of these: a comparison of `ROW(table.*)` as one value, and Unicode's letter case
+/// under `COLLATE "C"`.
+const REPLACED_FORMS: [&str; 3] = [" COLLATE pg_fields", "pg_lower(", "pg_upper("];
+
+/// `object` is a view or a trigger.
+pub(crate) fn is_mistranslated(
+    schema: Schema<'_>,
+    object: &StoredObject,
+) -> Result<bool, SqlError> {
+    let definition = object.sql.to_ascii_lowercase();
+    if !AFFECTED_WORDS.iter().any(|it| definition.contains(it)) {
+        return Ok(false);
+    }
+    let [stored_sql, new_sql] = match translate_again(schema, object) {
+        Ok(Some(texts)) => texts,
+        Err(error) if !is_source_error(&error) => return Err(error),
+        _ => return Ok(false),
+    };
+    // How often the search of a legacy column repeats an operand depends on the stored values.
+    let max_count = match schema.has_legacy_relation()? {
+        true => 1,
+        false => usize::MAX,
+    };
+    let count_form = |sql: &str, form: &str| sql.matches(form).take(max_count).count();
+    let compare_counts = |form| count_form(&stored_sql, form).cmp(&count_form(&new_sql, form));
+    Ok(REQUIRED_FORMS.iter().any(|it| compare_counts(it).is_lt())
+        || REPLACED_FORMS.iter().any(|it| compare_counts(it).is_gt()))
+}
+
+/// Returns the stored text of `object` and the translation of its source, if it has one.
+fn translate_again(
+    schema: Schema<'_>,
+    object: &StoredObject,
+) -> Result<Option<[String; 2]>, SqlError> {
+    if object.kind == ObjectKind::View {
+        let Ok(view) = ViewDefinition::parse_stored(&object.sql) else {
+            return Ok(None);
+        };
+        let Some(source) = view.query.source.as_ref().filter(|_| view.revision > 0) else {
+            return Ok(None);
+        };
+        let schema = match object.namespace {
+            Namespace::Main => schema.without_temp(),
+            Namespace::Temp => schema,
+        };
+        let query = compile_stored_query(source, Some(object.namespace), schema)?;
+        Ok(Some([view.query.sql, query.sql]))
+    } else if let Some(stub) = TriggerStub::parse_stored(object) {
+        let table = schema.find_sqlite_relation(&object.table_name)?;
+        let Some(((source, stored_sql), table)) = stub.trigger.condition.zip(table) else {
+            return Ok(None);
+        };
+        let scope = RoutineScope::from_stored(&stored_sql);
+        let condition =
+            compile_trigger_condition(&source, &table, object.namespace, &scope, schema)?;
+        Ok(Some([stored_sql, condition.sql]))
+    } else if let Some(trigger) = TriggerDefinition::parse_stored(&object.sql) {
+        let translation = translate_stored_source(schema, object, &trigger, &trigger, &[])?;
+        Ok(translation.map(|(action, _)| [trigger.action, action.sql]))
+    } else {
+        Ok(None)
+    }
+}

@@ -1,0 +1,70 @@
+//! The views and triggers that fdb380dc stored with another meaning than their source has.
+
+use tenure_sql::schema::Schema;
+
+use crate::database::Database;
+
+const SCHEMA: &str = r#"CREATE TABLE t (id int, word text COLLATE "C"); CREATE TABLE log (id int)"#;
+/// The type of each view's column, its source, and the text that fdb380dc generated.
+const VIEWS: [[&str; 3]; 4] = [
+    [
+        "boolean",
+        "SELECT ROW(l.*) = ROW(l.*) AS value FROM log l",
+        r#"SELECT (((pg_record('23;', pg_array_element(pg_whole_row('23;["id"]', "l"."id"), 1, 23)) COLLATE pg_fields) = (pg_record('23;', pg_array_element(pg_whole_row('23;["id"]', "l"."id"), 1, 23)) COLLATE pg_fields)) COLLATE BINARY) AS "value" FROM "log" AS "l""#,
+    ],
+    [
+        "text",
+        "SELECT initcap(word) AS value FROM t",
+        r#"SELECT pg_string('initcap', "t"."word", '', '') AS "value" FROM "t" AS "t""#,
+    ],
+    [
+        "boolean",
+        "SELECT word ILIKE ANY ('{a}') AS value FROM t",
+        r#"SELECT (SELECT (nullif(ifnull(max(ifnull(2 * (pg_lower("t"."word") GLOB pg_lower(pg_glob("subquery".column1, '\'))), 1)), 0), 1) / 2) FROM (SELECT "unnest".column1 AS column1 FROM sqlite_tenure_rows('unnest', 1, ifnull('["a"]', '[null]'), 25) AS "unnest") AS "subquery") AS "value" FROM "t" AS "t""#,
+    ],
+    [
+        "text",
+        "SELECT string_agg(DISTINCT random()::text, '') AS value FROM t",
+        r#"SELECT pg_array_to_string(pg_json_agg(DISTINCT trim(pg_array(pg_cast(((random() & 9007199254740991) / 9007199254740992.0), 701, 25, -1, 0)), '[]') ORDER BY pg_cast(((random() & 9007199254740991) / 9007199254740992.0), 701, 25, -1, 0) ASC NULLS LAST) FILTER (WHERE (pg_cast(((random() & 9007199254740991) / 9007199254740992.0), 701, 25, -1, 0) IS NOT NULL)), ifnull('', ''), NULL, 25) AS "value" FROM "t" AS "t" LIMIT -1 OFFSET 0"#,
+    ],
+];
+
+fn is_usable(database: &Database, name: &str) -> bool {
+    match Schema::new(database, &Default::default()).check_stored_query(name) {
+        Ok(()) => true,
+        Err(error) if error.message.contains("translated incorrectly") => false,
+        Err(error) => panic!("{error:?}"),
+    }
+}
+
+#[test]
+fn a_view_is_refused_until_it_is_created_again() {
+    for [type_name, source, sql] in VIEWS {
+        let database = Database::new(SCHEMA);
+        let definition = format!(
+            r#"CREATE VIEW "v" /*tenure {{"revision":1,"types":["{type_name}"]}}*/ ("value") AS /*tenure {{"source":"{source}"}}*/ {sql}"#
+        );
+        database.connection.execute_batch(&definition).unwrap();
+        assert!(!is_usable(&database, "v"), "{source}");
+        let script =
+            format!("DROP VIEW v; CREATE VIEW v AS {source}; ALTER TABLE log ADD note text");
+        database.run_script(&script).unwrap();
+        assert!(is_usable(&database, "v"), "{source}");
+    }
+}
+
+#[test]
+fn a_trigger_is_refused_until_it_is_created_again() {
+    let database = Database::new(SCHEMA);
+    let source = "BEGIN UPDATE t SET word = initcap(NEW.word); END";
+    let definition = format!(
+        r#"CREATE TRIGGER "g" AFTER INSERT ON "t" /*tenure {{"source":"{source}","renames":[{{"temp":false,"source_name":"t","stored_name":"t","columns":[["id","id"],["word","word"]]}}],"checksum":2702491312}}*/ BEGIN
+  UPDATE "t" SET "word" = pg_string('initcap', "new"."word", '', '');
+END"#
+    );
+    database.connection.execute_batch(&definition).unwrap();
+    assert!(!is_usable(&database, "g"));
+    let script = format!("DROP TRIGGER g; CREATE TRIGGER g AFTER INSERT ON t {source}");
+    database.run_script(&script).unwrap();
+    assert!(is_usable(&database, "g"));
+}

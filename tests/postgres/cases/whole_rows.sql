@@ -1,0 +1,46 @@
+-- ROW(t.*) is compared field by field, and a composite value as a whole.
+CREATE TABLE notes (id int PRIMARY KEY, body text);
+CREATE TABLE singles (id int);
+CREATE TABLE changes (is_equal bool, is_distinct bool);
+INSERT INTO notes VALUES (1, NULL), (2, 'b');
+INSERT INTO singles VALUES (NULL), (1);
+SELECT id, ROW(n.*) = ROW(n.*), ROW(n.*) <> ROW(1, 'a'), (2, 'b') = ROW(n.*), ROW(n.*) < ROW(1, 'a'), ROW(n.*) <= ROW(n.*) FROM notes n;
+SELECT id, ROW(n.*) = n, n = ROW(n.*), ROW(n.*) IS DISTINCT FROM ROW(n.*), ROW(n.*) IS NULL, ROW(n.*) IS NOT NULL FROM notes n;
+SELECT id, ROW(n.*) IN (ROW(n.*), (3, 'c')), ROW(n.*) IN (SELECT * FROM notes), ROW(n.*) = (SELECT 1, 'a'), ROW(n.*) IN (n) FROM notes n;
+SELECT id, ROW(s.*) = ROW(s.*), ROW(s.*) = s, ROW(s.*) = ROW(1) FROM singles s;
+CREATE VIEW compared AS SELECT id, ROW(n.*) = ROW(n.*) AS is_equal FROM notes n;
+TABLE compared;
+CREATE FUNCTION compare_rows() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN INSERT INTO changes VALUES (ROW(NEW.*) = ROW(OLD.*), ROW(NEW.*) IS DISTINCT FROM ROW(OLD.*)); RETURN NEW; END';
+CREATE TRIGGER always AFTER UPDATE ON notes FOR EACH ROW EXECUTE FUNCTION compare_rows();
+CREATE TRIGGER if_equal AFTER UPDATE ON notes FOR EACH ROW WHEN (ROW(NEW.*) = ROW(OLD.*)) EXECUTE FUNCTION compare_rows();
+UPDATE notes SET body = body;
+INSERT INTO notes VALUES (1, 'a') ON CONFLICT (id) DO UPDATE SET body = 'a' WHERE ROW(notes.*) <> ROW(excluded.*);
+
+-- Column aliases rename the fields of a subquery's row, but not those of a relation's.
+CREATE TABLE notes (id int, body text);
+INSERT INTO notes VALUES (1, 'a');
+CREATE VIEW bodies AS SELECT body FROM notes;
+SELECT to_json(n), pg_typeof(n)::text, (n).body, n.first FROM notes n (first);
+SELECT json_agg(b) FROM bodies b (text);
+SELECT to_json(n) FROM (TABLE notes) n (first, second);
+WITH copies AS (TABLE notes) SELECT to_json(n) FROM copies n (first);
+CREATE VIEW documents AS SELECT to_jsonb(n) AS document FROM notes n (first, second);
+TABLE documents;
+SELECT (notes.*), ((notes.*)) FROM notes;
+SELECT ROW((n.*), 2), (n.*)::text FROM notes n;
+
+-- In a view too, unnest of composite values has a column for each field.
+CREATE TYPE part AS (name text, amount int);
+CREATE TABLE kits (amount int, parts part[]);
+INSERT INTO kits VALUES (9, ARRAY[('bolt', 1), ('nut', 4)]::part[]);
+CREATE VIEW totals AS SELECT (SELECT sum(amount) FROM unnest(parts)) AS total, ARRAY(SELECT first FROM unnest(parts) p (first)) AS names FROM kits;
+TABLE totals;
+CREATE VIEW fixed AS SELECT * FROM unnest(ARRAY[('bolt', 1), NULL]::part[]) WITH ORDINALITY;
+TABLE fixed;
+
+-- RETURN NEXT of a NULL gives a row of NULLs.
+CREATE TYPE part AS (name text, amount int);
+CREATE FUNCTION list_nulls() RETURNS SETOF part LANGUAGE plpgsql AS 'DECLARE unset part; BEGIN RETURN NEXT unset; RETURN NEXT NULL; END';
+CREATE FUNCTION select_null() RETURNS SETOF part LANGUAGE sql AS 'SELECT NULL::part';
+SELECT list_nulls()::text;
+SELECT * FROM list_nulls();
