@@ -9,7 +9,7 @@ const DATA_COMMANDS: [&str; 8] = [
     "SELECT", "INSERT", "UPDATE", "DELETE", "WITH", "DO", "CALL", "COPY",
 ];
 /// A case with one of these depends on the schema of its tables, or needs what a temp table cannot have.
-const PERMANENT_TABLE_PHRASES: [&str; 8] = [
+const PERMANENT_TABLE_PHRASES: [&str; 9] = [
     "TEMP",
     "SCHEMA",
     "PUBLIC",
@@ -18,6 +18,7 @@ const PERMANENT_TABLE_PHRASES: [&str; 8] = [
     "COMMENT ON",
     "RETURN (SELECT",
     "BEGIN ATOMIC",
+    "ADD GENERATED",
 ];
 
 async fn compare_cases(mode: &str, cases: impl Iterator<Item = (String, Vec<Statement>)> + Send) {

@@ -13,4 +13,4 @@ may now also write one table without a buffer, which used to be refused.
 
 **Cost.** Memory for those keys: a bit for each in a run of integers, and otherwise about 100 bytes. The last part that writes a table records none.
 
-**Test.** The last case of `statement_snapshots.sql` and `writes_in_with.sql`, in all three modes.
+**Test.** `statement_snapshots.sql` and `writes_in_with.sql`, in all three modes.

@@ -52,3 +52,29 @@ WITH a AS (INSERT INTO log VALUES (undo('DELETE FROM t')) RETURNING id) UPDATE t
 WITH a AS (INSERT INTO log VALUES (run('UPDATE t SET v = 0 WHERE id = 2')) RETURNING id) DELETE FROM t WHERE id IN (TABLE a);
 WITH a AS (UPDATE t SET v = 7 WHERE id = 3 RETURNING id), b AS (INSERT INTO log SELECT run('UPDATE t SET v = 8 WHERE id = 3') + id FROM a RETURNING id) DELETE FROM t WHERE id <= (SELECT id FROM b) RETURNING id;
 WITH a AS (INSERT INTO log VALUES (run('WITH x AS (DELETE FROM log RETURNING id) DELETE FROM t WHERE id = 5 AND EXISTS (TABLE x)')) RETURNING id) DELETE FROM t WHERE id > (SELECT id FROM a);
+
+-- A STABLE trigger function has the snapshot of its statement, of a cascade, or of the end of its deferral.
+CREATE TABLE p (id int PRIMARY KEY);
+CREATE TABLE t (id int PRIMARY KEY, parent int REFERENCES p ON UPDATE CASCADE, row_count bigint, parent_sum bigint);
+INSERT INTO p VALUES (1), (2);
+CREATE FUNCTION set_counts() RETURNS trigger STABLE LANGUAGE plpgsql AS 'BEGIN SELECT count(*), sum(parent) + (SELECT sum(id) * 100 FROM p) INTO NEW.row_count, NEW.parent_sum FROM t; RETURN NEW; END';
+CREATE TRIGGER a BEFORE INSERT OR UPDATE ON t FOR EACH ROW EXECUTE FUNCTION set_counts();
+INSERT INTO t VALUES (1, 1), (2, 1), (3, 2) RETURNING *;
+DO 'BEGIN INSERT INTO t VALUES (4, 2), (5, 2); END';
+UPDATE p SET id = id + 10;
+TABLE t;
+CREATE FUNCTION require_row() RETURNS trigger STABLE LANGUAGE plpgsql AS 'BEGIN ASSERT EXISTS (SELECT FROM p WHERE id = NEW.id); RETURN NULL; END';
+CREATE CONSTRAINT TRIGGER a AFTER INSERT ON p DEFERRABLE FOR EACH ROW EXECUTE FUNCTION require_row();
+INSERT INTO p VALUES (3);
+DO 'BEGIN SET CONSTRAINTS ALL DEFERRED; INSERT INTO p VALUES (4); END';
+DO 'BEGIN SET CONSTRAINTS ALL DEFERRED; INSERT INTO p VALUES (5); SET CONSTRAINTS ALL IMMEDIATE; END';
+
+-- A function changes the schema and writes rows, beside reads of the catalog and of other tables.
+CREATE TABLE log (name text);
+CREATE TABLE names (name text PRIMARY KEY);
+INSERT INTO names VALUES ('x'), ('y'), ('log');
+CREATE FUNCTION add_table(n text) RETURNS int LANGUAGE plpgsql AS $$ BEGIN EXECUTE format('CREATE TABLE %I (id serial PRIMARY KEY); ', n); EXECUTE format('INSERT INTO %I DEFAULT VALUES', n); EXECUTE format('CREATE FUNCTION %I() RETURNS int RETURN 1', n); INSERT INTO log VALUES (n); RETURN 1; END $$;
+CREATE FUNCTION has_table(n text) RETURNS boolean STABLE LANGUAGE plpgsql AS 'BEGIN RETURN EXISTS (SELECT FROM information_schema.tables WHERE table_name = n) OR EXISTS (SELECT FROM pg_proc WHERE proname = n || ''_0'') OR to_regclass(n) IS NOT NULL; END';
+CREATE FUNCTION count_logged() RETURNS bigint STABLE LANGUAGE plpgsql AS 'BEGIN RETURN count(*) FROM log; END';
+SELECT name, CASE WHEN NOT has_table(name) THEN add_table(name) + count_logged() END FROM names;
+SELECT add_table('z'), has_table('w'), count_logged();

@@ -2,6 +2,7 @@
 
 use tenure_engine::Limits;
 use tenure_protocol::SqlState;
+use tenure_protocol::statement::{Execution, Step};
 
 use crate::support::*;
 
@@ -136,8 +137,9 @@ async fn a_move_that_outgrows_its_buffer_reads_saved_pages_from_disk() {
 
 #[tokio::test]
 async fn a_move_without_space_for_its_saved_pages_changes_nothing() {
+    // This suffices for the statement's journal alone.
     let limits = Limits {
-        max_temp_size_bytes: 4 << 20,
+        max_temp_size_bytes: 9 << 20,
         ..Limits::default()
     };
     let fixture = Fixture::create_with_limits(limits, MOVE_SCHEMA).await;
@@ -182,4 +184,56 @@ async fn a_virtual_table_is_not_read_after_an_unbuffered_write_of_its_statement(
     client
         .expect_error(sql, SqlState::FEATURE_NOT_SUPPORTED)
         .await;
+}
+
+#[tokio::test]
+async fn a_stable_function_has_the_snapshot_of_a_statement_in_a_trigger() {
+    let fixture = Fixture::create(
+        "CREATE TABLE items (id int PRIMARY KEY, amount int);;
+         CREATE TABLE totals (id int PRIMARY KEY, total bigint, previous bigint);;
+         INSERT INTO totals VALUES (1, 0, 0), (2, 0, 0);;
+         CREATE FUNCTION sum_items() RETURNS bigint STABLE LANGUAGE sql AS 'SELECT sum(amount) FROM items';;
+         CREATE FUNCTION sum_totals(int) RETURNS bigint STABLE LANGUAGE sql AS 'SELECT sum(total) FROM totals';;
+         CREATE TRIGGER update_totals AFTER INSERT ON items WHEN sum_items() > 5 BEGIN
+             SELECT RAISE(IGNORE) WHERE sum_items() = 30;
+             UPDATE totals SET total = sum_items(), previous = sum_totals(id);
+         END",
+    )
+    .await;
+    let [mut client] = fixture.connect();
+    for preamble in ["SELECT 1", "CREATE TABLE marker (id int)"] {
+        client.query(&format!("BEGIN;; {preamble}")).await;
+        client
+            .query("INSERT INTO items VALUES (1, 10), (2, 20), (3, 30)")
+            .await;
+        let actual = client.query("SELECT * FROM totals").await;
+        assert_eq!(actual, ["1|60|20", "2|60|20"], "after {preamble}");
+        client.query("ROLLBACK").await;
+    }
+}
+
+#[tokio::test]
+#[should_panic(expected = "the batches are 2")]
+async fn known_issue_stable_function_has_one_snapshot_for_all_parts_of_a_copy() {
+    let fixture = Fixture::create(
+        "CREATE TABLE t (id int, batch int);;
+         CREATE FUNCTION get_batch() RETURNS int STABLE LANGUAGE sql AS 'SELECT coalesce(max(batch), 0) + 1 FROM t';;
+         ALTER TABLE t ALTER batch SET DEFAULT get_batch()",
+    )
+    .await;
+    let [mut client] = fixture.connect();
+    // The gateway sends a start, a part for each 256 KiB, and an end.
+    let create_marker = |parameter| {
+        Step::Execute(Execution {
+            parameters: vec![parameter],
+            ..create_execution("COPY t(id) FROM STDIN")
+        })
+    };
+    let mut steps =
+        parse_steps("BEGIN;; COPY t(id) FROM STDIN 1 2;; COPY t(id) FROM STDIN 3 4;; COMMIT");
+    steps.insert(3, create_marker(Some(Default::default())));
+    steps.insert(1, create_marker(None));
+    assert_eq!(client.send_steps(steps).await.reply.error, None);
+    let actual = client.query("SELECT count(DISTINCT batch) FROM t").await;
+    assert_eq!(actual, ["1"], "the batches are {}", actual[0]);
 }

@@ -208,7 +208,7 @@ impl<'a> NestedRunner<'a> {
             && !plan.columns.is_empty()
         {
             plan.set_snapshot(match options.uses_outer_snapshot {
-                true => self.statement.snapshot,
+                true => self.connection.handle.get_calling_snapshot(),
                 false => StatementSnapshot::default(),
             });
             return self.serve_calls(|| plan.collect_rows(parameters, options));
@@ -216,8 +216,8 @@ impl<'a> NestedRunner<'a> {
         let lock_position = self.context.get_locks().get_position(self.context.session);
         self.admit_statement(plan)?;
         if let Some(mode) = &translation.constraint_mode {
-            return self
-                .set_constraint_mode(mode)
+            return (self.connection.handle.clone())
+                .hide_calling_statement(|| self.set_constraint_mode(mode))
                 .map(|()| StatementResult::default());
         } else if plan.is_script() && !translation.is_definition {
             return (self.run_nested_script(plan)).map(|()| StatementResult::default());
@@ -244,7 +244,7 @@ impl<'a> NestedRunner<'a> {
             }
         };
         let result = match options.uses_outer_snapshot {
-            true => self.run_compound(plan, parameters, self.statement.snapshot, run_main),
+            true => self.run_compound(plan, parameters, handle.get_calling_snapshot(), run_main),
             false => self.run_at_new_snapshot(plan, parameters, run_main),
         };
         let result = result.and_then(|it| self.run_postponed_scripts().map(|()| it));
