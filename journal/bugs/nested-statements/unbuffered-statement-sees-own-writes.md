@@ -32,5 +32,5 @@ statement never fails for pages that it does not read was wrong: they share thei
 **Cost.** One more copy of each existing page that such a statement changes, in memory up to 16 MiB and then in the spill directory. A `DO`, a `CALL` or a
 `SELECT f()` without a table makes none itself, and neither does a buffered write. No format changes.
 
-**Tests.** `page_snapshots` in the suite `engine` compares 455 combinations of a write, a read and a statement in the three modes. `write_modes` in the suite `postgres`
+**Tests.** `page_snapshots` in the suite `engine` compares 490 combinations of a write, a read and a statement in the three modes. `write_modes` in the suite `postgres`
 runs the fixed cases, with `statement_snapshots.sql`, after a schema change and on temp tables.

@@ -55,6 +55,7 @@ const STATEMENTS: &[&str] = &[
     "SELECT change(t.id), {read} FROM tasks t",
     "SELECT t.id, {read} FROM lines t WHERE change(t.id % 12 + 1) > 0",
     "SELECT t.id, {read} FROM lines t WHERE t.amount > 1 AND change(t.id % 12 + 1) > 0 ORDER BY t.amount DESC, t.id DESC",
+    "SELECT t.id, {read} FROM lines t WHERE t.amount BETWEEN 1 AND (SELECT change(3))",
     "SELECT t.id, {read} FROM tasks t WHERE change_and_count(t.id) % 2 = 0",
     "SELECT change(id) FROM tasks UNION ALL SELECT {read} FROM tasks t",
     "UPDATE tasks t SET result = change(t.id) + {read} RETURNING *",
