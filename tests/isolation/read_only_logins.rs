@@ -148,3 +148,19 @@ async fn no_statement_or_setting_lets_a_read_only_login_write() {
         3
     );
 }
+
+#[tokio::test]
+#[should_panic(expected = "the login has called the function")]
+async fn known_issue_revoke_keeps_a_login_from_calling_a_function() {
+    let cluster = TestCluster::start(&["--controllers", "1", "--compute", "small=1"]).await;
+    let owner = cluster
+        .connect(&cluster.create_database("shop", json!({})).await)
+        .await;
+    let script = "CREATE FUNCTION get_one() RETURNS bigint LANGUAGE sql AS 'SELECT 1::bigint';
+        REVOKE EXECUTE ON FUNCTION get_one() FROM PUBLIC";
+    owner.batch_execute(script).await.unwrap();
+    let login = cluster.create_login("shop", "analyst", "read_only").await;
+    let result = query_integer(&cluster.connect(&login).await, "SELECT get_one()").await;
+    assert!(result.is_err(), "the login has called the function");
+    assert_eq!(get_sqlstate(&result), Some("42501"));
+}

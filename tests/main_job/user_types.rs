@@ -187,3 +187,44 @@ async fn an_autocommit_statement_restarts_after_a_concurrent_change_of_its_seque
     change.unwrap();
     assert_eq!(value.unwrap(), 1);
 }
+
+/// asyncpg keeps the fields of a type under its OID for the life of its connection.
+async fn assert_oid_is_not_reused(creation: &str, removal: &str, moves_writer: bool) {
+    let (cluster, database) = start_default_shop().await;
+    let (client, mut oids) = (cluster.connect(&database).await, BTreeSet::new());
+    for fields in ["(a int, b int)", "(b int, a int)"] {
+        client
+            .batch_execute(&format!("BEGIN; {creation} {fields}"))
+            .await
+            .unwrap();
+        let oid = query_integer(&client, "SELECT 'pair'::regtype::oid::int8").await;
+        assert!(oids.insert(oid.unwrap()), "the OID is reused");
+        client.batch_execute(removal).await.unwrap();
+        if moves_writer {
+            cluster.move_writer("shop").await;
+        }
+    }
+}
+
+#[tokio::test]
+async fn type_does_not_get_the_oid_of_one_that_was_rolled_back() {
+    assert_oid_is_not_reused("CREATE TYPE pair AS", "ROLLBACK", false).await;
+}
+
+#[tokio::test]
+#[should_panic(expected = "the OID is reused")]
+async fn known_issue_next_writer_skips_the_oid_of_a_type_that_was_rolled_back() {
+    assert_oid_is_not_reused("CREATE TYPE pair AS", "ROLLBACK", true).await;
+}
+
+#[tokio::test]
+#[should_panic(expected = "the OID is reused")]
+async fn known_issue_table_does_not_get_the_oid_of_one_that_was_rolled_back() {
+    assert_oid_is_not_reused("CREATE TABLE pair", "ROLLBACK", false).await;
+}
+
+#[tokio::test]
+#[should_panic(expected = "the OID is reused")]
+async fn known_issue_temp_table_does_not_get_the_oid_of_a_dropped_one() {
+    assert_oid_is_not_reused("CREATE TEMP TABLE pair", "DROP TABLE pair; COMMIT", false).await;
+}

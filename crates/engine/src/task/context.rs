@@ -37,6 +37,8 @@ pub struct TaskContext {
     pub max_value_size_bytes: usize,
     pub database_name: RefCell<String>,
     pub max_size_bytes: Cell<Option<u64>>,
+    /// This writer has assigned no later OID from the stored counter, not even in a transaction that it rolled back.
+    pub oid_floor: Cell<u32>,
 }
 
 /// The limits that hold for all threads of one database together.
@@ -71,6 +73,7 @@ impl TaskContext {
             storage: None,
             database_name: RefCell::default(),
             max_size_bytes: Cell::new(None),
+            oid_floor: Cell::new(0),
             locks: Locks::new(&memory_account),
             sequences: RefCell::default(),
             row_trackers: RowTrackers::default(),

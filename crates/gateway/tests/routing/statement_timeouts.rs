@@ -161,12 +161,14 @@ fn request_has_the_limit_that_arrived_with_its_lease() {
         ..ResourceLimits::DEFAULT
     });
     submit_with_timeout(&mut script, "SELECT 1", None);
-    script.receive_message(1, WriterMessage::Settings(GatewaySettings::default()));
+    let mut settings = GatewaySettings::default();
+    settings.limits.statement_timeout_ms = 120.try_into().ok();
+    script.receive_message(1, WriterMessage::Settings(settings));
     script.send_response(1, 1, SessionResponse::Opened);
     let Some(GatewayMessage::Session(_, SessionCommand::Execute { request, .. })) =
         script.messages.pop()
     else {
         panic!("the request was not sent");
     };
-    assert_eq!(request.timeouts.statement_ms, 200);
+    assert_eq!(request.timeouts.statement_ms, 120);
 }

@@ -4,7 +4,9 @@ use std::rc::Rc;
 
 use tenure_plpgsql::{RunOptions, StatementResult};
 use tenure_protocol::SqlError;
+use tenure_sql::is_catalog_update;
 use tenure_sql::procedural::create_unsupported_error;
+use tenure_sql::schema::{Schema, SchemaCache};
 
 use super::{NestedRunner, Result};
 use crate::connection::Plan;
@@ -33,13 +35,24 @@ impl NestedRunner<'_> {
         let output = match plan.is_script() {
             false => self.track_schema_change(plan, run_statement)?,
             true => (0..plan.translation.statements.len()).try_fold(T::default(), |_, index| {
+                let translation = &plan.translation;
                 let plan = self
                     .connection
-                    .compile_script_statement(&plan.translation, index)?;
+                    .compile_script_statement(translation, index)?;
+                if is_catalog_update(&translation.statements[index]) {
+                    self.skip_used_oids()?;
+                }
                 self.track_schema_change(&plan, &run_statement)
             })?,
         };
         self.run_postponed_scripts().map(|()| output)
+    }
+
+    fn skip_used_oids(&self) -> Result<()> {
+        let (handle, cache) = (&*self.connection.handle, SchemaCache::default());
+        let edit =
+            Schema::new(handle, &cache).render_oid_skip(&self.context.task.context.oid_floor)?;
+        edit.map_or(Ok(()), |sql| handle.edit_schema(&sql))
     }
 
     /// Returns whether a statement that a new schema would invalidate has yet to finish.
