@@ -17,7 +17,7 @@ use crate::support::*;
 
 const ROW_COUNT: u64 = 8000;
 const COLUMNS: &str = "id INTEGER PRIMARY KEY, value INT, label TEXT, other INT";
-const CREATE_INDEX: &str = "CREATE UNIQUE INDEX CONCURRENTLY t_label ON t(label)";
+pub const CREATE_INDEX: &str = "CREATE UNIQUE INDEX CONCURRENTLY t_label ON t(label)";
 const COUNT_INDEXES: &str = "SELECT count(*) FROM sqlite_schema WHERE name = 't_label'";
 
 /// A table of over 16 KiB is large.
@@ -42,7 +42,7 @@ async fn create_table(definition: &str) -> Fixture {
     Fixture::create_with_config(create_config(200), &sql).await
 }
 
-async fn create_fixture() -> Fixture {
+pub async fn create_fixture() -> Fixture {
     create_table(&format!("({COLUMNS})")).await
 }
 
@@ -51,7 +51,11 @@ fn get_progress(fixture: &Fixture) -> Option<IndexProgress> {
 }
 
 /// Polls `request` until it is in `phase`. The log becomes durable one commit at a time.
-async fn run_until_phase(fixture: &Fixture, mut request: Pin<&mut impl Future>, phase: IndexPhase) {
+pub async fn run_until_phase(
+    fixture: &Fixture,
+    mut request: Pin<&mut impl Future>,
+    phase: IndexPhase,
+) {
     while get_progress(fixture).is_none_or(|it| it.phase != phase) {
         fixture
             .storage
@@ -67,7 +71,7 @@ async fn run_until_phase(fixture: &Fixture, mut request: Pin<&mut impl Future>, 
 }
 
 /// Runs `sql` once `request` has loaded some of its entries, while it waits for the log.
-async fn write_during_load(fixture: &Fixture, mut request: Pin<&mut impl Future>, sql: &str) {
+pub async fn write_during_load(fixture: &Fixture, mut request: Pin<&mut impl Future>, sql: &str) {
     let mut client = Client::new(&fixture.database, 50);
     run_until_phase(fixture, request.as_mut(), IndexPhase::Loading).await;
     fixture.storage.durable_lsn.set(Some(Default::default()));
@@ -78,7 +82,7 @@ async fn write_during_load(fixture: &Fixture, mut request: Pin<&mut impl Future>
 }
 
 /// Checks the writer, and a new one on its log.
-async fn assert_index_count(fixture: &Fixture, expected: &str) {
+pub async fn assert_index_count(fixture: &Fixture, expected: &str) {
     for [mut client] in [fixture.connect(), fixture.reopen(1000).connect()] {
         client.id.sequence = 100;
         let rows = client

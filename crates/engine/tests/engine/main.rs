@@ -22,6 +22,7 @@ mod foreign_keys;
 mod functions;
 mod generated_triggers;
 mod handoff;
+mod index_catch_up;
 mod index_changes;
 mod interleaving;
 mod interruption_points;

@@ -302,6 +302,8 @@ impl<'a> IndexBuild<'a> {
                 result.map(drop)
             })
             .await?;
+            // `fetch_leaves` reads the tree at the head, where a `VACUUM` may have reused its pages.
+            self.check_tracker()?;
             self.fetch_leaves(&batch).await?;
             self.commit_entries(operation, &batch).await?;
         }
