@@ -255,12 +255,12 @@ impl Database {
             .replace(name.to_owned());
     }
 
-    /// Returns the LSN of the last local commit.
     /// Makes requests yield at every point that can, so that a test can interrupt them at each one.
     pub fn set_yields_always(&self, is_enabled: bool) {
         (self.shared.task_context.cpu_share.yields_always).set(is_enabled);
     }
 
+    /// Returns the LSN of the last local commit.
     pub fn get_head_lsn(&self) -> Lsn {
         self.shared.store.get_head().lsn
     }

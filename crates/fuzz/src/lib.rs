@@ -1,7 +1,13 @@
 //! Fuzz targets for the parsers and decoders that this project wrote.
 //!
 //! A node exits on any panic, so no input from a client, a peer or a disk may cause one. `cargo test`
-//! runs each target on mutations of its seeds. For a coverage-guided run:
+//! runs each target on mutations of its seeds. For a long run with other mutations:
+//!
+//! ```sh
+//! while TENURE_FUZZ_SEED=$SRANDOM cargo test --test mutations; do :; done
+//! ```
+//!
+//! For a coverage-guided run:
 //!
 //! ```sh
 //! cargo run -p tenure-fuzz --example write_corpus crates/fuzz/libfuzzer/corpus/decoders

@@ -25,3 +25,5 @@ FROM jsonb_each_text('{"k": "ab"}') j (k, v), LATERAL (SELECT (ARRAY[[1, 2], [3,
 BEGIN; CREATE TABLE t (n int UNIQUE); SAVEPOINT a;
 DO $$ DECLARE c CURSOR FOR SELECT 1 AS n; r t%ROWTYPE; BEGIN OPEN c; FETCH c INTO r; INSERT INTO t SELECT r.*; END $$;
 NOTIFY n, 'p'; ROLLBACK TO a; COMMIT;
+
+DO $$ BEGIN EXECUTE 'CREATE TYPE e AS ENUM (''a' || char(0) || ''')'; EXCEPTION WHEN character_not_in_repertoire THEN NULL; END $$;

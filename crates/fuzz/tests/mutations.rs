@@ -1,8 +1,9 @@
 //! Runs each target on its seeds, and on mutations of them that are the same in every run.
+//! A number in `TENURE_FUZZ_SEED` chooses other mutations.
 
 use proptest::prelude::*;
 use proptest::sample::{Index, select};
-use proptest::test_runner::{Config, TestRng, TestRunner};
+use proptest::test_runner::{Config, RngSeed, TestRng, TestRunner};
 use tenure_fuzz::{TARGETS, Target};
 
 const CASE_COUNT: u32 = 3000;
@@ -33,7 +34,7 @@ fn generate_input(seeds: Vec<Vec<u8>>) -> impl Strategy<Value = Vec<u8>> {
     })
 }
 
-fn check_target(target: &Target) {
+fn check_target(target: &Target, rng_seed: Option<u64>) {
     let seeds = (target.list_seeds)();
     for (index, seed) in seeds.iter().enumerate() {
         // A seed that is refused at its first byte would leave the rest of the decoder untested.
@@ -43,8 +44,14 @@ fn check_target(target: &Target) {
         failure_persistence: None,
         ..Config::with_cases(CASE_COUNT)
     };
-    let rng = TestRng::deterministic_rng(config.rng_algorithm);
-    let result = TestRunner::new_with_rng(config, rng).run(&generate_input(seeds), |input| {
+    let mut runner = match rng_seed.map(RngSeed::Fixed) {
+        Some(rng_seed) => TestRunner::new(Config { rng_seed, ..config }),
+        None => {
+            let rng = TestRng::deterministic_rng(config.rng_algorithm);
+            TestRunner::new_with_rng(config, rng)
+        }
+    };
+    let result = runner.run(&generate_input(seeds), |input| {
         (target.run)(&input);
         Ok(())
     });
@@ -53,9 +60,14 @@ fn check_target(target: &Target) {
 
 #[test]
 fn no_mutated_seed_panics() {
+    let rng_seed = std::env::var("TENURE_FUZZ_SEED").ok().map(|it| {
+        it.parse()
+            .expect("TENURE_FUZZ_SEED must be an unsigned integer")
+    });
+    println!("TENURE_FUZZ_SEED: {rng_seed:?}");
     std::thread::scope(|scope| {
         for target in TARGETS {
-            scope.spawn(|| check_target(target));
+            scope.spawn(move || check_target(target, rng_seed));
         }
     });
 }

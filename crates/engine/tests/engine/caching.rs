@@ -87,8 +87,8 @@ async fn concurrent_misses_on_different_pages_share_requests_and_keep_their_conn
     assert_eq!(count_connections(), 16);
 }
 
-#[tokio::test]
-async fn autocommit_reads_hold_no_connection_while_they_wait_for_pages() {
+/// Reads the 30 rows with `ids` side by side, and returns the page count of each fetch.
+async fn read_missing_rows(ids: impl Iterator<Item = u32>) -> Vec<usize> {
     let config = DatabaseConfig {
         time_slice: Duration::from_hours(1),
         ..DatabaseConfig::default()
@@ -97,8 +97,9 @@ async fn autocommit_reads_hold_no_connection_while_they_wait_for_pages() {
     let fixture = Fixture::open(fixture.storage.replay(), config);
     let mut clients: [Client; 30] = fixture.connect();
     clients[0].query("SELECT id FROM t WHERE id = 400").await;
+    fixture.storage.fetches.take();
     fixture.storage.are_fetches_paused.send_replace(true);
-    let reads = (clients.iter_mut().zip((80..).step_by(8))).map(async |(client, id)| {
+    let reads = (clients.iter_mut().zip(ids)).map(async |(client, id)| {
         let sql = format!("SELECT id FROM t WHERE id = {id}");
         assert_eq!(client.query(&sql).await, [format!("{id}")]);
     });
@@ -109,6 +110,15 @@ async fn autocommit_reads_hold_no_connection_while_they_wait_for_pages() {
     fixture.storage.are_fetches_paused.send_replace(false);
     reads.await;
     assert_eq!(count_idle_connections(), 1);
+    Vec::from_iter(fixture.storage.fetches.take().iter().map(|it| it.0))
+}
+
+#[tokio::test]
+async fn autocommit_reads_hold_no_connection_while_they_wait_for_pages() {
+    let ids = (80..320).step_by(8);
+    assert_eq!(read_missing_rows(ids.clone().rev()).await, [30]);
+    // Ascending misses of one connection look like a scan, so each request reads further ahead.
+    assert_eq!(read_missing_rows(ids).await.len(), 4);
 }
 
 #[tokio::test(start_paused = true)]

@@ -50,6 +50,8 @@ const MAX_POINT_COUNT: usize = 300;
 const SAMPLED_POINT_COUNT: usize = 40;
 /// A new writer is much slower than the other faults.
 const HANDOFF_POINT_COUNT: usize = 8;
+/// A step that is kept postpones a freeze for at most this many polls. The write of a sequence's mark takes 15.
+const MAX_POSTPONED_POLL_COUNT: usize = 20;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 enum Fault {
@@ -81,6 +83,8 @@ struct Scenario {
     request: String,
     /// The only reason for which the request may postpone a freeze.
     block_reason: Option<BlockReason>,
+    /// The points at which it has done so.
+    refused_points: Vec<usize>,
 }
 
 impl Scenario {
@@ -105,6 +109,7 @@ impl Scenario {
             prefix,
             request,
             block_reason,
+            refused_points: Vec::new(),
         }
     }
 
@@ -160,7 +165,10 @@ impl Scenario {
             Fault::Cancel => database.cancel(session),
             _ => match database.try_freeze() {
                 Ok(late_readers) => assert_eq!(late_readers, []),
-                Err(blockers) => assert_eq!(Some(blockers[0].reason), self.block_reason),
+                Err(blockers) => {
+                    assert_eq!(Some(blockers[0].reason), self.block_reason);
+                    self.refused_points.push(point);
+                }
             },
         }
         let head_lsn = database.get_head_lsn();
@@ -293,6 +301,15 @@ async fn check_each_point(prefix: &str, request: &str, block_reason: Option<Bloc
                 let _ = scenario.run_request(fault, usize::MAX).await;
             }
         }
+        let refused_points = std::mem::take(&mut scenario.refused_points);
+        if let (Some(BlockReason::LongStatement), [first, .., last]) =
+            (block_reason, &refused_points[..])
+        {
+            assert!(
+                last - first < MAX_POSTPONED_POLL_COUNT,
+                "{fault:?} was refused at the points {refused_points:?}: {prefix};; {request}"
+            );
+        }
         let can_move =
             !prefix.contains("staged") && !matches!(fault, Fault::Cancel | Fault::MemoryShortage);
         assert_eq!(
@@ -335,6 +352,7 @@ check_requests! {
     autocommit_write_with_deferred_trigger_is_atomic: "", "INSERT INTO item VALUES ('temp')";
     write_with_large_result_is_atomic: BLOCK, "{INCREMENT} RETURNING {LARGE_VALUE}";
     write_that_logs_a_mark_is_atomic: BLOCK, "INSERT INTO event(body) VALUES ('a'), ('b')";
+    transaction_in_one_request_is_atomic: "", "BEGIN;; INSERT INTO event(body) VALUES ('a');; {INCREMENT};; COMMIT";
     cold_write_with_large_result_is_atomic: COLD_BLOCK, "{INCREMENT} RETURNING {LARGE_VALUE}";
     cold_write_that_logs_a_mark_is_atomic: COLD_BLOCK, "INSERT INTO event(body) VALUES ('a')";
     virtual_table_write_with_large_result_is_atomic: BLOCK, "INSERT INTO document VALUES ('word'), ('word') RETURNING {LARGE_VALUE}";

@@ -318,6 +318,33 @@ async fn rollback_and_error_release_only_the_locks_after_the_savepoint() {
     }
 }
 
+/// A serializable transaction keeps the rows of an undone update locked against writes, since it has read them.
+#[tokio::test(start_paused = true)]
+async fn waiting_write_continues_after_a_rollback_to_a_savepoint() {
+    for (write, outcome_after_end, outcome_after_rollback) in [
+        (
+            "UPDATE t SET value = 0",
+            "2|20 / 2|20 / waits",
+            "skip / skip / 2|20",
+        ),
+        ("ALTER TABLE t ADD COLUMN extra INT", "2|20", "skip"),
+    ] {
+        for end in ["ROLLBACK TO s", "SELECT * FROM missing -> 42P01"] {
+            let script = format!(
+                "
+                a: BEGIN;; UPDATE t SET value = 11 WHERE id = 1;; SAVEPOINT s
+                a: {write}
+                b: DELETE FROM t WHERE id = 2 RETURNING * -> waits
+                a: {end}
+                b: -> {outcome_after_end}
+                a: ROLLBACK
+                b: -> {outcome_after_rollback}"
+            );
+            run_schedule(ROWS, &script).await;
+        }
+    }
+}
+
 #[tokio::test(start_paused = true)]
 async fn restart_undoes_triggers_virtual_tables_and_temp_tables() {
     let setup = format!(

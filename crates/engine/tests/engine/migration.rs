@@ -9,23 +9,27 @@ use tenure_sql::MIGRATION_STATEMENT;
 use crate::legacy_scans::{edit_file, open_file};
 use crate::support::{Fixture, format_series};
 
-/// Each row fills a page, so that a scan waits for many fetches.
-const ZONE_TABLE: &str = "CREATE TABLE z (at timestamptz CHECK ((at AT TIME ZONE 'Europe/Oslo')::time = '00:00'), padding text DEFAULT repeat('x', 3000))";
+const ZONE_TABLE: &str = "CREATE TABLE z (at timestamptz CHECK ((at AT TIME ZONE 'Europe/Oslo')::time = '00:00'), padding text)";
 const REWRITE_ROWS: &str = "UPDATE z SET at = at";
 
 /// Returns [`ZONE_TABLE`] with an unmarked check, and a last row that satisfies it with the offsets of `zone`.
 /// deaca46 computed Berlin's time for Oslo. Neither it nor 48f26e56 marked a check's call.
-async fn create_zone_file(zone: &str) -> Vec<u8> {
+async fn create_padded_file(zone: &str, row_count: u64, padding_size: usize) -> Vec<u8> {
     let sql = format!(
-        "{};; INSERT INTO z SELECT NULL FROM {};; INSERT INTO z VALUES (timestamp '1962-07-01' AT TIME ZONE 'Europe/{zone}')",
+        "{};; INSERT INTO z SELECT NULL, repeat('x', {padding_size}) FROM {};; INSERT INTO z VALUES (timestamp '1962-07-01' AT TIME ZONE 'Europe/{zone}')",
         ZONE_TABLE.replace("Oslo", zone),
-        format_series(80)
+        format_series(row_count)
     );
     edit_file(
         &Fixture::create(&sql).await.storage.build_file(),
         "PRAGMA writable_schema = ON;
         UPDATE sqlite_schema SET sql = replace(replace(sql, 'Berlin', 'Oslo'), 'PG_AT_TIME_ZONE', 'pg_at_time_zone')",
     )
+}
+
+/// The migration needs several steps for this many rows.
+async fn create_zone_file(zone: &str) -> Vec<u8> {
+    create_padded_file(zone, 5000, 0).await
 }
 
 async fn query(fixture: &Fixture, sql: &str) -> String {
@@ -126,7 +130,8 @@ async fn migration_waits_for_a_temp_trigger() {
 /// Each round interrupts the migration after one more wait, until it completes.
 #[tokio::test(start_paused = true)]
 async fn request_or_freeze_at_any_wait_meets_no_lock_and_no_conflict() {
-    let file = create_zone_file("Berlin").await;
+    // Each row fills a page, so that a scan waits for many fetches.
+    let file = create_padded_file("Berlin", 80, 3000).await;
     let mut preemption_count = 0;
     for poll_count in 1.. {
         for is_freeze in [false, true] {

@@ -3,7 +3,7 @@
 use std::pin::pin;
 use std::time::Duration;
 
-use tenure_engine::{DatabaseConfig, Limits};
+use tenure_engine::{BlockReason, DatabaseConfig, Limits};
 use tenure_protocol::SqlState;
 use tenure_protocol::statement::{CursorId, Execution, Output, RowLimit, Step};
 use tenure_sql::oid;
@@ -331,7 +331,11 @@ async fn suspended_request_with_a_commit_resumes_on_the_successor() {
     {
         let mut request = pin!(client.send_steps(steps.clone()));
         // The insert postpones a freeze while it stores the mark of its sequence. `interruption_points` tries each point.
-        while !fixture.database.is_writing(session) || fixture.database.try_freeze().is_err() {
+        let try_freeze = || {
+            let result = fixture.database.try_freeze();
+            result.map_err(|blockers| assert_eq!(blockers[0].reason, BlockReason::LongStatement))
+        };
+        while !fixture.database.is_writing(session) || try_freeze().is_err() {
             assert!(futures::poll!(&mut request).is_pending());
             tokio::task::yield_now().await;
         }

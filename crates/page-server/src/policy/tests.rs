@@ -151,7 +151,7 @@ fn bulk_load_is_rewritten_few_times() {
 #[test]
 fn shrinking_loads_do_not_deepen_the_stack_without_bound() {
     let sizes = (0..100).map(|index| (4096.0 * MIB as f64 * 0.92f64.powi(index)) as u64);
-    assert!(simulate_load(&mut Vec::new(), sizes).0 <= MAX_APPENDED_DEPTH);
+    assert!(simulate_load(&mut Vec::new(), sizes).0 <= 48);
 }
 
 #[test]
