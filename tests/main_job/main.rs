@@ -3,6 +3,7 @@
 mod activity;
 mod advisory_locks;
 mod clients;
+mod copy_batches;
 mod failover;
 mod fleet_migration;
 mod handoff;

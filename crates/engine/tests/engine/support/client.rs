@@ -5,7 +5,7 @@ use std::rc::Rc;
 use bytes::{Buf, Bytes};
 use tenure_engine::{Completion, Database, OutputSink};
 use tenure_protocol::statement::{
-    Execution, Output, Request, SessionState, Step, Timeouts, TransactionMode,
+    Execution, Output, Request, SessionState, Settings, Step, Timeouts, TransactionMode,
 };
 use tenure_protocol::{Lsn, Revision, SessionId, SqlError, SqlState};
 use tenure_sql::pack_row;
@@ -125,6 +125,21 @@ impl Client {
         self.try_query(sql)
             .await
             .unwrap_or_else(|error| panic!("{sql:.200}: {error}"))
+    }
+
+    /// Like [`Self::query`], with `settings` in each statement.
+    pub async fn query_with_settings(&mut self, sql: &str, settings: &Settings) -> Vec<String> {
+        let mut steps = parse_steps(sql);
+        for step in &mut steps {
+            if let Step::Execute(execution) = step {
+                execution.settings = settings.clone();
+            }
+        }
+        let reply = self.send_steps(steps).await.reply;
+        if let Some(error) = reply.error {
+            panic!("{sql:.200}: {error}");
+        }
+        decode_rows(&reply.outputs)
     }
 
     pub async fn expect_error(&mut self, sql: &str, expected_state: SqlState) -> SqlError {

@@ -1,4 +1,5 @@
 mod client;
+mod outcome;
 mod router;
 mod schedule;
 mod storage;
@@ -11,6 +12,7 @@ pub use client::{
     BlockedSink, Client, CollectingSink, GatedSink, create_describe_step, create_execution,
     decode_rows, parse_steps,
 };
+pub use outcome::{assert_outcomes, assert_outcomes_equal};
 pub use router::{Router, copy_temp_objects, send_ahead};
 pub use schedule::run_schedule;
 pub use storage::MemoryStorage;

@@ -62,11 +62,7 @@ async fn run_lines(fixture: &Fixture, script: &str, level_index: usize) {
                 .unwrap_or_else(|| Client::new(&fixture.database, name.as_bytes()[0].into()));
             client.state.isolation.database = level;
             spawn_local(async move {
-                let outcome = match client.try_query(&sql).await {
-                    Ok(rows) if rows.is_empty() => "ok".to_owned(),
-                    Ok(rows) => rows.join(","),
-                    Err(error) => error.state.as_str().to_owned(),
-                };
+                let outcome = client.query_outcome(&sql).await;
                 (client, outcome)
             })
         });

@@ -1,0 +1,36 @@
+//! Schema changes that must resolve a name, or find a dependency, as PostgreSQL does.
+
+use tenure_protocol::statement::Settings;
+
+use crate::support::*;
+
+#[tokio::test]
+#[should_panic(expected = "got <42P01>")]
+async fn known_issue_view_of_a_whole_row_survives_a_dropped_column() {
+    let setup = "CREATE TABLE task (id int, note text);; INSERT INTO task VALUES (1, 'x');;
+        CREATE VIEW document AS SELECT to_json(task)::text AS body FROM task;; ALTER TABLE task DROP note CASCADE";
+    let cases = [("TABLE document", r#"{"id":1}"#)];
+    assert_outcomes(setup, &cases).await;
+}
+
+#[tokio::test]
+#[should_panic(expected = "got <42000; 42000>")]
+async fn known_issue_table_named_like_a_pragma_function_blocks_no_schema_change() {
+    let setup = "CREATE TABLE pragma_table_info (id int)";
+    let cases = [
+        ("CREATE FUNCTION get_zero() RETURNS int RETURN 0", "ok"),
+        ("DROP TABLE pragma_table_info", "ok"),
+    ];
+    assert_outcomes(setup, &cases).await;
+}
+
+#[tokio::test]
+#[should_panic(expected = r#"sequence "tenant"."sqlite_tenure_sequence_main_1" does not exist"#)]
+async fn known_issue_default_finds_a_sequence_outside_the_first_schema_of_the_search_path() {
+    let setup = "CREATE SCHEMA tenant;; CREATE SEQUENCE numbers";
+    let [mut client] = Fixture::create(setup).await.connect();
+    let settings = Settings::from_iter([("search_path", "tenant, public")]);
+    let sql = "CREATE TABLE ticket (number int DEFAULT nextval('public.numbers'));;
+        INSERT INTO tenant.ticket DEFAULT VALUES RETURNING number";
+    assert_eq!(client.query_with_settings(sql, &settings).await, ["1"]);
+}

@@ -1,0 +1,48 @@
+//! The defaults and checks of domains in views and triggers, and after a `DROP`.
+
+use crate::support::*;
+
+#[tokio::test]
+#[should_panic(expected = "got <NULL,NULL>")]
+async fn known_issue_insert_into_a_view_uses_the_default_of_a_domain() {
+    let setup = "CREATE DOMAIN priority AS int DEFAULT 3;; CREATE TABLE task (id int, priority priority);;
+        CREATE VIEW task_view AS TABLE task;;
+        CREATE FUNCTION insert_task() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN INSERT INTO task VALUES (NEW.id, NEW.priority); RETURN NEW; END';;
+        CREATE TRIGGER redirect INSTEAD OF INSERT ON task_view FOR EACH ROW EXECUTE FUNCTION insert_task();;
+        INSERT INTO task_view (id) VALUES (1);; INSERT INTO task_view VALUES (2, DEFAULT)";
+    let cases = [("SELECT priority FROM task", "3,3")];
+    assert_outcomes(setup, &cases).await;
+}
+
+#[tokio::test]
+#[should_panic(expected = "got <42883; NULL>")]
+async fn known_issue_dropped_function_leaves_domains_usable() {
+    let setup = "CREATE FUNCTION is_even(int) RETURNS bool IMMUTABLE LANGUAGE sql AS 'SELECT $1 % 2 = 0';;
+        CREATE DOMAIN even AS int CHECK (is_even(VALUE));; CREATE TABLE pair (size even);;
+        CREATE FUNCTION get_priority() RETURNS int LANGUAGE sql AS 'SELECT 9';;
+        CREATE DOMAIN priority AS int DEFAULT 3;; CREATE TABLE task (priority priority DEFAULT get_priority());;
+        DROP FUNCTION is_even CASCADE;; DROP FUNCTION get_priority CASCADE";
+    let cases = [
+        ("INSERT INTO pair VALUES (2)", "ok"),
+        ("INSERT INTO task DEFAULT VALUES RETURNING priority", "3"),
+    ];
+    assert_outcomes(setup, &cases).await;
+}
+
+#[tokio::test]
+#[should_panic(expected = "the cast in statement 2 has accepted -1")]
+async fn known_issue_each_statement_of_a_trigger_gets_a_later_check_of_its_domain() {
+    for (number, prefix) in [(1, ""), (2, "DELETE FROM target;")] {
+        let setup = format!(
+            "CREATE DOMAIN amount AS int;; CREATE TABLE source (n int);; CREATE TABLE target (n int);;
+            CREATE TRIGGER copy_row AFTER INSERT ON source BEGIN {prefix} INSERT INTO target VALUES (NEW.n::amount); END"
+        );
+        let [mut client] = Fixture::create(&setup).await.connect();
+        let sql = "ALTER DOMAIN amount ADD CHECK (VALUE >= 0);; INSERT INTO source VALUES (-1);; TABLE target";
+        let outcome = client.query_outcome(sql).await;
+        assert!(
+            ["0A000", "23514"].contains(&&*outcome),
+            "the cast in statement {number} has accepted {outcome}"
+        );
+    }
+}

@@ -1,0 +1,165 @@
+//! The catalog's texts, from which `pg_dump` builds a copy. That copy must behave like the original.
+
+use tenure_protocol::statement::Settings;
+
+use crate::legacy_scans::{edit_file, open_file};
+use crate::support::*;
+
+const RESTORE_VIEW: &str = "CREATE PROCEDURE restore_view(name text) LANGUAGE plpgsql AS $$ BEGIN
+    EXECUTE format('CREATE VIEW restored_%s AS %s', name, pg_get_viewdef(name::regclass)); END $$";
+const AUDIT: &str = "CREATE TYPE stage AS ENUM ('open', 'done');; CREATE TABLE task (id int, stage stage);; CREATE TABLE log (id int);;
+    CREATE FUNCTION log_task() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN INSERT INTO log VALUES (NEW.id); RETURN NULL; END'";
+const RESTORE_TRIGGER: &str = "DO $$ DECLARE sql text := pg_get_triggerdef((SELECT oid FROM pg_trigger WHERE tgname = 'audit'));
+    BEGIN DROP TRIGGER audit ON task; EXECUTE sql; END $$";
+
+#[tokio::test]
+#[should_panic(expected = "got <9; 1|2>")]
+async fn known_issue_dumped_view_keeps_its_columns() {
+    let setup = &format!("{RESTORE_VIEW};;
+        CREATE TABLE pair (a int, b int);; INSERT INTO pair VALUES (1, 2);;
+        CREATE VIEW extended (x, y, z) AS SELECT *, 3 FROM pair;;
+        CREATE VIEW swapped (a, b) AS SELECT b, a FROM pair WHERE b > 0;; ALTER TABLE pair ADD c int DEFAULT 9;;
+        CALL restore_view('extended');;
+        CALL restore_view('swapped')");
+    let cases = [
+        ("SELECT z FROM restored_extended", "3"),
+        ("SELECT a, b FROM restored_swapped", "2|1"),
+    ];
+    assert_outcomes(setup, &cases).await;
+}
+
+#[tokio::test]
+#[should_panic(expected = r#"got <1|2.0|["a"]>"#)]
+async fn known_issue_dumped_view_keeps_its_literals_after_a_rename() {
+    let setup = &format!("{RESTORE_VIEW};;
+        CREATE TYPE stage AS ENUM ('open', 'done');; CREATE TABLE task AS SELECT 1 AS id;;
+        CREATE VIEW constants AS SELECT true AS flag, 'done'::stage AS stage, '{{a}}'::text[] AS tags FROM task;;
+        ALTER TABLE task RENAME TO job;;
+        CALL restore_view('constants')");
+    let cases = [("TABLE restored_constants", "t|done|{a}")];
+    assert_outcomes(setup, &cases).await;
+}
+
+#[tokio::test]
+#[should_panic(expected = r#"got <{"id":1,"n":2}; 0>"#)]
+async fn known_issue_dumped_view_ignores_a_later_column() {
+    let setup = &format!(
+        "{RESTORE_VIEW};;
+        CREATE TABLE task AS SELECT 1 AS id;; CREATE TABLE owner AS SELECT 1 AS id;;
+        CREATE VIEW nested AS SELECT to_json(t)::text AS body FROM (SELECT * FROM task) t;;
+        CREATE VIEW joined AS SELECT count(*) AS total FROM task NATURAL JOIN owner;;
+        ALTER TABLE task ADD n int DEFAULT 2;; ALTER TABLE owner ADD n int DEFAULT 3;;
+        CALL restore_view('nested');;
+        CALL restore_view('joined')"
+    );
+    let cases = [
+        ("TABLE restored_nested", r#"{"id":1}"#),
+        ("TABLE restored_joined", "1"),
+    ];
+    assert_outcomes(setup, &cases).await;
+}
+
+#[tokio::test]
+#[should_panic(expected = "got <2>")]
+async fn known_issue_dumped_trigger_follows_a_renamed_function() {
+    let setup = &format!("{AUDIT};;
+        CREATE FUNCTION is_audited(int) RETURNS bool IMMUTABLE LANGUAGE sql AS 'SELECT $1 = 1';;
+        CREATE TRIGGER audit AFTER INSERT ON task FOR EACH ROW WHEN (is_audited(NEW.id)) EXECUTE FUNCTION log_task();;
+        ALTER FUNCTION is_audited RENAME TO is_first;;
+        CREATE FUNCTION is_audited(int) RETURNS bool IMMUTABLE LANGUAGE sql AS 'SELECT $1 = 2';;
+        {RESTORE_TRIGGER}");
+    let cases = [("INSERT INTO task VALUES (1), (2);; TABLE log", "1")];
+    assert_outcomes(setup, &cases).await;
+}
+
+#[tokio::test]
+#[should_panic(expected = "got <2; f>")]
+async fn known_issue_dumped_trigger_and_default_follow_a_renamed_label() {
+    let setup = &format!(
+        r#"{AUDIT};;
+        CREATE TRIGGER audit AFTER INSERT ON task FOR EACH ROW WHEN (NEW.stage = 'done') EXECUTE FUNCTION log_task();;
+        ALTER TYPE stage RENAME VALUE 'done' TO 'closed';; ALTER TYPE stage ADD VALUE 'done';;
+        {RESTORE_TRIGGER};;
+        CREATE TYPE size AS ENUM ('a"b');; CREATE TABLE part (sizes size[] DEFAULT '{{"a\"b"}}');;
+        ALTER TYPE size RENAME VALUE 'a"b' TO 'c'"#
+    );
+    let cases = [
+        (
+            "INSERT INTO task VALUES (1, 'closed'), (2, 'done');; TABLE log",
+            "1",
+        ),
+        (
+            "SELECT pg_get_expr(adbin, adrelid) LIKE '%{c}%' FROM pg_attrdef",
+            "t",
+        ),
+    ];
+    assert_outcomes(setup, &cases).await;
+}
+
+#[tokio::test]
+#[should_panic(expected = "got <ok; f>")]
+async fn known_issue_dumped_time_literal_keeps_its_value() {
+    let setup = "CREATE TABLE stamp (created timestamp DEFAULT 'now'::timestamp);; INSERT INTO stamp DEFAULT VALUES";
+    let [mut author, mut dumper] = Fixture::create(setup).await.connect();
+    author.state.time_zone = find_zone("Asia/Tokyo");
+    let sql = "CREATE TABLE event (at timestamptz CONSTRAINT is_old CHECK (at < '2000-01-01'))";
+    author.query(sql).await;
+    let sql = "DO $$ BEGIN EXECUTE format('CREATE TABLE restored (at timestamptz %s, created timestamp DEFAULT %s)',
+        (SELECT pg_get_constraintdef(oid) FROM pg_constraint WHERE conname = 'is_old'),
+        (SELECT pg_get_expr(adbin, adrelid) FROM pg_attrdef)); END $$";
+    dumper.query(sql).await;
+    let mut outcomes = Vec::new();
+    for sql in [
+        "INSERT INTO restored (at) VALUES ('1999-12-31 20:00Z')",
+        "INSERT INTO restored DEFAULT VALUES RETURNING created = (SELECT created FROM stamp)",
+    ] {
+        outcomes.push(dumper.query_outcome(sql).await);
+    }
+    assert_outcomes_equal(&outcomes, &["23514", "t"]);
+}
+
+/// `pg_dump` writes a column's collation only if it differs from that of its type.
+#[tokio::test]
+#[should_panic(expected = "got <binary_name>")]
+async fn known_issue_catalog_shows_the_nocase_collation_of_a_column() {
+    let setup = r#"CREATE TABLE person (name text, binary_name text COLLATE "C", folded_name text COLLATE NOCASE)"#;
+    let sql = "SELECT attname FROM pg_attribute a JOIN pg_type t ON t.oid = a.atttypid
+        WHERE attrelid = 'person'::regclass AND attcollation <> typcollation ORDER BY attnum";
+    assert_outcomes(setup, &[(sql, "binary_name,folded_name")]).await;
+}
+
+/// A dump is written and restored with an empty `search_path`.
+#[tokio::test]
+#[should_panic(expected = "got <email; id; pair_check; positive_check>")]
+async fn known_issue_dumped_expression_has_the_schemas_of_extensions_and_functions() {
+    let setup = r#"CREATE EXTENSION "uuid-ossp";; CREATE EXTENSION citext;;
+        CREATE FUNCTION is_positive(int) RETURNS bool IMMUTABLE LANGUAGE sql AS 'SELECT $1 > 0';;
+        CREATE DOMAIN positive AS int CHECK (is_positive(VALUE));;
+        CREATE TABLE person (id uuid DEFAULT uuid_generate_v4(), email citext DEFAULT 'a', flag bool DEFAULT is_positive(1));;
+        CREATE TABLE pair (a citext, b citext, CHECK (a <> b))"#;
+    let [mut client] = Fixture::create(setup).await.connect();
+    let sql = "SELECT name FROM (
+            SELECT attname::text, pg_get_expr(adbin, adrelid) FROM pg_attrdef JOIN pg_attribute ON attrelid = adrelid AND attnum = adnum
+            UNION ALL SELECT conname::text, pg_get_constraintdef(oid) FROM pg_constraint WHERE conname IN ('pair_check', 'positive_check')
+        ) expression (name, sql) WHERE sql NOT LIKE '%public.%' ORDER BY name";
+    let settings = Settings::from_iter([("search_path", "")]);
+    assert_outcomes_equal(&client.query_with_settings(sql, &settings).await, &[]);
+}
+
+/// Version 0.1.0 stored a `serial` key in this way.
+#[tokio::test]
+#[should_panic(expected = "got <t|f>")]
+async fn known_issue_catalog_has_the_sequence_of_a_legacy_autoincrement_key() {
+    let sql = "CREATE TABLE task (id INTEGER PRIMARY KEY AUTOINCREMENT); INSERT INTO task VALUES (7); DELETE FROM task";
+    let [mut client] = open_file(&edit_file(&[], sql)).connect();
+    let sql =
+        "SELECT atthasdef OR attidentity <> '', pg_get_serial_sequence('task', 'id') IS NOT NULL
+        FROM pg_attribute WHERE attrelid = 'task'::regclass AND attname = 'id'";
+    assert_outcomes_equal(&client.query(sql).await, &["t|t"]);
+    let sequence = client
+        .query("SELECT pg_get_serial_sequence('task', 'id')")
+        .await
+        .remove(0);
+    let sql = format!("SELECT last_value >= 7 FROM {sequence}");
+    assert_eq!(client.query(&sql).await, ["t"]);
+}

@@ -1,0 +1,93 @@
+//! The values of sequences and generated ids, compared with PostgreSQL's and with the order of commits.
+
+use std::cell::Cell;
+
+use tenure_protocol::ConcurrencyControl;
+use tokio::task::yield_now;
+
+use crate::support::*;
+
+#[tokio::test]
+#[should_panic(expected = "got <f; f>")]
+async fn known_issue_last_value_is_the_last_generated_id() {
+    let setup = "CREATE TABLE event (id serial PRIMARY KEY);;
+        INSERT INTO event VALUES (DEFAULT);; INSERT INTO event VALUES (DEFAULT);; INSERT INTO event VALUES (DEFAULT);; INSERT INTO event VALUES (DEFAULT)";
+    let cases = [
+        ("SELECT last_value = 4 FROM event_id_seq", "t"),
+        ("SELECT last_value = 4 FROM pg_sequences", "t"),
+    ];
+    assert_outcomes(setup, &cases).await;
+}
+
+#[tokio::test]
+#[should_panic(expected = "got <ok; ok>")]
+async fn known_issue_sequence_refuses_a_bound_that_excludes_its_value() {
+    let setup =
+        "CREATE SEQUENCE low;; CREATE SEQUENCE high;; SELECT setval('low', 5), setval('high', 5)";
+    let cases = [
+        ("ALTER SEQUENCE low MINVALUE 10 START 10", "22023"),
+        ("ALTER SEQUENCE high MAXVALUE 4 CYCLE", "22023"),
+    ];
+    assert_outcomes(setup, &cases).await;
+}
+
+#[tokio::test]
+#[should_panic(expected = "got <23502; 5>")]
+async fn known_issue_alter_table_applies_options_to_a_column_with_a_sequence() {
+    let setup =
+        "CREATE TABLE ticket (number serial);; ALTER TABLE ticket ALTER number DROP NOT NULL;;
+        CREATE TABLE job AS SELECT generate_series(1, 5) AS id;;
+        ALTER TABLE job ADD shard int GENERATED ALWAYS AS IDENTITY (MAXVALUE 3 CYCLE)";
+    let cases = [
+        ("INSERT INTO ticket VALUES (NULL)", "ok"),
+        ("SELECT max(shard) FROM job", "3"),
+    ];
+    assert_outcomes(setup, &cases).await;
+}
+
+#[tokio::test]
+#[should_panic(expected = "got <501>")]
+async fn known_issue_explicit_id_does_not_advance_a_serial_key() {
+    let setup = "CREATE TABLE tag (id serial PRIMARY KEY);; INSERT INTO tag VALUES (500)";
+    let cases = [("INSERT INTO tag DEFAULT VALUES RETURNING id", "1")];
+    assert_outcomes(setup, &cases).await;
+}
+
+#[tokio::test]
+#[should_panic(expected = "the poller has missed rows of autocommit inserts")]
+async fn known_issue_lock_mode_commits_ids_in_order() {
+    for (kind, begin, commit) in [
+        ("transactional", "BEGIN;;", ";; COMMIT"),
+        ("autocommit", "", ""),
+    ] {
+        let fixture = Fixture::create("CREATE TABLE event (id serial PRIMARY KEY, n int)").await;
+        (fixture.database).set_concurrency_control(ConcurrencyControl::Lock);
+        fixture.database.set_yields_always(true);
+        let [mut loader, mut poller] = fixture.connect();
+        let format_insert = |row_count| {
+            format!("{begin} INSERT INTO event (n) SELECT generate_series(1, {row_count}) {commit}")
+        };
+        let (is_loaded, mut ids) = (Cell::new(false), Vec::new());
+        let load_rows = async {
+            loader.query(&format_insert(2000)).await;
+            is_loaded.set(true);
+        };
+        let poll_rows = async {
+            let mut is_last_poll = false;
+            while !is_last_poll {
+                is_last_poll = is_loaded.get();
+                poller.query(&format_insert(1)).await;
+                let last_id = ids.last().map_or("0", String::as_str);
+                let sql = format!("SELECT id FROM event WHERE id > {last_id} ORDER BY id");
+                ids.extend(poller.query(&sql).await);
+                yield_now().await;
+            }
+        };
+        tokio::join!(load_rows, poll_rows);
+        let stored_ids = poller.query("SELECT id FROM event ORDER BY id").await;
+        assert!(
+            ids == stored_ids,
+            "the poller has missed rows of {kind} inserts"
+        );
+    }
+}

@@ -1,0 +1,51 @@
+//! The fields from which an application learns which constraint a row has violated.
+
+use crate::support::*;
+
+/// Returns the schema, table and constraint of each statement's error.
+async fn list_violations(setup: &str, statements: &[&str]) -> Vec<String> {
+    let ([mut client], mut violations) = (Fixture::create(setup).await.connect(), Vec::new());
+    for sql in statements {
+        let error = client.try_query(sql).await.unwrap_err();
+        assert!(error.state.as_str().starts_with("23"), "{sql}: {error}");
+        let fields = &error.diagnostics;
+        let names = [&fields.schema, &fields.table, &fields.constraint];
+        violations.push(names.map(|it| it.as_deref().unwrap_or("-")).join(" "));
+    }
+    violations
+}
+
+/// PostgreSQL tests indexes in the order of their creation, and checks in that of their names.
+#[tokio::test]
+#[should_panic(expected = "got <public t t_c_key; public t t_c_key; public t second>")]
+async fn known_issue_row_with_several_violations_reports_the_first() {
+    let setup = "CREATE TABLE t (a text PRIMARY KEY, b text UNIQUE, c text UNIQUE, n int,
+        CONSTRAINT second CHECK (n > 0), CONSTRAINT first CHECK (n > 1));; INSERT INTO t VALUES ('x', 'x', 'x')";
+    let statements = [
+        "INSERT INTO t VALUES ('x', 'x', 'x')",
+        "INSERT INTO t VALUES ('y', 'x', 'x')",
+        "INSERT INTO t VALUES ('y', 'y', 'y', 0)",
+    ];
+    let expected = ["public t t_pkey", "public t t_b_key", "public t first"];
+    assert_outcomes_equal(&list_violations(setup, &statements).await, &expected);
+}
+
+#[tokio::test]
+#[should_panic(expected = "got <- - -; - - -; - - -; - - -; - - ->")]
+async fn known_issue_violation_of_a_copy_a_domain_or_a_new_constraint_has_its_fields() {
+    let setup = "CREATE DOMAIN positive AS int CHECK (VALUE > 0);; CREATE TABLE parent (id int PRIMARY KEY);;
+        CREATE TABLE t (n positive, id int REFERENCES parent);; INSERT INTO t VALUES (1), (1)";
+    let (statements, expected): (Vec<_>, Vec<_>) = [
+        ("COPY t(id) FROM STDIN 1", "public t t_id_fkey"),
+        ("INSERT INTO t VALUES (0)", "public - positive_check"),
+        ("CREATE UNIQUE INDEX ON t (n)", "public t t_n_idx"),
+        ("ALTER TABLE t ADD CHECK (n > 1)", "public t t_n_check"),
+        (
+            "ALTER TABLE t ADD FOREIGN KEY (n) REFERENCES parent",
+            "public t t_n_fkey",
+        ),
+    ]
+    .into_iter()
+    .unzip();
+    assert_outcomes_equal(&list_violations(setup, &statements).await, &expected);
+}
