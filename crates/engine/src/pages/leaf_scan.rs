@@ -15,7 +15,10 @@ use crate::sqlite::PreparedIndexChange;
 // See https://www.sqlite.org/fileformat2.html#b_tree_pages.
 const INTERIOR_TYPE: u8 = 0x02;
 const LEAF_TYPE: u8 = 0x0A;
-const MAX_LOCAL_SIZE: usize = (PAGE_SIZE - 12) * 64 / 255 - 23;
+/// An imported file may reserve up to 255 bytes of each page.
+const MIN_USABLE_SIZE: usize = PAGE_SIZE - u8::MAX as usize;
+/// An entry of at most this size overflows in no file.
+const MAX_LOCAL_SIZE: usize = (MIN_USABLE_SIZE - 12) * 64 / 255 - 23;
 
 const MAX_FETCH_PAGE_COUNT: usize = 128;
 

@@ -13,6 +13,7 @@ use tenure_protocol::page::PAGE_SIZE;
 use tokio::task::yield_now;
 use tokio::time::{Instant, sleep};
 
+use crate::legacy_scans::{edit_file, open_file};
 use crate::support::*;
 
 const ROW_COUNT: u64 = 8000;
@@ -606,5 +607,24 @@ async fn sort_has_the_order_of_sqlite_in_bounded_memory() {
             ["ok"],
             "{columns}"
         );
+    }
+}
+
+#[tokio::test]
+async fn drop_frees_the_overflow_pages_of_a_file_with_reserved_bytes() {
+    for reserved_size in [12, u8::MAX] {
+        // The header has the reserved size at offset 20, and the first page's content starts at its usable size.
+        let mut file = edit_file(&[], "PRAGMA user_version = 1");
+        file[20] = reserved_size;
+        file[105..107].copy_from_slice(&(4096 - u16::from(reserved_size)).to_be_bytes());
+        let script = format!(
+            "CREATE TABLE t (v blob); CREATE INDEX by_value ON t (v);
+            INSERT INTO t SELECT zeroblob(920 + i / 10) FROM {}",
+            format_series(900)
+        );
+        let storage = open_file(&edit_file(&file, &script)).storage.replay();
+        let [mut client] = Fixture::open(storage, create_config(200)).connect();
+        client.query("DROP INDEX by_value").await;
+        assert_eq!(client.query("PRAGMA integrity_check").await, ["ok"]);
     }
 }
