@@ -59,11 +59,15 @@ pub async fn run_cluster_command(invocation: Invocation<ClusterCommand>) -> anyh
             default_isolation,
             idle_lease_timeout,
         } => {
-            let body = json!({
+            let mut body = json!({
                 "default_session_state": default_session_state,
                 "default_isolation": default_isolation,
                 "idle_lease_timeout_ms": idle_lease_timeout.map(convert_to_milliseconds),
             });
+            // A controller of an earlier release refuses a field that it lacks, even if it is null.
+            if let Some(fields) = body.as_object_mut() {
+                fields.retain(|_, value| !value.is_null());
+            }
             client.patch(&["cluster"], &body).await?
         }
     };
