@@ -15,6 +15,7 @@ mod notifications;
 mod routines;
 mod sequences;
 mod session_settings;
+mod statement_totals;
 mod transactions;
 mod user_types;
 

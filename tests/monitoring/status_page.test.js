@@ -242,6 +242,51 @@ test("a draining node counts as up", async (context) => {
   await waitForTexts(page, "#summary", [`${manifest.nodes.length} of ${manifest.nodes.length} nodes up`]);
 });
 
+/** Registers a test that must fail with a message that matches `expected`. */
+function testKnownIssue(name, expected, run) {
+  test(`known_issue_${name}`, (context) => assert.rejects(run(context), expected));
+}
+
+testKnownIssue("warning_about_outdated_nodes_is_on_screen", /the warning is off screen/, async (context) => {
+  const page = await openPage(context);
+  await page.setViewportSize({ width: 1100, height: 300 });
+  await logIn(page);
+  await page.locator("#nodes .up").last().waitFor();
+  await page.route("**/*", (route) => route.abort("timedout"));
+  await page.getByRole("alert").getByText("This controller does not answer").waitFor();
+  await page.evaluate(() => scrollTo(0, document.body.scrollHeight));
+  const { y } = await page.getByRole("alert").boundingBox();
+  assert.ok(y >= 0 || (await page.locator("#nodes .up").count()) === 0, "the warning is off screen");
+});
+
+testKnownIssue("statement_totals_name_an_unreachable_gateway", /the totals shrink silently/, async (context) => {
+  const page = await openPage(context, "#demo");
+  await editResponses(page, "databases/demo/statements", (response) => {
+    response.statements = [{ query: "marker", total_time_ms: 1, call_count: 1, row_count: 1 }];
+    response.unreachable_gateways = ["gateway-9"];
+  });
+  await logIn(page);
+  await page.locator("#statements").getByText("marker").waitFor();
+  assert.match(await page.locator("body").innerText(), /gateway-9/, "the totals shrink silently");
+});
+
+testKnownIssue("error_about_a_missing_database_can_be_closed", /nothing closes the error/, async (context) => {
+  const page = await openPage(context, "#missing");
+  await logIn(page);
+  await page.getByRole("alert").getByText("does not exist").waitFor();
+  assert.ok(await page.getByText("Close", { exact: true }).first().isVisible(), "nothing closes the error");
+});
+
+testKnownIssue("filter_for_running_databases_omits_a_stalled_one", /a stalled database is listed/, async (context) => {
+  const page = await showRunningDatabase(context);
+  await page.getByLabel("State").selectOption("running");
+  const markAcceptors = ({ nodes }) => nodes.filter((it) => it.role === "acceptor").forEach((it) => (it.state = "down"));
+  await editResponses(page, "nodes", markAcceptors);
+  const countStalled = () => document.querySelector("#nodes .down") && [document.querySelectorAll(".stalled").length];
+  const counts = await (await page.waitForFunction(countStalled)).jsonValue();
+  assert.deepEqual(counts, [0], "a stalled database is listed");
+});
+
 /** Pauses `nodes` until `context`'s test ends. */
 function pauseNodes(context, nodes) {
   for (const { pid } of nodes) process.kill(pid, "SIGSTOP");

@@ -16,6 +16,7 @@ mod fence_lists;
 #[cfg(target_os = "linux")]
 mod full_disks;
 mod idle_connections;
+mod interrupted_imports;
 mod interrupted_transfers;
 mod large_restores;
 mod late_calls;
@@ -32,6 +33,8 @@ mod released_handoffs;
 mod released_stores;
 mod released_upgrade;
 mod replaced_acceptors;
+#[cfg(target_os = "linux")]
+mod restore_clocks;
 mod restore_in_place;
 mod restore_tests;
 mod skipped_branches;
@@ -40,6 +43,7 @@ mod store_copies;
 mod store_ownership;
 mod suspension;
 mod trusted_disks;
+mod uncommitted_upgrades;
 mod upgrades;
 
 use support::{TestCluster, wait_until};

@@ -4,6 +4,7 @@ use tenure_protocol::messages::controller::{ControllerRequest, ControllerRespons
 use tenure_protocol::messages::page_server::{
     LogSource, PageServerRequest, PageServerResponse, PageServerService,
 };
+use tenure_protocol::messages::probe::{Probe, ProbeService};
 use tenure_protocol::{DatabaseId, Peer};
 use tenure_rpc::{Client, Endpoint};
 
@@ -89,6 +90,39 @@ async fn superseded_acceptor_stops_counting_and_does_not_take_its_id_back() {
             .count(),
         1
     );
+}
+
+/// The test sends the probes that a former leader does when it resumes from a pause.
+#[tokio::test]
+#[should_panic(expected = "the superseded process has taken its id back")]
+async fn known_issue_superseded_acceptor_ignores_the_probes_of_a_former_leader() {
+    let (cluster, id) = (start_cluster(&[]).await, "acceptor-2");
+    let endpoint = Endpoint::new(get_flag(&cluster, id, "--listen"), 0);
+    let client = Client::<ProbeService>::new(endpoint, read_secret(&cluster));
+    let response = client.call(&Probe::default(), TIMEOUT).await.unwrap();
+    let probe = Probe {
+        recipient: Some((id.into(), response.incarnation.unwrap())),
+        ..Probe::default()
+    };
+    let count_registrations = || {
+        cluster
+            .read_log(id)
+            .matches("registered incarnation")
+            .count()
+    };
+    cluster.start_duplicate(id, "successor", |_| {});
+    wait_for_log(&cluster, id, "stop this one").await;
+    let initial_count = count_registrations();
+    for _ in 0..300 {
+        // The superseded process closes its connections, which can fail a call.
+        let _ = client.call(&probe, TIMEOUT).await;
+        tokio::time::sleep(TIMEOUT / 300).await;
+        let count = count_registrations();
+        assert_eq!(
+            count, initial_count,
+            "the superseded process has taken its id back"
+        );
+    }
 }
 
 #[tokio::test]
@@ -476,4 +510,42 @@ async fn unlabeled_directory_survives_a_peers_id_and_address() {
     wait_until("node.id exists", async || path.exists()).await;
     assert!(std::fs::read_to_string(&path).unwrap().contains(id));
     ledger.assert_complete(&cluster).await;
+}
+
+#[tokio::test]
+#[should_panic(expected = "the wake waits for the third acceptor")]
+async fn known_issue_wake_during_an_acceptors_restart_needs_only_a_majority() {
+    let cluster = start_cluster(&[]).await;
+    let ledger = Ledger::create(&cluster, "ledger").await;
+    ledger.stop(&cluster).await;
+    for id in ["acceptor-1", "acceptor-2"] {
+        cluster.kill_node(id).await;
+        cluster.wait_for_node_state(id, "down").await;
+    }
+    let restart_acceptor = async {
+        cluster.wait_for_database_state("ledger", "starting").await;
+        cluster.start_node("acceptor-2");
+        wait_until("the acceptor has registered again", async || {
+            let log = cluster.read_log("acceptor-2");
+            log.matches("registered incarnation").count() > 1
+        })
+        .await;
+    };
+    let request_wake = async {
+        loop {
+            cluster.try_connect(&ledger.database, 0).await.ok();
+        }
+    };
+    tokio::select! {
+        () = restart_acceptor => {}
+        () = request_wake => {}
+    }
+    let result = cluster.try_connect(&ledger.database, 0).await;
+    let sqlstate = get_sqlstate(&result);
+    assert_ne!(
+        sqlstate,
+        Some("57P03"),
+        "the wake waits for the third acceptor"
+    );
+    result.unwrap();
 }

@@ -177,3 +177,18 @@ async fn upgraded_nodes_move_serializable_transactions_at_the_released_version()
         );
     }
 }
+
+#[tokio::test]
+#[should_panic(expected = "id 2 was given twice")]
+async fn known_issue_handoff_keeps_the_rolled_back_ids_of_a_temp_table() {
+    let (cluster, database) = start_mixed_cluster(&["gateway-1"]).await;
+    let session = cluster.connect(&database).await;
+    let script = format!("CREATE TEMP TABLE item (id serial PRIMARY KEY); {INSERT}");
+    session.batch_execute(&script).await.unwrap();
+    session.batch_execute("BEGIN").await.unwrap();
+    let last_id = query_integer(&session, INSERT).await.unwrap();
+    session.batch_execute("ROLLBACK").await.unwrap();
+    cluster.move_writer("shop").await;
+    let id = query_integer(&session, INSERT).await.unwrap();
+    assert!(id > last_id, "id {id} was given twice");
+}

@@ -221,3 +221,31 @@ async fn restore_during_an_upgrade_succeeds_with_controllers_of_the_last_release
         );
     }
 }
+
+#[tokio::test]
+#[should_panic(expected = "reading this sequence here is not supported")]
+async fn known_issue_unowned_sequence_of_a_release_is_readable_after_the_upgrade() {
+    let mut cluster = TestCluster::new(&["--no-restart", "--compute", "small=1"], &[]);
+    cluster.install_executable(RELEASED_TENURE);
+    cluster.start_again().await;
+    let database = cluster.create_database("shop", json!({})).await;
+    let session = cluster.connect(&database).await;
+    session
+        .batch_execute("CREATE SEQUENCE tickets")
+        .await
+        .unwrap();
+    drop(session);
+    cluster.stop_writer("shop").await;
+    cluster.stop(rustix::process::Signal::TERM).await;
+    cluster.install_executable(TENURE);
+    cluster.start_again().await;
+    expect_success(&cluster, &["cluster", "upgrade"]).await;
+    let session = cluster.connect(&database).await;
+    wait_until("the writer has the new version", async || {
+        let sql = "CREATE TYPE color AS ENUM ('red')";
+        session.batch_execute(sql).await.is_ok()
+    })
+    .await;
+    let query_of_dump = "SELECT last_value, is_called FROM public.tickets";
+    session.batch_execute(query_of_dump).await.unwrap();
+}

@@ -37,6 +37,18 @@ pub async fn import_copy(cluster: &TestCluster, name: &str, path: &Path) -> Clie
     cluster.connect(&copy).await
 }
 
+/// Returns `None` if the import is refused.
+pub async fn try_import_copy(cluster: &TestCluster, name: &str, path: &Path) -> Option<Client> {
+    let arguments = ["db", "--json", "import", name, path.to_str().unwrap()];
+    let output = cluster.run_cli(&arguments).await;
+    if !output.status.success() {
+        eprintln!("{}", get_stderr(&output));
+        return None;
+    }
+    let copy = serde_json::from_slice(&output.stdout).unwrap();
+    Some(cluster.connect(&copy).await)
+}
+
 #[tokio::test]
 async fn plain_sqlite_checks_reads_and_writes_an_export_that_imports_as_the_same_schema() {
     let (cluster, _, client) = start_shop(&[], json!({})).await;

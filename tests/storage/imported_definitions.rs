@@ -5,9 +5,10 @@ use std::sync::atomic::{AtomicBool, Ordering};
 
 use rusqlite::Connection;
 
-use super::exported_schemas::import_copy;
+use super::exported_schemas::{import_copy, try_import_copy};
 use super::imported_values::create_foreign_file;
 use super::round_trips::query_rows;
+use super::transfer::export_database;
 use super::*;
 
 #[tokio::test]
@@ -120,5 +121,40 @@ async fn a_definition_that_no_conversion_affects_is_imported() {
         "SELECT rowid FROM tags WHERE tags MATCH '9c0b'",
     ] {
         assert_eq!(query_rows(&client, sql).await, "1", "{sql}");
+    }
+}
+
+#[tokio::test]
+#[should_panic(expected = "the trigger has left 0 rows")]
+async fn known_issue_imported_trigger_matches_a_converted_column_with_a_text_column() {
+    const SCHEMA: &str = "
+        CREATE TABLE teams (id uuid, name text); CREATE TABLE members (team_id text);
+        INSERT INTO teams VALUES ('01234567-89AB-CDEF-0123-456789ABCDEF', 'kept'), (NULL, 'deleted');
+        INSERT INTO members SELECT id FROM teams WHERE name = 'kept';
+        CREATE TRIGGER delete_orphans AFTER DELETE ON teams BEGIN
+            DELETE FROM members WHERE team_id NOT IN (SELECT id FROM teams);
+        END";
+    let cluster = TestCluster::start(&["--compute", "small=1"]).await;
+    let path = create_foreign_file(&cluster, "foreign.db", SCHEMA);
+    if let Some(client) = try_import_copy(&cluster, "foreign", Path::new(&path)).await {
+        let sql = "DELETE FROM teams WHERE name = 'deleted'; SELECT count(*) FROM members";
+        let row_count = query_rows(&client, sql).await;
+        assert_eq!(row_count, "1", "the trigger has left {row_count} rows");
+    }
+}
+
+#[tokio::test]
+#[should_panic(expected = "no such collation sequence: custom")]
+async fn known_issue_file_with_an_unknown_collation_is_refused_or_exports() {
+    const SCHEMA: &str = "CREATE TABLE t (name text COLLATE nocase); PRAGMA writable_schema = ON;
+        UPDATE sqlite_schema SET sql = replace(sql, 'nocase', 'custom')";
+    let cluster = TestCluster::start(&["--compute", "small=1"]).await;
+    let path = create_foreign_file(&cluster, "foreign.db", SCHEMA);
+    if try_import_copy(&cluster, "foreign", Path::new(&path))
+        .await
+        .is_some()
+    {
+        let path = cluster.get_data_path().join("export.db");
+        export_database(&cluster, "foreign", &path, &[]).await;
     }
 }

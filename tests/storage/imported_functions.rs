@@ -1,8 +1,10 @@
-//! An import cannot run the stored functions that a file's definitions call.
+//! An import or export cannot run the stored functions that a file's definitions call.
 
 use serde_json::json;
 
 use super::formats::read_credentials;
+use super::round_trips::check_round_trips;
+use super::start_shop;
 use crate::support::{TestCluster, get_sqlstate, query_integer};
 
 #[tokio::test]
@@ -37,4 +39,34 @@ async fn import_converts_a_file_whose_check_and_index_call_a_stored_function() {
     assert_eq!(query_integer(&client, sql).await.unwrap(), 2);
     let result = client.batch_execute("INSERT INTO t VALUES (4, 0)").await;
     assert_eq!(get_sqlstate(&result), Some("23514"));
+}
+
+/// Runs `script`, which creates the table `t` and may call `multiply`, and exports and imports the database.
+async fn check_round_trips_with_function(script: &str) {
+    let (cluster, _, client) = start_shop(&[], json!({})).await;
+    let function =
+        "CREATE FUNCTION multiply(int) RETURNS int IMMUTABLE LANGUAGE sql AS 'SELECT 2 * $1'";
+    client.batch_execute(function).await.unwrap();
+    client.batch_execute(script).await.unwrap();
+    check_round_trips(&cluster, "shop", &client, "TABLE t").await;
+}
+
+#[tokio::test]
+#[should_panic(expected = "cannot store the added columns of table")]
+async fn known_issue_table_with_a_stored_function_and_an_added_column_exports() {
+    check_round_trips_with_function(
+        "CREATE TABLE t (n int, doubled int GENERATED ALWAYS AS (multiply(n)) STORED);
+        INSERT INTO t (n) VALUES (1); ALTER TABLE t ADD at timestamptz DEFAULT now()",
+    )
+    .await;
+}
+
+#[tokio::test]
+#[should_panic(expected = "a stored function cannot run in this context")]
+async fn known_issue_export_with_a_stored_function_in_a_virtual_column_imports() {
+    check_round_trips_with_function(
+        "CREATE TABLE t (n int, doubled int GENERATED ALWAYS AS (multiply(n)) VIRTUAL);
+        INSERT INTO t (n) VALUES (1)",
+    )
+    .await;
 }

@@ -9,6 +9,8 @@ mod imported_definitions;
 mod imported_functions;
 mod imported_values;
 mod index_builds;
+#[cfg(debug_assertions)]
+mod interrupted_exports;
 mod large_transactions;
 mod legacy_forms;
 mod outages;
@@ -18,6 +20,7 @@ mod s3;
 mod s3_write_faults;
 mod stored_definitions;
 mod transfer;
+mod written_exports;
 
 use std::path::{Path, PathBuf};
 use std::process::Output;

@@ -79,3 +79,16 @@ async fn imported_views_keep_their_sqlite_meaning() {
         assert_eq!(row_count.unwrap(), 1);
     }
 }
+
+#[tokio::test]
+#[should_panic(expected = "E42P01")]
+async fn known_issue_dumped_view_qualifies_a_table_with_the_name_of_its_common_table() {
+    let (_cluster, _, client) = crate::start_shop(&[], serde_json::json!({})).await;
+    let view = "CREATE VIEW ids AS WITH items AS (SELECT id FROM items) SELECT id FROM items";
+    for sql in [view, "SET search_path = ''"] {
+        client.batch_execute(sql).await.unwrap();
+    }
+    let query = crate::query_text(&client, "SELECT pg_get_viewdef('public.ids'::regclass)").await;
+    let copy = format!("CREATE VIEW public.restored_ids AS {query}");
+    client.batch_execute(&copy).await.unwrap();
+}

@@ -108,12 +108,16 @@ impl Cluster {
         };
         (0..CONTROLLER_COUNT).for_each(|index| cluster.start_controller(index));
         for name in MOCK_NODES {
-            let options = cluster.build_node_options(name, "127.0.0.1:0");
-            let node = start_mock_node(options, Arc::clone(&cluster.state)).await;
-            cluster.nodes.insert(name, node);
+            cluster.start_node(name).await;
         }
         cluster.wait_for_nodes().await;
         cluster
+    }
+
+    pub async fn start_node(&mut self, name: &'static str) {
+        let options = self.build_node_options(name, "127.0.0.1:0");
+        let node = start_mock_node(options, Arc::clone(&self.state)).await;
+        self.nodes.insert(name, node);
     }
 
     fn build_node_options(&self, name: &str, listen: &str) -> NodeOptions {

@@ -1,10 +1,11 @@
 //! A node that registers, answers probes, and grants whatever the controller asks of its role.
 
 use std::collections::BTreeMap;
-use std::future::ready;
+use std::future::{pending, ready};
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
+use futures::FutureExt;
 use tenure_node::{ControllerClient, Node, NodeOptions};
 use tenure_protocol::messages::acceptor_control::{
     AcceptorControlService, AcceptorRequest, AcceptorResponse, LogStatus,
@@ -18,7 +19,9 @@ use tenure_protocol::messages::gateway_control::{
     GatewayControlService, GatewayRequest, GatewayResponse, SessionInfo,
 };
 use tenure_protocol::messages::handoff::PhaseDurations;
-use tenure_protocol::messages::page_server::{PageServerResponse, PageServerService};
+use tenure_protocol::messages::page_server::{
+    PageServerRequest, PageServerResponse, PageServerService,
+};
 use tenure_protocol::messages::session::PinReason;
 use tenure_protocol::{
     DatabaseId, HandoffId, Lsn, Revision, Role, Route, ServiceKind, SessionId, Term, WriterId,
@@ -45,6 +48,8 @@ pub struct MockState {
     pub gateway: Revision,
     pub writers: BTreeMap<WriterId, MockWriter>,
     pub pushed_routes: Vec<Route>,
+    /// The next page server that gets a `Flush` resets this, and never answers that request.
+    pub ignores_next_flush: bool,
 }
 
 #[derive(Clone)]
@@ -109,9 +114,19 @@ impl MockNode {
                     .await;
             }
             _ => {
-                let handler = |_| ready(Ok(PageServerResponse::Done));
+                let handler = |(_, request)| self.clone().answer_page_server(request).map(Ok);
                 incoming.serve_calls::<PageServerService, _>(handler).await;
             }
+        }
+    }
+
+    async fn answer_page_server(self, request: PageServerRequest) -> PageServerResponse {
+        let is_ignored = matches!(request, PageServerRequest::Flush { .. })
+            && std::mem::take(&mut self.state.lock().unwrap().ignores_next_flush);
+        match request {
+            _ if is_ignored => pending().await,
+            PageServerRequest::CreateBranch { .. } => PageServerResponse::Branched(Vec::new()),
+            _ => PageServerResponse::Done,
         }
     }
 

@@ -223,3 +223,28 @@ async fn new_leader_keeps_the_writer_and_removes_a_stale_one() {
     .await;
     assert_eq!(writers, [route.writer.id, WriterId(u64::MAX)]);
 }
+
+#[tokio::test]
+#[should_panic(expected = "page server pages-1 does not answer")]
+async fn known_issue_branch_follows_the_uploads_to_another_page_server() {
+    let mut cluster = Cluster::start().await;
+    let database = cluster.create_database("main").await;
+    cluster.get_route(database, None).await;
+    cluster.wait_for_state(SHOW, "running").await;
+    cluster.start_node("pages-2").await;
+    cluster.wait_for_nodes().await;
+    let create_branch = async |name| {
+        let body = json!({"name": name, "ancestor": {"name": "main"}}).to_string();
+        cluster.call_api("POST /v1/databases", &body, 201).await
+    };
+    create_branch("first").await;
+    cluster.state.lock().unwrap().ignores_next_flush = true;
+    let move_uploads = async {
+        let has_flush = async || (!cluster.state.lock().unwrap().ignores_next_flush).then_some(());
+        wait_until("the uploader to get a flush", has_flush).await;
+        cluster
+            .call_api("POST /v1/nodes/pages-1/drain", "{}", 202)
+            .await;
+    };
+    tokio::join!(create_branch("second"), move_uploads);
+}

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use tenure_controller::catalog::{DatabaseCommand, HandoffState, SettingsPatch};
+use tenure_controller::catalog::{DatabaseCommand, HandoffState, Health, SettingsPatch};
 use tenure_controller::planner::{Autoscaler, LoadReports, SAMPLE_INTERVAL};
 use tenure_protocol::messages::compute_control::{ShardLoad, WriterLoad};
 use tenure_protocol::messages::controller::WriterRequest;
@@ -201,4 +201,28 @@ fn silent_shard_is_not_taken_for_a_quiet_one() {
             []
         );
     }
+}
+
+#[test]
+#[should_panic(expected = "the writer stays on large-1")]
+fn known_issue_writer_with_a_fixed_size_returns_to_it() {
+    let mut scaler = Scaler::new();
+    scaler.edit_database(DatabaseCommand::UpdateSettings(SettingsPatch {
+        is_autoscaled: Some(false),
+        ..SettingsPatch::default()
+    }));
+    for node in ["small-2", "small-1"] {
+        scaler.script.set_health(node, Health::Down);
+    }
+    scaler.script.start_writer();
+    scaler.script.register_node("small-1");
+    scaler.autoscaler.watch_database(scaler.script.get_entry());
+    scaler.run_load(3600, IDLE);
+    scaler.script.advance_time(3_600_000);
+    let node = scaler.script.get_writer_node();
+    let has_handoff = scaler.script.get_entry().get_active_handoff().is_some();
+    assert!(
+        node == "small-1" || has_handoff,
+        "the writer stays on {node}"
+    );
 }

@@ -2,9 +2,10 @@
 
 use std::time::Duration;
 
-use tenure_controller::catalog::{CatalogError, Command, DatabaseCommand};
+use tenure_controller::catalog::{CatalogError, Command, DatabaseCommand, HistoryCommand};
+use tenure_protocol::{DatabaseId, Lsn};
 
-use crate::script::Script;
+use crate::script::{Script, apply_command, build_create_command};
 
 fn list_page_server_calls(script: &Script) -> Vec<String> {
     let mut calls = script.list_calls();
@@ -75,4 +76,41 @@ fn a_step_of_the_clock_does_not_shorten_the_grace_period() {
     }
     let age = script.catalog.get_deletion_age(script.get_entry());
     assert_eq!(age, Some(Duration::from_secs(15)));
+}
+
+#[test]
+#[should_panic(expected = "the earlier deletion would be undone")]
+fn known_issue_undeletion_finds_the_database_that_was_deleted_last() {
+    let script = Script::create_stopped();
+    let mut database = Box::new(script.get_entry().to_definition(3));
+    database.name = "shop".into();
+    let finish_import = HistoryCommand::FinishCreation {
+        verifier: database.verifier.clone(),
+        lsn: Lsn(1),
+        borrowed_objects: Vec::new(),
+    };
+    let (mut catalog, mut time_us) = (script.catalog, 0);
+    let mut apply = |command| {
+        time_us += 1_000_000;
+        catalog.set_time(time_us, None);
+        apply_command(&mut catalog, command).unwrap();
+        DatabaseId(catalog.get_revision().0)
+    };
+    let ancestor = None;
+    let imported_id = apply(Command::BeginCreation { database, ancestor });
+    let other_id = apply(build_create_command("shop"));
+    apply(Command::Database(
+        other_id,
+        DatabaseCommand::MarkDeleted(None),
+    ));
+    apply(Command::History(imported_id, finish_import));
+    apply(Command::Database(
+        imported_id,
+        DatabaseCommand::MarkDeleted(None),
+    ));
+    let found_id = catalog.find_deleted_database("shop").unwrap().id;
+    assert_eq!(
+        found_id, imported_id,
+        "the earlier deletion would be undone"
+    );
 }

@@ -7,9 +7,10 @@ use tenure_controller::catalog::{
 };
 use tenure_protocol::messages::compute_control::ComputeResponse;
 use tenure_protocol::messages::links::{LinkStatus, OBJECT_STORE_PEER};
+use tenure_protocol::{Role, SessionStatePolicy};
 
 use crate::failure_detector::Leader;
-use crate::script::Script;
+use crate::script::{Script, build_registration, list_names};
 
 const ACCEPTORS: [&str; 3] = ["acceptor-1", "acceptor-2", "acceptor-3"];
 const COMPUTE_NODES: [&str; 4] = ["small-1", "small-2", "large-1", "large-2"];
@@ -258,4 +259,61 @@ fn the_attachment_is_repeated_while_the_writer_cannot_reach_the_uploader() {
             assert_eq!(script.has_call("pages-1 Attach"), expected);
         }
     }
+}
+
+fn cut_link(script: &mut Script, node: &str, peer: &str) {
+    let faults = vec![(node.into(), [(peer.into(), LinkFault::Cut)].into())];
+    script
+        .apply_command(Command::SetLinkFaults(faults))
+        .unwrap();
+}
+
+#[test]
+#[should_panic(expected = "the writer cannot reach the joining acceptor")]
+fn known_issue_replacement_of_an_acceptor_avoids_a_cut_link() {
+    let mut script = Script::create_running();
+    script.register_node("acceptor-4");
+    script.register_node("acceptor-5");
+    cut_link(&mut script, "small-1", "acceptor-4");
+    script.set_health("acceptor-3", Health::Expired);
+    script.advance_time(60_000);
+    let entry = script.get_entry();
+    let next_names = list_names(entry.next_acceptors.as_ref().unwrap());
+    assert!(
+        next_names.contains(&"acceptor-5") || entry.get_active_handoff().is_some(),
+        "the writer cannot reach the joining acceptor: {next_names:?}"
+    );
+}
+
+#[test]
+#[should_panic(expected = "the uploader is pages-1")]
+fn known_issue_page_server_that_cannot_call_a_controller_stops_being_the_uploader() {
+    let mut script = Script::create_running();
+    let mut registration = build_registration("controller-1", 0);
+    registration.role = Role::Controller;
+    script
+        .apply_command(Command::Register(registration))
+        .unwrap();
+    cut_link(&mut script, "pages-1", "controller-1");
+    script.advance_time(60_000);
+    let node = &script.get_entry().uploader.as_ref().unwrap().node;
+    assert_eq!(node.as_str(), "pages-2", "the uploader is {node}");
+}
+
+#[test]
+#[should_panic(expected = "the handoff's policy is None")]
+fn known_issue_drain_applies_its_policy_to_the_handoff_of_a_slow_link() {
+    let mut leader = Leader::create_running();
+    leader.report_links(&["small-1"], &ACCEPTORS, SLOW);
+    assert_eq!(leader.count_handoffs(), 1);
+    let policy = Some(SessionStatePolicy::Migrate);
+    let drain = Command::SetDraining {
+        node: "small-1".into(),
+        is_draining: true,
+        policy,
+    };
+    leader.script.apply_command(drain).unwrap();
+    leader.script.acknowledge_all();
+    let actual = leader.script.get_handoff().request.policy;
+    assert_eq!(actual, policy, "the handoff's policy is {actual:?}");
 }

@@ -5,9 +5,9 @@ use std::time::Duration;
 
 use tenure_controller::catalog::{Command, Health};
 use tenure_controller::planner::ProbeResult;
-use tenure_protocol::ClusterVersion;
 use tenure_protocol::messages::links::LinkStatus;
 use tenure_protocol::messages::probe::{Probe, ProbeResponse};
+use tenure_protocol::{ClusterVersion, Role};
 
 use crate::failure_detector::Leader;
 use crate::script::{Script, build_registration};
@@ -142,4 +142,22 @@ fn probe_lists_the_nodes_only_until_its_recipient_has_the_latest_list() {
     fleet.leader.script.set_health("small-10", Health::Down);
     assert_eq!(count_listed(&mut fleet), (Some(29), 30));
     assert_eq!(count_listed(&mut fleet), (None, 0));
+}
+
+/// Without a relay, a follower whose link to the leader is cut cannot forward an admin call.
+#[test]
+#[should_panic(expected = "controller-2 has no relay")]
+fn known_issue_follower_gets_another_follower_as_its_relay() {
+    let mut fleet = Fleet::new(ClusterVersion::NEWEST);
+    for name in ["controller-1", "controller-2", "controller-3"] {
+        let mut registration = build_registration(name, 0);
+        registration.role = Role::Controller;
+        let command = Command::Register(registration);
+        fleet.leader.script.apply_command(command).unwrap();
+    }
+    fleet.run_rounds(20);
+    for node in ["gateway-10", "controller-2"] {
+        let plan = fleet.probes[node].link_plan.as_ref().unwrap();
+        assert!(!plan.followers.is_empty(), "{node} has no relay");
+    }
 }

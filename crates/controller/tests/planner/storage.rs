@@ -262,3 +262,15 @@ fn stopping_writer_is_asked_to_leave_an_abandoned_joint_membership() {
     assert!(script.get_assignment().stop.is_some());
     assert_eq!(describe_membership(&renew_on_request(&mut script)), "123");
 }
+
+#[test]
+#[should_panic(expected = "the page servers are [\"pages-2\"]")]
+fn known_issue_draining_page_server_serves_a_wake_if_no_other_is_up() {
+    let mut script = Script::create_stopped();
+    script.set_draining("pages-1", true);
+    script.acknowledge_all();
+    script.set_health("pages-2", Health::Expired);
+    script.edit_database(DatabaseCommand::Wake).unwrap();
+    let names = list_names(&script.get_entry().page_servers);
+    assert!(names.contains(&"pages-1"), "the page servers are {names:?}");
+}

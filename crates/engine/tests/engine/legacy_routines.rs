@@ -76,3 +76,27 @@ async fn trigger_that_changes_another_column_keeps_the_form() {
         UPDATE t SET n = 1 RETURNING n;; SELECT quote(v) FROM t";
     assert_eq!(client.query(update).await, ["2", form]);
 }
+
+#[tokio::test]
+#[should_panic(expected = "which an earlier version translated incorrectly")]
+async fn known_issue_new_trigger_compares_a_column_with_another_form() {
+    let (type_name, form, _) = VALUES[0];
+    let [mut client] = open_file(&create_file(type_name, form)).connect();
+    let script = "CREATE FUNCTION mark_row() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN NEW.n := 1; RETURN NEW; END';;
+        CREATE TRIGGER g BEFORE UPDATE ON t FOR EACH ROW WHEN (OLD.v IS DISTINCT FROM NEW.v) EXECUTE FUNCTION mark_row();;
+        UPDATE t SET v = '2032-01-01' RETURNING n";
+    assert_eq!(client.query(script).await, ["1"]);
+}
+
+#[tokio::test]
+#[should_panic(expected = "has no field")]
+async fn known_issue_field_of_a_legacy_row_matches_in_any_letter_case() {
+    let file = edit_file(
+        &[],
+        "CREATE TABLE t (ItemCount int); INSERT INTO t VALUES (7)",
+    );
+    let [mut client] = open_file(&file).connect();
+    let script = "CREATE FUNCTION get_count() RETURNS int LANGUAGE plpgsql AS
+        'DECLARE r record; BEGIN SELECT * INTO r FROM t; RETURN r.ItemCount; END';; SELECT get_count()";
+    assert_eq!(client.query(script).await, ["7"]);
+}

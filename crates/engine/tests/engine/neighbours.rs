@@ -241,3 +241,44 @@ async fn long_statement_is_translated_with_the_schema_and_can_be_canceled() {
     }
     assert_eq!(client.query(&sql).await, ["t"]);
 }
+
+/// The clock is paused and the thread is never idle, so a sort that sleeps once never continues.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the sort sleeps, with has_neighbour = true")]
+async fn known_issue_sort_of_small_rows_does_not_sleep_for_a_neighbour() {
+    let config = DatabaseConfig {
+        time_slice: Duration::from_millis(5),
+        ..DatabaseConfig::default()
+    };
+    let other = Fixture::create("CREATE TABLE t(x)").await;
+    let fixture = Fixture::create_with_config(config, "CREATE TABLE t(x)").await;
+    let ([mut client], [mut neighbour]) = (fixture.connect(), other.connect());
+    let sql = format!(
+        "SELECT count(*) FROM (SELECT md5(i::text) FROM {} GROUP BY 1)",
+        format_series(150_000)
+    );
+    let get_cpu_time = || fixture.database.get_statistics().cpu_time;
+    for has_neighbour in [false, true] {
+        let mut sort = pin!(client.query(&sql));
+        let (mut cpu_time, mut idle_poll_count) = (get_cpu_time(), 0);
+        while futures::poll!(&mut sort).is_pending() {
+            let has_run = std::mem::replace(&mut cpu_time, get_cpu_time()) < cpu_time;
+            idle_poll_count = if has_run { 0 } else { idle_poll_count + 1 };
+            assert!(
+                idle_poll_count < 1000,
+                "the sort sleeps, with has_neighbour = {has_neighbour}"
+            );
+            if has_neighbour && has_run {
+                // It may wait for its turn behind the sort, which then needs another poll.
+                let mut query = pin!(neighbour.query("SELECT count(*) FROM t"));
+                while futures::poll!(&mut query).is_pending() {
+                    if futures::poll!(&mut sort).is_ready() {
+                        return;
+                    }
+                    yield_now().await;
+                }
+            }
+            yield_now().await;
+        }
+    }
+}

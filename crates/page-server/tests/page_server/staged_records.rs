@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use bytes::Bytes;
-use tenure_page_server::Config;
+use tenure_page_server::{Config, open_object_store};
 use tenure_protocol::Lsn;
 use tenure_protocol::page::PAGE_SIZE;
 use tenure_protocol::record::RecordBuilder;
@@ -11,7 +11,7 @@ use tenure_protocol::staging::{PageBitmap, RecordKind};
 
 use crate::support::reference::Reference;
 use crate::support::store::WriteFault;
-use crate::support::{Cluster, DATABASE, create_config, create_diskless_config, wait_until};
+use crate::support::{Cluster, DATABASE, OWNER, create_config, create_diskless_config, wait_until};
 
 const PAGE_COUNT: u32 = 8;
 
@@ -118,5 +118,46 @@ async fn read_from_acceptors_shows_only_committed_runs() {
         cluster.commit_records(DATABASE, &reference.generate_records(100));
         server.check_history(&reference, 1).await;
         assert!(server.get_progress().await.ingested_lsn <= Lsn(100));
+    }
+}
+
+#[tokio::test]
+#[should_panic(expected = "the discarded records do not fit into the store")]
+async fn known_issue_discarded_run_needs_no_space_in_the_store() {
+    const STAGED_COUNT: u32 = 64;
+    // Only a directory can be filled, so this replaces an S3 store.
+    let mut cluster = Cluster::start().await;
+    let directory = cluster.directory.path().join("objects");
+    cluster.store = open_object_store(directory.to_str().unwrap()).unwrap();
+    cluster.object_directory = Some(directory.clone());
+    cluster.set_owner(OWNER).await;
+    let server = cluster
+        .start_server(Config {
+            upload_size: PAGE_SIZE,
+            wait_timeout: Duration::from_secs(5),
+            ..create_config()
+        })
+        .await;
+    // The store has room for a few records and indexes.
+    let reserve_path = directory.join("reserve");
+    std::fs::write(&reserve_path, [0; 16 * PAGE_SIZE]).unwrap();
+    server.store.fill_directory(directory);
+    std::fs::remove_file(reserve_path).unwrap();
+    let mut records = vec![build_record(RecordKind::Complete, 1..=PAGE_COUNT, 1)];
+    for preceding_count in 0..STAGED_COUNT {
+        let kind = RecordKind::Staged { preceding_count };
+        let mut builder = RecordBuilder::with_kind(0, PAGE_COUNT, kind, PageBitmap::default());
+        builder.add_page(1, None, &std::array::from_fn(|_| rand::random()));
+        records.push(builder.finish());
+    }
+    records.push(build_record(RecordKind::Complete, [], 0));
+    cluster.commit_records(DATABASE, &records);
+    let (generation, lsn) = (
+        cluster.controller.issue_generation(),
+        Lsn(records.len() as u64),
+    );
+    if let Err(error) = server.flush_database(generation, lsn).await {
+        server.store.wait_for_fault().await;
+        panic!("the discarded records do not fit into the store: {error:?}");
     }
 }
