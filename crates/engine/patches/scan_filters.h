@@ -148,7 +148,8 @@ static void codeScanFilter(WhereInfo *pWInfo, WhereLevel *pLevel, int iCursor, I
   }
   if( fields!=ALLBITS || isUnvalidated ){
     sqlite3VdbeAddOp3(pParse->pVdbe, OP_ColumnsUsed, iCursor, LOWER32(fields), UPPER32(fields));
-    sqlite3VdbeChangeP5(pParse->pVdbe, isUnvalidated);
+    sqlite3VdbeChangeP5(pParse->pVdbe,
+        isChildSearch(pParse) ? SCAN_CHILD_SEARCH : isUnvalidated ? SCAN_SKIP_LOCKED : SCAN_ORDINARY);
   }
   /* The cursor of a single row's UPDATE also checks its new key. A RIGHT JOIN returns rows that fail. */
   if( isUnvalidated

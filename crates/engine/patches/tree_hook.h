@@ -31,6 +31,7 @@ enum CursorOperation {
 enum FilterHint { FILTER_START, FILTER_EQUAL, FILTER_LESS, FILTER_AT_MOST, FILTER_GREATER, FILTER_AT_LEAST };
 #define MAX_FILTER_VALUE_COUNT 1024
 enum EntryUse { ENTRY_PARENT, ENTRY_DELETED, ENTRY_UPDATED };
+enum ScanPurpose { SCAN_ORDINARY, SCAN_SKIP_LOCKED, SCAN_CHILD_SEARCH };
 enum HookMode { HOOK_NONE, HOOK_BUFFER, HOOK_PAGES, HOOK_CHECKED_PAGES };
 
 int tenure_open_cursor(void *pHook, Pgno, int isWrite, BtCursor *pStored, void **ppState);
@@ -40,7 +41,7 @@ int tenure_operate_cursor(void *pState, int eOperation, MergedEntry*);
 int tenure_seek_rowid(void *pState, i64, int hints, MergedEntry*);
 int tenure_seek_fields(void *pState, UnpackedRecord*, int nField, int iBias, int hints, MergedEntry*);
 int tenure_insert_entry(void *pState, i64, const void*, int nData, int nZero, MergedEntry*);
-void tenure_set_filter_fields(void *pState, u64 fields, int isUnvalidated);
+void tenure_set_filter_fields(void *pState, u64 fields, int ePurpose);
 int tenure_start_filter_condition(void *pState, int iField);
 void tenure_add_filter_bound(void *pState, int eHint, UnpackedRecord *pRegisters, int iRegister);
 int tenure_count_added_entries(void *pState, i64*);
@@ -217,8 +218,8 @@ static int hookedIndexMoveto(BtCursor *pCur, UnpackedRecord *pKey, int *pRes){
   return acceptEntry(pCur, rc);
 }
 
-static void setFilterFields(BtCursor *pCur, u64 fields, int isUnvalidated){
-  if( pCur->pMerged ) tenure_set_filter_fields(pCur->pMerged->pState, fields, isUnvalidated);
+static void setFilterFields(BtCursor *pCur, u64 fields, int ePurpose){
+  if( pCur->pMerged ) tenure_set_filter_fields(pCur->pMerged->pState, fields, ePurpose);
 }
 
 /* iOperand is the field of a new condition, or else the register of its next bound. Returns false if the

@@ -7,7 +7,16 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
-use tenure_sql::{LockingClause, Value};
+use tenure_sql::{LockingClause, RowLock, Value};
+use tenure_transaction::{Key, TreeId};
+
+/// A row of a table that has passed a locking clause.
+#[derive(Clone)]
+pub struct LockedRow {
+    pub table: TreeId,
+    pub key: Key,
+    pub lock: RowLock,
+}
 
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub struct ClauseState {
@@ -26,6 +35,9 @@ pub struct ClauseState {
     /// The keys for a running recheck query.
     #[serde(skip)]
     pub recheck_keys: Option<Vec<Value<'static>>>,
+    /// Present while a row of the result is produced ahead of its fetch.
+    #[serde(skip)]
+    pub locked_rows: Option<Vec<LockedRow>>,
 }
 
 impl ClauseState {
@@ -71,6 +83,11 @@ impl ClauseState {
     /// Follows the production of rows that the client will get.
     pub fn settle_rows(&mut self) {
         self.settled_count = self.settled_count.max(self.row_count);
+    }
+
+    /// Returns whether the other rows of the result stay the same if one does not pass.
+    pub fn can_omit_row(&self) -> bool {
+        matches!(&self.clauses[..], [clause] if clause.recheck_query.is_some() && !clause.has_limit)
     }
 
     pub fn has_changed_rows(&self) -> bool {

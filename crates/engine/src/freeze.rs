@@ -62,6 +62,7 @@ impl Transaction {
         let reopen_time = queries.clone().map(|query| query.definition.run_time).sum();
         let query_size: usize = queries.map(|query| query.get_size()).sum();
         let is_large = reopen_time > MAX_REOPEN_TIME
+            || self.has_immovable_portal()
             || self.count_private_pages() > MAX_PRIVATE_PAGE_COUNT
             || (self.snapshot.as_ref()).is_some_and(|it| it.get_private_pages().is_spilled())
             || self.deferred_checks.get_size() + self.channel_actions.get_size() + query_size

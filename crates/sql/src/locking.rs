@@ -50,6 +50,8 @@ pub struct LockingClause {
     /// Selects the result columns again for the rows with given keys. It has the statement's parameters.
     /// Only a clause whose rows go directly to the client has one.
     pub recheck_query: Option<String>,
+    /// A `LIMIT` or an `OFFSET` counts the rows that pass it.
+    pub has_limit: bool,
 }
 
 impl LockingClause {

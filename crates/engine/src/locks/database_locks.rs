@@ -12,6 +12,7 @@ use tenure_transaction::{
 };
 
 use super::state::LockState;
+use super::table_changes::TableChanges;
 use super::{Predictions, ReleaseHistory, WriteLock};
 use crate::memory::{MemoryAccount, Reservation, free_memory};
 
@@ -35,6 +36,7 @@ pub struct Locks {
     /// For each table, the last commit of a transaction that kept writers from a row without writing it. Only a running
     /// statement needs that, so no handoff moves it.
     unwritten_lock_lsns: RefCell<FxHashMap<TreeId, Lsn>>,
+    pub table_changes: TableChanges,
     account: Arc<MemoryAccount>,
 }
 
@@ -62,6 +64,7 @@ impl Locks {
             predictions: RefCell::default(),
             advisory_releases: RefCell::default(),
             unwritten_lock_lsns: RefCell::default(),
+            table_changes: TableChanges::default(),
             account: account.clone(),
         }
     }
@@ -269,6 +272,12 @@ impl Locks {
                 (LockTarget::Table(tree), mode)
                     if mode.conflicts_with(LockMode::Table(TableMode::RowExclusive)) =>
                 {
+                    self.table_changes.record_lock(*tree, lsn);
+                    if mode == LockMode::Table(TableMode::AccessExclusive)
+                        && (writes.iter()).any(|it| it.tree == *tree && it.old_record.is_some())
+                    {
+                        self.table_changes.record_rewrite(*tree, lsn);
+                    }
                     Some(*tree)
                 }
                 _ => None,

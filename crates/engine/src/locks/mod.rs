@@ -10,6 +10,7 @@ mod reads;
 mod release_history;
 mod state;
 mod status;
+mod table_changes;
 mod timeouts;
 mod transfer;
 mod waiter;

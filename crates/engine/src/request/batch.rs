@@ -15,7 +15,7 @@ use futures::FutureExt;
 use tenure_protocol::statement::{Execution, Output, Reply, Request, SessionState, Step};
 use tenure_protocol::{SessionId, SqlError};
 use tenure_transaction::{
-    Key, LockMode, LockRequest, Read, RowWrite, TreeId, TreeSchema, WriteBuffer,
+    Key, LockMode, LockRequest, Read, RowWrite, TableMode, TreeId, TreeSchema, WriteBuffer,
 };
 
 use super::commit_batch::{MAX_BATCH_BUFFER_SIZE, is_commit, run_commits, try_commit_changes};
@@ -371,6 +371,16 @@ impl TreeAccess for BatchAccess<'_> {
     }
 
     fn record_read(&self, _: Read) {}
+
+    fn lock_written_table(&self, table: TreeId) -> Result<(), SqlError> {
+        let (locks, request) = (
+            self.shared.get_locks(),
+            LockRequest::for_table(table, TableMode::RowExclusive),
+        );
+        (locks.is_empty() || locks.is_available(self.session, &request))
+            .then_some(())
+            .ok_or_else(create_stop_error)
+    }
 
     fn lock_found_key(
         &self,

@@ -16,6 +16,7 @@ use super::sequences::{finish_sequence_use, log_statement_marks};
 use super::snapshots::are_reads_current;
 use super::statement::run_command;
 use super::statement::start_statement;
+use super::table_locks::list_rewritten_trees;
 use crate::connection::Connection;
 use crate::memory::free_memory;
 use crate::sequences::Marks;
@@ -212,6 +213,7 @@ async fn commit_pages(
     let mark_pages = context.get_sequences().mark_pages.clone();
     let commit = |connection: &mut Connection| {
         let mut trees = page_changes.list_changed_trees(&connection.handle)?;
+        let rewritten_trees = list_rewritten_trees(context, &connection.handle, page_changes)?;
         let prepared_commit = match mark_pages.is_empty() {
             true => snapshot.prepare_commit()?,
             false => {
@@ -233,6 +235,9 @@ async fn commit_pages(
             trees
                 .into_iter()
                 .for_each(|tree| commits.record_tree_change(head.content_lsn, tree));
+            for tree in rewritten_trees {
+                (context.get_locks().table_changes).record_rewrite(tree, head.content_lsn);
+            }
             for &tree in &page_changes.removals.unknown_trees {
                 commits
                     .removals

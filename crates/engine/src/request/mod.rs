@@ -34,6 +34,7 @@ mod output;
 mod pause;
 mod placement;
 mod portal;
+mod portal_locks;
 mod portal_snapshots;
 mod read_locks;
 mod recheck;

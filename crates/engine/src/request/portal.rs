@@ -16,6 +16,7 @@ use tenure_transaction::ReadSet;
 use super::head_attempts::validate_newer_reads;
 use super::nested::serve_query_calls;
 use super::output::OutputBuffer;
+use super::portal_locks::{append_locks, lock_next_row, write_locked_rows};
 use super::read_locks::lock_fetched_reads;
 use super::recheck::recheck_changed_rows;
 use super::scope::TransactionScope;
@@ -25,8 +26,8 @@ use crate::clause_state::ClauseState;
 use crate::config::create_limit_error;
 use crate::connection::{Connection, Progress, RunningPlan};
 use crate::transaction::{
-    AccessOptions, AccessOutcome, LocalStream, Portal, PortalQuery, Stream, WriteTarget,
-    create_update_conflict_error,
+    AccessOptions, AccessOutcome, LocalStream, Portal, PortalQuery, RowLocks, RowOrigin, Stream,
+    WriteTarget, create_update_conflict_error,
 };
 use crate::workers::{PartOptions, WorkerQuery};
 
@@ -59,15 +60,26 @@ pub async fn send_rows(
         let max_size = outputs.get_free_size();
         if let (Some(query), true) = (&mut portal.query, portal.rows.is_empty()) {
             let production = produce_rows(scope, query, max_size, max_row_count - row_count);
-            (portal.rows, is_query_done) = Box::pin(production).await?;
+            let locks;
+            (portal.rows, locks, is_query_done) = Box::pin(production).await?;
+            portal.locks = None;
+            append_locks(&mut portal.locks, query, locks);
         }
         check_settings(scope, portal)?;
-        outputs.push_rows(split_rows(
-            &mut portal.rows,
-            max_size,
-            &mut row_count,
-            max_row_count,
-        ));
+        check_origin(portal)?;
+        outputs.push_rows(match portal.locks {
+            Some(_) => {
+                Box::pin(split_locked_rows(
+                    scope,
+                    portal,
+                    max_size,
+                    &mut row_count,
+                    max_row_count,
+                ))
+                .await?
+            }
+            None => split_rows(&mut portal.rows, max_size, &mut row_count, max_row_count),
+        });
         if portal.rows.is_empty() && is_query_done {
             let row_count = portal.change_count.unwrap_or(row_count);
             outputs.push(Output::Done { row_count });
@@ -93,6 +105,40 @@ fn check_settings(scope: &TransactionScope<'_>, portal: &Portal) -> Result<(), S
         "fetching from a cursor that reads a setting after a setting has changed",
         "Set it before you open the cursor.",
     ))
+}
+
+/// In PostgreSQL, the functions of a row run at its fetch. Here those of all rows have run at the first.
+fn check_origin(portal: &Portal) -> Result<(), SqlError> {
+    if portal.origin != RowOrigin::Undone || portal.rows.is_empty() {
+        return Ok(());
+    }
+    Err(create_unsupported_error(
+        "fetching from a cursor after a rollback has undone the writes of its functions",
+        "Fetch its first row before the savepoint.",
+    ))
+}
+
+/// Like [`split_rows`], for a portal with `locks`. Each returned row is locked and current.
+async fn split_locked_rows(
+    scope: &TransactionScope<'_>,
+    portal: &mut Portal,
+    max_size: usize,
+    row_count: &mut u64,
+    max_row_count: u64,
+) -> Result<Bytes, SqlError> {
+    let mut rows = Vec::new();
+    while let Some(locks) = &mut portal.locks
+        && rows.len() <= max_size
+        && *row_count < max_row_count
+    {
+        let row = split_rows(&mut portal.rows, 0, &mut 0, 1);
+        if lock_next_row(scope, locks).await? {
+            rows.extend_from_slice(&row);
+            *row_count += 1;
+        }
+        portal.locks.take_if(|_| portal.rows.is_empty());
+    }
+    Ok(scope.context.reserve_rows(rows))
 }
 
 /// Splits messages off `rows`, under the same limits as [`RunningPlan::write_rows`].
@@ -145,7 +191,7 @@ pub async fn fetch_rows(
         .transaction
         .remove_portal(limit.cursor)
         .ok_or_else(|| create_missing_cursor_error(limit.cursor))?;
-    let initial_rows = portal.rows.clone();
+    let (initial_rows, initial_locks) = (portal.rows.clone(), portal.locks.clone());
     let initial_count = (portal.query.as_ref()).map_or(0, |it| it.definition.produced_row_count);
     let clause_state =
         (portal.query.as_ref()).and_then(|it| it.definition.inputs.clause_state.as_deref());
@@ -153,7 +199,7 @@ pub async fn fetch_rows(
     let result = send_rows(scope, &mut portal, get_max_row_count(Some(limit)), outputs).await;
     // After a freeze the step runs again.
     if result.is_err() {
-        portal.rows = initial_rows;
+        (portal.rows, portal.locks) = (initial_rows, initial_locks);
         if let Some(query) = &mut portal.query {
             query.definition.produced_row_count = initial_count;
             (query.definition.inputs.clause_state.iter_mut())
@@ -221,7 +267,7 @@ async fn buffer_queries(
 ) -> Result<bool, SqlError> {
     let mut are_all_done = true;
     let locks_rows = (scope.transaction.portals.iter().flat_map(|it| &it.query))
-        .any(|it| is_selected(it) && it.definition.inputs.clause_state.is_some());
+        .any(|it| is_selected(it) && it.locks_rows());
     if locks_rows {
         // A suspension would keep the rows, and could release their locks.
         scope.context.task.keep_step()?;
@@ -233,11 +279,14 @@ async fn buffer_queries(
         else {
             continue;
         };
-        let result = produce_rows(scope, &mut query, scope.get_free_row_size(), u64::MAX).await;
+        let mut result = produce_rows(scope, &mut query, scope.get_free_row_size(), u64::MAX).await;
         scope.context.shared.close_stream(query.stream.take());
         let portal = &mut scope.transaction.portals[index];
         portal.settings_checksum = query.find_settings_checksum();
-        portal.query = (!matches!(result, Ok((_, true)))).then_some(query);
+        if let Ok((_, locks, _)) = &mut result {
+            append_locks(&mut portal.locks, &query, std::mem::take(locks));
+        }
+        portal.query = (!matches!(result, Ok((_, _, true)))).then_some(query);
         portal.rows = scope
             .context
             .reserve_rows([&portal.rows[..], &result?.0].concat());
@@ -256,13 +305,14 @@ pub fn create_row_limit_error(scope: &TransactionScope<'_>, subject: &str) -> Sq
     create_limit_error(SqlState::PROGRAM_LIMIT_EXCEEDED, subject, limit as u64)
 }
 
-/// Returns the next rows of `query`, and whether they are its last. After an error it has produced none.
+/// Returns the next rows of `query`, their locks if it has a locking clause, and whether they are its last.
+/// After an error it has produced none.
 async fn produce_rows(
     scope: &mut TransactionScope<'_>,
     query: &mut PortalQuery,
     max_size: usize,
     max_row_count: u64,
-) -> Result<(Bytes, bool), SqlError> {
+) -> Result<(Bytes, Vec<RowLocks>, bool), SqlError> {
     let Some(state) = &query.definition.inputs.clause_state else {
         return advance_stream(scope, query, max_size, max_row_count).await;
     };
@@ -277,7 +327,7 @@ async fn produce_rows(
             scope.context.shared.close_stream(query.stream.take());
             recheck_changed_rows(scope, query).await?;
         } else if query.definition.produced_row_count == 0
-            && result == Err(create_update_conflict_error())
+            && result.as_ref().err() == Some(&create_update_conflict_error())
         {
             state.truncate(0);
             refresh_stale_snapshot(scope)?;
@@ -300,15 +350,15 @@ async fn advance_stream(
     query: &mut PortalQuery,
     max_size: usize,
     max_row_count: u64,
-) -> Result<(Bytes, bool), SqlError> {
+) -> Result<(Bytes, Vec<RowLocks>, bool), SqlError> {
     let mut stream = match query.stream.take() {
         Some(Stream::Local(stream)) => stream,
         other_stream => {
             if let Some(Stream::Worker(stream)) = other_stream
-                && let Some(output) =
+                && let Some((rows, is_done)) =
                     advance_worker_stream(scope, query, stream, max_size, max_row_count).await?
             {
-                return Ok(output);
+                return Ok((rows, Vec::new(), is_done));
             }
             let task = &scope.context.task;
             let stream = task
@@ -322,10 +372,17 @@ async fn advance_stream(
         }
     };
     let (mut rows, mut row_count) = (Vec::with_capacity(INITIAL_ROWS_CAPACITY), 0);
+    let (context, mut locks) = (scope.context, query.locks_rows().then(Vec::new));
     let write_rows = || {
-        stream
-            .plan
-            .write_rows(&mut rows, max_size, &mut row_count, max_row_count)
+        let output = (&mut rows, locks.as_mut());
+        write_locked_rows(
+            context,
+            &mut stream.plan,
+            output,
+            max_size,
+            &mut row_count,
+            max_row_count,
+        )
     };
     let result = continue_query(scope, query, stream.connection.as_deref_mut(), write_rows).await;
     match result {
@@ -345,7 +402,11 @@ async fn advance_stream(
     {
         query.definition.produced_row_count += row_count;
     }
-    Ok((scope.context.reserve_rows(rows), is_done))
+    Ok((
+        context.reserve_rows(rows),
+        locks.unwrap_or_default(),
+        is_done,
+    ))
 }
 
 /// Returns `None` if `query` must be opened again on the writer's thread.
@@ -457,6 +518,10 @@ async fn continue_query<T>(
         return Err(create_update_conflict_error());
     }
     add_fetched_reads(scope, query, outcome.reads)?;
+    // A locking clause rechecks its rows, so the age of its snapshot is harmless.
+    if !query.locks_rows() {
+        scope.transaction.read_tables.append(outcome.read_tables);
+    }
     result
 }
 
@@ -478,6 +543,7 @@ pub async fn run_in_query<T>(
             false => WriteTarget::Buffer { max_size: 0 },
         },
         visible_length: definition.buffer_length,
+        page_row_position: definition.page_row_position,
         can_restart: false,
         can_refresh: false,
         ..current

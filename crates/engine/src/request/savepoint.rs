@@ -9,7 +9,7 @@ use super::portal::close_queries;
 use super::read_locks::can_lock_reads;
 use super::scope::TransactionScope;
 use crate::connection::Connection;
-use crate::transaction::Savepoint;
+use crate::transaction::{RowOrigin, Savepoint};
 
 pub fn create_savepoint(scope: &mut TransactionScope<'_>, name: &str) -> Result<(), SqlError> {
     let (context, index) = (scope.context, scope.transaction.savepoints.len());
@@ -33,6 +33,8 @@ pub fn create_savepoint(scope: &mut TransactionScope<'_>, name: &str) -> Result<
         deferred_position: transaction.deferred_checks.get_position(),
         page_position: private_snapshot.map(|snapshot| snapshot.create_savepoint()),
         page_removal_count: transaction.get_page_removals().len(),
+        check_read_count: transaction.check_reads.len(),
+        page_row_position: transaction.page_rows.get_position(),
         sequence_position,
         has_later_write: false,
     });
@@ -66,6 +68,15 @@ pub fn release_savepoint(scope: &mut TransactionScope<'_>, index: usize) -> Resu
         (None, Some(snapshot)) => snapshot.release_savepoints(),
         (None, None) => {}
     }
+    if index == 0 {
+        scope.transaction.check_reads = Vec::new();
+    }
+    for portal in &mut scope.transaction.portals {
+        if matches!(portal.origin, RowOrigin::AfterSavepoint(last) if last >= index) {
+            portal.origin =
+                (index.checked_sub(1)).map_or(RowOrigin::Permanent, RowOrigin::AfterSavepoint);
+        }
+    }
     update_connection(scope, |it| it.release_savepoint(index))
 }
 
@@ -88,6 +99,13 @@ pub fn roll_back_to_savepoint(
     }
     let transaction = &mut *scope.transaction;
     transaction.truncate_buffer(savepoint.buffer_length);
+    transaction.page_rows.truncate(savepoint.page_row_position);
+    for portal in &mut transaction.portals {
+        (portal.locks.iter_mut()).for_each(|it| it.may_be_released = true);
+        if portal.origin == RowOrigin::AfterSavepoint(index) {
+            portal.origin = RowOrigin::Undone;
+        }
+    }
     transaction
         .channel_actions
         .truncate(savepoint.channel_action_count);
@@ -109,6 +127,9 @@ pub fn roll_back_to_savepoint(
     }
     if scope.transaction.is_serializable() {
         record_undone_inserts(scope, savepoint.lock_position);
+        scope
+            .transaction
+            .validate_check_reads(savepoint.check_read_count);
     }
     let (locks, session) = (scope.context.get_locks(), scope.context.session);
     let was_exclusive = locks.holds_database_lock(session, true);

@@ -18,7 +18,7 @@ use crate::shared::Shared;
 use crate::sqlite::SCHEMA_TREE;
 use crate::task::{Interrupt, Task, create_stop_error};
 use crate::transaction::{
-    AccessOptions, AccessOutcome, Restart, StatementAccess, Transaction, WriteTarget,
+    AccessOptions, AccessOutcome, Portal, Restart, StatementAccess, Transaction, WriteTarget,
 };
 
 /// The limit on a write buffer while its database or node is short of memory.
@@ -254,11 +254,20 @@ impl TransactionScope<'_> {
                 None => WriteTarget::Buffer { max_size },
             },
             visible_length: usize::MAX,
+            page_row_position: usize::MAX,
+            records_page_rows: transaction.page_writes.is_some()
+                && transaction.portals.iter().any(Portal::locks_rows),
             // `REPEATABLE READ` needs its reads only if it goes on to write pages.
             records_reads: match transaction.is_autocommit {
                 true => transaction.is_serializable() && !is_query,
                 false => transaction.isolation != IsolationLevel::ReadCommitted,
             },
+            records_tables: transaction.isolation == IsolationLevel::ReadCommitted
+                && !transaction.is_autocommit
+                && !transaction.is_read_only
+                && transaction.page_writes.is_none(),
+            records_check_reads: transaction.is_serializable()
+                && !transaction.savepoints.is_empty(),
             records_catalog_use: true,
             is_query,
             can_restart: true,
@@ -281,6 +290,8 @@ impl TransactionScope<'_> {
     pub fn record_outcome<T>(&mut self, outcome: AccessOutcome, result: &Result<T, SqlError>) {
         if self.shows_data(result) {
             self.transaction.read_set.append(outcome.reads);
+            self.transaction.read_tables.append(outcome.read_tables);
+            self.transaction.check_reads.extend(outcome.check_reads);
         }
         if let Some(page_writes) = &mut self.transaction.page_writes {
             page_writes
@@ -289,6 +300,8 @@ impl TransactionScope<'_> {
                 .extend(outcome.written_trees);
             if result.is_ok() {
                 page_writes.changes.removals.append(outcome.page_removals);
+                (outcome.page_rows.into_iter())
+                    .for_each(|row| self.transaction.page_rows.push(row));
             }
         }
     }
@@ -323,6 +336,7 @@ impl TransactionScope<'_> {
             *session,
             options,
             std::mem::take(&mut transaction.buffer),
+            (&transaction.page_rows, &transaction.read_tables),
         );
         let run_function = |connection: &mut Connection| {
             let handle = connection.handle.clone();

@@ -24,11 +24,12 @@ use super::portal::{
     INITIAL_ROWS_CAPACITY, close_outdated_streams, create_row_limit_error, finish_private_queries,
     get_max_row_count, must_lock_all_rows,
 };
+use super::portal_locks::{append_locks, write_locked_rows};
 use super::read_locks::{StatementKind, can_lock_reads, lock_attempt_reads, read_ahead};
 use super::scope::TransactionScope;
 use super::sequences::{Redefinition, enable_sequences, find_sequence_restart};
 use super::snapshots::{advance_snapshot, choose_snapshot};
-use super::table_locks::lock_tables;
+use super::table_locks::{lock_clause_tables, lock_tables};
 use super::write::run_write;
 use crate::connection::{Connection, Plan, Progress, RunningPlan};
 use crate::foreign_keys::DeferredChecks;
@@ -37,7 +38,7 @@ use crate::sqlite::{ConflictAction, PragmaAssignment, SCHEMA_TREE};
 use crate::task::{Placement, Task, create_stop_error};
 use crate::transaction::{
     AccessOptions, AccessOutcome, LocalStream, Portal, PortalQuery, QueryDefinition, Restart,
-    Stream, WriteTarget,
+    Stream, TableReads, WriteTarget,
 };
 use crate::workers::PartOptions;
 
@@ -265,6 +266,9 @@ fn admit_statement(
     if !context.get_locks().try_acquire(context.session, &request) {
         return Err(Stop::Restart(Restart::Wait(request)));
     }
+    if let Some(request) = lock_clause_tables(context, &scope.get_connection().handle, plan) {
+        return Err(Stop::Restart(Restart::Wait(request)));
+    }
     let version = scope.get_snapshot().get_version();
     if scope.transaction.is_serializable() || scope.transaction.has_statement_snapshots() {
         // If what the transaction has read is outdated, it fails now instead of at `COMMIT`.
@@ -405,9 +409,19 @@ impl Attempt<'_> {
             _ => {}
         }
         let (mut rows, mut row_count) = (Vec::with_capacity(INITIAL_ROWS_CAPACITY), 0);
+        let precedes_fetches = locks_all_rows && !must_finish && execution.row_limit.is_some();
+        let mut locks = precedes_fetches.then(Vec::new);
         let start = || {
             let mut plan = RunningPlan::start(plan.clone(), execution)?;
-            let progress = plan.write_rows(&mut rows, max_size, &mut row_count, max_row_count)?;
+            let output = (&mut rows, locks.as_mut());
+            let progress = write_locked_rows(
+                context,
+                &mut plan,
+                output,
+                max_size,
+                &mut row_count,
+                max_row_count,
+            )?;
             let (columns, is_paused) = (plan.get_columns(), progress == Progress::Paused);
             let placement = &context.task.placement;
             if is_streamed(!is_paused, rows.len()) && placement.work_limit.get().is_some() {
@@ -440,6 +454,10 @@ impl Attempt<'_> {
                 let connection = scope.connection.take_if(|_| !is_private);
                 Stream::Local(LocalStream { plan, connection })
             });
+            append_locks(&mut portal.locks, query, locks.unwrap_or_default());
+        } else if let Some(locks) = locks {
+            let query = self.create_portal_query(scope, row_count, false);
+            append_locks(&mut portal.locks, &query, locks);
         }
         Ok(StartedStatement {
             description: self.describe_result(&columns),
@@ -459,11 +477,19 @@ impl Attempt<'_> {
             max_row_count,
             records_reads: options.records_reads,
         };
+        let mut read_tables = TableReads::default();
+        if options.records_tables {
+            let handle = &scope.get_connection().handle;
+            (self.plan.list_trees().into_iter().flatten())
+                .filter_map(|tree| handle.find_table_of_tree(tree))
+                .for_each(|table| read_tables.add_table(table, options.snapshot_lsn));
+        }
         let (stream, part) = (start_on_worker(scope, self.plan, self.execution, part_options)
             .await?)
             .ok_or(Stop::Restart(Restart::Repeat))?;
         let outcome = AccessOutcome {
             reads: part.reads,
+            read_tables,
             ..AccessOutcome::default()
         };
         let output = self.accept_outcome(scope, options, part.output, outcome, None)?;
@@ -496,6 +522,7 @@ impl Attempt<'_> {
                 state: environment.state.get(),
                 inputs,
                 buffer_length: scope.transaction.buffer.len(),
+                page_row_position: scope.transaction.page_rows.get_position(),
                 produced_row_count,
                 run_time: Default::default(),
                 is_private,

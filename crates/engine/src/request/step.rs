@@ -18,7 +18,7 @@ use super::statement::{StartedStatement, describe_statement, run_command, start_
 use crate::OutputSink;
 use crate::session::Session;
 use crate::task::is_suspension_error;
-use crate::transaction::{Portal, PortalQuery, Restart, Stream, Transaction};
+use crate::transaction::{Portal, PortalQuery, Restart, RowOrigin, Stream, Transaction};
 
 /// An autocommit statement whose reads have changed this often before its commit excludes all writers.
 const MAX_CONFLICT_COUNT: usize = 8;
@@ -191,6 +191,8 @@ async fn execute_statement(
         .row_limit
         .and_then(|limit| scope.transaction.remove_portal(limit.cursor));
     (old_portal.take_if(|it| !it.is_declared()).into_iter()).for_each(|it| shared.close_portal(it));
+    let environment = &scope.context.task.environment;
+    let initial_change_count = environment.state.get().total_change_count;
     let run_statement = async {
         let statement = match old_portal.as_ref().and_then(|it| it.query.as_deref()) {
             Some(declaration) => {
@@ -224,6 +226,13 @@ async fn execute_statement(
             return result.map(drop);
         };
         portal.id = limit.cursor;
+        // PostgreSQL too runs an `INSERT`, `UPDATE` or `DELETE` to its end at the first fetch.
+        if portal.change_count.is_none()
+            && environment.state.get().total_change_count != initial_change_count
+            && let Some(index) = scope.transaction.savepoints.len().checked_sub(1)
+        {
+            portal.origin = RowOrigin::AfterSavepoint(index);
+        }
         if let Some(query) = &mut portal.query {
             query.definition.is_declared = is_declaration(limit, scope.later_steps.first());
         }

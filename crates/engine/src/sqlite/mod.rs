@@ -60,7 +60,8 @@ pub use temp_copy::{PageSet, TempCopy};
 pub use temp_file::TempSpace;
 pub use temp_types::{TempTypeRegistry, TempTypes};
 pub use trees::{
-    ClauseOutcome, ClauseRow, KeyLookup, SCHEMA_TREE, TreeAccess, VIEW_AND_TRIGGER_TREE,
+    ClauseOutcome, ClauseRow, KeyLookup, PageLogPosition, SCHEMA_TREE, TreeAccess,
+    VIEW_AND_TRIGGER_TREE,
 };
 pub use vfs::{BufferStamp, File};
 

@@ -11,6 +11,7 @@ use tenure_sql::procedural::RoutineRunner;
 use tenure_transaction::TreeId;
 
 use super::Handle;
+use super::PageLogPosition;
 
 #[repr(C)]
 #[derive(Default)]
@@ -125,15 +126,15 @@ impl Handle {
         (self.get_tree_hook()).with_access(|access| access.is_read_committed()) == Some(true)
     }
 
-    pub fn count_page_removals(&self) -> usize {
+    pub fn get_page_log_position(&self) -> PageLogPosition {
         (self
             .get_tree_hook()
-            .with_access(|access| access.count_page_removals()))
-        .unwrap_or(0)
+            .with_access(|access| access.get_page_log_position()))
+        .unwrap_or_default()
     }
 
-    pub fn truncate_page_removals(&self, row_count: usize) {
-        (self.get_tree_hook()).with_access(|access| access.truncate_page_removals(row_count));
+    pub fn truncate_page_logs(&self, position: PageLogPosition) {
+        (self.get_tree_hook()).with_access(|access| access.truncate_page_logs(position));
     }
 
     /// See [`TreeAccess::must_repeat_at_head`](super::TreeAccess::must_repeat_at_head).

@@ -11,16 +11,24 @@ use tenure_transaction::{
     TableMode, TreeId, TreeSchema, WriteBuffer,
 };
 
-use super::{PageRemovals, create_update_conflict_error};
+use super::{
+    PageRemovals, PageRow, PageRowLog, TableReads, WritePosition, create_update_conflict_error,
+};
 use crate::coroutine::{block_on, record_work};
 use crate::locks::LockWaiter;
 use crate::memory::{MIN_RESERVED_SIZE, Reservation};
-use crate::sqlite::{ClauseOutcome, ClauseRow, KeyLookup, SCHEMA_TREE, TreeAccess};
+use crate::sqlite::{
+    ClauseOutcome, ClauseRow, KeyLookup, PageLogPosition, SCHEMA_TREE, TreeAccess,
+};
 use crate::task::{Task, create_stop_error};
 
 /// The cost of a lock and a buffer entry, in the unit of [`record_work`].
 const WRITE_COST: usize = 2048;
 const MAX_LOOKUP_COUNT: usize = 16;
+/// Beyond this many, [`AccessOutcome::page_rows`] names only tables.
+const MAX_PAGE_ROW_COUNT: usize = 300_000;
+/// The same while the database or its node is short of memory.
+const MAX_SMALL_PAGE_ROW_COUNT: usize = 1000;
 
 /// Why an attempt of a statement must be undone, and what precedes the next one.
 pub enum Restart {
@@ -63,7 +71,15 @@ pub struct AccessOptions {
     pub write_target: WriteTarget,
     /// How many writes of the buffer the statement sees.
     pub visible_length: usize,
+    /// The same for the transaction's [`PageRowLog`].
+    pub page_row_position: usize,
+    /// The transaction has a locking cursor.
+    pub records_page_rows: bool,
     pub records_reads: bool,
+    /// Whether to fill [`AccessOutcome::read_tables`].
+    pub records_tables: bool,
+    /// Whether to fill [`AccessOutcome::check_reads`].
+    pub records_check_reads: bool,
     /// False for a statement that looks a sequence up there, since sequences are outside transactions.
     pub records_catalog_use: bool,
     /// Only a query's own reads of `sqlite_schema` are part of its result.
@@ -79,6 +95,8 @@ pub struct AccessOptions {
 pub struct AccessOutcome {
     pub restart: Option<Restart>,
     pub reads: ReadSet,
+    pub read_tables: TableReads,
+    pub check_reads: Vec<Read>,
     /// Beyond `reads`, it may depend on a commit after [`AccessOptions::durable_lsn`].
     pub has_undurable_dependency: bool,
     /// A foreign key check has found a row that has changed since a snapshot which cannot advance.
@@ -92,6 +110,7 @@ pub struct AccessOutcome {
     /// Empty unless the statement writes pages.
     pub written_trees: BTreeSet<TreeId>,
     pub page_removals: PageRemovals,
+    pub page_rows: Vec<PageRow>,
 }
 
 pub struct StatementAccess<'a> {
@@ -103,6 +122,9 @@ pub struct StatementAccess<'a> {
     snapshot_lsn: Cell<Lsn>,
     initial_cpu_time: Duration,
     buffer: RefCell<WriteBuffer>,
+    page_rows: &'a PageRowLog,
+    /// Those of the transaction's earlier statements.
+    read_tables: &'a TableReads,
     /// The size of the buffer that is counted against the node, and the part of it that this statement holds.
     reserved_growth: RefCell<(usize, Vec<Reservation>)>,
     /// The latest reads of single keys. If the statement inserts such a key, its lock replaces the read.
@@ -121,6 +143,16 @@ pub fn get_write_mode(write: &RowWrite) -> LockMode {
     }
 }
 
+/// Returns the mode in which a locking clause locks a row.
+pub fn get_clause_mode(strength: LockStrength) -> LockMode {
+    match strength {
+        LockStrength::KeyShare => LockMode::KeyShare,
+        LockStrength::Share => LockMode::Share,
+        LockStrength::NoKeyUpdate => LockMode::NoKeyExclusive,
+        LockStrength::Update => LockMode::Exclusive,
+    }
+}
+
 impl<'a> StatementAccess<'a> {
     pub fn new(
         task: &'a Task,
@@ -128,6 +160,7 @@ impl<'a> StatementAccess<'a> {
         session: SessionId,
         options: AccessOptions,
         buffer: WriteBuffer,
+        (page_rows, read_tables): (&'a PageRowLog, &'a TableReads),
     ) -> Self {
         Self {
             task,
@@ -138,6 +171,8 @@ impl<'a> StatementAccess<'a> {
             initial_cpu_time: task.usage.cpu_time.get(),
             reserved_growth: RefCell::new((buffer.get_size(), Vec::new())),
             buffer: RefCell::new(buffer),
+            page_rows,
+            read_tables,
             lookups: RefCell::default(),
             last_rowid: Cell::new(None),
             outcome: RefCell::default(),
@@ -338,16 +373,27 @@ impl<'a> StatementAccess<'a> {
     }
 
     /// Returns whether the transaction has written `key` since this portal's query started.
-    fn has_later_write(&self, tree: TreeId, key: &Key) -> bool {
-        let buffer = self.buffer.borrow();
-        let find_write = |length| {
-            buffer
-                .view_tree(tree, length)
-                .find_write(key)
-                .map(std::ptr::from_ref)
+    fn has_later_write(&self, tree: TreeId, key: &Key) -> Result<bool, SqlError> {
+        let position = WritePosition {
+            buffer_length: self.options.visible_length,
+            page_row_position: self.options.page_row_position,
         };
-        self.options.visible_length < buffer.len()
-            && find_write(self.options.visible_length) != find_write(usize::MAX)
+        position.has_later_write((&self.buffer.borrow(), self.page_rows), tree, key)
+    }
+
+    fn push_page_row(&self, table: TreeId, key: Option<&Key>) {
+        if !self.options.records_page_rows {
+            return;
+        }
+        let rows = &mut self.outcome.borrow_mut().page_rows;
+        let is_full = rows.len() >= MAX_PAGE_ROW_COUNT
+            || rows.len() >= MAX_SMALL_PAGE_ROW_COUNT
+                && !self.task.context.memory_account.has_spare_memory();
+        let row = (table, key.filter(|_| !is_full).cloned());
+        let mut last_unknown_rows = rows.iter().rev().take_while(|it| it.1.is_none());
+        if !last_unknown_rows.any(|it| *it == row) {
+            rows.push(row);
+        }
     }
 
     /// Locks `row` at the key to which later commits have moved it.
@@ -374,17 +420,12 @@ impl<'a> StatementAccess<'a> {
 
     fn lock_row_at(&self, row: &ClauseRow<'_>, key: &Key) -> Result<ClauseOutcome, SqlError> {
         let (locks, tree, session) = (&self.task.context.locks, row.tree.id, self.session);
-        let mode = match row.lock.strength {
-            LockStrength::KeyShare => LockMode::KeyShare,
-            LockStrength::Share => LockMode::Share,
-            LockStrength::NoKeyUpdate => LockMode::NoKeyExclusive,
-            LockStrength::Update => LockMode::Exclusive,
-        };
+        let mode = get_clause_mode(row.lock.strength);
         record_work(WRITE_COST)?;
         self.check_original_snapshot(tree, key, mode)?;
         let request = LockRequest::for_key(tree, tree, key.clone(), mode);
         match row.lock.wait_policy {
-            _ if self.has_later_write(tree, key) => return Ok(ClauseOutcome::Skipped),
+            _ if self.has_later_write(tree, key)? => return Ok(ClauseOutcome::Skipped),
             _ if locks.is_only_writer(session) || self.must_fail_at(tree, key, mode) => {}
             _ if self.options.can_restart
                 && !locks.holds_database_lock(session, true)
@@ -506,6 +547,46 @@ impl TreeAccess for StatementAccess<'_> {
             self.keep_lookups();
         }
         self.lookups.borrow_mut().push(read);
+    }
+
+    fn record_check_read(&self, read: Read) {
+        if self.options.records_check_reads {
+            self.outcome.borrow_mut().check_reads.push(read);
+        }
+    }
+
+    fn records_tables(&self) -> bool {
+        self.options.records_tables
+    }
+
+    fn record_table_read(&self, table: TreeId) {
+        (self.outcome.borrow_mut().read_tables).add_table(table, self.snapshot_lsn.get());
+    }
+
+    fn lock_written_table(&self, table: TreeId) -> Result<(), SqlError> {
+        let locks = &self.task.context.locks;
+        let request = LockRequest::for_table(table, TableMode::RowExclusive);
+        if !self.is_buffered() {
+            self.wait_until_available(request)?;
+        } else {
+            if !locks.try_acquire(self.session, &request) {
+                self.wait_for_lock(request)?;
+            }
+            // PostgreSQL takes the statement's snapshot after this lock.
+            if self.options.can_refresh
+                && (locks.table_changes).has_lock_after(table, self.snapshot_lsn.get())
+            {
+                self.mark_stale()?;
+            }
+        }
+        if self.read_tables.could_overwrite_change(locks, table) {
+            let message = "could not serialize access, because LOCK TABLE or ALTER TABLE has changed rows \
+                that this transaction may have read";
+            return Err(SqlError::new(SqlState::SERIALIZATION_FAILURE, message)
+                .with_hint("Retry the transaction. Read with FOR SHARE to make such a change wait.")
+                .with_origin(ErrorOrigin::Tenure));
+        }
+        Ok(())
     }
 
     fn lock_found_key(
@@ -640,25 +721,39 @@ impl TreeAccess for StatementAccess<'_> {
             return Ok(());
         }
         self.task.context.row_trackers.record_rewrite(Some(tree));
+        self.push_page_row(tree, None);
         (self.outcome.borrow_mut().page_removals.unknown_trees).insert(tree);
         self.wait_until_available(LockRequest::for_table(tree, TableMode::Exclusive))
     }
 
     fn record_page_removal(&self, row: RemovedRow) {
+        self.push_page_row(row.tree, Some(&row.key));
         self.outcome.borrow_mut().page_removals.push(row);
     }
 
-    fn count_page_removals(&self) -> usize {
-        self.outcome.borrow().page_removals.get_rows().len()
+    fn record_page_row(&self, table: TreeId, key: &Key) {
+        self.push_page_row(table, Some(key));
     }
 
-    fn truncate_page_removals(&self, row_count: usize) {
-        self.outcome.borrow_mut().page_removals.truncate(row_count);
+    fn get_page_log_position(&self) -> PageLogPosition {
+        let outcome = self.outcome.borrow();
+        PageLogPosition {
+            removal_count: outcome.page_removals.get_rows().len(),
+            row_count: outcome.page_rows.len(),
+        }
+    }
+
+    fn truncate_page_logs(&self, position: PageLogPosition) {
+        let mut outcome = self.outcome.borrow_mut();
+        outcome.page_removals.truncate(position.removal_count);
+        outcome.page_rows.truncate(position.row_count);
     }
 
     fn checks_page_entries(&self) -> bool {
         let context = &self.task.context;
-        context.locks.has_other_writer(self.session) || !context.row_trackers.is_empty()
+        context.locks.has_other_writer(self.session)
+            || !context.row_trackers.is_empty()
+            || self.options.records_page_rows
     }
 
     fn check_page_entry(

@@ -5,9 +5,12 @@
 
 mod access;
 mod errors;
+mod own_writes;
 mod page_removals;
+mod page_row_log;
 mod page_writes;
 mod portal;
+mod table_reads;
 
 use std::rc::Rc;
 use std::sync::Arc;
@@ -15,15 +18,21 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 use tenure_protocol::statement::{CursorId, StateId};
 use tenure_protocol::{ConcurrencyControl, IsolationLevel, Lsn};
-use tenure_transaction::{ChannelActions, LockPosition, ReadSet, RemovedRow, WriteBuffer};
+use tenure_transaction::{ChannelActions, LockPosition, Read, ReadSet, RemovedRow, WriteBuffer};
 
 pub use self::access::{
-    AccessOptions, AccessOutcome, Restart, StatementAccess, WriteTarget, get_write_mode,
+    AccessOptions, AccessOutcome, Restart, StatementAccess, WriteTarget, get_clause_mode,
+    get_write_mode,
 };
 pub use self::errors::{create_conflict_error, create_update_conflict_error};
+pub use self::own_writes::WritePosition;
 pub use self::page_removals::PageRemovals;
+pub use self::page_row_log::{PageRow, PageRowLog};
 pub use self::page_writes::{PageChanges, PageWrites};
-pub use self::portal::{LocalStream, Portal, PortalQuery, QueryDefinition, Stream};
+pub use self::portal::{
+    BufferedLocks, LocalStream, Portal, PortalQuery, QueryDefinition, RowLocks, RowOrigin, Stream,
+};
+pub use self::table_reads::TableReads;
 use crate::foreign_keys::{DeferredChecks, DeferredPosition};
 use crate::memory::{MemoryAccount, Reservation, free_memory};
 use crate::pages::Snapshot;
@@ -40,6 +49,12 @@ pub struct Savepoint {
     /// Present if the transaction was writing pages.
     pub page_position: Option<crate::pages::UndoPosition>,
     pub page_removal_count: usize,
+    /// A handoff empties [`Transaction::page_rows`].
+    #[serde(skip)]
+    pub page_row_position: usize,
+    /// A handoff empties [`Transaction::check_reads`].
+    #[serde(skip)]
+    pub check_read_count: usize,
     /// A statement has written between this savepoint and the next.
     pub has_later_write: bool,
 }
@@ -63,10 +78,14 @@ pub struct Transaction {
     pub buffer: WriteBuffer,
     /// No commit up to `snapshot` has changed it since it was read.
     pub read_set: ReadSet,
+    pub read_tables: TableReads,
+    /// The reads of foreign key checks under a savepoint. Locks stand for them until a rollback releases those.
+    pub check_reads: Vec<Read>,
     pub deferred_checks: DeferredChecks,
     pub channel_actions: ChannelActions,
     /// Present once it writes to the private pages of `snapshot`, which then include `buffer`.
     pub page_writes: Option<PageWrites>,
+    pub page_rows: PageRowLog,
     pub savepoints: Vec<Savepoint>,
     pub reservation: Option<Reservation>,
 }
@@ -86,9 +105,12 @@ impl Transaction {
             key_reuse_index: None,
             buffer: WriteBuffer::default(),
             read_set: ReadSet::default(),
+            read_tables: TableReads::default(),
+            check_reads: Vec::new(),
             deferred_checks: DeferredChecks::default(),
             channel_actions: ChannelActions::default(),
             page_writes: None,
+            page_rows: PageRowLog::default(),
             savepoints: Vec::new(),
             reservation: None,
         }
@@ -122,6 +144,15 @@ impl Transaction {
         self.key_reuse_index.take_if(|index| *index >= length);
     }
 
+    /// Makes the commit validate the elements of `check_reads` from `start` on.
+    pub fn validate_check_reads(&mut self, start: usize) {
+        let reads = self.check_reads.drain(start.min(self.check_reads.len())..);
+        reads.for_each(|read| self.read_set.add_read(read));
+        for savepoint in &mut self.savepoints {
+            savepoint.check_read_count = savepoint.check_read_count.min(start);
+        }
+    }
+
     pub fn is_serializable(&self) -> bool {
         self.isolation == IsolationLevel::Serializable
     }
@@ -129,6 +160,19 @@ impl Transaction {
     /// Returns whether a portal has yet to read rows from its snapshot.
     pub fn has_unfinished_query(&self) -> bool {
         self.portals.iter().any(|portal| portal.query.is_some())
+    }
+
+    /// Returns whether a portal depends on state that no handoff transfers.
+    pub fn has_immovable_portal(&self) -> bool {
+        self.portals.iter().any(|portal| {
+            let has_page_rows = |query: &PortalQuery| {
+                query.locks_rows()
+                    && query.definition.page_row_position < self.page_rows.get_position()
+            };
+            portal.query.as_deref().is_some_and(has_page_rows)
+                || !portal.rows.is_empty()
+                    && (portal.locks.is_some() || portal.origin != RowOrigin::Permanent)
+        })
     }
 
     pub fn remove_portal(&mut self, id: CursorId) -> Option<Portal> {
@@ -154,8 +198,12 @@ impl Transaction {
     /// Estimates the bytes that it has allocated. Locks, deferred checks and rows count by themselves.
     pub fn get_size(&self) -> usize {
         let queries = self.portals.iter().flat_map(|portal| &portal.query);
+        let locks = self.portals.iter().flat_map(|portal| &portal.locks);
         self.buffer.get_size()
             + self.read_set.get_size()
+            + self.page_rows.get_size()
+            + self.check_reads.capacity() * size_of::<Read>()
+            + locks.map(|it| it.get_size()).sum::<usize>()
             + self.channel_actions.get_size()
             + (self.snapshot.as_ref()).map_or(0, |snapshot| snapshot.get_private_size())
             + queries.map(|query| query.get_size()).sum::<usize>()

@@ -49,6 +49,14 @@ impl PageChanges {
         })
     }
 
+    /// Returns the trees that are new, dropped or redefined.
+    pub fn list_redefined_trees(&self, handle: &Handle) -> Result<BTreeSet<TreeId>, SqlError> {
+        let objects = read_schema_objects(handle)?;
+        Ok((objects.symmetric_difference(&self.initial_objects))
+            .map(|it| it.tree)
+            .collect())
+    }
+
     /// Returns the trees that a transaction with an older snapshot can neither write nor have read. They
     /// include the parents of foreign keys, whose rows may have new children.
     pub fn list_changed_trees(&self, handle: &Handle) -> Result<BTreeSet<TreeId>, SqlError> {

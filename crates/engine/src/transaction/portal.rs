@@ -5,8 +5,11 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
+use tenure_protocol::Lsn;
 use tenure_protocol::statement::{CursorId, Execution, SessionState};
 
+use super::WritePosition;
+use crate::clause_state::LockedRow;
 use crate::connection::{Connection, RunningPlan};
 use crate::pages::Snapshot;
 use crate::step_inputs::StepInputs;
@@ -21,6 +24,46 @@ pub struct Portal {
     pub query: Option<Box<PortalQuery>>,
     /// That of the query's first request, once it has read a setting.
     pub settings_checksum: Option<u32>,
+    /// Present if a locking clause has produced `rows` ahead of their fetch.
+    pub locks: Option<BufferedLocks>,
+    pub origin: RowOrigin,
+}
+
+/// What a rollback to a savepoint does to the writes of the functions that have computed a portal's rows.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum RowOrigin {
+    /// They have none, or those precede every savepoint.
+    Permanent,
+    /// They follow the savepoint at this index.
+    AfterSavepoint(usize),
+    Undone,
+}
+
+/// The rows of tables that a query has locked for one row of its result.
+#[derive(Clone)]
+pub struct RowLocks {
+    pub rows: Box<[LockedRow]>,
+    /// They were locked and current at this LSN.
+    pub lsn: Lsn,
+}
+
+#[derive(Clone)]
+pub struct BufferedLocks {
+    /// From `next_index` on, one for each message of [`Portal::rows`].
+    pub results: Rc<Vec<RowLocks>>,
+    pub next_index: usize,
+    pub position: WritePosition,
+    pub can_omit_row: bool,
+    /// A rollback to a savepoint has followed.
+    pub may_be_released: bool,
+    /// Keeps the later commits in the commit index.
+    pub _snapshot: Rc<Snapshot>,
+}
+
+impl BufferedLocks {
+    pub fn get_size(&self) -> usize {
+        self.results.len() * (size_of::<RowLocks>() + size_of::<LockedRow>())
+    }
 }
 
 /// A query that may have more rows. It sees nothing that was written after its start.
@@ -41,6 +84,9 @@ pub struct QueryDefinition {
     pub inputs: StepInputs,
     /// How many writes of its transaction's buffer it sees.
     pub buffer_length: usize,
+    /// The same for [`Transaction::page_rows`](super::Transaction::page_rows).
+    #[serde(skip)]
+    pub page_row_position: usize,
     pub produced_row_count: u64,
     /// The time that producing those rows took, which starting the query again would repeat.
     pub run_time: Duration,
@@ -80,11 +126,18 @@ impl Portal {
             change_count,
             query: None,
             settings_checksum: None,
+            locks: None,
+            origin: RowOrigin::Permanent,
         }
     }
 
     pub fn create_empty() -> Self {
         Self::with_rows(Bytes::new(), None)
+    }
+
+    /// Returns whether a later fetch may return a row of a locking clause.
+    pub fn locks_rows(&self) -> bool {
+        self.locks.is_some() || self.query.as_ref().is_some_and(|it| it.locks_rows())
     }
 
     pub fn is_declared(&self) -> bool {
@@ -93,6 +146,10 @@ impl Portal {
 }
 
 impl PortalQuery {
+    pub fn locks_rows(&self) -> bool {
+        self.definition.inputs.clause_state.is_some()
+    }
+
     pub fn find_settings_checksum(&self) -> Option<u32> {
         (self.definition.inputs.has_read_setting).then_some(self.definition.state.settings_checksum)
     }

@@ -54,6 +54,7 @@ impl TransactionImage {
         sent: Option<SentTransaction>,
     ) -> Self {
         let mut sent = sent.unwrap_or_else(|| SentTransaction::new(transaction.id));
+        transaction.validate_check_reads(0);
         let delta = sent.take_delta(transaction, &mut { usize::MAX });
         // A new field does not compile until it is transferred too.
         let Transaction {
@@ -69,9 +70,14 @@ impl TransactionImage {
             key_reuse_index,
             buffer: _,
             read_set: _,
+            // The format has no field for it.
+            read_tables: _,
+            check_reads: _,
             ref deferred_checks,
             ref channel_actions,
             ref page_writes,
+            // A portal that needs it postpones the handoff.
+            page_rows: _,
             ref savepoints,
             reservation: _,
         } = *transaction;
@@ -173,10 +179,9 @@ impl TransactionImage {
             };
             portals.push(Portal {
                 id: image.id,
-                rows: rows.slice(offset..),
-                change_count: image.change_count,
                 settings_checksum: image.settings_checksum,
                 query: image.query.map(open_query).transpose()?,
+                ..Portal::with_rows(rows.slice(offset..), image.change_count)
             });
         }
         let mut page_positions = self.savepoints.iter().flat_map(|it| it.page_position);

@@ -288,7 +288,7 @@ async fn a_rollback_to_a_savepoint_repeats_the_checks_whose_locks_it_releases() 
              b: DELETE FROM p WHERE k = 1 -> waits
              a: ROLLBACK TO s
              b:
-             a: COMMIT -> 23503 / 40001 / 23503"
+             a: COMMIT -> 23503 / 40001 / 40001"
         );
         run_schedule(&setup, &script).await;
     }

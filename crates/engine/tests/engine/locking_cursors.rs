@@ -15,7 +15,7 @@ const SCHEMA: &str = "CREATE TABLE job(id INTEGER PRIMARY KEY, priority int);;\
 const LIST_FREE_JOBS: &str = "SELECT id FROM job FOR UPDATE SKIP LOCKED";
 
 /// Returns the rows, separated by spaces, or else the SQLSTATE.
-async fn run_step(client: &mut Client, step: Step) -> String {
+pub async fn run_step(client: &mut Client, step: Step) -> String {
     (run_steps(client, vec![step]).await)
         .map_or_else(|error| error.state.to_string(), |rows| rows.join(" "))
 }
@@ -25,7 +25,7 @@ async fn open_cursor(client: &mut Client, sql: &str, row_count: u32) -> String {
     run_step(client, create_opening(1, sql, row_count)).await
 }
 
-async fn fetch_rows(client: &mut Client, row_count: u32) -> String {
+pub async fn fetch_rows(client: &mut Client, row_count: u32) -> String {
     run_step(
         client,
         Step::Fetch(RowLimit {

@@ -266,9 +266,11 @@ async fn statement_after_a_write_sees_the_previous_holder_of_its_lock() {
                     .query(&format!("BEGIN;; {lock};; {INSERT_ROWS};; COMMIT"))
                     .await;
             };
+            // An `UPDATE` has its table from its start, so that lock waits for it.
+            let is_holder_later = lock.starts_with("LOCK") && sql.starts_with("UPDATE");
             assert_eq!(
                 tokio::join!(client.query(sql), insert_rows).0,
-                ["101"],
+                [if is_holder_later { "1" } else { "101" }],
                 "{lock}: {sql}"
             );
         }

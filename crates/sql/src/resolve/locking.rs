@@ -98,7 +98,7 @@ impl Resolver<'_> {
                 for operand in operands.iter_mut() {
                     let operand_keys = self.find_row_keys(operand, locks)?;
                     if let QueryBody::Select(select) = &mut operand.body {
-                        self.add_lock_condition(select, operand_keys, None);
+                        self.add_lock_condition(select, operand_keys, None, false);
                     }
                 }
             }
@@ -114,7 +114,7 @@ impl Resolver<'_> {
                 }
                 if select.is_distinct || select.group_keys.is_some() {
                     require_waiting(locks, "a query with DISTINCT, GROUP BY or an aggregate")?;
-                    self.add_lock_condition(select, std::mem::take(&mut row_keys), None);
+                    self.add_lock_condition(select, std::mem::take(&mut row_keys), None, false);
                 }
             }
         }
@@ -320,6 +320,7 @@ impl Resolver<'_> {
                 keys,
             },
             recheck_query,
+            limit.is_some() || offset.is_some(),
         );
         (query.body, query.limit, query.offset) = (QueryBody::Select(select.into()), limit, offset);
         Ok(())
@@ -390,6 +391,7 @@ impl Resolver<'_> {
         select: &mut Select,
         RowKeys { tables, keys }: RowKeys,
         recheck_query: Option<String>,
+        has_limit: bool,
     ) {
         let clauses = Arc::make_mut(&mut self.requested_locks.clauses);
         if tables.iter().any(|table| table.lock.is_some()) {
@@ -406,6 +408,7 @@ impl Resolver<'_> {
             clauses.push(LockingClause {
                 tables,
                 recheck_query,
+                has_limit,
             });
         }
     }

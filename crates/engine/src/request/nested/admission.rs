@@ -15,7 +15,7 @@ use crate::request::attempts::Attempts;
 use crate::request::attempts::Stop;
 use crate::request::exclusive::create_read_only_error;
 use crate::request::scope::TransactionScope;
-use crate::request::table_locks::acquire_table_locks;
+use crate::request::table_locks::{acquire_table_locks, lock_clause_tables};
 use crate::task::create_stop_error;
 use crate::transaction::Restart;
 
@@ -129,6 +129,9 @@ impl NestedRunner<'_> {
                     Restart::Wait(request)
                 })));
             }
+        }
+        if let Some(request) = lock_clause_tables(context, &self.connection.handle, plan) {
+            return Err(self.stop_for(Prerequisite::Restart(Restart::Wait(request))));
         }
         match translation
             .locks

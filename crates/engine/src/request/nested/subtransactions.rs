@@ -6,7 +6,7 @@ use tenure_protocol::{ErrorOrigin, SqlError};
 use super::{NestedRunner, Result};
 use crate::foreign_keys::DeferredPosition;
 use crate::sequences::SequencePosition;
-use crate::sqlite::RawSubtransaction;
+use crate::sqlite::{PageLogPosition, RawSubtransaction};
 
 pub struct Subtransaction {
     had_sqlite_transaction: bool,
@@ -21,7 +21,7 @@ struct Positions {
     deferred_position: Option<DeferredPosition>,
     sequence_position: SequencePosition,
     channel_action_count: usize,
-    page_removal_count: usize,
+    page_log_position: PageLogPosition,
     schema_version: u64,
 }
 
@@ -86,7 +86,7 @@ impl Positions {
                 .get_sequences()
                 .save_nested_position(context.session),
             channel_action_count: channel_actions.borrow().as_ref().map_or(0, |it| it.len()),
-            page_removal_count: handle.count_page_removals(),
+            page_log_position: handle.get_page_log_position(),
             schema_version: runner.get_schema_version(),
         })
     }
@@ -102,7 +102,7 @@ impl Positions {
         if let Some(actions) = &mut *context.task.environment.channel_actions.borrow_mut() {
             actions.truncate(self.channel_action_count);
         }
-        handle.truncate_page_removals(self.page_removal_count);
+        handle.truncate_page_logs(self.page_log_position);
         if has_schema_change {
             runner.connection.clear_plans();
         }

@@ -22,7 +22,7 @@ use super::ffi::{
     BtCursor, CursorOperation, EntryUse, KEY_SHARE_HINT, MergedEntry, SEEK_EQUAL_HINT,
     UnpackedRecord,
 };
-use super::filter::FilterHint;
+use super::filter::{FilterHint, ScanPurpose};
 use super::hook::TreeHook;
 use super::stored::{CodeResult, SearchFields, StoredTree, borrow_bytes};
 use super::{KeyLookup, SCHEMA_TREE, TreeAccess};
@@ -68,6 +68,19 @@ unsafe extern "C" fn tenure_open_cursor<'a>(
 ) -> c_int {
     let (tree, is_write) = (TreeId(root), is_write != 0);
     call_access(hook, |access| {
+        // A tree that the statement is creating has no schema yet.
+        if tree != SCHEMA_TREE
+            && (is_write || access.records_tables())
+            && let Ok(table) = hook.with_tree(tree, |it| it.schema.table)
+        {
+            if !is_write {
+                access.record_table_read(table);
+            } else if table == tree {
+                access
+                    .lock_written_table(table)
+                    .map_err(report_access_error)?;
+            }
+        }
         if access.is_buffered() && tree != SCHEMA_TREE && (is_write || access.must_merge_tree(tree))
         {
             let schema = hook.get_tree_schema(tree).map_err(report_access_error)?;
@@ -183,10 +196,10 @@ unsafe extern "C" fn tenure_seek_fields(
 extern "C" fn tenure_set_filter_fields(
     state: &mut CursorState<'_>,
     fields: u64,
-    is_unvalidated: c_int,
+    purpose: ScanPurpose,
 ) {
     let filter = &mut state.cursor.filter;
-    (filter.rows.fields, filter.is_unvalidated) = (FieldSet(fields), is_unvalidated != 0);
+    (filter.rows.fields, filter.purpose) = (FieldSet(fields), purpose);
 }
 
 /// A negative `field_index` is the rowid. Returns zero if the statement needs no conditions.
@@ -282,12 +295,17 @@ unsafe extern "C" fn tenure_check_new_entry(
     index_record: *const u8,
 ) -> c_int {
     check_page_entry(hook, root, LockMode::Write, |schema| {
-        if index_record.is_null() {
-            return Ok(Some(Key::from_rowid(number)));
+        let key = if index_record.is_null() {
+            Some(Key::from_rowid(number))
+        } else {
+            let record = unsafe { borrow_bytes(index_record, number as usize) };
+            let key = schema.encode_key(record, &mut Vec::new());
+            key.and_then(|key| schema.find_lock_key(&key, record))
+        };
+        if let Some(key) = key.as_ref().filter(|_| schema.id == schema.table) {
+            hook.with_access(|access| access.record_page_row(schema.id, key));
         }
-        let record = unsafe { borrow_bytes(index_record, number as usize) };
-        let key = schema.encode_key(record, &mut Vec::new());
-        Ok(key.and_then(|key| schema.find_lock_key(&key, record)))
+        Ok(key)
     })
 }
 

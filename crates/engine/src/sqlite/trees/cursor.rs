@@ -8,8 +8,8 @@ use bytes::Bytes;
 use rusqlite::ffi::{SQLITE_CORRUPT, SQLITE_LOCKED};
 use tenure_protocol::SqlError;
 use tenure_transaction::{
-    Direction, FieldSet, Key, KeyRange, KeyValue, MergingCursor, Position, RecordFields, Removal,
-    RowWrite, Scan, TreeId, TreeSchema, TreeWrites,
+    Direction, FieldSet, Key, KeyRange, KeyValue, MergingCursor, Position, Read, RecordFields,
+    Removal, RowWrite, Scan, TreeId, TreeSchema, TreeWrites,
 };
 
 use super::filter::CursorFilter;
@@ -195,6 +195,9 @@ impl TreeCursor {
         parent_table: Option<&TreeSchema>,
     ) -> CodeResult<()> {
         if let Some(table) = parent_table.filter(|_| self.merged.has_entry()) {
+            let mut read = Read::new(self.stored.schema.id, KeyRange::with_prefix(key));
+            read.filter.fields = FieldSet::NONE;
+            access.record_check_read(read);
             return self.lock_row(access, table, KeyLookup::ForeignKeyParent);
         }
         self.filter

@@ -22,21 +22,36 @@ pub enum FilterHint {
     AtLeast,
 }
 
+/// Mirrors the C enum.
+#[repr(C)]
+#[derive(Clone, Copy, Default)]
+#[expect(dead_code, reason = "SQLite constructs the variants")]
+pub enum ScanPurpose {
+    #[default]
+    Ordinary,
+    /// Its result is incomplete on purpose.
+    SkipLocked,
+    /// It searches the children of a removed parent, whose lock excludes new ones.
+    ChildSearch,
+}
+
 #[derive(Default)]
 pub struct CursorFilter {
     pub rows: RowFilter,
-    /// The cursor serves `SKIP LOCKED`, whose result is incomplete on purpose.
-    pub is_unvalidated: bool,
+    pub purpose: ScanPurpose,
 }
 
 impl CursorFilter {
     pub fn record_read(&self, access: &dyn TreeAccess, tree: TreeId, range: KeyRange) {
-        if !self.is_unvalidated {
-            access.record_read(Read {
-                tree,
-                range,
-                filter: self.rows.clone(),
-            });
+        let read = Read {
+            tree,
+            range,
+            filter: self.rows.clone(),
+        };
+        match self.purpose {
+            ScanPurpose::Ordinary => access.record_read(read),
+            ScanPurpose::SkipLocked => {}
+            ScanPurpose::ChildSearch => access.record_check_read(read),
         }
     }
 

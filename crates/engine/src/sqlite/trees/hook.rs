@@ -189,6 +189,13 @@ impl Handle {
         function()
     }
 
+    /// Returns the table of the index `tree`, or else `tree`, if the loaded schema has it.
+    pub fn find_table_of_tree(&self, tree: TreeId) -> Option<TreeId> {
+        self.get_tree_hook()
+            .with_tree(tree, |it| it.schema.table)
+            .ok()
+    }
+
     /// Returns the tree of the ordinary table `name` in the loaded schema of the main database.
     pub fn find_table_tree(&self, name: &str) -> Option<TreeId> {
         self.get_tree_hook().find_table_tree(name)

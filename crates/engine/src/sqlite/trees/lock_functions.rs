@@ -16,7 +16,7 @@ use tenure_transaction::{Key, KeyValue, RecordFields, RowLocation, TreeSchema, e
 
 use super::earlier_parts::find_earlier_change;
 use super::hook::TreeHook;
-use crate::clause_state::ClauseState;
+use crate::clause_state::{ClauseState, LockedRow};
 use crate::coroutine::with_current_task;
 use crate::sqlite::allocator::load_arguments;
 use crate::sqlite::functions::{convert_result, convert_value, encode_error};
@@ -65,7 +65,12 @@ pub unsafe fn register_lock_functions(
     );
     connection.create_scalar_function(LOCK_ROWS_FUNCTION, -1, flags, move |context| {
         load_arguments(context)?;
-        decide_row(hook.get_hook(), context.get::<u32>(0)? as usize, context).map_err(encode_error)
+        let (hook, clause_index) = (hook.get_hook(), context.get::<u32>(0)? as usize);
+        let is_passed = decide_row(hook, clause_index, context).map_err(encode_error)?;
+        if is_passed {
+            record_locked_rows(hook, clause_index, context).map_err(encode_error)?;
+        }
+        Ok(is_passed)
     })?;
     connection.create_scalar_function(EARLIER_CHANGE_FUNCTION, -1, flags, move |context| {
         load_arguments(context)?;
@@ -126,6 +131,43 @@ fn decide_row(
         }
     };
     Ok(outcome != ClauseOutcome::Skipped)
+}
+
+/// Extends [`ClauseState::locked_rows`], also for a decision of an earlier run.
+fn record_locked_rows(
+    hook: &TreeHook,
+    clause_index: usize,
+    context: &Context<'_>,
+) -> Result<(), SqlError> {
+    let Some(Some((clauses, is_rechecked))) = with_clause_state(|state| {
+        (state.locked_rows.is_some() && clause_index < state.clauses.len())
+            .then(|| (state.clauses.clone(), state.get_recheck_values().is_some()))
+    }) else {
+        return Ok(());
+    };
+    let mut arguments = (1..context.len()).map(|index| context.get_raw(index));
+    for table in &clauses[clause_index].tables {
+        let values = Vec::from_iter(arguments.by_ref().take(table.key_count));
+        if let Some(lock) = table.lock.filter(|_| !values.contains(&ValueRef::Null))
+            && let Some(tree) = hook.find_table_tree(&table.name)
+        {
+            let schema = hook.get_tree_schema(tree)?;
+            let mut key = encode_key(&schema, &values);
+            if is_rechecked
+                && let Some(RowLocation::Moved { key: new_key, .. }) =
+                    hook.with_access(|it| it.locate_row(&schema, &key))
+            {
+                key = new_key;
+            }
+            let row = LockedRow {
+                table: tree,
+                key,
+                lock,
+            };
+            with_clause_state(|state| state.locked_rows.get_or_insert_default().push(row));
+        }
+    }
+    Ok(())
 }
 
 fn lock_rows(

@@ -57,6 +57,13 @@ impl KeyLookup {
     }
 }
 
+/// How many rows [`TreeAccess::record_page_removal`] and [`TreeAccess::record_page_row`] have kept.
+#[derive(Clone, Copy, Default)]
+pub struct PageLogPosition {
+    pub removal_count: usize,
+    pub row_count: usize,
+}
+
 /// What a running statement tells its transaction. An error ends the statement.
 pub trait TreeAccess {
     /// Returns false if the statement writes pages.
@@ -76,13 +83,12 @@ pub trait TreeAccess {
         false
     }
 
-    /// Counts the rows that [`Self::record_page_removal`] has kept.
-    fn count_page_removals(&self) -> usize {
-        0
+    fn get_page_log_position(&self) -> PageLogPosition {
+        PageLogPosition::default()
     }
 
-    /// Follows the rollback of the later removals.
-    fn truncate_page_removals(&self, _row_count: usize) {}
+    /// Follows the rollback of the page writes after `position`.
+    fn truncate_page_logs(&self, _position: PageLogPosition) {}
 
     /// Returns whether `error` may be due to a row that has changed since the snapshot. It must then end the attempt.
     fn must_repeat_at_head(&self, _error: &SqlError) -> bool {
@@ -97,6 +103,22 @@ pub trait TreeAccess {
     fn records_reads(&self) -> bool;
 
     fn record_read(&self, read: Read);
+
+    /// Reports a read of a foreign key's check, for which a lock of the statement stands.
+    fn record_check_read(&self, _read: Read) {}
+
+    /// Returns whether the statement needs [`Self::record_table_read`].
+    fn records_tables(&self) -> bool {
+        false
+    }
+
+    /// Precedes each read cursor on `table` or one of its indexes.
+    fn record_table_read(&self, _table: TreeId) {}
+
+    /// Precedes each write cursor on `table`, whether or not that finds a row.
+    fn lock_written_table(&self, _table: TreeId) -> Result<(), SqlError> {
+        Ok(())
+    }
 
     /// Follows a lookup that has found the entry whose lock key is `key`.
     fn lock_found_key(
@@ -138,6 +160,9 @@ pub trait TreeAccess {
 
     /// Follows [`Self::check_page_entry`] for a row that the statement deletes or moves.
     fn record_page_removal(&self, _row: RemovedRow) {}
+
+    /// Follows [`Self::check_page_entry`] for a row that the statement inserts or overwrites.
+    fn record_page_row(&self, _table: TreeId, _key: &Key) {}
 
     /// Reports a key that a buffered statement would lock in `mode`.
     fn check_page_entry(

@@ -1,0 +1,274 @@
+//! Each row of a locking cursor is locked and current at its fetch, also if it was produced earlier.
+
+use std::pin::pin;
+
+use tenure_protocol::IsolationLevel;
+
+use crate::cursor_snapshots::{create_opening, declare_cursor};
+use crate::locking_cursors::{fetch_rows, run_step};
+use crate::moves::hand_off;
+use crate::support::*;
+
+const TABLES: [&str; 2] = [
+    "job(id int PRIMARY KEY, state int)",
+    "job(id int PRIMARY KEY, state int) WITHOUT ROWID",
+];
+const QUERY: &str = "SELECT id FROM job ORDER BY id FOR UPDATE";
+const SUBQUERY: &str = "SELECT * FROM (SELECT id FROM job ORDER BY id FOR UPDATE) AS locked";
+const LIST_FREE_JOBS: &str = "SELECT id FROM job ORDER BY id FOR UPDATE SKIP LOCKED";
+const TEMP_TABLE: &str = "CREATE TEMP TABLE scratch(x int)";
+const SCHEMA_CHANGE: &str = "CREATE TABLE extra(x int)";
+const NO_EFFECT: &str = "SELECT 1";
+
+async fn create_fixture(table: &str) -> Fixture {
+    Fixture::create(&format!(
+        "CREATE TABLE {table};; INSERT INTO job SELECT i, 0 FROM generate_series(1, 5) AS i;; CREATE TABLE note(x int);;
+        CREATE FUNCTION claim_job(int) RETURNS int LANGUAGE sql AS 'UPDATE job SET state = 1 WHERE id = $1 RETURNING id';;
+        CREATE FUNCTION get_state(int) RETURNS int LANGUAGE sql AS 'SELECT state FROM job WHERE id = $1'"
+    ))
+    .await
+}
+
+/// Runs `prefix` in a `READ COMMITTED` transaction, and fetches the first row of `sql`.
+async fn start_cursor(client: &mut Client, prefix: &str, sql: &str, is_declared: bool) {
+    client.state.isolation.database = IsolationLevel::ReadCommitted;
+    client
+        .query(&match prefix {
+            TEMP_TABLE => format!("{prefix};; BEGIN"),
+            _ => format!("BEGIN;; {prefix}"),
+        })
+        .await;
+    if is_declared {
+        declare_cursor(client, 1, sql).await.unwrap();
+    }
+    assert_eq!(run_step(client, create_opening(1, sql, 1)).await, "1");
+}
+
+#[tokio::test]
+async fn fetch_omits_exactly_the_rows_that_its_transaction_has_written() {
+    let writes = [
+        ("DELETE FROM job WHERE id = 2;; UPDATE job SET state = 1 WHERE id = 4", "3 5"),
+        ("UPDATE job SET id = 9 WHERE id = 3", "2 4 5"),
+        ("DELETE FROM job WHERE id = 2;; INSERT INTO job VALUES (2, 0), (6, 0)", "3 4 5"),
+        ("SELECT claim_job(5)", "2 3 4"),
+        ("INSERT INTO job VALUES (2, 0) ON CONFLICT (id) DO UPDATE SET state = 1 WHERE false", "2 3 4 5"),
+        (
+            "SELECT claim_job(2);; SAVEPOINT s;; DELETE FROM job WHERE id < 4;; ROLLBACK TO s",
+            "3 4 5",
+        ),
+        (
+            "DO $$ BEGIN DELETE FROM job WHERE id = 2;
+                BEGIN UPDATE job SET state = 1; RAISE 'undo'; EXCEPTION WHEN raise_exception THEN END; END $$",
+            "3 4 5",
+        ),
+    ];
+    let modes = [
+        (NO_EFFECT, NO_EFFECT),
+        (TEMP_TABLE, NO_EFFECT),
+        (SCHEMA_CHANGE, NO_EFFECT),
+        (NO_EFFECT, SCHEMA_CHANGE),
+        (TEMP_TABLE, SCHEMA_CHANGE),
+    ];
+    for table in TABLES {
+        for (write, expected) in writes {
+            for (index, (prefix, infix)) in modes.into_iter().enumerate() {
+                let [mut client] = create_fixture(table).await.connect();
+                start_cursor(&mut client, prefix, QUERY, index % 2 == 0).await;
+                client.query(&format!("{infix};; {write}")).await;
+                let rows = [
+                    fetch_rows(&mut client, 1).await,
+                    fetch_rows(&mut client, 9).await,
+                ];
+                assert_eq!(
+                    rows.join(" "),
+                    expected,
+                    "{table}; {prefix}; {infix}; {write}"
+                );
+            }
+        }
+    }
+}
+
+#[tokio::test]
+async fn loop_that_writes_each_fetched_row_gets_all_rows() {
+    for sql in [
+        QUERY,
+        SUBQUERY,
+        "SELECT id FROM job ORDER BY id LIMIT 9 FOR UPDATE",
+    ] {
+        for prefix in [NO_EFFECT, TEMP_TABLE, SCHEMA_CHANGE] {
+            let [mut client] = create_fixture(TABLES[0]).await.connect();
+            start_cursor(&mut client, prefix, sql, true).await;
+            for id in 1..5 {
+                client
+                    .query(&format!("DELETE FROM job WHERE id = {id}"))
+                    .await;
+                assert_eq!(
+                    fetch_rows(&mut client, 1).await,
+                    (id + 1).to_string(),
+                    "{prefix}; {sql}"
+                );
+            }
+        }
+    }
+}
+
+#[tokio::test]
+async fn fetch_fails_if_an_omitted_row_could_change_the_others() {
+    for (prefix, sql, write) in [
+        (NO_EFFECT, SUBQUERY, "DELETE FROM job WHERE id = 2"),
+        (
+            TEMP_TABLE,
+            "SELECT id FROM job ORDER BY id LIMIT 2 FOR UPDATE",
+            "DELETE FROM job WHERE id = 2",
+        ),
+    ] {
+        for is_declared in [false, true] {
+            let [mut client] = create_fixture(TABLES[0]).await.connect();
+            start_cursor(&mut client, prefix, sql, is_declared).await;
+            client.query(write).await;
+            assert_eq!(fetch_rows(&mut client, 1).await, "0A000", "{sql}");
+        }
+    }
+}
+
+#[tokio::test]
+async fn fetch_returns_no_row_of_an_emptied_table() {
+    for write in [
+        "DELETE FROM job",
+        "TRUNCATE job",
+        "ALTER TABLE job ALTER state TYPE text USING 'x'",
+    ] {
+        let [mut client] = create_fixture(TABLES[0]).await.connect();
+        start_cursor(&mut client, NO_EFFECT, QUERY, true).await;
+        client.query(&format!("{SCHEMA_CHANGE};; {write}")).await;
+        let rows = fetch_rows(&mut client, 1).await;
+        assert!(["", "0A000"].contains(&&*rows), "{write}: {rows}");
+    }
+}
+
+/// Returns a session whose cursor has produced its rows from the second on, and has lost their locks.
+async fn release_produced_rows(fixture: &Fixture, sql: &str) -> [Client; 2] {
+    let [mut client, other] = fixture.connect();
+    if sql == SUBQUERY {
+        client.state.isolation.database = IsolationLevel::ReadCommitted;
+        client.query("BEGIN").await;
+        declare_cursor(&mut client, 1, sql).await.unwrap();
+        client.query("SAVEPOINT s").await;
+        assert_eq!(run_step(&mut client, create_opening(1, sql, 1)).await, "1");
+    } else {
+        start_cursor(&mut client, TEMP_TABLE, sql, true).await;
+        client
+            .query("SAVEPOINT s;; INSERT INTO note VALUES (1)")
+            .await;
+    }
+    client.query("ROLLBACK TO s").await;
+    [client, other]
+}
+
+#[tokio::test]
+async fn fetch_locks_a_row_again_after_a_rollback_to_a_savepoint() {
+    for sql in [QUERY, SUBQUERY] {
+        let fixture = create_fixture(TABLES[0]).await;
+        let [mut client, mut other] = release_produced_rows(&fixture, sql).await;
+        assert_eq!(fetch_rows(&mut client, 1).await, "2");
+        assert!(
+            other
+                .query(LIST_FREE_JOBS)
+                .await
+                .ends_with(&["3", "4", "5"].map(String::from))
+        );
+        assert!(
+            other
+                .query("SELECT 1 FROM job WHERE id = 2 FOR UPDATE SKIP LOCKED")
+                .await
+                .is_empty()
+        );
+        for (id, end, expected) in [(3, "ROLLBACK", "3"), (4, "COMMIT", "40001")] {
+            other
+                .query(&format!("BEGIN;; SELECT claim_job({id})"))
+                .await;
+            let mut fetch = pin!(fetch_rows(&mut client, 1));
+            assert_blocked(fetch.as_mut()).await;
+            other.query(end).await;
+            assert_eq!(fetch.await, expected, "{sql}");
+        }
+    }
+}
+
+#[tokio::test]
+async fn repeated_lock_follows_the_wait_policy() {
+    for (policy, expected) in [("SKIP LOCKED", "3 4 5"), ("NOWAIT", "55P03")] {
+        let fixture = create_fixture(TABLES[0]).await;
+        let [mut client, mut other] =
+            release_produced_rows(&fixture, &format!("{QUERY} {policy}")).await;
+        other.query("BEGIN;; SELECT claim_job(2)").await;
+        assert_eq!(fetch_rows(&mut client, 9).await, expected);
+    }
+}
+
+#[tokio::test]
+async fn handoff_waits_for_the_fetch_of_produced_rows() {
+    let fixture = create_fixture(TABLES[0]).await;
+    let [mut client, mut other] = release_produced_rows(&fixture, SUBQUERY).await;
+    assert_eq!(fixture.database.list_blockers().len(), 1);
+    assert_eq!(fetch_rows(&mut client, 4).await, "2 3 4 5");
+    hand_off(&fixture, [&mut client, &mut other]);
+    assert_eq!(other.query(LIST_FREE_JOBS).await, ["1"]);
+}
+
+#[tokio::test]
+async fn fetch_fails_only_if_a_rollback_has_undone_the_writes_of_its_functions() {
+    for (function, before, after, expected) in [
+        ("claim_job(id)", "SAVEPOINT a", "ROLLBACK TO a", "0A000"),
+        (
+            "claim_job(id)",
+            "SAVEPOINT a;; SAVEPOINT b",
+            "RELEASE b;; ROLLBACK TO a",
+            "0A000",
+        ),
+        (
+            "claim_job(id)",
+            "SAVEPOINT a",
+            "RELEASE a;; SAVEPOINT b;; ROLLBACK TO b",
+            "2",
+        ),
+        (
+            "claim_job(id)",
+            "SAVEPOINT a",
+            "SAVEPOINT b;; ROLLBACK TO b",
+            "2",
+        ),
+        ("id + get_state(id)", "SAVEPOINT a", "ROLLBACK TO a", "2"),
+    ] {
+        let [mut client] = create_fixture(TABLES[0]).await.connect();
+        start_cursor(
+            &mut client,
+            before,
+            &format!("SELECT {function} FROM job ORDER BY id"),
+            false,
+        )
+        .await;
+        client.query(after).await;
+        assert_eq!(
+            fetch_rows(&mut client, 1).await,
+            expected,
+            "{function}; {after}"
+        );
+    }
+}
+
+#[tokio::test]
+#[should_panic(expected = "5 jobs are claimed")]
+async fn known_issue_cursor_calls_a_function_only_for_fetched_rows() {
+    let [mut client] = create_fixture(TABLES[0]).await.connect();
+    start_cursor(
+        &mut client,
+        NO_EFFECT,
+        "SELECT claim_job(id) FROM job ORDER BY id",
+        false,
+    )
+    .await;
+    let count = client.query("SELECT sum(state) FROM job").await.remove(0);
+    assert_eq!(count, "1", "{count} jobs are claimed");
+}

@@ -1,0 +1,134 @@
+//! `LOCK TABLE` and schema changes beside statements that lock no row.
+
+use tenure_protocol::{IsolationLevel, SqlState};
+
+use crate::moves::hand_off;
+use crate::support::*;
+
+const SCHEMA: &str = "CREATE TABLE item(id int PRIMARY KEY, price int);; CREATE INDEX ON item(price);;
+    INSERT INTO item VALUES (1, 10);; CREATE TABLE note(x int);;
+    CREATE FUNCTION remove_item() RETURNS int LANGUAGE sql AS 'DELETE FROM item WHERE id = 2 RETURNING id';;
+    CREATE FUNCTION lock_item() RETURNS int LANGUAGE sql AS 'SELECT id FROM item WHERE id = 2 FOR SHARE';;
+    CREATE FUNCTION get_price() RETURNS int STABLE LANGUAGE sql AS 'SELECT price FROM item'";
+/// Each returns 2 if the table has that row.
+const STATEMENTS: [&str; 8] = [
+    "UPDATE item SET price = 0 WHERE id = 2 RETURNING id",
+    "UPDATE item SET id = id WHERE price > 10 RETURNING id",
+    "DELETE FROM item WHERE price = 20 RETURNING id",
+    "WITH removed AS (DELETE FROM item WHERE id = 2 RETURNING id) SELECT id FROM removed",
+    "SELECT id FROM item WHERE id = 2 FOR UPDATE",
+    "SELECT id FROM item WHERE id = 2 FOR KEY SHARE SKIP LOCKED",
+    "SELECT remove_item()",
+    "SELECT lock_item()",
+];
+const EXCLUSIVE_CHANGES: [&str; 4] = [
+    "BEGIN;; LOCK TABLE item;; UPDATE item SET price = price * 100;; COMMIT",
+    "BEGIN;; LOCK TABLE item;; CREATE TABLE extra(x int);; UPDATE item SET price = price * 100;; COMMIT",
+    "ALTER TABLE item ALTER price TYPE bigint USING price * 100",
+    "ALTER TABLE item ALTER price TYPE int USING price * 100",
+];
+
+#[tokio::test(start_paused = true)]
+async fn statement_waits_for_a_table_lock_before_it_searches_rows() {
+    for sql in STATEMENTS {
+        let script = format!(
+            "a: BEGIN;; LOCK TABLE item IN EXCLUSIVE MODE;; INSERT INTO item VALUES (2, 20)
+            b: {sql} -> waits
+            a: COMMIT
+            b: -> 2"
+        );
+        run_schedule(SCHEMA, &script).await;
+    }
+}
+
+#[tokio::test]
+async fn statement_that_finds_no_row_keeps_its_table_locked() {
+    for sql in STATEMENTS {
+        let [mut client, mut other] = Fixture::create(SCHEMA).await.connect();
+        client.query(&format!("BEGIN;; {sql}")).await;
+        let lock = "BEGIN;; LOCK TABLE item IN EXCLUSIVE MODE NOWAIT";
+        other.expect_error(lock, SqlState::LOCK_NOT_AVAILABLE).await;
+    }
+}
+
+async fn start_reader(fixture: &Fixture, read: &str) -> [Client; 2] {
+    let [mut reader, other] = fixture.connect();
+    reader.state.isolation.database = IsolationLevel::ReadCommitted;
+    reader.query(&format!("BEGIN;; {read}")).await;
+    [reader, other]
+}
+
+#[tokio::test]
+async fn reader_cannot_overwrite_an_exclusive_change() {
+    for read in [
+        "SELECT * FROM item",
+        "SELECT max(price) FROM item",
+        "SELECT get_price()",
+    ] {
+        for change in EXCLUSIVE_CHANGES {
+            let [mut reader, mut other] = start_reader(&Fixture::create(SCHEMA).await, read).await;
+            other.query(change).await;
+            let result = reader.try_query("UPDATE item SET price = 11").await;
+            assert_eq!(
+                result.map_err(|it| it.state),
+                Err(SqlState::SERIALIZATION_FAILURE),
+                "{read}; {change}"
+            );
+        }
+    }
+}
+
+#[tokio::test]
+async fn reader_writes_beside_a_change_that_it_cannot_overwrite() {
+    let (read, write) = ("SELECT * FROM item", "UPDATE item SET price = 11");
+    let mut cases = vec![
+        (read, "UPDATE item SET price = 0", write),
+        (
+            read,
+            "BEGIN;; LOCK TABLE item IN EXCLUSIVE MODE;; UPDATE item SET price = 0;; COMMIT",
+            write,
+        ),
+        (
+            read,
+            "BEGIN;; LOCK TABLE item;; INSERT INTO item VALUES (2, 20);; COMMIT",
+            write,
+        ),
+        (
+            read,
+            "BEGIN;; CREATE TABLE extra(x int);; UPDATE item SET price = 0;; COMMIT",
+            write,
+        ),
+        (read, "ALTER TABLE item ADD name text", write),
+        (
+            read,
+            "ALTER TABLE item ADD size int NOT NULL DEFAULT 0",
+            write,
+        ),
+        (read, "CREATE INDEX ON item(price, id)", write),
+    ];
+    for change in EXCLUSIVE_CHANGES {
+        cases.push((
+            "SELECT * FROM note",
+            change,
+            "SELECT * FROM item;; UPDATE item SET price = 11",
+        ));
+        cases.push((read, change, "INSERT INTO note VALUES (1)"));
+    }
+    for (read, change, write) in cases {
+        let [mut reader, mut other] = start_reader(&Fixture::create(SCHEMA).await, read).await;
+        other.query(change).await;
+        let result = reader.try_query(&format!("{write};; COMMIT")).await;
+        assert!(result.is_ok(), "{read}; {change}; {write}: {result:?}");
+    }
+}
+
+#[tokio::test]
+#[should_panic(expected = "the write has succeeded")]
+async fn known_issue_moved_reader_cannot_overwrite_an_exclusive_change() {
+    let fixture = Fixture::create(SCHEMA).await;
+    let [mut reader, mut other] = start_reader(&fixture, "SELECT * FROM item").await;
+    hand_off(&fixture, [&mut reader, &mut other]);
+    other.query(EXCLUSIVE_CHANGES[0]).await;
+    let result = reader.try_query("UPDATE item SET price = 11").await;
+    assert!(result.is_err(), "the write has succeeded");
+}

@@ -1,0 +1,82 @@
+//! A serializable transaction validates what a foreign key's check has shown, once no lock stands for that.
+
+use tenure_protocol::{ConcurrencyControl, SqlState};
+
+use crate::moves::hand_off;
+use crate::support::*;
+
+const PARENTS: [&str; 3] = [
+    "parent(id int PRIMARY KEY, name text)",
+    "parent(id int PRIMARY KEY, name text) WITHOUT ROWID",
+    "parent(id int UNIQUE, name text)",
+];
+const INSERT_CHILD: &str = "INSERT INTO child VALUES (1)";
+const DELETE_PARENT: &str = "DELETE FROM parent WHERE id = 1";
+const CHANGE_KEY: &str = "UPDATE parent SET id = 2 WHERE id = 1";
+
+/// Returns whether a transaction commits that has run `trial`, if another one has since committed `write`.
+async fn can_commit_after(parent: &str, trial: &str, write: &str, has_handoff: bool) -> bool {
+    let fixture = Fixture::create(&format!(
+        "CREATE TABLE {parent};; CREATE TABLE child(parent_id int REFERENCES parent(id));;
+        CREATE TABLE note(x int);; INSERT INTO parent VALUES (1, 'a'), (5, 'b')"
+    ))
+    .await;
+    (fixture.database).set_concurrency_control(ConcurrencyControl::Optimistic);
+    let [mut client, mut other] = fixture.connect();
+    let (trial, end) = trial.rsplit_once(";;").unwrap();
+    client
+        .query(&format!("BEGIN;; SAVEPOINT a;; {trial}"))
+        .await;
+    if has_handoff {
+        hand_off(&fixture, [&mut client, &mut other]);
+    }
+    client.query(end).await;
+    other.query(write).await;
+    let result = client
+        .try_query("INSERT INTO note VALUES (1);; COMMIT")
+        .await;
+    (result.map_err(|error| assert_eq!(error.state, SqlState::SERIALIZATION_FAILURE))).is_ok()
+}
+
+#[tokio::test]
+async fn undone_check_conflicts_with_a_write_that_changes_its_outcome() {
+    for parent in PARENTS {
+        for (trial, write) in [
+            (INSERT_CHILD, DELETE_PARENT),
+            (INSERT_CHILD, CHANGE_KEY),
+            (DELETE_PARENT, INSERT_CHILD),
+            (CHANGE_KEY, INSERT_CHILD),
+        ] {
+            for has_handoff in [false, true] {
+                let trial = format!("SAVEPOINT b;; {trial};; RELEASE b;; ROLLBACK TO a");
+                let has_committed = can_commit_after(parent, &trial, write, has_handoff).await;
+                assert!(!has_committed, "{parent}; {trial}; {write}; {has_handoff}");
+            }
+        }
+    }
+}
+
+#[tokio::test]
+async fn check_conflicts_with_no_other_write() {
+    for parent in PARENTS {
+        for (trial, write) in [
+            (
+                format!("{INSERT_CHILD};; ROLLBACK TO a"),
+                "UPDATE parent SET name = 'c'",
+            ),
+            (
+                format!("{DELETE_PARENT};; RELEASE a"),
+                "INSERT INTO child VALUES (5)",
+            ),
+            (
+                format!("{DELETE_PARENT};; SAVEPOINT b;; ROLLBACK TO b"),
+                "INSERT INTO child VALUES (5)",
+            ),
+        ] {
+            assert!(
+                can_commit_after(parent, &trial, write, false).await,
+                "{parent}; {trial}; {write}"
+            );
+        }
+    }
+}
