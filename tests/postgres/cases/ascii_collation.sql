@@ -29,3 +29,13 @@ SELECT word SIMILAR TO '[[:alpha:]]%' FROM words;
 SELECT word ~* ANY (ARRAY['Ö']) FROM words;
 -- refused
 SELECT initcap(word) FROM words;
+
+-- A view keeps the collation of its own table, although another schema has a table with that name.
+CREATE SCHEMA other;
+CREATE TABLE other.words (word text);
+CREATE TABLE words (word text COLLATE "C");
+INSERT INTO other.words VALUES ('öl');
+SET search_path = other;
+CREATE VIEW titles AS SELECT initcap(w.word) FROM words w;
+RESET search_path;
+TABLE other.titles;

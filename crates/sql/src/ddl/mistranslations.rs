@@ -7,7 +7,9 @@ use tenure_protocol::SqlError;
 use super::trigger::translate_stored_source;
 use crate::compile::{compile_stored_query, compile_trigger_condition};
 use crate::errors::is_source_error;
+use crate::lexer::Lexer;
 use crate::procedural::trigger::TriggerStub;
+use crate::quoting::quote_name;
 use crate::resolve::RoutineScope;
 use crate::schema::definition::{TriggerDefinition, ViewDefinition};
 use crate::schema::{Namespace, ObjectKind, Schema, StoredObject};
@@ -78,7 +80,14 @@ fn translate_again(
             Namespace::Temp => schema,
         };
         let query = compile_stored_query(source, Some(object.namespace), schema)?;
-        Ok(Some([view.query.sql, query.sql]))
+        // Under another `search_path`, the source can name other relations.
+        let tokens = Vec::from_iter(Lexer::for_stored(&view.query.sql));
+        let has_same_relations = query.relations.iter().all(|relation| {
+            let name = quote_name(&relation.name);
+            (tokens.array_windows())
+                .any(|[first, second]| first.text == name && second.text == "AS")
+        });
+        Ok(has_same_relations.then_some([view.query.sql, query.sql]))
     } else if let Some(stub) = TriggerStub::parse_stored(object) {
         let table = schema.find_sqlite_relation(&object.table_name)?;
         let Some(((source, stored_sql), table)) = stub.trigger.condition.zip(table) else {

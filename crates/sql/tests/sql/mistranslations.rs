@@ -68,3 +68,18 @@ END"#
     database.run_script(&script).unwrap();
     assert!(is_usable(&database, "g"));
 }
+
+#[test]
+#[should_panic(expected = "the view has the alias as its key")]
+fn known_issue_earlier_view_with_column_aliases_is_refused() {
+    let database = Database::new(SCHEMA);
+    let record = r#"pg_record_to_json('["a"]', pg_to_json(CAST("l".column1 AS TEXT), 23))"#;
+    let definition = format!(
+        r#"CREATE VIEW "v" /*tenure {{"revision":1,"types":["json"]}}*/ ("value") AS /*tenure {{"source":"SELECT to_json(l) AS value FROM log l (a)"}}*/ SELECT iif({record} IS NULL, NULL, pg_to_json(pg_cast({record}, 114, 25, -1, 0), 114)) AS "value" FROM (SELECT "log"."id" AS column1 FROM "log" AS "log") AS "l""#
+    );
+    database.connection.execute_batch(&definition).unwrap();
+    assert!(
+        !is_usable(&database, "v"),
+        "the view has the alias as its key"
+    );
+}
