@@ -7,6 +7,7 @@ use std::cell::Cell;
 
 use futures::future::join_all;
 use futures::{StreamExt, pin_mut};
+use serde_json::Value;
 use tokio_postgres::{Client, Error};
 
 use crate::support::{TestCluster, get_sqlstate, read_peak_memory_mib, wait_until};
@@ -278,6 +279,43 @@ async fn clients_that_stop_reading_stay_within_the_limit() {
     let rows = scenario.neighbour.session.query(neighbour_rows, &[]).await;
     assert_eq!(rows.unwrap().len(), 5000);
     drop(stalled_clients);
+    scenario.check_recovery().await;
+}
+
+/// Each request has the largest size, or its result does. Parsing or escaping would multiply it.
+#[tokio::test]
+async fn http_requests_and_results_stay_within_the_limit() {
+    let mut scenario = Scenario::start().await;
+    let client = reqwest::Client::builder().no_proxy().build().unwrap();
+    let url = format!("{}/sql", scenario.cluster.manifest.http_urls[0]);
+    let format_query = |count| {
+        format!(
+            r#"{{"query":"SELECT 1","params":[{}1]}}"#,
+            "1,".repeat(count)
+        )
+    };
+    let format_batch =
+        |query: &str, count| format!(r#"{{"queries":[{}]}}"#, vec![query; count].join(","));
+    let controls = "repeat(chr(1), 30000000)";
+    for (body, expected_state) in [
+        (format_query(16_000_000), "08P01"),
+        (format_batch(&format_query(30_000), 500), "08P01"),
+        (format_batch(r#"{"query":""}"#, 2_000_000), "54000"),
+        (format!(r#"{{"query":"SELECT {controls}"}}"#), "54000"),
+    ] {
+        let send_request = async |_| {
+            let request = client.post(&url).body(body.clone());
+            let request = request.header("Neon-Connection-String", &scenario.tenant.database.uri);
+            let response: Value = request.send().await.unwrap().json().await.unwrap();
+            // The gateway may already have sent the query, which then has an unknown outcome.
+            let states = [expected_state, "53200", "08007"];
+            assert!(
+                states.iter().any(|it| response["code"] == *it),
+                "{response}"
+            );
+        };
+        join_all((0..4).map(send_request)).await;
+    }
     scenario.check_recovery().await;
 }
 

@@ -26,6 +26,23 @@ async fn fetch_from_node(cluster: &TestCluster, id: &str, path: &str) -> Option<
 }
 
 #[tokio::test]
+async fn raised_codes_share_one_series_of_errors() {
+    let cluster = TestCluster::start(&[]).await;
+    let database = cluster.create_database("shop", json!({})).await;
+    let client = cluster.connect(&database).await;
+    for index in 0..20 {
+        let sql = format!("DO $$ BEGIN RAISE SQLSTATE 'U{index:04}'; END $$");
+        client.batch_execute(&sql).await.unwrap_err();
+    }
+    let (_, metrics) = (fetch_from_node(&cluster, "gateway-1", "/metrics").await).unwrap();
+    let is_series = |line: &&str| line.starts_with("tenure_gateway_errors_total{");
+    assert_eq!(
+        Vec::from_iter(metrics.lines().filter(is_series)),
+        ["tenure_gateway_errors_total{sqlstate=\"P0001\"} 20"]
+    );
+}
+
+#[tokio::test]
 async fn every_role_reports_its_work_without_secrets_or_values() {
     let cluster = TestCluster::start(&[]).await;
     let database = cluster.create_database("shop", json!({})).await;

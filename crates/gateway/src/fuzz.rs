@@ -67,7 +67,7 @@ pub async fn read_http_request(connection_string: &[u8], body: &[u8]) -> bool {
         headers.insert("neon-connection-string", value);
     }
     let has_valid_login = parse_connection_string(&headers, false).is_ok();
-    match translate_body(&headers, body) {
+    match translate_body(&headers, body, &mut |_| Ok(())) {
         Ok((messages, _)) => read_messages(&messages).await && has_valid_login,
         Err(_) => false,
     }

@@ -15,6 +15,11 @@ macro_rules! define_sql_states {
     ($($name:ident = $code:literal,)*) => {
         impl SqlState {
             $(pub const $name: Self = Self(*$code);)*
+
+            /// Returns false for a code that only a routine's `RAISE` produces.
+            pub fn is_predefined(self) -> bool {
+                [$(Self::$name,)*].contains(&self)
+            }
         }
     };
 }

@@ -4,6 +4,7 @@
 //! protocol and shares no state with another. `request` turns its JSON into that session's input, and
 //! `results` turns the session's output into JSON.
 
+mod bounded_list;
 mod connection;
 mod passwords;
 pub(crate) mod request;

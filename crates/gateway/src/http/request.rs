@@ -14,17 +14,22 @@ use postgres_protocol::IsNull;
 use postgres_protocol::message::frontend::{self, BindError};
 use serde::Deserialize;
 use serde_json::value::RawValue;
-use tenure_protocol::SqlState;
+use tenure_protocol::{SqlError, SqlState};
 use tenure_sql::{Statement, classify_statement, split_statements};
 use tokio::time::timeout;
 use url::Url;
 
+use super::bounded_list::BoundedList;
 use crate::limits::{ALLOWANCE_SIZE, DatabaseLimits, MemoryCharge};
 use crate::startup::STARTUP_TIMEOUT;
 use crate::startup::negotiation::{MAX_PACKET_SIZE, StartupRequest, parse_options};
 use crate::wire::{Interrupt, MAX_MESSAGE_SIZE, Outcome};
 
 const MAX_QUERY_COUNT: usize = 10_000;
+/// A `Bind` message cannot count more.
+const MAX_PARAMETER_COUNT: usize = u16::MAX as usize;
+/// Bounds the size of a statement's messages without its text and its parameters.
+const STATEMENT_OVERHEAD: usize = 64;
 const DISCARD_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// The messages of one transaction, up to its `Sync`.
@@ -40,16 +45,23 @@ pub(super) struct Pipeline {
 struct Body<'a> {
     query: Option<String>,
     #[serde(borrow)]
-    params: Option<Vec<&'a RawValue>>,
-    queries: Option<Vec<Query<'a>>>,
+    params: Option<&'a RawValue>,
+    queries: Option<BoundedList<Query<'a>, MAX_QUERY_COUNT>>,
 }
 
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
 struct Query<'a> {
     query: String,
-    #[serde(default, borrow)]
-    params: Vec<&'a RawValue>,
+    #[serde(borrow)]
+    params: Option<&'a RawValue>,
+}
+
+/// Charges its messages before it writes them.
+struct MessageWriter<'a> {
+    messages: BytesMut,
+    /// Receives each new capacity of `messages`.
+    charge_capacity: &'a mut dyn FnMut(usize) -> Result<(), SqlError>,
 }
 
 /// Returns the login and its password.
@@ -106,7 +118,8 @@ pub(super) async fn read_pipeline(
     if json.len() > ALLOWANCE_SIZE {
         limits.wait_for_turn().await;
     }
-    let (messages, is_batch) = translate_body(headers, &json)?;
+    let mut charge_capacity = |size| charge.resize_beyond_allowance(json.capacity() + size);
+    let (messages, is_batch) = translate_body(headers, &json, &mut charge_capacity)?;
     charge.resize_beyond_allowance(messages.capacity())?;
     Ok(Pipeline {
         messages,
@@ -116,8 +129,15 @@ pub(super) async fn read_pipeline(
 }
 
 /// Returns [`Pipeline::messages`] and [`Pipeline::is_batch`].
-pub(crate) fn translate_body(headers: &HeaderMap, json: &[u8]) -> Outcome<(BytesMut, bool)> {
-    let mut messages = BytesMut::new();
+pub(crate) fn translate_body(
+    headers: &HeaderMap,
+    json: &[u8],
+    charge_capacity: &mut dyn FnMut(usize) -> Result<(), SqlError>,
+) -> Outcome<(BytesMut, bool)> {
+    let mut writer = MessageWriter {
+        messages: BytesMut::new(),
+        charge_capacity,
+    };
     let is_batch = match serde_json::from_slice(json).map_err(create_body_error)? {
         Body {
             query: Some(sql),
@@ -125,7 +145,7 @@ pub(crate) fn translate_body(headers: &HeaderMap, json: &[u8]) -> Outcome<(Bytes
             queries: None,
         } => {
             check_statement(&sql)?;
-            write_statement(&sql, &params.unwrap_or_default(), &mut messages)?;
+            write_statement(&sql, params, &mut writer)?;
             false
         }
         Body {
@@ -133,7 +153,7 @@ pub(crate) fn translate_body(headers: &HeaderMap, json: &[u8]) -> Outcome<(Bytes
             params: None,
             queries: Some(queries),
         } => {
-            write_batch(headers, &queries, &mut messages)?;
+            write_batch(headers, &queries, &mut writer)?;
             true
         }
         _ => {
@@ -142,8 +162,8 @@ pub(crate) fn translate_body(headers: &HeaderMap, json: &[u8]) -> Outcome<(Bytes
             ));
         }
     };
-    frontend::sync(&mut messages);
-    Ok((messages, is_batch))
+    frontend::sync(&mut writer.messages);
+    Ok((writer.messages, is_batch))
 }
 
 /// Closing a socket with unread input resets it, which could discard the error on its way.
@@ -175,11 +195,15 @@ async fn read_body(body: &mut Incoming, charge: &mut MemoryCharge) -> Outcome<Ve
     Ok(json)
 }
 
-fn write_batch(headers: &HeaderMap, queries: &[Query], messages: &mut BytesMut) -> Outcome {
-    if queries.len() > MAX_QUERY_COUNT {
+fn write_batch(
+    headers: &HeaderMap,
+    queries: &BoundedList<Query, MAX_QUERY_COUNT>,
+    writer: &mut MessageWriter,
+) -> Outcome {
+    if queries.length > MAX_QUERY_COUNT {
         let message = format!(
             "a batch of {} queries exceeds the limit of {MAX_QUERY_COUNT}",
-            queries.len()
+            queries.length
         );
         return Err(Interrupt::create_error(
             SqlState::PROGRAM_LIMIT_EXCEEDED,
@@ -206,12 +230,12 @@ fn write_batch(headers: &HeaderMap, queries: &[Query], messages: &mut BytesMut) 
             &[("true", " DEFERRABLE"), ("false", "")],
         )?,
     ];
-    write_statement(&begin.concat(), &[], messages)?;
-    for Query { query, params } in queries {
+    write_statement(&begin.concat(), None, writer)?;
+    for Query { query, params } in &queries.items {
         check_statement(query)?;
-        write_statement(query, params, messages)?;
+        write_statement(query, *params, writer)?;
     }
-    write_statement("COMMIT", &[], messages)
+    write_statement("COMMIT", None, writer)
 }
 
 /// Returns the SQL that `choices` has for the header's value, or none if the header is absent.
@@ -247,7 +271,27 @@ fn check_statement(sql: &str) -> Outcome {
     ))
 }
 
-fn write_statement(sql: &str, parameters: &[&RawValue], messages: &mut BytesMut) -> Outcome {
+impl MessageWriter<'_> {
+    fn reserve_capacity(&mut self, size: usize) -> Outcome<&mut BytesMut> {
+        let required_size = self.messages.len() + size;
+        if required_size > self.messages.capacity() {
+            (self.charge_capacity)(required_size.max(2 * self.messages.capacity()))?;
+            self.messages.reserve(size);
+        }
+        Ok(&mut self.messages)
+    }
+}
+
+fn write_statement(sql: &str, list: Option<&RawValue>, writer: &mut MessageWriter) -> Outcome {
+    let list = list.map_or("[]", RawValue::get);
+    let parameters: BoundedList<&RawValue, MAX_PARAMETER_COUNT> =
+        serde_json::from_str(list).map_err(create_body_error)?;
+    let create_count_error = || create_body_error("a query has too many parameters");
+    if parameters.length > MAX_PARAMETER_COUNT {
+        return Err(create_count_error());
+    }
+    let size = STATEMENT_OVERHEAD + sql.len() + list.len() + size_of::<i32>() * parameters.length;
+    let (parameters, messages) = (&parameters.items, writer.reserve_capacity(size)?);
     // A number keeps its digits, which a conversion to `f64` would round.
     let write_value = |value: &&RawValue, buffer: &mut BytesMut| {
         let text: Cow<str> = match value.get() {
@@ -265,7 +309,7 @@ fn write_statement(sql: &str, parameters: &[&RawValue], messages: &mut BytesMut)
     frontend::bind("", "", [], parameters, write_value, [], messages).map_err(
         |error| match error {
             BindError::Conversion(error) => create_body_error(error),
-            BindError::Serialization(_) => create_body_error("a query has too many parameters"),
+            BindError::Serialization(_) => create_count_error(),
         },
     )?;
     frontend::describe(b'P', "", messages).map_err(create_body_error)?;

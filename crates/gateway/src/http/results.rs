@@ -33,14 +33,36 @@ pub(super) async fn convert_output(
             return Ok(charge.attach_to(writer.finish_response(is_batch).into()));
         }
         while let Some(message) = Message::parse(&mut messages).map_err(convert_error)? {
+            if let Message::DataRow(row) = &message {
+                let size = measure_escaped_size(row.buffer());
+                check_response_size(writer.json.len() + size)?;
+                charge
+                    .resize_beyond_allowance(writer.predict_capacity(size) + row.buffer().len())?;
+                writer.json.reserve(size);
+            }
             writer.write_message(message).map_err(convert_error)?;
         }
-        if writer.json.len() + messages.len() > MAX_RESPONSE_SIZE {
-            let message = format!("the response exceeds the limit of {MAX_RESPONSE_SIZE} bytes");
-            return Err(SqlError::new(SqlState::PROGRAM_LIMIT_EXCEEDED, message));
-        }
+        check_response_size(writer.json.len() + messages.len())?;
         charge.resize_beyond_allowance(writer.json.capacity() + messages.capacity())?;
     }
+}
+
+fn check_response_size(size: usize) -> Result<(), SqlError> {
+    if size > MAX_RESPONSE_SIZE {
+        let message = format!("the response exceeds the limit of {MAX_RESPONSE_SIZE} bytes");
+        return Err(SqlError::new(SqlState::PROGRAM_LIMIT_EXCEEDED, message));
+    }
+    Ok(())
+}
+
+/// Returns the size of `text` inside a JSON string, where a control character takes up to six bytes.
+fn measure_escaped_size(text: &[u8]) -> usize {
+    let measure_byte = |byte: &u8| match byte {
+        b'"' | b'\\' | b'\x08' | b'\t' | b'\n' | b'\x0c' | b'\r' => 2,
+        ..0x20 => 6,
+        _ => 1,
+    };
+    text.iter().map(measure_byte).sum()
 }
 
 fn convert_error(error: io::Error) -> SqlError {
@@ -75,6 +97,14 @@ struct ResultWriter {
 }
 
 impl ResultWriter {
+    /// Returns the capacity of `json` after a growth by `size` bytes.
+    fn predict_capacity(&self, size: usize) -> usize {
+        match (self.json.len() + size, self.json.capacity()) {
+            (required_size, capacity) if required_size <= capacity => capacity,
+            (required_size, capacity) => required_size.max(2 * capacity),
+        }
+    }
+
     fn write_message(&mut self, message: Message) -> io::Result<()> {
         match message {
             Message::RowDescription(description) => self.open_result(&list_fields(&description)?),

@@ -4,10 +4,10 @@ use std::fmt::Display;
 use std::io::Write;
 
 use bytes::BufMut;
-use tenure_protocol::SqlError;
 use tenure_protocol::notification::Notification;
 use tenure_protocol::statement::NoticeLevel;
 use tenure_protocol::statement::{Column, Format, TypeOid};
+use tenure_protocol::{SqlError, SqlState};
 
 /// The messages that have no body, by their type byte.
 #[derive(Clone, Copy, Debug)]
@@ -143,8 +143,10 @@ pub(crate) fn write_error(output: &mut Vec<u8>, severity: Severity, error: &SqlE
 }
 
 pub(crate) fn count_error(error: &SqlError) {
-    metrics::counter!("tenure_gateway_errors_total", "sqlstate" => error.state.to_string())
-        .increment(1);
+    // A series is never removed, and `RAISE` accepts millions of codes.
+    let state = Some(error.state).filter(|it| it.is_predefined());
+    let label = state.unwrap_or(SqlState::RAISE_EXCEPTION).to_string();
+    metrics::counter!("tenure_gateway_errors_total", "sqlstate" => label).increment(1);
 }
 
 pub(crate) fn write_parameter_description(output: &mut Vec<u8>, types: &[TypeOid]) {
