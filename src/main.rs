@@ -10,11 +10,12 @@ use std::io::{self, Write};
 use std::process::ExitCode;
 
 use clap::{CommandFactory, Parser, Subcommand};
+use tenure_engine::{CachingAllocator, CountingAllocator};
 
 use crate::process::LogFormat;
 
 #[global_allocator]
-static ALLOCATOR: tenure_engine::CachingAllocator = tenure_engine::CachingAllocator;
+static ALLOCATOR: CountingAllocator<CachingAllocator> = CountingAllocator(CachingAllocator);
 
 const EXAMPLES: &str = "\
 Examples:

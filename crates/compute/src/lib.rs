@@ -106,10 +106,12 @@ pub fn run(options: Options) -> Result<(), Error> {
         .map_or(resources.default_shard_count, NonZeroU16::get);
     let wakeup_interval = Duration::from_micros(options.wakeup_interval_us);
     // The last quarter is for messages in transit, the log's tail and the allocator's overhead.
-    let budget = options.memory.get_limit_bytes() / 8 * 3;
+    let limit_bytes = options.memory.get_limit_bytes();
+    let budget = limit_bytes / 8 * 3;
+    let node_memory = NodeMemory::new(budget, budget).with_heap_limit(limit_bytes);
     let mut engine_config = DatabaseConfig {
         cache_size_bytes: resources.cache_size_bytes,
-        node_memory: Box::leak(Box::new(NodeMemory::new(budget, budget))),
+        node_memory: Box::leak(Box::new(node_memory)),
         time_slice: resources.time_slice,
         ..DatabaseConfig::default()
     };

@@ -27,6 +27,7 @@ use tokio::sync::Notify;
 use tokio::task::{JoinHandle, spawn_blocking};
 
 use crate::coroutine_stack::{CoroutineStack, release_pages};
+use crate::counting_allocator::{get_thread_heap_bytes, take_heap_growth};
 use crate::memory::Reservation;
 use crate::stall_budget::StallMeter;
 use crate::task::{Interrupt, Task};
@@ -66,6 +67,8 @@ struct Frame<'a> {
     stack_base: usize,
     /// The greatest depth at an allocation. The pages of a stack stay resident after a call returns.
     max_stack_depth: Cell<usize>,
+    /// While the coroutine runs, the thread's heap count exceeds this by the coroutine's own.
+    heap_base: Cell<isize>,
 }
 
 impl Frame<'_> {
@@ -94,8 +97,15 @@ impl Frame<'_> {
     fn suspend(&self, wait: Wait) {
         let stack_size = self.max_stack_depth.get().max(self.get_stack_depth());
         let _stack = Reservation::new(&self.task.context.memory_account, stack_size);
+        let heap_growth = self.get_heap_growth();
         // SAFETY: the yielder is on the stack of the coroutine that is making this call.
         unsafe { &*self.yielder.get() }.suspend(wait);
+        self.heap_base.set(get_thread_heap_bytes() - heap_growth);
+    }
+
+    /// Returns what the coroutine has allocated, less what it has freed.
+    fn get_heap_growth(&self) -> isize {
+        get_thread_heap_bytes() - self.heap_base.get()
     }
 
     fn yield_if_slice_expired(&self) {
@@ -143,6 +153,7 @@ pub async fn run<T>(
         stall_meter: StallMeter::default(),
         stack_base: stack.base().get(),
         max_stack_depth: Cell::new(0),
+        heap_base: Cell::new(get_thread_heap_bytes()),
     };
     let mut result = None;
     let body = |yielder: &Yielder<(), Wait>, ()| {
@@ -345,6 +356,26 @@ pub fn check_progress() -> Result<(), SqlError> {
     .unwrap_or(Ok(()))
 }
 
+/// Only the difference of two results on one coroutine has a meaning.
+pub fn get_heap_growth() -> isize {
+    with_current_frame(|frame| frame.get_heap_growth()).unwrap_or(0)
+}
+
+/// Fails if the coroutine keeps allocating although the node's heap is too large.
+#[inline]
+pub fn check_heap() -> Result<(), SqlError> {
+    let check_frame = |frame: &Frame<'_>| match usize::try_from(frame.get_heap_growth()) {
+        Ok(growth) if !frame.task.is_committing() => {
+            frame.task.context.memory_account.check_heap(growth)
+        }
+        _ => Ok(()),
+    };
+    match take_heap_growth() {
+        true => with_current_frame(check_frame).unwrap_or(Ok(())),
+        false => Ok(()),
+    }
+}
+
 /// Runs `function`, which may take milliseconds and megabytes of stack without calling SQLite. It first
 /// waits for the database's turn, even in a request that has just started.
 pub fn run_undivided<T>(function: impl FnOnce() -> T) -> T {
@@ -378,6 +409,7 @@ fn add_work(counter: &'static LocalKey<Cell<usize>>, cost: usize) -> bool {
 /// Calls [`check_progress`] once enough work has accumulated. A `cost` of 1 is about that of
 /// scanning one byte.
 pub fn record_work(cost: usize) -> Result<(), SqlError> {
+    check_heap()?;
     if add_work(&UNCHECKED_WORK, cost) {
         check_progress()
     } else {

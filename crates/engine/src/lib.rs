@@ -17,7 +17,7 @@
 //! - `workers` runs long queries on other threads.
 //! - `connection` is a pooled SQLite connection with its statement cache.
 //! - `sqlite` wraps the C interface, and `coroutine` lets a call into it wait, on a `coroutine_stack`.
-//!   Only these, `writeback` and `caching_allocator`, the process's allocator, use `unsafe`.
+//!   Only these, `writeback` and the process's `caching_allocator` and `counting_allocator` use `unsafe`.
 //! - `foreign_keys` orders the actions and checks of foreign keys.
 //! - `pages` is the file that SQLite sees. A `spill_file` takes what a large transaction cannot keep in memory.
 //! - `cpu_share`, `memory` and `deallocation` divide the thread and the node between databases.
@@ -29,6 +29,7 @@ mod config;
 mod connection;
 mod coroutine;
 mod coroutine_stack;
+mod counting_allocator;
 mod cpu_share;
 mod database;
 mod deallocation;
@@ -60,6 +61,7 @@ mod writeback;
 pub use caching_allocator::CachingAllocator;
 pub use config::{DatabaseConfig, Limits};
 pub use connection::HotStatement;
+pub use counting_allocator::{CountingAllocator, measure_peak_memory};
 pub use cpu_share::get_thread_time;
 pub use database::{Database, Statistics};
 pub use deallocation::ReleasedMemory;

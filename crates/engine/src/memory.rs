@@ -5,6 +5,9 @@
 //! The last quarter of that budget is kept for databases that use little, so the refusal hits the
 //! databases that caused it. Plans have an allowance beyond that budget, because an allocation cannot
 //! evict those of its own connection or of another thread.
+//!
+//! Memory that no reservation covers still shows in the heap's size. While that is excessive, each
+//! statement that has itself allocated much fails.
 
 use std::cell::Cell;
 use std::rc::Rc;
@@ -16,6 +19,7 @@ use tenure_protocol::page::PAGE_SIZE;
 use tenure_protocol::{SqlError, SqlState};
 
 use crate::config::create_limit_error;
+use crate::counting_allocator::get_process_heap_bytes;
 
 /// The node counts a database's memory in whole units, so most allocations touch nothing shared.
 const UNIT_SIZE: usize = 64 << 10;
@@ -24,6 +28,10 @@ pub(crate) const MIN_RESERVED_SIZE: usize = 64 << 10;
 const MAX_LIGHT_USE_BYTES: usize = 4 << 20;
 /// Plans may take this fraction of a limit without counting against it.
 const PROGRAM_ALLOWANCE_DIVISOR: usize = 8;
+/// Sessions keep caches of their own only while their database reserves less than this fraction of the limit.
+const SESSION_CACHE_DIVISOR: usize = 16;
+/// A statement that has allocated less continues even in a heap that exceeds its limit.
+const MIN_REFUSED_GROWTH: usize = 256 << 10;
 
 #[derive(Debug)]
 pub struct NodeMemory {
@@ -34,6 +42,7 @@ pub struct NodeMemory {
     max_cached_page_count: usize,
     cached_page_count: AtomicUsize,
     cache_count: AtomicUsize,
+    max_heap_bytes: usize,
 }
 
 impl NodeMemory {
@@ -45,7 +54,15 @@ impl NodeMemory {
             max_cached_page_count: max_cache_bytes / PAGE_SIZE,
             cached_page_count: AtomicUsize::new(0),
             cache_count: AtomicUsize::new(0),
+            max_heap_bytes: usize::MAX,
         }
+    }
+
+    /// Limits all that the process allocates through a [`CountingAllocator`](crate::CountingAllocator).
+    #[must_use]
+    pub const fn with_heap_limit(mut self, max_heap_bytes: usize) -> Self {
+        self.max_heap_bytes = max_heap_bytes;
+        self
     }
 
     pub fn get_working_bytes(&self) -> usize {
@@ -145,6 +162,24 @@ impl MemoryAccount {
             && self.node.get_working_bytes() < self.node.max_working_bytes / 2
     }
 
+    pub fn can_keep_session_cache(&self) -> bool {
+        self.has_spare_memory()
+            && self.reserved_bytes.0.load(Relaxed)
+                < self.node.max_working_bytes / SESSION_CACHE_DIVISOR
+    }
+
+    /// Fails if a statement that has allocated `growth` bytes, reserved or not, must stop to protect the node.
+    pub fn check_heap(&self, growth: usize) -> Result<(), SqlError> {
+        let (limit, heap_bytes) = (self.node.max_heap_bytes, get_process_heap_bytes());
+        let cache_bytes = self.node.get_cached_page_count() * PAGE_SIZE;
+        if growth > MAX_LIGHT_USE_BYTES && heap_bytes.saturating_sub(cache_bytes) > limit / 4 * 3
+            || growth > MIN_REFUSED_GROWTH && heap_bytes > limit
+        {
+            return Err(create_node_error("the memory of the compute node", limit));
+        }
+        Ok(())
+    }
+
     /// Returns the node's limit for a growth of this database by `size` bytes, if that would exceed it.
     #[inline]
     fn find_exceeded_limit(&self, size: usize) -> Option<usize> {
@@ -166,8 +201,7 @@ impl MemoryAccount {
             return Ok(());
         };
         let subject = "the memory of all statements and transactions on the compute node";
-        let error = create_limit_error(SqlState::OUT_OF_MEMORY, subject, limit as u64);
-        Err(error.with_hint("Retry later, split the work, or move to a larger size."))
+        Err(create_node_error(subject, limit))
     }
 
     /// Follows a change of one of the account's counters. Returns the wrapping change in whole units.
@@ -180,6 +214,11 @@ impl MemoryAccount {
         }
         change
     }
+}
+
+fn create_node_error(subject: &str, limit_bytes: usize) -> SqlError {
+    create_limit_error(SqlState::OUT_OF_MEMORY, subject, limit_bytes as u64)
+        .with_hint("Retry later, split the work, or move to a larger size.")
 }
 
 /// Counts the blocks of one database on one thread. Only a change of whole units needs atomic updates.

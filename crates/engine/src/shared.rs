@@ -187,9 +187,9 @@ impl Shared {
                 .storage
                 .send_notifications(session, batch, self.store.get_head().lsn);
         }
-        let reserve = || Reservation::new(&self.task_context.memory_account, queue.get_size());
-        self.notification_reservation
-            .set((queue.get_size() > 0).then(reserve));
+        let size = queue.estimate_memory_size();
+        let reserve = || Reservation::new(&self.task_context.memory_account, size);
+        self.notification_reservation.set((size > 0).then(reserve));
     }
 
     pub fn end_transit(&self, session: SessionId) {

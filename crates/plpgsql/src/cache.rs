@@ -5,14 +5,17 @@ use std::rc::Rc;
 use std::sync::Arc;
 
 use hashlink::LinkedHashMap;
+use tenure_protocol::SqlError;
 use tenure_protocol::statement::TypeOid;
-use tenure_sql::procedural::{NestedStatement, RowShape, StoredRoutine};
-use tenure_sql::{SearchPath, Type};
+use tenure_sql::procedural::{MemoryReservation, NestedStatement, RowShape, StoredRoutine};
+use tenure_sql::{Environment, SearchPath, Type};
 
 use crate::program::Program;
 
 /// The limit on the expressions and statements of all cached routines.
 const MAX_CACHED_SQL_COUNT: usize = 4096;
+/// The limit on their [`CompiledProgram::size`].
+const MAX_CACHED_SIZE: usize = 4 << 20;
 
 pub struct PreparedSql<P> {
     /// `None` if the statement has no effect in Tenure.
@@ -32,17 +35,28 @@ pub struct CompiledProgram<P> {
     pub declared_types: Vec<Cell<Option<(u64, VariableType)>>>,
     /// `None` unless the result is composite.
     pub result_shape: OnceCell<Option<Arc<RowShape>>>,
+    /// The bytes of `program` and of the routine's body.
+    size: usize,
+    _reservation: MemoryReservation,
 }
 
 impl<P> CompiledProgram<P> {
-    pub fn new(routine: Arc<StoredRoutine>, program: Program) -> Self {
-        Self {
+    pub fn new(
+        routine: Arc<StoredRoutine>,
+        program: Program,
+        program_size: usize,
+        environment: &dyn Environment,
+    ) -> Result<Self, SqlError> {
+        let size = program_size + routine.definition.body.len();
+        Ok(Self {
+            size,
+            _reservation: environment.reserve_memory(size)?,
             plans: (0..program.sql_count).map(|_| RefCell::default()).collect(),
             declared_types: vec![Cell::new(None); program.variables.len()],
             result_shape: OnceCell::new(),
             routine,
             program,
-        }
+        })
     }
 }
 
@@ -50,6 +64,7 @@ pub struct RoutineCache<P> {
     /// By OID, from least to most recently used.
     programs: LinkedHashMap<u32, Rc<CompiledProgram<P>>>,
     sql_count: usize,
+    size: usize,
 }
 
 impl<P> Default for RoutineCache<P> {
@@ -57,6 +72,7 @@ impl<P> Default for RoutineCache<P> {
         Self {
             programs: LinkedHashMap::default(),
             sql_count: 0,
+            size: 0,
         }
     }
 }
@@ -68,10 +84,12 @@ impl<P> RoutineCache<P> {
 
     pub(crate) fn insert_program(&mut self, compiled: Rc<CompiledProgram<P>>) {
         self.sql_count += compiled.plans.len() + 1;
-        while self.sql_count > MAX_CACHED_SQL_COUNT
+        self.size += compiled.size;
+        while (self.sql_count > MAX_CACHED_SQL_COUNT || self.size > MAX_CACHED_SIZE)
             && let Some((_, oldest)) = self.programs.pop_front()
         {
             self.sql_count -= oldest.plans.len() + 1;
+            self.size -= oldest.size;
         }
         self.programs.insert(compiled.routine.oid, compiled);
     }

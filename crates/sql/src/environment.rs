@@ -8,7 +8,7 @@ use tenure_protocol::messages::activity::SessionActivity;
 use tenure_protocol::statement::{IntervalStyle, Settings, TypeOid};
 use tenure_protocol::{SessionIsolation, SqlError, SqlState};
 
-use crate::procedural::RoutineRunner;
+use crate::procedural::{MemoryReservation, RoutineRunner};
 use crate::types::{Type, UserType};
 use crate::value::{Row, Value};
 
@@ -113,8 +113,13 @@ pub trait Environment {
     }
 
     /// Counts `size` bytes against the database's memory until the result is dropped.
-    fn reserve_memory(&self, _size: usize) -> Result<Box<dyn std::any::Any>, SqlError> {
+    fn reserve_memory(&self, _size: usize) -> Result<MemoryReservation, SqlError> {
         Ok(Box::new(()))
+    }
+
+    /// Returns what the running statement has allocated, less what it has freed, or 0 if that is unknown.
+    fn get_heap_growth(&self) -> isize {
+        0
     }
 
     /// Lets other work run for `duration`, and fails if the statement is interrupted.

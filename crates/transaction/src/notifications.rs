@@ -12,6 +12,8 @@ pub const MAX_CHANNEL_ACTIONS_SIZE: usize = 16 << 20;
 /// Beyond this, the queue removes the listeners that are furthest behind.
 const MAX_QUEUE_SIZE: usize = 2 * MAX_CHANNEL_ACTIONS_SIZE;
 pub const MAX_CHANNEL_COUNT: usize = 10_000;
+/// A name of the largest length, with its entry in a half-full node of a listener's map.
+const CHANNEL_SIZE: usize = 128;
 const MAX_BATCH_SIZE: usize = 64 << 10;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -73,6 +75,12 @@ impl ChannelActions {
     pub fn get_size(&self) -> usize {
         self.size
     }
+
+    /// Returns an upper bound on the memory of the channels that its commit adds.
+    pub fn estimate_channels_size(&self) -> usize {
+        let is_listen = |action: &&ChannelAction| matches!(action, ChannelAction::Listen(_));
+        CHANNEL_SIZE * self.actions.iter().filter(is_listen).count()
+    }
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -99,6 +107,12 @@ pub struct NotificationQueue {
 impl NotificationQueue {
     pub fn get_size(&self) -> usize {
         self.size
+    }
+
+    /// Unlike [`Self::get_size`], it includes the listeners' channels.
+    pub fn estimate_memory_size(&self) -> usize {
+        let channel_counts = self.listeners.values().map(|it| it.channels.len());
+        self.size + CHANNEL_SIZE * channel_counts.sum::<usize>()
     }
 
     /// Returns whether a decoded queue has the invariants on which the other methods rely.

@@ -45,8 +45,11 @@ use crate::{Limits, coroutine};
 
 /// These read the schema, so they wait for the first snapshot. SQLite's own cache is small, because
 /// it duplicates the shared one.
+///
+/// A temp database that is already open must keep its journal mode. In the mode `MEMORY`, SQLite's rollback
+/// after a failed write empties the cache, which has the only copy of some committed temp pages.
 const INITIAL_PRAGMAS: &str =
-    "PRAGMA journal_mode = MEMORY; PRAGMA synchronous = OFF; PRAGMA cache_size = 64;";
+    "PRAGMA main.journal_mode = MEMORY; PRAGMA synchronous = OFF; PRAGMA cache_size = 64;";
 
 pub struct Connection {
     pub handle: Rc<Handle>,
@@ -434,6 +437,9 @@ impl Connection {
         self.handle
             .catalog_cache
             .replace(relations.schema.catalog.clone());
+        let shared_cache = self.shared_relations.get_newest_cache();
+        (self.handle.has_shared_catalog)
+            .set(shared_cache.is_some_and(|it| Rc::ptr_eq(&it, &relations)));
         self.relations = relations;
     }
 

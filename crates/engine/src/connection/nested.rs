@@ -7,7 +7,7 @@ use std::rc::Rc;
 use tenure_plpgsql::{RoutineCache, RunOptions, StatementResult};
 use tenure_protocol::SqlError;
 use tenure_protocol::statement::Execution;
-use tenure_sql::procedural::{LoadedTrigger, RowSet};
+use tenure_sql::procedural::{LoadedTrigger, MemoryMeter, RowSet};
 use tenure_sql::schema::{Namespace, Row, Schema};
 use tenure_sql::{SearchPath, Translation, Value};
 use tenure_transaction::TreeId;
@@ -198,9 +198,14 @@ impl Plan {
                 result.row_count += 1;
                 if options.keeps_rows && result.row_count <= options.max_row_count {
                     let mut row = Row::with_capacity(self.columns.len());
+                    // One large value can fill any number of columns.
+                    let mut memory = MemoryMeter::default();
                     for index in 0..self.columns.len() {
-                        row.push(statement.get_value(index)?.into_owned());
+                        let value = statement.get_value(index)?;
+                        memory.add_size(value.get_size(), &SystemEnvironment)?;
+                        row.push(value.into_owned());
                     }
+                    drop(memory);
                     result.rows.push_row(row, &SystemEnvironment)?;
                 }
             }

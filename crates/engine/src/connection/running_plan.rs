@@ -21,8 +21,10 @@ use crate::sqlite::Handle;
 use crate::sqlite::{StepResult, SystemEnvironment};
 
 const MAX_SAMPLE_SIZE: usize = 256 << 10;
-/// The values of one row. Encoded, it must fit in a message between nodes.
+/// The values of one row.
 const MAX_ROW_SIZE: usize = 64 << 20;
+/// Their encoding can be many times as large. With the rows before it, it must fit in a message between nodes.
+const MAX_ENCODED_ROW_SIZE: usize = 160 << 20;
 
 /// Why [`RunningPlan::write_rows`] returned.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -358,6 +360,7 @@ impl RunningPlan {
                     Format::select(&self.result_formats, index),
                     &SystemEnvironment,
                 )?;
+                check_encoded_size(row.get_size(), buffered_size)?;
             }
             row.finish();
             *row_count += 1;
@@ -394,7 +397,23 @@ fn add_value_size(
         ));
     }
     // The text form of a blob has twice its size.
-    let size = buffered_size + 2 * *row_size;
+    check_buffer_size(buffered_size + 2 * *row_size)
+}
+
+/// Fails if there is no room for the `encoded_size` bytes of a row after `buffered_size` bytes.
+fn check_encoded_size(encoded_size: usize, buffered_size: usize) -> Result<(), SqlError> {
+    match encoded_size {
+        ..MIN_RESERVED_SIZE => Ok(()),
+        MAX_ENCODED_ROW_SIZE.. => Err(create_limit_error(
+            SqlState::PROGRAM_LIMIT_EXCEEDED,
+            "a row of the result, in the format that the client has chosen,",
+            MAX_ENCODED_ROW_SIZE as u64,
+        )),
+        _ => check_buffer_size(buffered_size + encoded_size),
+    }
+}
+
+fn check_buffer_size(size: usize) -> Result<(), SqlError> {
     with_current_task(|task| match task.is_committing() {
         true => Ok(()),
         false => task.context.memory_account.check_growth(size),

@@ -5,13 +5,13 @@ use std::collections::HashSet;
 use std::rc::{Rc, Weak};
 
 use tenure_protocol::{Lsn, SqlError};
-use tenure_sql::Translation;
 use tenure_sql::schema::{Row, SchemaCache, SchemaSource};
+use tenure_sql::{Environment, Translation};
 
 use super::migration_step::MigrationState;
 use super::plan::StatementCache;
 use super::table_scans::ScanCache;
-use crate::sqlite::{Handle, read_rows};
+use crate::sqlite::{Handle, SystemEnvironment, read_rows};
 
 /// What was derived from the schema since it last changed.
 #[derive(Default)]
@@ -85,6 +85,10 @@ impl SchemaSource for Handle {
 
     fn record_work(&self, cost: usize) -> Result<(), SqlError> {
         crate::coroutine::record_work(cost)
+    }
+
+    fn get_environment(&self) -> &dyn Environment {
+        &SystemEnvironment
     }
 
     fn has_temp_database(&self) -> bool {

@@ -202,6 +202,10 @@ impl SchemaSource for Connection {
         self.view.get_cluster_version()
     }
 
+    fn get_environment(&self) -> &dyn tenure_sql::Environment {
+        self.handle.get_environment()
+    }
+
     fn has_temp_database(&self) -> bool {
         self.handle.has_temp_database()
     }

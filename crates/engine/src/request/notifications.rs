@@ -24,7 +24,10 @@ pub fn check_channel_actions(scope: &TransactionScope<'_>) -> Result<(), SqlErro
         let message = format!("a session may listen to at most {MAX_CHANNEL_COUNT} channels");
         return Err(SqlError::new(SqlState::PROGRAM_LIMIT_EXCEEDED, message));
     }
-    Ok(())
+    match actions.estimate_channels_size() {
+        0 => Ok(()),
+        size => shared.task_context.memory_account.check_growth(size),
+    }
 }
 
 /// Directly follows the commit, which started at `base_lsn`.

@@ -16,7 +16,6 @@ use rusqlite::functions::Context;
 use tenure_protocol::page::PAGE_SIZE;
 use tenure_protocol::{SqlError, SqlState};
 
-use super::authorizer::Origin;
 use super::pager_cache::install_pager_cache;
 use crate::EngineError;
 use crate::coroutine::{is_stack_exhausted, record_allocation, with_current_task};
@@ -116,29 +115,28 @@ fn handle_shortage(task: &Task, size: usize) -> bool {
     result
         .map_err(|error| task.failure.report_refused_allocation(error))
         .is_ok()
-        || task.usage.is_loading_arguments.get()
-        || !is_stack_exhausted() && is_running_trusted_sql(task)
+        || task.usage.is_loading_values.get()
+        || task.usage.is_running_trusted_sql.get() && !is_stack_exhausted()
 }
 
-/// The engine reads the results of its own SQL with rusqlite, which panics if a value cannot be copied. So there
-/// too an allocation beyond a limit succeeds, and the next progress check fails instead.
-fn is_running_trusted_sql(task: &Task) -> bool {
-    (task.environment.handle.borrow().upgrade())
-        .is_some_and(|it| it.authorizer.origin.get() == Origin::Engine)
+/// Runs `load`, which reads values through rusqlite. That may copy them, and panics if the allocation fails.
+/// So here an allocation beyond a limit succeeds, and the next progress check fails instead.
+pub(super) fn load_values<T>(load: impl FnOnce() -> T) -> T {
+    with_current_task(|task| task.usage.is_loading_values.set(true));
+    let output = load();
+    with_current_task(|task| task.usage.is_loading_values.set(false));
+    output
 }
 
-/// Must precede any use of a function's arguments. Reading one may copy it, and rusqlite panics if
-/// that allocation fails. So here an allocation beyond a limit succeeds, and fails the call instead.
+/// Must precede any use of a function's arguments.
 pub(super) fn load_arguments(context: &Context<'_>) -> rusqlite::Result<()> {
     let has_failure = with_current_task(|task| {
-        task.usage.is_loading_arguments.set(true);
-        let mut indexes = 0..context.len();
-        let has_failure = indexes.any(|index| {
-            let _ = context.get_raw(index);
-            task.failure.has_error()
-        });
-        task.usage.is_loading_arguments.set(false);
-        has_failure
+        load_values(|| {
+            (0..context.len()).any(|index| {
+                let _ = context.get_raw(index);
+                task.failure.has_error()
+            })
+        })
     });
     match has_failure {
         Some(true) => Err(rusqlite::Error::SqliteFailure(

@@ -1,6 +1,5 @@
 //! Gives SQL functions and codecs the clock, time zone, random bytes and limits of the current task.
 
-use std::any::Any;
 use std::ffi::c_int;
 use std::rc::Rc;
 use std::sync::Arc;
@@ -12,7 +11,7 @@ use tenure_protocol::ClusterVersion;
 use tenure_protocol::messages::activity::SessionActivity;
 use tenure_protocol::statement::{IntervalStyle, Settings, TypeOid};
 use tenure_protocol::{SessionIsolation, SqlError, SqlState};
-use tenure_sql::procedural::RoutineRunner;
+use tenure_sql::procedural::{MemoryReservation, RoutineRunner};
 use tenure_sql::schema::{Row, SchemaSource, load_user_type};
 use tenure_sql::{
     Environment, LockStatus, NoEnvironment, SessionSignal, SystemCatalog, TimeZone, UserType,
@@ -22,7 +21,8 @@ use tenure_sql::{
 use super::Handle;
 use crate::config::create_limit_error;
 use crate::coroutine::{
-    record_uninterruptible_work, record_work, report_failure, suspend_until, with_current_task,
+    check_heap, get_heap_growth, record_uninterruptible_work, record_work, report_failure,
+    suspend_until, with_current_task,
 };
 use crate::interface::Storage;
 use crate::memory::{MIN_RESERVED_SIZE, Reservation};
@@ -107,7 +107,29 @@ impl Environment for SystemEnvironment {
         };
         let cache = handle.catalog_cache.borrow().clone();
         with_current_task(|task| task.environment.has_used_catalog.set(true));
-        run_catalog_load(|| load_catalog(&*handle, &cache))
+        let find_own_catalog = |task: &Task| {
+            let own_catalog = task.environment.own_catalog.borrow();
+            let (own_cache, catalog) = own_catalog.as_ref()?;
+            Arc::ptr_eq(own_cache, &cache).then(|| catalog.clone())
+        };
+        if let Some(catalog) =
+            (cache.system_catalog.get().cloned()).or_else(|| with_current_task(find_own_catalog)?)
+        {
+            return Ok(catalog);
+        }
+        with_current_task(|task| task.environment.own_catalog.take());
+        let catalog = run_catalog_load(|| load_catalog(&*handle))?;
+        if handle.has_shared_catalog.get()
+            || with_current_task(|task| task.context.memory_account.can_keep_session_cache())
+                != Some(false)
+        {
+            // Another request may have loaded it while this one was suspended.
+            return Ok(cache.system_catalog.get_or_init(|| catalog).clone());
+        }
+        with_current_task(|task| {
+            (task.environment.own_catalog).replace(Some((cache, catalog.clone())))
+        });
+        Ok(catalog)
     }
 
     fn get_user_type(&self, type_oid: TypeOid) -> Result<Arc<UserType>, SqlError> {
@@ -169,7 +191,11 @@ impl Environment for SystemEnvironment {
         }
     }
 
-    fn reserve_memory(&self, size: usize) -> Result<Box<dyn Any>, SqlError> {
+    fn get_heap_growth(&self) -> isize {
+        get_heap_growth()
+    }
+
+    fn reserve_memory(&self, size: usize) -> Result<MemoryReservation, SqlError> {
         Ok(Box::new(
             with_current_task(|task| Reservation::try_new(&task.context.memory_account, size))
                 .transpose()?,
@@ -227,6 +253,7 @@ impl Environment for SystemEnvironment {
                 limit as u64,
             )),
             _ if size >= MIN_RESERVED_SIZE => {
+                check_heap()?;
                 task.usage.value_reservation.take();
                 let reservation = Reservation::try_new(&task.context.memory_account, size)?;
                 task.usage.value_reservation.set(Some(reservation));

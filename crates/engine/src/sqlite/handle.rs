@@ -49,6 +49,8 @@ pub struct Handle {
     pub(super) authorizer: Rc<Authorizer>,
     /// Belongs to the schema that the connection's statements were translated for.
     pub catalog_cache: RefCell<CatalogCache>,
+    /// Other connections use the same `catalog_cache`.
+    pub has_shared_catalog: Cell<bool>,
     pub temp_types: Rc<super::TempTypes>,
     tree_hook: Rc<TreeHook>,
     /// That of the last client statement that failed.
@@ -77,6 +79,7 @@ impl Handle {
             key_pointers: Cell::default(),
             page_snapshots: PageSnapshots::default(),
             catalog_cache: RefCell::default(),
+            has_shared_catalog: Cell::new(false),
             temp_types: Rc::default(),
         };
         let (raw, authorizer) = (
@@ -178,7 +181,12 @@ impl Handle {
 
     fn run_as<T>(&self, origin: Origin, function: impl FnOnce() -> T) -> T {
         let previous_origin = self.authorizer.origin.replace(origin);
+        let set_trusted = |is_trusted| {
+            with_current_task(|task| task.usage.is_running_trusted_sql.replace(is_trusted))
+        };
+        let was_trusted = set_trusted(origin == Origin::Engine);
         let output = function();
+        set_trusted(was_trusted == Some(true));
         self.authorizer.origin.set(previous_origin);
         output
     }

@@ -12,6 +12,7 @@ use rusqlite::{Connection, params_from_iter};
 use tenure_protocol::{SqlError, SqlState};
 use tokio::runtime::{Builder, Runtime};
 
+use super::allocator::load_values;
 use super::functions::{convert_result, convert_value};
 use super::handle::convert_error;
 use crate::coroutine::{record_work, suspend_until, with_current_task};
@@ -144,7 +145,9 @@ pub(super) fn call_built_in(name: &str, arguments: [ValueRef<'_>; 2]) -> Result<
     let parameters = params_from_iter(arguments);
     let result = connection
         .prepare_cached(&format!("SELECT {name}(?, ?)"))
-        .and_then(|mut statement| statement.query_row(parameters, |row| row.get(0)));
+        .and_then(|mut statement| {
+            statement.query_row(parameters, |row| load_values(|| row.get(0)))
+        });
     PLAIN_CONNECTION.set(Some(connection));
     result.map_err(convert_error)
 }

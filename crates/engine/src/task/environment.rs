@@ -2,9 +2,12 @@
 
 use std::cell::{Cell, RefCell};
 use std::rc::Weak;
+use std::sync::Arc;
 use std::time::SystemTime;
 
 use tenure_protocol::statement::{SessionState, Settings};
+use tenure_sql::SystemCatalog;
+use tenure_sql::schema::CatalogCache;
 use tenure_transaction::ChannelActions;
 
 use super::nested::NestedRecord;
@@ -28,6 +31,8 @@ pub struct StatementEnvironment {
     pub is_loading_catalog: Cell<bool>,
     /// A cached catalog needs no cursor, so this stands for its read until the statement's access ends.
     pub has_used_catalog: Cell<bool>,
+    /// The catalog of a session's own cache, if that may not keep it after the request.
+    pub own_catalog: RefCell<Option<(CatalogCache, Arc<dyn SystemCatalog>)>>,
     /// Present from the first attempt of a write until its statement ends.
     pub sequences: RefCell<Option<StatementSequences>>,
     /// Present while a `CREATE INDEX` or `DROP INDEX` that has prepared its work excludes other commits.

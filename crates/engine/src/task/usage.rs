@@ -13,8 +13,10 @@ pub struct ResourceUsage {
     pub largest_allocation_size: Cell<usize>,
     /// The last large value that a function built outside SQLite's memory, where it may yield.
     pub value_reservation: Cell<Option<Reservation>>,
-    /// Set while SQLite copies the arguments of a function, which must not fail.
-    pub is_loading_arguments: Cell<bool>,
+    /// Set while SQLite copies a value for rusqlite, which panics if that fails.
+    pub is_loading_values: Cell<bool>,
+    /// Set while the engine runs its own SQL, whose results it reads with rusqlite.
+    pub is_running_trusted_sql: Cell<bool>,
     /// Cleared for work that its caller cannot await.
     pub can_yield: bool,
     /// Set for a statement of a batch, which stops after this CPU time instead of yielding.

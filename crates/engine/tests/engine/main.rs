@@ -48,6 +48,7 @@ mod locking_cursors;
 mod locks;
 mod long_loops;
 mod many_statements;
+mod memory_growth;
 mod memory_limits;
 mod migration;
 mod move_schedules;
@@ -80,6 +81,7 @@ mod streaming;
 mod subtransactions;
 mod support;
 mod table_locks;
+mod temp_pages;
 mod temp_triggers;
 mod transactions;
 mod trigger_locks;
@@ -92,3 +94,10 @@ mod violation_reports;
 mod volatile_call_counts;
 mod workers;
 mod write_misses;
+
+use std::alloc::System;
+
+use tenure_engine::CountingAllocator;
+
+#[global_allocator]
+static ALLOCATOR: CountingAllocator<System> = CountingAllocator(System);

@@ -191,6 +191,7 @@ impl<H: Host> Frame<'_, H> {
 fn truncate_field(mut text: String) -> String {
     text.truncate(text.floor_char_boundary(MAX_FIELD_SIZE));
     text.truncate(text.find('\0').unwrap_or(text.len()));
+    text.shrink_to_fit();
     text
 }
 

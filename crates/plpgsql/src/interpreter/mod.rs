@@ -15,7 +15,9 @@ use std::sync::Arc;
 use tenure_protocol::{SqlError, SqlState};
 use tenure_sql::procedural::{
     Datum, Language, MemoryMeter, RoutineDefinition, RoutineResult, RowSet, StoredRoutine,
+    measure_retained_size,
 };
+use tenure_sql::schema::Schema;
 use tenure_sql::{Environment, Value};
 
 pub use self::context::CallingRoutine;
@@ -76,15 +78,17 @@ pub fn call_routine<H: Host>(
 
 /// Runs `DO`.
 pub fn run_block<H: Host>(host: &mut H, body: &str) -> Result<()> {
-    let compiled =
-        host.read_schema(|_| compile_program(StoredRoutine::for_block(body).into(), true))?;
+    let compiled = compile_program(host, |_| Ok(StoredRoutine::for_block(body).into()), true)?;
     Frame::new(host, &compiled).run_program(|_| Ok(()))
 }
 
 /// Checks the body of a new routine as PostgreSQL does: the syntax of PL/pgSQL, and the names and types of SQL.
 pub fn check_routine<H: Host>(host: &mut H, definition: RoutineDefinition) -> Result<()> {
-    let compiled =
-        host.read_schema(|_| compile_program(StoredRoutine { oid: 0, definition }.into(), true))?;
+    let compiled = compile_program(
+        host,
+        |_| Ok(StoredRoutine { oid: 0, definition }.into()),
+        true,
+    )?;
     let mut frame = Frame::new(host, &compiled);
     if frame.definition.language == Language::Plpgsql {
         return frame
@@ -115,20 +119,29 @@ pub fn check_routine<H: Host>(host: &mut H, definition: RoutineDefinition) -> Re
     })
 }
 
-fn compile_program<P>(
-    routine: Arc<StoredRoutine>,
+fn compile_program<H: Host>(
+    host: &H,
+    load_routine: impl FnOnce(Schema<'_>) -> Result<Arc<StoredRoutine>>,
     checks_sql_syntax: bool,
-) -> Result<CompiledProgram<P>> {
-    let program = parse_body(&routine.definition, checks_sql_syntax)?;
-    Ok(CompiledProgram::new(routine, program))
+) -> Result<CompiledProgram<H::Plan>> {
+    let environment = host.get_environment();
+    host.read_schema(|schema| {
+        let routine = load_routine(schema)?;
+        let parse_program = || parse_body(&routine.definition, checks_sql_syntax);
+        let (program, size) = measure_retained_size(environment, parse_program)?;
+        CompiledProgram::new(routine, program, size, environment)
+    })
 }
 
 fn load_program<H: Host>(host: &mut H, oid: u32) -> Result<Rc<CompiledProgram<H::Plan>>> {
     if let Some(compiled) = host.get_cache().find_program(oid) {
         return Ok(compiled);
     }
-    let compiled =
-        Rc::new(host.read_schema(|schema| compile_program(schema.get_routine(oid)?, false))?);
+    let compiled = Rc::new(compile_program(
+        host,
+        |schema| schema.get_routine(oid),
+        false,
+    )?);
     host.get_cache().insert_program(compiled.clone());
     Ok(compiled)
 }

@@ -7,7 +7,7 @@ use smallvec::SmallVec;
 use tenure_protocol::{ErrorOrigin, SqlError, SqlState};
 use tenure_sql::SearchPath;
 use tenure_sql::procedural::{
-    ConflictPolicy, Datum, NestedStatement, RowShape, Variables, translate_nested,
+    ConflictPolicy, Datum, MemoryMeter, NestedStatement, RowShape, Variables, translate_nested,
 };
 use tenure_sql::routines::Volatility;
 use tenure_sql::{CommandTag, Type, Value};
@@ -32,7 +32,7 @@ pub(super) enum RowDemand {
     Value,
 }
 
-type PreparedQuery<P> = (Rc<PreparedSql<P>>, Option<Vec<Slot>>);
+type PreparedQuery<P> = (Rc<PreparedSql<P>>, Option<DynamicArguments>);
 
 struct ProgramVariables<'a> {
     program: &'a Program,
@@ -57,7 +57,11 @@ impl Variables for ProgramVariables<'_> {
 }
 
 /// The values after `USING`, which are `$1`, `$2` and so on.
-struct DynamicArguments(Vec<Slot>);
+struct DynamicArguments {
+    slots: Vec<Slot>,
+    /// Counts them and the statement's text.
+    _memory: MemoryMeter,
+}
 
 impl Variables for DynamicArguments {
     fn find_variable(&self, _: Option<&str>, name: &str) -> Option<(usize, &Datum)> {
@@ -66,7 +70,7 @@ impl Variables for DynamicArguments {
             .parse::<usize>()
             .ok()?
             .checked_sub(1)?;
-        Some((index, &self.0.get(index)?.datum))
+        Some((index, &self.slots.get(index)?.datum))
     }
 
     fn get_conflict_policy(&self) -> ConflictPolicy {
@@ -134,7 +138,7 @@ impl<H: Host> Frame<'_, H> {
     fn run_prepared(
         &mut self,
         prepared: &PreparedSql<H::Plan>,
-        arguments: Option<&[Slot]>,
+        arguments: Option<&DynamicArguments>,
         demand: RowDemand,
     ) -> std::result::Result<StatementResult, FailedStatement> {
         let NestedStatement {
@@ -154,7 +158,7 @@ impl<H: Host> Frame<'_, H> {
             return Ok(StatementResult::default());
         };
         let (slots, mut values) = (
-            arguments.unwrap_or(&self.slots),
+            arguments.map_or(&self.slots, |it| &it.slots),
             SmallVec::<[Value<'_>; 8]>::new(),
         );
         for parameter in parameters {
@@ -185,7 +189,7 @@ impl<H: Host> Frame<'_, H> {
         demand: RowDemand,
     ) -> Result<(Rc<PreparedSql<H::Plan>>, StatementResult)> {
         let (prepared, arguments) = self.prepare_query(query)?;
-        let result = self.run_prepared(&prepared, arguments.as_deref(), demand);
+        let result = self.run_prepared(&prepared, arguments.as_ref(), demand);
         Ok((prepared, result.map_err(|it| it.error)?))
     }
 
@@ -200,29 +204,31 @@ impl<H: Host> Frame<'_, H> {
                         "query string argument of EXECUTE is null",
                     );
                 };
-                let evaluate_argument = |it| {
-                    Ok(Slot {
-                        domain_oid: None,
-                        datum: self.evaluate_expression(it)?.expand_row(self.environment)?,
+                let (mut slots, mut memory) = (Vec::new(), MemoryMeter::default());
+                memory.add_size(text.len(), self.environment)?;
+                for argument in arguments {
+                    let datum =
+                        (self.evaluate_expression(argument)?).expand_row(self.environment)?;
+                    memory.add_size(datum.get_size(), self.environment)?;
+                    slots.push(Slot {
+                        datum,
                         ..Slot::UNDECLARED
-                    })
+                    });
+                }
+                let arguments = DynamicArguments {
+                    slots,
+                    _memory: memory,
                 };
-                let arguments = DynamicArguments(
-                    arguments
-                        .iter()
-                        .map(evaluate_argument)
-                        .collect::<Result<_>>()?,
-                );
                 let mut texts = Vec::from_iter(tenure_sql::split_statements(&text));
                 let last_text = texts.pop().unwrap_or_default();
                 for text in texts {
                     let prepared = prepare_text(self.host, text, &arguments)?;
-                    self.run_prepared(&prepared, Some(&arguments.0), RowDemand::None)
+                    self.run_prepared(&prepared, Some(&arguments), RowDemand::None)
                         .map_err(|it| it.error)?;
                 }
                 (
                     prepare_text(self.host, last_text, &arguments)?,
-                    Some(arguments.0),
+                    Some(arguments),
                 )
             }
         })
@@ -237,7 +243,7 @@ impl<H: Host> Frame<'_, H> {
         std::result::Result<StatementResult, FailedStatement>,
     )> {
         let (prepared, arguments) = self.prepare_query(query)?;
-        let result = self.run_prepared(&prepared, arguments.as_deref(), RowDemand::All);
+        let result = self.run_prepared(&prepared, arguments.as_ref(), RowDemand::All);
         match prepared.statement.result.fields.is_empty() && result.is_ok() {
             true => fail(
                 SqlState::INVALID_CURSOR_DEFINITION,

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use tenure_protocol::SqlState;
 use tenure_protocol::statement::TypeOid;
-use tenure_sql::procedural::{Datum, RowShape};
+use tenure_sql::procedural::{Datum, MemoryMeter, RowShape};
 use tenure_sql::schema::Row;
 use tenure_sql::{Type, Value};
 
@@ -144,12 +144,10 @@ impl<H: Host> Frame<'_, H> {
     pub(super) fn assign_target(&mut self, target: &Target, mut datum: Datum) -> Result<()> {
         if !target.path.is_empty() {
             let name = &self.compiled.program.variables[target.slot].name;
-            datum = self.replace_part(
-                name,
-                self.slots[target.slot].datum.clone(),
-                &target.path,
-                datum,
-            )?;
+            // A subscript can call a routine, which then holds such values of its own.
+            let (container, mut memory) = (&self.slots[target.slot].datum, MemoryMeter::default());
+            memory.add_size(container.get_size() + datum.get_size(), self.environment)?;
+            datum = self.replace_part(name, container.clone(), &target.path, datum)?;
         }
         self.assign_slot(target.slot, datum)
     }

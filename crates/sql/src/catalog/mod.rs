@@ -30,34 +30,28 @@ use self::scan::TableCache;
 pub(crate) use self::tables::find_system_table;
 pub(crate) use self::views::find_system_view;
 use crate::environment::{Environment, SystemCatalog};
-use crate::schema::{CatalogCache, Schema, SchemaCache, SchemaSource};
+use crate::procedural::{MemoryReservation, measure_retained_size};
+use crate::schema::{Schema, SchemaCache, SchemaSource};
 use crate::types::Type;
 use crate::value::Value;
 
 struct LoadedCatalog {
     catalog: Catalog,
     tables: TableCache,
+    _reservation: MemoryReservation,
 }
 
-/// Returns the catalog of the schema that `source` has and that `cache` belongs to.
-pub fn load_catalog(
-    source: &dyn SchemaSource,
-    cache: &CatalogCache,
-) -> Result<Arc<dyn SystemCatalog>, SqlError> {
-    if let Some(catalog) = cache.system_catalog.get() {
-        return Ok(catalog.clone());
-    }
-    // Another request may load it while this one is suspended.
-    let catalog = load::load_objects(Schema::new(source, &SchemaCache::default()))?;
-    Ok(cache
-        .system_catalog
-        .get_or_init(|| {
-            Arc::new(LoadedCatalog {
-                catalog,
-                tables: TableCache::new(),
-            })
-        })
-        .clone())
+/// Returns the catalog of the schema that `source` has. Its memory is reserved until it is dropped.
+pub fn load_catalog(source: &dyn SchemaSource) -> Result<Arc<dyn SystemCatalog>, SqlError> {
+    let environment = source.get_environment();
+    let (catalog, size) = measure_retained_size(environment, || {
+        load::load_objects(Schema::new(source, &SchemaCache::default()))
+    })?;
+    Ok(Arc::new(LoadedCatalog {
+        catalog,
+        tables: TableCache::new(),
+        _reservation: environment.reserve_memory(size)?,
+    }))
 }
 
 impl SystemCatalog for LoadedCatalog {

@@ -52,6 +52,11 @@ impl<'a> RowWriter<'a> {
         })
     }
 
+    /// Returns the size of the message so far.
+    pub fn get_size(&self) -> usize {
+        self.output.len() - self.complete_length
+    }
+
     pub fn finish(mut self) {
         let length = self.output.len() - self.complete_length - 1;
         (&mut self.output[self.complete_length + 1..]).put_u32(length as u32);

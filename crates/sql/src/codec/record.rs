@@ -18,6 +18,7 @@ use crate::environment::Environment;
 use crate::errors::{abbreviate_text, create_unsupported_error};
 use crate::functions::cast_value;
 use crate::json;
+use crate::procedural::MemoryMeter;
 use crate::types::{Field, RecordType, Type, UserType};
 use crate::value::Value;
 
@@ -58,12 +59,22 @@ impl Record {
         }
     }
 
-    /// Returns the stored form of a value of `user_type`, unless one of `values` violates its field's domain.
+    /// Returns the stored form of a value of `user_type`, unless one of `results` violates its field's domain.
+    ///
+    /// A conversion can pad each field to megabytes, so `results` is read only while their total fits in a value.
     pub(crate) fn encode_fields(
         user_type: &UserType,
-        values: Vec<Value<'static>>,
+        results: impl Iterator<Item = Result<Value<'static>, SqlError>>,
         environment: &dyn Environment,
     ) -> Result<Value<'static>, SqlError> {
+        let (mut values, mut size, mut memory) = (Vec::new(), 0, MemoryMeter::default());
+        for result in results {
+            let value = result?;
+            size += value.get_size();
+            environment.check_value_size(size)?;
+            memory.add_size(value.get_size(), environment)?;
+            values.push(value);
+        }
         for (value, field) in values.iter().zip(user_type.get_fields()) {
             check_domain_value(value, field.domain_oid, environment)?;
         }
@@ -159,11 +170,7 @@ pub(super) fn parse_text(
             environment,
         )
     };
-    let values: Vec<_> = texts
-        .into_iter()
-        .zip(fields)
-        .map(parse_field)
-        .collect::<Result<_, _>>()?;
+    let values = texts.into_iter().zip(fields).map(parse_field);
     Record::encode_fields(&user_type, values, environment)
 }
 
@@ -216,7 +223,7 @@ pub(super) fn parse_binary(
             Err(SqlError::new(SqlState::DATATYPE_MISMATCH, message))
         }
     };
-    let (mut rest, mut values) = (bytes, Vec::new());
+    let (mut rest, mut encodings) = (bytes, Vec::new());
     expect_word(
         &mut rest,
         "field count",
@@ -233,21 +240,18 @@ pub(super) fn parse_binary(
             "field type OID",
             domain_oid.unwrap_or(source.get_oid()).0,
         )?;
-        let bytes = take_field(&mut rest).ok_or_else(create_error)?;
-        let value = bytes.map_or(Ok(Value::Null), |it| {
-            decode::parse_binary(source, it, environment)
-        })?;
-        values.push(cast_value(
-            &value,
-            source,
-            field.data_type,
-            false,
-            environment,
-        )?);
+        encodings.push((take_field(&mut rest).ok_or_else(create_error)?, field));
     }
     if !rest.is_empty() {
         return Err(create_error());
     }
+    let values = encodings.into_iter().map(|(bytes, field)| {
+        let source = field.data_type.without_modifier();
+        let value = bytes.map_or(Ok(Value::Null), |it| {
+            decode::parse_binary(source, it, environment)
+        })?;
+        cast_value(&value, source, field.data_type, false, environment)
+    });
     Record::encode_fields(&user_type, values, environment)
 }
 
@@ -265,12 +269,14 @@ pub(super) fn format_text(
     record: &Value<'_>,
     environment: &dyn Environment,
 ) -> Result<String, SqlError> {
+    let mut size = 0;
     let format_field = |(value, data_type): &(Value<'_>, Type)| {
         if *value == Value::Null {
             return Ok(String::new());
         }
         let text = super::format_text(value, *data_type, environment)?;
-        environment.check_value_size(text.len())?;
+        size += text.len();
+        environment.check_value_size(size)?;
         let is_special = |it: char| matches!(it, '(' | ')' | ',' | '"' | '\\') || is_space(it);
         Ok(match text.is_empty() || text.contains(is_special) {
             true => format!("\"{}\"", text.replace('\\', "\\\\").replace('"', "\"\"")),

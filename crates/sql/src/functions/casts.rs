@@ -152,7 +152,7 @@ fn cast_fields(
     let values = (fields.iter().zip(target.get_fields())).map(|((value, source), field)| {
         cast_value(value, *source, field.data_type, is_explicit, environment)
     });
-    Record::encode_fields(target, values.collect::<Result<_, _>>()?, environment)
+    Record::encode_fields(target, values, environment)
 }
 
 /// Neither type has a modifier.

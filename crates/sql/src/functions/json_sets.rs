@@ -176,19 +176,19 @@ fn convert_object(
         ));
     };
     list_children(object, "object", environment)?;
-    let (user_type, mut values) = (environment.get_user_type(type_oid)?, Vec::new());
+    let user_type = environment.get_user_type(type_oid)?;
     let mut defaults = (*base != Value::Null)
         .then(|| Record::decode(base, environment))
         .transpose()?
         .into_iter()
         .flat_map(|it| it.fields);
-    for field in user_type.get_fields() {
+    let values = user_type.get_fields().iter().map(|field| {
         let default = defaults.next().map_or(Value::Null, |(value, _)| value);
-        values.push(match json::find_member(object, &field.name, environment)? {
-            Some(member) => convert_member(member, &default, field.data_type, environment)?,
-            None => default,
-        });
-    }
+        match json::find_member(object, &field.name, environment)? {
+            Some(member) => convert_member(member, &default, field.data_type, environment),
+            None => Ok(default),
+        }
+    });
     Record::encode_fields(&user_type, values, environment)
 }
 
@@ -217,11 +217,16 @@ fn convert_member(
                 check_dimensions(&dimensions)?;
                 items = lists.concat();
             }
-            let elements = items
-                .iter()
-                .map(|item| convert_member(item, &Value::Null, element.get_type(), environment));
-            ArrayBuilder::with_dimensions(&dimensions, environment)?
-                .finish_with(elements.collect::<Result<Vec<_>, _>>()?)
+            let mut array = ArrayBuilder::with_dimensions(&dimensions, environment)?;
+            for item in &items {
+                array.push(&convert_member(
+                    item,
+                    &Value::Null,
+                    element.get_type(),
+                    environment,
+                )?)?;
+            }
+            Ok(array.finish())
         }
         (kind, _) => {
             let is_text = kind == "null" || !matches!(target, Type::Json | Type::Jsonb);

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use tenure_protocol::statement::TypeOid;
 use tenure_protocol::{SqlError, SqlState};
 
-use super::row_set::{RowSet, measure_row};
+use super::row_set::{MemoryMeter, RowSet, measure_row};
 use crate::codec::array::{build_array, find_element, find_lower_bound, visit_elements};
 use crate::codec::{FieldNames, Record, format_header, format_text};
 use crate::domain_checks::check_domain_value;
@@ -230,6 +230,8 @@ impl Datum {
             return Ok(Self::Row(target.clone(), None));
         };
         let mut sources = row.into_iter().zip(&shape.fields);
+        // A conversion can pad each field to megabytes.
+        let mut memory = MemoryMeter::default();
         let convert_field = |field: &Field| {
             let value = match sources.next() {
                 Some((value, source)) => {
@@ -237,6 +239,7 @@ impl Datum {
                 }
                 None => Value::Null,
             };
+            memory.add_size(value.get_size(), environment)?;
             check_domain_value(&value, field.domain_oid, environment).map(|()| value)
         };
         Ok(Self::Row(

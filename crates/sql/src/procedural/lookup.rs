@@ -9,9 +9,10 @@ use std::sync::Arc;
 use tenure_protocol::statement::TypeOid;
 use tenure_protocol::{SqlError, SqlState};
 
-use super::StoredRoutine;
 use super::definition::FIRST_TEMP_ROUTINE_OID;
+use super::{MemoryMeter, StoredRoutine};
 use crate::cursor::Cursor;
+use crate::environment::Environment;
 use crate::errors::{abbreviate_text, create_relation_error, create_unsupported_error};
 use crate::identifier::Identifier;
 use crate::parse::parse_custom_type;
@@ -27,6 +28,8 @@ pub(crate) const TEMP_ROUTINE_PREFIX: &str = "tenure routine ";
 
 /// Any name can be looked up.
 const MAX_CACHED_NAME_COUNT: usize = 4096;
+/// The directory is emptied when the bodies of its routines would exceed this.
+const MAX_CACHED_BODY_SIZE: usize = 4 << 20;
 
 type Routines = Vec<Arc<StoredRoutine>>;
 
@@ -35,6 +38,27 @@ pub(crate) struct RoutineDirectory {
     by_stored_name: RefCell<HashMap<String, Routines>>,
     by_oid: RefCell<HashMap<u32, Arc<StoredRoutine>>>,
     has_any: OnceCell<bool>,
+    memory: RefCell<MemoryMeter>,
+}
+
+impl RoutineDirectory {
+    fn insert_routines(
+        &self,
+        routines: &Routines,
+        environment: &dyn Environment,
+    ) -> Result<(), SqlError> {
+        let size = routines.iter().map(|it| it.definition.body.len()).sum();
+        if self.memory.borrow().get_size() + size > MAX_CACHED_BODY_SIZE {
+            drop((
+                self.by_stored_name.take(),
+                self.by_oid.take(),
+                self.memory.take(),
+            ));
+        }
+        self.memory.borrow_mut().add_size(size, environment)?;
+        (self.by_oid.borrow_mut()).extend(routines.iter().map(|it| (it.oid, it.clone())));
+        Ok(())
+    }
 }
 
 impl StoredRoutine {
@@ -114,10 +138,7 @@ impl Schema<'_> {
         let mut routines =
             self.load_routines(r"name > ?1 || '[' AND name < ?1 || '\'", &[&stored_name])?;
         routines.retain(|it| it.definition.name == name);
-        directory
-            .by_oid
-            .borrow_mut()
-            .extend(routines.iter().map(|it| (it.oid, it.clone())));
+        directory.insert_routines(&routines, self.get_source().get_environment())?;
         let mut cached = directory.by_stored_name.borrow_mut();
         if cached.len() < MAX_CACHED_NAME_COUNT {
             cached.insert(stored_name, routines.clone());

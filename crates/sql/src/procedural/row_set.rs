@@ -10,15 +10,38 @@ use crate::value::{Row, Value};
 
 const RESERVATION_STEP: usize = 256 << 10;
 
+/// The result of [`Environment::reserve_memory`].
+pub type MemoryReservation = Box<dyn Any + Send + Sync>;
+
+/// Returns the result of `build`, and the size of the allocations that it has not freed.
+pub fn measure_retained_size<T>(
+    environment: &dyn Environment,
+    build: impl FnOnce() -> Result<T, SqlError>,
+) -> Result<(T, usize), SqlError> {
+    let initial_growth = environment.get_heap_growth();
+    let output = build()?;
+    let size = environment.get_heap_growth() - initial_growth;
+    Ok((output, size.try_into().unwrap_or(0)))
+}
+
 /// Reserves the largest size that its subject has had, until it is dropped.
 #[derive(Default)]
 pub struct MemoryMeter {
     size: usize,
     reserved_size: usize,
-    reservations: Vec<Box<dyn Any>>,
+    reservations: Vec<MemoryReservation>,
 }
 
 impl MemoryMeter {
+    pub fn get_size(&self) -> usize {
+        self.size
+    }
+
+    #[inline]
+    pub fn add_size(&mut self, size: usize, environment: &dyn Environment) -> Result<(), SqlError> {
+        self.replace_size(0, size, environment)
+    }
+
     /// Follows the change of one part from `old_size` to `new_size` bytes.
     #[inline]
     pub fn replace_size(
@@ -50,7 +73,7 @@ pub(super) fn measure_row(row: &[Value<'_>]) -> usize {
 impl RowSet {
     pub fn push_row(&mut self, row: Row, environment: &dyn Environment) -> Result<(), SqlError> {
         self.memory
-            .replace_size(0, 2 * size_of::<Row>() + measure_row(&row), environment)?;
+            .add_size(2 * size_of::<Row>() + measure_row(&row), environment)?;
         self.rows.push(row);
         Ok(())
     }

@@ -43,7 +43,7 @@ pub(crate) use self::stored_name::{
 };
 pub(crate) use self::temp_uses::UsedColumn;
 pub use self::user_types::load_user_type;
-use crate::environment::SystemCatalog;
+use crate::environment::{Environment, NoEnvironment, SystemCatalog};
 use crate::errors::create_unsupported_error;
 pub(crate) use crate::identifier::MAX_NAME_LENGTH;
 use crate::identifier::{Identifier, LookupName};
@@ -111,6 +111,11 @@ pub trait SchemaSource {
         Ok(())
     }
 
+    /// Counts the memory of what is cached from this source.
+    fn get_environment(&self) -> &dyn Environment {
+        &NoEnvironment
+    }
+
     /// Returning `false` avoids the query that would open the temp database.
     fn has_temp_database(&self) -> bool {
         true
@@ -123,7 +128,7 @@ pub type CatalogCache = Arc<LoadedObjects>;
 #[derive(Default)]
 pub struct LoadedObjects {
     /// The result of [`load_catalog`](crate::load_catalog).
-    pub(crate) system_catalog: OnceLock<Arc<dyn SystemCatalog>>,
+    pub system_catalog: OnceLock<Arc<dyn SystemCatalog>>,
     user_types: user_types::UserTypeCache,
 }
 

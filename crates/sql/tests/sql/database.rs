@@ -63,7 +63,11 @@ impl Environment for FixedEnvironment {
 
     fn get_catalog(&self) -> Result<Arc<dyn SystemCatalog>, SqlError> {
         let (database, cache) = get_current_database();
-        load_catalog(&database, &cache)
+        if let Some(catalog) = cache.system_catalog.get() {
+            return Ok(catalog.clone());
+        }
+        let catalog = load_catalog(&database)?;
+        Ok(cache.system_catalog.get_or_init(|| catalog).clone())
     }
 
     fn get_user_type(&self, type_oid: TypeOid) -> Result<Arc<UserType>, SqlError> {

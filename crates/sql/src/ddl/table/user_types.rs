@@ -9,6 +9,9 @@ use crate::ddl::types::describe_domain;
 use crate::schema::definition::{ColumnDefinition, ConstraintKind, Expression};
 use crate::types::{Domain, UserType};
 
+/// Each column has a copy of its domain's checks and default.
+const MAX_DOMAIN_COPIES_SIZE: usize = 16 << 20;
+
 impl TableEditor<'_, '_> {
     /// Gives the column the constraints of the domain `type_oid`, and an untranslated default unless it has its own.
     pub(super) fn set_domain(
@@ -24,17 +27,20 @@ impl TableEditor<'_, '_> {
             user_type
                 .as_deref()
                 .and_then(|it| Some((it, it.as_domain()?))),
-        );
-        Ok(())
+        )
     }
 
-    fn replace_domain(&mut self, index: usize, domain: Option<(&UserType, &Domain)>) {
+    fn replace_domain(
+        &mut self,
+        index: usize,
+        domain: Option<(&UserType, &Domain)>,
+    ) -> Result<(), SqlError> {
         let column = &mut self.current.table.columns[index];
         if column.domain.take().is_some_and(|it| it.provides_default) {
             column.default = None;
         }
         let Some((user_type, domain)) = domain else {
-            return;
+            return Ok(());
         };
         let copy = column.domain.insert(describe_domain(user_type, domain));
         copy.provides_default = column.default.is_none() && column.generated.is_none();
@@ -51,6 +57,24 @@ impl TableEditor<'_, '_> {
                 "a value violates its domain's constraints",
             );
         }
+        self.check_domain_copies()
+    }
+
+    fn check_domain_copies(&self) -> Result<(), SqlError> {
+        let measure_copy = |column: &ColumnDefinition| {
+            let domain = column.domain.as_ref()?;
+            let default = column.default.as_ref().filter(|_| domain.provides_default);
+            let default_size = default.map_or(0, |it| it.source.as_ref().unwrap_or(&it.sql).len());
+            Some(domain.check.as_ref().map_or(0, String::len) + default_size)
+        };
+        let columns = self.current.table.columns.iter();
+        if columns.filter_map(measure_copy).sum::<usize>() <= MAX_DOMAIN_COPIES_SIZE {
+            return Ok(());
+        }
+        let message = format!(
+            "the checks and defaults that the table's columns take from domains exceed {MAX_DOMAIN_COPIES_SIZE} bytes"
+        );
+        Err(SqlError::new(SqlState::PROGRAM_LIMIT_EXCEEDED, message))
     }
 
     /// Applies `domain`, the new definition of `user_type`, and returns the number of its columns.
@@ -71,7 +95,7 @@ impl TableEditor<'_, '_> {
         });
         for &index in &indexes {
             let old_default = self.current.table.columns[index].default.clone();
-            self.replace_domain(index, Some((user_type, domain)));
+            self.replace_domain(index, Some((user_type, domain)))?;
             let column = &mut self.current.table.columns[index];
             if has_same_default {
                 column.default = old_default;
