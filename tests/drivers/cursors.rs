@@ -307,3 +307,36 @@ async fn psycopg_can_look_up_a_cursor_before_closing_it() {
     ];
     assert_outcomes(&cluster.connect(&database).await, &script).await;
 }
+
+/// Returns after a cursor on `column` has returned the row of its declaration, although a function has changed it since.
+async fn fetch_after_function_write(prefix: &str, column: &str) {
+    let (cluster, database) = start_shop().await;
+    let declaration = format!("BEGIN; {prefix}; DECLARE c CURSOR FOR SELECT {column} FROM items");
+    let script = [
+        ("INSERT INTO items (n) VALUES (1)", ""),
+        (
+            "CREATE FUNCTION copy_number(bigint) RETURNS bigint IMMUTABLE RETURN $1",
+            "",
+        ),
+        (
+            "CREATE FUNCTION set_number() RETURNS bigint LANGUAGE sql AS 'UPDATE items SET n = 2 RETURNING n'",
+            "",
+        ),
+        (&declaration, ""),
+        ("SELECT set_number()", "2"),
+        ("FETCH c", "1"),
+    ];
+    assert_outcomes(&cluster.connect(&database).await, &script).await;
+}
+
+#[tokio::test]
+#[should_panic(expected = "statement 5: FETCH c")]
+async fn known_issue_cursor_with_a_function_starts_at_its_declaration() {
+    fetch_after_function_write("", "copy_number(n)").await;
+}
+
+#[tokio::test]
+#[should_panic(expected = "statement 5: FETCH c")]
+async fn known_issue_cursor_beside_a_temp_table_sees_no_later_write_of_a_function() {
+    fetch_after_function_write("CREATE TEMP TABLE scratch (x int)", "n").await;
+}

@@ -253,6 +253,12 @@ static int lockTargetRow(BtCursor *pCur, int mayRemoveKey){
   return checksLocks(pCur) ? checkStoredEntry(pCur, mayRemoveKey ? ENTRY_DELETED : ENTRY_UPDATED) : SQLITE_OK;
 }
 
+/* Makes a running statement that writes pages report its further entries. */
+void tenure_check_page_entries(sqlite3 *db){
+  Btree *p = db->aDb[0].pBt;
+  if( p->eHookMode==HOOK_PAGES ) p->eHookMode = HOOK_CHECKED_PAGES;
+}
+
 /* Makes the cursors that stay open, such as a portal's, report what they have read so far. */
 void tenure_report_open_scans(sqlite3 *db){
   MergedCursor *pMerged;

@@ -14,6 +14,8 @@ use tenure_transaction::{Key, TreeId};
 #[derive(Clone)]
 pub struct LockedRow {
     pub table: TreeId,
+    /// Its index in [`LockingClause::tables`].
+    pub table_index: usize,
     pub key: Key,
     pub lock: RowLock,
 }
@@ -38,6 +40,12 @@ pub struct ClauseState {
     /// Present while a row of the result is produced ahead of its fetch.
     #[serde(skip)]
     pub locked_rows: Option<Vec<LockedRow>>,
+    /// For a routine's cursor, the `locked_rows` of each finished row of the result.
+    #[serde(skip)]
+    pub result_locks: Vec<Box<[LockedRow]>>,
+    /// Every row passes, and its fetch locks it.
+    #[serde(skip)]
+    pub defers_locks: bool,
 }
 
 impl ClauseState {
@@ -57,6 +65,7 @@ impl ClauseState {
             .get(&index)
             .map(Option::is_some)
             .or(settled_decision)
+            .or(self.defers_locks.then_some(true))
     }
 
     pub fn skip_row(&mut self) {
@@ -88,6 +97,15 @@ impl ClauseState {
     /// Returns whether the other rows of the result stay the same if one does not pass.
     pub fn can_omit_row(&self) -> bool {
         matches!(&self.clauses[..], [clause] if clause.recheck_query.is_some() && !clause.has_limit)
+    }
+
+    /// Follows each row of a routine's cursor.
+    pub fn finish_result_row(&mut self) {
+        (self.result_locks).extend(
+            self.locked_rows
+                .as_mut()
+                .map(|it| std::mem::take(it).into()),
+        );
     }
 
     pub fn has_changed_rows(&self) -> bool {

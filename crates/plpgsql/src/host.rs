@@ -15,6 +15,8 @@ pub struct RunOptions {
     pub keeps_rows: bool,
     /// The routine is not volatile, so the statement sees only what its caller's statement does.
     pub uses_outer_snapshot: bool,
+    /// The routine passes each row to [`Host::lock_cursor_row`] before it uses it.
+    pub opens_cursor: bool,
 }
 
 #[derive(Default)]
@@ -46,6 +48,7 @@ impl From<SqlError> for FailedStatement {
 pub trait Host {
     type Plan;
     type Subtransaction;
+    type CursorLocks;
 
     fn get_environment(&self) -> &'static dyn Environment;
 
@@ -74,6 +77,16 @@ pub trait Host {
         parameters: &[Value<'_>],
         options: RunOptions,
     ) -> Result<StatementResult, FailedStatement>;
+
+    /// Follows a run with [`RunOptions::opens_cursor`]. Returns `None` if its query has no locking clause.
+    fn take_cursor_locks(&mut self) -> Option<Self::CursorLocks>;
+
+    /// Locks the row at `index` of a cursor's result. Returns false if the cursor must omit it.
+    fn lock_cursor_row(
+        &mut self,
+        locks: &Self::CursorLocks,
+        index: usize,
+    ) -> Result<bool, SqlError>;
 
     fn begin_subtransaction(&mut self) -> Result<Self::Subtransaction, SqlError>;
 

@@ -13,6 +13,7 @@ use tenure_sql::{SearchPath, Translation, Value};
 use tenure_transaction::TreeId;
 
 use super::{Connection, Plan};
+use crate::coroutine::with_current_task;
 use crate::sqlite::{Statement, StatementSnapshot, StepResult, SystemEnvironment};
 
 /// What a connection has loaded for routines since its schema last changed.
@@ -196,6 +197,12 @@ impl Plan {
             }
             while result.row_count < max_row_count && statement.step()? == StepResult::Row {
                 result.row_count += 1;
+                if options.opens_cursor && !self.translation.locks.clauses.is_empty() {
+                    with_current_task(|task| {
+                        let state = &mut task.environment.inputs.borrow_mut().clause_state;
+                        state.iter_mut().for_each(|it| it.finish_result_row());
+                    });
+                }
                 if options.keeps_rows && result.row_count <= options.max_row_count {
                     let mut row = Row::with_capacity(self.columns.len());
                     // One large value can fill any number of columns.

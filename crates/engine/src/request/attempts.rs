@@ -114,6 +114,7 @@ impl Attempts {
             task.environment.state.set(self.state);
             undo_sequence_use(context, self.lock_position);
             task.environment.inputs.borrow_mut().rewind();
+            task.environment.inputs.borrow_mut().external_reads = Default::default();
             task.environment.nested.borrow_mut().take_notices();
             task.environment.nested.borrow_mut().has_slept = false;
             task.progress.restart_attempt();

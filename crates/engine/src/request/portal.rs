@@ -174,6 +174,7 @@ pub fn keep_new_portal(
         let is_closed = |stream: &mut Stream| {
             query.definition.is_declared
                 || is_cheap
+                    && !query.definition.inputs.external_reads.is_incomplete()
                     && matches!(stream, Stream::Local(it) if !it.plan.get_plan().needs_write_lock)
         };
         shared.close_stream(query.stream.take_if(is_closed));
@@ -486,6 +487,10 @@ async fn restart_query(
     plan.check_execution(&execution)?;
     query.definition.inputs.rewind();
     let skipped_count = query.definition.produced_row_count;
+    match skipped_count {
+        0 => query.definition.inputs.external_reads = Default::default(),
+        _ => query.definition.inputs.external_reads.start_replay(),
+    }
     let start = || {
         let (mut plan, mut row_count) = (RunningPlan::start(plan, &execution)?, 0);
         while row_count < skipped_count {
@@ -503,7 +508,15 @@ async fn restart_query(
         }
         Ok(plan)
     };
-    continue_query(scope, query, own_connection.as_deref_mut(), start).await
+    let result = continue_query(scope, query, own_connection.as_deref_mut(), start).await;
+    let reads = &mut query.definition.inputs.external_reads;
+    if skipped_count == 0 || context.task.check_interrupt().is_err() || reads.finish_replay() {
+        return result;
+    }
+    Err(create_unsupported_error(
+        "restarting a cursor that has read other sessions or their locks, or the clock over 65,536 times,",
+        "Fetch all its rows at once.",
+    ))
 }
 
 /// Runs `function`, which advances `query` on `connection`, and adds its reads to the transaction's.

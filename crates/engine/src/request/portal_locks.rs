@@ -12,9 +12,9 @@ use tenure_transaction::LockRequest;
 use super::scope::{RequestContext, TransactionScope};
 use crate::clause_state::LockedRow;
 use crate::connection::{Progress, RunningPlan};
+use crate::sqlite::WritePosition;
 use crate::transaction::{
-    BufferedLocks, PortalQuery, RowLocks, WritePosition, create_update_conflict_error,
-    get_clause_mode,
+    BufferedLocks, PortalQuery, RowLocks, create_update_conflict_error, get_clause_mode,
 };
 
 /// Like [`RunningPlan::write_rows`]. If `locks` is present, it gets an element for each row.
@@ -91,12 +91,16 @@ pub async fn lock_next_row(
         } else if locks.can_omit_row {
             return Ok(false);
         }
-        return Err(create_unsupported_error(
-            "omitting a row that a cursor has read ahead, if it has a limit or its locking clause is in a subquery,",
-            "Fetch the row before you write it or roll back to a savepoint.",
-        ));
+        return Err(create_omission_error());
     }
     Ok(true)
+}
+
+pub fn create_omission_error() -> SqlError {
+    create_unsupported_error(
+        "omitting a row that a cursor has read ahead, if it has a limit or its locking clause is in a subquery,",
+        "Fetch the row before you write it or roll back to a savepoint.",
+    )
 }
 
 /// Returns false if `SKIP LOCKED` omits `row`. Fails if a commit after `lsn` has changed it.

@@ -16,8 +16,11 @@ use crate::transaction::{PortalQuery, QueryDefinition, Stream};
 const MAX_CHECKED_SIZE: usize = 1 << 20;
 
 pub fn may_advance_portals(scope: &TransactionScope<'_>) -> bool {
-    (scope.transaction.portals.iter().flat_map(|it| &it.query))
-        .all(|query| !query.is_snapshot_fixed && !query.definition.is_private)
+    (scope.transaction.portals.iter().flat_map(|it| &it.query)).all(|query| {
+        !query.is_snapshot_fixed
+            && !query.definition.is_private
+            && query.definition.inputs.external_reads.is_empty()
+    })
 }
 
 /// Moves the transaction and its portals to the head, unless that could change a result.

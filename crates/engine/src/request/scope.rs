@@ -300,8 +300,9 @@ impl TransactionScope<'_> {
                 .extend(outcome.written_trees);
             if result.is_ok() {
                 page_writes.changes.removals.append(outcome.page_removals);
-                (outcome.page_rows.into_iter())
-                    .for_each(|row| self.transaction.page_rows.push(row));
+                if self.transaction.portals.iter().any(Portal::locks_rows) {
+                    self.transaction.page_rows.append(outcome.page_rows);
+                }
             }
         }
     }

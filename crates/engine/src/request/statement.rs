@@ -426,7 +426,16 @@ impl Attempt<'_> {
             let placement = &context.task.placement;
             if is_streamed(!is_paused, rows.len()) && placement.work_limit.get().is_some() {
                 placement.decision.set(Placement::Worker);
-            } else if is_paused && reads_ahead {
+            } else if is_paused
+                && reads_ahead
+                && !context
+                    .task
+                    .environment
+                    .inputs
+                    .borrow()
+                    .external_reads
+                    .is_incomplete()
+            {
                 return read_ahead(&context.task, plan).map(|()| (columns, is_paused, None));
             }
             Ok((columns, is_paused, is_paused.then_some(plan)))

@@ -60,6 +60,12 @@ fn require_writer_thread() -> Result<(), SqlError> {
     with_current_task(Task::require_writer_thread).unwrap_or(Ok(()))
 }
 
+fn record_session_read() {
+    with_current_task(|task| {
+        (task.environment.inputs.borrow_mut().external_reads).record_session_read()
+    });
+}
+
 impl Environment for SystemEnvironment {
     fn get_unix_time_micros(&self) -> i64 {
         with_current_task(|task| task.environment.get_step_time_us())
@@ -211,21 +217,28 @@ impl Environment for SystemEnvironment {
     }
 
     fn list_blocking_processes(&self, process_id: i64) -> Vec<i32> {
+        record_session_read();
         let _ = require_writer_thread();
         with_current_task(|task| task.context.locks.list_blocking_processes(process_id))
             .unwrap_or_default()
     }
 
     fn read_clock_micros(&self) -> i64 {
-        get_unix_time_us() as i64
+        let now_us = get_unix_time_us() as i64;
+        with_current_task(|task| {
+            (task.environment.inputs.borrow_mut().external_reads).read_clock(now_us)
+        })
+        .unwrap_or(now_us)
     }
 
     fn list_locks(&self) -> Vec<LockStatus> {
+        record_session_read();
         let _ = require_writer_thread();
         with_current_task(|task| task.context.locks.list_statuses()).unwrap_or_default()
     }
 
     fn list_sessions(&self) -> Result<Vec<SessionActivity>, SqlError> {
+        record_session_read();
         suspend_until(get_session_source()?.list_sessions())
     }
 

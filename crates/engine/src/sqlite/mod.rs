@@ -61,7 +61,7 @@ pub use temp_file::TempSpace;
 pub use temp_types::{TempTypeRegistry, TempTypes};
 pub use trees::{
     ClauseOutcome, ClauseRow, KeyLookup, PageLogPosition, SCHEMA_TREE, TreeAccess,
-    VIEW_AND_TRIGGER_TREE,
+    VIEW_AND_TRIGGER_TREE, WritePosition,
 };
 pub use vfs::{BufferStamp, File};
 

@@ -11,24 +11,18 @@ use tenure_transaction::{
     TableMode, TreeId, TreeSchema, WriteBuffer,
 };
 
-use super::{
-    PageRemovals, PageRow, PageRowLog, TableReads, WritePosition, create_update_conflict_error,
-};
+use super::{PageRemovals, PageRowLog, TableReads, create_update_conflict_error};
 use crate::coroutine::{block_on, record_work};
 use crate::locks::LockWaiter;
 use crate::memory::{MIN_RESERVED_SIZE, Reservation};
 use crate::sqlite::{
-    ClauseOutcome, ClauseRow, KeyLookup, PageLogPosition, SCHEMA_TREE, TreeAccess,
+    ClauseOutcome, ClauseRow, KeyLookup, PageLogPosition, SCHEMA_TREE, TreeAccess, WritePosition,
 };
 use crate::task::{Task, create_stop_error};
 
 /// The cost of a lock and a buffer entry, in the unit of [`record_work`].
 const WRITE_COST: usize = 2048;
 const MAX_LOOKUP_COUNT: usize = 16;
-/// Beyond this many, [`AccessOutcome::page_rows`] names only tables.
-const MAX_PAGE_ROW_COUNT: usize = 300_000;
-/// The same while the database or its node is short of memory.
-const MAX_SMALL_PAGE_ROW_COUNT: usize = 1000;
 
 /// Why an attempt of a statement must be undone, and what precedes the next one.
 pub enum Restart {
@@ -110,7 +104,7 @@ pub struct AccessOutcome {
     /// Empty unless the statement writes pages.
     pub written_trees: BTreeSet<TreeId>,
     pub page_removals: PageRemovals,
-    pub page_rows: Vec<PageRow>,
+    pub page_rows: PageRowLog,
 }
 
 pub struct StatementAccess<'a> {
@@ -131,6 +125,10 @@ pub struct StatementAccess<'a> {
     lookups: RefCell<Vec<Read>>,
     /// The rowid that a write has looked up last, until it writes or finds a duplicate.
     last_rowid: Cell<Option<(TreeId, i64)>>,
+    /// The tables that the cursors of its routines lock.
+    tracked_tables: RefCell<BTreeSet<TreeId>>,
+    last_tracked_position: Cell<usize>,
+    is_page_log_full: Cell<bool>,
     outcome: RefCell<AccessOutcome>,
 }
 
@@ -175,6 +173,9 @@ impl<'a> StatementAccess<'a> {
             read_tables,
             lookups: RefCell::default(),
             last_rowid: Cell::new(None),
+            tracked_tables: RefCell::default(),
+            last_tracked_position: Cell::new(0),
+            is_page_log_full: Cell::new(false),
             outcome: RefCell::default(),
         }
     }
@@ -381,19 +382,26 @@ impl<'a> StatementAccess<'a> {
         position.has_later_write((&self.buffer.borrow(), self.page_rows), tree, key)
     }
 
+    /// Once the memory does not suffice for its key, it logs only the table.
     fn push_page_row(&self, table: TreeId, key: Option<&Key>) {
-        if !self.options.records_page_rows {
+        if !self.options.records_page_rows && !self.tracked_tables.borrow().contains(&table) {
             return;
         }
-        let rows = &mut self.outcome.borrow_mut().page_rows;
-        let is_full = rows.len() >= MAX_PAGE_ROW_COUNT
-            || rows.len() >= MAX_SMALL_PAGE_ROW_COUNT
-                && !self.task.context.memory_account.has_spare_memory();
-        let row = (table, key.filter(|_| !is_full).cloned());
-        let mut last_unknown_rows = rows.iter().rev().take_while(|it| it.1.is_none());
-        if !last_unknown_rows.any(|it| *it == row) {
-            rows.push(row);
+        let (rows, account) = (
+            &mut self.outcome.borrow_mut().page_rows,
+            &self.task.context.memory_account,
+        );
+        // A cursor that was opened after the table's last entry needs a further one.
+        if self.is_page_log_full.get()
+            && rows.has_write(&(table, None), self.last_tracked_position.get())
+        {
+            return;
+        } else if rows.get_size() >= MIN_RESERVED_SIZE
+            && account.check_growth(rows.get_size()).is_err()
+        {
+            self.is_page_log_full.set(true);
         }
+        rows.push((table, key.filter(|_| !self.is_page_log_full.get()).cloned()));
     }
 
     /// Locks `row` at the key to which later commits have moved it.
@@ -646,6 +654,28 @@ impl TreeAccess for StatementAccess<'_> {
         }
     }
 
+    fn track_writes(&self, tables: BTreeSet<TreeId>) -> Option<WritePosition> {
+        self.tracked_tables.borrow_mut().extend(tables);
+        (self.last_tracked_position).set(self.outcome.borrow().page_rows.get_position());
+        Some(WritePosition {
+            buffer_length: self.buffer.borrow().len(),
+            page_row_position: self.last_tracked_position.get(),
+        })
+    }
+
+    fn has_tracked_write(
+        &self,
+        position: WritePosition,
+        table: TreeId,
+        key: &Key,
+    ) -> Result<bool, SqlError> {
+        position.has_later_write(
+            (&self.buffer.borrow(), &self.outcome.borrow().page_rows),
+            table,
+            key,
+        )
+    }
+
     fn locate_row(&self, table: &TreeSchema, key: &Key) -> RowLocation {
         (self.task.context.locks.commits.borrow()).locate_row(table, key, self.snapshot_lsn.get())
     }
@@ -739,7 +769,7 @@ impl TreeAccess for StatementAccess<'_> {
         let outcome = self.outcome.borrow();
         PageLogPosition {
             removal_count: outcome.page_removals.get_rows().len(),
-            row_count: outcome.page_rows.len(),
+            row_count: outcome.page_rows.get_position(),
         }
     }
 

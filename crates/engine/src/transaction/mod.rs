@@ -25,9 +25,8 @@ pub use self::access::{
     get_write_mode,
 };
 pub use self::errors::{create_conflict_error, create_update_conflict_error};
-pub use self::own_writes::WritePosition;
 pub use self::page_removals::PageRemovals;
-pub use self::page_row_log::{PageRow, PageRowLog};
+pub use self::page_row_log::PageRowLog;
 pub use self::page_writes::{PageChanges, PageWrites};
 pub use self::portal::{
     BufferedLocks, LocalStream, Portal, PortalQuery, QueryDefinition, RowLocks, RowOrigin, Stream,
@@ -169,7 +168,10 @@ impl Transaction {
                 query.locks_rows()
                     && query.definition.page_row_position < self.page_rows.get_position()
             };
-            portal.query.as_deref().is_some_and(has_page_rows)
+            portal
+                .query
+                .as_deref()
+                .is_some_and(|it| has_page_rows(it) || it.has_external_reads())
                 || !portal.rows.is_empty()
                     && (portal.locks.is_some() || portal.origin != RowOrigin::Permanent)
         })

@@ -5,13 +5,7 @@ use tenure_sql::procedural::create_unsupported_error;
 use tenure_transaction::{Key, TreeId, WriteBuffer};
 
 use super::PageRowLog;
-
-/// The writes that a query sees.
-#[derive(Clone, Copy)]
-pub struct WritePosition {
-    pub buffer_length: usize,
-    pub page_row_position: usize,
-}
+use crate::sqlite::WritePosition;
 
 impl WritePosition {
     /// Returns whether a later write has changed the row of `table` with `key`. Fails if that is unknown.

@@ -23,6 +23,10 @@ impl PageRowLog {
         self.writes.push((row, previous_index));
     }
 
+    pub fn append(&mut self, later: Self) {
+        later.writes.into_iter().for_each(|(row, _)| self.push(row));
+    }
+
     pub fn truncate(&mut self, position: usize) {
         let undone_writes = self.writes.drain(position.min(self.writes.len())..);
         for (row, previous_index) in undone_writes.rev() {

@@ -8,10 +8,10 @@ use serde::{Deserialize, Serialize};
 use tenure_protocol::Lsn;
 use tenure_protocol::statement::{CursorId, Execution, SessionState};
 
-use super::WritePosition;
 use crate::clause_state::LockedRow;
 use crate::connection::{Connection, RunningPlan};
 use crate::pages::Snapshot;
+use crate::sqlite::WritePosition;
 use crate::step_inputs::StepInputs;
 use crate::workers::WorkerQuery;
 
@@ -150,11 +150,18 @@ impl PortalQuery {
         self.definition.inputs.clause_state.is_some()
     }
 
+    /// Returns whether its produced rows depend on the clock or on other sessions.
+    pub fn has_external_reads(&self) -> bool {
+        self.definition.produced_row_count > 0 && !self.definition.inputs.external_reads.is_empty()
+    }
+
     pub fn find_settings_checksum(&self) -> Option<u32> {
         (self.definition.inputs.has_read_setting).then_some(self.definition.state.settings_checksum)
     }
 
     pub fn get_size(&self) -> usize {
-        size_of::<Self>() + self.definition.execution.get_size()
+        size_of::<Self>()
+            + self.definition.execution.get_size()
+            + self.definition.inputs.external_reads.get_size()
     }
 }

@@ -172,15 +172,15 @@ impl<H: Host> Frame<'_, H> {
                 })
             }
             LoopKind::Rows(targets, query) => {
-                let mut result = self.read_rows(query)?;
-                if result.rows.is_empty() {
-                    self.assign_row(targets, &result.shape, None)?;
-                }
-                let mut rows = (0..self.count_loop_rows(&result))
-                    .map_while(|index| result.rows.take_row(index));
-                self.repeat_body(definition, &mut |frame| match rows.next() {
-                    None => result.error.take().map_or(Ok(false), Err),
-                    row => frame.assign_row(targets, &result.shape, row).map(|()| true),
+                let (mut result, mut position) = (self.read_rows(query)?, 0);
+                self.repeat_body(definition, &mut |frame| {
+                    let index = frame.find_loop_row(&mut result, position)?;
+                    if index.is_some() || position == 0 {
+                        let row = index.and_then(|it| result.rows.take_row(it));
+                        frame.assign_row(targets, &result.shape, row)?;
+                    }
+                    position += 1;
+                    Ok(index.is_some())
                 })
             }
             LoopKind::Cursor(target, opening) => {

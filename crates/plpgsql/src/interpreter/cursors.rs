@@ -1,12 +1,14 @@
 //! Cursors. `OPEN` reads all rows of the query, and a cursor ends with its call.
 //!
-//! PostgreSQL computes a row only when it is fetched. So an error after the first row waits for the fetch that reaches it.
+//! PostgreSQL computes a row only when it is fetched. So an error after the first row waits for the fetch that reaches it,
+//! and so does the lock on a row.
 
 use std::sync::Arc;
 
 use tenure_protocol::{ErrorOrigin, SqlError, SqlState};
 use tenure_sql::procedural::{RowSet, RowShape};
 
+use super::queries::RowDemand;
 use super::{Frame, Result, fail};
 use crate::Host;
 use crate::program::{CursorOpening, FetchPosition, Query, Target};
@@ -15,23 +17,62 @@ use crate::program::{CursorOpening, FetchPosition, Query, Target};
 const FIRST_BATCH_SIZE: usize = 10;
 const LATER_BATCH_SIZE: usize = 50;
 
-pub(super) struct CursorRows {
+pub(super) struct CursorRows<H: Host> {
     pub shape: Arc<RowShape>,
     pub rows: RowSet,
     /// Takes the place of the row after the last.
-    pub error: Option<SqlError>,
+    error: Option<SqlError>,
+    locks: Option<LockProgress<H>>,
 }
 
-pub(super) struct OpenCursor {
+struct LockProgress<H: Host> {
+    locks: H::CursorLocks,
+    checked_count: usize,
+    /// Those of the checked rows that the cursor does not omit.
+    locked_indexes: Vec<usize>,
+}
+
+impl<H: Host> CursorRows<H> {
+    /// Locks rows until it has `min_count` or no more, and returns how many it has.
+    fn lock_rows(&mut self, host: &mut H, min_count: usize) -> Result<usize> {
+        let Some(progress) = &mut self.locks else {
+            return Ok(self.rows.len());
+        };
+        while progress.locked_indexes.len() < min_count && progress.checked_count < self.rows.len()
+        {
+            if host.lock_cursor_row(&progress.locks, progress.checked_count)? {
+                progress.locked_indexes.push(progress.checked_count);
+            }
+            progress.checked_count += 1;
+        }
+        Ok(progress.locked_indexes.len())
+    }
+
+    /// Returns the index in `rows` of the cursor's row that follows `position` others.
+    fn find_index(&self, position: usize) -> Option<usize> {
+        match &self.locks {
+            Some(progress) => progress.locked_indexes.get(position).copied(),
+            None => (position < self.rows.len()).then_some(position),
+        }
+    }
+}
+
+pub(super) struct OpenCursor<H: Host> {
     pub slot: usize,
-    result: CursorRows,
+    result: CursorRows<H>,
     /// The number of the current row, from 1. It is 0 before the first.
     position: i64,
 }
 
 impl<H: Host> Frame<'_, H> {
-    pub(super) fn read_rows(&mut self, query: &Query) -> Result<CursorRows> {
-        let (shape, result) = self.try_read_rows(query)?;
+    pub(super) fn read_rows(&mut self, query: &Query) -> Result<CursorRows<H>> {
+        let outcome = self.try_read_rows(query, RowDemand::Cursor);
+        let locks = self.host.take_cursor_locks().map(|locks| LockProgress {
+            locks,
+            checked_count: 0,
+            locked_indexes: Vec::new(),
+        });
+        let (shape, result) = outcome?;
         let (rows, error) = match result {
             Ok(result) => (result.rows, None),
             Err(failure)
@@ -43,17 +84,30 @@ impl<H: Host> Frame<'_, H> {
             }
             Err(failure) => (failure.rows, Some(failure.error)),
         };
-        Ok(CursorRows { shape, rows, error })
+        Ok(CursorRows {
+            shape,
+            rows,
+            error,
+            locks,
+        })
     }
 
-    /// Returns how many rows of `result` reach the body of a `FOR` loop. An error discards the rest of its batch.
-    pub(super) fn count_loop_rows(&self, result: &CursorRows) -> usize {
-        let (row_count, is_block) = (result.rows.len(), self.compiled.routine.oid == 0);
-        if result.error.is_none() || is_block || self.definition.is_procedure {
-            return row_count;
+    /// Returns the index of the row that a `FOR` loop gets after `position` others. An error discards the rest of its batch.
+    pub(super) fn find_loop_row(
+        &mut self,
+        result: &mut CursorRows<H>,
+        position: usize,
+    ) -> Result<Option<usize>> {
+        let batch_end = match position.checked_sub(FIRST_BATCH_SIZE) {
+            _ if self.compiled.routine.oid == 0 || self.definition.is_procedure => position + 1,
+            None => FIRST_BATCH_SIZE,
+            Some(later_count) => position + LATER_BATCH_SIZE - later_count % LATER_BATCH_SIZE,
+        };
+        let row_count = result.lock_rows(self.host, batch_end)?;
+        match &result.error {
+            Some(error) if row_count < batch_end => Err(error.clone()),
+            _ => Ok(result.find_index(position)),
         }
-        (row_count.checked_sub(FIRST_BATCH_SIZE))
-            .map_or(0, |later_count| row_count - later_count % LATER_BATCH_SIZE)
     }
 
     pub(super) fn open_cursor(&mut self, opening: &CursorOpening) -> Result<()> {
@@ -110,7 +164,11 @@ impl<H: Host> Frame<'_, H> {
         };
         let index = self.find_cursor_index(slot)?;
         let cursor = &mut self.cursors[index];
-        let end = cursor.result.rows.len() as i64 + 1;
+        let min_count = match position {
+            FetchPosition::Absolute(_) => usize::try_from(number).unwrap_or(usize::MAX),
+            _ => usize::try_from(cursor.position + number).unwrap_or(0),
+        };
+        let end = cursor.result.lock_rows(self.host, min_count)? as i64 + 1;
         let origin = match position {
             FetchPosition::Absolute(_) if number < 0 => end,
             FetchPosition::Absolute(_) => 0,
@@ -124,7 +182,7 @@ impl<H: Host> Frame<'_, H> {
         cursor.position = (origin + number).clamp(0, end);
         let row = usize::try_from(cursor.position - 1)
             .ok()
-            .and_then(|it| cursor.result.rows.get(it))
+            .and_then(|it| cursor.result.rows.get(cursor.result.find_index(it)?))
             .cloned();
         let (shape, is_found) = (cursor.result.shape.clone(), row.is_some());
         self.assign_row(targets, &shape, row).map(|()| is_found)

@@ -40,7 +40,7 @@ struct Frame<'a, H: Host> {
     slots: Vec<Slot>,
     /// Counts the values of `slots`.
     memory: MemoryMeter,
-    cursors: Vec<OpenCursor>,
+    cursors: Vec<OpenCursor<H>>,
     /// The errors of the running handlers, the innermost last.
     caught_errors: Vec<SqlError>,
     /// That of the last SQL statement.

@@ -28,6 +28,8 @@ pub(super) enum RowDemand {
     None,
     First(u64),
     All,
+    /// Like `All`, but a locking clause applies to each row at its fetch.
+    Cursor,
     /// The statement is the `SELECT` of an expression.
     Value,
 }
@@ -168,10 +170,11 @@ impl<H: Host> Frame<'_, H> {
             max_row_count: match demand {
                 RowDemand::First(count) => count,
                 RowDemand::Value => 2,
-                RowDemand::None | RowDemand::All => u64::MAX,
+                RowDemand::None | RowDemand::All | RowDemand::Cursor => u64::MAX,
             },
             keeps_rows: !matches!(demand, RowDemand::None),
             uses_outer_snapshot: !is_volatile,
+            opens_cursor: matches!(demand, RowDemand::Cursor),
         };
         self.host.get_calling_routines().push(CallingRoutine {
             routine: self.compiled.routine.clone(),
@@ -238,12 +241,13 @@ impl<H: Host> Frame<'_, H> {
     pub(super) fn try_read_rows(
         &mut self,
         query: &Query,
+        demand: RowDemand,
     ) -> Result<(
         Arc<RowShape>,
         std::result::Result<StatementResult, FailedStatement>,
     )> {
         let (prepared, arguments) = self.prepare_query(query)?;
-        let result = self.run_prepared(&prepared, arguments.as_ref(), RowDemand::All);
+        let result = self.run_prepared(&prepared, arguments.as_ref(), demand);
         match prepared.statement.result.fields.is_empty() && result.is_ok() {
             true => fail(
                 SqlState::INVALID_CURSOR_DEFINITION,

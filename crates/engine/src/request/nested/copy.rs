@@ -99,6 +99,7 @@ impl NestedRunner<'_> {
                 max_row_count: u64::MAX,
                 keeps_rows: false,
                 uses_outer_snapshot: false,
+                opens_cursor: false,
             };
             self.serve_calls(|| call.collect_rows(&[], options))
                 .map(drop)

@@ -16,6 +16,7 @@ const SCRIPT_OPTIONS: RunOptions = RunOptions {
     max_row_count: u64::MAX,
     keeps_rows: false,
     uses_outer_snapshot: false,
+    opens_cursor: false,
 };
 
 fn create_nested_change_error() -> SqlError {

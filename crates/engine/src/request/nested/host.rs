@@ -8,6 +8,7 @@ use tenure_protocol::statement::{NoticeLevel, Settings};
 use tenure_sql::schema::Schema;
 use tenure_sql::{Environment, SearchPath, Translation, Value};
 
+use super::cursors::CursorLocks;
 use super::subtransactions::Subtransaction;
 use super::{NestedRunner, Result};
 use crate::connection::NestedPlan;
@@ -25,6 +26,7 @@ impl NestedRunner<'_> {
 impl Host for NestedRunner<'_> {
     type Plan = NestedPlan;
     type Subtransaction = Subtransaction;
+    type CursorLocks = CursorLocks;
 
     fn get_environment(&self) -> &'static dyn Environment {
         &SystemEnvironment
@@ -71,6 +73,14 @@ impl Host for NestedRunner<'_> {
             rows: plan.take_rows_before_error(),
             may_have_written: !plan.is_read_only || plan.may_have_nested_write(),
         })
+    }
+
+    fn take_cursor_locks(&mut self) -> Option<CursorLocks> {
+        self.cursor_locks.take()
+    }
+
+    fn lock_cursor_row(&mut self, locks: &CursorLocks, index: usize) -> Result<bool> {
+        self.lock_fetched_row(locks, index)
     }
 
     fn begin_subtransaction(&mut self) -> Result<Subtransaction> {

@@ -5,6 +5,7 @@
 //!
 //! - `admission` gets a nested statement its locks, and refuses one that could not give PostgreSQL's result.
 //! - `definitions` runs schema changes, `steps` the writes in `WITH`, and `copy` the parts of a `COPY`.
+//! - `cursors` locks the rows of a routine's cursor.
 //! - `host` serves the interpreter, and `calls` the SQL functions that start it.
 //! - `snapshots` lets a statement see the commits since the start of its caller.
 //! - `subtransactions` undoes an exception block.
@@ -13,6 +14,7 @@
 mod admission;
 mod calls;
 mod copy;
+mod cursors;
 mod definitions;
 mod host;
 mod snapshots;
@@ -30,6 +32,7 @@ use tenure_sql::schema::Row;
 use tenure_sql::{ParameterSource, Value};
 
 pub use self::admission::{Prerequisite, WritePermission};
+use self::cursors::CursorLocks;
 use self::snapshots::SnapshotState;
 use self::triggers::TriggerState;
 use super::scope::RequestContext;
@@ -77,6 +80,8 @@ pub struct NestedRunner<'a> {
     trigger_row: Row,
     /// The `ANALYZE` statements that wait for the end of the running writes.
     postponed_scripts: Vec<Rc<Plan>>,
+    /// Those of the cursor whose query has just ended.
+    cursor_locks: Option<CursorLocks>,
 }
 
 /// Runs `function`, which advances a query whose routines cannot write.
@@ -109,6 +114,7 @@ impl<'a> NestedRunner<'a> {
             trigger_depth: 0,
             trigger_row: Row::new(),
             postponed_scripts: Vec::new(),
+            cursor_locks: None,
         }
     }
 
@@ -232,9 +238,11 @@ impl<'a> NestedRunner<'a> {
             .borrow_mut()
             .as_mut()
             .map(|it| it.replace_early_reads(Default::default()));
-        let context = self.context;
+        let (context, lsn, mut clause_state) = (self.context, self.connection.view.get_lsn(), None);
         let run_main = || {
-            let result = steps::collect_locked_rows(context, plan, parameters, options)?;
+            let result;
+            (result, clause_state) = steps::collect_locked_rows(context, plan, parameters, options);
+            let result = result?;
             match is_row_change {
                 true => check_read_order(task).map(|()| StatementResult {
                     row_count: handle.get_change_count(),
@@ -258,6 +266,8 @@ impl<'a> NestedRunner<'a> {
         if translation.needs_write_lock || translation.locks.tables.is_some() {
             self.check_snapshot_after_locks(lock_position)?;
         }
+        self.cursor_locks = (clause_state.filter(|it| !it.result_locks.is_empty()))
+            .and_then(|it| self.create_cursor_locks(it, lsn));
         result
     }
 }

@@ -9,31 +9,37 @@ use tenure_sql::procedural::{EARLIER_CHANGE_FUNCTION, create_unsupported_error};
 use tenure_sql::schema::Namespace;
 
 use super::{NestedRunner, Result};
+use crate::clause_state::ClauseState;
 use crate::connection::Plan;
 use crate::request::scope::RequestContext;
 
-/// Like [`Plan::collect_rows`], with a state of its own for the plan's locking clauses.
+/// Like [`Plan::collect_rows`], with a state of its own for the plan's locking clauses, which it also returns.
 pub(super) fn collect_locked_rows(
     context: &RequestContext<'_>,
     plan: &Plan,
     parameters: &[Value<'_>],
     options: RunOptions,
-) -> Result<StatementResult> {
+) -> (Result<StatementResult>, Option<Box<ClauseState>>) {
     let (inputs, clauses) = (
         &context.task.environment.inputs,
         &plan.translation.locks.clauses,
     );
     let outer_state = inputs.borrow_mut().clause_state.take();
     if !clauses.is_empty() {
-        inputs
-            .borrow_mut()
-            .clause_state
-            .get_or_insert_default()
-            .start_run(clauses);
+        let mut state = Box::<ClauseState>::default();
+        state.start_run(clauses);
+        // A write runs to its end at the first fetch in PostgreSQL too.
+        if options.opens_cursor && plan.is_read_only {
+            state.locked_rows = Some(Vec::new());
+            state.defers_locks = state.can_omit_row() && plan.steps.is_empty();
+        }
+        inputs.borrow_mut().clause_state = Some(state);
     }
     let result = plan.collect_rows(parameters, options);
-    inputs.borrow_mut().clause_state = outer_state;
-    result
+    (
+        result,
+        std::mem::replace(&mut inputs.borrow_mut().clause_state, outer_state),
+    )
 }
 
 /// Yields the target of each part of `plan` in the order of their execution, if that part asks for earlier changes.
@@ -101,14 +107,16 @@ impl NestedRunner<'_> {
                 max_row_count: u64::MAX,
                 keeps_rows: true,
                 uses_outer_snapshot: true,
+                opens_cursor: false,
             },
         );
         for (step, step_plan) in plan.translation.get_steps().iter().zip(&plan.steps) {
             if step.follows_main_statement == follows_main_statement {
                 self.start_part(step_plan, finished);
                 step_plan.set_snapshot(self.statement.snapshot);
-                let result = self
-                    .serve_calls(|| collect_locked_rows(context, step_plan, parameters, options))?;
+                let result = self.serve_calls(|| {
+                    collect_locked_rows(context, step_plan, parameters, options).0
+                })?;
                 self.statement
                     .step_rows
                     .push((step.index, result.rows.into()));

@@ -132,6 +132,7 @@ unsafe extern "C" {
     pub fn tenure_commit_main_database(connection: *mut sqlite3) -> c_int;
     pub fn tenure_roll_back_main_database(connection: *mut sqlite3);
     pub fn tenure_report_open_scans(connection: *mut sqlite3);
+    pub fn tenure_check_page_entries(connection: *mut sqlite3);
     pub fn tenure_open_tree(
         connection: *mut sqlite3,
         root: u32,

@@ -1,6 +1,7 @@
 //! The state that one connection keeps for the interception.
 
 use std::cell::{Cell, RefCell};
+use std::collections::BTreeSet;
 use std::ffi::{CStr, CString, c_int};
 use std::ptr::{self, NonNull};
 use std::rc::Rc;
@@ -9,11 +10,11 @@ use bytes::Bytes;
 use rusqlite::ffi::sqlite3;
 use rustc_hash::FxHashMap;
 use tenure_protocol::{SqlError, SqlState};
-use tenure_transaction::{Collation, FieldFormat, Removal, TreeId, TreeSchema};
+use tenure_transaction::{Collation, FieldFormat, Key, Removal, TreeId, TreeSchema};
 
-use super::TreeAccess;
 use super::earlier_parts::TableChanges;
 use super::ffi::{self, HookMode, TreeDescription};
+use super::{TreeAccess, WritePosition};
 use crate::sqlite::Handle;
 use crate::sqlite::statement::convert_string;
 
@@ -187,6 +188,26 @@ impl Handle {
         let _attachment = Attachment(hook);
         unsafe { ffi::tenure_set_tree_hook(hook.connection, ptr::from_ref(hook).cast(), mode) };
         function()
+    }
+
+    /// See [`TreeAccess::track_writes`].
+    pub fn track_writes(&self, tables: BTreeSet<TreeId>) -> Option<WritePosition> {
+        let hook = self.get_tree_hook();
+        unsafe { ffi::tenure_check_page_entries(hook.connection) };
+        hook.with_access(|access| access.track_writes(tables))?
+    }
+
+    /// `position` comes from [`Self::track_writes`].
+    pub fn has_tracked_write(
+        &self,
+        position: WritePosition,
+        table: TreeId,
+        key: &Key,
+    ) -> Result<bool, SqlError> {
+        (self
+            .get_tree_hook()
+            .with_access(|access| access.has_tracked_write(position, table, key)))
+        .unwrap_or(Ok(false))
     }
 
     /// Returns the table of the index `tree`, or else `tree`, if the loaded schema has it.

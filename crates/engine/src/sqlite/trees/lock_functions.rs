@@ -18,6 +18,7 @@ use super::earlier_parts::find_earlier_change;
 use super::hook::TreeHook;
 use crate::clause_state::{ClauseState, LockedRow};
 use crate::coroutine::with_current_task;
+use crate::sqlite::Handle;
 use crate::sqlite::allocator::load_arguments;
 use crate::sqlite::functions::{convert_result, convert_value, encode_error};
 
@@ -146,7 +147,7 @@ fn record_locked_rows(
         return Ok(());
     };
     let mut arguments = (1..context.len()).map(|index| context.get_raw(index));
-    for table in &clauses[clause_index].tables {
+    for (table_index, table) in clauses[clause_index].tables.iter().enumerate() {
         let values = Vec::from_iter(arguments.by_ref().take(table.key_count));
         if let Some(lock) = table.lock.filter(|_| !values.contains(&ValueRef::Null))
             && let Some(tree) = hook.find_table_tree(&table.name)
@@ -161,6 +162,7 @@ fn record_locked_rows(
             }
             let row = LockedRow {
                 table: tree,
+                table_index,
                 key,
                 lock,
             };
@@ -205,6 +207,26 @@ fn lock_rows(
         }
     }
     Ok(outcome)
+}
+
+impl Handle {
+    /// Locks `row`, which has passed `clause` under [`ClauseState::defers_locks`]. Returns false if it is skipped.
+    pub fn lock_deferred_row(
+        &self,
+        clause: &LockingClause,
+        row: &LockedRow,
+    ) -> Result<bool, SqlError> {
+        let hook = self.get_tree_hook();
+        let row = ClauseRow {
+            table_name: &clause.tables[row.table_index].name,
+            tree: hook.get_tree_schema(row.table)?,
+            key: row.key.clone(),
+            lock: row.lock,
+            can_recheck: false,
+        };
+        let outcome = hook.with_access(|it| it.lock_clause_row(row)).transpose()?;
+        Ok(outcome != Some(ClauseOutcome::Skipped))
+    }
 }
 
 /// Returns `keys`, with the new key of each row that a commit after the snapshot has moved.

@@ -17,6 +17,7 @@ mod stored;
 mod tests;
 
 use std::cell::RefCell;
+use std::collections::BTreeSet;
 
 use tenure_protocol::{Lsn, SqlError, SqlState};
 use tenure_transaction::{
@@ -62,6 +63,13 @@ impl KeyLookup {
 pub struct PageLogPosition {
     pub removal_count: usize,
     pub row_count: usize,
+}
+
+/// The writes that a query sees.
+#[derive(Clone, Copy)]
+pub struct WritePosition {
+    pub buffer_length: usize,
+    pub page_row_position: usize,
 }
 
 /// What a running statement tells its transaction. An error ends the statement.
@@ -134,6 +142,21 @@ pub trait TreeAccess {
             SqlState::INTERNAL_ERROR,
             "this statement cannot lock rows",
         ))
+    }
+
+    /// Makes [`Self::has_tracked_write`] cover the statement's further writes of `tables`, and returns their start.
+    fn track_writes(&self, _tables: BTreeSet<TreeId>) -> Option<WritePosition> {
+        None
+    }
+
+    /// Returns whether the statement has written the row since `position`. Fails if that is unknown.
+    fn has_tracked_write(
+        &self,
+        _position: WritePosition,
+        _table: TreeId,
+        _key: &Key,
+    ) -> Result<bool, SqlError> {
+        Ok(false)
     }
 
     /// Follows the row that has `key` at the statement's snapshot through all later commits.

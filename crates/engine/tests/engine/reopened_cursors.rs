@@ -1,0 +1,87 @@
+//! A cursor returns the rows of one execution, also if its query reads what no snapshot fixes.
+
+use tenure_protocol::IsolationLevel;
+
+use crate::cursor_snapshots::create_opening;
+use crate::locking_cursors::{fetch_rows, run_step};
+use crate::moves::hand_off;
+use crate::support::*;
+
+const SCHEMA: &str = "CREATE TABLE item(id int PRIMARY KEY);; CREATE TABLE note(x int);;
+    INSERT INTO item SELECT generate_series(1, 200)";
+/// Each run selects other rows.
+const CLOCK_QUERY: &str = "SELECT id FROM item WHERE hashtext(id || clock_timestamp()::text) > 0 OR id % 10 = 0 ORDER BY id";
+
+#[tokio::test]
+async fn clock_makes_a_cursor_neither_skip_nor_repeat_rows() {
+    for (prefix, suffix) in [
+        ("SELECT 1", ""),
+        ("INSERT INTO note VALUES (1)", ""),
+        ("SELECT 1", "FOR UPDATE"),
+    ] {
+        for first_count in (5..=15).step_by(2) {
+            let [mut client] = Fixture::create(SCHEMA).await.connect();
+            client.query(&format!("BEGIN;; {prefix}")).await;
+            let opening = create_opening(1, &format!("{CLOCK_QUERY} {suffix}"), first_count);
+            let rows = [
+                run_step(&mut client, opening).await,
+                fetch_rows(&mut client, 200).await,
+            ]
+            .join(" ");
+            let ids = Vec::from_iter(rows.split(' ').map(|id| id.parse::<u32>().unwrap()));
+            assert!(
+                ids.is_sorted_by(|left, right| left < right),
+                "{prefix}: {rows}"
+            );
+            assert_eq!(
+                ids.iter().filter(|id| *id % 10 == 0).count(),
+                20,
+                "{prefix}: {rows}"
+            );
+        }
+    }
+}
+
+#[tokio::test]
+async fn cursor_on_locks_keeps_its_rows_and_postpones_a_handoff() {
+    let fixture = Fixture::create(SCHEMA).await;
+    let [mut client, mut holder] = fixture.connect();
+    for key in 1..=4 {
+        holder
+            .query(&format!("SELECT pg_advisory_lock({key})"))
+            .await;
+    }
+    client.query("BEGIN").await;
+    let sql = "SELECT objid::int FROM pg_locks WHERE locktype = 'advisory' ORDER BY 1";
+    assert_eq!(
+        run_step(&mut client, create_opening(1, sql, 2)).await,
+        "1 2"
+    );
+    holder.query("SELECT pg_advisory_unlock_all()").await;
+    assert_eq!(fixture.database.list_blockers().len(), 1);
+    assert_eq!(fetch_rows(&mut client, 9).await, "3 4");
+    assert_eq!(fixture.database.list_blockers(), []);
+}
+
+#[tokio::test]
+#[should_panic(expected = "the cursor has 90 distinct rows")]
+async fn known_issue_cursor_keeps_its_order_after_a_change_of_statistics() {
+    let fixture = Fixture::create(
+        "CREATE TABLE item(id int PRIMARY KEY, kind int, rank int, body text);; CREATE INDEX ON item(kind, rank);;
+        INSERT INTO item SELECT i, 1, -i, 'x' FROM generate_series(1, 100) AS i",
+    )
+    .await;
+    let [mut client] = fixture.connect();
+    client.state.isolation.database = IsolationLevel::RepeatableRead;
+    let sql = "SELECT id FROM item WHERE kind = 1 AND body = 'x'";
+    client
+        .query(&format!(
+            "ANALYZE;; {sql};; DELETE FROM sqlite_stat1;; BEGIN"
+        ))
+        .await;
+    let first_rows = run_step(&mut client, create_opening(1, sql, 10)).await;
+    hand_off(&fixture, [&mut client]);
+    let rows = format!("{first_rows} {}", fetch_rows(&mut client, 100).await);
+    let count = std::collections::BTreeSet::from_iter(rows.split(' ')).len();
+    assert_eq!(count, 100, "the cursor has {count} distinct rows");
+}

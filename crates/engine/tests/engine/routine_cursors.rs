@@ -1,0 +1,161 @@
+//! The locking clause of a routine's cursor or loop applies to each row at its fetch.
+
+use std::pin::pin;
+use std::time::Duration;
+
+use tenure_protocol::{IsolationLevel, SqlState};
+
+use crate::support::*;
+
+const SCHEMA: &str =
+    "CREATE TABLE job(id int PRIMARY KEY, state int);; CREATE TABLE result(id int, state int);;
+    INSERT INTO job SELECT i, 0 FROM generate_series(1, 70) AS i";
+const COUNT_LOCKED_JOBS: &str =
+    "SELECT 70 - count(*) FROM (SELECT FROM job FOR UPDATE SKIP LOCKED) AS free";
+
+async fn connect_clients() -> [Client; 2] {
+    let mut clients = Fixture::create(SCHEMA).await.connect();
+    (clients.iter_mut()).for_each(|it| it.state.isolation.database = IsolationLevel::ReadCommitted);
+    clients
+}
+
+/// In a function, PostgreSQL's loop over a query fetches 10 rows, and then 50.
+#[tokio::test]
+async fn routine_locks_only_the_rows_that_it_fetches() {
+    let query = "SELECT * FROM job ORDER BY id FOR UPDATE SKIP LOCKED";
+    for (body, expected_count, next_id) in [
+        ("OPEN jobs; FETCH jobs INTO item;".to_owned(), "1", "2"),
+        (
+            "OPEN jobs; FETCH RELATIVE 3 FROM jobs INTO item;".to_owned(),
+            "3",
+            "6",
+        ),
+        (
+            "FOR other IN jobs LOOP RETURN other.id; END LOOP;".to_owned(),
+            "1",
+            "2",
+        ),
+        (
+            format!("FOR item IN {query} LOOP EXIT; END LOOP;"),
+            "10",
+            "11",
+        ),
+        (
+            format!("FOR item IN EXECUTE '{query}' LOOP EXIT WHEN item.id > 10; END LOOP;"),
+            "60",
+            "61",
+        ),
+    ] {
+        let [mut client, mut other] = connect_clients().await;
+        client.query(&format!(
+            "CREATE FUNCTION claim_job() RETURNS int LANGUAGE plpgsql AS $$
+            DECLARE item record; jobs CURSOR FOR {query}; BEGIN {body} RETURN item.id; END $$;; BEGIN;; SELECT claim_job()"
+        ))
+        .await;
+        assert_eq!(
+            other.query(COUNT_LOCKED_JOBS).await,
+            [expected_count],
+            "{body}"
+        );
+        assert_eq!(other.query("SELECT claim_job()").await, [next_id], "{body}");
+    }
+}
+
+fn format_loop(limit: &str, body: &str) -> String {
+    format!(
+        "DO $$ DECLARE item record; BEGIN FOR item IN SELECT * FROM job WHERE id <= 4 ORDER BY id {limit} FOR UPDATE LOOP
+            INSERT INTO result VALUES (item.id, item.state); {body}
+        END LOOP; END $$"
+    )
+}
+
+#[tokio::test]
+async fn loop_omits_the_rows_that_its_body_has_written() {
+    for prefix in ["BEGIN", "BEGIN;; CREATE TABLE extra(x int)"] {
+        for (limit, body, expected) in [
+            ("", "DELETE FROM job WHERE id = item.id + 1;", Ok("1 3")),
+            ("", "UPDATE job SET state = 1 WHERE id > item.id;", Ok("1")),
+            ("", "DELETE FROM job WHERE id = item.id;", Ok("1 2 3 4")),
+            (
+                "",
+                "BEGIN UPDATE job SET state = 1; RAISE 'undo'; EXCEPTION WHEN OTHERS THEN END;",
+                Ok("1 2 3 4"),
+            ),
+            (
+                "LIMIT 3",
+                "DELETE FROM job WHERE id = item.id;",
+                Ok("1 2 3"),
+            ),
+            (
+                "LIMIT 3",
+                "DELETE FROM job WHERE id = item.id + 1;",
+                Err(SqlState::FEATURE_NOT_SUPPORTED),
+            ),
+        ] {
+            let [mut client, _] = connect_clients().await;
+            let sql = format!(
+                "{prefix};; {};; SELECT id FROM result",
+                format_loop(limit, body)
+            );
+            let result = client.try_query(&sql).await;
+            let ids = result.map(|rows| rows.join(" ")).map_err(|it| it.state);
+            assert_eq!(ids, expected.map(String::from), "{sql}");
+        }
+    }
+}
+
+#[tokio::test]
+async fn loop_inside_the_query_of_a_cursor_leaves_it_its_keys() {
+    let [mut client, _] = connect_clients().await;
+    let sql = "CREATE FUNCTION sum_numbers(last int) RETURNS int STABLE LANGUAGE plpgsql AS $$
+        DECLARE number int; total int = 0; BEGIN
+            FOR number IN SELECT id FROM job WHERE id <= last LOOP total = total + number; END LOOP; RETURN total;
+        END $$;;
+        DO $$ DECLARE item record; BEGIN FOR item IN SELECT id FROM job WHERE sum_numbers(id) <= 10 FOR UPDATE LOOP
+            INSERT INTO result VALUES (item.id); DELETE FROM job WHERE id = item.id + 1;
+        END LOOP; END $$;;
+        SELECT id FROM result";
+    assert_eq!(client.query(sql).await, ["1", "3"]);
+}
+
+#[tokio::test]
+async fn loop_gets_the_row_that_the_holder_of_its_lock_commits() {
+    let [mut client, mut other] = connect_clients().await;
+    other
+        .query("BEGIN;; UPDATE job SET state = 7 WHERE id = 3")
+        .await;
+    let sql = format!("{};; SELECT * FROM result", format_loop("", ""));
+    let mut block = pin!(client.query(&sql));
+    assert_blocked(block.as_mut()).await;
+    other.query("COMMIT").await;
+    assert_eq!(block.await, ["1|0", "2|0", "3|7", "4|0"]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn loop_loses_no_update_that_commits_between_its_fetches() {
+    let [mut client, mut other] = connect_clients().await;
+    let body = "PERFORM pg_sleep(1); UPDATE job SET state = item.state + 1 WHERE id = item.id;";
+    let update_last_job = async {
+        tokio::time::sleep(Duration::from_millis(500)).await;
+        other
+            .query("UPDATE job SET state = state + 10 WHERE id = 4")
+            .await;
+    };
+    let sql = format_loop("", body);
+    tokio::join!(client.query(&sql), update_last_job);
+    assert_eq!(
+        client.query("SELECT state FROM job WHERE id <= 4").await,
+        ["1", "1", "1", "11"]
+    );
+}
+
+#[tokio::test]
+#[should_panic(expected = "5 jobs are locked")]
+async fn known_issue_routine_locks_only_fetched_rows_within_a_limit() {
+    let [mut client, mut other] = connect_clients().await;
+    let sql = "BEGIN;; DO $$ DECLARE item record; BEGIN
+        FOR item IN SELECT * FROM job ORDER BY id LIMIT 5 FOR UPDATE LOOP EXIT; END LOOP; END $$";
+    client.query(sql).await;
+    let count = other.query(COUNT_LOCKED_JOBS).await.remove(0);
+    assert_eq!(count, "1", "{count} jobs are locked");
+}

@@ -1,0 +1,20 @@
+# A routine's cursor locked all its rows when it opened
+
+Found by an independent tester of writes (a model).
+
+**Symptom.** A function that took one job with `FOR UPDATE SKIP LOCKED` left none for other workers. A loop got rows that its own body had deleted, so a merge of duplicates deleted every copy.
+
+**Cause.** `OPEN` and `FOR` run their query to its end, which locked every row. No fetch checked them again.
+
+**Fix.** The query still runs at once, but its clause only collects keys (`request/nested/cursors.rs`). Each fetch omits a row that the statement has since written, and
+locks any other. A row that has changed since the query restarts the statement. A function's loop over a query fetches 10 rows and then 50, as in PostgreSQL.
+
+With a limit, a subquery or a volatile output, which rows pass decides the others. Such a query still locks at once, and a fetch that should omit a row gets `0A000`.
+
+**Rejected.** Suspending the SQLite statement between fetches: it would have to survive exception blocks, schema changes and new snapshots of its routine.
+
+**Tests.** `routine_cursors`.
+
+**Cost.** About 100 bytes for each row. A loop can now restart in its middle. In page writes, the rest of the statement reports each entry that it writes.
+
+**Still open.** A query that locks at once also locks rows that are never fetched (`known_issue_routine_locks_only_fetched_rows_within_a_limit`).
