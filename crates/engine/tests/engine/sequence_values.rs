@@ -20,8 +20,7 @@ async fn known_issue_last_value_is_the_last_generated_id() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "got <ok; ok>")]
-async fn known_issue_sequence_refuses_a_bound_that_excludes_its_value() {
+async fn sequence_refuses_a_bound_that_excludes_its_value() {
     let setup =
         "CREATE SEQUENCE low;; CREATE SEQUENCE high;; SELECT setval('low', 5), setval('high', 5)";
     let cases = [
@@ -90,4 +89,22 @@ async fn known_issue_lock_mode_commits_ids_in_order() {
             "the poller has missed rows of {kind} inserts"
         );
     }
+}
+
+#[tokio::test]
+async fn narrower_bound_is_checked_for_each_kind_of_sequence() {
+    let setup = "CREATE SEQUENCE unused;; CREATE SEQUENCE descending INCREMENT -1;;
+        CREATE TABLE job (id serial PRIMARY KEY, shard int GENERATED ALWAYS AS IDENTITY, size int);;
+        INSERT INTO job (size) VALUES (1), (2), (3);; SELECT setval('descending', -3)";
+    let cases = [
+        ("ALTER SEQUENCE unused MINVALUE 2 START 2", "22023"),
+        ("ALTER SEQUENCE unused MINVALUE 2 START 2 RESTART", "ok"),
+        ("ALTER SEQUENCE descending MINVALUE -2", "22023"),
+        ("ALTER SEQUENCE descending MINVALUE -3", "ok"),
+        ("ALTER SEQUENCE job_id_seq MAXVALUE 2", "22023"),
+        ("ALTER SEQUENCE job_id_seq MAXVALUE 3", "ok"),
+        ("ALTER TABLE job ALTER shard SET MAXVALUE 2", "22023"),
+        ("ALTER TABLE job ALTER shard SET MAXVALUE 3", "ok"),
+    ];
+    assert_outcomes(setup, &cases).await;
 }

@@ -118,27 +118,14 @@ impl Script<'_> {
         self.add_statement(format!(
             "INSERT INTO {sequences} SELECT {name}, 0 WHERE NOT EXISTS (SELECT 1 FROM {sequences} WHERE name = {name})"
         ))?;
-        let is_called = format!("(typeof(seq) = 'integer' AND seq > 0 AND seq <> {unused_count})");
-        let last_value = format!(
-            "(({}) + ({}) * CASE WHEN {is_called} THEN min(seq, {}) WHEN seq + 0 > 0 THEN CAST(seq AS INTEGER) + {} ELSE 1 END)",
-            old.origin,
-            old.increment.signum(),
-            old.get_max_count(),
-            old.get_step()
-        );
+        let (is_called, last_value) = render_counter_state(old, unused_count);
         let distance = format!(
             "(({last_value} - ({})) * ({}))",
             new.origin,
             new.increment.signum()
         );
         let (min_value, max_value, step) = (new.min_value, new.max_value, new.get_step());
-        let bounds_error = render_error(
-            SqlState::INVALID_PARAMETER_VALUE,
-            &format!(
-                "the value of sequence \"{}\" must be between {min_value} and {max_value}",
-                new.name
-            ),
-        );
+        let bounds_error = render_bounds_error(new);
         let refusal =
             new.create_restart_error(&format!("continuing with increment {}", new.increment));
         let refusal = render_error(refusal.state, &refusal.message);
@@ -147,6 +134,27 @@ impl Script<'_> {
             "{COUNTER_CONVERSION_PREFIX} {sequences} SET seq = CASE WHEN {last_value} NOT BETWEEN {min_value} AND {max_value} THEN {bounds_error} \
              WHEN typeof({distance}) <> 'integer' OR {distance} < 1 THEN {refusal} WHEN {is_called} THEN {distance} \
              WHEN {distance} = 1 THEN 0 WHEN {distance} > {step} THEN {uncalled_count} ELSE {refusal} END WHERE name = {name}"
+        ))
+    }
+
+    /// Makes the script fail if the bounds of `new` are narrower than those of `old`, and exclude its `last_value`.
+    pub fn verify_counter_bounds(
+        &mut self,
+        old: &SequenceTarget,
+        new: &SequenceTarget,
+        unused_count: i64,
+    ) -> Result<(), SqlError> {
+        if new.min_value <= old.min_value && new.max_value >= old.max_value {
+            return Ok(());
+        }
+        self.add_statement(format!(
+            "SELECT {} FROM (SELECT ifnull((SELECT seq FROM {} WHERE name = {}), 0) AS seq) WHERE {} NOT BETWEEN {} AND {}",
+            render_bounds_error(new),
+            qualify_name(get_namespace(old), "sqlite_sequence"),
+            quote_string(&old.table),
+            render_counter_state(old, unused_count).1,
+            new.min_value,
+            new.max_value
         ))
     }
 
@@ -223,4 +231,28 @@ impl Script<'_> {
         }
         Ok(())
     }
+}
+
+/// Returns the SQL for `is_called` and `last_value` of the counter in the column `seq`.
+fn render_counter_state(target: &SequenceTarget, unused_count: i64) -> (String, String) {
+    let is_called = format!("(typeof(seq) = 'integer' AND seq > 0 AND seq <> {unused_count})");
+    let last_value = format!(
+        "(({}) + ({}) * CASE WHEN {is_called} THEN min(seq, {}) WHEN seq + 0 > 0 THEN CAST(seq AS INTEGER) + {} ELSE 1 END)",
+        target.origin,
+        target.increment.signum(),
+        target.get_max_count(),
+        target.get_step()
+    );
+    (is_called, last_value)
+}
+
+fn render_bounds_error(target: &SequenceTarget) -> String {
+    let (min_value, max_value) = (target.min_value, target.max_value);
+    render_error(
+        SqlState::INVALID_PARAMETER_VALUE,
+        &format!(
+            "the value of sequence \"{}\" must be between {min_value} and {max_value}",
+            target.name
+        ),
+    )
 }

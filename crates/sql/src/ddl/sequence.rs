@@ -107,6 +107,8 @@ pub(super) fn alter_sequence(
             script.restart_target(&target, value)?;
         } else if target.increment != old_target.increment {
             script.convert_counter(&old_target, &target, 0)?;
+        } else {
+            script.verify_counter_bounds(&old_target, &target, 0)?;
         }
         drop_object(script, &object)?;
         store_sequence(script, &stored_name, sequence.clone(), owner.flatten())?;

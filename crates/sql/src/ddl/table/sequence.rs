@@ -155,14 +155,18 @@ impl TableEditor<'_, '_> {
         }
         let next_value = sequence.change_options(options, column.data_type)?;
         let mut target = sequence.create_target(column.data_type);
-        if target.increment != old_target.increment
-            && next_value.is_none()
+        if next_value.is_none()
             && !self.next_values.contains_key(&column.name)
             && (sequence.counter.is_some() || generated_rowids)
         {
-            target.origin = sequence.choose_origin(column.data_type, sequence.get_start());
-            self.script
-                .convert_counter(&old_target, &target, unused_count)?;
+            if target.increment == old_target.increment {
+                self.script
+                    .verify_counter_bounds(&old_target, &target, unused_count)?;
+            } else {
+                target.origin = sequence.choose_origin(column.data_type, sequence.get_start());
+                self.script
+                    .convert_counter(&old_target, &target, unused_count)?;
+            }
         }
         self.next_values
             .extend(next_value.map(|value| (column.name.clone(), value)));
