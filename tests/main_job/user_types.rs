@@ -5,8 +5,8 @@ use std::collections::BTreeSet;
 use serde_json::json;
 use tokio_postgres::Client;
 
-use crate::start_default_shop;
 use crate::support::{get_sqlstate, query_integer};
+use crate::{start_default_shop, start_shop};
 
 const SCHEMA: &str = "CREATE TYPE mood AS ENUM ('sad', 'happy');
     CREATE TYPE entry AS (mood mood, tags text[]);
@@ -218,13 +218,28 @@ async fn known_issue_next_writer_skips_the_oid_of_a_type_that_was_rolled_back() 
 }
 
 #[tokio::test]
-#[should_panic(expected = "the OID is reused")]
-async fn known_issue_table_does_not_get_the_oid_of_one_that_was_rolled_back() {
+async fn table_does_not_get_the_oid_of_one_that_was_rolled_back() {
     assert_oid_is_not_reused("CREATE TABLE pair", "ROLLBACK", false).await;
 }
 
 #[tokio::test]
-#[should_panic(expected = "the OID is reused")]
-async fn known_issue_temp_table_does_not_get_the_oid_of_a_dropped_one() {
+async fn temp_table_does_not_get_the_oid_of_a_dropped_one() {
     assert_oid_is_not_reused("CREATE TEMP TABLE pair", "DROP TABLE pair; COMMIT", false).await;
+}
+
+#[tokio::test]
+async fn next_writer_skips_the_oid_of_a_dropped_temp_table() {
+    assert_oid_is_not_reused("CREATE TEMP TABLE pair", "DROP TABLE pair; COMMIT", true).await;
+}
+
+#[tokio::test]
+async fn temp_table_keeps_its_oid_on_the_next_writer() {
+    let (cluster, database) = start_shop(&[], json!({"session_state": "migrate"})).await;
+    let client = cluster.connect(&database).await;
+    let creation = "CREATE TEMP TABLE pair (a int, b int)";
+    client.batch_execute(creation).await.unwrap();
+    let sql = "SELECT 'pair'::regtype::oid::int8";
+    let oid = query_integer(&client, sql).await.unwrap();
+    cluster.move_writer("shop").await;
+    assert_eq!(query_integer(&client, sql).await.unwrap(), oid);
 }

@@ -73,7 +73,7 @@ pub use copy::{
 };
 pub use datetime::{has_zone_history, load_time_zone, parse_time_zone};
 pub use ddl::{
-    IndexAction, IndexChange, MIGRATION_STATEMENT, MigrationCursor, MigrationOutcome,
+    IndexAction, IndexChange, MIGRATION_STATEMENT, MigrationCursor, MigrationOutcome, assigns_oids,
     find_index_change, has_generated_call, is_catalog_update, is_migration_step, is_schema_edit,
     run_migration_step,
 };
@@ -103,6 +103,7 @@ pub use redaction::redact_statement;
 pub use row_source::{
     ROW_SOURCE_ARGUMENT_COUNT, ROW_SOURCE_TABLES, RowCursor, declare_row_source, plan_row_source,
 };
+pub use schema::stored_catalog::{OidFloor, TempOidCounter, TempRelation};
 pub use search_path::{SEARCH_PATH_PARAMETER, SearchPath};
 pub use session_state::{
     SESSION_PRAGMAS, apply_pragma_statement, find_session_pragma, may_create_temp_object,

@@ -5,16 +5,21 @@
 **Symptom.** A connection used a composite type, rolled its creation back, and created one with other fields. asyncpg then read and
 stored values with the first type's fields. A temp table's row type did the same after a `DROP`.
 
-**Cause.** An OID follows from the database's state alone: from a stored counter, which a rollback resets, or from the object's
+**Cause.** An OID followed from the database's state alone: from a stored counter, which a rollback resets, or from the object's
 position in `sqlite_schema`.
 
-**Fix, in part.** A writer remembers the counter's highest value, and returns to it after each update of the stored catalog. That covers
-`CREATE TYPE` and `CREATE DOMAIN` on one writer. Three cases stay open: the next writer, the row type of a table (a plain `CREATE TABLE`
-does not use the counter), and that of a temp table.
+**Fix.** A writer remembers the first OID that none of its transactions has used. If a definition would start below it, the writer
+stores the provisional OIDs and raises the counter. A temp table or view gets its OID from a counter of the writer, and keeps it in the
+rowid of its row in `temp.sqlite_schema`. Each writer starts that counter at another point of its 11 million values.
 
-**Failed attempt.** A temp table's OID as a hash of its definition. `ALTER TABLE` would then change the OID, which temp routines store for
-their parameters, so calls that work today would break. A full fix needs an OID in each definition, and a durable floor like that of sequences.
+**Open.** The next writer does not know which OIDs of the main database its predecessor has rolled back. That needs a durable floor,
+logged like the marks of sequences.
 
-**Cost.** One lookup for each update of the catalog.
+**Failed attempts.** A temp table's OID as a hash of its definition: `ALTER TABLE` would change the OID, which temp routines store for
+their parameters. A random start for the temp counter: two databases with the same history then gave different replies, which a test compares.
+Rejected: a fixed gap for each writer in the main counter, which a database that wakes often would exhaust.
 
-**Tests.** `type_does_not_get_the_oid_of_one_that_was_rolled_back`, and three `known_issue_` tests beside it.
+**Cost.** Two counting scans of `sqlite_schema` for each definition, and one update of the stored catalog after a rollback. If a session moves to
+a writer of an earlier release, its temp relations get OIDs by position again.
+
+**Tests.** `crates/engine/tests/engine/oids.rs`, and those around `known_issue_next_writer_skips_the_oid_of_a_type_that_was_rolled_back`.

@@ -29,6 +29,7 @@ mod marks;
 mod nested;
 mod notifications;
 mod observation;
+mod oids;
 mod outdated_definitions;
 mod output;
 mod pause;

@@ -5,6 +5,7 @@ use std::rc::{Rc, Weak};
 use std::sync::Arc;
 use std::sync::atomic::AtomicUsize;
 
+use tenure_sql::{OidFloor, TempOidCounter};
 use tokio::sync::Semaphore;
 
 use crate::DatabaseConfig;
@@ -37,8 +38,8 @@ pub struct TaskContext {
     pub max_value_size_bytes: usize,
     pub database_name: RefCell<String>,
     pub max_size_bytes: Cell<Option<u64>>,
-    /// This writer has assigned no later OID from the stored counter, not even in a transaction that it rolled back.
-    pub oid_floor: Cell<u32>,
+    pub oid_floor: OidFloor,
+    pub temp_oid_counter: TempOidCounter,
 }
 
 /// The limits that hold for all threads of one database together.
@@ -73,7 +74,8 @@ impl TaskContext {
             storage: None,
             database_name: RefCell::default(),
             max_size_bytes: Cell::new(None),
-            oid_floor: Cell::new(0),
+            oid_floor: OidFloor::default(),
+            temp_oid_counter: TempOidCounter::new(config.writer.0),
             locks: Locks::new(&memory_account),
             sequences: RefCell::default(),
             row_trackers: RowTrackers::default(),

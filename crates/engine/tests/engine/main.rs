@@ -56,6 +56,7 @@ mod moved_children;
 mod moves;
 mod neighbours;
 mod nested_writes;
+mod oids;
 mod optimistic;
 mod outdated_definitions;
 mod output_gate;

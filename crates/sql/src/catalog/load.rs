@@ -55,7 +55,7 @@ pub(super) fn load_objects(schema: Schema<'_>) -> Result<Catalog, SqlError> {
     loader.add_extensions();
     loader.add_database(Namespace::Main)?;
     loader.add_declared_types()?;
-    loader.oids = OidAllocator::new(Namespace::Temp, Vec::new());
+    loader.oids = OidAllocator::new(Namespace::Temp, schema.list_temp_entries()?);
     loader.add_database(Namespace::Temp)?;
     loader.catalog.add_routines(schema)?;
     loader.resolve_foreign_keys();

@@ -42,7 +42,8 @@ pub use self::migration::{
 pub(crate) use self::mistranslations::is_mistranslated;
 pub(crate) use self::names::get_relation;
 use self::script::Script;
-pub use self::script::{is_catalog_update, is_schema_edit};
+pub(crate) use self::script::render_catalog_update;
+pub use self::script::{assigns_oids, is_catalog_update, is_schema_edit};
 pub(crate) use self::trigger::check_temp_triggers;
 use crate::directives::check_grammar;
 use crate::schema::Schema;

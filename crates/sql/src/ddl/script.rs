@@ -23,6 +23,7 @@ use crate::schema::definition::{
 use crate::schema::stored_catalog::{EntryKey, EntryKind};
 use crate::schema::{Namespace, ObjectKind, Schema, StoredObject};
 use crate::sequence_calls::render_uncalled_count;
+use crate::translate::Translation;
 use crate::types::VERSION_5_COLLATION_PREFIX;
 use crate::value::Value;
 
@@ -46,6 +47,21 @@ pub fn is_schema_edit(script_statement: &str) -> bool {
 /// Returns whether such an edit stands for a call of [`update_stored_catalog`](crate::schema::update_stored_catalog).
 pub fn is_catalog_update(script_statement: &str) -> bool {
     script_statement.strip_prefix(SCHEMA_EDIT_PREFIX) == Some(CATALOG_UPDATE)
+}
+
+pub(crate) fn render_catalog_update() -> String {
+    [SCHEMA_EDIT_PREFIX, CATALOG_UPDATE].concat()
+}
+
+/// Returns whether `translation` can give a type or a relation in `namespace` an OID from a counter.
+pub fn assigns_oids(schema: Schema<'_>, translation: &Translation, namespace: Namespace) -> bool {
+    let prefixes = ["TABLE", "VIEW", "VIRTUAL TABLE"]
+        .map(|kind| format!("CREATE {kind} {}.", namespace.get_sqlite_name()));
+    schema.get_source().get_cluster_version() >= CATALOG_VERSION
+        && translation.statements.iter().any(|sql| {
+            prefixes.iter().any(|prefix| sql.starts_with(prefix))
+                || namespace == Namespace::Main && is_catalog_update(sql)
+        })
 }
 
 pub(super) struct Script<'a> {
@@ -168,10 +184,10 @@ impl<'a> Script<'a> {
         }
         if self.changes_main_objects && !self.keeps_objects && !self.statements.is_empty() {
             let format_edit = |sql: &str| [SCHEMA_EDIT_PREFIX, sql].concat();
-            self.statements.insert(0, format_edit(CATALOG_UPDATE));
+            self.statements.insert(0, render_catalog_update());
             self.statements
                 .extend(self.catalog_edits.iter().map(|sql| format_edit(sql)));
-            self.statements.push(format_edit(CATALOG_UPDATE));
+            self.statements.push(render_catalog_update());
         }
         Ok(())
     }

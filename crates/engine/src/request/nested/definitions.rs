@@ -4,12 +4,11 @@ use std::rc::Rc;
 
 use tenure_plpgsql::{RunOptions, StatementResult};
 use tenure_protocol::SqlError;
-use tenure_sql::is_catalog_update;
 use tenure_sql::procedural::create_unsupported_error;
-use tenure_sql::schema::{Schema, SchemaCache};
 
 use super::{NestedRunner, Result};
 use crate::connection::Plan;
+use crate::request::oids::OidAssignment;
 use crate::request::sequences::Redefinition;
 
 const SCRIPT_OPTIONS: RunOptions = RunOptions {
@@ -33,27 +32,19 @@ impl NestedRunner<'_> {
         plan: &Rc<Plan>,
         run_statement: impl Fn(&mut Self, &Rc<Plan>) -> Result<T>,
     ) -> Result<T> {
-        let output = match plan.is_script() {
+        let (translation, context) = (&plan.translation, &self.context.task.context);
+        let oid_assignment = OidAssignment::start(self.connection, context, translation)?;
+        let output = match plan.is_script() || oid_assignment.has_changed_schema {
             false => self.track_schema_change(plan, run_statement)?,
-            true => (0..plan.translation.statements.len()).try_fold(T::default(), |_, index| {
-                let translation = &plan.translation;
+            true => (0..translation.statements.len()).try_fold(T::default(), |_, index| {
                 let plan = self
                     .connection
                     .compile_script_statement(translation, index)?;
-                if is_catalog_update(&translation.statements[index]) {
-                    self.skip_used_oids()?;
-                }
                 self.track_schema_change(&plan, &run_statement)
             })?,
         };
+        oid_assignment.finish(self.connection, context)?;
         self.run_postponed_scripts().map(|()| output)
-    }
-
-    fn skip_used_oids(&self) -> Result<()> {
-        let (handle, cache) = (&*self.connection.handle, SchemaCache::default());
-        let edit =
-            Schema::new(handle, &cache).render_oid_skip(&self.context.task.context.oid_floor)?;
-        edit.map_or(Ok(()), |sql| handle.edit_schema(&sql))
     }
 
     /// Returns whether a statement that a new schema would invalidate has yet to finish.

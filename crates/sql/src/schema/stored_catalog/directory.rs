@@ -59,6 +59,7 @@ impl Schema<'_> {
         );
         let rows = self.query_rows(&sql, &[])?;
         let entries = match rows.iter().any(|row| get_text(&row[0]) == TABLE_NAME) {
+            _ if namespace == Namespace::Temp => self.list_temp_entries()?,
             true => self.list_entries(
                 "kind IN (?1, ?2)",
                 &[EntryKind::Counter, EntryKind::Relation].map(EntryKind::get_name),

@@ -5,15 +5,19 @@
 //! Every other definition runs between two calls of [`update_stored_catalog`], which stores the provisional OIDs.
 
 mod directory;
+mod floor;
 mod members;
 mod oids;
+mod temp_oids;
 mod update;
 
 use tenure_protocol::SqlError;
 
 pub(super) use self::directory::Directory;
+pub use self::floor::OidFloor;
 pub(crate) use self::members::{EntryKey, EntryKind, ParsedObject};
 pub(crate) use self::oids::OidAllocator;
+pub use self::temp_oids::{TempOidCounter, TempRelation};
 pub use self::update::update_stored_catalog;
 use super::{Namespace, Schema, get_text};
 use crate::quoting::quote_string;
@@ -46,7 +50,7 @@ impl Schema<'_> {
     ) -> Result<Vec<Entry>, SqlError> {
         if self
             .query_rows(
-                "SELECT 1 FROM pragma_table_info(?1, 'main') LIMIT 1",
+                "SELECT 1 FROM builtin.pragma_table_info(?1, 'main') LIMIT 1",
                 &[TABLE_NAME],
             )?
             .is_empty()

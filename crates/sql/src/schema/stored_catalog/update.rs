@@ -1,6 +1,5 @@
 //! Brings the stored catalog up to date with `sqlite_schema`.
 
-use std::cell::Cell;
 use std::collections::{BTreeSet, HashMap};
 
 use tenure_protocol::SqlError;
@@ -71,25 +70,6 @@ pub fn update_stored_catalog(source: &dyn SchemaSource) -> Result<(), SqlError> 
             definition: None,
         },
     )
-}
-
-impl Schema<'_> {
-    /// Follows [`update_stored_catalog`]. A rollback resets the counter, but drivers keep the fields of a type under its
-    /// OID. So `oid_floor` has the counter's highest value, and the result is the edit that returns to it, if one is needed.
-    pub fn render_oid_skip(&self, oid_floor: &Cell<u32>) -> Result<Option<String>, SqlError> {
-        let key = EntryKey::for_counter();
-        let (Some(counter), floor) = (self.find_entry(&key)?, oid_floor.get()) else {
-            return Ok(None);
-        };
-        if counter.oid >= floor || floor > MAX_STORED_OID {
-            oid_floor.set(counter.oid);
-            return Ok(None);
-        }
-        let condition = key.render_condition();
-        Ok(Some(format!(
-            "UPDATE main.{TABLE_NAME} SET oid = {floor} WHERE {condition}"
-        )))
-    }
 }
 
 /// Fails if an imported file has another table with the name, since the updates run with the engine's privileges.
