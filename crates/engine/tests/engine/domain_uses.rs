@@ -3,8 +3,7 @@
 use crate::support::*;
 
 #[tokio::test]
-#[should_panic(expected = "got <NULL,NULL>")]
-async fn known_issue_insert_into_a_view_uses_the_default_of_a_domain() {
+async fn insert_into_a_view_uses_the_default_of_a_domain() {
     let setup = "CREATE DOMAIN priority AS int DEFAULT 3;; CREATE TABLE task (id int, priority priority);;
         CREATE VIEW task_view AS TABLE task;;
         CREATE FUNCTION insert_task() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN INSERT INTO task VALUES (NEW.id, NEW.priority); RETURN NEW; END';;
@@ -45,4 +44,21 @@ async fn known_issue_each_statement_of_a_trigger_gets_a_later_check_of_its_domai
             "the cast in statement {number} has accepted {outcome}"
         );
     }
+}
+
+#[tokio::test]
+async fn view_column_gets_the_current_default_of_its_domain_for_each_row() {
+    let setup = "CREATE SEQUENCE numbers;; CREATE FUNCTION get_label() RETURNS text LANGUAGE plpgsql AS 'BEGIN RETURN ''new''; END';;
+        CREATE DOMAIN number AS int DEFAULT nextval('numbers');; CREATE DOMAIN label AS text DEFAULT 'old';;
+        CREATE TABLE task (id int, number number, label label);; CREATE VIEW task_view AS TABLE task;;
+        CREATE FUNCTION insert_task() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN INSERT INTO task VALUES (NEW.id, NEW.number, NEW.label); RETURN NEW; END';;
+        CREATE TRIGGER redirect INSTEAD OF INSERT ON task_view FOR EACH ROW EXECUTE FUNCTION insert_task();;
+        INSERT INTO task_view (id) SELECT generate_series(1, 2);;
+        ALTER DOMAIN label SET DEFAULT get_label();; ALTER SEQUENCE numbers INCREMENT 10;;
+        INSERT INTO task_view DEFAULT VALUES;; INSERT INTO task_view VALUES (4, NULL, 'own')";
+    let cases = [
+        ("SELECT number FROM task", "1,2,12,NULL"),
+        ("SELECT label FROM task", "old,old,new,own"),
+    ];
+    assert_outcomes(setup, &cases).await;
 }

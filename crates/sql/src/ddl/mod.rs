@@ -45,6 +45,7 @@ use self::script::Script;
 pub(crate) use self::script::render_catalog_update;
 pub use self::script::{assigns_oids, is_catalog_update, is_schema_edit};
 pub(crate) use self::trigger::check_temp_triggers;
+pub(crate) use self::types::translate_domain_default;
 use crate::directives::check_grammar;
 use crate::schema::Schema;
 use crate::schema::definition::Parser;

@@ -148,7 +148,8 @@ impl Resolver<'_> {
         };
         if is_default(source) {
             self.charge_work(column.default_sql.as_ref().map_or(0, String::len))?;
-            return Ok(create_default(relation, column));
+            let view_default = self.resolve_view_default(relation, column)?;
+            return Ok(view_default.unwrap_or_else(|| create_default(relation, column)));
         }
         check_writable(column, overrides_identity)?;
         let value = self.resolve_converted(source, matches!(column.data_type, Type::Time(_)))?;

@@ -3,9 +3,11 @@
 use tenure_protocol::statement::TypeOid;
 
 use super::{NODE_WORK, Resolver, Result, refuse};
+use crate::ddl::translate_domain_default;
 use crate::lexer::Lexer;
 use crate::parse::parse_expression;
 use crate::procedural::is_routine_function;
+use crate::schema::{Column, Relation, RelationKind, definition};
 use crate::tree::{Expression, ExpressionKind};
 use crate::types::{FIRST_USER_OID, Type, UserType};
 
@@ -22,6 +24,32 @@ impl Resolver<'_> {
         }
         (user_type.get_fields().iter().filter_map(|it| it.domain_oid))
             .try_for_each(|it| self.allow_domain_calls(it))
+    }
+
+    /// Returns the default of the domain of `column` if `relation` is a view. A table's column has a copy of it.
+    pub(super) fn resolve_view_default(
+        &mut self,
+        relation: &Relation,
+        column: &Column,
+    ) -> Result<Option<Expression>> {
+        let (RelationKind::View { .. }, Some(domain_oid)) = (&relation.kind, column.domain_oid)
+        else {
+            return Ok(None);
+        };
+        let user_type = self.schema.get_user_type(domain_oid)?;
+        let Some(domain) = user_type.as_domain().filter(|it| it.default.is_some()) else {
+            return Ok(None);
+        };
+        let mut default = definition::Expression {
+            sql: domain.default_sql.clone().unwrap_or_default(),
+            source: domain.default.clone(),
+        };
+        translate_domain_default(&mut default, column.data_type, self.schema)?;
+        self.charge_work(default.sql.len())?;
+        self.nested.has_call |=
+            Lexer::for_stored(&default.sql).any(|it| is_routine_function(it.text));
+        let kind = ExpressionKind::Stored(default.sql.as_str().into());
+        Ok(Some(Expression::new(kind, Vec::new(), column.data_type)))
     }
 
     /// Makes `value`, which has the base type, fail if it violates a constraint of `user_type`, if that is a domain.

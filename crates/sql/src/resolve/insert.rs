@@ -61,6 +61,15 @@ impl Resolver<'_> {
             column_indexes.push(index);
             rows = self.append_default(rows, &relation, index)?;
         }
+        for (index, column) in relation.columns.iter().enumerate() {
+            if column.domain_oid.is_some()
+                && !column_indexes.contains(&index)
+                && self.resolve_view_default(&relation, column)?.is_some()
+            {
+                column_indexes.push(index);
+                rows = self.append_default(rows, &relation, index)?;
+            }
+        }
         let has_several_rows = !self.has_at_most_one_row(&rows);
         if !upserts.is_empty() {
             if relation.name.eq_ignore_ascii_case("excluded")
@@ -191,9 +200,10 @@ impl Resolver<'_> {
             QueryBody::Select(select) => std::slice::from_mut(&mut select.outputs),
             QueryBody::SetOperation(..) => &mut [],
         };
-        lists
-            .iter_mut()
-            .for_each(|list| list.push(create_default(relation, column)));
+        for list in lists {
+            let view_default = self.resolve_view_default(relation, column)?;
+            list.push(view_default.unwrap_or_else(|| create_default(relation, column)));
+        }
         rows.columns.push(column.clone());
         Ok(rows)
     }

@@ -69,7 +69,7 @@ fn set_default(
 }
 
 /// Translates a column's copy of its domain's default, whose `sql` is [`Domain::default_sql`] or empty.
-pub(in crate::ddl) fn translate_domain_default(
+pub(crate) fn translate_domain_default(
     default: &mut Expression,
     base_type: Type,
     schema: Schema<'_>,

@@ -10,7 +10,8 @@ use std::sync::Arc;
 
 use tenure_protocol::{SqlError, SqlState};
 
-pub(super) use self::domains::{create_domain, describe_domain, translate_domain_default};
+pub(crate) use self::domains::translate_domain_default;
+pub(super) use self::domains::{create_domain, describe_domain};
 pub(super) use self::drop::{drop_types, drop_with_dependents};
 use super::names::skip_owner;
 use super::script::Script;
