@@ -56,9 +56,9 @@ impl ConnectionSchema<'_> {
     /// by a literal's value: tables with a partial index, an expression index or sampled statistics,
     /// and every view if there is such a table.
     pub fn list_value_sensitive_relations(&self) -> Result<HashSet<String>, SqlError> {
-        const INDEXED_SQL: &str = "SELECT lower(t.name) FROM main.sqlite_schema AS t, pragma_index_list(t.name) AS i \
+        const INDEXED_SQL: &str = "SELECT lower(t.name) FROM main.sqlite_schema AS t, builtin.pragma_index_list(t.name) AS i \
              WHERE t.type = 'table' \
-             AND (i.partial OR EXISTS (SELECT 1 FROM pragma_index_xinfo(i.name) WHERE cid = -2))";
+             AND (i.partial OR EXISTS (SELECT 1 FROM builtin.pragma_index_xinfo(i.name) WHERE cid = -2))";
         const SAMPLED_SQL: &str = "SELECT lower(tbl) FROM main.sqlite_stat4";
         const VIEWS_SQL: &str = "SELECT lower(name) FROM main.sqlite_schema WHERE type = 'view'";
         self.handle.run_trusted(|connection| {

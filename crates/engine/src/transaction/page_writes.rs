@@ -69,7 +69,7 @@ impl PageChanges {
             .chain(written_objects);
         let mut names = BTreeSet::from_iter(changed_objects.map(|it| it.table_name.clone()));
         handle.run_trusted(|connection| {
-            let sql = "SELECT lower(\"table\") FROM pragma_foreign_key_list(?1, 'main')";
+            let sql = "SELECT lower(\"table\") FROM builtin.pragma_foreign_key_list(?1, 'main')";
             let mut statement = connection.prepare(sql)?;
             for name in names.clone() {
                 for parent_name in statement.query_map([name], |row| row.get(0))? {

@@ -467,7 +467,7 @@ pub(super) fn try_change_firing_modes(
 
 /// PostgreSQL enforces foreign keys with triggers, which only a superuser may disable.
 fn check_no_foreign_key(schema: Schema<'_>, table: &Relation) -> Result<(), SqlError> {
-    const QUERY: &str = "SELECT 1 FROM pragma_table_list t, pragma_foreign_key_list(t.name, ?2) k \
+    const QUERY: &str = "SELECT 1 FROM builtin.pragma_table_list t, builtin.pragma_foreign_key_list(t.name, ?2) k \
         WHERE t.schema = ?2 AND ?1 COLLATE NOCASE IN (t.name, k.\"table\") LIMIT 1";
     if schema
         .query_rows(QUERY, &[&table.name, table.namespace.get_sqlite_name()])?

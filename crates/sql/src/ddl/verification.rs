@@ -20,13 +20,13 @@ const PARTS_QUERY: &str = "\
       WHEN type LIKE '%char%' OR type LIKE '%clob%' OR type LIKE '%text%' THEN 'text' \
       WHEN type LIKE '%blob%' OR type = '' THEN 'blob' \
       WHEN type LIKE '%real%' OR type LIKE '%floa%' OR type LIKE '%doub%' THEN 'real' \
-      ELSE 'numeric' END, hidden, pk) AS description FROM pragma_table_xinfo(?1, ?2) \
+      ELSE 'numeric' END, hidden, pk) AS description FROM builtin.pragma_table_xinfo(?1, ?2) \
     UNION ALL SELECT iif(i.origin = 'c', 'index', 'key'), lower(i.name), \
       format('%s, unique %d, partial %d, %s', i.origin, i.\"unique\", i.partial, \
       (SELECT group_concat(lower(format('%s %s %d', k.name, k.coll, k.\"desc\"))) \
-       FROM pragma_index_xinfo(i.name, ?2) k WHERE k.key)) FROM pragma_index_list(?1, ?2) i \
-    UNION ALL SELECT 'count of', 'columns', count(*) || '' FROM pragma_table_xinfo(?1, ?2) \
-    UNION ALL SELECT 'count of', 'foreign keys', count(DISTINCT id) || '' FROM pragma_foreign_key_list(?1, ?2) \
+       FROM builtin.pragma_index_xinfo(i.name, ?2) k WHERE k.key)) FROM builtin.pragma_index_list(?1, ?2) i \
+    UNION ALL SELECT 'count of', 'columns', count(*) || '' FROM builtin.pragma_table_xinfo(?1, ?2) \
+    UNION ALL SELECT 'count of', 'foreign keys', count(DISTINCT id) || '' FROM builtin.pragma_foreign_key_list(?1, ?2) \
     UNION ALL SELECT 'trigger', lower(name), '' FROM ?3.sqlite_master \
       WHERE type = 'trigger' AND tbl_name = ?1 COLLATE NOCASE";
 

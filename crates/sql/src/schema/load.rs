@@ -181,7 +181,7 @@ impl Schema<'_> {
         name: &str,
         kind: RelationKind,
     ) -> Result<Relation, SqlError> {
-        let sql = "SELECT name, type, hidden FROM pragma_table_xinfo(?1, ?2)";
+        let sql = "SELECT name, type, hidden FROM builtin.pragma_table_xinfo(?1, ?2)";
         let rows = self.query_rows(sql, &[name, namespace.get_sqlite_name()])?;
         let create_column = |row: &Row| Column {
             is_legacy: true,

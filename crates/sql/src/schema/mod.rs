@@ -66,6 +66,7 @@ pub enum Migration {
 /// The SQLite connection whose schema is read.
 pub trait SchemaSource {
     /// Runs a read-only query in SQLite's dialect.
+    /// It calls a PRAGMA function as `builtin.pragma_...`: no database has that name, so no table hides the function.
     fn query_rows(&self, sql: &str, parameters: &[&str]) -> Result<Vec<Row>, SqlError>;
 
     /// No translation assumes that `migration` has run or will.

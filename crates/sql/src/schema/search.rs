@@ -9,6 +9,7 @@ use super::stored_catalog::{EntryKey, EntryKind};
 use super::{Relation, Schema, join_stored_name, split_stored_name};
 use crate::identifier::Identifier;
 use crate::search_path::{PUBLIC_SCHEMA, SearchPath};
+use crate::sequence_calls::COUNTER_NAME_PREFIX;
 
 const TEMP_SCHEMA: &str = "pg_temp";
 
@@ -77,7 +78,8 @@ impl Schema<'_> {
         &self,
         name: Identifier,
     ) -> Result<QualifiedName, SqlError> {
-        if *self.search_path == SearchPath::DEFAULT {
+        // A stored default names its sequence by the counter, which belongs to no schema.
+        if *self.search_path == SearchPath::DEFAULT || name.starts_with(COUNTER_NAME_PREFIX) {
             return Ok(QualifiedName::new(None, name));
         }
         for candidate in self.list_candidates(&name)? {

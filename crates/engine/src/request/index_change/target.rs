@@ -121,7 +121,8 @@ fn resolve_change(
             calls_routine,
             ..
         } => {
-            const SQL: &str = "SELECT NOT wr FROM pragma_table_list(?1) WHERE schema = 'main'";
+            const SQL: &str =
+                "SELECT NOT wr FROM builtin.pragma_table_list(?1) WHERE schema = 'main'";
             let table = rows.remove(0);
             TargetKind::Create(IndexDefinition {
                 statement,
@@ -141,7 +142,8 @@ fn resolve_change(
 
 /// Returns the tables among the result of [`PageChanges::list_changed_trees`](crate::transaction::PageChanges::list_changed_trees).
 fn list_table_and_parents(handle: &Handle, table_name: &str) -> Result<Vec<TreeId>, SqlError> {
-    const SQL: &str = "SELECT ?1 UNION SELECT \"table\" FROM pragma_foreign_key_list(?1, 'main')";
+    const SQL: &str =
+        "SELECT ?1 UNION SELECT \"table\" FROM builtin.pragma_foreign_key_list(?1, 'main')";
     let names: Vec<String> = handle.run_trusted(|it| {
         it.prepare(SQL)?
             .query_map([table_name], |row| row.get(0))?

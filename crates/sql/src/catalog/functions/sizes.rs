@@ -19,7 +19,7 @@ pub(super) fn measure_object(
         _ => arguments.get_integer(0) as u32,
     };
     if function == "pg_database_size" {
-        let sql = "SELECT page_count * page_size FROM pragma_page_count(), pragma_page_size()";
+        let sql = "SELECT page_count * page_size FROM builtin.pragma_page_count(), builtin.pragma_page_size()";
         return (oid == DATABASE_OID)
             .then(|| query_size(names, sql, &[]))
             .transpose();
@@ -61,8 +61,8 @@ fn find_tree(
     else {
         return Ok(relation.storage.clone());
     };
-    const SQL: &str = "SELECT i.name FROM pragma_index_list(?1, ?2) i WHERE origin <> 'c' \
-        AND (SELECT group_concat(c.name ORDER BY seqno) FROM pragma_index_info(i.name, ?2) c) = ?3";
+    const SQL: &str = "SELECT i.name FROM builtin.pragma_index_list(?1, ?2) i WHERE origin <> 'c' \
+        AND (SELECT group_concat(c.name ORDER BY seqno) FROM builtin.pragma_index_info(i.name, ?2) c) = ?3";
     let keys = &relation.columns[..index.map_or(0, |it| it.definition.keys.len())];
     let columns = Vec::from_iter(keys.iter().map(|column| &*column.name)).join(",");
     let rows = names

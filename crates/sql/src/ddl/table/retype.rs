@@ -288,9 +288,9 @@ impl TableEditor<'_, '_> {
         self.validations.extend(pairs.into_iter().map(|(child, key)| {
             let [child, column] = [child, &key.columns[0].text].map(|name| quote_string(name));
             format!(
-                "SELECT {error} FROM pragma_foreign_key_check({child}, '{namespace}') \
+                "SELECT {error} FROM builtin.pragma_foreign_key_check({child}, '{namespace}') \
                  WHERE parent = {} COLLATE NOCASE AND fkid IN (SELECT id FROM \
-                 pragma_foreign_key_list({child}, '{namespace}') WHERE \"from\" = {column} COLLATE NOCASE)",
+                 builtin.pragma_foreign_key_list({child}, '{namespace}') WHERE \"from\" = {column} COLLATE NOCASE)",
                 quote_string(&key.parent)
             )
         }));

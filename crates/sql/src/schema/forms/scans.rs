@@ -15,9 +15,9 @@ const MAX_KEY_LITERAL_SIZE: usize = 1024;
 /// Yields the root page and the definition of the table `?1`, whether its column `?2` leads a complete index
 /// in byte order, and whether `_rowid_` is its rowid.
 const TABLE_QUERY: &str = "SELECT rootpage, sql, \
-    EXISTS (SELECT 1 FROM pragma_index_list(?1, 'main') i, pragma_index_xinfo(i.name, 'main') k \
+    EXISTS (SELECT 1 FROM builtin.pragma_index_list(?1, 'main') i, builtin.pragma_index_xinfo(i.name, 'main') k \
         WHERE NOT i.partial AND k.seqno = 0 AND lower(k.name) = ?2 AND lower(k.coll) = 'binary'), \
-    NOT EXISTS (SELECT 1 FROM pragma_table_xinfo(?1, 'main') WHERE lower(name) = '_rowid_') \
+    NOT EXISTS (SELECT 1 FROM builtin.pragma_table_xinfo(?1, 'main') WHERE lower(name) = '_rowid_') \
     FROM main.sqlite_schema WHERE type = 'table' AND lower(name) = ?1";
 
 impl Schema<'_> {
