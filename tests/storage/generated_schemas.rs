@@ -27,7 +27,7 @@ const FAMILIES: [Family; 5] = [
     Family { types: &["numeric", "\"numeric\"", "numeric(9, 1)"], values: ["1.5", "9.5", "10.5"] },
     Family { types: &["text", "varchar(5)", "varchar(9)"], values: ["05", "ab", "AB"] },
     Family { types: &["timestamp", "timestamp(3)"], values: ["2020-01-01 00:00:00", "2021-01-01 00:00:00.5", "2022-01-01 00:00:00"] },
-    Family { types: &["string", "clob", "text"], values: ["5", "x", "y"] },
+    Family { types: &["any", "clob", "text"], values: ["5", "x", "y"] },
 ];
 
 #[derive(Clone)]
@@ -216,7 +216,10 @@ async fn schema_changes_exports_and_imports_keep_the_data() {
     for seed in 0..seed_count {
         let (random, name) = (&mut StdRng::seed_from_u64(seed), format!("seed{seed}"));
         let (mut model, mut history) = Model::generate(random);
-        // Every second table is legacy.
+        // Every second table is legacy. Only such a table can have an untyped column with an unknown type name.
+        if seed % 2 == 0 {
+            history = history.replace(" any DEFAULT", " string DEFAULT");
+        }
         let (legacy_sql, sql) = if seed % 2 == 0 {
             (&*history, "")
         } else {
