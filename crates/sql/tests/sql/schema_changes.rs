@@ -25,6 +25,19 @@ fn a_change_of_type_keeps_the_stored_rows() {
                 "ALTER TABLE u ALTER code TYPE any; SELECT bits FROM u WHERE code = '5'",
                 "3",
             ),
+            // The affinity changes from BLOB to TEXT, INTEGER and BLOB again, and the index must follow.
+            (
+                "INSERT INTO u VALUES (1, 7); ALTER TABLE u ALTER code TYPE text; SELECT bits FROM u WHERE code IN ('5', '7') ORDER BY code",
+                "3; 1",
+            ),
+            (
+                "ALTER TABLE u ALTER code TYPE int USING code::int; SELECT bits FROM u WHERE code = '5'",
+                "3",
+            ),
+            (
+                "ALTER TABLE u ALTER code TYPE any USING '0' || code::text; DELETE FROM u WHERE code = '07'; SELECT code FROM u WHERE code = '05'",
+                "05",
+            ),
             (
                 "ALTER TABLE u ADD s varchar(3) DEFAULT 'ab    '; ALTER TABLE u ALTER s TYPE varchar(9); SELECT length(s) FROM u",
                 "3",
@@ -43,6 +56,29 @@ fn a_change_of_type_keeps_the_stored_rows() {
             ),
         ],
     );
+}
+
+#[test]
+fn a_change_to_any_keeps_the_values_and_their_matches() {
+    const QUERY: &str = "SELECT code FROM t WHERE code = '012'";
+    let tables = [("any", "12"), ("int", "12"), ("", "012"), ("text", "012")];
+    let create_table = |type_name: &str| {
+        format!("CREATE TABLE t (code {type_name} UNIQUE); INSERT INTO t VALUES ('012')")
+    };
+    let change = format!("ALTER TABLE t ALTER code TYPE any; {QUERY}");
+    for (type_name, expected) in tables {
+        let setup = format!("{}; {QUERY}", create_table(type_name));
+        check_steps(
+            "",
+            &[(&setup, expected), (&change, expected), (&change, expected)],
+        );
+    }
+    for (type_name, expected) in tables.into_iter().chain([("string", "12")]) {
+        check_steps(
+            &create_table(type_name),
+            &[(QUERY, expected), (&change, expected)],
+        );
+    }
 }
 
 #[test]

@@ -100,6 +100,10 @@ impl TableEditor<'_, '_> {
             || column.is_legacy
             || column.has_ascii_collation != change.has_ascii_collation
             || !is_widening(column.data_type, data_type);
+        let keeps_numeric_affinity =
+            matches!(column.type_name.get_affinity(), "NUMERIC" | "INTEGER")
+                && (column.data_type == Type::Any
+                    || column.data_type.is_integer() && change.using.is_none());
         let (sql, source) = (quote_name(name), None);
         let mut value = change.using.unwrap_or(Expression { sql, source });
         translate_source(
@@ -140,8 +144,11 @@ impl TableEditor<'_, '_> {
         column.collation = change.collation;
         column.has_ascii_collation = change.has_ascii_collation;
         // Outside a `STRICT` table, SQLite's `ANY` would turn the stored digit strings into numbers.
+        // Where the old affinity has done so, a comparison must go on converting its operand.
         column.type_name = match data_type {
-            Type::Any if !self.current.table.is_strict => TypeName::default(),
+            Type::Any if !self.current.table.is_strict && !keeps_numeric_affinity => {
+                TypeName::default()
+            }
             _ => change.type_name,
         };
         column.type_name.adjust_affinity(data_type);
