@@ -80,3 +80,20 @@ async fn known_issue_windows_share_a_key_with_a_correlated_subquery() {
         WINDOW w AS (ORDER BY (SELECT n + nextval('s')));; SELECT nextval('s')";
     assert_result("CREATE SEQUENCE s", query, "4").await;
 }
+
+#[tokio::test]
+#[should_panic(expected = "abort due to ROLLBACK")]
+async fn known_issue_function_adds_a_column_in_a_query_with_a_subquery() {
+    let setup = "CREATE TABLE items (id int);; INSERT INTO items VALUES (1), (2);; CREATE TABLE notes (id int);;
+        CREATE FUNCTION add_stock() RETURNS int LANGUAGE plpgsql AS $$ BEGIN
+            EXECUTE 'ALTER TABLE items ADD stock int DEFAULT 1';
+            EXECUTE 'UPDATE items SET stock = 2';
+            RETURN 7;
+        END $$";
+    assert_result(
+        setup,
+        "SELECT add_stock(), (SELECT count(*) FROM notes)",
+        "7|0",
+    )
+    .await;
+}
