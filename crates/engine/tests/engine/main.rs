@@ -79,6 +79,7 @@ mod session_state;
 mod single_row_portals;
 mod size_limit;
 mod snapshot_advances;
+mod standard_bodies;
 mod step_effects;
 mod streaming;
 mod subtransactions;

@@ -104,7 +104,7 @@ impl<'a> Binder<'a> {
                 .push(resolver.generate_sql(|it| it.render_expression(&value))?);
         } else if Cursor::new(text).accept_any(DATA_COMMANDS) || Cursor::new(text).is_at("CALL") {
             resolver.nested.variables = Some(&self.inputs);
-            translation = translate_with_resolver(&remove_unread_stars(text), &mut resolver)?.0;
+            translation = translate_with_resolver(text, &mut resolver)?.0;
         }
         Ok((
             translation,
@@ -126,7 +126,7 @@ impl<'a> Binder<'a> {
                     .and_then(|path| <[_; 2]>::try_from(path).ok())
                     .map(Into::into));
             }
-            Binding::Column(..) | Binding::Field(_) => return Ok(None),
+            Binding::Column(..) | Binding::Field(..) => return Ok(None),
         };
         let (schema_name, name) = split_stored_name(&stored_name);
         Ok(Some((
@@ -227,22 +227,6 @@ fn list_qualified_tokens<'t>(
         }
     }
     candidates
-}
-
-/// No column of `EXISTS (SELECT * FROM ...)` is read, so a new one changes nothing.
-fn remove_unread_stars(text: &str) -> String {
-    let (tokens, mut output) = (Vec::from_iter(Lexer::new(text)), text.to_owned());
-    if !tokens
-        .iter()
-        .any(|it| it.is_any(&["UNION", "INTERSECT", "EXCEPT", "ORDER", "GROUP"]))
-    {
-        for [exists, _, select, star] in tokens.array_windows() {
-            if exists.matches_text("EXISTS") && select.matches_text("SELECT") && star.text == "*" {
-                output.replace_range(star.start..star.get_end_offset(), "1");
-            }
-        }
-    }
-    output
 }
 
 fn ignore_source_error<T>(result: Result<T, SqlError>) -> Result<Option<T>, SqlError> {

@@ -6,7 +6,7 @@ use super::{Resolver, Result};
 use crate::identifier::Identifier;
 use crate::procedural::StoredRoutine;
 use crate::procedural::calls::iter_routine_ids;
-use crate::schema::{Namespace, truncate_name};
+use crate::schema::{Column, Namespace, truncate_name};
 use crate::search_path::PUBLIC_SCHEMA;
 use crate::tree::{ColumnReference, Expression};
 
@@ -45,10 +45,21 @@ pub(crate) enum Binding {
     RelationLiteral(String),
     /// The stored name of the relation, the column's name, and the OID and the modifier of its type.
     Column(String, String, u32, i32),
-    /// A column of a subquery, a function's result or a variable.
-    Field(String),
+    /// A column of a subquery, a function's result or a variable, with its owner and its type as in `Column`.
+    Field(String, String, u32, i32),
     Routine(u32),
     Type(u32),
+}
+
+impl Binding {
+    pub(super) fn from_field(owner: &str, column: &Column) -> Self {
+        Self::Field(
+            owner.to_owned(),
+            column.name.clone(),
+            column.data_type.get_oid().0,
+            column.data_type.get_modifier(),
+        )
+    }
 }
 
 impl Resolver<'_> {
@@ -62,7 +73,7 @@ impl Resolver<'_> {
         let source = &self.sources[reference.source];
         if let Some(column) = source.relation.columns.get(reference.index) {
             self.record_binding(|| match source.is_derived {
-                true => Binding::Field(column.name.clone()),
+                true => Binding::from_field(&source.relation.name, column),
                 false => Binding::Column(
                     source.relation.name.clone(),
                     column.name.clone(),

@@ -68,7 +68,10 @@ impl Resolver<'_> {
 
     fn define_common_table(&mut self, definition: &ast::Cte, index: usize) -> Result<CommonTable> {
         let read_start = self.read_relations.len();
-        let query = self.resolve_untyped_query(&definition.query, Some(index))?;
+        let query = self.run_for_inner_query(&definition.query, |it| {
+            it.resolve_untyped_query(&definition.query, Some(index))
+        })?;
+        self.record_renamed_columns(&query.columns, &definition.alias);
         let query = self.apply_default_types(query)?;
         let entry = &mut self.common_tables[index];
         entry.columns = Some(rename_columns(query.columns.clone(), Some(&entry.alias))?);

@@ -405,8 +405,9 @@ impl Resolver<'_> {
     }
 
     fn resolve_exists(&mut self, query: &ast::Query, is_negated: bool) -> Result<Expression> {
-        let test =
-            self.resolve_subquery(query, |_, query| Ok(create_existence_test(query)), "EXISTS")?;
+        let test = self.run_for_inner_query(query, |it| {
+            it.resolve_subquery(query, |_, query| Ok(create_existence_test(query)), "EXISTS")
+        })?;
         Ok(test.negate_if(is_negated))
     }
 

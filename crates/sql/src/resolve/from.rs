@@ -73,8 +73,9 @@ impl Resolver<'_> {
                     true => self.get_scope().visible_start,
                     false => self.get_scope().get_end(),
                 };
-                let query =
-                    self.run_from_position(start, |resolver| resolver.resolve_query(subquery))?;
+                let query = self.run_from_position(start, |resolver| {
+                    resolver.run_for_inner_query(subquery, |it| it.resolve_query(subquery))
+                })?;
                 let is_lateral = *lateral
                     && query.has_expression(|expression| self.reads_current_level(expression));
                 if is_lateral && query.list_types().contains(&Type::Any) {
@@ -121,7 +122,13 @@ impl Resolver<'_> {
         }
         // SQLite renames columns only in a query.
         if alias.is_some_and(|alias| !alias.columns.is_empty()) {
-            let query = self.resolve_whole_table(name, None, &[])?;
+            let query = self.run_in_scope(|resolver| {
+                let from = resolver.resolve_named_source(name, None, None, None)?;
+                match resolver.binds_object_names {
+                    true => resolver.run_without_bindings(|it| it.select_all(from, &[])),
+                    false => resolver.select_all(from, &[]),
+                }
+            })?;
             let columns = query.columns.clone();
             let origin = Origin::Subquery(query.into());
             let item = self.add_derived_item(origin, columns.clone(), None, alias)?;
@@ -196,6 +203,9 @@ impl Resolver<'_> {
         alias: Option<&TableAlias>,
     ) -> Result<FromItem> {
         let name = alias.map(|alias| fold_alias(&alias.name)).or(own_name);
+        if let Some(alias) = alias {
+            self.record_renamed_columns(&columns, alias);
+        }
         let columns = rename_columns(columns, alias)?;
         let source = self.add_derived_source(name.as_deref().unwrap_or("subquery"), columns)?;
         self.expose_source(source, name, true)?;

@@ -51,6 +51,7 @@ mod system_columns;
 mod system_relations;
 mod table_functions;
 mod unique_search;
+mod unread_stars;
 mod variables;
 mod windows;
 
@@ -124,6 +125,9 @@ pub(crate) struct Resolver<'a> {
     pub binds_object_names: bool,
     /// If present, collects what the names denote.
     pub bindings: Option<RefCell<BTreeSet<Binding>>>,
+    inner_select_list: Option<unread_stars::InnerSelectList>,
+    /// `bindings` lacks the columns of a `*`.
+    has_unread_star: bool,
     pub routine_scope: RoutineScope,
     /// The calls of `nextval` and `setval` so far.
     sequence_change_count: usize,
@@ -177,6 +181,8 @@ impl<'a> Resolver<'a> {
             is_default: false,
             binds_object_names: false,
             bindings: None,
+            inner_select_list: None,
+            has_unread_star: false,
             routine_scope: RoutineScope::default(),
             sequence_change_count: 0,
             foldable_branch_types: None,

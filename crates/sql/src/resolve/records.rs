@@ -119,8 +119,12 @@ impl Resolver<'_> {
         if self.scalar_sources.contains(&source) {
             return Ok(self.create_reference(source, 0));
         }
-        let (columns, fields) =
-            split_outputs(self.run_without_bindings(|it| it.expand_star(qualifier))?);
+        let (columns, fields) = split_outputs(
+            match self.has_unread_star && self.sources[source].is_derived {
+                true => self.expand_star(qualifier)?,
+                false => self.run_without_bindings(|it| it.expand_star(qualifier))?,
+            },
+        );
         let record = self.create_whole_row(source, columns, fields)?;
         let (relation, name) = (
             &self.sources[source].relation,

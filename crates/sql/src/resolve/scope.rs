@@ -471,7 +471,7 @@ impl Resolver<'_> {
     pub(super) fn expand_star(&mut self, qualifier: &[Identifier]) -> Result<Vec<Output>> {
         if let Some(outputs) = self.expand_variable(qualifier) {
             for output in outputs.iter().flatten() {
-                self.record_binding(|| Binding::Field(output.column.name.clone()));
+                self.record_binding(|| Binding::from_field("", &output.column));
             }
             return outputs;
         }

@@ -180,12 +180,14 @@ impl Resolver<'_> {
                     output.column.ignores_case = name.ignores_case;
                     outputs.push(output);
                 }
-                SelectItem::Wildcard(_) => outputs.append(&mut self.expand_star(&[])?),
+                SelectItem::Wildcard(_) => {
+                    outputs.append(&mut self.expand_listed_star(items, &[])?)
+                }
                 SelectItem::QualifiedWildcard(
                     SelectItemQualifiedWildcardKind::ObjectName(name),
                     _,
                 ) => {
-                    outputs.append(&mut self.expand_star(&fold_path(name))?);
+                    outputs.append(&mut self.expand_listed_star(items, &fold_path(name))?);
                 }
 
                 _ => return refuse("this item of a select list", "List the columns."),
@@ -221,10 +223,11 @@ impl Resolver<'_> {
         self.run_in_scope(|resolver| {
             let source = resolver.add_derived_source("subquery", query.columns.clone())?;
             resolver.expose_source(source, None, true)?;
-            resolver.select_all(
-                FromItem::Source(source, Origin::Subquery(query.into()).into()),
-                order,
-            )
+            let from = FromItem::Source(source, Origin::Subquery(query.into()).into());
+            match order {
+                [] => resolver.run_without_bindings(|it| it.select_all(from, order)),
+                _ => resolver.select_all(from, order),
+            }
         })
     }
 
