@@ -207,3 +207,20 @@ async fn skipped_database_is_given_up_without_the_objects_of_its_branch() {
     wipe_nodes(&cluster, "page-server").await;
     ledger.assert_complete(&cluster).await;
 }
+
+#[tokio::test]
+async fn database_whose_acceptors_have_all_lost_its_log_can_be_deleted() {
+    let cluster = TestCluster::start(&["--no-restart", "--compute", "small=2"]).await;
+    Ledger::create(&cluster, "ledger").await;
+    wait_until("the session has ended", async || {
+        cluster.get_database("ledger").await["session_count"] == 0
+    })
+    .await;
+    let writer = cluster.get_writer_node("ledger").await;
+    for id in ACCEPTORS.split(',').chain([writer.as_str()]) {
+        cluster.kill_node(id).await;
+    }
+    wipe_nodes(&cluster, "acceptor").await;
+    cluster.wait_for_node_state(&writer, "down").await;
+    delete_database(&cluster, "ledger").await;
+}

@@ -9,13 +9,14 @@ use tenure_protocol::{DatabaseId, Role, WriterId};
 use tokio::time::{Instant, timeout};
 
 use super::replacement::fetch_stored_lsn;
+use super::status::fetch_log_statuses;
 use super::stop::{STOP_TIMEOUT, check_no_session, find_settled_writer, stop_writer};
 use super::{ApiError, ApiResult, NamedDatabase};
 use crate::catalog::{Catalog, CatalogError, Database, DatabaseCommand, NodeEntry};
 use crate::driver::Controller;
 use crate::requests::{Leader, RequestError, list_sessions};
 
-/// A database with damaged objects that has been starting or stopping for this long may never get a
+/// A database with damaged objects or a lost log that has been starting or stopping for this long may never get a
 /// seal. It is deleted without one.
 const SETTLE_TIMEOUT: Duration = Duration::from_secs(10);
 const TOMBSTONE_TIMEOUT: Duration = Duration::from_secs(10);
@@ -59,25 +60,31 @@ pub(super) async fn delete_database(
     }
 }
 
-/// Returns whether the index of `id` is missing, unreadable or outdated. Any other database is deleted
-/// only with a seal, since its acceptors may have the only copy of commits that an undeletion needs.
-async fn has_damaged_index(controller: &Controller, id: DatabaseId) -> bool {
+/// Returns whether the index of `id` is missing, unreadable or outdated, or every acceptor has answered
+/// without a record beyond it. Any other database is deleted only with a seal, since its acceptors may
+/// have the only copy of commits that an undeletion needs.
+async fn is_log_expendable(controller: &Controller, id: DatabaseId) -> bool {
     let read_entry = |_: &Catalog, it: &Database| (it.is_seal_deferred(), it.get_last_sealed_lsn());
     let Ok((is_seal_deferred, sealed_lsn)) = controller.read_database(id, read_entry) else {
         return false;
     };
-    is_seal_deferred
-        || (fetch_stored_lsn(controller, id, Some(sealed_lsn)).await)
-            .is_err_and(|error| error.is_not_retained())
+    match fetch_stored_lsn(controller, id, Some(sealed_lsn)).await {
+        _ if is_seal_deferred => true,
+        Err(error) => error.is_not_retained(),
+        Ok(stored_lsn) => fetch_log_statuses(controller, id).await.is_ok_and(|logs| {
+            (logs.iter())
+                .all(|(_, log)| log.as_ref().is_some_and(|log| log.flush_lsn <= stored_lsn))
+        }),
+    }
 }
 
-/// Returns the writer of a database that has no session, and can neither start nor stop because of
-/// its objects.
+/// Returns the writer of a database that has no session, and neither starts nor stops, and whose log
+/// no undeletion needs.
 async fn find_stalled_writer(controller: &Arc<Controller>, id: DatabaseId) -> Option<WriterId> {
     let deadline = Instant::now() + SETTLE_TIMEOUT;
     let settled = controller.wait_until(id, deadline, "the writer", find_settled_writer);
     settled.await.err()?;
-    has_damaged_index(controller, id).await.then_some(())?;
+    is_log_expendable(controller, id).await.then_some(())?;
     let gateways = list_sessions(controller, id).await;
     let is_unused =
         (gateways.iter()).all(|(_, sessions)| sessions.as_ref().is_some_and(Vec::is_empty));

@@ -135,9 +135,10 @@ impl Inventory {
                 .collect(),
         };
         lost_ids.retain(|id| !self.has_complete_disk(id));
-        // Until its first writer, only the acceptors that have restarted know a log.
-        lost_ids.len() > acceptor_count / 2
-            || logs.iter().any(|(_, log)| log.position.term > Term::ZERO)
+        // Until its first writer in an epoch, only the acceptors that have restarted know a log.
+        let has_had_writer =
+            |log: &FencedLog| log.position.term > get_log_epoch(log).get_first_term();
+        lost_ids.len() > acceptor_count / 2 || logs.iter().any(|(_, log)| has_had_writer(log))
     }
 
     /// Fails if a restore test has extended or deleted a database that has no log to show that.
