@@ -154,6 +154,7 @@ The [docs](../docs) describe the present. The bugs' causes are model-labelled. `
 - [The baseline](measurements/baseline.md)
 - [What a commit costs outside the engine](measurements/commit-wakeups.md)
 - [What the fixes on the commit and handoff paths cost](measurements/correctness-costs.md)
+- [What the fixes after fdb380dc cost on the commit and handoff paths](measurements/cost-of-the-fixes.md)
 - [Measurements of earlier builds](measurements/earlier-measurements.md)
 - [The final check of cluster version 5](measurements/final-check-of-version-5.md)
 - [73034af7 against the last release and PostgreSQL 18](measurements/final-comparison.md)
@@ -186,9 +187,27 @@ The [docs](../docs) describe the present. The bugs' causes are model-labelled. `
 - [A clock step that all nodes shared deleted retained history](bugs/clocks/shared-clock-step.md)
 - [Clock steps of up to 30 s shortened the retention and grace periods](bugs/clocks/small-clock-steps.md)
 
+## bugs/crashes
+
+- [An `INSERT` that called a function crashed the node if its table had a trigger](bugs/crashes/insert-with-call-and-trigger.md)
+- [A `DELETE` from a table without rowids crashed the node](bugs/crashes/queued-delete-trigger.md)
+- [The patches failed SQLite's own assertions](bugs/crashes/sqlite-assertions.md)
+
+## bugs/cursors-and-table-locks
+
+- [A locking cursor returned rows that its transaction had deleted](bugs/cursors-and-table-locks/cursor-returns-own-deleted-row.md)
+- [A cursor returned the results of calls that were undone](bugs/cursors-and-table-locks/cursor-returns-undone-results.md)
+- [A locking cursor returned unlocked rows after `ROLLBACK TO`](bugs/cursors-and-table-locks/cursor-returns-unlocked-rows.md)
+- [A cursor on the clock or on other sessions skipped and repeated rows](bugs/cursors-and-table-locks/cursor-skips-and-repeats-rows.md)
+- [A reader overwrote a change that was made under `LOCK TABLE`](bugs/cursors-and-table-locks/reader-overwrites-exclusive-change.md)
+- [A routine's cursor locked all its rows when it opened](bugs/cursors-and-table-locks/routine-cursor-locks-unfetched-rows.md)
+- [An undone foreign key check was not validated](bugs/cursors-and-table-locks/undone-key-check-commits-write-skew.md)
+- [A statement that found no row passed `LOCK TABLE`](bugs/cursors-and-table-locks/write-passes-table-lock.md)
+
 ## bugs/earlier-releases
 
 - [A new foreign key cascaded another form past a view](bugs/earlier-releases/cascaded-legacy-form.md)
+- [`tenure cluster update` failed until the controllers were upgraded](bugs/earlier-releases/cluster-update-sends-new-fields.md)
 - [A definition of deaca46 took a legacy boolean stored as text for false](bugs/earlier-releases/earlier-boolean-condition.md)
 - [An earlier release's export was refused for a value without a stored form](bugs/earlier-releases/earlier-export-refused.md)
 - [`ON CONFLICT` did not find an index of deaca46 on `lower(s COLLATE "C")`](bugs/earlier-releases/earlier-index-conflict-target.md)
@@ -217,27 +236,92 @@ The [docs](../docs) describe the present. The bugs' causes are model-labelled. `
 - [A legacy check accepted equal values](bugs/earlier-releases/parent-form-defeats-check.md)
 - [A reused name went to the earlier of two recovered databases](bugs/earlier-releases/reused-name-before-version-4.md)
 - [After a rollback, deaca46 could add a form that this release then missed](bugs/earlier-releases/rollback-adds-legacy-form.md)
+- [Routines compared a legacy column's text instead of its value](bugs/earlier-releases/routine-reads-legacy-form.md)
 - [A trigger kept an old key or default, or mistook a renamed table for an alias](bugs/earlier-releases/stale-trigger-text.md)
+- [`OLD` and `NEW` held a legacy column's text instead of its value](bugs/earlier-releases/trigger-reads-legacy-form.md)
 - [A trigger's `*` stopped following added columns](bugs/earlier-releases/trigger-star-stale.md)
 - [A policy depended on where the Raft snapshot ended](bugs/earlier-releases/upgrade-pin-policy.md)
 - [Some time zones had another zone's offsets before 1970](bugs/earlier-releases/zone-history.md)
+
+## bugs/exception-handlers
+
+- [A handler caught an error of a row that its cursor never fetched](bugs/exception-handlers/cursor-fails-at-open.md)
+- [A transaction went on after half of a rollback](bugs/exception-handlers/failed-rollback-goes-on.md)
+- [A handler undid writes from before its block](bugs/exception-handlers/full-text-write-reopens-savepoint.md)
+- [An exception handler caught a foreign key violation that did not exist](bugs/exception-handlers/handler-catches-false-key-violation.md)
+- [An exception handler caught the lock timeout of a long statement](bugs/exception-handlers/handler-catches-lock-timeout.md)
+- [An exception handler caught Tenure's own refusals](bugs/exception-handlers/handler-catches-refusal.md)
+- [An exception handler caught the wait of nextval](bugs/exception-handlers/handler-catches-sequence-wait.md)
+- [A handler ran after SQLite had rolled back the whole transaction](bugs/exception-handlers/handler-outlives-transaction.md)
+- [RETURN QUERY dropped the rows before a caught error](bugs/exception-handlers/return-query-drops-rows.md)
+- [A caught error made the calling statement use a released page](bugs/exception-handlers/rollback-releases-callers-pages.md)
+- [A locking cursor skipped a row whose deletion a handler had undone](bugs/exception-handlers/undone-removal-hides-row.md)
 
 ## bugs/foreign-keys
 
 - [The order of two foreign key actions decided whether a row was deleted](bugs/foreign-keys/action-order.md) (superseded)
 - [`CASCADE` on a parent key left a foreign key](bugs/foreign-keys/cascade-kept-foreign-key.md)
+- [An action changed the wrong rows of a child named `old`](bugs/foreign-keys/child-named-old.md)
 - [A legacy column with other forms could not be converted under a foreign key](bugs/foreign-keys/conversion-under-foreign-key.md)
 - [REPEATABLE READ committed an orphan under a deferred key](bugs/foreign-keys/deferred-check-after-head-attempt.md)
 - [A `DELETE` removed a row whose key differed only in case](bugs/foreign-keys/deletion-by-looser-collation.md)
+- [A child whose primary key changed escaped its check](bugs/foreign-keys/moved-child.md)
 - [`SET CONSTRAINTS` failed with `25006` in a read-only transaction](bugs/foreign-keys/read-only-set-constraints.md)
 - [A cascade removed the row that `ON DELETE RESTRICT` should have protected](bugs/foreign-keys/restrict-after-cascade.md) (superseded)
 - [`RESTRICT` failed a deletion whose trigger moves the child](bugs/foreign-keys/restrict-before-trigger-update.md) (superseded)
 - [`RESTRICT` failed deletions that also remove the child](bugs/foreign-keys/restrict-false-errors.md) (superseded)
+- [`SET NULL` committed an orphan if a trigger replaced the NULL](bugs/foreign-keys/set-null-trigger.md)
 - [`TRUNCATE ... CASCADE` took cubic time](bugs/foreign-keys/truncate-cascade-time.md)
+
+## bugs/gateway
+
+- [postgres.js got the previous query's rows after a cursor's commit failed](bugs/gateway/cursor-commit-with-changed-settings.md)
+- [A custom parameter was NULL after its scope](bugs/gateway/custom-parameter-after-scope.md)
+- [A binary `COPY` dropped all data after its trailer](bugs/gateway/data-after-binary-trailer.md)
+- [A statement got the parameter types of another schema](bugs/gateway/description-of-other-search-path.md)
+- [A write committed after its `BEGIN` had failed](bugs/gateway/failed-begin.md)
+- [An idle listener got nothing after psycopg's `executemany`](bugs/gateway/flush-after-sync.md)
+- [A timeout during a handoff rolled back a transaction at `ROLLBACK TO`](bugs/gateway/held-savepoint-step.md)
+- [A failed HTTP query committed rows at cluster version 4](bugs/gateway/http-write-at-version-4.md)
+- [An active transaction got the idle timeout](bugs/gateway/idle-timeout-of-active-client.md)
+- [A pooler's next client got the previous one's temp table and lock](bugs/gateway/interrupted-discard.md)
+- [A failed replacement left sessions without their leases](bugs/gateway/lease-after-failed-replacement.md)
+- [A confirmed `LISTEN` was forgotten](bugs/gateway/listen-in-partial-result.md)
+- [pgJDBC's ping postponed every handoff](bugs/gateway/named-ping.md)
+- [A notification arrived after its channel's `UNLISTEN`](bugs/gateway/notification-after-unlisten.md)
+- [A cursor read another schema's table](bugs/gateway/portal-with-later-search-path.md)
+- [`pg_catalog.pg_notify` was delivered in spite of `40001`](bugs/gateway/qualified-notify.md)
+- [A write after an error committed before the `Sync`](bugs/gateway/query-after-failed-execute.md)
+- [`UNLISTEN *; LISTEN` in one transaction lost notifications](bugs/gateway/renewed-listen.md)
+- [asyncpg swapped the fields of a type that had an earlier type's OID](bugs/gateway/reused-type-oid.md)
+- [`REVOKE ... FROM PUBLIC` silently did nothing](bugs/gateway/revoke-without-effect.md)
+- [A postponed handoff closed a session at its advisory unlock](bugs/gateway/timeout-of-request-held-by-writer.md)
+- [A session without a lease had the wrong `statement_timeout`](bugs/gateway/timeouts-of-released-session.md)
+- [A cancel over TLS was reported as failed](bugs/gateway/tls-cancel.md)
+
+## bugs/interruptions
+
+- [A failed write corrupted a temp table that a handoff had moved](bugs/interruptions/failed-write-corrupts-moved-temp-table.md)
+- [A handoff repeated `setval`](bugs/interruptions/handoff-repeats-setval.md)
+- [A handoff applied a write twice](bugs/interruptions/handoff-repeats-write.md)
+- [A handoff restarted a statement that had slept for long](bugs/interruptions/handoff-restarts-sleep.md)
+- [A timeout or a memory error discarded earlier temp writes](bugs/interruptions/interrupt-discards-temp-writes.md)
+- [A memory shortage panicked in the engine's own queries](bugs/interruptions/memory-shortage-panics-in-schema-read.md)
+- [A moved session kept a schema that it had rolled back](bugs/interruptions/moved-session-keeps-rolled-back-schema.md)
+- [A refused rollback made temp tables unusable](bugs/interruptions/refused-rollback-blocks-temp-tables.md)
+- [A size limit ended a transaction in spite of its savepoint](bugs/interruptions/size-limit-ends-transaction.md)
+- [A timeout ended a slow reader's transaction in spite of its savepoint](bugs/interruptions/slow-reader-loses-savepoints.md)
+- [A failed page read discarded earlier temp writes](bugs/interruptions/storage-error-discards-temp-writes.md)
+- [A suspended `COMMIT` lost the locks of its deferred work](bugs/interruptions/suspended-commit-loses-locks.md)
+- [A suspended `COMMIT` lost effects of its deferred triggers](bugs/interruptions/suspended-commit-loses-trigger-effects.md)
+- [A suspended step kept its page writes without their lock](bugs/interruptions/suspended-step-keeps-page-writes.md)
+- [A suspended write could unlock the rows of a cursor](bugs/interruptions/suspended-write-unlocks-cursor-rows.md)
+- [A statement got `57014` after its commit](bugs/interruptions/timed-out-statement-takes-effect.md)
 
 ## bugs/log-and-election
 
 - [A lost candidate makes a database wait for its third acceptor (partly open)](bugs/log-and-election/candidate-lost-during-recovery.md)
+- [Controllers that had been cut off closed every session](bugs/log-and-election/cut-off-controllers-revoke-gateways.md)
 - [A reply without rows skipped the output gate](bugs/log-and-election/empty-reply-skips-gate.md)
 - [Waiters for a row of a large range were served out of order](bugs/log-and-election/former-holder-is-promoted.md)
 - [Three errors that a handoff caused](bugs/log-and-election/handoff-errors.md)
@@ -248,10 +332,24 @@ The [docs](../docs) describe the present. The bugs' causes are model-labelled. `
 - [A notification failed another session's large commit](bugs/log-and-election/notification-in-a-staged-commit.md)
 - [Reading pages at a future LSN gave 503](bugs/log-and-election/pages-at-future-lsn.md)
 - [A restore without one zone left open logs in `starting`](bugs/log-and-election/restore-without-a-zone.md)
+- [Returning controllers failed healthy writers over](bugs/log-and-election/returning-controllers-fail-over.md)
 - [A large commit on a slow link ended its writer](bugs/log-and-election/slow-commit-ends-writer.md)
+- [Controllers with slow disks elected no leader](bugs/log-and-election/slow-disks-prevent-election.md)
+- [A slow link between controllers stopped failovers and logins](bugs/log-and-election/slow-link-stops-failovers.md)
 - [A large commit waited without limit for two absent acceptors](bugs/log-and-election/staged-commit-hides-stall.md)
 - [A cancelled handoff's term blocked an acceptor's recovery](bugs/log-and-election/unused-term.md)
 - [A zone's outage left a majority of each log in one zone](bugs/log-and-election/zone-majority.md)
+
+## bugs/nested-statements
+
+- [`ANALYZE` in a function made the calling write run twice](bugs/nested-statements/analyze-repeats-calling-write.md)
+- [The function of a `CHECK` corrupted the table that it wrote](bugs/nested-statements/check-function-writes-table.md)
+- [A write inside `WITH` missed the rows that an earlier part's function had changed](bugs/nested-statements/later-part-misses-changed-row.md)
+- [A function in the end of an index range left the cursor without its page](bugs/nested-statements/range-end-moves-cursor.md)
+- [`UPDATE OR REPLACE` corrupted an index if the replaced row was its parent](bugs/nested-statements/replace-action-changes-updated-row.md)
+- [A `STABLE` function in a trigger had the wrong snapshot](bugs/nested-statements/stable-function-in-trigger.md)
+- [An upsert in one of SQLite's triggers corrupted its table if its function removed the row](bugs/nested-statements/trigger-upsert-function.md)
+- [A statement without a write buffer read its own writes](bugs/nested-statements/unbuffered-statement-sees-own-writes.md)
 
 ## bugs/other
 
@@ -260,7 +358,9 @@ The [docs](../docs) describe the present. The bugs' causes are model-labelled. `
 - [A branch of the head lacked a commit, and other branches were refused](bugs/other/branch-head.md)
 - [A handoff's candidate never passed its link check](bugs/other/candidate-check-with-jitter.md)
 - [A candidate missed a form that deaca46 wrote after its scan](bugs/other/candidate-misses-later-form.md)
+- [A change beside a restore took effect, but got 404](bugs/other/change-beside-restore.md)
 - [Some certificates failed every libpq login](bugs/other/channel-binding-hash.md)
+- [`DROP INDEX` leaked pages of a file with reserved bytes](bugs/other/drop-index-leaks-overflow-pages.md)
 - [An export contained deleted rows](bugs/other/export-contains-deleted-rows.md)
 - [An index on a stored function failed on a large table](bugs/other/function-in-concurrent-index.md)
 - [A failed HTTP request kept some of its rows](bugs/other/http-error-after-partial-write.md)
@@ -269,26 +369,33 @@ The [docs](../docs) describe the present. The bugs' causes are model-labelled. `
 - [Savepoint names differed after 63 bytes](bugs/other/long-savepoint-name.md)
 - [One lost database of an earlier release kept every page server down](bugs/other/lost-database-of-earlier-release.md)
 - [Derived columns and definitions lost their user's type](bugs/other/lost-user-types.md)
+- [A migration that cleared every table ran again](bugs/other/migration-erases-its-record.md)
 - [Three misleading reports to operators](bugs/other/misleading-operator-reports.md)
 - [A new leader refused a forwarded change after it had answered a read](bugs/other/new-leader-refuses-change.md)
+- [An operator login outlived the admin token](bugs/other/operator-login-outlives-token.md)
 - [A command's error lacked the controllers' notices](bugs/other/refusal-without-notices.md)
 - [Suspected bugs without a confirmed cause](bugs/other/remaining-leads.md)
 - [A complete restore was reported as failed](bugs/other/restore-reported-as-failed.md)
 - [A slow resolver prevented every connection](bugs/other/slow-resolver.md)
 - [Transfers that made progress were timed out](bugs/other/slow-transfers.md)
+- [Statement totals showed literals in square brackets](bugs/other/statement-totals-brackets.md)
+- [Statement totals showed the values after an unescaped apostrophe](bugs/other/statement-totals-misplaced-quote.md)
 - [The status page misreported five states](bugs/other/status-page-misreports.md)
 - [A database whose writer could not start could not be stopped](bugs/other/stop-needs-startup-image.md)
 - [A transaction read sizes and sequence values of commits that were not durable](bugs/other/undurable-sizes-and-sequences.md)
 - [A leader that accepted no connection stayed leader](bugs/other/unreachable-leader.md)
 - [A sequence call in an unused column did not run](bugs/other/unused-volatile-column.md)
+- [A `VACUUM` failed a concurrent `CREATE INDEX` as corrupt](bugs/other/vacuum-fails-index-build.md)
 - [Checks that were weaker than the promises](bugs/other/weak-checks.md)
 
 ## bugs/replay-and-locks
 
 - [One advisory lock counted as many](bugs/replay-and-locks/advisory-lock-count.md)
 - [The first advisory lock call after a failover needed the controllers](bugs/replay-and-locks/advisory-lock-needs-controllers.md)
+- [An advisory lock ended the validation of earlier reads](bugs/replay-and-locks/advisory-lock-skips-validation.md)
 - [An advisory lock's holder missed the previous holder's commit](bugs/replay-and-locks/advisory-lock-stale-snapshot.md)
 - [An autocommit FOR SHARE SKIP LOCKED skipped a shared row](bugs/replay-and-locks/autocommit-share-skips-shared-row.md)
+- [A `BEFORE` trigger decided on a row that was not locked](bugs/replay-and-locks/before-trigger-lock.md)
 - [`TRUNCATE` and `REINDEX` ran beside other writers](bugs/replay-and-locks/buffered-truncate-and-reindex.md)
 - [The rows of a canceled query were never validated](bugs/replay-and-locks/canceled-read-not-validated.md)
 - [A statement that was canceled during a handoff kept its locks](bugs/replay-and-locks/canceled-step-keeps-locks.md)
@@ -306,12 +413,14 @@ The [docs](../docs) describe the present. The bugs' causes are model-labelled. `
 - [A handoff dropped the row exclusion of a shared range](bugs/replay-and-locks/handoff-drops-shared-range.md)
 - [A read that outlasted an abandoned handoff lost its transaction](bugs/replay-and-locks/late-read-after-a-thaw.md)
 - [Two first statements deadlocked on one key range](bugs/replay-and-locks/listed-and-unlisted-deadlock.md)
+- [A first write got `40001` under `lock`](bugs/replay-and-locks/lock-mode-fails-first-write.md)
 - [A locking cursor returns a row that its transaction has deleted (open)](bugs/replay-and-locks/locking-cursor-returns-deleted-row.md)
 - [A long statement got `40P01` instead of restarting](bugs/replay-and-locks/long-statement-deadlock.md)
 - [A gateway that missed a failover blocked every advisory lock call](bugs/replay-and-locks/missed-failover-blocks-advisory-locks.md)
 - [A view with a parenthesized join failed every rename](bugs/replay-and-locks/nested-join-blocks-rename.md)
 - [Two inserts of NULL into a unique column conflicted](bugs/replay-and-locks/null-key-read.md)
 - [A deadlock of two exclusive requests was not detected](bugs/replay-and-locks/overtaking-waiter-hid-deadlock.md)
+- [A cursor returned old rows after its transaction had moved on](bugs/replay-and-locks/page-writes-leave-cursor-behind.md)
 - [A plain read got `55P03` for a predicted lock](bugs/replay-and-locks/predicted-lock-caused-timeout.md)
 - [A predicted lock expired while its reply waited for the log](bugs/replay-and-locks/predicted-lock-expired-at-the-gate.md)
 - [A query showed writes that a savepoint had undone](bugs/replay-and-locks/private-pages-after-a-wait.md)
@@ -324,6 +433,7 @@ The [docs](../docs) describe the present. The bugs' causes are model-labelled. `
 - [Rebuilds after a handoff caused a statement timeout](bugs/replay-and-locks/rebuild-exceeds-gateway-timeout.md)
 - [The work that a handoff deferred had no bound](bugs/replay-and-locks/rebuild-waits.md)
 - [An uncommitted rename postponed a handoff](bugs/replay-and-locks/rename-postpones-handoff.md)
+- [A `REPEATABLE READ` transaction wrote by replaced definitions](bugs/replay-and-locks/repeatable-read-old-definitions.md)
 - [A handoff between releases fails an open insert](bugs/replay-and-locks/replay-across-builds.md)
 - [A replay used, and left behind, another time zone](bugs/replay-and-locks/replay-time-zone.md)
 - [A deadlock after a handoff was not detected](bugs/replay-and-locks/resumed-waiter-hid-deadlock.md)
@@ -334,6 +444,7 @@ The [docs](../docs) describe the present. The bugs' causes are model-labelled. `
 - [An interrupted scan missed a row that a trigger moved](bugs/replay-and-locks/scan-misses-moved-row.md)
 - [A schema change restarted for ever](bugs/replay-and-locks/schema-change-livelock.md)
 - [Sequence functions ran in another order than PostgreSQL's](bugs/replay-and-locks/sequence-call-order.md)
+- [`SET CONSTRAINTS` replaced the snapshot](bugs/replay-and-locks/set-constraints-replaces-snapshot.md)
 - [A write of one row took no lock](bugs/replay-and-locks/single-row-write-took-no-lock.md)
 - [A cursor with `SKIP LOCKED` returned rows that it had not locked](bugs/replay-and-locks/skip-locked-in-parts.md)
 - [A write through SKIP LOCKED was committed to another row](bugs/replay-and-locks/skip-locked-own-rows.md)
@@ -354,6 +465,16 @@ The [docs](../docs) describe the present. The bugs' causes are model-labelled. `
 - [An UPDATE to the snapshot's value had no effect](bugs/replay-and-locks/update-to-snapshot-value.md)
 - [A waiter lost its turn in a handoff](bugs/replay-and-locks/waiter-loses-turn-in-handoff.md)
 
+## bugs/routines
+
+- [PG_CONTEXT named only the current routine](bugs/routines/context-lacks-callers.md)
+- [COPY fired another table's DELETE trigger as an INSERT](bugs/routines/copy-fires-other-events-as-inserts.md)
+- [A second COPY made deferred triggers fire out of order](bugs/routines/copy-reorders-deferred-triggers.md)
+- [A deferred trigger ran with the settings of a function that had returned](bugs/routines/deferred-trigger-settings.md)
+- [A routine ignored the scale or length of a domain](bugs/routines/domain-modifier-in-signature.md)
+- [A function in an INSERT did not see the statement's earlier rows](bugs/routines/insert-calls-miss-earlier-rows.md)
+- [A routine missed the commit whose lock its UPDATE had taken over](bugs/routines/snapshot-after-write-lock.md)
+
 ## bugs/schema-text
 
 - [SQLAlchemy reflected no key or index through asyncpg](bugs/schema-text/asyncpg-reflection.md)
@@ -363,9 +484,11 @@ The [docs](../docs) describe the present. The bugs' causes are model-labelled. `
 - [The catalog omits an index's order of NULLs](bugs/schema-text/catalog-omissions.md)
 - [A binary `COPY` with a column list stored other values after a concurrent type change](bugs/schema-text/copy-type-change.md)
 - [An import kept acceptors that had been retired](bugs/schema-text/drain-ignores-import.md)
+- [A dumped `BEGIN ATOMIC` procedure emptied another schema's table](bugs/schema-text/dumped-body-lacks-schemas.md)
 - [An empty `search_path` meant `public`](bugs/schema-text/empty-search-path.md)
 - [SQLite 3.44 could not open an export, or computed other values from it](bugs/schema-text/export-in-old-sqlite.md)
 - [Some exports could not be imported, and some databases not exported](bugs/schema-text/export-not-importable.md)
+- [A change of type gave defaults, checks and indexes other functions](bugs/schema-text/expression-binds-again.md)
 - [A `citext` column compared with letter case](bugs/schema-text/extension-types.md)
 - [Unrelated legacy indexes, checks, triggers and views were dropped](bugs/schema-text/guessed-dependencies.md)
 - [An import refused definitions that no conversion affects](bugs/schema-text/import-false-refusals.md)
@@ -376,29 +499,46 @@ The [docs](../docs) describe the present. The bugs' causes are model-labelled. `
 - [An interrupted export left an empty hidden file](bugs/schema-text/interrupted-export-file.md)
 - [A `Parse` of DDL failed against the schema of that moment](bugs/schema-text/parse-of-definition.md)
 - [psql's `\d` failed for a table outside `public`](bugs/schema-text/regclass-of-oid.md)
+- [`RENAME COLUMN` also renamed a field in a check](bugs/schema-text/rename-replaces-field.md)
 - [A check moved to another column after an export's columns were renamed in SQLite](bugs/schema-text/renamed-export-source.md)
+- [After a function was replaced, updates changed generated values and skipped checks](bugs/schema-text/replaced-function-changes-rows.md)
+- [Replacing a function left an index on a virtual column with old entries](bugs/schema-text/replaced-function-corrupts-index.md)
 - [A connection kept a schema that had been rolled back](bugs/schema-text/rolled-back-schema.md)
+- [A `BEGIN ATOMIC` body silently used other columns, tables and functions](bugs/schema-text/routine-body-binds-again.md)
+- [`DROP SCHEMA ... CASCADE` moved a table's values to other columns](bugs/schema-text/stale-definition-in-one-statement.md)
 - [A suspended schema change kept its first edit](bugs/schema-text/suspended-schema-edit.md)
+- [A table named like a PRAGMA function blocked schema changes](bugs/schema-text/table-hides-pragma-function.md)
+- [Another session's change gave a temp view other rows, and a temp default wrong ids](bugs/schema-text/temp-object-after-foreign-change.md)
+- [`ADD COLUMN` gave a trigger in SQLite's syntax other labels and functions](bugs/schema-text/trigger-binds-again.md)
 - [An added column captured a name in a trigger](bugs/schema-text/trigger-name-capture.md)
+- [An unknown type name changed stored values](bugs/schema-text/unknown-type-name.md)
+- [`USING` called the function of `public`](bugs/schema-text/using-ignores-search-path.md)
 - [A whole row in a view kept its former columns](bugs/schema-text/whole-rows-in-views.md)
 
 ## bugs/sequences
 
 - [An ActiveRecord transaction returned normally and stored nothing](bugs/sequences/active-record-sequence-reset.md)
 - [A `BEFORE INSERT` trigger made a table skip every second id](bugs/sequences/before-trigger-skipped-ids.md)
+- [A sequence accepted a bound that excluded its value](bugs/sequences/bound-excludes-current-value.md)
+- [A default did not find a sequence outside the first schema](bugs/sequences/default-outside-first-schema.md)
+- [A trigger never saw an explicit NULL in a serial key](bugs/sequences/explicit-null-before-trigger.md)
 - [A failed INSERT moved a sequence past its explicit id](bugs/sequences/failed-insert-moves-sequence.md)
 - [An omitted key was attached to an arbitrary parent](bugs/sequences/generated-key-references-a-row.md)
 - [Floors outlived a rolled-back migration, and setval freed ids](bugs/sequences/id-floor-regressions.md) (superseded)
+- [`ADD GENERATED` dropped the sequence that its column owned](bugs/sequences/identity-drops-owned-sequence.md)
 - [`START WITH` was ignored when one statement turned a serial column into an identity](bugs/sequences/identity-start.md)
 - [A new increment gave another next value than PostgreSQL](bugs/sequences/increment-change.md)
+- [Moving a primary key reset two sequences](bugs/sequences/key-moves-to-earlier-column.md)
 - [Another session's open insert changed what an INSERT stored](bugs/sequences/last-insert-rowid-in-insert.md)
 - [A rolled-back move to bigint exhausted the old sequence](bugs/sequences/migration-keeps-id-floor.md) (superseded)
 - [`nextval` conflicted with a change of another table](bugs/sequences/nextval-conflicts-with-schema-change.md)
 - [Reading a table with a `nextval` default counted as a write](bugs/sequences/reads-counted-as-writes.md)
+- [A restarted statement committed ids out of order](bugs/sequences/restart-reuses-ids-without-lock.md)
 - [A rollback took back generated ids and setval](bugs/sequences/rollback-reissues-id.md) (superseded)
 - [A rollback freed the ids of a temp table](bugs/sequences/rollback-reissues-temp-id.md) (superseded)
 - [A rollback undid a setval that lowered a sequence](bugs/sequences/rollback-undoes-lowering-setval.md) (superseded)
 - [setval renumbered its own transaction's rows](bugs/sequences/setval-renumbers-own-rows.md) (superseded)
+- [An attempt that would be undone called `setval`](bugs/sequences/stale-attempt-calls-setval.md)
 - [A clean stop freed a shown id and undid setval](bugs/sequences/stop-aborts-floor-commit.md) (superseded)
 - [An upsert overwrote a row that it had just inserted](bugs/sequences/upsert-with-generated-id.md)
 
@@ -440,22 +580,31 @@ The [docs](../docs) describe the present. The bugs' causes are model-labelled. `
 ## bugs/shared-resources
 
 - [A bulk transaction stalled or ended its compute node](bugs/shared-resources/bulk-transaction-stall.md)
+- [Each session with a temp table kept its own catalog](bugs/shared-resources/catalog-copies.md)
 - [The default memory limit missed a service's control group](bugs/shared-resources/control-group-limit.md)
+- [A table copied a domain's checks without a limit](bugs/shared-resources/domain-copies.md)
+- [A row that grew in its encoding closed a link that databases share](bugs/shared-resources/encoded-row-closes-link.md)
 - [Expressions failed below their documented limits](bugs/shared-resources/expression-limits.md)
 - [The gateway did not charge parameters, nor count memory by database](bugs/shared-resources/gateway-memory-by-database.md)
 - [A long session statement stalled or aborted the gateway](bugs/shared-resources/gateway-parses-without-limit.md)
 - [A held cursor's query ran on after its rows had exceeded their limit](bugs/shared-resources/held-cursor-runs-past-limit.md)
+- [HTTP requests and results multiplied in the gateway](bugs/shared-resources/http-parameters-and-results.md)
 - [Idle HTTP connections exhausted a node's descriptors](bugs/shared-resources/idle-http-connections.md)
 - [Idle reports overloaded a slow leader for good](bugs/shared-resources/idle-report-storm.md)
 - [An import with a foreign key to an unindexed column took quadratic time](bugs/shared-resources/import-quadratic-orphans.md)
 - [A large update kept every old page in memory](bugs/shared-resources/journal-in-memory.md)
+- [The channels of listeners did not count](bugs/shared-resources/listen-channels.md)
 - [A statement had no memory limit after its first refused allocation](bugs/shared-resources/memory-limit-after-refusal.md)
 - [A small portal could keep a large input buffer](bugs/shared-resources/message-keeps-input-buffer.md)
 - [Huge documents and statements stalled a node or outlasted their timeout](bugs/shared-resources/more-loops-without-yield.md)
+- [A short composite literal took gigabytes](bugs/shared-resources/padded-composite-fields.md)
 - [A pending login used an outdated password and failure budget](bugs/shared-resources/pending-logins.md)
 - [A huge FTS5 document still delayed other databases](bugs/shared-resources/pending-terms-freed-without-yield.md)
 - [Cached plans filled a compute node's working memory](bugs/shared-resources/plan-cache-fills-memory.md)
+- [Each raised SQLSTATE became a series of the gateway's metrics](bugs/shared-resources/raised-codes-in-metrics.md)
 - [One database could take all of a gateway's connections](bugs/shared-resources/released-sessions-fill-gateway.md)
+- [Parsed routines did not count](bugs/shared-resources/routine-programs.md)
+- [Values outside variables did not count in routines](bugs/shared-resources/routine-values.md)
 - [One database's regular expressions delayed another's for minutes](bugs/shared-resources/slow-function-queue.md)
 - [One call of SQLite stalled or ended a compute node](bugs/shared-resources/sqlite-calls-without-yield.md)
 - [A bulk insert or a cast overflowed a compute node's stack](bugs/shared-resources/statement-stack-overflow.md)
@@ -464,24 +613,30 @@ The [docs](../docs) describe the present. The bugs' causes are model-labelled. `
 - [Batched updates took row locks without a limit](bugs/shared-resources/unbounded-row-locks.md)
 - [A deadlock of two large updates stalled the compute node](bugs/shared-resources/unlisted-range-deadlock-stall.md)
 - [Clients that did not read ended the gateway](bugs/shared-resources/unread-output-memory.md)
+- [Memory without a reservation aborted a compute node](bugs/shared-resources/unreserved-memory-aborts-node.md)
 - [Background uploads starved the reads of failovers](bugs/shared-resources/uploads-starve-failovers.md)
 
 ## bugs/sql-semantics
 
 - [The collation "C" was ignored](bugs/sql-semantics/ascii-collation-ignored.md)
+- [Most functions ignored `COLLATE "C"`](bugs/sql-semantics/ascii-collation-in-functions.md)
 - [A built-in function hid a stored one](bugs/sql-semantics/built-in-hides-stored-function.md)
 - [`'\101'::"char"` was a backslash](bugs/sql-semantics/char-octal-escape.md)
 - [A collation hid a subquery from SQLite's planner](bugs/sql-semantics/collate-hides-subquery.md)
+- [Column aliases renamed the fields of a whole row](bugs/sql-semantics/column-aliases-rename-fields.md)
 - [Statistics made a comparison with a constant fail](bugs/sql-semantics/constant-call-after-analyze.md)
 - [`COPY FROM` counted the rows that a trigger skipped](bugs/sql-semantics/copy-counts-skipped-rows.md)
 - [`COPY` stored values in other columns after a concurrent migration](bugs/sql-semantics/copy-during-migration.md)
 - [`COPY` fired triggers and checked keys before its last row](bugs/sql-semantics/copy-events-before-last-row.md)
 - [`COPY` stored other values than PostgreSQL around line endings](bugs/sql-semantics/copy-line-endings.md)
 - [Routines, triggers and keys differed from PostgreSQL without an error](bugs/sql-semantics/definitions-follow-the-caller.md)
+- [A parameter that is cast to a domain was truncated](bugs/sql-semantics/domain-parameter-truncated.md)
 - [An argument of `EXECUTE` could name a column](bugs/sql-semantics/execute-argument-scope.md)
+- [Five rare forms had other results](bugs/sql-semantics/five-rare-results.md)
 - [A handoff revealed an error that a handler catches](bugs/sql-semantics/interrupt-reveals-handled-error.md)
 - [The interval `1_` was refused](bugs/sql-semantics/interval-punctuation.md)
 - [`doc ->> 'k' = 'true'` matched the number 1 in an untyped column](bugs/sql-semantics/json-number-matched-boolean.md)
+- [`now()` was the time of its first evaluation](bugs/sql-semantics/late-statement-time.md)
 - [A comparison omitted a day in the first second after midnight](bugs/sql-semantics/midnight-comparison.md)
 - [`cot` and the trigonometric functions in degrees were missing](bugs/sql-semantics/missing-trigonometry.md)
 - [An added column's default of -0 read as 0](bugs/sql-semantics/missing-value-loses-sign.md)
@@ -496,11 +651,19 @@ The [docs](../docs) describe the present. The bugs' causes are model-labelled. `
 - [A rename and an import failed without need](bugs/sql-semantics/rename-and-import-refusals.md)
 - [A routine's statements shared one snapshot](bugs/sql-semantics/routine-shares-snapshot.md)
 - [A catalog query with OR returned no rows](bugs/sql-semantics/row-source-arguments-tested-again.md)
+- [`ROW(t.*)` compared NULLs as equal](bugs/sql-semantics/row-star-comparison.md)
+- [A grouped query confused two subqueries](bugs/sql-semantics/similar-subqueries-confused.md)
+- [A sorted subquery was read in another order](bugs/sql-semantics/sorted-subquery-loses-order.md)
 - [postgres.js reordered two writes after an outdated literal](bugs/sql-semantics/stale-literal-retry.md)
 - [`SELECT j [n]` returned all of `j`](bugs/sql-semantics/subscript-as-alias.md)
 - [A statement overwrote the change of its trigger](bugs/sql-semantics/trigger-changes-target-row.md)
+- [A full-text table kept a rank that was rolled back](bugs/sql-semantics/undone-rank-stays.md)
+- [In a view, `unnest` did not expand composite values](bugs/sql-semantics/unnest-of-composites-in-view.md)
 - [A view locked nothing beside a row of its table](bugs/sql-semantics/view-beside-its-table.md)
+- [An insert into a view ignored a domain's default](bugs/sql-semantics/view-ignores-domain-default.md)
 - [A write to a view reported no rows](bugs/sql-semantics/view-row-count.md)
+- [A write to a view was acknowledged and stored nothing](bugs/sql-semantics/view-write-stores-nothing.md)
+- [A `void` parameter shifted the arguments of a call](bugs/sql-semantics/void-parameter-shifts-arguments.md)
 - [Volatile calls ran for other rows, and in another order, than in PostgreSQL](bugs/sql-semantics/volatile-call-count-and-order.md)
 - [A volatile function missed its statement's earlier writes](bugs/sql-semantics/volatile-call-misses-earlier-writes.md)
 - [Two parts of a `WITH` statement changed one row](bugs/sql-semantics/with-changes-row-twice.md)
@@ -516,6 +679,7 @@ The [docs](../docs) describe the present. The bugs' causes are model-labelled. `
 - [A page server wrote to a current copy of the store while the others were paused](bugs/store-and-disk-identity/copy-beside-silent-page-server.md)
 - [A copy of the store lacked a password reset](bugs/store-and-disk-identity/copy-without-access-record.md)
 - [A corrupt fence list failed every later restore](bugs/store-and-disk-identity/corrupt-fence-list.md)
+- [An undeletion lacked acknowledged commits](bugs/store-and-disk-identity/deletion-drops-log.md)
 - [A directory store missed syncs](bugs/store-and-disk-identity/directory-store-syncs.md)
 - [An empty acceptor confirmed an outdated copy of the store](bugs/store-and-disk-identity/empty-acceptor-confirms-copy.md)
 - [A surviving writer hid that every acceptor was empty](bugs/store-and-disk-identity/empty-acceptors-live-writer.md)
@@ -532,6 +696,8 @@ The [docs](../docs) describe the present. The bugs' causes are model-labelled. `
 - [A restore applied discarded records that a page server could disprove](bugs/store-and-disk-identity/ingested-commits.md)
 - [Version 4 of empty controllers still reached a cluster in a rolling upgrade](bugs/store-and-disk-identity/initial-version-marker.md)
 - [A resumed controller never came up in one fault test](bugs/store-and-disk-identity/killed-paused-controller.md)
+- [A page server that joined later recorded no password reset](bugs/store-and-disk-identity/later-page-server-records-nothing.md)
+- [A restore ignored that the store had lost its disk records](bugs/store-and-disk-identity/lost-disk-records.md)
 - [An upgraded acceptor's directory can get a peer's id](bugs/store-and-disk-identity/mislabeled-acceptor-directory.md)
 - [An index write that took effect but reported a failure blocked progress](bugs/store-and-disk-identity/misreported-index-writes.md)
 - [A controller without its file `origin` never rejoined](bugs/store-and-disk-identity/missing-origin.md)
@@ -540,6 +706,7 @@ The [docs](../docs) describe the present. The bugs' causes are model-labelled. `
 - [A large record on a full acceptor blocked the trims that free it](bugs/store-and-disk-identity/oversized-entry-on-full-disk.md)
 - [A power loss could corrupt the owner that a restore had just replaced](bugs/store-and-disk-identity/owner-rename-power-loss.md)
 - [A paged listing could miss the current index](bugs/store-and-disk-identity/paged-index-listing.md)
+- [The earlier states of a deleted database outlasted its grace period](bugs/store-and-disk-identity/predecessor-outlasts-deletion.md)
 - [The store from before a move was accepted again](bugs/store-and-disk-identity/previous-store-accepted.md)
 - [A waiting `COPY FROM` was sent `ParameterStatus`](bugs/store-and-disk-identity/probe-during-copy.md)
 - [On a slow link, one S3 outage stopped large uploads for good](bugs/store-and-disk-identity/probe-starves-uploads.md)
@@ -548,6 +715,7 @@ The [docs](../docs) describe the present. The bugs' causes are model-labelled. `
 - [Raft knew a member only by its index](bugs/store-and-disk-identity/raft-identity.md)
 - [Read errors of one database kept every page server from joining](bugs/store-and-disk-identity/read-errors-keep-page-servers-out.md)
 - [Reads of other databases hid a missing commit from the check of the store](bugs/store-and-disk-identity/reads-hide-rollback.md)
+- [The recovery of a deleted database exported another one](bugs/store-and-disk-identity/recovery-names-successor.md)
 - [A refused controller replacement disabled the leader](bugs/store-and-disk-identity/refused-controller-registers.md)
 - [A rehearsal took the live store](bugs/store-and-disk-identity/rehearsal-on-live-store.md)
 - [A rehearsal's changes outlasted the next restore](bugs/store-and-disk-identity/rehearsal-outlasts-restore.md)
@@ -557,10 +725,12 @@ The [docs](../docs) describe the present. The bugs' causes are model-labelled. `
 - [A repeated restore left out acceptors that the backup lacks](bugs/store-and-disk-identity/repeated-restore-acceptors.md)
 - [A restore missed page servers that the backup lacks](bugs/store-and-disk-identity/restore-added-page-servers.md)
 - [A restore failed after a rollback of the empty controllers](bugs/store-and-disk-identity/restore-after-controller-rollback.md)
+- [A restore beside a deletion cut off all later states](bugs/store-and-disk-identity/restore-beside-deletion.md)
 - [One corrupt access record failed every restore](bugs/store-and-disk-identity/restore-corrupt-access-record.md)
 - [A restore counted a replaced disk that had no record](bugs/store-and-disk-identity/restore-counts-replaced-disk.md)
 - [A restore counted a replaced acceptor that had restarted](bugs/store-and-disk-identity/restore-counts-restarted-replaced-acceptor.md)
 - [A restore appended records that were never committed](bugs/store-and-disk-identity/restore-discarded-records.md)
+- [A restore from a minority of acceptors reported nothing](bugs/store-and-disk-identity/restore-from-minority.md)
 - [A restore left out running acceptors](bugs/store-and-disk-identity/restore-omits-acceptors.md)
 - [A restore failed on a full directory store](bugs/store-and-disk-identity/restore-on-full-store.md)
 - [One repeated write failed a whole restore](bugs/store-and-disk-identity/restore-repeated-write.md)
@@ -569,6 +739,7 @@ The [docs](../docs) describe the present. The bugs' causes are model-labelled. `
 - [Restored databases had the size of the backup](bugs/store-and-disk-identity/restore-stale-size.md)
 - [A restore told an acceptor's replacement that it was superseded](bugs/store-and-disk-identity/restore-supersedes-replacement.md)
 - [A large restore was cancelled by its own command](bugs/store-and-disk-identity/restore-timeout.md)
+- [A catalog restore reset settings without a report](bugs/store-and-disk-identity/restored-successor-settings.md)
 - [A catalog restore revived a replaced database](bugs/store-and-disk-identity/revived-predecessor.md)
 - [A rollback just after a branch escaped the other page servers](bugs/store-and-disk-identity/rollback-after-branch.md)
 - [A rollback between a restart of the cluster and its first upload went unnoticed](bugs/store-and-disk-identity/rollback-after-restart.md)
@@ -590,6 +761,7 @@ The [docs](../docs) describe the present. The bugs' causes are model-labelled. `
 - [`trust-disk` waited for the controller that was missing](bugs/store-and-disk-identity/trust-disk-silent-controller.md)
 - [An acceptor that had discarded its journal could be trusted](bugs/store-and-disk-identity/trusted-corrupt-journal.md)
 - [`trust-disk` accepted a journal with a corrupt last segment](bugs/store-and-disk-identity/trusted-corrupt-last-segment.md)
+- [`trust-disk` accepted a controller that had not caught up](bugs/store-and-disk-identity/trusted-partial-controller-log.md)
 - [`trust-disk` took a damaged last write for a torn one](bugs/store-and-disk-identity/trusted-torn-tail.md)
 - [A restore mixed two histories](bugs/store-and-disk-identity/two-histories.md)
 - [Any failed conditional write of `owner` led to an unconditional one](bugs/store-and-disk-identity/unconditional-owner-write.md)
@@ -601,3 +773,13 @@ The [docs](../docs) describe the present. The bugs' causes are model-labelled. `
 - [Each new uploader restarted the upload interval](bugs/store-and-disk-identity/upload-interval-restart.md)
 - [A page server without the store stayed the uploader](bugs/store-and-disk-identity/uploader-without-store.md)
 - [A page server whose writes failed or hung stayed the uploader](bugs/store-and-disk-identity/uploader-write-faults.md)
+
+## bugs/volatile-calls
+
+- [`AND` and `OR` made the call that they guard](bugs/volatile-calls/and-or-ignore-their-guard.md)
+- [A check called its function twice](bugs/volatile-calls/check-calls-twice.md)
+- [Several translations copied a volatile operand](bugs/volatile-calls/copied-operands.md)
+- [`DISTINCT` omitted the calls of a left join](bugs/volatile-calls/omitted-left-join.md)
+- [Equal volatile expressions shared one result](bugs/volatile-calls/shared-volatile-results.md)
+- [`to_json` called its argument twice](bugs/volatile-calls/to-json-repeats-its-argument.md)
+- [An upsert computed the default of its key three times](bugs/volatile-calls/upsert-repeats-default.md)

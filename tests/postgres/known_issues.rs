@@ -1,4 +1,4 @@
-//! Differences from PostgreSQL that need the gateway. `docs/known-issues.md` lists them.
+//! Differences from PostgreSQL that need the gateway. `README.md` lists them.
 
 use crate::run_jobs;
 use crate::statement::{Protocol, Statement};

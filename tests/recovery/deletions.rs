@@ -220,7 +220,10 @@ async fn database_whose_acceptors_have_all_lost_its_log_can_be_deleted() {
     for id in ACCEPTORS.split(',').chain([writer.as_str()]) {
         cluster.kill_node(id).await;
     }
-    wipe_nodes(&cluster, "acceptor").await;
+    for id in ACCEPTORS.split(',') {
+        cluster.wipe_node(id);
+        cluster.start_node(id);
+    }
     cluster.wait_for_node_state(&writer, "down").await;
     delete_database(&cluster, "ledger").await;
 }

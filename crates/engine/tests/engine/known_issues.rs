@@ -1,4 +1,4 @@
-//! Results that differ from PostgreSQL 15 without an error. `docs/known-issues.md` lists them.
+//! Results that differ from PostgreSQL 15 without an error. `README.md` lists them.
 //! Each test asserts PostgreSQL's result, and `should_panic` names the current one.
 
 use crate::support::*;
