@@ -248,3 +248,22 @@ async fn pending_notifications_follow_the_channels_at_the_commit() {
         );
     }
 }
+
+#[tokio::test]
+async fn busy_listener_gets_notifications_whatever_its_statements_contain() {
+    let (cluster, database) = start_default_shop().await;
+    let sender = cluster.connect(&database).await;
+    for sql in ["SELECT 1 AS is_unlistened", "UNLISTEN other"] {
+        let mut listener = cluster.connect_listener(&database).await;
+        // The queries are pipelined, so the session is never idle.
+        let script = format!("{sql}; SELECT pg_sleep(0.02)");
+        let has_notification = {
+            let queries = (0..50).map(|_| listener.client.batch_execute(&script));
+            let send = sender.batch_execute("NOTIFY events, 'a'");
+            let (results, sent) = tokio::join!(futures::future::try_join_all(queries), send);
+            results.and(sent).unwrap();
+            listener.notifications.try_recv().is_ok()
+        };
+        assert!(has_notification, "{sql}");
+    }
+}

@@ -33,7 +33,7 @@ async fn portal_resolves_names_with_the_search_path_of_its_bind() {
     for (sql, next_statement, expected) in [
         ("SELECT n FROM t", "", Ok(1i64)),
         ("SELECT n FROM t", "INSERT INTO t VALUES (3)", Ok(1)),
-        ("SELECT n * 10 + public.read_n() FROM t", "", Err("0A000")),
+        ("SELECT n * 10 + public.read_n() FROM t", "", Ok(12)),
         ("DELETE FROM t RETURNING n", "", Err("0A000")),
     ] {
         let transaction = client.transaction().await.unwrap();
@@ -93,4 +93,62 @@ async fn statements_that_the_gateway_answers_restart_the_idle_timeout() {
     }
     client.batch_execute("COMMIT").await.unwrap();
     assert_eq!(count_items(&client).await, 1);
+}
+
+#[tokio::test]
+async fn cursor_has_the_path_of_its_declaration_and_routines_that_of_the_fetch() {
+    let (cluster, database) = start_default_shop().await;
+    let client = cluster.connect(&database).await;
+    client.batch_execute(TENANTS).await.unwrap();
+    let definitions = "CREATE VIEW call_view AS SELECT read_n() AS v;
+        CREATE VIEW schema_view AS SELECT current_schema() AS v;
+        CREATE FUNCTION read_volatile_n() RETURNS int8 LANGUAGE plpgsql AS 'BEGIN RETURN (SELECT n FROM t); END';
+        CREATE SEQUENCE a.s START 1; CREATE SEQUENCE b.s START 2";
+    client.batch_execute(definitions).await.unwrap();
+    for (expression, expected) in [
+        ("(SELECT v FROM public.call_view)", 12),
+        ("public.read_n()", 12),
+        ("public.read_volatile_n()", 12),
+        ("(SELECT ascii(v::text) - 96 FROM public.schema_view)", 12),
+        ("ascii(current_setting('search_path')) - 96", 12),
+        (
+            "CASE to_regclass('t')::oid WHEN 'a.t'::regclass::oid THEN 1 ELSE 2 END",
+            12,
+        ),
+        (
+            "CASE 't'::regclass::oid WHEN 'a.t'::regclass::oid THEN 1 ELSE 2 END",
+            11,
+        ),
+        ("nextval('s')", 11),
+    ] {
+        for fetch in ["FETCH c", "FETCH ALL FROM c"] {
+            let script = format!(
+                "ALTER SEQUENCE a.s RESTART; COMMIT; BEGIN; SET LOCAL search_path = a;
+                DECLARE c CURSOR FOR SELECT n * 10 + {expression} FROM t; SET LOCAL search_path = b"
+            );
+            client.batch_execute(&script).await.unwrap();
+            let actual = query_integer(&client, fetch).await.expect(expression);
+            assert_eq!(actual, expected, "{expression}; {fetch}");
+            client.batch_execute("ROLLBACK").await.unwrap();
+        }
+    }
+}
+
+#[tokio::test]
+#[should_panic(expected = "search_path has changed")]
+async fn known_issue_bound_write_runs_after_a_change_of_search_path() {
+    let (cluster, database) = start_default_shop().await;
+    let mut client = cluster.connect(&database).await;
+    client.batch_execute(TENANTS).await.unwrap();
+    let transaction = client.transaction().await.unwrap();
+    let portal = transaction
+        .bind("DELETE FROM a.t RETURNING n", &[])
+        .await
+        .unwrap();
+    transaction
+        .batch_execute("SET LOCAL search_path = b")
+        .await
+        .unwrap();
+    let rows = transaction.query_portal(&portal, 0).await.unwrap();
+    assert_eq!(rows[0].get::<_, i64>(0), 1);
 }

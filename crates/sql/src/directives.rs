@@ -9,6 +9,8 @@ use tenure_protocol::{SqlError, SqlState};
 pub const SYNTAX_CHECK_DIRECTIVE: &str = "/*tenure:syntax_check*/";
 /// The session's `search_path` is empty. Only cluster version 4 uses it, whose requests have no settings.
 pub const EMPTY_PATH_DIRECTIVE: &str = "/*tenure:empty_path*/";
+/// The statement runs under another `search_path`, so the translation resolves its `regclass` literals.
+pub const BOUND_NAMES_DIRECTIVE: &str = "/*tenure:bound_names*/";
 
 /// Returns whether `error` comes from a statement's grammar. Some errors of its meaning have the same SQLSTATE.
 pub fn is_grammar_error(error: &SqlError) -> bool {

@@ -77,7 +77,9 @@ pub use ddl::{
     find_index_change, has_generated_call, is_catalog_update, is_migration_step, is_schema_edit,
     run_migration_step,
 };
-pub use directives::{EMPTY_PATH_DIRECTIVE, SYNTAX_CHECK_DIRECTIVE, is_grammar_error};
+pub use directives::{
+    BOUND_NAMES_DIRECTIVE, EMPTY_PATH_DIRECTIVE, SYNTAX_CHECK_DIRECTIVE, is_grammar_error,
+};
 pub use environment::{
     Environment, LockObject, LockStatus, NoEnvironment, SessionSignal, SystemCatalog,
 };
@@ -104,7 +106,7 @@ pub use row_source::{
     ROW_SOURCE_ARGUMENT_COUNT, ROW_SOURCE_TABLES, RowCursor, declare_row_source, plan_row_source,
 };
 pub use schema::stored_catalog::{OidFloor, TempOidCounter, TempRelation};
-pub use search_path::{SEARCH_PATH_PARAMETER, SearchPath};
+pub use search_path::{BOUND_PATH_ENTRY, SEARCH_PATH_PARAMETER, SearchPath};
 pub use session_state::{
     SESSION_PRAGMAS, apply_pragma_statement, find_session_pragma, may_create_temp_object,
     parse_pragma_value, set_session_pragma,

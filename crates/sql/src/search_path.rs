@@ -6,6 +6,8 @@ use tenure_protocol::statement::Settings;
 use crate::identifier::MAX_NAME_LENGTH;
 
 pub const SEARCH_PATH_PARAMETER: &str = "search_path";
+/// The path at a portal's `Bind` or `DECLARE`, if the session's differs. No parameter can have this name.
+pub const BOUND_PATH_ENTRY: &str = "Bound path";
 pub(crate) const PUBLIC_SCHEMA: &str = "public";
 
 /// The schemas in which a name without one is looked up, in order. They need not exist.
@@ -26,6 +28,12 @@ impl SearchPath {
 
     pub fn from_settings(settings: &Settings) -> Self {
         (settings.get(SEARCH_PATH_PARAMETER).and_then(Self::parse)).unwrap_or(Self::DEFAULT)
+    }
+
+    /// Returns the path for the names in a statement's own text. Its routines use [`Self::from_settings`].
+    pub fn for_translation(settings: &Settings) -> Self {
+        (settings.get(BOUND_PATH_ENTRY).and_then(Self::parse))
+            .unwrap_or_else(|| Self::from_settings(settings))
     }
 
     /// Returns whether `schema` is searched before `pg_catalog`, which is first unless the path names it.

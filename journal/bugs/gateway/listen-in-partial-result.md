@@ -10,6 +10,6 @@ also a `COMMIT` of state from earlier requests, such as a temp table.
 
 **Fix.** Both close the session with `57P02`, after `08007`.
 
-**Cost.** A session is also closed if that `COMMIT` had only ordinary writes.
+**Cost.** A session was also closed if that `COMMIT` had only ordinary writes, until [a later fix](commit-closed-stateless-session.md).
 
 **Tests.** `confirmed_listen_is_never_forgotten`.

@@ -8,7 +8,7 @@
 
 **Fix.** The portal keeps the settings of its `Bind`, and its execution gets that path. A portal that would need both paths (a
 write, a stored routine, `current_schema`) gets `0A000`, as does one whose `timestamptz` parameter would be read in another zone.
-A routine behind a view is not seen.
+A routine behind a view was not seen, which [a later fix](routine-with-path-of-declare.md) corrects for all queries.
 
 **Rejected.** Starting the query at the `SET`: the first `FETCH` chooses the formats, and asyncpg's would be refused.
 

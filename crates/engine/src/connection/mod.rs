@@ -147,7 +147,7 @@ impl Connection {
         settings: &Settings,
     ) -> Option<Rc<Plan>> {
         if self.settings.as_ref() != Some(settings) {
-            self.search_path = SearchPath::from_settings(settings);
+            self.search_path = SearchPath::for_translation(settings);
             self.settings = Some(settings.clone());
         }
         if self.schema_lsn != Some(self.view.get_schema_lsn())

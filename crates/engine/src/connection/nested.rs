@@ -6,10 +6,10 @@ use std::rc::Rc;
 
 use tenure_plpgsql::{RoutineCache, RunOptions, StatementResult};
 use tenure_protocol::SqlError;
-use tenure_protocol::statement::Execution;
+use tenure_protocol::statement::{Execution, Settings};
 use tenure_sql::procedural::{LoadedTrigger, MemoryMeter, RowSet};
 use tenure_sql::schema::{Namespace, Row, Schema};
-use tenure_sql::{SearchPath, Translation, Value};
+use tenure_sql::{BOUND_PATH_ENTRY, SearchPath, Translation, Value};
 use tenure_transaction::TreeId;
 
 use super::{Connection, Plan};
@@ -40,6 +40,13 @@ impl Connection {
 
     pub fn set_search_path(&mut self, search_path: SearchPath) {
         (self.search_path, self.settings) = (search_path, None);
+    }
+
+    /// Replaces the path of a statement's translation with that of the routines that it calls.
+    pub fn apply_execution_path(&mut self, settings: &Settings) {
+        if settings.get(BOUND_PATH_ENTRY).is_some() {
+            self.set_search_path(SearchPath::from_settings(settings));
+        }
     }
 
     pub fn prepare_nested_plan(&self, translation: Translation) -> Result<NestedPlan, SqlError> {

@@ -52,7 +52,7 @@ pub async fn check_definitions(
         let [old, new] = load_definitions(scope).await?;
         let statement = DefinitionUse {
             sql: &String::from_utf8_lossy(&execution.sql),
-            search_path: &SearchPath::from_settings(&execution.settings),
+            search_path: &SearchPath::for_translation(&execution.settings),
             nested_names: &table_use.nested_names,
             calls_routine,
             may_write,

@@ -59,6 +59,7 @@ async fn run_recheck_query(
     };
     let context = scope.context;
     let recheck_rows = |connection: &mut Connection, _: &mut _| {
+        connection.apply_execution_path(&execution.settings);
         let mut statement = plan.prepare_recheck(&connection.handle, execution)?;
         for (index, keys) in update_state(task, |state| std::mem::take(&mut state.changed_rows)) {
             update_state(task, |state| state.recheck_keys = Some(keys));

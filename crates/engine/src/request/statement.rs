@@ -442,8 +442,10 @@ impl Attempt<'_> {
         };
         // Whether the portal keeps its connection must not depend on the time to parse the schema.
         context.task.progress.check_count.set(0);
-        let start =
-            |connection: &mut Connection, _: &mut _| serve_query_calls(context, connection, start);
+        let start = |connection: &mut Connection, _: &mut _| {
+            connection.apply_execution_path(&self.execution.settings);
+            serve_query_calls(context, connection, start)
+        };
         let (columns, is_paused, paused_plan) = self.run(scope, options, start).await?;
         let mut portal = Portal::with_rows(context.reserve_rows(rows), None);
         if is_paused {
@@ -598,6 +600,7 @@ impl Attempt<'_> {
                 .can_redefine_sequences()
                 .then(start_redefinition)
                 .transpose()?;
+            connection.apply_execution_path(&self.execution.settings);
             let mut runner = NestedRunner::new(context, connection, permission);
             let mut result = run_write(&mut runner, task, checks, (plan, self.execution), max_size);
             if is_autocommit && result.is_ok() && checks.has_trigger_event() {

@@ -13,7 +13,7 @@ use tenure_protocol::{SessionId, SqlError, SqlState, WriterId};
 use super::attachment::Phase;
 use super::idle_leases::DeferredRequest;
 use super::interrupts::{Interrupt, is_bookkeeping};
-use super::partial_results::DeliveredSteps;
+use super::partial_results::{DeliveredSteps, may_create_session_state};
 use super::timeouts::{HOLD_TIMEOUT, RESEND_DELAY, STALL_TIMEOUT, SUPERSEDED_TIMEOUT};
 use super::{Action, Delivery, Envelope, Recipient, Router};
 
@@ -25,6 +25,8 @@ pub(super) struct Session {
     pub transaction: Option<TransactionVersion>,
     /// False only if that transaction is known to have set none.
     pub may_have_savepoint: bool,
+    /// False only if that transaction is known to have created no temp object and no listener.
+    pub may_have_uncommitted_state: bool,
     /// The id of the latest transmission. A response with any other is outdated.
     pub request_id: RequestId,
     pub command: Option<Command>,
@@ -50,6 +52,8 @@ pub(super) struct Command {
     pub may_commit: bool,
     /// Its transaction may outlast its error.
     pub may_have_savepoint: bool,
+    /// Its first `Commit` may confirm a temp object or a listener.
+    pub may_commit_state: bool,
     pub is_cancelable: bool,
     pub interrupt: Option<Interrupt>,
     /// The writer has been sent a cancel for the expired `statement_timeout`.
@@ -83,6 +87,7 @@ impl Session {
             pins: Pins::default(),
             transaction: None,
             may_have_savepoint: true,
+            may_have_uncommitted_state: true,
             request_id: RequestId(0),
             command: None,
             notification_read: None,
@@ -185,6 +190,15 @@ impl Router {
                     .sessions
                     .get(&id)
                     .is_some_and(|it| it.may_have_savepoint);
+        let has_earlier_state = transaction.is_some()
+            && (self.sessions.get(&id)).is_some_and(|it| it.may_have_uncommitted_state);
+        // An autocommit statement needs no analysis.
+        let state_index = (request.steps.iter())
+            .filter(|_| transaction.is_some() || request.steps.len() > 1)
+            .position(|it| may_create_session_state(it, is_listening));
+        let commit_index = (request.steps.iter()).position(|it| matches!(it, Step::Commit));
+        let may_commit_state =
+            has_earlier_state || state_index.is_some() && state_index < commit_index;
         let execute = SessionCommand::Execute {
             id: RequestId(0),
             has_prepared_statement,
@@ -194,6 +208,7 @@ impl Router {
         let command = Command {
             may_commit,
             may_have_savepoint,
+            may_commit_state,
             is_cancelable,
             interrupt,
             ..self.create_command(id, execute, HOLD_TIMEOUT, now)
@@ -205,6 +220,7 @@ impl Router {
         session.pins.has_prepared_statement = has_prepared_statement;
         session.transaction = transaction;
         session.may_have_savepoint = may_have_savepoint;
+        session.may_have_uncommitted_state = has_earlier_state || state_index.is_some();
         session.is_listening = is_listening;
         session.command = Some(command);
         self.dispatch_command(id, now);
@@ -395,6 +411,7 @@ impl Router {
             sent_at: now,
             may_commit: false,
             may_have_savepoint: false,
+            may_commit_state: false,
             is_cancelable: false,
             interrupt: None,
             is_timeout_forwarded: false,

@@ -54,14 +54,13 @@ impl Command {
     /// Returns the error that ends the session if the request gets no final reply.
     pub(super) fn find_lost_state_error(&self) -> Option<SqlError> {
         let state = self.get_request()?.state;
-        let may_change_state = |step: &Step| match get_sql(step) {
-            Some(sql) => {
-                is_advisory_lock_step(step)
-                    || may_create_temp_object(sql)
-                    || state.listener.is_none() && is_listen_statement(sql)
-            }
+        let may_change_state = |step: &Step| match step {
             // It also commits the temp objects and channels of earlier requests.
-            None => matches!(step, Step::Commit) && self.may_commit && state.transaction.is_some(),
+            Step::Commit => self.may_commit && self.may_commit_state,
+            _ => {
+                is_advisory_lock_step(step)
+                    || may_create_session_state(step, state.listener.is_some())
+            }
         };
         let message = "the request ended without its result after it may have changed the session's \
                        temp objects, advisory locks or channels";
@@ -82,6 +81,12 @@ impl Command {
                 apply_pragma_statement(pragmas, sql).unwrap_or(pragmas)
             })
     }
+}
+
+/// Returns whether `step` may create a temp object or the session's listener.
+pub(super) fn may_create_session_state(step: &Step, is_listening: bool) -> bool {
+    get_sql(step)
+        .is_some_and(|sql| may_create_temp_object(sql) || !is_listening && is_listen_statement(sql))
 }
 
 fn is_listen_statement(sql: &str) -> bool {

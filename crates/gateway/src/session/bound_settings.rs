@@ -3,25 +3,27 @@
 
 use tenure_protocol::statement::{Format, Settings};
 use tenure_protocol::{SqlError, SqlState};
-use tenure_sql::procedural::may_call_stored_routine;
 use tenure_sql::settings::{TIME_ZONE, find_definition};
-use tenure_sql::{SEARCH_PATH_PARAMETER, Type};
+use tenure_sql::{BOUND_PATH_ENTRY, SEARCH_PATH_PARAMETER, Type};
 
 use super::portals::Portal;
 
 impl Portal {
-    /// Returns the entries that override the session's `current` ones in the portal's first execution.
+    /// Returns the entries that are added to the session's `current` ones in the portal's first execution.
     pub fn get_setting_overrides(&self, current: &Settings) -> Result<Settings, SqlError> {
-        if self.find_changed_value(TIME_ZONE, current).is_some() && self.has_zoned_parameter() {
+        if self.find_changed_value(TIME_ZONE, current).is_some()
+            && self.has_text_parameter(|it| matches!(it, Type::Timestamptz(_)))
+        {
             return Err(create_change_error(TIME_ZONE));
         }
         let Some(path) = self.find_changed_value(SEARCH_PATH_PARAMETER, current) else {
             return Ok(Settings::default());
         };
-        if self.reads_search_path_at_run_time() {
+        let is_object_name = |it| [Type::REGCLASS, Type::REGTYPE, Type::REGPROCEDURE].contains(&it);
+        if !self.is_query() || self.has_text_parameter(is_object_name) {
             return Err(create_change_error(SEARCH_PATH_PARAMETER));
         }
-        Ok(Settings::from_iter([(SEARCH_PATH_PARAMETER, path)]))
+        Ok(Settings::from_iter([(BOUND_PATH_ENTRY, path)]))
     }
 
     /// Fails if the portal needs other settings than `current`, since a session's image has only those.
@@ -46,20 +48,11 @@ impl Portal {
         (bound_value != current_value).then_some(bound_value)
     }
 
-    /// In PostgreSQL, routines, triggers and these functions see the path of the execution.
-    fn reads_search_path_at_run_time(&self) -> bool {
-        let text = String::from_utf8_lossy(&self.statement.sql).to_ascii_lowercase();
-        !self.is_query()
-            || may_call_stored_routine(&self.statement.sql)
-            || text.contains("current_schema")
-            || text.contains(SEARCH_PATH_PARAMETER)
-    }
-
-    fn has_zoned_parameter(&self) -> bool {
+    fn has_text_parameter(&self, matches_type: impl Fn(Type) -> bool) -> bool {
         let mut types = self.statement.get_execution_types().into_iter().enumerate();
         types.any(|(index, oid)| {
             let value_type = Type::from_oid(oid).map(|it| it.get_element_type().unwrap_or(it));
-            matches!(value_type, Some(Type::Timestamptz(_)))
+            value_type.is_some_and(&matches_type)
                 && Format::select(&self.arguments.formats, index) == Format::Text
         })
     }

@@ -9,6 +9,7 @@ use tenure_sql::CommandTag;
 
 use super::Session;
 use super::batch::{Announcement, Response, StepOutput};
+use super::notifications::is_unlisten_step;
 use super::prepared::Prepared;
 use super::transaction::Transaction;
 use crate::routing::Delivery;
@@ -156,8 +157,8 @@ impl Session {
             steps: take(&mut self.batch.steps),
         };
         self.is_prepared_pin_reported = self.statements.has_named();
-        self.has_unlisten |= request.state.listener.is_some()
-            && request.steps.iter().any(|it| it.contains_sql("unlisten"));
+        self.has_unlisten |=
+            request.state.listener.is_some() && request.steps.iter().any(is_unlisten_step);
         let may_commit = take(&mut self.batch.may_commit);
         let limits =
             (self.handle).submit_request(request, self.is_prepared_pin_reported, may_commit);

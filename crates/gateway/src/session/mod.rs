@@ -32,6 +32,7 @@ mod transaction;
 mod transfer;
 mod yield_points;
 
+use std::collections::BTreeSet;
 use std::task::{Context, Poll, ready};
 use std::time::Instant;
 
@@ -64,6 +65,8 @@ pub(crate) struct Session {
     notification_read: Option<NotificationRead>,
     /// Whether the session may have left a channel since it last wrote notifications.
     has_unlisten: bool,
+    /// The channels of the batch that was dropped after an `UNLISTEN`, until the next one is written.
+    withheld_channels: BTreeSet<SmolStr>,
     last_reply_at: Instant,
     batch: Batch,
     transaction: Transaction,
@@ -130,6 +133,7 @@ impl Session {
             state: SessionState::default(),
             notification_read: None,
             has_unlisten: false,
+            withheld_channels: BTreeSet::new(),
             last_reply_at: Instant::now(),
             batch: Batch::default(),
             transaction: Transaction::Idle,

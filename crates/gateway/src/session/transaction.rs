@@ -10,8 +10,8 @@ use tenure_protocol::statement::{CursorId, Execution, RowLimit, Step, Transactio
 use tenure_protocol::{SqlError, SqlState};
 use tenure_sql::procedural::may_call_stored_routine;
 use tenure_sql::{
-    CommandTag, EMPTY_PATH_DIRECTIVE, SYNTAX_CHECK_DIRECTIVE, SearchPath, Statement,
-    TransactionOptions,
+    BOUND_NAMES_DIRECTIVE, BOUND_PATH_ENTRY, CommandTag, EMPTY_PATH_DIRECTIVE,
+    SYNTAX_CHECK_DIRECTIVE, SearchPath, Statement, TransactionOptions,
 };
 
 use super::Session;
@@ -65,19 +65,22 @@ impl Session {
         if let Step::Execute(Execution { sql, settings, .. })
         | Step::Describe { sql, settings, .. } = &mut step
         {
+            let has_bound_path = settings.get(BOUND_PATH_ENTRY).is_some();
             // The entries that the step already has take precedence.
             *settings = match self.create_settings(sql) {
                 current if settings.0.is_empty() => current,
                 current => settings.iter().chain(current.iter()).collect(),
             };
             if self.handle.get_cluster_version() < SETTINGS_VERSION
-                && SearchPath::from_settings(settings)
+                && SearchPath::for_translation(settings)
                     .iter_schemas()
                     .next()
                     .is_none()
                 && !sql.starts_with(SYNTAX_CHECK_DIRECTIVE.as_bytes())
             {
                 *sql = [EMPTY_PATH_DIRECTIVE.as_bytes(), sql].concat().into();
+            } else if has_bound_path {
+                *sql = [BOUND_NAMES_DIRECTIVE.as_bytes(), sql].concat().into();
             }
         }
         // Any later step can fail, even a `Describe`, and must then roll the statement back.

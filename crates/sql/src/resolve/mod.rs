@@ -179,7 +179,7 @@ impl<'a> Resolver<'a> {
             allows_advisory_call: false,
             inserted_row: None,
             is_default: false,
-            binds_object_names: false,
+            binds_object_names: schema.binds_object_names,
             bindings: None,
             inner_select_list: None,
             has_unread_star: false,

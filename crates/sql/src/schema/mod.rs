@@ -164,6 +164,8 @@ pub struct Schema<'a> {
     cache: &'a SchemaCache,
     searches_temp: bool,
     pub(crate) search_path: &'a SearchPath,
+    /// The execution has another path than `search_path`, which `regclass` literals must not follow.
+    pub(crate) binds_object_names: bool,
     /// How deeply the inference of a legacy view's types is nested.
     inference_depth: usize,
 }
@@ -273,6 +275,7 @@ impl<'a> Schema<'a> {
             cache,
             searches_temp: true,
             search_path: &DEFAULT_SEARCH_PATH,
+            binds_object_names: false,
             inference_depth: 0,
         }
     }

@@ -15,7 +15,9 @@ use crate::copy::{CopyTarget, build_statement};
 use crate::cursor::Cursor;
 use crate::datetime::ClockLiteral;
 use crate::ddl::{self, check_temp_triggers, translate_definition};
-use crate::directives::{EMPTY_PATH_DIRECTIVE, SYNTAX_CHECK_DIRECTIVE, check_grammar};
+use crate::directives::{
+    BOUND_NAMES_DIRECTIVE, EMPTY_PATH_DIRECTIVE, SYNTAX_CHECK_DIRECTIVE, check_grammar,
+};
 use crate::errors::create_unsupported_error;
 use crate::locking::{RequestedLocks, TableLocks};
 use crate::parse::{parse_data_statement, parse_expression};
@@ -142,6 +144,8 @@ fn translate_command(
     schema: Schema<'_>,
 ) -> Result<Translation, SqlError> {
     let is_syntax_check = sql.starts_with(SYNTAX_CHECK_DIRECTIVE);
+    let mut schema = schema;
+    schema.binds_object_names |= sql.starts_with(BOUND_NAMES_DIRECTIVE);
     let has_empty_path = sql.starts_with(EMPTY_PATH_DIRECTIVE);
     let mut statements = split_statements(sql);
     let sql = statements.next().unwrap_or_default();

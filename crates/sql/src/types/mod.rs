@@ -205,9 +205,9 @@ impl Type {
     pub(crate) const CITEXT: Self =
         Self::Registered(RegisteredType::new(16000, Representation::Caseless));
     pub(crate) const TID: Self = Self::Registered(RegisteredType::new(27, Representation::RowId));
-    pub(crate) const REGCLASS: Self = Self::create_object_id(2205);
-    pub(crate) const REGPROCEDURE: Self = Self::create_object_id(2202);
-    pub(crate) const REGTYPE: Self = Self::create_object_id(2206);
+    pub const REGCLASS: Self = Self::create_object_id(2205);
+    pub const REGPROCEDURE: Self = Self::create_object_id(2202);
+    pub const REGTYPE: Self = Self::create_object_id(2206);
 
     pub(crate) const fn create_object_id(type_oid: u32) -> Self {
         Self::Registered(RegisteredType::new(type_oid, Representation::ObjectId))
