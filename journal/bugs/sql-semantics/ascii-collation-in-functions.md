@@ -6,6 +6,6 @@
 
 **Cause.** Only five functions and operators had the rule, and the result of a set-returning function lost the collation.
 
-**Fix.** Every function with a pattern has it. Cost: where the case or class of a non-ASCII character can matter, they fail with `0A000`, as `~` does. A view or trigger that fdb380dc stored with such a call fails until it is created again.
+**Fix.** Every function with a pattern has it. The first version refused non-ASCII text; see [the regression](ascii-collation-refuses-correct-patterns.md). A definition that fdb380dc stored keeps its results until it is created again.
 
 **Test.** `ascii_collation.sql` in the suite `postgres`, and `mistranslations.rs` in the suite `sql`.

@@ -9,26 +9,22 @@ SELECT upper(regexp_split_to_table(word, ' ')) FROM words;
 SELECT initcap(word COLLATE "default") FROM words;
 CREATE VIEW capitals AS SELECT (SELECT upper(part) FROM unnest(ARRAY[word]) part) AS capital FROM words;
 TABLE capitals;
--- refused
 SELECT regexp_replace(word, '\W', '-', 'g') FROM words;
--- refused
 SELECT regexp_replace(word, 'Ö', '-', 'i') FROM words;
--- refused
 SELECT regexp_match(word, '\w+') FROM words;
--- refused
 SELECT regexp_matches(word, '\w+', 'g') FROM words;
--- refused
 SELECT part FROM words, regexp_split_to_table(word, '\W') part;
--- refused
 SELECT regexp_like(word, '^\w') FROM words;
--- refused
 SELECT substring(word FROM '\w+') FROM words;
--- refused
 SELECT word SIMILAR TO '[[:alpha:]]%' FROM words;
--- refused
 SELECT word ~* ANY (ARRAY['Ö']) FROM words;
--- refused
 SELECT initcap(word) FROM words;
+INSERT INTO words VALUES (3, 'aÉb É'), (4, 'a' || chr(8195) || 'b' || chr(128) || '€ 1'), (5, NULL);
+SELECT id, word ~ ANY (ARRAY['1', '2']), regexp_replace(word, '\n', ''), regexp_match(word, '(?:1)'), initcap(word) FROM words;
+SELECT id, pattern, regexp_replace(word, pattern, '-', 'g'), regexp_replace(word, pattern, '-', 'gi'), word ~ pattern, word !~* pattern FROM words, unnest(ARRAY['\s+', '\S', '\w', '\W', '\d', '\D', '[^\w]', '[\W]', 'é', 'A', '(?i)é', '[à-ü]', '\yb', NULL]) pattern;
+SELECT id, class, regexp_replace(word, '[[:' || class || ':]]', '-', 'g') FROM words, unnest('{alpha,lower,upper,digit,alnum,space,blank,cntrl,ascii,print,graph,punct}'::text[]) class;
+CREATE VIEW letters AS SELECT id, regexp_replace(word, '\W', '', 'g') AS word, initcap(word) FROM words;
+TABLE letters;
 
 -- A view keeps the collation of its own table, although another schema has a table with that name.
 CREATE SCHEMA other;
@@ -39,3 +35,15 @@ SET search_path = other;
 CREATE VIEW titles AS SELECT initcap(w.word) FROM words w;
 RESET search_path;
 TABLE other.titles;
+
+-- A view stays usable although its source names a volatile function or another collation under the default path.
+CREATE SCHEMA tenant;
+CREATE TABLE users (email text);
+CREATE FUNCTION convert_text(text) RETURNS text VOLATILE LANGUAGE plpgsql AS 'BEGIN RETURN $1; END';
+SET search_path = tenant, public;
+CREATE TABLE tenant.users (email text COLLATE "C");
+CREATE FUNCTION tenant.convert_text(text) RETURNS text IMMUTABLE LANGUAGE plpgsql AS 'BEGIN RETURN upper($1); END';
+INSERT INTO users VALUES ('Bob');
+CREATE VIEW emails AS SELECT string_agg(DISTINCT convert_text(email::text), ',') FROM users WHERE email ILIKE 'b%';
+RESET search_path;
+TABLE tenant.emails;

@@ -76,9 +76,7 @@ SELECT c_word ILIKE 'é%' COLLATE "default", lower(c_word || 'É' COLLATE "defau
 SELECT lower(array_agg(c_word)::text) FROM words;
 SELECT lower(c_word), lower(word) FROM word_copy;
 SELECT lower(x) FROM (SELECT word AS x FROM words UNION ALL SELECT word COLLATE "C" FROM words) w;
--- refused
 SELECT c_word ~ '^\w' FROM words;
--- refused
 SELECT word ~* 'é' COLLATE "C" FROM words;
 SELECT 'a' ~ '\w' COLLATE "C";
 CREATE UNIQUE INDEX ON words (lower(word));

@@ -10,33 +10,19 @@ use crate::errors::is_source_error;
 use crate::lexer::Lexer;
 use crate::procedural::trigger::TriggerStub;
 use crate::quoting::quote_name;
-use crate::resolve::RoutineScope;
+use crate::resolve::{RoutineScope, list_routine_oids};
 use crate::schema::definition::{TriggerDefinition, ViewDefinition};
 use crate::schema::{Namespace, ObjectKind, Schema, StoredObject};
 
 /// A definition without any of these, in lower case, needs no new translation.
-const AFFECTED_WORDS: [&str; 9] = [
-    "pg_record(",
-    "unnest",
-    "regexp",
-    "initcap",
-    "ilike",
-    "~~*",
-    "string_agg",
-    "pg_typeof",
-    "_to_array",
-];
-/// An incorrect text has too few of these: the fields of `unnest`, the test for ASCII under `COLLATE "C"`, and the single
-/// evaluation of a volatile value in `pg_typeof` and in `string_agg(DISTINCT ...)`.
-const REQUIRED_FORMS: [&str; 4] = [
-    "'unnest_fields'",
-    "'matching non-ASCII text",
-    "(length(typeof(",
-    ", '[null]')",
-];
-/// An incorrect text has too many of these: a comparison of `ROW(table.*)` as one value, and Unicode's letter case
-/// under `COLLATE "C"`.
-const REPLACED_FORMS: [&str; 3] = [" COLLATE pg_fields", "pg_lower(", "pg_upper("];
+const AFFECTED_WORDS: [&str; 4] = ["pg_record(", "unnest", "string_agg", "pg_typeof"];
+/// An incorrect text has too few of these: the fields of `unnest`, and the single evaluation of a volatile value in
+/// `pg_typeof` and in `string_agg(DISTINCT ...)`.
+const REQUIRED_FORMS: [&str; 3] = ["'unnest_fields'", "(length(typeof(", ", '[null]')"];
+/// An incorrect text has too many of this: a comparison of `ROW(table.*)` as one value.
+const REPLACED_FORM: &str = " COLLATE pg_fields";
+/// The [`ViewDefinition::revision`] of the translator that had these errors.
+const AFFECTED_REVISION: u8 = 1;
 
 /// `object` is a view or a trigger.
 pub(crate) fn is_mistranslated(
@@ -60,7 +46,7 @@ pub(crate) fn is_mistranslated(
     let count_form = |sql: &str, form: &str| sql.matches(form).take(max_count).count();
     let compare_counts = |form| count_form(&stored_sql, form).cmp(&count_form(&new_sql, form));
     Ok(REQUIRED_FORMS.iter().any(|it| compare_counts(it).is_lt())
-        || REPLACED_FORMS.iter().any(|it| compare_counts(it).is_gt()))
+        || compare_counts(REPLACED_FORM).is_gt())
 }
 
 /// Returns the stored text of `object` and the translation of its source, if it has one.
@@ -72,7 +58,12 @@ fn translate_again(
         let Ok(view) = ViewDefinition::parse_stored(&object.sql) else {
             return Ok(None);
         };
-        let Some(source) = view.query.source.as_ref().filter(|_| view.revision > 0) else {
+        let Some(source) = view
+            .query
+            .source
+            .as_ref()
+            .filter(|_| view.revision == AFFECTED_REVISION)
+        else {
             return Ok(None);
         };
         let schema = match object.namespace {
@@ -80,14 +71,15 @@ fn translate_again(
             Namespace::Temp => schema,
         };
         let query = compile_stored_query(source, Some(object.namespace), schema)?;
-        // Under another `search_path`, the source can name other relations.
+        // Under another `search_path`, the source can name other relations and routines.
         let tokens = Vec::from_iter(Lexer::for_stored(&view.query.sql));
         let has_same_relations = query.relations.iter().all(|relation| {
             let name = quote_name(&relation.name);
             (tokens.array_windows())
                 .any(|[first, second]| first.text == name && second.text == "AS")
         });
-        Ok(has_same_relations.then_some([view.query.sql, query.sql]))
+        let has_same_routines = list_routine_oids(&view.query.sql) == list_routine_oids(&query.sql);
+        Ok((has_same_relations && has_same_routines).then_some([view.query.sql, query.sql]))
     } else if let Some(stub) = TriggerStub::parse_stored(object) {
         let table = schema.find_sqlite_relation(&object.table_name)?;
         let Some(((source, stored_sql), table)) = stub.trigger.condition.zip(table) else {

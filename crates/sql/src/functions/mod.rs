@@ -48,6 +48,7 @@ pub use self::aggregates::{AGGREGATES, Accumulator, Aggregate};
 pub(crate) use self::array_shapes::set_element;
 pub(crate) use self::casts::cast_value;
 pub(crate) use self::legacy::*;
+pub(crate) use self::regexp::ASCII_PATTERN_PREFIX;
 pub(crate) use self::sets::{Rows, SET_FUNCTIONS};
 use self::sort_keys::{create_array_key, create_record_key};
 pub(crate) use self::stored_form::{CLASSIFY_FORM_FUNCTION, Forms, classify_form};

@@ -19,19 +19,24 @@ use crate::value::Value;
 
 /// The most membership tests for one translation, which cannot be interrupted.
 const MAX_TRANSLATION_COST: usize = 1 << 22;
+/// A comment at the start of a pattern, with which only ASCII characters have a case or a class. It is a stored format.
+pub(crate) const ASCII_PATTERN_PREFIX: &str = "(?#collate C)";
 
 #[derive(PartialEq)]
 pub(super) struct Source {
     pattern: String,
     ignores_case: bool,
+    has_ascii_collation: bool,
     /// The characters of the text that are not ASCII.
     alphabet: BTreeSet<char>,
 }
 
 impl Source {
     pub fn new(pattern: &str, ignores_case: bool, text: &str) -> Self {
+        let unprefixed = pattern.strip_prefix(ASCII_PATTERN_PREFIX);
         Self {
-            pattern: pattern.to_owned(),
+            pattern: unprefixed.unwrap_or(pattern).to_owned(),
+            has_ascii_collation: unprefixed.is_some(),
             ignores_case,
             alphabet: text.chars().filter(|it| !it.is_ascii()).collect(),
         }
@@ -78,6 +83,8 @@ pub(super) fn match_pattern(arguments: &[Value<'_>], ignores_case: bool) -> Func
 enum Member {
     Range(char, char),
     Class(fn(char) -> bool),
+    /// The characters outside a class.
+    Complement(fn(char) -> bool),
 }
 
 /// `anchors` is present if the caller uses the matched text. It tells whether `^` and `$` can match.
@@ -148,9 +155,9 @@ pub(super) fn translate_pattern(
                 };
                 let is_member = |candidate: &char| {
                     is_negated
-                        != members
-                            .iter()
-                            .any(|member| member.contains(*candidate, ignores_case))
+                        != members.iter().any(|member| {
+                            member.contains(*candidate, ignores_case, source.has_ascii_collation)
+                        })
                 };
                 characters.extend(
                     alphabet
@@ -177,18 +184,22 @@ pub(super) fn translate_pattern(
 }
 
 impl Member {
-    fn contains(self, character: char, ignores_case: bool) -> bool {
+    fn contains(self, character: char, ignores_case: bool, has_ascii_collation: bool) -> bool {
+        // The control characters up to U+009F keep their class under any collation.
+        let has_properties = !has_ascii_collation || character <= '\u{9f}';
         let is_other_case =
             |other: &char| [to_lower_case(*other), to_upper_case(*other)].contains(&character);
         match self {
             Self::Range(first, last) => {
                 (first..=last).contains(&character)
                     || ignores_case
+                        && has_properties
                         && [to_lower_case(character), to_upper_case(character)]
                             .iter()
                             .any(|other| (first..=last).contains(other) && is_other_case(other))
             }
-            Self::Class(contains) => contains(character),
+            Self::Class(contains) => has_properties && contains(character),
+            Self::Complement(contains) => !(has_properties && contains(character)),
         }
     }
 }
@@ -226,7 +237,10 @@ fn take_assertion(rest: &mut Chars<'_>, source: &Source) -> Result<Option<&'stat
     let assertion = match rest.clone().next() {
         Some('A') => "^",
         Some('Z') => "$",
-        Some('y' | 'Y' | 'm' | 'M') if source.alphabet.iter().copied().any(is_word_character) => {
+        Some('y' | 'Y' | 'm' | 'M')
+            if !source.has_ascii_collation
+                && source.alphabet.iter().copied().any(is_word_character) =>
+        {
             return Err(create_syntax_refusal(
                 "a word boundary with text that is not ASCII",
             ));
@@ -247,11 +261,11 @@ fn take_escape(rest: &mut Chars<'_>) -> Result<Member, SqlError> {
         .ok_or_else(|| create_pattern_error("invalid escape sequence"))?
     {
         'd' => return Ok(Member::Class(|character| character.is_ascii_digit())),
-        'D' => return Ok(Member::Class(|character| !character.is_ascii_digit())),
+        'D' => return Ok(Member::Complement(|character| character.is_ascii_digit())),
         's' => return Ok(Member::Class(is_space)),
-        'S' => return Ok(Member::Class(|character| !is_space(character))),
+        'S' => return Ok(Member::Complement(is_space)),
         'w' => return Ok(Member::Class(is_word_character)),
-        'W' => return Ok(Member::Class(|character| !is_word_character(character))),
+        'W' => return Ok(Member::Complement(is_word_character)),
         'f' => '\x0c',
         'n' => '\n',
         'r' => '\r',

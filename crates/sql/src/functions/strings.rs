@@ -64,7 +64,11 @@ pub(super) fn call_string_function(
             let pairs = text.chars().zip(std::iter::once(' ').chain(text.chars()));
             pairs
                 .map(|(it, previous)| {
-                    if previous.is_alphanumeric() {
+                    // `second` is the collation.
+                    let has_class = |character: char| character.is_ascii() || second != "C";
+                    if !has_class(it) {
+                        it
+                    } else if has_class(previous) && previous.is_alphanumeric() {
                         to_lower_case(it)
                     } else {
                         to_upper_case(it)

@@ -1,6 +1,7 @@
 //! PostgreSQL's `"C"` collation, under which only ASCII characters have a case or a class.
 
 use super::{Resolver, Result};
+use crate::functions::ASCII_PATTERN_PREFIX;
 use crate::schema::Column;
 use crate::tree::{Expression, ExpressionKind};
 use crate::types::Type;
@@ -68,25 +69,25 @@ impl Resolver<'_> {
     ) -> Result<Expression> {
         let name = name.trim_start_matches('!');
         match (name, &mut call.kind) {
-            ("lower" | "upper" | "~~*", ExpressionKind::Call(routine)) => {
+            ("lower" | "upper" | "initcap" | "~~*", ExpressionKind::Call(routine)) => {
                 if is_ascii(self.derive_collation(&call.operands)) {
                     routine.use_ascii_case();
                 }
             }
-            _ => self.require_ascii_subject(name, &mut call.operands)?,
+            _ => self.restrict_pattern_to_ascii(name, &mut call.operands)?,
         }
         Ok(call)
     }
 
-    /// Makes the first of `arguments` fail unless it is ASCII, if they have the collation and the result of the
+    /// Adds [`ASCII_PATTERN_PREFIX`] to the second of `arguments`, if they have the collation and the result of the
     /// function or operator `name` can depend on it.
-    pub(super) fn require_ascii_subject(
+    pub(super) fn restrict_pattern_to_ascii(
         &mut self,
         name: &str,
         arguments: &mut [Expression],
     ) -> Result<()> {
         let uses_classes = match (name, &*arguments) {
-            ("initcap" | "~*", _) => true,
+            ("~*", [_, _]) => true,
             ("substring", [_, pattern]) if pattern.data_type.is_string() => may_have_class(pattern),
             ("regexp_replace", [subject, pattern, _, flags @ ..])
             | (
@@ -107,30 +108,32 @@ impl Resolver<'_> {
         if !uses_classes || !is_ascii(self.derive_collation(&*arguments)) {
             return Ok(());
         }
-        let error = Expression::from_refusal(
-            "matching non-ASCII text by case or class under COLLATE \"C\"",
-            "Add COLLATE \"default\", or list the characters in the pattern.",
-        );
-        let subject = self.copy_expression(&arguments[0])?;
-        let subject = self.apply_default_type(subject)?;
-        let [first, second] = [(); 2].map(|()| self.copy_expression(&subject));
-        // `repeated_operands.c` removes the copies of a volatile subject.
-        let syntax = &["iif(length(", ") < length(CAST(", " AS BLOB)), ", ", ", ")"];
-        let data_type = subject.data_type;
-        let operands = [first?, second?, error, subject];
-        arguments[0] = Expression::from_syntax(syntax, operands, data_type);
+        let mut prefix = Expression::from_text(ASCII_PATTERN_PREFIX.to_owned());
+        // Cluster version 5 rejects the prefix. Without it, such a node can still run a stored definition on ASCII text.
+        if !arguments[0].is_volatile() {
+            let subject = self.copy_expression(&arguments[0])?;
+            let subject = self.apply_default_type(subject)?;
+            let operands = [self.copy_expression(&subject)?, subject, prefix];
+            let syntax = &["iif(length(", ") < length(CAST(", " AS BLOB)), ", ", '')"];
+            prefix = Expression::from_syntax(syntax, operands, Type::Text);
+        }
+        let pattern = self.copy_expression(&arguments[1])?;
+        let pattern = self.apply_default_type(pattern)?;
+        let data_type = pattern.data_type;
+        arguments[1] = Expression::from_syntax(&["(", " || ", ")"], [prefix, pattern], data_type);
         Ok(())
     }
 }
 
-/// Returns whether the regular expression `pattern` can have a character class or an embedded option.
+/// Returns whether the regular expression `pattern` can have a class that depends on the collation, or ignore case.
 fn may_have_class(pattern: &Expression) -> bool {
     match (&pattern.kind, &pattern.operands[..]) {
         (ExpressionKind::Constant(Value::Text(text)), _) => {
             let mut escapes = text.split('\\').skip(1);
             text.contains("[:")
-                || text.contains("(?")
-                || escapes.any(|escape| escape.starts_with(char::is_alphabetic))
+                || text.contains("(?i")
+                || escapes
+                    .any(|escape| escape.starts_with(['s', 'S', 'w', 'W', 'm', 'M', 'y', 'Y']))
         }
         (ExpressionKind::Call(routine), [pattern])
             if routine.is_call_of("pg_similar_to_escape") =>

@@ -128,7 +128,7 @@ impl Resolver<'_> {
                 routine
             }
             Ok(routine) if routine.kind == RoutineKind::Set && !has_clauses => {
-                self.require_ascii_subject(&name, &mut arguments)?;
+                self.restrict_pattern_to_ascii(&name, &mut arguments)?;
                 return self.add_set_call(routine, arguments);
             }
             Err(error) if has_clauses => return Err(error),

@@ -70,6 +70,17 @@ impl Resolver<'_> {
                 }
                 self.resolve_column(&path)?.value
             }
+            // `(table).field` is `table.field`, so column aliases name the fields.
+            _ if matches!(
+                crate::parse::strip_parentheses(root),
+                Expr::Identifier(_) | Expr::QualifiedWildcard(..)
+            ) =>
+            {
+                let renamed_sources = std::mem::take(&mut self.renamed_sources);
+                let row = self.resolve_expression(root);
+                self.renamed_sources = renamed_sources;
+                row?
+            }
             _ => self.resolve_expression(root)?,
         };
         while let [access, rest @ ..] = accesses {

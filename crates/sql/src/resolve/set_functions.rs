@@ -125,7 +125,7 @@ impl Resolver<'_> {
                 .select_routine(&mut arguments, |types| resolve_function(name, types))?
             {
                 routine if routine.kind == RoutineKind::Set => {
-                    self.require_ascii_subject(name, &mut arguments)?;
+                    self.restrict_pattern_to_ascii(name, &mut arguments)?;
                     self.create_call(routine, arguments)?
                 }
                 routine if routine.kind == RoutineKind::Scalar => {

@@ -142,10 +142,11 @@ impl Routine {
         );
     }
 
-    /// Replaces each case conversion with SQLite's, which changes only ASCII letters.
+    /// Replaces each case conversion with one that changes only ASCII letters.
     pub fn use_ascii_case(&mut self) {
-        self.template =
-            (self.template.replace("pg_lower(", "lower(")).replace("pg_upper(", "upper(");
+        self.template = (self.template.replace("pg_lower(", "lower("))
+            .replace("pg_upper(", "upper(")
+            .replace("'initcap', {0}, ''", "'initcap', {0}, 'C'");
     }
 
     /// Returns SQLite's text for a call. Neither `arguments` nor the result need parentheses.

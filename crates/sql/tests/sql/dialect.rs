@@ -240,7 +240,6 @@ fn refuses_with_a_hint() {
     for (sql, hint) in [
         ("SELECT tags[1] FROM t", "JSON"),
         ("SELECT * FROM t, LATERAL (SELECT datetime(t.at)) s", "Cast"),
-        ("SELECT 'é' ~* 'e' COLLATE \"C\"", "default"),
         (
             "SELECT 1 FROM t a LEFT JOIN t b CROSS JOIN t c ON false",
             "Add",

@@ -6,12 +6,7 @@ use crate::database::Database;
 
 const SCHEMA: &str = r#"CREATE TABLE t (id int, word text COLLATE "C"); CREATE TABLE log (id int)"#;
 /// The type of each view's column, its source, and the text that fdb380dc generated.
-const VIEWS: [[&str; 3]; 4] = [
-    [
-        "boolean",
-        "SELECT ROW(l.*) = ROW(l.*) AS value FROM log l",
-        r#"SELECT (((pg_record('23;', pg_array_element(pg_whole_row('23;["id"]', "l"."id"), 1, 23)) COLLATE pg_fields) = (pg_record('23;', pg_array_element(pg_whole_row('23;["id"]', "l"."id"), 1, 23)) COLLATE pg_fields)) COLLATE BINARY) AS "value" FROM "log" AS "l""#,
-    ],
+const ASCII_VIEWS: [[&str; 3]; 2] = [
     [
         "text",
         "SELECT initcap(word) AS value FROM t",
@@ -22,12 +17,27 @@ const VIEWS: [[&str; 3]; 4] = [
         "SELECT word ILIKE ANY ('{a}') AS value FROM t",
         r#"SELECT (SELECT (nullif(ifnull(max(ifnull(2 * (pg_lower("t"."word") GLOB pg_lower(pg_glob("subquery".column1, '\'))), 1)), 0), 1) / 2) FROM (SELECT "unnest".column1 AS column1 FROM sqlite_tenure_rows('unnest', 1, ifnull('["a"]', '[null]'), 25) AS "unnest") AS "subquery") AS "value" FROM "t" AS "t""#,
     ],
+];
+/// Like [`ASCII_VIEWS`], but the results can be incorrect for ASCII text too.
+const VIEWS: [[&str; 3]; 2] = [
+    [
+        "boolean",
+        "SELECT ROW(l.*) = ROW(l.*) AS value FROM log l",
+        r#"SELECT (((pg_record('23;', pg_array_element(pg_whole_row('23;["id"]', "l"."id"), 1, 23)) COLLATE pg_fields) = (pg_record('23;', pg_array_element(pg_whole_row('23;["id"]', "l"."id"), 1, 23)) COLLATE pg_fields)) COLLATE BINARY) AS "value" FROM "log" AS "l""#,
+    ],
     [
         "text",
         "SELECT string_agg(DISTINCT random()::text, '') AS value FROM t",
         r#"SELECT pg_array_to_string(pg_json_agg(DISTINCT trim(pg_array(pg_cast(((random() & 9007199254740991) / 9007199254740992.0), 701, 25, -1, 0)), '[]') ORDER BY pg_cast(((random() & 9007199254740991) / 9007199254740992.0), 701, 25, -1, 0) ASC NULLS LAST) FILTER (WHERE (pg_cast(((random() & 9007199254740991) / 9007199254740992.0), 701, 25, -1, 0) IS NOT NULL)), ifnull('', ''), NULL, 25) AS "value" FROM "t" AS "t" LIMIT -1 OFFSET 0"#,
     ],
 ];
+
+fn create_earlier_view(database: &Database, [type_name, source, sql]: [&str; 3]) {
+    let definition = format!(
+        r#"CREATE VIEW "v" /*tenure {{"revision":1,"types":["{type_name}"]}}*/ ("value") AS /*tenure {{"source":"{source}"}}*/ {sql}"#
+    );
+    database.connection.execute_batch(&definition).unwrap();
+}
 
 fn is_usable(database: &Database, name: &str) -> bool {
     match Schema::new(database, &Default::default()).check_stored_query(name) {
@@ -41,10 +51,7 @@ fn is_usable(database: &Database, name: &str) -> bool {
 fn a_view_is_refused_until_it_is_created_again() {
     for [type_name, source, sql] in VIEWS {
         let database = Database::new(SCHEMA);
-        let definition = format!(
-            r#"CREATE VIEW "v" /*tenure {{"revision":1,"types":["{type_name}"]}}*/ ("value") AS /*tenure {{"source":"{source}"}}*/ {sql}"#
-        );
-        database.connection.execute_batch(&definition).unwrap();
+        create_earlier_view(&database, [type_name, source, sql]);
         assert!(!is_usable(&database, "v"), "{source}");
         let script =
             format!("DROP VIEW v; CREATE VIEW v AS {source}; ALTER TABLE log ADD note text");
@@ -56,11 +63,12 @@ fn a_view_is_refused_until_it_is_created_again() {
 #[test]
 fn a_trigger_is_refused_until_it_is_created_again() {
     let database = Database::new(SCHEMA);
-    let source = "BEGIN UPDATE t SET word = initcap(NEW.word); END";
+    let [_, query_source, query_sql] = VIEWS[0];
+    let source = format!("BEGIN {query_source}; END");
+    let action = format!("BEGIN\n  {query_sql};\nEND");
+    let checksum = crc32fast::hash(action.as_bytes());
     let definition = format!(
-        r#"CREATE TRIGGER "g" AFTER INSERT ON "t" /*tenure {{"source":"{source}","renames":[{{"temp":false,"source_name":"t","stored_name":"t","columns":[["id","id"],["word","word"]]}}],"checksum":2702491312}}*/ BEGIN
-  UPDATE "t" SET "word" = pg_string('initcap', "new"."word", '', '');
-END"#
+        r#"CREATE TRIGGER "g" AFTER INSERT ON "t" /*tenure {{"source":"{source}","renames":[{{"temp":false,"source_name":"t","stored_name":"t","columns":[["id","id"],["word","word"]]}},{{"temp":false,"source_name":"log","stored_name":"log","columns":[["id","id"]]}}],"checksum":{checksum}}}*/ {action}"#
     );
     database.connection.execute_batch(&definition).unwrap();
     assert!(!is_usable(&database, "g"));
@@ -82,4 +90,47 @@ fn known_issue_earlier_view_with_column_aliases_is_refused() {
         !is_usable(&database, "v"),
         "the view has the alias as its key"
     );
+}
+
+#[test]
+fn a_view_of_this_build_is_not_translated_again() {
+    let database = Database::new(SCHEMA);
+    // The source has the form that is searched for, as it can under another `search_path`.
+    let script = "CREATE VIEW original AS SELECT string_agg(word, '') AS value FROM t";
+    database.run_script(script).unwrap();
+    let query = "SELECT sql FROM sqlite_schema WHERE name = 'original'";
+    let stored: String = database
+        .connection
+        .query_row(query, [], |row| row.get(0))
+        .unwrap();
+    let definition = (stored.replace("\"original\"", "\"v\"")).replace(
+        "string_agg(word, '')",
+        "string_agg(DISTINCT random()::text, '')",
+    );
+    assert!(definition.contains("random()"));
+    database.connection.execute_batch(&definition).unwrap();
+    assert!(is_usable(&database, "v"));
+}
+
+#[test]
+fn an_earlier_view_that_is_correct_for_ascii_text_is_usable() {
+    for view in ASCII_VIEWS {
+        let database = Database::new(SCHEMA);
+        create_earlier_view(&database, view);
+        assert!(is_usable(&database, "v"), "{view:?}");
+    }
+}
+
+#[test]
+#[should_panic(expected = "the view ignores the collation")]
+fn known_issue_earlier_view_follows_the_c_collation() {
+    let database = Database::new(SCHEMA);
+    create_earlier_view(&database, ASCII_VIEWS[0]);
+    database
+        .run_script("INSERT INTO t VALUES (1, 'öl')")
+        .unwrap();
+    let value: String = (database.connection)
+        .query_row("SELECT value FROM v", [], |row| row.get(0))
+        .unwrap();
+    assert_eq!(value, "öL", "the view ignores the collation");
 }

@@ -31,7 +31,7 @@ pub(crate) struct ViewDefinition {
 }
 
 impl ViewDefinition {
-    pub const CURRENT_REVISION: u8 = 1;
+    pub const CURRENT_REVISION: u8 = 2;
 
     pub fn parse_stored(sql: &str) -> Result<Self, SqlError> {
         let mut parser = Parser::for_stored(sql);
