@@ -174,19 +174,11 @@ static int checkVirtualRead(Vdbe *v, sqlite3_vtab *pVtab){
 /* ---- What the engine calls ---- */
 
 /* Precedes the outermost snapshot. Until it ends, the last two arguments receive the pages of the two databases. */
-int tenure_start_saving_pages(sqlite3 *db, void *pHandle, void *pMainPages, void *pTempPages){
-  if( !db->aDb[1].pBt ){
-    Parse parse;
-    sqlite3ParseObjectInit(&parse, db);
-    int hasFailed = sqlite3OpenTempDatabase(&parse);
-    sqlite3DbFree(db, parse.zErrMsg);
-    sqlite3ParseObjectReset(&parse);
-    if( hasFailed ) return sqlite3ApiExit(db, SQLITE_NOMEM_BKPT);
-  }
+void tenure_start_saving_pages(sqlite3 *db, void *pHandle, void *pMainPages, void *pTempPages){
   db->pSnapshotOwner = pHandle;
+  db->pSavedTempPages = pTempPages;
   getSavedPages(db->aDb[0].pBt) = pMainPages;
-  getSavedPages(db->aDb[1].pBt) = pTempPages;
-  return SQLITE_OK;
+  if( db->aDb[1].pBt ) getSavedPages(db->aDb[1].pBt) = pTempPages;
 }
 
 /* A cursor that outlives its saved pages fails at its next use. */
@@ -203,7 +195,7 @@ static void closeSnapshotBtree(Btree *p, u64 iSnapshot){
 }
 
 void tenure_end_page_snapshot(sqlite3 *db, u64 iSnapshot, _Bool isOutermost){
-  if( isOutermost ) db->pSnapshotOwner = 0;
+  if( isOutermost ) db->pSnapshotOwner = db->pSavedTempPages = 0;
   for(int i=0; i<2; i++){
     Btree *p = db->aDb[i].pBt;
     if( !p ) continue;

@@ -4,15 +4,14 @@ use std::cell::{Ref, RefCell};
 use std::rc::Rc;
 use std::sync::Arc;
 
-use rustc_hash::FxHashMap;
 use tenure_protocol::{Lsn, SessionId, SqlError};
 use tenure_transaction::{
     CommitIndex, LockMode, LockPosition, LockRequest, LockTable, LockTarget, RowWrite, TableMode,
-    TreeId,
 };
 
 use super::state::LockState;
 use super::table_changes::TableChanges;
+use super::unwritten_locks::UnwrittenLocks;
 use super::{Predictions, ReleaseHistory, WriteLock};
 use crate::memory::{MemoryAccount, Reservation, free_memory};
 
@@ -33,9 +32,7 @@ pub struct Locks {
     pub mark_lock: Rc<WriteLock>,
     pub predictions: RefCell<Predictions>,
     pub advisory_releases: RefCell<ReleaseHistory>,
-    /// For each table, the last commit of a transaction that kept writers from a row without writing it. Only a running
-    /// statement needs that, so no handoff moves it.
-    unwritten_lock_lsns: RefCell<FxHashMap<TreeId, Lsn>>,
+    pub unwritten_locks: RefCell<UnwrittenLocks>,
     pub table_changes: TableChanges,
     account: Arc<MemoryAccount>,
 }
@@ -63,7 +60,7 @@ impl Locks {
             mark_lock: Rc::default(),
             predictions: RefCell::default(),
             advisory_releases: RefCell::default(),
-            unwritten_lock_lsns: RefCell::default(),
+            unwritten_locks: RefCell::default(),
             table_changes: TableChanges::default(),
             account: account.clone(),
         }
@@ -263,12 +260,13 @@ impl Locks {
         let is_written = |tree, key| {
             (writes.binary_search_by_key(&(tree, key), |write| (write.tree, &write.key))).is_ok()
         };
+        let mut unwritten_locks = self.unwritten_locks.borrow_mut();
         for lock in table.iter_transaction_locks(session) {
-            let guarded_table = match lock {
+            match lock {
                 (
                     LockTarget::Key(tree, key),
                     LockMode::Share | LockMode::NoKeyExclusive | LockMode::Exclusive,
-                ) if !is_written(*tree, key) => Some(*tree),
+                ) if !is_written(*tree, key) => unwritten_locks.record_key_lock(*tree, key, lsn),
                 (LockTarget::Table(tree), mode)
                     if mode.conflicts_with(LockMode::Table(TableMode::RowExclusive)) =>
                 {
@@ -278,12 +276,9 @@ impl Locks {
                     {
                         self.table_changes.record_rewrite(*tree, lsn);
                     }
-                    Some(*tree)
+                    unwritten_locks.record_table_lock(*tree, lsn);
                 }
-                _ => None,
-            };
-            if let Some(tree) = guarded_table {
-                self.unwritten_lock_lsns.borrow_mut().insert(tree, lsn);
+                _ => {}
             }
             match lock {
                 (LockTarget::Key(tree, key), mode @ LockMode::KeyShare) => {
@@ -303,11 +298,6 @@ impl Locks {
         if commits.get_size() > MAX_SMALL_COMMIT_INDEX_SIZE && !self.account.has_spare_memory() {
             commits.shrink_to(MAX_SMALL_COMMIT_INDEX_SIZE);
         }
-    }
-
-    /// Returns an LSN that includes what the earlier holders of locks on unchanged rows of `table` have committed.
-    pub fn find_unwritten_lock_lsn(&self, table: TreeId) -> Option<Lsn> {
-        self.unwritten_lock_lsns.borrow().get(&table).copied()
     }
 
     pub fn set_frozen(&self, is_frozen: bool) {

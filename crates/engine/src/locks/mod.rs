@@ -13,6 +13,7 @@ mod status;
 mod table_changes;
 mod timeouts;
 mod transfer;
+mod unwritten_locks;
 mod waiter;
 mod write_lock;
 

@@ -5,7 +5,6 @@ use std::ffi::{c_int, c_void};
 
 use rusqlite::ffi;
 use tenure_protocol::SqlError;
-use tenure_sql::map_error;
 use tenure_transaction::TreeId;
 
 use super::Handle;
@@ -44,7 +43,7 @@ unsafe extern "C" {
         handle: *const c_void,
         main_pages: *const c_void,
         temp_pages: *const c_void,
-    ) -> c_int;
+    );
     fn tenure_end_page_snapshot(connection: *mut ffi::sqlite3, id: u64, is_outermost: bool);
     fn tenure_get_calling_snapshot(connection: *mut ffi::sqlite3) -> RawSnapshot;
     fn tenure_replace_innermost_statement(
@@ -74,12 +73,7 @@ impl Handle {
             let [main_pages, temp_pages] = databases.each_ref().map(|it| (&raw const *it).cast());
             let handle = (&raw const *self).cast();
             // SAFETY: the connection is open, and the guard removes the pointers within the borrow of `self`.
-            let code = unsafe {
-                tenure_start_saving_pages(self.get_raw(), handle, main_pages, temp_pages)
-            };
-            if code != ffi::SQLITE_OK {
-                return Err(map_error(code, "cannot open the temp database"));
-            }
+            unsafe { tenure_start_saving_pages(self.get_raw(), handle, main_pages, temp_pages) };
         }
         let guard = SnapshotGuard(self, self.push_page_snapshot());
         function(guard.1)

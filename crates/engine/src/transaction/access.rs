@@ -268,7 +268,7 @@ impl<'a> StatementAccess<'a> {
         if matches!(
             mode,
             LockMode::NoKeyExclusive | LockMode::Write | LockMode::Delete
-        ) && let Some(lsn) = locks.find_unwritten_lock_lsn(tree.table)
+        ) && let Some(lsn) = (locks.unwritten_locks.borrow()).find_lsn(tree.table, tree.id, &key)
         {
             let required_lsn = &mut self.task.environment.nested.borrow_mut().required_lsn;
             *required_lsn = lsn.max(*required_lsn);

@@ -75,3 +75,43 @@ async fn repeatable_read_stores_no_row_by_the_old_function_of_a_check() {
     let result = run_after_change(change, "INSERT INTO checked VALUES (1)").await;
     assert_eq!(result, Err("40001".to_owned()));
 }
+
+#[tokio::test]
+async fn routine_does_not_conflict_with_an_added_definition_that_it_cannot_use() {
+    for change in [
+        "ANALYZE",
+        "CREATE TABLE invoices (id serial PRIMARY KEY)",
+        "CREATE SEQUENCE invoice_numbers",
+        "CREATE VIEW invoices AS TABLE first",
+        "CREATE FUNCTION get_total() RETURNS int LANGUAGE sql AS 'SELECT 2'",
+    ] {
+        for sql in [
+            "SELECT get_outer()",
+            "INSERT INTO log SELECT get_outer() RETURNING n",
+        ] {
+            let result = run_after_change(change, sql).await;
+            assert_eq!(result, Ok(vec!["1".to_owned()]), "{change}: {sql}");
+        }
+    }
+}
+
+#[tokio::test]
+async fn routine_conflicts_with_an_added_definition_that_it_may_use() {
+    for change in [
+        "CREATE SCHEMA app;; CREATE TABLE app.log (n int)",
+        "CREATE FUNCTION get_inner(n int) RETURNS int LANGUAGE sql AS 'SELECT 2'",
+        "CREATE TRIGGER reject_row BEFORE INSERT ON log BEGIN SELECT RAISE(ABORT, 'rejected'); END",
+    ] {
+        let sql = "DO $$ BEGIN EXECUTE 'INSERT INTO l' || 'og SELECT get_outer()'; END $$";
+        let result = run_after_change(change, sql).await;
+        assert_eq!(result, Err("40001".to_owned()), "{change}");
+    }
+}
+
+#[tokio::test]
+#[should_panic(expected = "40001")]
+async fn known_issue_routine_conflicts_with_a_change_of_an_unused_definition() {
+    let change = "ALTER TABLE second ADD COLUMN note text";
+    let result = run_after_change(change, "SELECT get_outer()").await;
+    assert_eq!(result, Ok(vec!["1".to_owned()]));
+}

@@ -238,3 +238,47 @@ async fn known_issue_stable_function_has_one_snapshot_for_all_parts_of_a_copy() 
     let actual = client.query("SELECT count(DISTINCT batch) FROM t").await;
     assert_eq!(actual, ["1"], "the batches are {}", actual[0]);
 }
+
+#[tokio::test]
+async fn connection_returns_to_the_pool_without_its_snapshot() {
+    let fixture = Fixture::create(
+        "CREATE TABLE items (id int PRIMARY KEY, amount int);; INSERT INTO items VALUES (1, 0);;
+        CREATE FUNCTION keep_row() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN RETURN NEW; END $$;;
+        CREATE TRIGGER keep_row BEFORE UPDATE ON items FOR EACH ROW EXECUTE FUNCTION keep_row();;
+        CREATE FUNCTION add_one() RETURNS int LANGUAGE plpgsql AS $$ BEGIN UPDATE items SET amount = amount + 1; RETURN 0; END $$",
+    )
+    .await;
+    let mut clients: [Client; 2] = fixture.connect();
+    let mut amount = 0;
+    for client_index in [0, 1, 0] {
+        for sql in [
+            "UPDATE items SET amount = amount + 1 RETURNING amount - 1",
+            "SELECT add_one() + (SELECT amount FROM items)",
+            "WITH changed AS (UPDATE items SET amount = amount + 1 RETURNING id) SELECT amount FROM items, changed",
+        ] {
+            let client = &mut clients[client_index];
+            assert_eq!(client.query(sql).await, [amount.to_string()], "{sql}");
+            amount += 1;
+            assert_ne!(fixture.database.count_connections(), 0, "{sql}");
+            let failing_sql = "SELECT 1 / add_one() FROM items";
+            assert!(client.try_query(failing_sql).await.is_err());
+            let rows = client.query("SELECT amount FROM items").await;
+            assert_eq!(rows, [amount.to_string()], "{sql}");
+        }
+    }
+}
+
+#[tokio::test]
+async fn temp_database_that_opens_during_a_snapshot_saves_its_pages() {
+    let fixture = Fixture::create(
+        "CREATE FUNCTION add_row() RETURNS int LANGUAGE plpgsql AS $$ BEGIN INSERT INTO scratch VALUES (2); RETURN 0; END $$;;
+        CREATE FUNCTION count_rows() RETURNS bigint LANGUAGE plpgsql AS $$ BEGIN
+            CREATE TEMP TABLE scratch (n int); INSERT INTO scratch VALUES (1);
+            RETURN add_row() + (SELECT count(*) FROM scratch);
+        END $$",
+    )
+    .await;
+    let [mut client] = fixture.connect();
+    assert_eq!(client.query("SELECT count_rows()").await, ["1"]);
+    assert_eq!(client.query("SELECT count(*) FROM scratch").await, ["2"]);
+}

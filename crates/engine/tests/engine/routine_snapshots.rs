@@ -276,3 +276,33 @@ async fn statement_after_a_write_sees_the_previous_holder_of_its_lock() {
         }
     }
 }
+
+/// Returns the rows of `t` that a query counts, whose routine writes row 1 of `other`. During the first attempt, a
+/// transaction runs `lock` and adds 100, which only a second attempt sees.
+async fn count_rows_beside_lock(lock: &str) -> Vec<String> {
+    let (_fixture, [mut client, mut holder]) = connect_at(IsolationLevel::ReadCommitted).await;
+    let setup = "INSERT INTO other SELECT generate_series(3, 15000);;
+        CREATE FUNCTION count_after_update() RETURNS bigint LANGUAGE plpgsql AS $$ BEGIN
+            UPDATE other SET result = 'closed' WHERE id = 1; RETURN (SELECT count(*) FROM other WHERE id = 0);
+        END $$";
+    client.query(setup).await;
+    let insert_rows = async {
+        tokio::time::sleep(Duration::from_secs(5)).await;
+        let sql = format!("BEGIN;; {lock};; {INSERT_ROWS};; COMMIT");
+        holder.query(&sql).await;
+    };
+    let sql = "SELECT count_after_update() + (SELECT count(*) FROM t) FROM (SELECT pg_sleep(10) FROM t WHERE id = 1) AS sleeps";
+    tokio::join!(client.query(sql), insert_rows).0
+}
+
+#[tokio::test(start_paused = true)]
+async fn statement_repeats_only_for_a_lock_on_a_row_that_it_writes() {
+    assert_eq!(count_rows_beside_lock("SELECT 1").await, ["1"]);
+    let other_row_lock = "SELECT 1 FROM other WHERE id = 2 FOR UPDATE";
+    assert_eq!(count_rows_beside_lock(other_row_lock).await, ["1"]);
+    // The row's entry is in the newer generation, in the older one, and evicted.
+    for row_count in [1, 8000, 15000] {
+        let lock = format!("SELECT 1 FROM other WHERE id <= {row_count} FOR SHARE");
+        assert_eq!(count_rows_beside_lock(&lock).await, ["101"], "{lock}");
+    }
+}

@@ -1,5 +1,6 @@
 //! Decides whether a statement would have another meaning under a later schema.
 
+use std::cell::LazyCell;
 use std::collections::{BTreeSet, HashSet};
 
 use tenure_protocol::SqlError;
@@ -45,7 +46,7 @@ fn iter_words(text: &str) -> impl Iterator<Item = String> {
 impl DefinitionSet {
     pub fn load(schema: Schema<'_>) -> Result<Self, SqlError> {
         let sql = format!(
-            "SELECT tbl_name, name, rootpage, sql FROM main.sqlite_schema WHERE type <> 'index' AND name NOT GLOB '{INTERNAL_NAME_PREFIX}*'"
+            "SELECT tbl_name, name, rootpage, sql FROM main.sqlite_schema WHERE type <> 'index' AND name NOT GLOB '{INTERNAL_NAME_PREFIX}*' AND name NOT GLOB 'sqlite_stat[1-4]'"
         );
         let mut definitions = HashSet::new();
         for row in schema.query_rows(&sql, &[])? {
@@ -79,7 +80,15 @@ impl DefinitionSet {
         Ok(Self(definitions))
     }
 
-    /// Returns whether `newer` adds, changes or lacks a definition that `statement` may use. A routine may use any.
+    /// Returns the words of all names, and of the texts of all definitions but tables.
+    fn collect_known_words(&self) -> HashSet<String> {
+        let names = self.0.iter().map(|it| split_stored_name(&it.name).1);
+        let texts = (self.0.iter().filter(|it| it.root_page == 0)).map(|it| &*it.text);
+        names.chain(texts).flat_map(iter_words).collect()
+    }
+
+    /// Returns whether `newer` adds, changes or lacks a definition that `statement` may use.
+    /// A routine may use any existing one, and an added one whose name the existing ones have or mention.
     pub fn has_relevant_change(&self, newer: &Self, statement: &DefinitionUse<'_>) -> bool {
         let is_nested = |it: &&Definition| {
             let mut names = statement.nested_names.iter();
@@ -111,8 +120,13 @@ impl DefinitionSet {
             |it: &Definition| it.root_page != 0 && iter_routine_ids(&it.text).next().is_some();
         let calls_routine = statement.calls_routine
             || statement.may_write && self.0.iter().filter(is_named).any(has_call);
+        let known_words = LazyCell::new(|| self.collect_known_words());
+        let has_known_name = |it: &Definition| {
+            iter_words(split_stored_name(&it.name).1)
+                .all(|word| known_words.contains(&word) || words.contains(&word))
+        };
         self.0.symmetric_difference(&newer.0).any(|it| {
-            calls_routine
+            calls_routine && (self.0.contains(it) || has_known_name(it))
                 || is_named(&it)
                 || is_nested(&it)
                 || it.type_oid.is_some_and(|oid| type_oids.contains(&oid))
