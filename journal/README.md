@@ -275,6 +275,7 @@ The [docs](../docs) describe the present. The bugs' causes are model-labelled. `
 
 ## bugs/gateway
 
+- [A failover closed a session without state](bugs/gateway/commit-closed-stateless-session.md)
 - [postgres.js got the previous query's rows after a cursor's commit failed](bugs/gateway/cursor-commit-with-changed-settings.md)
 - [A custom parameter was NULL after its scope](bugs/gateway/custom-parameter-after-scope.md)
 - [A binary `COPY` dropped all data after its trailer](bugs/gateway/data-after-binary-trailer.md)
@@ -289,12 +290,14 @@ The [docs](../docs) describe the present. The bugs' causes are model-labelled. `
 - [A confirmed `LISTEN` was forgotten](bugs/gateway/listen-in-partial-result.md)
 - [pgJDBC's ping postponed every handoff](bugs/gateway/named-ping.md)
 - [A notification arrived after its channel's `UNLISTEN`](bugs/gateway/notification-after-unlisten.md)
+- [A busy listener got no notification](bugs/gateway/notifications-withheld-by-text.md)
 - [A cursor read another schema's table](bugs/gateway/portal-with-later-search-path.md)
 - [`pg_catalog.pg_notify` was delivered in spite of `40001`](bugs/gateway/qualified-notify.md)
 - [A write after an error committed before the `Sync`](bugs/gateway/query-after-failed-execute.md)
 - [`UNLISTEN *; LISTEN` in one transaction lost notifications](bugs/gateway/renewed-listen.md)
 - [asyncpg swapped the fields of a type that had an earlier type's OID](bugs/gateway/reused-type-oid.md)
 - [`REVOKE ... FROM PUBLIC` silently did nothing](bugs/gateway/revoke-without-effect.md)
+- [A routine behind a cursor had the path of the `DECLARE`](bugs/gateway/routine-with-path-of-declare.md)
 - [A postponed handoff closed a session at its advisory unlock](bugs/gateway/timeout-of-request-held-by-writer.md)
 - [A session without a lease had the wrong `statement_timeout`](bugs/gateway/timeouts-of-released-session.md)
 - [A cancel over TLS was reported as failed](bugs/gateway/tls-cancel.md)
@@ -433,6 +436,7 @@ The [docs](../docs) describe the present. The bugs' causes are model-labelled. `
 - [Rebuilds after a handoff caused a statement timeout](bugs/replay-and-locks/rebuild-exceeds-gateway-timeout.md)
 - [The work that a handoff deferred had no bound](bugs/replay-and-locks/rebuild-waits.md)
 - [An uncommitted rename postponed a handoff](bugs/replay-and-locks/rename-postpones-handoff.md)
+- [A `REPEATABLE READ` routine failed after an unrelated `CREATE`](bugs/replay-and-locks/repeatable-read-added-definitions.md)
 - [A `REPEATABLE READ` transaction wrote by replaced definitions](bugs/replay-and-locks/repeatable-read-old-definitions.md)
 - [A handoff between releases fails an open insert](bugs/replay-and-locks/replay-across-builds.md)
 - [A replay used, and left behind, another time zone](bugs/replay-and-locks/replay-time-zone.md)
@@ -473,11 +477,14 @@ The [docs](../docs) describe the present. The bugs' causes are model-labelled. `
 - [A deferred trigger ran with the settings of a function that had returned](bugs/routines/deferred-trigger-settings.md)
 - [A routine ignored the scale or length of a domain](bugs/routines/domain-modifier-in-signature.md)
 - [A function in an INSERT did not see the statement's earlier rows](bugs/routines/insert-calls-miss-earlier-rows.md)
+- [A write with a trigger ran again for locks on other rows](bugs/routines/repetition-for-unrelated-row-lock.md)
 - [A routine missed the commit whose lock its UPDATE had taken over](bugs/routines/snapshot-after-write-lock.md)
+- [Each statement with a routine closed its SQLite connection](bugs/routines/snapshot-closes-connection.md)
 
 ## bugs/schema-text
 
 - [SQLAlchemy reflected no key or index through asyncpg](bugs/schema-text/asyncpg-reflection.md)
+- [A `BEGIN ATOMIC` body made harmless migrations fail](bugs/schema-text/body-refuses-harmless-change.md)
 - [Three regressions of the fixes for ORMs](bugs/schema-text/catalog-compatibility-regressions.md)
 - [ActiveRecord stored the opposite boolean](bugs/schema-text/catalog-default-spelling.md)
 - [The catalog differed from PostgreSQL's where ORMs read it](bugs/schema-text/catalog-differences.md)
@@ -490,6 +497,7 @@ The [docs](../docs) describe the present. The bugs' causes are model-labelled. `
 - [Some exports could not be imported, and some databases not exported](bugs/schema-text/export-not-importable.md)
 - [A change of type gave defaults, checks and indexes other functions](bugs/schema-text/expression-binds-again.md)
 - [A `citext` column compared with letter case](bugs/schema-text/extension-types.md)
+- [The schema generator declared a type that no longer exists](bugs/schema-text/generator-declares-unknown-type.md)
 - [Unrelated legacy indexes, checks, triggers and views were dropped](bugs/schema-text/guessed-dependencies.md)
 - [An import refused definitions that no conversion affects](bugs/schema-text/import-false-refusals.md)
 - [An import left values, indexes and foreign keys that gave wrong answers](bugs/schema-text/import-missed-conversions.md)
@@ -511,6 +519,7 @@ The [docs](../docs) describe the present. The bugs' causes are model-labelled. `
 - [Another session's change gave a temp view other rows, and a temp default wrong ids](bugs/schema-text/temp-object-after-foreign-change.md)
 - [`ADD COLUMN` gave a trigger in SQLite's syntax other labels and functions](bugs/schema-text/trigger-binds-again.md)
 - [An added column captured a name in a trigger](bugs/schema-text/trigger-name-capture.md)
+- [`TYPE any` made lookups miss stored rows](bugs/schema-text/type-any-loses-matches.md)
 - [An unknown type name changed stored values](bugs/schema-text/unknown-type-name.md)
 - [`USING` called the function of `public`](bugs/schema-text/using-ignores-search-path.md)
 - [A whole row in a view kept its former columns](bugs/schema-text/whole-rows-in-views.md)
@@ -618,8 +627,10 @@ The [docs](../docs) describe the present. The bugs' causes are model-labelled. `
 
 ## bugs/sql-semantics
 
+- [`(x).field` ignored column aliases](bugs/sql-semantics/aliased-row-has-other-fields.md)
 - [The collation "C" was ignored](bugs/sql-semantics/ascii-collation-ignored.md)
 - [Most functions ignored `COLLATE "C"`](bugs/sql-semantics/ascii-collation-in-functions.md)
+- [Correct patterns under `COLLATE "C"` were refused](bugs/sql-semantics/ascii-collation-refuses-correct-patterns.md)
 - [A built-in function hid a stored one](bugs/sql-semantics/built-in-hides-stored-function.md)
 - [`'\101'::"char"` was a backslash](bugs/sql-semantics/char-octal-escape.md)
 - [A collation hid a subquery from SQLite's planner](bugs/sql-semantics/collate-hides-subquery.md)
@@ -629,6 +640,7 @@ The [docs](../docs) describe the present. The bugs' causes are model-labelled. `
 - [`COPY` stored values in other columns after a concurrent migration](bugs/sql-semantics/copy-during-migration.md)
 - [`COPY` fired triggers and checked keys before its last row](bugs/sql-semantics/copy-events-before-last-row.md)
 - [`COPY` stored other values than PostgreSQL around line endings](bugs/sql-semantics/copy-line-endings.md)
+- [A correct view was refused as translated incorrectly](bugs/sql-semantics/correct-view-refused.md)
 - [Routines, triggers and keys differed from PostgreSQL without an error](bugs/sql-semantics/definitions-follow-the-caller.md)
 - [A parameter that is cast to a domain was truncated](bugs/sql-semantics/domain-parameter-truncated.md)
 - [An argument of `EXECUTE` could name a column](bugs/sql-semantics/execute-argument-scope.md)
