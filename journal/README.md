@@ -418,6 +418,7 @@ The [docs](../docs) describe the present. The bugs' causes are model-labelled. `
 - [Two first statements deadlocked on one key range](bugs/replay-and-locks/listed-and-unlisted-deadlock.md)
 - [A first write got `40001` under `lock`](bugs/replay-and-locks/lock-mode-fails-first-write.md)
 - [A locking cursor returns a row that its transaction has deleted (open)](bugs/replay-and-locks/locking-cursor-returns-deleted-row.md)
+- [A locking loop in a transaction skipped rows](bugs/replay-and-locks/locking-loop-skips-rows.md)
 - [A long statement got `40P01` instead of restarting](bugs/replay-and-locks/long-statement-deadlock.md)
 - [A gateway that missed a failover blocked every advisory lock call](bugs/replay-and-locks/missed-failover-blocks-advisory-locks.md)
 - [A view with a parenthesized join failed every rename](bugs/replay-and-locks/nested-join-blocks-rename.md)

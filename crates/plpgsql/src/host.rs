@@ -102,6 +102,9 @@ pub trait Host {
         error: SqlError,
     ) -> Result<SqlError, SqlError>;
 
+    /// Returns whether the client's statement can write, and its transaction does not end with it.
+    fn is_in_transaction_block(&self) -> bool;
+
     /// Only the interpreter changes the list.
     fn get_calling_routines(&mut self) -> &mut Vec<CallingRoutine>;
 

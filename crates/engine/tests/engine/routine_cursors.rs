@@ -71,7 +71,7 @@ fn format_loop(limit: &str, body: &str) -> String {
 
 #[tokio::test]
 async fn loop_omits_the_rows_that_its_body_has_written() {
-    for prefix in ["BEGIN", "BEGIN;; CREATE TABLE extra(x int)"] {
+    for prefix in ["", "CREATE TABLE extra(x int);"] {
         for (limit, body, expected) in [
             ("", "DELETE FROM job WHERE id = item.id + 1;", Ok("1 3")),
             ("", "UPDATE job SET state = 1 WHERE id > item.id;", Ok("1")),
@@ -93,10 +93,9 @@ async fn loop_omits_the_rows_that_its_body_has_written() {
             ),
         ] {
             let [mut client, _] = connect_clients().await;
-            let sql = format!(
-                "{prefix};; {};; SELECT id FROM result",
-                format_loop(limit, body)
-            );
+            let block =
+                format_loop(limit, body).replace("BEGIN FOR", &format!("BEGIN {prefix} FOR"));
+            let sql = format!("{block};; SELECT id FROM result");
             let result = client.try_query(&sql).await;
             let ids = result.map(|rows| rows.join(" ")).map_err(|it| it.state);
             assert_eq!(ids, expected.map(String::from), "{sql}");
@@ -158,4 +157,23 @@ async fn known_issue_routine_locks_only_fetched_rows_within_a_limit() {
     client.query(sql).await;
     let count = other.query(COUNT_LOCKED_JOBS).await.remove(0);
     assert_eq!(count, "1", "{count} jobs are locked");
+}
+
+/// PostgreSQL has fetched ten rows before the body first runs.
+#[tokio::test]
+async fn loop_that_could_not_commit_keeps_the_rows_of_its_batch() {
+    let block = format_loop("", "UPDATE job SET state = 1 WHERE id > item.id;");
+    let procedure = block.replace("DO", "CREATE PROCEDURE run_jobs() LANGUAGE plpgsql AS");
+    let function = "CREATE FUNCTION call_jobs() RETURNS void LANGUAGE plpgsql AS $$ BEGIN CALL run_jobs(); END $$";
+    for script in [
+        format!("BEGIN;; {block}"),
+        format!("BEGIN;; CREATE TABLE extra(x int);; {block}"),
+        format!("{procedure};; BEGIN;; CALL run_jobs()"),
+        format!("{procedure};; {function};; SELECT call_jobs()"),
+    ] {
+        let [mut client, _] = connect_clients().await;
+        client.query(&script).await;
+        let ids = client.query("SELECT id FROM result").await;
+        assert_eq!(ids, ["1", "2", "3", "4"], "{script}");
+    }
 }

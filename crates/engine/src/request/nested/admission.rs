@@ -25,6 +25,7 @@ pub(super) const MAX_REFRESH_COUNT: usize = 8;
 /// The transaction of a statement whose nested ones may write.
 #[derive(Clone, Copy)]
 pub struct WritePermission {
+    pub(super) is_autocommit: bool,
     pub is_read_only: bool,
     /// Its first write locks the whole database.
     pub locks_database: bool,
@@ -50,6 +51,7 @@ impl WritePermission {
             || translation.constraint_mode.is_some();
         is_write.then_some(Self {
             is_read_only: transaction.is_read_only,
+            is_autocommit: transaction.is_autocommit,
             locks_database: transaction.mode == ConcurrencyControl::Lock
                 && !transaction.is_autocommit,
             snapshot_lsn,

@@ -99,6 +99,10 @@ impl Host for NestedRunner<'_> {
         subtransaction.roll_back(self, error)
     }
 
+    fn is_in_transaction_block(&self) -> bool {
+        (self.permission.as_ref()).is_some_and(|permission| !permission.is_autocommit)
+    }
+
     fn get_calling_routines(&mut self) -> &mut Vec<CallingRoutine> {
         &mut self.calling_routines
     }
