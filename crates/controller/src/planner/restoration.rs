@@ -131,10 +131,10 @@ impl Inventory {
             Some(entry) => BTreeSet::from_iter(entry.iter_acceptors()),
             None => (backup.get_nodes().iter_role(Role::Acceptor))
                 .map(NodeEntry::get_id)
-                .chain(self.disks.keys())
                 .collect(),
         };
-        lost_ids.retain(|id| !self.has_complete_disk(id));
+        // The disks of a new cluster can look empty too, so those count only beside a writer's log.
+        lost_ids.retain(|id| !self.disks.contains_key(*id));
         // Until its first writer in an epoch, only the acceptors that have restarted know a log.
         let has_had_writer =
             |log: &FencedLog| log.position.term > get_log_epoch(log).get_first_term();
