@@ -11,6 +11,7 @@
 //! | 3 | Suspended databases |
 //! | 4 | Connections and calls that name the process which they are for |
 //! | 5 | Staged records. Peer directories in probes. Placements that the leader proposes. Page servers' last writes in the catalog. The stored SQL catalog, settings in statements, error diagnostics and column origins. Logins and restores in place |
+//! | 6 | The tables that a moved transaction has read |
 
 use std::cell::Cell;
 use std::fmt;
@@ -29,7 +30,7 @@ impl ClusterVersion {
     pub const FIRST_WITH_STAGED_RECORDS: Self = Self(5);
     /// Earlier versions remain only in stored catalogs, which the leader upgrades.
     pub const OLDEST_SUPPORTED: Self = Self(4);
-    pub const NEWEST: Self = Self(5);
+    pub const NEWEST: Self = Self(6);
     /// The golden files of this version and earlier ones never change.
     pub const LAST_RELEASED: Self = Self(5);
 }
