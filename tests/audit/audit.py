@@ -22,6 +22,7 @@ from pathlib import Path
 from admin import Admin, wait_until
 from clients import Database, Profile
 from copies import run_copies
+from entries import ENTRY_ROUTINES
 from local_cluster import LocalCluster
 from promises import add_starvation, check_record, summarize_record
 from record import Event, Failure, Fault, get_time, load_events, save_events
@@ -73,7 +74,7 @@ class Audit:
             name, created["password"], profile, gateways, self.admin, self.events, self.finished
         )
         with database.open_connection() as connection:
-            connection.execute(SCHEMA)
+            connection.execute(SCHEMA + ENTRY_ROUTINES)
             self.events.append(run_transaction(connection, name, run_load))
         return database
 

@@ -4,6 +4,7 @@ import dataclasses
 from collections import Counter
 from collections.abc import Iterator
 
+from entries import check_entries
 from fault_scope import FaultScope
 from locks import check_locks
 from record import (
@@ -71,6 +72,7 @@ def check_record(events: list[Event]) -> Iterator[Violation]:
         copies = [copy for copy in select_events(own_events, Copy) if copy.last_commit]
         yield from check_database(transactions, copies, finals[0])
         yield from check_tokens(transactions, finals[0])
+        yield from check_entries(transactions, finals[0])
         for final in finals[1:]:
             if dataclasses.replace(finals[0], start=final.start, source=final.source) != final:
                 yield Violation("final_states_differ", f"{final.source} of {database}")

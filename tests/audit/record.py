@@ -72,6 +72,8 @@ class Transaction(Request):
     # The unique name that it inserted, and the id that it was told.
     token_name: str | None = None
     token_id: int | None = None
+    # If positive, it skips the ledger and stores its id in this many rows of `entries`.
+    entry_count: int = 0
 
 
 @dataclass(kw_only=True)
@@ -162,6 +164,7 @@ class FinalState(Event):
     table_digests: dict[str, str]
     counters: list[int]
     token_ids: dict[str, int]
+    entry_counts: dict[str, int]
     integrity: str
 
 

@@ -29,7 +29,9 @@ def check_database(
 ) -> Iterator[Violation]:
     if final.integrity != "ok":
         yield Violation("integrity", f"{final.database}: {final.integrity}")
-    writes = {t.id: t for t in transactions if t.kind not in ["read", "increment"]}
+    writes = {
+        t.id: t for t in transactions if t.kind not in ["read", "increment"] and not t.entry_count
+    }
     yield from check_outcomes(writes, final)
     yield from check_counters([t for t in transactions if t.kind == "increment"], final)
 

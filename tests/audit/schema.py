@@ -1,6 +1,6 @@
 """The audited tables, which Tenure and plain SQLite both run.
 
-Every writing transaction, except an increment, ends by inserting its id into `ledger`, whose trigger
+Every writing transaction, except an increment or an entry, ends by inserting its id into `ledger`, whose trigger
 adds it to `commit_order`. The row of `last_commit` stays locked from then on, so positions ascend in
 commit order. No transaction waits for another lock afterwards.
 Neither table has a unique key on the id, so a transaction that ran twice appears twice.
@@ -29,6 +29,7 @@ CREATE TRIGGER record_order AFTER INSERT ON ledger BEGIN
   UPDATE last_commit SET position = position + 1;
   INSERT INTO commit_order SELECT position, new.transaction_id FROM last_commit;
 END;
+CREATE TABLE entries (transaction_id TEXT);
 CREATE TABLE first_writes (transaction_id TEXT);
 CREATE TABLE accounts (id INTEGER PRIMARY KEY, balance INTEGER, padding TEXT);
 CREATE INDEX accounts_by_balance ON accounts (balance);
@@ -123,5 +124,6 @@ def read_final_state(database: str, source: str, query: Query) -> FinalState:
         table_digests=compute_table_digests(query),
         counters=[n for (n,) in query("SELECT n FROM counters ORDER BY id")],
         token_ids=dict(query("SELECT owner, id FROM tokens")),
+        entry_counts=dict(query("SELECT transaction_id, count(*) FROM entries GROUP BY 1")),
         integrity=" ".join(str(value) for row in problems for value in row),
     )

@@ -79,6 +79,14 @@ def create_token(id: str, start: float, name: str, token_id: int | None) -> Tran
     return token
 
 
+def create_entry(id: str, row_count: int, outcome: Outcome = "committed") -> Transaction:
+    """Is meant to store two rows, and stores `row_count` if it is applied."""
+    statements: list[tuple[str, str | None]] = [(f"INSERT INTO entries VALUES ('{id}')", "1")]
+    entry = create_transaction(id, "entry", 140, statements * row_count, outcome)
+    entry.entry_count = 2
+    return entry
+
+
 class Record:
     """A correct record with a fault from second 100 to 120. `applied` is what the server ran."""
 
@@ -205,6 +213,10 @@ PERMITTED_CHANGES: list[Change] = [
     lambda r: update_event(r.waiter, end=81.4, is_abandoned=True),
     lambda r: r.share_seat(r.holder, r.waiter),
     lambda r: r.fill_copy(),
+    lambda r: r.add_commit(create_entry("entry", 2)),
+    lambda r: r.add_commit(create_entry("entry", 2, "unknown")),
+    lambda r: r.add_commit(create_entry("entry", 0, "unknown")),
+    lambda r: r.add_commit(create_entry("entry", 0, "failed")),
     lambda r: r.add_commit(create_token("later", 140, "b", 8)),
     lambda r: r.add_tolerated_fault(create_rollback(longest_wait=11), may_delay=True),
     lambda r: r.add_tolerated_fault(Connect(start=0, error=REFUSED), may_refuse_connects=True),
@@ -216,6 +228,11 @@ PLANTED_VIOLATIONS: list[tuple[str, Change]] = [
     ("failed_but_committed", lambda r: r.applied.insert(-2, r.rejected)),
     ("unknown_commit wrong_final_state", lambda r: r.events.remove(r.last)),
     ("real_time_order", lambda r: r.delay_uncertain_commit(longest_wait=9)),
+    ("lost_commit", lambda r: r.add_commit(create_entry("entry", 0))),
+    ("partial_commit", lambda r: r.add_commit(create_entry("entry", 1, "unknown"))),
+    ("duplicate_commit", lambda r: r.add_commit(create_entry("entry", 3))),
+    ("failed_but_committed", lambda r: r.add_commit(create_entry("entry", 2, "failed"))),
+    ("unknown_commit", lambda r: r.applied.append(create_entry("entry undone", 1))),
     ("stale_read", lambda r: r.set_read_results("deposit", 105)),
     ("real_time_order", lambda r: r.set_read_results("last", 115)),
     ("dirty_read", lambda r: r.set_read_results("rejected", 110)),

@@ -8,6 +8,7 @@ import uuid
 from collections.abc import Callable
 
 import autocommit
+import entries
 import locking
 import psycopg
 from record import Transaction, get_time
@@ -222,6 +223,8 @@ def stream_documents(recorder: Recorder) -> None:
 INTERRUPTED_SCRIPTS = [
     autocommit.run_edit,
     autocommit.run_seat_update,
+    entries.run_entry_statement,
+    entries.run_entry_block,
     run_transfer,
     run_guarded_transfer,
     run_order,
@@ -261,12 +264,15 @@ AUTOCOMMIT_WEIGHTS: dict[Script, float] = {
     autocommit.run_token: 10,
     autocommit.run_invalid_token: 5,
     autocommit.run_pipeline: 3,
+    entries.run_entry: 15,
+    entries.run_entry_statement: 8,
     run_read: 5,
 }
 
 MIXED_WEIGHTS: dict[Script, float] = AUTOCOMMIT_WEIGHTS | {
     autocommit.run_batch: 5,
     autocommit.run_import: 1,
+    entries.run_entry_block: 15,
     locking.run_booking: 20,
     locking.run_abandoned_booking: 0.1,
     locking.run_advisory_lock: 10,
