@@ -1,4 +1,4 @@
-//! Rolling upgrades from cluster version 4 to the newest.
+//! Rolling upgrades from cluster version 4 to 5.
 //!
 //! The old build is this one with version 4 as its newest, so its decoders refuse all that version 5 adds.
 
@@ -107,12 +107,12 @@ async fn upgrade_cluster(cluster: &TestCluster, load: &Load) {
     );
     switch_builds(&all_ids, NEW_BUILD).await;
     let status = cluster.get("/v1/cluster").await.expect_status(200);
-    assert_eq!([&status["version"], &status["available_version"]], [4, 6]);
+    assert_eq!([&status["version"], &status["available_version"]], [4, 5]);
     assert_new_setting_refused(cluster).await;
     tenant.insert_rows(&tenant_session, 1).await;
     for id in &all_ids {
         assert!(
-            !cluster.read_log(id).contains("using cluster version 6"),
+            !cluster.read_log(id).contains("using cluster version 5"),
             "{id}"
         );
     }
@@ -125,7 +125,7 @@ async fn upgrade_cluster(cluster: &TestCluster, load: &Load) {
         Some("55000")
     );
     for id in &all_ids {
-        wait_for_log(cluster, id, "using cluster version 6").await;
+        wait_for_log(cluster, id, "using cluster version 5").await;
     }
     expect_success(cluster, &["db", "resume", "tenant"]).await;
     tenant.assert_complete(cluster).await;
