@@ -330,13 +330,11 @@ async fn fetch_after_function_write(prefix: &str, column: &str) {
 }
 
 #[tokio::test]
-#[should_panic(expected = "statement 5: FETCH c")]
-async fn known_issue_cursor_with_a_function_starts_at_its_declaration() {
+async fn cursor_with_a_function_starts_at_its_declaration() {
     fetch_after_function_write("", "copy_number(n)").await;
 }
 
 #[tokio::test]
-#[should_panic(expected = "statement 5: FETCH c")]
-async fn known_issue_cursor_beside_a_temp_table_sees_no_later_write_of_a_function() {
+async fn cursor_beside_a_temp_table_sees_no_later_write_of_a_function() {
     fetch_after_function_write("CREATE TEMP TABLE scratch (x int)", "n").await;
 }

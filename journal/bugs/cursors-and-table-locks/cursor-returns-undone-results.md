@@ -12,5 +12,4 @@ Found by an independent tester who followed up leads (a model).
 
 **Cost.** Such a cursor postpones a handoff while its savepoint lasts.
 
-**Still open.** The function also runs for rows that are never fetched (`known_issue_cursor_calls_a_function_only_for_fetched_rows`). Running it at each fetch
-needs a write that can pause between two steps, and restart without repeating its earlier rows.
+[A later fix](calls-for-unfetched-rows.md) makes the calls of a select list at each fetch, so that most cursors need no such error.

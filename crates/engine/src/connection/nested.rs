@@ -7,7 +7,7 @@ use std::rc::Rc;
 use tenure_plpgsql::{RoutineCache, RunOptions, StatementResult};
 use tenure_protocol::SqlError;
 use tenure_protocol::statement::{Execution, Settings};
-use tenure_sql::procedural::{LoadedTrigger, MemoryMeter, RowSet};
+use tenure_sql::procedural::{FetchedCalls, LoadedTrigger, MemoryMeter, RowSet};
 use tenure_sql::schema::{Namespace, Row, Schema};
 use tenure_sql::{BOUND_PATH_ENTRY, SearchPath, Translation, Value};
 use tenure_transaction::TreeId;
@@ -62,6 +62,23 @@ impl Connection {
         sql: &str,
     ) -> Result<Plan, SqlError> {
         Plan::compile(self, translation.clone(), Some(sql))
+    }
+
+    /// Returns the plans of the input and the output of `calls`, which belongs to `plan`.
+    pub fn prepare_fetch_plans(
+        &self,
+        plan: &Plan,
+        calls: &FetchedCalls,
+    ) -> Result<[Rc<Plan>; 2], SqlError> {
+        if let Some(plans) = plan.fetch_plans.get() {
+            return Ok(plans.clone());
+        }
+        let translation = &plan.translation;
+        let plans = [
+            self.compile_translation(translation.create_input_translation(calls).into())?,
+            self.compile_own_statement(translation, &calls.output_sql)?,
+        ];
+        Ok(plan.fetch_plans.get_or_init(|| plans.map(Rc::new)).clone())
     }
 
     /// Returns a copy of `plan` that is not running.

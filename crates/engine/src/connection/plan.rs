@@ -45,6 +45,8 @@ pub struct Plan {
     pub(super) statement: Option<RefCell<Statement>>,
     /// One for each of [`Translation::get_steps`].
     pub steps: Vec<Rc<Plan>>,
+    /// Those of [`Translation::fetched_calls`], from its first cursor on.
+    pub(super) fetch_plans: OnceCell<[Rc<Plan>; 2]>,
     /// The bytes of `statement` after its compilation.
     program_charge: Option<ProgramCharge>,
     /// A column of unknown type is described as text, which can represent any value.
@@ -150,6 +152,7 @@ impl Plan {
             }),
             statement: statement.map(RefCell::new),
             steps,
+            fetch_plans: OnceCell::new(),
             name_checksum: checksum_names(&columns),
             columns: columns.into(),
             untyped_column_indexes,
@@ -172,6 +175,15 @@ impl Plan {
             && self.translation.locks.clauses.is_empty()
             && !self.effects.reads_pragma_table
             && !self.effects.reads_sequence_table
+    }
+
+    /// Returns whether it may produce its rows in parts, and run again.
+    pub fn is_streamable_query(&self) -> bool {
+        self.is_read_only
+            && !self.is_script()
+            && !self.effects.uses_sequence
+            && !self.effects.sends_notification
+            && !self.may_have_nested_write()
     }
 
     pub fn share_translation(&self) -> Arc<Translation> {

@@ -9,6 +9,7 @@ use std::rc::Rc;
 
 use tenure_protocol::statement::{Column, Execution, Format, Settings, TypeOid};
 use tenure_protocol::{SqlError, SqlState};
+use tenure_sql::procedural::RowSet;
 use tenure_sql::{
     CopyRow, Environment, Literals, ParameterSource, RowWriter, Value, decode_parameter, oid,
 };
@@ -118,6 +119,13 @@ impl Plan {
         Ok(())
     }
 
+    /// Precedes the first step of its statement. Runs on a coroutine.
+    pub fn start_execution(&self, execution: &Execution) -> Result<(), SqlError> {
+        self.check_clock_literal(execution)?;
+        apply_settings(&execution.settings);
+        Ok(())
+    }
+
     /// Runs on a coroutine, which has the transaction's time.
     fn check_clock_literal(&self, execution: &Execution) -> Result<(), SqlError> {
         if let Some(literal) = self.translation.clock_literal
@@ -166,9 +174,30 @@ impl RunningPlan {
         Ok(running_plan)
     }
 
+    /// Like [`Self::start`], for a query that has already produced all of its `rows`.
+    pub fn from_values(
+        plan: Rc<Plan>,
+        execution: &Execution,
+        rows: &RowSet,
+    ) -> Result<Self, SqlError> {
+        let mut running_plan = Self::bind_plan(plan, execution)?;
+        running_plan.sample = rows.iter().cloned().collect();
+        running_plan.last_step = Some(StepResult::Done);
+        running_plan.choose_types(execution).map(|()| running_plan)
+    }
+
+    /// Returns the remaining rows, unless they exceed `max_size` bytes.
+    pub fn read_values(&mut self, max_size: usize) -> Result<Option<RowSet>, SqlError> {
+        let (mut rows, mut is_done) = (RowSet::default(), false);
+        while !is_done && rows.get_size() <= max_size {
+            is_done = self.read_sample()?;
+            (self.sample.drain(..)).try_for_each(|row| rows.push_row(row, &SystemEnvironment))?;
+        }
+        Ok(is_done.then_some(rows))
+    }
+
     pub(super) fn bind_plan(plan: Rc<Plan>, execution: &Execution) -> Result<Self, SqlError> {
-        plan.check_clock_literal(execution)?;
-        apply_settings(&execution.settings);
+        plan.start_execution(execution)?;
         let clauses = &plan.translation.locks.clauses;
         if !clauses.is_empty() {
             with_current_task(|task| {
@@ -302,6 +331,9 @@ impl RunningPlan {
         let Some(statement) = &self.plan.statement else {
             return Ok(false);
         };
+        if self.last_step.is_some() {
+            return Ok(true);
+        }
         let (mut statement, mut size) = (statement.borrow_mut(), 0);
         while size <= MAX_SAMPLE_SIZE {
             let step = statement.step()?;

@@ -17,7 +17,7 @@ use super::snapshots::{refresh_stale_snapshot, try_advance_reader};
 use crate::foreign_keys::DeferredPosition;
 use crate::pages::PageMiss;
 use crate::sequences::SequencePosition;
-use crate::transaction::Restart;
+use crate::transaction::{PendingRows, Restart};
 
 /// A statement waits for any further page on its connection, so a scan does not keep starting again.
 const MAX_DEFERRED_MISS_COUNT: usize = 4;
@@ -54,6 +54,8 @@ pub struct Attempts {
     /// That of a [`Restart::RunAtHead`].
     pub is_constraint_check: bool,
     pub index_preparation: IndexPreparation,
+    /// Present if the statement continues a portal.
+    pub pending_rows: Option<Box<PendingRows>>,
 }
 
 impl Attempts {
@@ -74,6 +76,7 @@ impl Attempts {
             conflict_count: 0,
             is_constraint_check: false,
             index_preparation: IndexPreparation::default(),
+            pending_rows: None,
         }
     }
 

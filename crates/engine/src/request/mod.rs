@@ -13,6 +13,7 @@
 //! - `index_change` does the long part of `CREATE INDEX` and `DROP INDEX` beside other commits.
 //! - `exclusive` gives a transaction the whole database, and `snapshots` chooses what it sees.
 //! - `portal_snapshots` moves a transaction with open cursors to a newer snapshot.
+//! - `pending_rows` makes the calls of a cursor's select list at each fetch.
 //! - `portal` produces and sends the rows of a query, and `recheck` updates those that it has locked.
 //! - `placement` chooses between the writer's thread and a worker for a query.
 //! - `scope` gives a transaction a connection, and `output` collects what the client gets.
@@ -33,6 +34,7 @@ mod oids;
 mod outdated_definitions;
 mod output;
 mod pause;
+mod pending_rows;
 mod placement;
 mod portal;
 mod portal_locks;

@@ -16,6 +16,7 @@ use tenure_transaction::ReadSet;
 use super::head_attempts::validate_newer_reads;
 use super::nested::serve_query_calls;
 use super::output::OutputBuffer;
+use super::pending_rows::read_declared_queries;
 use super::portal_locks::{append_locks, lock_next_row, write_locked_rows};
 use super::read_locks::lock_fetched_reads;
 use super::recheck::recheck_changed_rows;
@@ -25,6 +26,7 @@ use crate::OutputSink;
 use crate::clause_state::ClauseState;
 use crate::config::create_limit_error;
 use crate::connection::{Connection, Progress, RunningPlan};
+use crate::task::is_suspension_error;
 use crate::transaction::{
     AccessOptions, AccessOutcome, LocalStream, Portal, PortalQuery, RowLocks, RowOrigin, Stream,
     WriteTarget, create_update_conflict_error,
@@ -52,7 +54,8 @@ pub async fn send_rows(
     max_row_count: u64,
     outputs: &mut OutputBuffer<'_, impl OutputSink>,
 ) -> Result<bool, SqlError> {
-    let (mut row_count, mut is_query_done) = (0, portal.query.is_none());
+    let mut row_count = 0;
+    let mut is_query_done = portal.query.is_none() && portal.pending_rows.is_none();
     while row_count < max_row_count {
         outputs
             .flush(&scope.context.task, &scope.context.shared.store)
@@ -107,13 +110,14 @@ fn check_settings(scope: &TransactionScope<'_>, portal: &Portal) -> Result<(), S
     ))
 }
 
-/// In PostgreSQL, the functions of a row run at its fetch. Here those of all rows have run at the first.
-fn check_origin(portal: &Portal) -> Result<(), SqlError> {
-    if portal.origin != RowOrigin::Undone || portal.rows.is_empty() {
+/// In PostgreSQL, a row gets its calls and locks at its fetch. Here all rows may have got them at the first.
+pub fn check_origin(portal: &Portal) -> Result<(), SqlError> {
+    if portal.origin != RowOrigin::Undone || portal.rows.is_empty() && portal.pending_rows.is_none()
+    {
         return Ok(());
     }
     Err(create_unsupported_error(
-        "fetching from a cursor after a rollback has undone the writes of its functions",
+        "fetching from a cursor after a rollback has undone the writes of its functions, or released the locks of their rows,",
         "Fetch its first row before the savepoint.",
     ))
 }
@@ -198,8 +202,9 @@ pub async fn fetch_rows(
         (portal.query.as_ref()).and_then(|it| it.definition.inputs.clause_state.as_deref());
     let settled_count = clause_state.map_or(0, ClauseState::get_settled_count);
     let result = send_rows(scope, &mut portal, get_max_row_count(Some(limit)), outputs).await;
-    // After a freeze the step runs again.
-    if result.is_err() {
+    // After a freeze the step runs again. After any other error, no client can fetch from the portal.
+    let is_suspended = result.as_ref().is_err_and(is_suspension_error);
+    if is_suspended {
         (portal.rows, portal.locks) = (initial_rows, initial_locks);
         if let Some(query) = &mut portal.query {
             query.definition.produced_row_count = initial_count;
@@ -208,9 +213,9 @@ pub async fn fetch_rows(
             scope.context.shared.close_stream(query.stream.take());
         }
     }
-    match result {
-        Ok(false) => scope.context.shared.close_portal(portal),
-        _ => scope.transaction.portals.push(portal),
+    match is_suspended || result == Ok(true) {
+        true => scope.transaction.portals.push(portal),
+        false => scope.context.shared.close_portal(portal),
     }
     result.map(drop)
 }
@@ -231,6 +236,7 @@ pub fn close_queries(scope: &mut TransactionScope<'_>, is_closed: impl Fn(&Porta
 
 /// Precedes a write, and runs each query on the session's connection to its end.
 pub async fn finish_private_queries(scope: &mut TransactionScope<'_>) -> Result<(), SqlError> {
+    Box::pin(read_declared_queries(scope)).await?;
     close_queries(scope, |it| {
         it.definition.is_private && it.definition.is_declared
     });
@@ -520,7 +526,7 @@ async fn restart_query(
 }
 
 /// Runs `function`, which advances `query` on `connection`, and adds its reads to the transaction's.
-async fn continue_query<T>(
+pub async fn continue_query<T>(
     scope: &mut TransactionScope<'_>,
     query: &mut PortalQuery,
     connection: Option<&mut Connection>,

@@ -19,6 +19,9 @@ use super::nested::{NestedRunner, WritePermission, serve_query_calls};
 use super::observation::observe_statement;
 use super::outdated_definitions::{check_definitions, has_outdated_schema};
 use super::output::describe_plan;
+use super::pending_rows::{
+    RowSelection, check_pending_plan, encode_pending_rows, is_declaration, must_postpone_start,
+};
 use super::placement::{QueryThread, choose_thread, is_streamed, start_on_worker};
 use super::portal::{
     INITIAL_ROWS_CAPACITY, close_outdated_streams, create_row_limit_error, finish_private_queries,
@@ -177,7 +180,17 @@ async fn run_plan(
         },
         &plan.translation,
     );
-    let portal = if let Some(call) = translation.advisory_call {
+    if let Some(rows) = &attempts.pending_rows {
+        check_pending_plan(&plan, rows)?;
+        if rows.output_sql.is_none() {
+            return Ok(Box::pin(encode_pending_rows(scope, (&plan, execution), rows)).await?);
+        }
+    }
+    let portal = if is_declaration(execution.row_limit, scope.later_steps)
+        && must_postpone_start(scope, &plan)
+    {
+        Portal::create_empty()
+    } else if let Some(call) = translation.advisory_call {
         let description = attempt.describe_result(&plan.columns);
         let portal = Ok(Box::pin(run_advisory_call(scope, call, plan, execution)).await?);
         return Ok(StartedStatement {
@@ -216,12 +229,7 @@ async fn run_plan(
         admit_statement(scope, attempts, &plan)?;
         if translation.is_definition && translation.statements.is_empty() {
             Portal::with_rows(Default::default(), Some(CommandTag::SKIPPED_ROW_COUNT))
-        } else if plan.is_read_only
-            && !plan.is_script()
-            && !plan.effects.uses_sequence
-            && !plan.effects.sends_notification
-            && !plan.may_have_nested_write()
-        {
+        } else if plan.is_streamable_query() && attempts.pending_rows.is_none() {
             return attempt.start_query(scope, first_part_size).await;
         } else {
             return attempt.run_write(scope).await;
@@ -577,6 +585,8 @@ impl Attempt<'_> {
             task.context.row_trackers.record_rewrite(None);
         }
         let (permission, mut prerequisite) = (WritePermission::for_plan(scope, plan), None);
+        let pending_rows = self.attempts.pending_rows.as_deref();
+        let selection = RowSelection::for_plan(scope, (plan, self.execution), pending_rows);
         let mut newest_snapshot = None;
         let (mut conflict_action, mut awaited_lock) = (ConflictAction::Abort, None);
         let (locks, session) = (scope.context.get_locks(), scope.context.session);
@@ -602,7 +612,13 @@ impl Attempt<'_> {
                 .transpose()?;
             connection.apply_execution_path(&self.execution.settings);
             let mut runner = NestedRunner::new(context, connection, permission);
-            let mut result = run_write(&mut runner, task, checks, (plan, self.execution), max_size);
+            let mut result = run_write(
+                &mut runner,
+                task,
+                checks,
+                (plan, self.execution),
+                (selection, max_size),
+            );
             if is_autocommit && result.is_ok() && checks.has_trigger_event() {
                 result = runner.fire_commit_triggers(checks).and(result);
             }
@@ -676,7 +692,10 @@ impl Attempt<'_> {
                 let change_count = returned
                     .is_row_change
                     .then(|| task.environment.state.get().change_count);
-                Portal::with_rows(scope.context.reserve_rows(returned.rows), change_count)
+                Portal {
+                    pending_rows: returned.pending_rows,
+                    ..Portal::with_rows(scope.context.reserve_rows(returned.rows), change_count)
+                }
             }),
         })
     }

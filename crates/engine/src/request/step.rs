@@ -1,13 +1,16 @@
 //! Runs one step, in the session's transaction or in one of its own.
 
-use tenure_protocol::statement::{CursorId, Execution, Output, RowLimit, Step, TransactionMode};
+use tenure_protocol::statement::{Execution, Output, RowLimit, Step, TransactionMode};
 use tenure_protocol::{SqlError, SqlState};
 
 use super::attempts::{Attempts, Stop};
 use super::commit::{CommitOutcome, commit_transaction, run_deferred_work};
 use super::exclusive::{become_exclusive, end_page_writes};
 use super::output::{OutputBuffer, describe_plan};
-use super::portal::{fetch_rows, get_max_row_count, keep_new_portal, open_stream, send_rows};
+use super::pending_rows::{close_cursor, find_pending_execution, is_declaration};
+use super::portal::{
+    check_origin, fetch_rows, get_max_row_count, keep_new_portal, open_stream, send_rows,
+};
 use super::savepoint::{
     create_savepoint, find_savepoint, release_savepoint, roll_back_to_savepoint,
 };
@@ -18,7 +21,9 @@ use super::statement::{StartedStatement, describe_statement, run_command, start_
 use crate::OutputSink;
 use crate::session::Session;
 use crate::task::is_suspension_error;
-use crate::transaction::{Portal, PortalQuery, Restart, RowOrigin, Stream, Transaction};
+use crate::transaction::{
+    PendingRows, Portal, PortalQuery, Restart, RowOrigin, Stream, Transaction,
+};
 
 /// An autocommit statement whose reads have changed this often before its commit excludes all writers.
 const MAX_CONFLICT_COUNT: usize = 8;
@@ -78,9 +83,9 @@ pub async fn run_step(
             Err(abort_for_conflict(scope))
         }
         _ if phase == StepPhase::DeferredWork => Box::pin(run_deferred_work(scope)).await,
-        Step::Execute(execution) => execute_statement(scope, execution, outputs).await,
+        Step::Execute(execution) => execute_statement(scope, execution, false, outputs).await,
         // The boxes keep the future of an ordinary request small.
-        Step::Fetch(limit) => Box::pin(fetch_rows(scope, *limit, outputs)).await,
+        Step::Fetch(limit) => Box::pin(continue_portal(scope, *limit, outputs)).await,
         Step::Describe {
             sql,
             parameter_types,
@@ -168,29 +173,40 @@ async fn run_control_step(
         }
         Step::CloseCursor(id) => {
             close_cursor(scope, *id);
+            // Like a first statement, this gives the transaction its snapshot.
+            scope.get_snapshot();
             Ok(())
         }
         _ => Ok(()),
     }
 }
 
-/// Like a first statement, this gives the transaction its snapshot.
-fn close_cursor(scope: &mut TransactionScope<'_>, id: CursorId) {
-    let portals = (scope.transaction.portals).extract_if(.., |it| it.id == id && !it.is_declared());
-    portals.for_each(|portal| scope.context.shared.close_portal(portal));
-    scope.get_snapshot();
+async fn continue_portal(
+    scope: &mut TransactionScope<'_>,
+    limit: RowLimit,
+    outputs: &mut OutputBuffer<'_, impl OutputSink>,
+) -> Result<(), SqlError> {
+    match find_pending_execution(scope, limit) {
+        Some(execution) => execute_statement(scope, &execution, true, outputs).await,
+        None => fetch_rows(scope, limit, outputs).await,
+    }
 }
 
+/// Unless `is_fetch`, it replaces a portal with its id that has started.
 async fn execute_statement(
     scope: &mut TransactionScope<'_>,
     execution: &Execution,
+    is_fetch: bool,
     outputs: &mut OutputBuffer<'_, impl OutputSink>,
 ) -> Result<(), SqlError> {
     let shared = scope.context.shared;
     let mut old_portal = execution
         .row_limit
         .and_then(|limit| scope.transaction.remove_portal(limit.cursor));
-    (old_portal.take_if(|it| !it.is_declared()).into_iter()).for_each(|it| shared.close_portal(it));
+    (old_portal
+        .take_if(|it| !is_fetch && !it.is_declared())
+        .into_iter())
+    .for_each(|it| shared.close_portal(it));
     let environment = &scope.context.task.environment;
     let initial_change_count = environment.state.get().total_change_count;
     let run_statement = async {
@@ -199,7 +215,11 @@ async fn execute_statement(
                 Box::pin(open_declared_cursor(scope, declaration, execution)).await?
             }
             None => {
-                let result = run_and_autocommit(scope, execution, outputs.get_free_size()).await;
+                old_portal.as_ref().map_or(Ok(()), check_origin)?;
+                let pending_rows = old_portal.as_ref().and_then(|it| it.pending_rows.clone());
+                let result =
+                    run_and_autocommit(scope, execution, pending_rows, outputs.get_free_size())
+                        .await;
                 finish_sequence_use(scope, result).await?
             }
         };
@@ -226,27 +246,35 @@ async fn execute_statement(
             return result.map(drop);
         };
         portal.id = limit.cursor;
-        // PostgreSQL too runs an `INSERT`, `UPDATE` or `DELETE` to its end at the first fetch.
-        if portal.change_count.is_none()
-            && environment.state.get().total_change_count != initial_change_count
+        let has_early_effect = match &portal.pending_rows {
+            Some(rows) => rows.has_locks,
+            // PostgreSQL too runs an `INSERT`, `UPDATE` or `DELETE` to its end at the first fetch.
+            None => {
+                portal.change_count.is_none()
+                    && environment.state.get().total_change_count != initial_change_count
+            }
+        };
+        if let Some(old_portal) = &old_portal {
+            portal.origin = old_portal.origin;
+        } else if has_early_effect
             && let Some(index) = scope.transaction.savepoints.len().checked_sub(1)
         {
             portal.origin = RowOrigin::AfterSavepoint(index);
         }
+        let is_declared = is_declaration(Some(limit), scope.later_steps);
         if let Some(query) = &mut portal.query {
-            query.definition.is_declared = is_declaration(limit, scope.later_steps.first());
+            query.definition.is_declared = is_declared;
+        } else if let Some(rows) = &mut portal.pending_rows {
+            (rows.is_declared, rows.precedes_declaring_close) = (is_declared, is_declared);
         }
         keep_new_portal(scope, portal)
     };
     // After a freeze the step runs again.
-    run_statement
-        .await
-        .inspect_err(|_| scope.transaction.portals.extend(old_portal))
-}
-
-/// A gateway declares a cursor in this way, because only the first fetch has the formats of its result.
-fn is_declaration(limit: RowLimit, next_step: Option<&Step>) -> bool {
-    limit.row_count == 0 && next_step == Some(&Step::CloseCursor(limit.cursor))
+    let result = run_statement.await;
+    if result.as_ref().is_err_and(is_suspension_error) {
+        scope.transaction.portals.extend(old_portal);
+    }
+    result
 }
 
 async fn open_declared_cursor(
@@ -280,9 +308,11 @@ async fn open_declared_cursor(
 async fn run_and_autocommit(
     scope: &mut TransactionScope<'_>,
     execution: &Execution,
+    pending_rows: Option<Box<PendingRows>>,
     first_part_size: usize,
 ) -> Result<StartedStatement, SqlError> {
     let (context, mut attempts) = (scope.context, Attempts::start(scope));
+    attempts.pending_rows = pending_rows;
     loop {
         let statement = start_statement(scope, &mut attempts, execution, first_part_size).await?;
         if !scope.transaction.is_autocommit {

@@ -5,13 +5,16 @@ use std::rc::Rc;
 use tenure_protocol::SqlError;
 use tenure_protocol::statement::{Column, Execution};
 use tenure_sql::ParameterSource;
+use tenure_sql::procedural::RowSet;
 
 use super::nested::NestedRunner;
+use super::pending_rows::RowSelection;
 use super::sequences::check_read_order;
 use crate::connection::{Plan, Progress, RunningPlan};
 use crate::foreign_keys::DeferredChecks;
-use crate::sqlite::Handle;
+use crate::sqlite::{Handle, SystemEnvironment};
 use crate::task::Task;
+use crate::transaction::PendingRows;
 
 /// The result of a write.
 #[derive(Default)]
@@ -22,6 +25,8 @@ pub struct ReturnedRows {
     pub is_row_change: bool,
     /// The write has stopped, because `rows` exceeds its limit.
     pub is_too_large: bool,
+    /// Present if the result may have more rows.
+    pub pending_rows: Option<Box<PendingRows>>,
 }
 
 /// Stops once the rows that it returns exceed `max_size` bytes.
@@ -30,7 +35,7 @@ pub fn run_write(
     task: &Task,
     checks: &mut DeferredChecks,
     (plan, execution): (&Rc<Plan>, &Execution),
-    max_size: usize,
+    (selection, max_size): (RowSelection<'_>, usize),
 ) -> Result<ReturnedRows, SqlError> {
     let (handle, translation) = (runner.connection.handle.clone(), &plan.translation);
     let max_size = if plan.is_script() {
@@ -39,8 +44,16 @@ pub fn run_write(
         max_size
     };
     let run_statement = |runner: &mut NestedRunner<'_>, plan: &Rc<Plan>| {
+        let max_row_count = match selection {
+            RowSelection::All => u64::MAX,
+            RowSelection::First(row_count) => row_count,
+            RowSelection::Next(row_count, pending_rows) => {
+                let limits = (max_size, row_count);
+                return run_fetch(runner, task, (plan, execution), pending_rows, limits);
+            }
+        };
         runner.run_outermost(plan, execution, || {
-            let run = || run_plan(&handle, task, plan, execution, max_size);
+            let run = || run_plan(&handle, task, plan, execution, (max_size, max_row_count));
             match plan.effects.alters_table {
                 // It checks constraints with other cursors.
                 true => handle.with_blind_page_writes(run),
@@ -72,19 +85,62 @@ pub fn run_write(
     })
 }
 
+/// Makes the calls of `plan` for the next `max_row_count` of `pending_rows`. The first fetch reads those.
+fn run_fetch(
+    runner: &mut NestedRunner<'_>,
+    task: &Task,
+    (plan, execution): (&Rc<Plan>, &Execution),
+    pending_rows: Option<&PendingRows>,
+    (max_size, max_row_count): (usize, u64),
+) -> Result<ReturnedRows, SqlError> {
+    let calls = (plan.translation.fetched_calls.as_ref()).expect("the selection needs them");
+    let [input_plan, output_plan] = runner.connection.prepare_fetch_plans(plan, calls)?;
+    let mut pending_rows = match pending_rows {
+        Some(rows) => rows.clone(),
+        None => PendingRows {
+            has_locks: !plan.translation.locks.clauses.is_empty(),
+            ..PendingRows::new(
+                runner.read_input_rows(&input_plan, execution)?,
+                Some(calls.output_sql[..].into()),
+            )
+        },
+    };
+    let mut fetched_rows = RowSet::default();
+    let remaining_rows = pending_rows.rows[pending_rows.next_index..].iter();
+    for row in remaining_rows.take(max_row_count.try_into().unwrap_or(usize::MAX)) {
+        fetched_rows.push_row(row.clone(), &SystemEnvironment)?;
+    }
+    pending_rows.next_index += fetched_rows.len();
+    let handle = runner.connection.handle.clone();
+    let returned = runner.run_fetched_calls(&output_plan, fetched_rows, || {
+        run_plan(&handle, task, &output_plan, execution, (max_size, u64::MAX))
+    })?;
+    // All fetches have the same types.
+    pending_rows.execution = Some(Execution {
+        result_types: Some(returned.columns.iter().map(|it| it.type_oid).collect()),
+        ..execution.clone()
+    });
+    let has_more = max_row_count == 0 || pending_rows.next_index < pending_rows.rows.len();
+    Ok(ReturnedRows {
+        pending_rows: has_more.then(|| pending_rows.into()),
+        ..returned
+    })
+}
+
 fn run_plan(
     handle: &Handle,
     task: &Task,
     plan: &Rc<Plan>,
     execution: &Execution,
-    max_size: usize,
+    (max_size, max_row_count): (usize, u64),
 ) -> Result<ReturnedRows, SqlError> {
     count_changes(handle, task, plan.is_row_change(), || {
         let (mut running_plan, mut rows) =
             (RunningPlan::start(plan.clone(), execution)?, Vec::new());
+        let mut row_count = 0;
         let progress = match plan.translation.parameter_source {
             ParameterSource::CopyRows => running_plan.copy_rows(execution, handle, &mut rows),
-            _ => running_plan.write_rows(&mut rows, max_size, &mut 0, u64::MAX),
+            _ => running_plan.write_rows(&mut rows, max_size, &mut row_count, max_row_count),
         };
         if plan.is_row_change() && progress.is_ok() {
             check_read_order(task)?;
@@ -93,7 +149,8 @@ fn run_plan(
             columns: running_plan.get_columns(),
             rows,
             is_row_change: plan.is_row_change(),
-            is_too_large: progress? == Progress::Paused,
+            is_too_large: progress? == Progress::Paused && row_count < max_row_count,
+            pending_rows: (row_count == max_row_count).then(Box::default),
         })
     })
 }

@@ -29,7 +29,8 @@ pub use self::page_removals::PageRemovals;
 pub use self::page_row_log::PageRowLog;
 pub use self::page_writes::{PageChanges, PageWrites};
 pub use self::portal::{
-    BufferedLocks, LocalStream, Portal, PortalQuery, QueryDefinition, RowLocks, RowOrigin, Stream,
+    BufferedLocks, LocalStream, PendingRows, Portal, PortalQuery, QueryDefinition, RowLocks,
+    RowOrigin, Stream,
 };
 pub use self::table_reads::TableReads;
 use crate::foreign_keys::{DeferredChecks, DeferredPosition};
@@ -172,6 +173,7 @@ impl Transaction {
                 .query
                 .as_deref()
                 .is_some_and(|it| has_page_rows(it) || it.has_external_reads())
+                || portal.pending_rows.is_some()
                 || !portal.rows.is_empty()
                     && (portal.locks.is_some() || portal.origin != RowOrigin::Permanent)
         })

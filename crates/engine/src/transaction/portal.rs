@@ -7,6 +7,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tenure_protocol::Lsn;
 use tenure_protocol::statement::{CursorId, Execution, SessionState};
+use tenure_sql::procedural::RowSet;
 
 use crate::clause_state::LockedRow;
 use crate::connection::{Connection, RunningPlan};
@@ -27,6 +28,34 @@ pub struct Portal {
     /// Present if a locking clause has produced `rows` ahead of their fetch.
     pub locks: Option<BufferedLocks>,
     pub origin: RowOrigin,
+    /// These follow `rows`.
+    pub pending_rows: Option<Box<PendingRows>>,
+}
+
+/// Values that a query has read from its tables, and that have yet to become rows of its result.
+#[derive(Clone, Default)]
+pub struct PendingRows {
+    pub rows: Rc<RowSet>,
+    pub next_index: usize,
+    /// The statement that computes the result from `rows`. Without one, they are the result.
+    pub output_sql: Option<Rc<str>>,
+    /// That of the first fetch.
+    pub execution: Option<Execution>,
+    /// A locking clause has produced `rows`.
+    pub has_locks: bool,
+    /// The first fetch sends its execution again.
+    pub is_declared: bool,
+    pub precedes_declaring_close: bool,
+}
+
+impl PendingRows {
+    pub fn new(rows: RowSet, output_sql: Option<Rc<str>>) -> Self {
+        Self {
+            rows: rows.into(),
+            output_sql,
+            ..Self::default()
+        }
+    }
 }
 
 /// What a rollback to a savepoint does to the writes of the functions that have computed a portal's rows.
@@ -128,6 +157,7 @@ impl Portal {
             settings_checksum: None,
             locks: None,
             origin: RowOrigin::Permanent,
+            pending_rows: None,
         }
     }
 
@@ -142,6 +172,7 @@ impl Portal {
 
     pub fn is_declared(&self) -> bool {
         (self.query.as_ref()).is_some_and(|query| query.definition.is_declared)
+            || (self.pending_rows.as_ref()).is_some_and(|rows| rows.is_declared)
     }
 }
 

@@ -18,6 +18,8 @@ const SUBQUERY: &str = "SELECT * FROM (SELECT id FROM job ORDER BY id FOR UPDATE
 const LIST_FREE_JOBS: &str = "SELECT id FROM job ORDER BY id FOR UPDATE SKIP LOCKED";
 const TEMP_TABLE: &str = "CREATE TEMP TABLE scratch(x int)";
 const SCHEMA_CHANGE: &str = "CREATE TABLE extra(x int)";
+/// The subquery makes the first fetch call the function for all rows.
+const EAGER_CALL: &str = "(SELECT claim_job(job.id))";
 const NO_EFFECT: &str = "SELECT 1";
 
 async fn create_fixture(table: &str) -> Fixture {
@@ -220,21 +222,22 @@ async fn handoff_waits_for_the_fetch_of_produced_rows() {
 #[tokio::test]
 async fn fetch_fails_only_if_a_rollback_has_undone_the_writes_of_its_functions() {
     for (function, before, after, expected) in [
-        ("claim_job(id)", "SAVEPOINT a", "ROLLBACK TO a", "0A000"),
+        ("claim_job(id)", "SAVEPOINT a", "ROLLBACK TO a", "2"),
+        (EAGER_CALL, "SAVEPOINT a", "ROLLBACK TO a", "0A000"),
         (
-            "claim_job(id)",
+            EAGER_CALL,
             "SAVEPOINT a;; SAVEPOINT b",
             "RELEASE b;; ROLLBACK TO a",
             "0A000",
         ),
         (
-            "claim_job(id)",
+            EAGER_CALL,
             "SAVEPOINT a",
             "RELEASE a;; SAVEPOINT b;; ROLLBACK TO b",
             "2",
         ),
         (
-            "claim_job(id)",
+            EAGER_CALL,
             "SAVEPOINT a",
             "SAVEPOINT b;; ROLLBACK TO b",
             "2",
@@ -259,8 +262,7 @@ async fn fetch_fails_only_if_a_rollback_has_undone_the_writes_of_its_functions()
 }
 
 #[tokio::test]
-#[should_panic(expected = "5 jobs are claimed")]
-async fn known_issue_cursor_calls_a_function_only_for_fetched_rows() {
+async fn cursor_calls_a_function_only_for_fetched_rows() {
     let [mut client] = create_fixture(TABLES[0]).await.connect();
     start_cursor(
         &mut client,

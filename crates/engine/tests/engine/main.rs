@@ -22,6 +22,7 @@ mod domain_uses;
 mod dumped_definitions;
 mod exception_handlers;
 mod exclusion;
+mod fetched_rows;
 mod foreign_key_locks;
 mod foreign_keys;
 mod functions;

@@ -18,8 +18,7 @@ async fn known_issue_joined_common_table_and_sorted_update_call_like_postgres() 
 }
 
 #[tokio::test]
-#[should_panic(expected = "got <4; 4>")]
-async fn known_issue_query_with_a_row_limit_calls_a_function_only_for_fetched_rows() {
+async fn query_with_a_row_limit_calls_a_function_only_for_fetched_rows() {
     let setup = "CREATE TABLE log (n int);;
         CREATE FUNCTION log_call(n int) RETURNS int LANGUAGE sql AS 'INSERT INTO log VALUES (n) RETURNING n'";
     let mut call_counts = Vec::new();

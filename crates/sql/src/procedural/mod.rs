@@ -26,7 +26,7 @@ pub use self::nested::{
     ConflictPolicy, NestedStatement, VariableUse, Variables, check_nested_syntax, translate_nested,
 };
 pub use self::row_set::{MemoryMeter, MemoryReservation, RowSet, measure_retained_size};
-pub use self::steps::{EARLIER_CHANGE_FUNCTION, EarlierChange, NestedUse, Step};
+pub use self::steps::{EARLIER_CHANGE_FUNCTION, EarlierChange, FetchedCalls, NestedUse, Step};
 pub use self::tokens::{BodyToken, TokenKind, tokenize_body};
 pub use self::trigger::{FunctionTrigger, LoadedTrigger, TriggerOperation, TriggerTiming};
 pub use crate::errors::{create_syntax_error, create_unsupported_error};

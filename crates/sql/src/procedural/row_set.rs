@@ -78,6 +78,10 @@ impl RowSet {
         Ok(())
     }
 
+    pub fn get_size(&self) -> usize {
+        self.memory.get_size()
+    }
+
     /// Leaves an empty row at `index`.
     pub fn take_row(&mut self, index: usize) -> Option<Row> {
         self.rows.get_mut(index).map(std::mem::take)

@@ -43,6 +43,19 @@ pub struct Step {
     pub follows_main_statement: bool,
 }
 
+/// Two statements that together give the result of a query with side effects in its select list.
+#[derive(Clone, Debug, PartialEq)]
+pub struct FetchedCalls {
+    /// Reads the tables, and has no side effect but locks.
+    pub input_sql: String,
+    /// Has one row of the result for each row of the step [`Self::INPUT_STEP`].
+    pub output_sql: String,
+}
+
+impl FetchedCalls {
+    pub const INPUT_STEP: usize = 0;
+}
+
 struct CommonTableText<'a> {
     name: Identifier,
     column_names: Vec<Identifier>,

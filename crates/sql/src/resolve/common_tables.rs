@@ -128,14 +128,9 @@ impl Resolver<'_> {
             at: None,
         };
         let columns = rename_columns(columns, Some(&alias))?;
-        let arguments = [
-            Expression::from_text(STEP_ROWS),
-            Expression::from_constant(columns.len().into(), Type::Int8),
-            Expression::from_constant(index.into(), Type::Int8),
-        ];
         let query = match columns.is_empty() {
             true => Query::from_select(Select::default(), Vec::new()),
-            false => self.select_from_origin(Origin::Rows(arguments.into()), columns.clone())?,
+            false => self.select_step_rows(index, columns.clone())?,
         };
         let unique_name = format!("tenure_step_{index}");
         // SQLite can index a materialized table for a join.
@@ -166,6 +161,16 @@ impl Resolver<'_> {
             .iter()
             .map(|index| self.nested.step_tables[*index].clone())
             .collect()
+    }
+
+    /// Returns the query for the rows of the step at `index`.
+    pub(super) fn select_step_rows(&mut self, index: usize, columns: Vec<Column>) -> Result<Query> {
+        let arguments = [
+            Expression::from_text(STEP_ROWS),
+            Expression::from_constant(columns.len().into(), Type::Int8),
+            Expression::from_constant(index.into(), Type::Int8),
+        ];
+        self.select_from_origin(Origin::Rows(arguments.into()), columns)
     }
 
     /// Lets the second term of a definition's `UNION` read the `columns` of the first.

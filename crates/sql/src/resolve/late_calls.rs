@@ -138,6 +138,10 @@ pub(super) fn is_sort_key<'k>(index: usize, keys: impl IntoIterator<Item = &'k S
         .any(|it| it.key.kind == ExpressionKind::Output(index))
 }
 
+fn is_late_output(index: usize, output: &Expression, order: &[SortKey]) -> bool {
+    output.has_side_effect() && !is_sort_key(index, order)
+}
+
 impl Resolver<'_> {
     /// Returns `false` if nothing that is resolved so far has a side effect.
     pub(super) fn may_have_side_effect(&self) -> bool {
@@ -150,12 +154,9 @@ impl Resolver<'_> {
         else {
             return Ok(None);
         };
-        let is_late = |index: usize, output: &Expression| {
-            output.has_side_effect() && !is_sort_key(index, &query.order)
-        };
         // A sequence function reads no table, so only a sort or an offset requires it to move.
         let requires_split = |(index, output): (usize, &Expression)| {
-            is_late(index, output)
+            is_late_output(index, output, &query.order)
                 && (output.contains(is_volatile_call)
                     || query.offset.is_some()
                     || !query.order.is_empty())
@@ -168,6 +169,18 @@ impl Resolver<'_> {
         {
             return Ok(None);
         }
+        self.move_late_outputs(query, has_several_key_calls)
+    }
+
+    /// Like [`Self::split_late_outputs`], also if one query would make the calls in the right order.
+    pub(super) fn move_late_outputs(
+        &mut self,
+        query: &mut Query,
+        has_several_key_calls: bool,
+    ) -> Result<Option<LateOutputs>> {
+        let QueryBody::Select(select) = &mut query.body else {
+            return Ok(None);
+        };
         let split = OutputSplit::new(
             select,
             self.get_level() + 1,
@@ -179,7 +192,9 @@ impl Resolver<'_> {
         for index in 0..select.outputs.len() {
             let mut output = create_column(source, index, &select.outputs[index]);
             // A literal or a parameter still gets its type from the query's context.
-            if is_late(index, &select.outputs[index]) || output.data_type == Type::Unknown {
+            if is_late_output(index, &select.outputs[index], &query.order)
+                || output.data_type == Type::Unknown
+            {
                 output = std::mem::replace(
                     &mut select.outputs[index],
                     Expression::from_constant(Value::Null, Type::Text),

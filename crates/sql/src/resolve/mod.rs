@@ -20,6 +20,7 @@ mod distinct_on;
 mod domains;
 mod earlier_parts;
 mod expressions;
+mod fetched_calls;
 mod filter_pushdown;
 mod from;
 mod grouping;

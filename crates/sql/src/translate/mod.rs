@@ -24,7 +24,7 @@ use crate::parse::{parse_data_statement, parse_expression};
 use crate::pragma::find_pragma_column_type;
 use crate::procedural::nested::translate_block;
 use crate::procedural::steps::{WithStatement, check_data_syntax};
-use crate::procedural::{NestedUse, Step, may_call_stored_routine};
+use crate::procedural::{FetchedCalls, NestedUse, Step, may_call_stored_routine};
 use crate::resolve::{ParameterCast, Resolver};
 use crate::schema::{self, ConstraintMode, Namespace, Schema};
 use crate::search_path::SearchPath;
@@ -71,6 +71,8 @@ pub struct Translation {
     pub advisory_call: Option<AdvisoryCall>,
     /// Present if the statement calls a stored routine or has a write inside `WITH`.
     pub nested_use: Option<Box<NestedUse>>,
+    /// Present if a cursor can make the query's calls at each fetch.
+    pub fetched_calls: Option<Box<FetchedCalls>>,
     /// The target of an `INSERT`, `UPDATE` or `DELETE`.
     pub written_table: Option<(Namespace, String)>,
     /// The statement is DDL, even if it turns out to change nothing.
@@ -93,6 +95,16 @@ pub struct Translation {
 impl Translation {
     pub fn get_steps(&self) -> &[Step] {
         self.nested_use.as_ref().map_or(&[], |it| &it.steps)
+    }
+
+    /// Returns the translation of [`FetchedCalls::input_sql`], which has the same parameters.
+    pub fn create_input_translation(&self, calls: &FetchedCalls) -> Self {
+        Self {
+            statements: vec![calls.input_sql.clone()],
+            fetched_calls: None,
+            result_shape: ResultShape::Untyped,
+            ..self.clone()
+        }
     }
 
     /// Returns whether a literal of `sql`, which has this translation, depends on the session's time zone.
@@ -324,8 +336,13 @@ pub(crate) fn translate_single_statement(
     let origins = resolver.list_column_origins(&statement)?;
     let sql = resolver.generate_sql(|generator| generator.render_statement(&statement))?;
     resolver.parameter_casts.sort_by_key(|cast| cast.index);
+    let mut fetched_calls = None;
     let result_columns = match statement {
-        Statement::Query(query) => query.columns,
+        Statement::Query(query) => {
+            // A query that is too complex to divide still runs as a whole.
+            fetched_calls = resolver.split_fetched_calls(&query).unwrap_or(None);
+            query.columns
+        }
         Statement::Change(change) => {
             check_temp_triggers(schema, resolver.get_relation(change.target.source))?;
             if !matches!(change.action, Action::Delete { .. }) {
@@ -352,6 +369,7 @@ pub(crate) fn translate_single_statement(
     let translation = Translation {
         statements: vec![sql],
         nested_use,
+        fetched_calls: fetched_calls.map(Box::new),
         written_table,
         parameter_types: resolver
             .parameter_types

@@ -27,7 +27,7 @@ use std::rc::Rc;
 use tenure_plpgsql::{CallingRoutine, RunOptions, StatementResult};
 use tenure_protocol::statement::{Execution, Settings};
 use tenure_protocol::{Lsn, SqlError};
-use tenure_sql::procedural::RowSet;
+use tenure_sql::procedural::{FetchedCalls, RowSet};
 use tenure_sql::schema::Row;
 use tenure_sql::{ParameterSource, Value};
 
@@ -82,6 +82,8 @@ pub struct NestedRunner<'a> {
     postponed_scripts: Vec<Rc<Plan>>,
     /// Those of the cursor whose query has just ended.
     cursor_locks: Option<CursorLocks>,
+    /// The input of the statement that starts next.
+    fetched_rows: Option<Rc<RowSet>>,
 }
 
 /// Runs `function`, which advances a query whose routines cannot write.
@@ -115,6 +117,7 @@ impl<'a> NestedRunner<'a> {
             trigger_row: Row::new(),
             postponed_scripts: Vec::new(),
             cursor_locks: None,
+            fetched_rows: None,
         }
     }
 
@@ -145,6 +148,26 @@ impl<'a> NestedRunner<'a> {
             plan.list_parameter_values(execution)?
         };
         self.run_at_new_snapshot(plan, &parameters, run_main)
+    }
+
+    /// Runs the first plan of a client's [`FetchedCalls`].
+    pub fn read_input_rows(&mut self, plan: &Rc<Plan>, execution: &Execution) -> Result<RowSet> {
+        let (context, parameters) = (self.context, plan.list_parameter_values(execution)?);
+        plan.start_execution(execution)?;
+        let collect_rows =
+            || steps::collect_locked_rows(context, plan, &parameters, steps::STEP_OPTIONS).0;
+        (self.run_at_new_snapshot(plan, &[], collect_rows)).map(|result| result.rows)
+    }
+
+    /// Runs the second plan of a client's [`FetchedCalls`] for `input_rows`.
+    pub fn run_fetched_calls<T>(
+        &mut self,
+        plan: &Rc<Plan>,
+        input_rows: RowSet,
+        run_main: impl FnOnce() -> Result<T>,
+    ) -> Result<T> {
+        self.fetched_rows = Some(input_rows.into());
+        self.run_at_new_snapshot(plan, &[], run_main)
     }
 
     /// Runs a statement whose reads see none of the writes from here on.
@@ -183,6 +206,9 @@ impl<'a> NestedRunner<'a> {
                 _ => self.statement.lsn,
             },
             snapshot,
+            step_rows: Vec::from_iter(
+                (self.fetched_rows.take()).map(|rows| (FetchedCalls::INPUT_STEP, rows)),
+            ),
             ..StatementState::default()
         };
         let outer_state = std::mem::replace(&mut self.statement, state);

@@ -13,6 +13,13 @@ use crate::clause_state::ClauseState;
 use crate::connection::Plan;
 use crate::request::scope::RequestContext;
 
+pub(super) const STEP_OPTIONS: RunOptions = RunOptions {
+    max_row_count: u64::MAX,
+    keeps_rows: true,
+    uses_outer_snapshot: true,
+    opens_cursor: false,
+};
+
 /// Like [`Plan::collect_rows`], with a state of its own for the plan's locking clauses, which it also returns.
 pub(super) fn collect_locked_rows(
     context: &RequestContext<'_>,
@@ -101,21 +108,13 @@ impl NestedRunner<'_> {
         follows_main_statement: bool,
         finished: &mut Vec<Rc<Plan>>,
     ) -> Result<()> {
-        let (context, options) = (
-            self.context,
-            RunOptions {
-                max_row_count: u64::MAX,
-                keeps_rows: true,
-                uses_outer_snapshot: true,
-                opens_cursor: false,
-            },
-        );
+        let context = self.context;
         for (step, step_plan) in plan.translation.get_steps().iter().zip(&plan.steps) {
             if step.follows_main_statement == follows_main_statement {
                 self.start_part(step_plan, finished);
                 step_plan.set_snapshot(self.statement.snapshot);
                 let result = self.serve_calls(|| {
-                    collect_locked_rows(context, step_plan, parameters, options).0
+                    collect_locked_rows(context, step_plan, parameters, STEP_OPTIONS).0
                 })?;
                 self.statement
                     .step_rows

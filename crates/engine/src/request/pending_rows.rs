@@ -1,0 +1,168 @@
+//! Portals whose query has read its tables, and has yet to make the calls of its select list or to encode its rows.
+//!
+//! Each fetch of calls is a write of its own, so it can wait, restart or be rolled back like any other.
+
+use std::rc::Rc;
+
+use tenure_protocol::statement::{CursorId, Execution, RowLimit, Step};
+use tenure_protocol::{SqlError, SqlState};
+use tenure_sql::procedural::{RowSet, create_unsupported_error};
+
+use super::output::describe_plan;
+use super::portal::{continue_query, create_row_limit_error, get_max_row_count, open_stream};
+use super::scope::TransactionScope;
+use super::statement::StartedStatement;
+use crate::connection::{Plan, Progress, RunningPlan};
+use crate::transaction::{PendingRows, Portal, PortalQuery, Stream};
+
+/// Which rows of its result a write computes.
+#[derive(Clone, Copy)]
+pub enum RowSelection<'a> {
+    All,
+    /// No fetch can follow these.
+    First(u64),
+    /// This many of the rows that its first attempt reads, or that an earlier fetch has left.
+    Next(u64, Option<&'a PendingRows>),
+}
+
+/// A gateway declares a cursor in this way, because only the first fetch has the formats of its result.
+pub fn is_declaration(limit: Option<RowLimit>, later_steps: &[Step]) -> bool {
+    limit.is_some_and(|it| {
+        it.row_count == 0 && later_steps.first() == Some(&Step::CloseCursor(it.cursor))
+    })
+}
+
+/// Returns whether starting `plan` for a `DECLARE` would have an effect that belongs to its first fetch.
+pub fn must_postpone_start(scope: &TransactionScope<'_>, plan: &Plan) -> bool {
+    let can_read_input = plan.translation.fetched_calls.is_some()
+        && !plan.needs_write_lock
+        && !(scope.transaction.is_read_only && plan.effects.changes_sequence);
+    plan.translation.advisory_call.is_some() || !plan.is_streamable_query() && !can_read_input
+}
+
+impl<'a> RowSelection<'a> {
+    pub fn for_plan(
+        scope: &TransactionScope<'_>,
+        (plan, execution): (&Plan, &Execution),
+        pending_rows: Option<&'a PendingRows>,
+    ) -> Self {
+        let max_row_count = get_max_row_count(execution.row_limit);
+        // PostgreSQL too runs an `INSERT`, `UPDATE` or `DELETE` to its end at the first fetch.
+        let is_query = plan.is_read_only && plan.steps.is_empty() && !plan.is_script();
+        if pending_rows.is_some() {
+            Self::Next(max_row_count, pending_rows)
+        } else if max_row_count == u64::MAX || !is_query {
+            Self::All
+        } else if scope.transaction.is_autocommit {
+            Self::First(max_row_count)
+        } else if plan.translation.fetched_calls.is_some() {
+            Self::Next(max_row_count, None)
+        } else {
+            Self::All
+        }
+    }
+}
+
+/// Fails unless `plan` makes the same calls as the plan that has read `pending_rows`.
+pub fn check_pending_plan(plan: &Plan, pending_rows: &PendingRows) -> Result<(), SqlError> {
+    let output_sql = (plan.translation.fetched_calls.as_ref()).map(|it| &it.output_sql[..]);
+    if pending_rows.output_sql.is_none() || pending_rows.output_sql.as_deref() == output_sql {
+        return Ok(());
+    }
+    Err(create_unsupported_error(
+        "fetching from a cursor after a schema change has altered the calls of its select list",
+        "Fetch its rows before the change.",
+    ))
+}
+
+/// Returns the execution that continues the portal `limit.cursor`, if that has pending rows.
+pub fn find_pending_execution(scope: &TransactionScope<'_>, limit: RowLimit) -> Option<Execution> {
+    let portal = (scope.transaction.portals.iter()).find(|it| it.id == limit.cursor)?;
+    Some(Execution {
+        row_limit: Some(limit),
+        ..portal.pending_rows.as_ref()?.execution.clone()?
+    })
+}
+
+/// Precedes a write. Reads the values of each declared query on the session's connection, which could not start later.
+pub async fn read_declared_queries(scope: &mut TransactionScope<'_>) -> Result<(), SqlError> {
+    let is_selected = |query: &PortalQuery| {
+        query.definition.is_private && query.definition.is_declared && !query.locks_rows()
+    };
+    for index in 0..scope.transaction.portals.len() {
+        let portal = &mut scope.transaction.portals[index];
+        let Some(mut query) = portal.query.take_if(|it| is_selected(it)) else {
+            continue;
+        };
+        let result = read_values(scope, &mut query).await;
+        let portal = &mut scope.transaction.portals[index];
+        match result {
+            Ok(Some(rows)) if !query.definition.inputs.has_read_setting => {
+                portal.pending_rows = Some(Box::new(PendingRows {
+                    is_declared: true,
+                    ..PendingRows::new(rows, None)
+                }));
+            }
+            result => {
+                // The first fetch then starts the query again, and gets any error of its own.
+                portal.query = Some(query);
+                scope.context.task.check_interrupt()?;
+                match result {
+                    Err(error) if error.state == SqlState::SERIALIZATION_FAILURE => {
+                        return Err(error);
+                    }
+                    _ => {}
+                }
+            }
+        }
+    }
+    Ok(())
+}
+
+/// Returns `None` if the rows of `query` exceed what the transaction may hold.
+async fn read_values(
+    scope: &mut TransactionScope<'_>,
+    query: &mut PortalQuery,
+) -> Result<Option<RowSet>, SqlError> {
+    let (mut stream, max_size) = (open_stream(scope, query).await?, scope.get_free_row_size());
+    let read_rows = || stream.plan.read_values(max_size);
+    let result = continue_query(scope, query, stream.connection.as_deref_mut(), read_rows).await;
+    (scope.context.shared).close_stream(Some(Stream::Local(stream)));
+    result
+}
+
+/// Encodes the result of [`read_declared_queries`] in the formats of `execution`.
+pub async fn encode_pending_rows(
+    scope: &mut TransactionScope<'_>,
+    (plan, execution): (&Rc<Plan>, &Execution),
+    pending_rows: &PendingRows,
+) -> Result<StartedStatement, SqlError> {
+    let (context, max_size, mut rows) = (scope.context, scope.get_free_row_size(), Vec::new());
+    let encode_rows = |_: &mut _| {
+        let mut plan = RunningPlan::from_values(plan.clone(), execution, &pending_rows.rows)?;
+        let progress = plan.write_rows(&mut rows, max_size, &mut 0, u64::MAX)?;
+        Ok((progress, plan.get_columns()))
+    };
+    let (progress, columns) = (scope.get_connection().run(&context.task, encode_rows)).await?;
+    if progress == Progress::Paused {
+        let subject = "the size of the rows that open cursors have left";
+        return Err(create_row_limit_error(scope, subject));
+    }
+    Ok(StartedStatement {
+        description: (execution.result_types.is_none()).then(|| describe_plan(plan, &columns)),
+        portal: Ok(Portal::with_rows(context.reserve_rows(rows), None)),
+    })
+}
+
+/// Serves a `CloseCursor`. The one that completes a declaration leaves its portal.
+pub fn close_cursor(scope: &mut TransactionScope<'_>, id: CursorId) {
+    let is_closed = |portal: &mut Portal| {
+        portal.id == id
+            && match &mut portal.pending_rows {
+                Some(rows) => !std::mem::take(&mut rows.precedes_declaring_close),
+                None => !portal.is_declared(),
+            }
+    };
+    let portals = scope.transaction.portals.extract_if(.., is_closed);
+    portals.for_each(|portal| scope.context.shared.close_portal(portal));
+}

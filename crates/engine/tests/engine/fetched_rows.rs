@@ -1,0 +1,236 @@
+//! A cursor returns the rows of one execution, and makes the calls of its select list when a row is fetched.
+
+use std::pin::pin;
+
+use tenure_protocol::IsolationLevel;
+use tenure_protocol::statement::{CursorId, Step};
+
+use crate::cursor_snapshots::{create_opening, declare_cursor, run_steps};
+use crate::locking_cursors::{fetch_rows, run_step};
+use crate::moves::hand_off;
+use crate::support::*;
+
+const SCHEMA: &str = "CREATE TABLE job(id int PRIMARY KEY, state int, name text);;
+    INSERT INTO job SELECT i, 0, 'n' || i % 2 FROM generate_series(1, 5) AS i;;
+    CREATE TABLE log(n int);; CREATE SEQUENCE ticket;;
+    CREATE FUNCTION log_call(n int) RETURNS int LANGUAGE sql AS 'INSERT INTO log VALUES (n) RETURNING n';;
+    CREATE FUNCTION claim_job(int) RETURNS int LANGUAGE sql AS 'UPDATE job SET state = state + 1 WHERE id = $1 RETURNING state';;
+    CREATE FUNCTION get_state(int) RETURNS int STABLE LANGUAGE sql AS 'SELECT state FROM job WHERE id = $1'";
+const CLAIMS: &str = "SELECT claim_job(id) FROM job ORDER BY id";
+const COUNT_CALLS: &str = "SELECT count(*) FROM log";
+const MODES: [&str; 3] = [
+    "BEGIN",
+    "CREATE TEMP TABLE scratch(x int);; BEGIN",
+    "BEGIN;; CREATE TABLE extra(x int)",
+];
+const HANDOFF: &str = "a handoff";
+/// What happens between two fetches. Each write would change the result of a later query.
+const EVENTS: [&str; 5] = [
+    "SELECT 1",
+    HANDOFF,
+    "UPDATE job SET state = state + 1, name = 'x'",
+    "SELECT claim_job(4)",
+    "SAVEPOINT s;; DELETE FROM job;; ROLLBACK TO s",
+];
+/// Each query, and PostgreSQL's rows.
+const QUERIES: [(&str, &str); 10] = [
+    (
+        "SELECT id FROM job WHERE state = 0 ORDER BY id DESC",
+        "5 4 3 2 1",
+    ),
+    (
+        "SELECT name || count(*) FROM job GROUP BY name ORDER BY 1",
+        "n02 n13",
+    ),
+    (
+        "SELECT id + get_state(id) FROM job ORDER BY id",
+        "1 2 3 4 5",
+    ),
+    ("SELECT log_call(id) FROM job WHERE state = 0", "1 2 3 4 5"),
+    (
+        "SELECT name || log_call(id + state) FROM job ORDER BY name, id LIMIT 4",
+        "n02 n04 n11 n13",
+    ),
+    (
+        "SELECT log_call(count(*)::int) FROM job GROUP BY name ORDER BY name",
+        "2 3",
+    ),
+    (
+        "SELECT log_call(id) FROM job WHERE get_state(id) = 0 AND id > 2",
+        "3 4 5",
+    ),
+    ("SELECT log_call(id) FROM job WHERE id > 9", ""),
+    ("SELECT log_call(7)", "7"),
+    (
+        "SELECT nextval('ticket') * 10 + currval('ticket') + state FROM job",
+        "11 22 33 44 55",
+    ),
+];
+
+async fn connect_clients() -> (Fixture, [Client; 2]) {
+    let fixture = Fixture::create(SCHEMA).await;
+    let mut clients = fixture.connect();
+    (clients.iter_mut()).for_each(|it| it.state.isolation.database = IsolationLevel::ReadCommitted);
+    (fixture, clients)
+}
+
+async fn check_fetches(mode: &str, event: &str, (sql, expected): (&str, &str), fetch_size: u32) {
+    let (fixture, [mut client, _]) = connect_clients().await;
+    let case = format!("{mode}; {sql}; {fetch_size} rows; {event}");
+    client.query(mode).await;
+    declare_cursor(&mut client, 1, sql).await.unwrap();
+    let mut rows = Vec::new();
+    for index in 0.. {
+        // A gateway starts a cursor before a plain write.
+        if index == 0 && event.contains(" job") {
+            run_step(&mut client, create_opening(1, sql, 0)).await;
+        }
+        match event {
+            HANDOFF if mode != MODES[0] || !fixture.database.list_blockers().is_empty() => {}
+            HANDOFF => drop(hand_off(&fixture, [&mut client])),
+            _ => drop(client.query(event).await),
+        }
+        let part = match index == 0 && !event.contains(" job") {
+            true => run_step(&mut client, create_opening(1, sql, fetch_size)).await,
+            false => fetch_rows(&mut client, fetch_size).await,
+        };
+        rows.extend(part.split_whitespace().map(str::to_owned));
+        let call_count = rows.len() * usize::from(sql.contains("log_call"));
+        assert_eq!(
+            client.query(COUNT_CALLS).await,
+            [call_count.to_string()],
+            "{case}"
+        );
+        if part.is_empty() || rows.len() >= expected.split(' ').count() {
+            break;
+        }
+    }
+    assert_eq!(rows.join(" "), expected, "{case}");
+}
+
+#[tokio::test]
+async fn fetches_return_the_rows_of_the_declaration_and_make_their_calls() {
+    for mode in MODES {
+        for event in EVENTS {
+            for query in QUERIES {
+                for fetch_size in [1, 2, 9] {
+                    check_fetches(mode, event, query, fetch_size).await;
+                }
+            }
+        }
+    }
+}
+
+#[tokio::test]
+async fn autocommit_query_stops_at_its_row_limit() {
+    for (sql, expected) in [
+        ("SELECT log_call(id) FROM job ORDER BY id DESC", "2"),
+        ("SELECT id FROM job WHERE log_call(id) > 1", "3"),
+        ("SELECT log_call(id) FROM job ORDER BY id OFFSET 1", "3"),
+        ("SELECT log_call(id) FROM job ORDER BY 1", "5"),
+        ("INSERT INTO log SELECT id FROM job RETURNING n", "5"),
+        (
+            "WITH w AS (DELETE FROM job RETURNING id) SELECT log_call(id) FROM w",
+            "5",
+        ),
+    ] {
+        let (_fixture, [mut client, _]) = connect_clients().await;
+        let rows = run_steps(&mut client, vec![create_opening(1, sql, 2)]).await;
+        assert_eq!(rows.unwrap().len(), 2, "{sql}");
+        assert_eq!(client.query(COUNT_CALLS).await, [expected], "{sql}");
+    }
+}
+
+#[tokio::test]
+async fn declaration_has_no_effect() {
+    for sql in [
+        "SELECT log_call(id) FROM job",
+        "SELECT log_call(id) FROM job FOR UPDATE",
+        "SELECT id FROM job WHERE log_call(id) > 0",
+        "SELECT pg_advisory_lock(1)",
+    ] {
+        let (_fixture, [mut client, mut other]) = connect_clients().await;
+        client.query("BEGIN").await;
+        declare_cursor(&mut client, 1, sql).await.unwrap();
+        assert_eq!(client.query(COUNT_CALLS).await, ["0"], "{sql}");
+        other.query("SELECT id FROM job FOR UPDATE NOWAIT").await;
+        assert_eq!(other.query("SELECT pg_try_advisory_lock(1)").await, ["t"]);
+    }
+}
+
+#[tokio::test]
+async fn fetch_waits_for_a_row_and_sees_its_commit() {
+    let (_fixture, [mut client, mut other]) = connect_clients().await;
+    client.query("BEGIN").await;
+    assert_eq!(
+        run_step(&mut client, create_opening(1, CLAIMS, 1)).await,
+        "1"
+    );
+    other
+        .query("BEGIN;; UPDATE job SET state = 10 WHERE id = 3;; INSERT INTO job VALUES (6, 0)")
+        .await;
+    {
+        let mut fetch = pin!(fetch_rows(&mut client, 9));
+        assert_blocked(fetch.as_mut()).await;
+        other.query("COMMIT").await;
+        assert_eq!(fetch.await, "1 11 1 1");
+    }
+    let states = client
+        .query("COMMIT;; SELECT state FROM job ORDER BY id")
+        .await;
+    assert_eq!(states, ["1", "1", "11", "1", "1", "0"]);
+}
+
+#[tokio::test]
+async fn rollback_undoes_only_the_calls_of_its_fetches() {
+    let (_fixture, [mut client, _]) = connect_clients().await;
+    client.query("BEGIN").await;
+    declare_cursor(&mut client, 1, CLAIMS).await.unwrap();
+    client.query("SAVEPOINT s").await;
+    assert_eq!(
+        run_step(&mut client, create_opening(1, CLAIMS, 2)).await,
+        "1 1"
+    );
+    client.query("ROLLBACK TO s").await;
+    assert_eq!(fetch_rows(&mut client, 2).await, "1 1");
+    let states = client
+        .query("COMMIT;; SELECT state FROM job ORDER BY id")
+        .await;
+    assert_eq!(states, ["0", "0", "1", "1", "0"]);
+}
+
+#[tokio::test]
+async fn pending_calls_postpone_a_handoff_until_their_cursor_is_closed() {
+    let (fixture, [mut client, _]) = connect_clients().await;
+    client.query("BEGIN").await;
+    declare_cursor(&mut client, 1, CLAIMS).await.unwrap();
+    assert_eq!(fixture.database.list_blockers().len(), 1);
+    run_step(&mut client, Step::CloseCursor(CursorId(1))).await;
+    assert_eq!(fixture.database.list_blockers(), []);
+    run_step(&mut client, create_opening(1, "SELECT claim_job(1)", 1)).await;
+    assert_eq!(fixture.database.list_blockers(), []);
+}
+
+#[tokio::test]
+async fn write_after_a_failed_fetch_does_not_get_its_error() {
+    for mode in MODES {
+        let (_fixture, [mut client, _]) = connect_clients().await;
+        let sql = "SELECT 6 / (3 - id) FROM job ORDER BY id";
+        client.query(mode).await;
+        assert_eq!(run_step(&mut client, create_opening(1, sql, 1)).await, "3");
+        client.query("SAVEPOINT s").await;
+        assert_eq!(fetch_rows(&mut client, 9).await, "22012");
+        client.query("ROLLBACK TO s;; DELETE FROM job").await;
+    }
+}
+
+#[tokio::test]
+#[should_panic(expected = "5 calls")]
+async fn known_issue_cursor_calls_a_function_in_its_filter_only_for_fetched_rows() {
+    let (_fixture, [mut client, _]) = connect_clients().await;
+    client.query("BEGIN").await;
+    let sql = "SELECT id FROM job WHERE log_call(id) > 0";
+    assert_eq!(run_step(&mut client, create_opening(1, sql, 1)).await, "1");
+    let call_count = client.query(COUNT_CALLS).await.remove(0);
+    assert_eq!(call_count, "1", "{call_count} calls");
+}

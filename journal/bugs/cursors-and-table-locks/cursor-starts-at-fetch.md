@@ -1,0 +1,17 @@
+# A cursor read as of its first fetch
+
+**Found by** an independent tester of transactions (a model).
+
+**Symptom.** A cursor that called any stored function returned rows that were written after its `DECLARE`. So did every cursor beside a temp table or a schema change, if a function wrote them.
+
+**Cause.** The gateway did not declare a query whose text may call a routine, since starting it could write. And the writer closed a declared query on the session's own connection before a write,
+trusting the gateway to have started it. The gateway takes `SELECT f()` for a read.
+
+**Fix.** From cluster version 6 the gateway declares every query, and the writer decides by its plan what it can start without an effect. Before a write, it reads the values of a declared query on the
+session's connection, and encodes them once the first fetch has chosen the formats.
+
+**Rejected.** Starting such cursors in the gateway before each call of a routine: a binary `FETCH` would then be refused.
+
+**Tests.** `cursor_with_a_function_starts_at_its_declaration`, `cursor_beside_a_temp_table_sees_no_later_write_of_a_function` and `fetched_rows`.
+
+**Cost.** A cursor with read values postpones a handoff. One that has a locking clause and a volatile call, or must make all calls at once, still starts at its first fetch.
