@@ -66,3 +66,46 @@ async fn replacement_sees_the_generated_values_of_an_open_transaction() {
     );
     run_schedule(&setup, &script).await;
 }
+
+/// A function that is declared immutable can still depend on the session or on a table.
+#[tokio::test]
+async fn write_computes_a_stored_column_only_if_it_assigns_an_operand() {
+    let (old_row, new_row) = ("2020-01-01|2020-01-01!", "2019-12-31|2019-12-31!");
+    for suffix in ["", "WITHOUT ROWID"] {
+        for trigger in [
+            "SELECT 1",
+            "CREATE TRIGGER read_day BEFORE UPDATE ON t BEGIN SELECT new.day; END",
+        ] {
+            for (write, expected) in [
+                ("UPDATE t SET state = 1", old_row),
+                ("UPDATE t SET id = 2", old_row),
+                ("UPDATE OR REPLACE t SET state = NULL", old_row),
+                ("UPDATE t SET state = n FROM (SELECT 1 AS n) AS s", old_row),
+                (
+                    "INSERT INTO t (id) VALUES (1) ON CONFLICT (id) DO UPDATE SET state = 1",
+                    old_row,
+                ),
+                ("UPDATE t SET at = at", new_row),
+            ] {
+                let setup = format!(
+                    "CREATE TABLE zone AS SELECT 'UTC' AS name;;
+                    CREATE FUNCTION format_day(timestamptz) RETURNS text LANGUAGE sql IMMUTABLE
+                        AS $$ SELECT to_char($1 AT TIME ZONE (SELECT name FROM zone), 'YYYY-MM-DD') $$;;
+                    CREATE TABLE t (id int PRIMARY KEY, at timestamptz, state int NOT NULL DEFAULT 0,
+                        day text GENERATED ALWAYS AS (format_day(at)) STORED UNIQUE,
+                        label text GENERATED ALWAYS AS (day || '!') VIRTUAL UNIQUE) {suffix};;
+                    {trigger};; INSERT INTO t (id, at) VALUES (1, '2020-01-01 01:00+00');;
+                    UPDATE zone SET name = 'America/New_York'"
+                );
+                let [mut client] = Fixture::create(&setup).await.connect();
+                client.query(write).await;
+                let checks = "SELECT day, label FROM t NOT INDEXED;; PRAGMA integrity_check";
+                assert_eq!(
+                    client.query(checks).await,
+                    [expected, "ok"],
+                    "{suffix};; {trigger};; {write}"
+                );
+            }
+        }
+    }
+}
