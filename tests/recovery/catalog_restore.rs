@@ -4,6 +4,7 @@ use std::fs;
 use std::time::Duration;
 
 use serde_json::{Value, json};
+use tenure_protocol::messages::acceptor_control::{AcceptorRequest, AcceptorResponse};
 
 use crate::added_nodes::lose_catalog_after_adding_acceptors;
 use crate::disasters::*;
@@ -306,6 +307,68 @@ async fn restore_refuses_to_omit_the_only_acceptor_that_has_a_commit() {
     }
     expect_restore_failure_with(&cluster, "acceptor-1,acceptor-2", MINORITY_ERROR).await;
     cluster.start_node("acceptor-3");
+    restore_backup(&cluster, ACCEPTORS).await;
+    ledger.assert_complete(&cluster).await;
+}
+
+/// Only an acceptor that has restarted knows the log of a branch that has had no writer.
+#[tokio::test]
+async fn restore_accepts_an_unstarted_branch_after_a_restart_of_one_acceptor() {
+    let cluster = start_cluster(&[]).await;
+    let mut branch = Ledger::create(&cluster, "ledger").await;
+    let request = json!({"ancestor": {"name": "ledger"}});
+    branch.database = cluster.create_database("branch", request).await;
+    cluster.kill_node("acceptor-3").await;
+    cluster.start_node("acceptor-3");
+    let status = cluster.get("/v1/databases/branch").await.expect_status(200);
+    let id = serde_json::from_value(status["id"].clone()).unwrap();
+    let has_seal = async || {
+        let response = try_call_acceptor(&cluster, "acceptor-3", AcceptorRequest::GetLogStatus(id));
+        matches!(response.await, Some(AcceptorResponse::LogStatus(Some(it))) if !it.is_recovering)
+    };
+    wait_until("acceptor-3 has the branch's seal", has_seal).await;
+    create_backup(&cluster).await;
+    wipe_nodes(&cluster, "controller").await;
+    restore_backup(&cluster, ACCEPTORS).await;
+    branch.assert_complete(&cluster).await;
+}
+
+#[tokio::test]
+async fn restore_refuses_a_database_whose_acceptors_have_all_started_empty() {
+    let cluster = start_cluster(&["--acceptors", "6"]).await;
+    Ledger::create(&cluster, "survivor").await;
+    Ledger::create(&cluster, "ledger").await;
+    create_backup(&cluster).await;
+    let status = cluster.get("/v1/databases/ledger").await.expect_status(200);
+    let lost_ids: Vec<String> = serde_json::from_value(status["acceptors"].clone()).unwrap();
+    kill_all_nodes(&cluster).await;
+    for id in lost_ids.iter().chain(&cluster.list_node_ids("controller")) {
+        cluster.wipe_node(id);
+    }
+    (cluster.manifest.nodes.iter()).for_each(|node| cluster.start_node(&node.id));
+    cluster.get("/v1/nodes").await.expect_status(200);
+    let acceptors = cluster.list_node_ids("acceptor").join(",");
+    expect_restore_failure_with(&cluster, &acceptors, MINORITY_ERROR).await;
+}
+
+/// An acceptor without logs that joins a restored cluster takes commits before it has caught up.
+#[tokio::test]
+async fn restore_counts_an_original_disk_that_has_not_caught_up() {
+    let cluster = start_cluster(&[]).await;
+    let mut ledger = Ledger::create(&cluster, "ledger").await;
+    create_backup(&cluster).await;
+    kill_all_nodes(&cluster).await;
+    for node in &cluster.manifest.nodes {
+        match (node.id.as_str(), &node.data_dir) {
+            ("acceptor-2" | "acceptor-3", Some(directory)) => {
+                fs::write(directory.join("logs.incomplete"), "").unwrap();
+            }
+            (id, _) if id.starts_with("controller") => cluster.wipe_node(id),
+            _ => {}
+        }
+        cluster.start_node(&node.id);
+    }
+    cluster.get("/v1/nodes").await.expect_status(200);
     restore_backup(&cluster, ACCEPTORS).await;
     ledger.assert_complete(&cluster).await;
 }

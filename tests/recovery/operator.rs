@@ -90,9 +90,17 @@ pub async fn call_acceptor(
     id: &str,
     request: AcceptorRequest,
 ) -> AcceptorResponse {
+    (try_call_acceptor(cluster, id, request).await).expect("the acceptor answers")
+}
+
+pub async fn try_call_acceptor(
+    cluster: &TestCluster,
+    id: &str,
+    request: AcceptorRequest,
+) -> Option<AcceptorResponse> {
     let endpoint = Endpoint::new(get_flag(cluster, id, "--listen"), 0);
     let client = Client::<AcceptorControlService>::new(endpoint, read_secret(cluster));
-    client.call(&request, TIMEOUT).await.unwrap()
+    client.call(&request, TIMEOUT).await.ok()
 }
 
 /// Returns the id of the killed controller.

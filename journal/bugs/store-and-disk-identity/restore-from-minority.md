@@ -10,7 +10,7 @@
 
 **Failed attempt.** The first exemption counted any log. A running writer creates logs on empty acceptors, so a restore after a total loss was refused.
 A second restore was refused for a database that had never run, since the first one's term on a single acceptor passed for a writer's. Seven existing tests showed that.
-One test then still failed now and then, probably because two disks of a cluster that had just started counted as empty. Empty disks now matter only if a survivor has a writer's log.
+One test then still failed now and then, for [a reason that was first guessed wrongly](restore-misjudges-lost-disks.md).
 
 **Cost.** A restore after the loss of two acceptors needs the flag. So does one with an unused branch that is newer than the backup, if two of the backup's acceptors have been removed since. With it, both outcomes remain possible: [no survivor has the evidence](restore-discarded-records.md).
 

@@ -123,22 +123,32 @@ impl Inventory {
     pub fn lacks_majority(&self, backup: &Catalog, database: &RestoredDatabase) -> bool {
         let acceptor_count = database.definition.acceptor_count;
         let mut logs = self.list_logs(database.id);
-        logs.retain(|(acceptor, _)| self.has_complete_disk(acceptor));
+        logs.retain(|(acceptor, _)| !self.has_lost_disk(backup, acceptor));
         if database.log.is_deleted() || logs.len() >= acceptor_count.div_ceil(2) {
             return false;
         }
-        let mut lost_ids = match backup.get_database(database.id) {
-            Some(entry) => BTreeSet::from_iter(entry.iter_acceptors()),
-            None => (backup.get_nodes().iter_role(Role::Acceptor))
-                .map(NodeEntry::get_id)
-                .collect(),
-        };
-        // The disks of a new cluster can look empty too, so those count only beside a writer's log.
-        lost_ids.retain(|id| !self.disks.contains_key(*id));
-        // Until its first writer in an epoch, only the acceptors that have restarted know a log.
-        let has_had_writer =
+        let mut lost_ids = BTreeSet::from_iter(
+            (backup.get_nodes().iter_role(Role::Acceptor)).map(NodeEntry::get_id),
+        );
+        lost_ids.retain(|id| self.has_lost_disk(backup, id));
+        // A later term shows that the log may have moved since the backup.
+        let has_later_term =
             |log: &FencedLog| log.position.term > get_log_epoch(log).get_first_term();
-        lost_ids.len() > acceptor_count / 2 || logs.iter().any(|(_, log)| has_had_writer(log))
+        if let Some(entry) = backup.get_database(database.id)
+            && !logs.iter().any(|(_, log)| has_later_term(log))
+        {
+            lost_ids.retain(|id| entry.iter_acceptors().any(|it| it == *id));
+        }
+        // Only the acceptors that have restarted know a seal that has had no writer, so it needs no majority.
+        let has_records = |log: &FencedLog| has_later_term(log) && log.trim_lsn < log.position.lsn;
+        lost_ids.len() > acceptor_count / 2 || logs.iter().any(|(_, log)| has_records(log))
+    }
+
+    /// Returns whether `acceptor` is absent, or has not caught up on another disk than `backup` has.
+    fn has_lost_disk(&self, backup: &Catalog, acceptor: &NodeId) -> bool {
+        let recorded_id = backup.get_acceptor_records().get_disk_id(acceptor);
+        (self.disks.get(acceptor))
+            .is_none_or(|disk| disk.is_new && (disk.id == 0 || Some(disk.id) != recorded_id))
     }
 
     /// Fails if a restore test has extended or deleted a database that has no log to show that.
