@@ -150,8 +150,7 @@ async fn no_statement_or_setting_lets_a_read_only_login_write() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "the login has called the function")]
-async fn known_issue_revoke_keeps_a_login_from_calling_a_function() {
+async fn revoke_keeps_a_login_from_calling_a_function() {
     let cluster = TestCluster::start(&["--controllers", "1", "--compute", "small=1"]).await;
     let owner = cluster
         .connect(&cluster.create_database("shop", json!({})).await)

@@ -8,7 +8,7 @@ use crate::types::DOMAIN_VALUE_NAME;
 use crate::value::Value;
 
 /// `value` has the stored form of the domain's base type.
-pub(crate) fn check_domain_value(
+pub fn check_domain_value(
     value: &Value<'_>,
     domain_oid: Option<TypeOid>,
     environment: &dyn Environment,

@@ -37,6 +37,11 @@ pub trait Environment {
         String::new()
     }
 
+    /// Such a login has the privileges of `PUBLIC`, and may read every table.
+    fn is_login_read_only(&self) -> bool {
+        false
+    }
+
     /// Notes that the statement has called `current_setting` or read `pg_settings`.
     fn record_setting_read(&self) {}
 

@@ -80,6 +80,7 @@ pub use ddl::{
 pub use directives::{
     BOUND_NAMES_DIRECTIVE, EMPTY_PATH_DIRECTIVE, SYNTAX_CHECK_DIRECTIVE, is_grammar_error,
 };
+pub use domain_checks::check_domain_value;
 pub use environment::{
     Environment, LockObject, LockStatus, NoEnvironment, SessionSignal, SystemCatalog,
 };

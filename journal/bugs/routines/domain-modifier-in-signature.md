@@ -7,7 +7,6 @@
 **Cause.** A signature drops the modifiers that are written in it. That happened after a domain had been replaced by its base type, so its modifier was dropped too.
 
 **Fix.** A domain's modifier stays in the stored type. `CREATE OR REPLACE` compares results without modifiers, so that it can repair a routine of an earlier release.
-The definition still lacks the domain itself, so a check that is added later does not apply, and the domain is no overload of its own.
 
 **Cost.** A routine that an earlier release stored has no trace of its domains, and must be created again.
 

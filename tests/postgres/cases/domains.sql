@@ -86,8 +86,9 @@ DEALLOCATE p;
 -- A routine copies a type that is a domain.
 CREATE DOMAIN positive AS int CHECK (VALUE > 0);
 CREATE TABLE t (n positive);
--- refused
-CREATE FUNCTION f(t.n%TYPE) RETURNS int LANGUAGE sql AS 'SELECT 1';
+CREATE FUNCTION f(t.n%TYPE) RETURNS int LANGUAGE sql AS 'SELECT $1';
+SELECT f(1);
+SELECT f(0);
 
 -- A value is checked before a trigger replaces it, and an ordered-set aggregate keeps its domain.
 CREATE DOMAIN positive AS int CHECK (VALUE > 0);

@@ -20,7 +20,7 @@ mod warming;
 
 use std::rc::Rc;
 
-use tenure_protocol::statement::{PragmaSet, Settings, TypeOid};
+use tenure_protocol::statement::{PragmaSet, SessionState, Settings, TypeOid};
 use tenure_protocol::{Lsn, SqlError, SqlState};
 use tenure_sql::{SearchPath, Template, Translation, is_migration_step, is_schema_edit};
 
@@ -141,7 +141,7 @@ impl Connection {
     /// Returns the plan that [`Self::prepare_plan`] would, if that needs no compilation.
     pub fn find_cached_plan(
         &mut self,
-        pragmas: PragmaSet,
+        state: &SessionState,
         sql: &[u8],
         parameter_types: &[TypeOid],
         settings: &Settings,
@@ -151,7 +151,8 @@ impl Connection {
             self.settings = Some(settings.clone());
         }
         if self.schema_lsn != Some(self.view.get_schema_lsn())
-            || self.pragmas != pragmas
+            || self.pragmas != state.pragmas
+            || state.is_login_read_only && !self.relations.schema.has_connect_privilege()
             || self.private_scan_lsn != self.find_private_scan_lsn()
         {
             return None;
@@ -182,15 +183,18 @@ impl Connection {
         parameter_types: &[TypeOid],
         settings: &Settings,
     ) -> Result<Rc<Plan>, SqlError> {
-        let pragmas = task.environment.state.get().pragmas;
-        if let Some(plan) = self.find_cached_plan(pragmas, sql, parameter_types, settings) {
+        let state = task.environment.state.get();
+        if let Some(plan) = self.find_cached_plan(&state, sql, parameter_types, settings) {
             return Ok(plan);
         }
         self.evict_excess_plans(task.context.memory_account.has_spare_memory());
         let template = self.extract_template(sql, parameter_types);
         let (translation, plan) = self
             .run(task, |connection| {
-                connection.synchronize(pragmas)?;
+                connection.synchronize(state.pragmas)?;
+                if state.is_login_read_only {
+                    connection.get_session_schema().check_connect_privilege()?;
+                }
                 let plan = connection.create_plan(sql, parameter_types)?;
                 if plan.effects.checks_integrity {
                     connection.refresh_full_text_indexes()?;

@@ -136,7 +136,7 @@ fn find_batchable_plan(
     execution: &Execution,
 ) -> Option<Rc<Plan>> {
     let plan = connection.find_cached_plan(
-        state.pragmas,
+        state,
         &execution.sql,
         &execution.parameter_types,
         &execution.settings,

@@ -47,7 +47,7 @@ fn find_plans(
     for (session, request) in requests {
         let execution = find_execution(shared, *session, request)?;
         let plan = connection.find_cached_plan(
-            request.state.pragmas,
+            &request.state,
             &execution.sql,
             &execution.parameter_types,
             &execution.settings,

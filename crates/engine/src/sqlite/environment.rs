@@ -242,8 +242,12 @@ impl Environment for SystemEnvironment {
         suspend_until(get_session_source()?.list_sessions())
     }
 
+    fn is_login_read_only(&self) -> bool {
+        with_current_task(|task| task.environment.state.get().is_login_read_only) == Some(true)
+    }
+
     fn signal_session(&self, process_id: i32, signal: SessionSignal) -> Result<bool, SqlError> {
-        if with_current_task(|task| task.environment.state.get().is_login_read_only) == Some(true) {
+        if self.is_login_read_only() {
             let message = "a read-only login cannot interrupt a session";
             return Err(SqlError::new(SqlState::INSUFFICIENT_PRIVILEGE, message));
         }

@@ -172,8 +172,7 @@ async fn known_issue_temp_view_notices_that_the_last_column_was_dropped_and_adde
 }
 
 #[tokio::test]
-#[should_panic(expected = "42883")]
-async fn known_issue_cascade_drops_the_check_of_a_domain_with_its_function() {
+async fn cascade_drops_the_check_of_a_domain_with_its_function() {
     let [mut client] = Fixture::create(
         "CREATE FUNCTION is_valid(int) RETURNS bool LANGUAGE sql IMMUTABLE AS 'SELECT true';;
         CREATE DOMAIN code AS int CHECK (is_valid(VALUE));; DROP FUNCTION is_valid CASCADE",

@@ -14,8 +14,7 @@ async fn insert_into_a_view_uses_the_default_of_a_domain() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "got <42883; NULL>")]
-async fn known_issue_dropped_function_leaves_domains_usable() {
+async fn dropped_function_leaves_domains_usable() {
     let setup = "CREATE FUNCTION is_even(int) RETURNS bool IMMUTABLE LANGUAGE sql AS 'SELECT $1 % 2 = 0';;
         CREATE DOMAIN even AS int CHECK (is_even(VALUE));; CREATE TABLE pair (size even);;
         CREATE FUNCTION get_priority() RETURNS int LANGUAGE sql AS 'SELECT 9';;
@@ -29,8 +28,7 @@ async fn known_issue_dropped_function_leaves_domains_usable() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "the cast in statement 2 has accepted -1")]
-async fn known_issue_each_statement_of_a_trigger_gets_a_later_check_of_its_domain() {
+async fn each_statement_of_a_trigger_gets_a_later_check_of_its_domain() {
     for (number, prefix) in [(1, ""), (2, "DELETE FROM target;")] {
         let setup = format!(
             "CREATE DOMAIN amount AS int;; CREATE TABLE source (n int);; CREATE TABLE target (n int);;

@@ -26,26 +26,6 @@ async fn known_issue_array_keeps_the_domain_of_its_elements() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "the result is -5.")]
-async fn known_issue_parameter_gets_a_later_check_of_its_domain() {
-    let setup = "CREATE DOMAIN amount AS int;; CREATE FUNCTION copy_amount(amount) RETURNS int LANGUAGE sql AS 'SELECT $1';;
-        ALTER DOMAIN amount ADD CHECK (VALUE > 0);;
-        CREATE FUNCTION try_copy() RETURNS text LANGUAGE plpgsql AS $$ BEGIN
-            RETURN copy_amount(-5);
-        EXCEPTION WHEN check_violation THEN RETURN 'refused'; END $$";
-    assert_result(setup, "SELECT try_copy()", "refused").await;
-}
-
-#[tokio::test]
-#[should_panic(expected = "the result is amount.")]
-async fn known_issue_overload_for_a_domain_keeps_that_of_its_base_type() {
-    let setup =
-        "CREATE DOMAIN amount AS int;; CREATE FUNCTION get_type(int) RETURNS text RETURN 'int';;
-        CREATE OR REPLACE FUNCTION get_type(amount) RETURNS text RETURN 'amount'";
-    assert_result(setup, "SELECT get_type(1)", "int").await;
-}
-
-#[tokio::test]
 #[should_panic(expected = "the result is 4.")]
 async fn known_issue_filter_of_an_insert_sees_its_earlier_rows() {
     let setup = "CREATE TABLE t (n bigint);;

@@ -12,13 +12,14 @@ mod variables;
 use std::rc::Rc;
 use std::sync::Arc;
 
+use tenure_protocol::statement::TypeOid;
 use tenure_protocol::{SqlError, SqlState};
 use tenure_sql::procedural::{
     Datum, Language, MemoryMeter, RoutineDefinition, RoutineResult, RowSet, StoredRoutine,
     measure_retained_size,
 };
 use tenure_sql::schema::Schema;
-use tenure_sql::{Environment, Value};
+use tenure_sql::{Environment, Value, check_domain_value};
 
 pub use self::context::CallingRoutine;
 use self::cursors::OpenCursor;
@@ -67,6 +68,8 @@ pub fn call_routine<H: Host>(
     let compiled = load_program(host, oid)?;
     let mut frame = Frame::new(host, &compiled);
     frame.expands_result = expands_result;
+    frame.check_execute_privilege()?;
+    frame.check_argument_domains(arguments)?;
     if frame.definition.is_strict && arguments.contains(&Value::Null) {
         frame.add_null_result()?;
     } else {
@@ -168,6 +171,35 @@ impl<'a, H: Host> Frame<'a, H> {
         frame
     }
 
+    fn check_execute_privilege(&mut self) -> Result<()> {
+        let definition = self.definition;
+        if !definition.is_execute_revoked
+            || !self.environment.is_login_read_only()
+            || (self.host.get_calling_routines().iter())
+                .any(|it| it.routine.definition.is_security_definer)
+        {
+            return Ok(());
+        }
+        let (noun, name) = (definition.get_noun(), &definition.name);
+        fail(
+            SqlState::INSUFFICIENT_PRIVILEGE,
+            format!("permission denied for {noun} {name}"),
+        )
+    }
+
+    fn check_argument_domains(&mut self, arguments: &[Value<'_>]) -> Result<()> {
+        (self.definition.iter_inputs().zip(arguments))
+            .try_for_each(|(parameter, value)| self.check_domain(value, parameter.domain_oid))
+    }
+
+    fn check_domain(&mut self, value: &Value<'_>, domain_oid: Option<TypeOid>) -> Result<()> {
+        match domain_oid {
+            Some(_) => (self.host)
+                .run_conversion(|| check_domain_value(value, domain_oid, self.environment)),
+            None => Ok(()),
+        }
+    }
+
     /// A missing argument is NULL.
     fn set_arguments(&mut self, arguments: &[Value<'_>]) -> Result<()> {
         let mut arguments = arguments.iter();
@@ -188,6 +220,7 @@ impl<'a, H: Host> Frame<'a, H> {
                 parameter.data_type,
                 Datum::Value(parameter.data_type.without_modifier(), value),
             )?;
+            self.slots[slot].domain_oid = parameter.domain_oid;
         }
         Ok(())
     }

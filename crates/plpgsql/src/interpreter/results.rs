@@ -28,6 +28,7 @@ impl<'a, H: Host> Frame<'a, H> {
 
     fn add_result(&mut self, datum: Datum) -> Result<()> {
         let environment = self.environment;
+        self.check_output_domains(&datum)?;
         let row = match self.get_result_shape()? {
             Some(shape) => match self
                 .host
@@ -43,9 +44,25 @@ impl<'a, H: Host> Frame<'a, H> {
                 }
                 fields => vec![Datum::Row(shape.clone(), fields).into_value(environment)?],
             },
-            None => vec![datum.into_value_of(self.definition.result.get_type(), environment)?],
+            None => {
+                let value = datum.into_value_of(self.definition.result.get_type(), environment)?;
+                self.check_domain(&value, self.definition.result_domain_oid)?;
+                vec![value]
+            }
         };
         self.result.push_row(row, environment)
+    }
+
+    /// `datum` has a field for each of several output parameters. As in PostgreSQL, PL/pgSQL may leave one NULL.
+    fn check_output_domains(&mut self, datum: &Datum) -> Result<()> {
+        let definition = self.definition;
+        let (Datum::Row(_, Some(fields)), Type::RECORD) = (datum, definition.result.get_type())
+        else {
+            return Ok(());
+        };
+        (definition.iter_outputs().zip(fields))
+            .filter(|(_, value)| definition.language == Language::Sql || **value != Value::Null)
+            .try_for_each(|(parameter, value)| self.check_domain(value, parameter.domain_oid))
     }
 
     /// Ends a call of a strict routine that has a NULL argument.

@@ -21,6 +21,7 @@ use crate::schema::definition::{
     ColumnDefinition, ConstraintKind, Expression, Identity, IndexDefinition, KeyKind, KeyOperand,
     PROVISIONAL_KEY_NAME, Sequence, TableDefinition,
 };
+use crate::schema::privileges::create_connect_key;
 use crate::schema::stored_catalog::{
     ARRAY_TYPE_OFFSET, EntryKey, EntryKind, OidAllocator, ParsedObject, ROW_TYPE_OFFSET,
 };
@@ -75,6 +76,7 @@ impl Loader<'_> {
         self.catalog
             .schemas
             .extend(schemas.map(|(oid, name)| (oid, name.to_owned())));
+        self.catalog.is_connect_revoked = self.oids.entries.contains_key(&create_connect_key());
         for (class, oid, default) in [
             (
                 "pg_namespace",

@@ -66,7 +66,9 @@ impl Catalog {
                 oid,
                 RoutineEntry {
                     schema_oid,
-                    input_types: definition.list_input_oids(),
+                    input_types: Vec::from_iter(
+                        definition.iter_inputs().map(|it| it.get_declared_oid().0),
+                    ),
                     routine,
                 },
             );

@@ -34,6 +34,7 @@ pub(super) struct Catalog {
     pub routines_by_name: HashMap<String, Vec<u32>>,
     /// By the OID of each relation whose definition, indexes or triggers call any.
     pub called_routines: HashMap<u32, Vec<u32>>,
+    pub is_connect_revoked: bool,
     /// Sorted.
     pub comments: Vec<(CommentTarget, String)>,
     pub dependencies: Vec<Dependency>,

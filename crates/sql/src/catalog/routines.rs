@@ -27,7 +27,11 @@ impl RoutineEntry {
     pub fn get_result_oid(&self) -> u32 {
         match self.routine.definition.result {
             RoutineResult::Trigger => TRIGGER_TYPE_OID,
-            result => result.get_type().get_oid().0,
+            result => {
+                (self.routine.definition.result_domain_oid)
+                    .unwrap_or(result.get_type().get_oid())
+                    .0
+            }
         }
     }
 }
@@ -190,7 +194,7 @@ impl Names<'_> {
             ParameterMode::Variadic => "VARIADIC ",
         });
         text.extend((!parameter.name.is_empty()).then(|| format_name(&parameter.name) + " "));
-        text += &self.format_types(&[parameter.data_type.get_oid().0], "");
+        text += &self.format_types(&[parameter.get_declared_oid().0], "");
         if let Some(source) = parameter.default.clone().filter(|_| includes_default) {
             text += " DEFAULT ";
             text += &deparse_expression(

@@ -121,7 +121,6 @@ pub(super) fn classify_command(
     }
 }
 
-/// Such a statement changes no access, since the only role owns every object.
 fn has_public_grantee(mut cursor: Cursor<'_>) -> bool {
     cursor.take_until(&["ON"]).is_ok()
         && cursor.accept("ON")

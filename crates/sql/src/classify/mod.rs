@@ -5,6 +5,7 @@
 
 mod cursors;
 mod engine;
+pub(crate) mod privileges;
 mod session;
 mod setting_calls;
 
@@ -84,6 +85,8 @@ pub enum Statement<'a> {
     CloseAll,
     /// The engine runs its text, if the session may be listening.
     Unlisten,
+    /// A `GRANT` or `REVOKE` of `CONNECT` or `EXECUTE`. The engine runs its text from cluster version 6 on.
+    Privilege(EngineStatement),
     /// Resets state that Tenure does not have, as connection pools ask.
     NoOp(CommandTag),
     /// The engine runs this statement's text as an INSERT of one row.

@@ -70,13 +70,18 @@ pub(super) fn parse_command<'a>(command: Token<'a>, cursor: &mut Cursor<'a>) -> 
         _ if command.matches_text("MOVE") => cursors::parse_fetch(CommandTag::MOVE, cursor)?,
         _ if command.matches_text("CLOSE") && cursor.accept("ALL") => Statement::CloseAll,
         _ if command.matches_text("CLOSE") => Statement::Close(cursor.take_name()?),
-        // `classify_command` has refused those that could change access.
+        // `classify_command` has refused those that name a role.
         _ if let Some(tag) = ["GRANT", "REVOKE"]
             .into_iter()
             .find(|it| command.matches_text(it)) =>
         {
+            let (tag, can_write) = (CommandTag(tag), true);
+            let privilege = super::privileges::take_stored_privilege(&mut cursor.clone());
             cursor.take_until(&[";"])?;
-            Statement::NoOp(CommandTag(tag))
+            match privilege {
+                Some(_) => Statement::Privilege(super::EngineStatement { tag, can_write }),
+                None => Statement::NoOp(tag),
+            }
         }
         _ if command.matches_text("UNLISTEN") => {
             cursor.take_if(|token| token.matches_text("*") || token.is_name())?;

@@ -21,6 +21,7 @@ mod mistranslations;
 mod names;
 mod outline;
 mod pending_schema;
+mod privileges;
 mod reference_graph;
 mod routine;
 mod schemas;
@@ -50,8 +51,9 @@ use crate::directives::check_grammar;
 use crate::schema::Schema;
 use crate::schema::definition::Parser;
 
-pub(crate) const COMMANDS: [&str; 8] = [
-    "CREATE", "ALTER", "DROP", "TRUNCATE", "VACUUM", "ANALYZE", "REINDEX", "COMMENT",
+pub(crate) const COMMANDS: [&str; 10] = [
+    "CREATE", "ALTER", "DROP", "TRUNCATE", "VACUUM", "ANALYZE", "REINDEX", "COMMENT", "GRANT",
+    "REVOKE",
 ];
 
 /// The script is valid until the schema changes.
@@ -94,6 +96,9 @@ fn build_script<'a>(parser: &mut Parser<'_>, schema: Schema<'a>) -> Result<Scrip
             function_trigger::drop_trigger(parser, &mut script)
         }
         "COMMENT" => comment::set_comment(parser, &mut script),
+        command @ ("GRANT" | "REVOKE") => {
+            privileges::change_privilege(parser, &mut script, command == "REVOKE")
+        }
         "CREATE" => create_object(parser, &mut script),
         "ALTER" if parser.accept("DATABASE TENURE_MIGRATE") => migration::add_step(&mut script),
         "ALTER" if parser.accept("INDEX") => index::rename_index(parser, &mut script),

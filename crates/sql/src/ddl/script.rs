@@ -5,6 +5,7 @@
 
 use std::collections::{BTreeMap, HashSet};
 
+use tenure_protocol::statement::TypeOid;
 use tenure_protocol::{ClusterVersion, SqlError, SqlState};
 
 use super::names::qualify_name;
@@ -15,6 +16,7 @@ use crate::errors::render_error;
 
 use crate::functions::{COLLATIONS, is_version_5_function};
 use crate::lexer::Lexer;
+use crate::procedural::calls::iter_routine_ids;
 use crate::quoting::{quote_string, unquote_text};
 use crate::row_source::ROW_SOURCE_TABLE;
 use crate::schema::definition::{
@@ -90,6 +92,7 @@ pub(super) struct Script<'a> {
     /// These run last, on the complete schema.
     pub final_statements: Vec<String>,
     pub dropped_routines: HashSet<u32>,
+    pub dropped_types: Vec<TypeOid>,
     /// The routine to which it gives a new text.
     pub replaced_routine: Option<u32>,
     /// It adds, drops and renames nothing that a statement can name, and changes no column's type.
@@ -113,6 +116,7 @@ impl<'a> Script<'a> {
             dropped_counters: Vec::new(),
             final_statements: Vec::new(),
             dropped_routines: HashSet::new(),
+            dropped_types: Vec::new(),
             replaced_routine: None,
             keeps_bindings: false,
         }
@@ -120,6 +124,11 @@ impl<'a> Script<'a> {
 
     pub fn is_empty(&self) -> bool {
         self.statements.is_empty() && self.catalog_edits.is_empty()
+    }
+
+    /// Returns whether `sql`, which is SQLite's text, calls a routine that the script drops.
+    pub fn has_dropped_call(&self, sql: &str) -> bool {
+        iter_routine_ids(sql).any(|oid| self.dropped_routines.contains(&oid))
     }
 
     pub fn into_statements(mut self) -> Result<Vec<String>, SqlError> {

@@ -33,6 +33,12 @@ pub struct RoutineDefinition {
     pub is_procedure: bool,
     pub parameters: Vec<Parameter>,
     pub result: RoutineResult,
+    /// The domain whose base type `result` is.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub result_domain_oid: Option<TypeOid>,
+    /// False if it was created before cluster version 6, so that any of its types may stand for a domain.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub records_domains: bool,
     pub returns_set: bool,
     pub language: Language,
     pub body: String,
@@ -46,8 +52,11 @@ pub struct RoutineDefinition {
     pub is_strict: bool,
     /// The name and the value of each `SET` clause.
     pub settings: Vec<(String, String)>,
-    /// Only the catalog shows these: a database has one user, and the planner ignores the others.
+    /// `PUBLIC` lacks `EXECUTE`, so a read-only login can call it only through a `SECURITY DEFINER` routine.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_execute_revoked: bool,
     pub is_security_definer: bool,
+    /// Only the catalog shows these.
     pub is_leakproof: bool,
     /// `pg_proc.proparallel`.
     pub parallel_safety: char,
@@ -62,6 +71,9 @@ pub struct Parameter {
     pub mode: ParameterMode,
     #[serde(rename = "type")]
     pub data_type: Type,
+    /// The domain whose base type `data_type` is.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub domain_oid: Option<TypeOid>,
     /// As the client wrote it.
     pub default: Option<String>,
 }
@@ -101,6 +113,12 @@ pub(crate) fn create_time_literal_error() -> SqlError {
     )
 }
 
+impl Parameter {
+    pub(crate) fn get_declared_oid(&self) -> TypeOid {
+        self.domain_oid.unwrap_or(self.data_type.get_oid())
+    }
+}
+
 impl ParameterMode {
     pub fn is_input(self) -> bool {
         matches!(self, Self::In | Self::InOut | Self::Variadic)
@@ -132,6 +150,8 @@ impl RoutineDefinition {
             is_procedure: false,
             parameters: Vec::new(),
             result: RoutineResult::Void,
+            result_domain_oid: None,
+            records_domains: false,
             returns_set: false,
             language: Language::Plpgsql,
             body: body.to_owned(),
@@ -140,6 +160,7 @@ impl RoutineDefinition {
             volatility: Volatility::Volatile,
             is_strict: false,
             settings: Vec::new(),
+            is_execute_revoked: false,
             is_security_definer: false,
             is_leakproof: false,
             parallel_safety: 'u',
@@ -156,6 +177,7 @@ impl RoutineDefinition {
         self.parameters.iter().filter(|it| it.mode.is_output())
     }
 
+    /// A domain has the OID of its base type, so no two overloads differ only in domains.
     pub(crate) fn list_input_oids(&self) -> Vec<u32> {
         self.iter_inputs()
             .map(|it| it.data_type.get_oid().0)
@@ -169,14 +191,23 @@ impl RoutineDefinition {
             .iter()
             .map(|it| it.data_type)
             .chain([self.result.get_type()]);
-        types.map(|it| it.get_element_type().unwrap_or(it).get_oid())
+        let domains = self.parameters.iter().map(|it| it.domain_oid);
+        (types.map(|it| it.get_element_type().unwrap_or(it).get_oid()))
+            .chain(domains.chain([self.result_domain_oid]).flatten())
     }
 
     /// Returns whether they differ at most in options that change no call's result.
     pub(crate) fn has_same_behavior(&self, other: &Self) -> bool {
+        let mut parameters = other.parameters.clone();
+        (parameters.iter_mut().zip(&self.parameters))
+            .for_each(|(other, own)| other.domain_oid = own.domain_oid);
         *self
             == Self {
+                parameters,
+                result_domain_oid: self.result_domain_oid,
+                records_domains: self.records_domains,
                 volatility: self.volatility,
+                is_execute_revoked: self.is_execute_revoked,
                 is_security_definer: self.is_security_definer,
                 is_leakproof: self.is_leakproof,
                 parallel_safety: self.parallel_safety,
@@ -186,7 +217,7 @@ impl RoutineDefinition {
             }
     }
 
-    pub(crate) fn get_noun(&self) -> &'static str {
+    pub fn get_noun(&self) -> &'static str {
         if self.is_procedure {
             "procedure"
         } else {
@@ -245,7 +276,7 @@ impl StoredRoutine {
 
     /// Returns its name and its input types, as an error's context shows them.
     pub fn format_signature(&self, environment: &dyn Environment) -> String {
-        let format_type = |parameter: &Parameter| match parameter.data_type.get_oid().0 {
+        let format_type = |parameter: &Parameter| match parameter.get_declared_oid().0 {
             oid @ FIRST_USER_OID..
                 if let Ok(name) = format_text(&oid.into(), Type::REGTYPE, environment) =>
             {

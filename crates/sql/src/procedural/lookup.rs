@@ -7,7 +7,7 @@ use std::collections::HashMap;
 use std::sync::Arc;
 
 use tenure_protocol::statement::TypeOid;
-use tenure_protocol::{SqlError, SqlState};
+use tenure_protocol::{ClusterVersion, SqlError, SqlState};
 
 use super::definition::FIRST_TEMP_ROUTINE_OID;
 use super::{MemoryMeter, StoredRoutine};
@@ -196,24 +196,24 @@ impl Schema<'_> {
         })
     }
 
-    /// Resolves the type of a parameter or a result. As in PostgreSQL, it keeps only the modifier of a domain.
-    pub fn resolve_signature_type(&self, text: &str) -> Result<Type, SqlError> {
-        let (data_type, domain_oid) = self.resolve_variable_type(text)?;
-        if let Some(domain_oid) = domain_oid {
-            refuse_domain_constraints(&*self.get_user_type(domain_oid)?)?;
-            return Ok(data_type);
-        }
-        let mut cursor = Cursor::new(text);
-        let path = Vec::from_iter(take_type_path(&mut cursor)?.into_iter().map(|it| it.text));
-        let is_domain = cursor.peek().is_none()
-            && (self.find_user_type(&path)?).is_some_and(|it| it.as_domain().is_some());
-        Ok(match is_domain {
-            true => data_type,
-            false => data_type.without_modifier(),
-        })
+    /// Returns whether every writer applies the domains in a routine's signature.
+    pub(crate) fn records_signature_domains(&self) -> bool {
+        self.get_source().get_cluster_version() >= ClusterVersion(6)
     }
 
-    /// Resolves the name of a type, `table.column%TYPE` or `table%ROWTYPE`. Also returns the domain of a column.
+    /// Resolves the type of a parameter or a result, and its domain. As in PostgreSQL, it keeps only a domain's modifier.
+    pub fn resolve_signature_type(&self, text: &str) -> Result<(Type, Option<TypeOid>), SqlError> {
+        match self.resolve_variable_type(text)? {
+            (data_type, None) => Ok((data_type.without_modifier(), None)),
+            (data_type, Some(domain_oid)) if !self.records_signature_domains() => {
+                refuse_domain_constraints(&*self.get_user_type(domain_oid)?)?;
+                Ok((data_type, None))
+            }
+            resolved => Ok(resolved),
+        }
+    }
+
+    /// Resolves the name of a type, `table.column%TYPE` or `table%ROWTYPE`. Also returns its domain.
     pub fn resolve_variable_type(&self, text: &str) -> Result<(Type, Option<TypeOid>), SqlError> {
         let mut cursor = Cursor::new(text);
         let mut path = take_type_path(&mut cursor)?;
@@ -236,7 +236,7 @@ impl Schema<'_> {
                     SqlError::new(SqlState::UNDEFINED_COLUMN, message)
                 });
         }
-        Ok((self.resolve_named_type(text, &path, cursor)?, None))
+        self.resolve_named_type(text, &path, cursor)
     }
 
     /// `cursor` has consumed `path` from `text`.
@@ -245,18 +245,16 @@ impl Schema<'_> {
         text: &str,
         path: &[Identifier],
         mut cursor: Cursor<'_>,
-    ) -> Result<Type, SqlError> {
+    ) -> Result<(Type, Option<TypeOid>), SqlError> {
         let user_type =
             self.find_user_type(&Vec::from_iter(path.iter().map(|it| it.text.clone())))?;
         if cursor.accept("% ROWTYPE") {
             return user_type
-                .map(|it| it.get_type())
+                .map(|it| (it.get_type(), None))
                 .ok_or_else(|| create_relation_error(path));
-        } else if let Some(user_type) = &user_type {
-            refuse_domain_constraints(user_type)?;
         }
         match &*path[path.len() - 1].text {
-            "record" if user_type.is_none() && cursor.peek().is_none() => Ok(Type::RECORD),
+            "record" if user_type.is_none() && cursor.peek().is_none() => Ok((Type::RECORD, None)),
             name if user_type.is_none() && name.len() > 3 && name.starts_with("any") => {
                 Err(create_unsupported_error(
                     "a polymorphic type",
@@ -272,7 +270,8 @@ impl Schema<'_> {
                 {
                     Type::from_name(name, &[])?;
                 }
-                self.resolve_type(&syntax)
+                let domain_oid = user_type.and_then(|it| it.get_domain_oid());
+                Ok((self.resolve_type(&syntax)?, domain_oid))
             }
         }
     }
@@ -290,8 +289,8 @@ fn refuse_domain_constraints(user_type: &UserType) -> Result<(), SqlError> {
     match user_type.as_domain() {
         Some(domain) if domain.is_not_null || !domain.checks.is_empty() => {
             Err(create_unsupported_error(
-                "a variable or parameter of a domain with constraints",
-                "Declare it with the base type.",
+                "a parameter or result of a domain with constraints before cluster version 6",
+                "Declare it with the base type, or finish the cluster's upgrade.",
             ))
         }
         _ => Ok(()),

@@ -148,6 +148,7 @@ pub fn translate_nested(
         {
             Some(command)
         }
+        Statement::Privilege(command) => Some(command),
         Statement::Empty | Statement::NoOp(_) => None,
         _ => {
             let keyword = Cursor::new(sql)

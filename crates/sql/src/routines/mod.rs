@@ -36,7 +36,7 @@ use self::overloads::{OverloadTable, index_signatures, select_overload};
 pub(crate) use self::overloads::{StoredOverload, choose_stored_overload};
 use self::postgres_functions::POSTGRES_FUNCTIONS;
 use self::refusals::create_operator_error;
-pub(crate) use self::refusals::{create_function_error, describe_call};
+pub(crate) use self::refusals::{create_function_error, describe_call, is_postgres_function};
 use self::registered_functions::REGISTERED_FUNCTIONS;
 use self::sqlite_functions::SQLITE_FUNCTIONS;
 use crate::sequence_calls::{CURRENT_VALUE_FUNCTION, NEXT_VALUE_FUNCTION, SET_VALUE_FUNCTION};

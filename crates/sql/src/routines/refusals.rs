@@ -38,8 +38,11 @@ pub(crate) fn create_function_error(name: &str, arguments: &[Type]) -> SqlError 
 
 /// Tenure may lack a function of PostgreSQL or of an extension, or only some of its overloads.
 pub(super) fn get_missing_function_origin(name: &str) -> ErrorOrigin {
-    let mut names = include_str!("../catalog/postgres_function_names.txt").lines();
-    ErrorOrigin::for_rejected_input(names.any(|it| it == name))
+    ErrorOrigin::for_rejected_input(is_postgres_function(name))
+}
+
+pub(crate) fn is_postgres_function(name: &str) -> bool {
+    (include_str!("../catalog/postgres_function_names.txt").lines()).any(|it| it == name)
 }
 
 pub(super) fn create_operator_error(symbol: &str, operands: &[Type]) -> SqlError {

@@ -12,6 +12,7 @@ mod forms;
 mod legacy_view;
 mod load;
 mod outdated;
+pub(crate) mod privileges;
 mod relation;
 mod search;
 mod sequences;
@@ -144,6 +145,7 @@ pub struct SchemaCache {
     routines: RoutineDirectory,
     outdated: outdated::OutdatedCache,
     forms: forms::FormCache,
+    is_connect_revoked: OnceCell<bool>,
     /// For each [`Namespace`].
     max_creation_number: OnceCell<u32>,
 }

@@ -289,7 +289,8 @@ impl<'a> Schema<'a> {
     /// Gives each declared type in a cast or a `regtype` literal of `source`, and the sequence in each `nextval`,
     /// the spelling that a stored definition needs.
     pub(crate) fn bind_names(&self, source: &str) -> Result<String, SqlError> {
-        let (mut cursor, mut output, mut copied_end) = (Cursor::new(source), String::new(), 0);
+        let (mut cursor, mut output, mut copied_end) =
+            (Cursor::for_single_statement(source), String::new(), 0);
         // Whether each open parenthesis follows `CAST`.
         let (mut are_casts, mut follows_cast, mut follows_next_value) = (Vec::new(), false, false);
         let mut follows_regtype = false;

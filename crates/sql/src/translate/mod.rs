@@ -232,7 +232,9 @@ fn translate_command(
 /// Returns whether `sql` is DDL, which has neither parameters nor rows.
 pub fn is_definition(sql: &str) -> bool {
     !sql.starts_with(SYNTAX_CHECK_DIRECTIVE)
-        && Cursor::new(sql).accept_any(&["CREATE", "ALTER", "DROP", "TRUNCATE", "COMMENT"])
+        && Cursor::new(sql).accept_any(&[
+            "CREATE", "ALTER", "DROP", "TRUNCATE", "COMMENT", "GRANT", "REVOKE",
+        ])
 }
 
 /// `sql` is what follows `EXPLAIN`. The result is SQLite's.

@@ -55,6 +55,8 @@ pub(super) fn has_privilege(
         oid < FIRST_USER_OID
             && ![DATABASE_OID, OWNER_OID, PUBLIC_SCHEMA_OID, TEMP_SCHEMA_OID].contains(&oid)
     });
+    let can_write = is_owner && !names.environment.is_login_read_only();
+    let routine = oid.and_then(|oid| names.catalog.routines.find(oid));
     let mut has_privilege = false;
     for item in get_text(list).to_ascii_lowercase().split(',') {
         let privilege = item
@@ -69,7 +71,11 @@ pub(super) fn has_privilege(
         }
         has_privilege |= match (is_builtin, privilege) {
             (true, _) => matches!(privilege, "select" | "usage" | "execute"),
-            (false, "connect" | "temporary" | "temp") => true,
+            (false, "connect") => can_write || !names.catalog.is_connect_revoked,
+            (false, "execute") => {
+                can_write || routine.is_none_or(|it| !it.routine.definition.is_execute_revoked)
+            }
+            (false, "temporary" | "temp") => true,
             (false, _) => is_owner || (oid, privilege) == (Some(PUBLIC_SCHEMA_OID), "usage"),
         };
     }
@@ -100,10 +106,10 @@ fn find_object(
             .types
             .find(get_oid(&|name| names.resolve_name(Type::REGTYPE, name))?)
             .map(|it| it.oid),
-        "has_function_privilege" => find_function(get_oid(&|name| {
+        "has_function_privilege" => Some(get_oid(&|name| {
             names.resolve_name(Type::REGPROCEDURE, name)
         })?)
-        .map(|it| it.oid),
+        .filter(|oid| find_function(*oid).is_some() || catalog.routines.find(*oid).is_some()),
         _ => match (
             catalog
                 .relations

@@ -48,7 +48,7 @@ pub(super) fn find_reader(table_name: &str) -> TableReader {
             (index, 0) => constraints::read_constraint(it, &it.constraints[index], name),
             (index, _) => user_types::read_member(it, index, name),
         }),
-        "pg_database" => define_reader(|_| list_all(&[()]), |_, _, name, environment| system::read_database(name, environment)),
+        "pg_database" => define_reader(|_| list_all(&[()]), |it, _, name, environment| system::read_database(it, name, environment)),
         "pg_depend" => define_reader(|it| list_all(&it.dependencies), |it, row, name, _| constraints::read_dependency(&it.dependencies[row.0], name)),
         "pg_description" => define_reader(|it| system::list_comments(it, false), |it, row, name, _| system::read_comment(&it.comments[row.0], name)),
         "pg_enum" => define_reader(|it| user_types::list_members(it, false), |it, row, name, _| user_types::read_member(it, row.0, name)),
@@ -57,8 +57,8 @@ pub(super) fn find_reader(table_name: &str) -> TableReader {
         "pg_language" => define_reader(|_| list_all(&LANGUAGES), |_, row, name, _| system::read_named_object(LANGUAGES[row.0], name)),
         "pg_namespace" => define_reader(|it| list_all(&it.schemas), |it, row, name, environment| system::read_schema(&it.schemas[row.0], name, environment)),
         "pg_opclass" => define_reader(|_| list_all(&OPERATOR_CLASSES), |_, row, name, _| indexes::read_operator_class(&OPERATOR_CLASSES[row.0], name)),
-        "pg_proc" => define_reader(|it| list_all(&vec![(); FUNCTIONS.len() + it.routines.len()]), |it, row, name, _| match row.0.checked_sub(FUNCTIONS.len()) {
-            Some(index) => routines::read_routine(&it.routines[index], name),
+        "pg_proc" => define_reader(|it| list_all(&vec![(); FUNCTIONS.len() + it.routines.len()]), |it, row, name, environment| match row.0.checked_sub(FUNCTIONS.len()) {
+            Some(index) => routines::read_routine(&it.routines[index], name, environment),
             None => types::read_function(&FUNCTIONS[row.0], name),
         }),
         "pg_sequence" => define_reader(|it| list_all(&it.sequences), |it, row, name, _| relations::read_sequence(&it.sequences[row.0], name)),

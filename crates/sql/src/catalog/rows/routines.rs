@@ -2,13 +2,19 @@
 
 use super::create_array;
 use crate::catalog::builtins::{LANGUAGES, OWNER_OID};
+use crate::catalog::definitions::format_privileges;
 use crate::catalog::objects::{RelationEntry, RoutineEntry};
+use crate::environment::Environment;
 use crate::procedural::trigger::TriggerStub;
 use crate::procedural::{Language, ParameterMode};
 use crate::routines::Volatility;
 use crate::value::Value;
 
-pub(super) fn read_routine<'a>(entry: &'a RoutineEntry, name: &str) -> Option<Value<'a>> {
+pub(super) fn read_routine<'a>(
+    entry: &'a RoutineEntry,
+    name: &str,
+    environment: &dyn Environment,
+) -> Option<Value<'a>> {
     let definition = &entry.routine.definition;
     let parameters = definition.parameters.iter();
     let has_modes = parameters.clone().any(|it| it.mode != ParameterMode::In);
@@ -48,12 +54,16 @@ pub(super) fn read_routine<'a>(entry: &'a RoutineEntry, name: &str) -> Option<Va
         "prorettype" => entry.get_result_oid().into(),
         "proargtypes" => create_array(0, entry.input_types.iter().copied()),
         "proallargtypes" if has_modes => {
-            create_array(1, parameters.map(|it| it.data_type.get_oid().0))
+            create_array(1, parameters.map(|it| it.get_declared_oid().0))
         }
         "proargmodes" if has_modes => create_array(1, parameters.map(|it| encode_mode(it.mode))),
         "proargnames" if parameters.clone().any(|it| !it.name.is_empty()) => {
             create_array(1, parameters.map(|it| it.name.clone()))
         }
+        "proacl" if definition.is_execute_revoked => create_array(
+            1,
+            [format_privileges(&environment.get_user_name(), true, "X")],
+        ),
         "prosrc" => definition.body.as_str().into(),
         "proconfig" => {
             let settings =

@@ -8,7 +8,11 @@ use crate::catalog::objects::{Catalog, CommentTarget, ExtensionEntry};
 use crate::environment::Environment;
 use crate::value::Value;
 
-pub(super) fn read_database(name: &str, environment: &dyn Environment) -> Option<Value<'static>> {
+pub(super) fn read_database(
+    catalog: &Catalog,
+    name: &str,
+    environment: &dyn Environment,
+) -> Option<Value<'static>> {
     Some(match name {
         "oid" => DATABASE_OID.into(),
         "datname" => environment.get_database_name().into(),
@@ -18,6 +22,14 @@ pub(super) fn read_database(name: &str, environment: &dyn Environment) -> Option
         "datfrozenxid" | "datminmxid" => "0".into(),
         "dattablespace" => DEFAULT_TABLESPACE_OID.into(),
         "datcollate" | "datctype" => "C.UTF-8".into(),
+        "datacl" if catalog.is_connect_revoked => {
+            let owner = environment.get_user_name();
+            let items = [(false, "T"), (true, "CTc")];
+            super::create_array(
+                1,
+                items.map(|(is_for_owner, it)| format_privileges(&owner, is_for_owner, it)),
+            )
+        }
         "datallowconn" => true.into(),
         "datconnlimit" => Value::Integer(-1),
         _ => return None,

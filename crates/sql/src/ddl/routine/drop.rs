@@ -10,6 +10,8 @@ use super::{ROUTINE_KINDS, check_standard_bodies, format_temp_view_name};
 use crate::ddl::dependencies::create_dependency_error;
 use crate::ddl::drop::{accept_cascade, add_dependent_views, drop_object};
 use crate::ddl::script::Script;
+use crate::ddl::table::TableEditor;
+use crate::ddl::types::remove_domain_calls;
 use crate::errors::create_unsupported_error;
 use crate::lexer::Lexer;
 use crate::procedural::calls::iter_routine_ids;
@@ -20,7 +22,7 @@ use crate::schema::definition::Parser;
 use crate::schema::definition::{ConstraintKind, Expression, TriggerDefinition};
 use crate::schema::stored_catalog::ROW_TYPE_OFFSET;
 use crate::schema::{Namespace, ObjectKind, Schema, StoredObject};
-use crate::types::Domain;
+use crate::types::{Domain, UserType};
 
 fn describe_routine(definition: &RoutineDefinition) -> String {
     format!(
@@ -136,19 +138,25 @@ pub(in crate::ddl) fn check_no_stored_row(
     })
 }
 
-/// Describes a domain whose default or check calls the routine with `oid`.
-pub(super) fn find_calling_domain(
-    schema: Schema<'_>,
-    oid: u32,
-) -> Result<Option<String>, SqlError> {
+/// Returns the domains whose default or check calls the routine with `oid`, other than those that `script` drops.
+fn list_calling_domains(script: &Script<'_>, oid: u32) -> Result<Vec<Arc<UserType>>, SqlError> {
     let has_call = |domain: &Domain| {
         let mut texts = (domain.checks.iter().map(|it| &it.sql)).chain(&domain.default_sql);
         texts.any(|sql| iter_routine_ids(sql).any(|it| it == oid))
     };
-    let mut types = schema.list_declared_types()?.iter();
-    Ok(types
-        .find(|it| it.as_domain().is_some_and(has_call))
-        .map(|it| format!("domain \"{}\"", it.name)))
+    let mut types = script.schema.list_declared_types()?.to_vec();
+    types.retain(|it| {
+        it.as_domain().is_some_and(has_call) && !script.dropped_types.contains(&it.oid)
+    });
+    Ok(types)
+}
+
+/// Describes the first of [`list_calling_domains`].
+pub(super) fn find_calling_domain(
+    script: &Script<'_>,
+    oid: u32,
+) -> Result<Option<String>, SqlError> {
+    Ok((list_calling_domains(script, oid)?.first()).map(|it| format!("domain \"{}\"", it.name)))
 }
 
 /// A trigger in SQLite's syntax has a copy of the defaults that it uses, and must not be dropped for those.
@@ -169,6 +177,11 @@ fn drop_routine(
         return Ok(());
     }
     let description = describe_routine(&routine.definition);
+    if cascades {
+        for domain in list_calling_domains(script, routine.oid)? {
+            remove_domain_calls(script, domain)?;
+        }
+    }
     let mut dependents =
         (script.pending).list_objects("instr(sql, ?1)", &[&render_routine_id(routine.oid)])?;
     if let (false, Some(dependent)) = (cascades, dependents.first()) {
@@ -177,7 +190,7 @@ fn drop_routine(
             &dependent.to_string(),
         ));
     }
-    if !cascades && let Some(domain) = find_calling_domain(script.schema, routine.oid)? {
+    if !cascades && let Some(domain) = find_calling_domain(script, routine.oid)? {
         return Err(create_dependency_error(&description, &domain));
     }
     if let Some(trigger) = dependents
@@ -216,9 +229,7 @@ fn drop_routine(
 
 /// Removes the defaults and the checks of `object` that call a routine which `script` drops.
 fn remove_dropped_calls(script: &mut Script<'_>, object: &StoredObject) -> Result<(), SqlError> {
-    let has_call = |it: &Expression| {
-        iter_routine_ids(&it.sql).any(|oid| script.dropped_routines.contains(&oid))
-    };
+    let has_call = |it: &Expression| script.has_dropped_call(&it.sql);
     let table = script.pending.load_table(object)?;
     let Some(mut table) = table.filter(|table| {
         !table
@@ -232,8 +243,12 @@ fn remove_dropped_calls(script: &mut Script<'_>, object: &StoredObject) -> Resul
             "Drop that column first.",
         ));
     };
-    for column in &mut table.columns {
-        column.default.take_if(|it| has_call(it));
+    let mut domain_indexes = Vec::new();
+    for (index, column) in table.columns.iter_mut().enumerate() {
+        match column.domain {
+            Some(_) if column.default.as_ref().is_some_and(has_call) => domain_indexes.push(index),
+            _ => _ = column.default.take_if(|it| has_call(it)),
+        }
     }
     table
         .constraints
@@ -241,5 +256,11 @@ fn remove_dropped_calls(script: &mut Script<'_>, object: &StoredObject) -> Resul
             ConstraintKind::Check { condition, .. } => !has_call(condition),
             ConstraintKind::Foreign(_) | ConstraintKind::Key(_) => true,
         });
-    script.replace_definitions(object.namespace, [table])
+    script.replace_definitions(object.namespace, [table])?;
+    if domain_indexes.is_empty() {
+        return Ok(());
+    }
+    let mut editor = TableEditor::open(script, object)?;
+    (domain_indexes.into_iter()).try_for_each(|index| editor.restore_domain_default(index))?;
+    editor.finish()
 }

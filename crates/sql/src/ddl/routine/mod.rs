@@ -79,10 +79,15 @@ pub(super) fn create_routine(
             let mut old = StoredRoutine::clone(&old);
             old.definition.qualify_names(script.schema)?;
             script.replaced_routine = Some(old.oid);
+            definition.is_execute_revoked = old.definition.is_execute_revoked;
+            check_same_domains(&old.definition, &definition)?;
             check_replacement(script.schema, &old, &definition)?;
             replace_routine(script, &old, definition)?;
         }
-        Some(_) => return Err(create_duplicate_error(&definition)),
+        Some(old) => {
+            check_same_domains(&old.definition, &definition)?;
+            return Err(create_duplicate_error(&definition));
+        }
         None if namespace == Namespace::Temp => {
             let last_oid = script
                 .schema
@@ -133,6 +138,21 @@ fn find_duplicate(
     Ok(overloads.find(|it| it.definition.list_input_oids() == definition.list_input_oids()))
 }
 
+/// `old` and `new` have the same base types. A call could not choose between them, since not every value keeps its domain.
+fn check_same_domains(old: &RoutineDefinition, new: &RoutineDefinition) -> Result<(), SqlError> {
+    let mut input_pairs = old.iter_inputs().zip(new.iter_inputs());
+    match old.records_domains && input_pairs.any(|(old, new)| old.domain_oid != new.domain_oid) {
+        false => Ok(()),
+        true => Err(create_unsupported_error(
+            &format!(
+                "an overload of \"{}\" that differs only in domains",
+                new.name
+            ),
+            "Use another name, or drop the existing routine.",
+        )),
+    }
+}
+
 fn create_duplicate_error(definition: &RoutineDefinition) -> SqlError {
     SqlError::new(
         SqlState::DUPLICATE_FUNCTION,
@@ -155,9 +175,13 @@ fn resolve_definition(
         .map(|it| it.resolve(schema))
         .collect::<Result<_, _>>()?;
     check_parameters(&definition, schema)?;
+    let mut result_domain_oid = None;
     let output_result = match Vec::from_iter(definition.iter_outputs())[..] {
         [] => definition.is_procedure.then_some(RoutineResult::Void),
-        [output] if !definition.is_procedure => Some(RoutineResult::Value(output.data_type)),
+        [output] if !definition.is_procedure => {
+            result_domain_oid = output.domain_oid;
+            Some(RoutineResult::Value(output.data_type))
+        }
         _ => Some(RoutineResult::Value(Type::RECORD)),
     };
     let resolve_result = |text: &str| match text
@@ -171,9 +195,10 @@ fn resolve_definition(
             "an event trigger",
             "Remove the function.",
         )),
-        _ => schema
-            .resolve_signature_type(text)
-            .map(RoutineResult::Value),
+        _ => (schema.resolve_signature_type(text)).map(|(data_type, domain_oid)| {
+            result_domain_oid = result_domain_oid.or(domain_oid);
+            RoutineResult::Value(data_type)
+        }),
     };
     definition.result = match (
         syntax.result_type.map(resolve_result).transpose()?,
@@ -195,6 +220,8 @@ fn resolve_definition(
             .or(required)
             .ok_or_else(|| create_definition_error("function result type must be specified"))?,
     };
+    definition.result_domain_oid = result_domain_oid;
+    definition.records_domains = schema.records_signature_domains();
     match definition.result {
         RoutineResult::Trigger if definition.language == Language::Sql => Err(
             create_definition_error("SQL functions cannot return type trigger"),
@@ -220,6 +247,7 @@ fn check_parameters(definition: &RoutineDefinition, schema: Schema<'_>) -> Resul
             mode,
             data_type,
             default,
+            ..
         },
     ) in definition.parameters.iter().enumerate()
     {
@@ -435,6 +463,23 @@ fn replace_routine(
     Ok(())
 }
 
+pub(super) fn set_execute_revoked(
+    script: &mut Script<'_>,
+    routine: &StoredRoutine,
+    is_execute_revoked: bool,
+) -> Result<(), SqlError> {
+    if routine.definition.is_execute_revoked == is_execute_revoked
+        || routine.get_namespace() == Namespace::Temp
+    {
+        return Ok(());
+    }
+    let definition = RoutineDefinition {
+        is_execute_revoked,
+        ..routine.definition.clone()
+    };
+    replace_routine(script, routine, definition)
+}
+
 pub(super) fn alter_routine(
     parser: &mut Parser<'_>,
     script: &mut Script<'_>,
@@ -473,7 +518,7 @@ pub(super) fn alter_routine(
             )?
             .first()
             .map(ToString::to_string)
-            .or(drop::find_calling_domain(script.schema, old.oid)?)
+            .or(drop::find_calling_domain(script, old.oid)?)
     {
         // The catalog shows the text that the client wrote.
         return Err(create_unsupported_error(

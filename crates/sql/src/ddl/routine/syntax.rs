@@ -11,11 +11,12 @@ use crate::lexer::Token;
 use crate::procedural::nested::check_text_size;
 use crate::procedural::{Language, Parameter, ParameterMode, RoutineDefinition, StoredRoutine};
 use crate::quoting::{decode_string, format_name};
-use crate::routines::Volatility;
+use crate::routines::{Volatility, has_function, is_postgres_function};
 use crate::schema::Schema;
 use crate::schema::definition::Parser;
 use crate::search_path::SEARCH_PATH_PARAMETER;
 use crate::settings::{get_canonical_name, normalize_value};
+use crate::types::UNNAMED_TYPE_PREFIX;
 
 /// The gateway or the request holds these, so a routine cannot change them.
 const REQUEST_PARAMETERS: [&str; 7] = [
@@ -80,10 +81,12 @@ impl<'a> ParameterSyntax<'a> {
     }
 
     pub fn resolve(&self, schema: Schema<'_>) -> Result<Parameter, SqlError> {
+        let (data_type, domain_oid) = schema.resolve_signature_type(self.type_text)?;
         Ok(Parameter {
             name: self.name.clone(),
             mode: self.mode,
-            data_type: schema.resolve_signature_type(self.type_text)?,
+            data_type,
+            domain_oid,
             default: self.default.map(str::to_owned),
         })
     }
@@ -134,6 +137,15 @@ impl<'a> RoutineName<'a> {
         })
     }
 
+    /// Returns whether only a function of PostgreSQL or of an extension has this name.
+    pub fn is_builtin(&self, schema: Schema<'_>) -> Result<bool, SqlError> {
+        let name = &self.path[self.path.len() - 1].text;
+        Ok(schema.list_visible_routines(&self.path)?.is_empty()
+            && (has_function(name)
+                || is_postgres_function(name)
+                || self.path[0].text == "pg_catalog"))
+    }
+
     /// `kind` is one of [`ROUTINE_KINDS`](super::ROUTINE_KINDS).
     pub fn get_routine(
         &self,
@@ -146,21 +158,28 @@ impl<'a> RoutineName<'a> {
         );
         if let Some(parameters) = &self.parameters {
             let inputs = parameters.iter().filter(|it| it.mode.is_input());
-            let types: Vec<_> = inputs
-                .map(|it| Ok(it.resolve(schema)?.data_type))
-                .collect::<Result<_, SqlError>>()?;
-            let has_types = |parameters: &mut dyn Iterator<Item = &Parameter>| {
-                parameters
-                    .map(|it| it.data_type.get_oid())
-                    .eq(types.iter().map(|it| it.get_oid()))
-            };
-            routines.retain(|it| {
-                has_types(&mut it.definition.iter_inputs())
-                    || it.definition.is_procedure && has_types(&mut it.definition.parameters.iter())
+            let named: Vec<_> = inputs
+                .map(|it| it.resolve(schema))
+                .collect::<Result<_, _>>()?;
+            routines.retain(|routine| {
+                let definition = &routine.definition;
+                let get_oid = |it: &Parameter| match definition.records_domains {
+                    true => it.get_declared_oid(),
+                    false => it.data_type.get_oid(),
+                };
+                let has_types = |parameters: &mut dyn Iterator<Item = &Parameter>| {
+                    parameters.map(get_oid).eq(named.iter().map(get_oid))
+                };
+                has_types(&mut definition.iter_inputs())
+                    || definition.is_procedure && has_types(&mut definition.parameters.iter())
             });
+            let format_type = |it: &Parameter| match it.domain_oid {
+                Some(domain_oid) => format!("{UNNAMED_TYPE_PREFIX}{}", domain_oid.0),
+                None => it.data_type.to_string(),
+            };
             name += &format!(
                 "({})",
-                Vec::from_iter(types.iter().map(ToString::to_string)).join(", ")
+                Vec::from_iter(named.iter().map(format_type)).join(", ")
             );
         }
         let noun = kind.to_ascii_lowercase();

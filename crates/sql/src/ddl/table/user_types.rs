@@ -106,6 +106,15 @@ impl TableEditor<'_, '_> {
         Ok(indexes.len())
     }
 
+    /// Replaces the column's own default with that of its domain.
+    pub(in crate::ddl) fn restore_domain_default(&mut self, index: usize) -> Result<(), SqlError> {
+        let validation_count = self.validations.len();
+        self.set_default(index, None)?;
+        // The checks are unchanged, and may call a routine that the script drops.
+        self.validations.truncate(validation_count);
+        Ok(())
+    }
+
     /// Drops each default, check, index and column whose stored text satisfies `is_dependent`.
     pub(in crate::ddl) fn drop_parts(
         &mut self,

@@ -1,9 +1,11 @@
 //! `CREATE DOMAIN` and `ALTER DOMAIN`. Each column of a domain has a copy of its constraints and its default.
 
+use std::sync::Arc;
+
 use tenure_protocol::{SqlError, SqlState};
 
-use super::drop::{Dependents, refuse_if_used_by_other_session};
-use super::{add_type, take_new_name};
+use super::drop::{Dependents, drop_with_dependents, refuse_if_used_by_other_session};
+use super::{add_type, store_definition, take_new_name};
 use crate::compile::{CompiledExpression, compile_table_expression};
 use crate::ddl::drop::accept_cascade;
 use crate::ddl::expressions::{SourceKind, translate_default_source};
@@ -12,9 +14,11 @@ use crate::ddl::script::Script;
 use crate::ddl::table::TableEditor;
 use crate::errors::{create_unsupported_error, render_error};
 use crate::quoting::quote_name;
-use crate::schema::definition::{ColumnDomain, Expression, Parser, ViewDefinition, generate_names};
+use crate::schema::definition::{
+    ColumnDomain, Expression, Parser, TriggerDefinition, ViewDefinition, generate_names,
+};
 use crate::schema::{
-    Column, Namespace, ObjectKind, Relation, RelationKind, Schema, split_stored_name,
+    Column, Namespace, ObjectKind, Relation, RelationKind, Schema, StoredObject, split_stored_name,
 };
 use crate::types::{
     DOMAIN_VALUE_NAME, Domain, DomainCheck, Type, TypeBody, UserType, format_bound_qualifier,
@@ -174,7 +178,6 @@ pub(super) fn alter_domain(
         "RENAME CONSTRAINT",
         "VALIDATE CONSTRAINT",
     ];
-    let old_check = describe_domain(user_type, domain).check;
     match parser.take_phrase(&ACTIONS)? {
         "SET DEFAULT" => set_default(parser, script.session_schema, domain)?,
         "DROP DEFAULT" => (domain.default, domain.default_sql) = (None, None),
@@ -212,7 +215,60 @@ pub(super) fn alter_domain(
             _ => _ = accept_cascade(parser),
         },
     }
-    let changes_check = describe_domain(user_type, domain).check != old_check;
+    update_dependents(script, user_type, domain)
+}
+
+/// Removes the checks that call a routine which `script` drops. As in PostgreSQL, such a default drops the domain.
+pub(in crate::ddl) fn remove_domain_calls(
+    script: &mut Script<'_>,
+    user_type: Arc<UserType>,
+) -> Result<(), SqlError> {
+    let Some(mut domain) = user_type.as_domain().cloned() else {
+        return Ok(());
+    };
+    if (domain.default_sql.as_ref()).is_some_and(|sql| script.has_dropped_call(sql)) {
+        return drop_with_dependents(script, vec![user_type], true);
+    }
+    domain.checks.retain(|it| !script.has_dropped_call(&it.sql));
+    update_dependents(script, &user_type, &domain)?;
+    let body = TypeBody::Domain(domain);
+    store_definition(
+        script,
+        &UserType {
+            body,
+            ..UserType::clone(&user_type)
+        },
+    );
+    Ok(())
+}
+
+/// Returns the triggers with a cast to `user_type` in which an earlier release has stored the name without the OID.
+fn list_casting_triggers(
+    script: &Script<'_>,
+    user_type: &UserType,
+) -> Result<Vec<StoredObject>, SqlError> {
+    let qualifier = format_bound_qualifier(user_type.oid);
+    let condition = "type = 'trigger' AND instr(lower(sql), lower(?1))";
+    let mut triggers = Vec::new();
+    for object in script.schema.list_objects(condition, &[&user_type.name])? {
+        if let Some(trigger) = TriggerDefinition::parse_stored(&object.sql)
+            && (script.schema.bind_names(&trigger.source)?).contains(&qualifier)
+        {
+            triggers.push(object);
+        }
+    }
+    Ok(triggers)
+}
+
+/// Applies `domain`, the new definition of `user_type`, to the definitions that have a copy of it.
+fn update_dependents(
+    script: &mut Script<'_>,
+    user_type: &UserType,
+    domain: &Domain,
+) -> Result<(), SqlError> {
+    let changes_check = user_type.as_domain().is_some_and(|old| {
+        describe_domain(user_type, old).check != describe_domain(user_type, domain).check
+    });
     if changes_check
         || user_type.as_domain().is_some_and(|it| {
             (&it.default, &it.default_sql) != (&domain.default, &domain.default_sql)
@@ -220,7 +276,9 @@ pub(super) fn alter_domain(
     {
         refuse_if_used_by_other_session(script, user_type, "changing");
     }
-    for object in Dependents::find(script.schema, &[user_type.oid])?.objects {
+    let mut objects = Dependents::find(script.schema, &[user_type.oid])?.objects;
+    objects.extend(list_casting_triggers(script, user_type)?);
+    for object in script.pending.remove_dropped(objects) {
         let mut has_cast = true;
         if object.kind == ObjectKind::Table {
             let mut editor = TableEditor::open(script, &object)?;

@@ -141,6 +141,7 @@ pub(in crate::ddl) fn drop_with_dependents(
         types.append(&mut dependents.types);
         return drop_with_dependents(script, types, cascades);
     }
+    script.dropped_types.extend(types.iter().map(|it| it.oid));
     drop_routines_where(
         script,
         &format!("type \"{}\"", types[0].name),

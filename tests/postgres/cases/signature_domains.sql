@@ -1,0 +1,65 @@
+-- A routine checks the domains of its parameters, results and variables.
+CREATE FUNCTION is_small(int) RETURNS bool IMMUTABLE LANGUAGE sql AS 'SELECT $1 < 100';
+CREATE DOMAIN amount AS int CHECK (VALUE > 0) CHECK (is_small(VALUE));
+CREATE DOMAIN code AS varchar(3) NOT NULL;
+CREATE FUNCTION subtract(a amount, b int) RETURNS amount LANGUAGE sql AS 'SELECT a - b';
+SELECT subtract(3, 1), subtract(NULL, 1);
+SELECT subtract(3, 3);
+SELECT subtract(0, -5);
+SELECT subtract(100, 5);
+CREATE FUNCTION get_length(code) RETURNS int STRICT LANGUAGE sql AS 'SELECT length($1)';
+SELECT get_length('abc');
+SELECT get_length(NULL);
+CREATE FUNCTION find_code(n int) RETURNS code LANGUAGE plpgsql AS $$ BEGIN RETURN nullif(n, 0); END $$;
+SELECT find_code(1);
+SELECT find_code(0);
+CREATE FUNCTION decrement(INOUT a amount, OUT c code) LANGUAGE plpgsql AS $$ BEGIN a := a - 1; END $$;
+SELECT * FROM decrement(2);
+SELECT * FROM decrement(1);
+CREATE FUNCTION list_amounts(n int) RETURNS TABLE (a amount, b int) LANGUAGE sql AS 'SELECT n - g, g FROM generate_series(1, 2) g';
+SELECT * FROM list_amounts(3);
+SELECT * FROM list_amounts(2);
+CREATE FUNCTION repeat_amount(n int) RETURNS SETOF amount LANGUAGE plpgsql AS $$ BEGIN RETURN NEXT n; END $$;
+SELECT repeat_amount(1);
+SELECT repeat_amount(0);
+DO $$ DECLARE a amount := 1; BEGIN a := a + 1; END $$;
+DO $$ DECLARE a amount := 1; BEGIN a := a - 1; END $$;
+DO $$ DECLARE c code; BEGIN END $$;
+SELECT oid::regprocedure::text, pg_get_function_arguments(oid), pg_get_function_result(oid) FROM pg_proc WHERE proname IN ('subtract', 'decrement', 'list_amounts') ORDER BY proname;
+SELECT 'subtract(amount, int)'::regprocedure::text;
+DROP FUNCTION subtract(int, int);
+ALTER DOMAIN amount RENAME TO quantity;
+DROP FUNCTION subtract(quantity, int);
+
+-- CASCADE takes a function's checks from a domain, and gives a column its domain's default again.
+CREATE SCHEMA rules;
+CREATE FUNCTION rules.is_even(int) RETURNS bool IMMUTABLE LANGUAGE sql AS 'SELECT $1 % 2 = 0';
+CREATE FUNCTION rules.is_small(int) RETURNS bool IMMUTABLE LANGUAGE sql AS 'SELECT $1 < 100';
+CREATE FUNCTION rules.get_size() RETURNS int LANGUAGE sql AS 'SELECT 8';
+CREATE DOMAIN rules.own AS int DEFAULT rules.get_size() CHECK (rules.is_even(VALUE));
+CREATE DOMAIN size AS int DEFAULT 3 CHECK (rules.is_even(VALUE)) CHECK (rules.is_small(VALUE)) CHECK (VALUE > 0);
+CREATE TABLE t (id int CHECK (rules.is_small(id)), own rules.own, a size DEFAULT rules.get_size(), b size DEFAULT 2);
+CREATE VIEW v AS SELECT a, b FROM t;
+INSERT INTO t (id) VALUES (1);
+DROP FUNCTION rules.is_small;
+DROP SCHEMA rules CASCADE;
+INSERT INTO t (id, b) VALUES (500, 501);
+INSERT INTO t (b) VALUES (0);
+SELECT a::int, b::int, 501::size::int FROM v ORDER BY 1;
+CREATE FUNCTION get_rank() RETURNS int LANGUAGE sql AS 'SELECT 1';
+CREATE DOMAIN rank AS int DEFAULT get_rank();
+ALTER TABLE t ADD rank rank;
+DROP FUNCTION get_rank;
+DROP FUNCTION get_rank CASCADE;
+SELECT rank FROM t;
+
+-- The catalog shows what PUBLIC has lost, so that a dump keeps it.
+CREATE FUNCTION get_one() RETURNS int LANGUAGE sql AS 'SELECT 1';
+REVOKE ALL ON FUNCTION get_one() FROM PUBLIC;
+SELECT get_one(), has_function_privilege(oid, 'execute'), has_function_privilege('public', oid, 'execute'), proacl::text LIKE '{%=X/%}' FROM pg_proc WHERE proname = 'get_one';
+GRANT EXECUTE ON FUNCTION get_one() TO PUBLIC;
+SELECT has_function_privilege('public', 'get_one()', 'execute');
+REVOKE ALL ON FUNCTION missing() FROM PUBLIC;
+REVOKE ALL ON ALL FUNCTIONS IN SCHEMA missing FROM PUBLIC;
+CREATE TABLE function (id int);
+REVOKE ALL ON function FROM PUBLIC;
