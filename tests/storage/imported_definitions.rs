@@ -7,8 +7,7 @@ use rusqlite::Connection;
 
 use super::exported_schemas::{import_copy, try_import_copy};
 use super::imported_values::create_foreign_file;
-use super::round_trips::query_rows;
-use super::transfer::export_database;
+use super::round_trips::{check_round_trips, query_rows};
 use super::*;
 
 #[tokio::test]
@@ -125,8 +124,7 @@ async fn a_definition_that_no_conversion_affects_is_imported() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "the trigger has left 0 rows")]
-async fn known_issue_imported_trigger_matches_a_converted_column_with_a_text_column() {
+async fn imported_trigger_matches_a_converted_column_with_a_text_column() {
     const SCHEMA: &str = "
         CREATE TABLE teams (id uuid, name text); CREATE TABLE members (team_id text);
         INSERT INTO teams VALUES ('01234567-89AB-CDEF-0123-456789ABCDEF', 'kept'), (NULL, 'deleted');
@@ -144,17 +142,13 @@ async fn known_issue_imported_trigger_matches_a_converted_column_with_a_text_col
 }
 
 #[tokio::test]
-#[should_panic(expected = "no such collation sequence: custom")]
-async fn known_issue_file_with_an_unknown_collation_is_refused_or_exports() {
-    const SCHEMA: &str = "CREATE TABLE t (name text COLLATE nocase); PRAGMA writable_schema = ON;
-        UPDATE sqlite_schema SET sql = replace(sql, 'nocase', 'custom')";
+async fn file_with_an_unknown_collation_and_function_is_exported_and_imported() {
+    const SCHEMA: &str = "CREATE TABLE t (name text COLLATE nocase CHECK (soundex(name) <> ''), key AS (soundex(name)) STORED);
+        INSERT INTO t VALUES ('Ada'); PRAGMA writable_schema = ON;
+        UPDATE sqlite_schema SET sql = replace(replace(sql, 'nocase', 'custom'), 'soundex', 'encode_name')";
     let cluster = TestCluster::start(&["--compute", "small=1"]).await;
     let path = create_foreign_file(&cluster, "foreign.db", SCHEMA);
-    if try_import_copy(&cluster, "foreign", Path::new(&path))
-        .await
-        .is_some()
-    {
-        let path = cluster.get_data_path().join("export.db");
-        export_database(&cluster, "foreign", &path, &[]).await;
-    }
+    let client = import_copy(&cluster, "foreign", Path::new(&path)).await;
+    query_rows(&client, "CREATE TABLE other (n int)").await;
+    check_round_trips(&cluster, "foreign", &client, "SELECT count(*) FROM t").await;
 }

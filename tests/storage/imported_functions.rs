@@ -52,8 +52,7 @@ async fn check_round_trips_with_function(script: &str) {
 }
 
 #[tokio::test]
-#[should_panic(expected = "cannot store the added columns of table")]
-async fn known_issue_table_with_a_stored_function_and_an_added_column_exports() {
+async fn table_with_a_stored_function_and_an_added_column_exports() {
     check_round_trips_with_function(
         "CREATE TABLE t (n int, doubled int GENERATED ALWAYS AS (multiply(n)) STORED);
         INSERT INTO t (n) VALUES (1); ALTER TABLE t ADD at timestamptz DEFAULT now()",
@@ -62,8 +61,7 @@ async fn known_issue_table_with_a_stored_function_and_an_added_column_exports() 
 }
 
 #[tokio::test]
-#[should_panic(expected = "a stored function cannot run in this context")]
-async fn known_issue_export_with_a_stored_function_in_a_virtual_column_imports() {
+async fn export_with_a_stored_function_in_a_virtual_column_imports() {
     check_round_trips_with_function(
         "CREATE TABLE t (n int, doubled int GENERATED ALWAYS AS (multiply(n)) VIRTUAL);
         INSERT INTO t (n) VALUES (1)",

@@ -30,7 +30,29 @@ async fn terminated_export_leaves_no_file() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "the work directory remains")]
-async fn known_issue_export_leaves_no_file_after_a_hangup() {
+async fn export_leaves_no_file_after_a_hangup() {
     assert_signal_leaves_no_file(Signal::HUP).await;
+}
+
+#[tokio::test]
+async fn export_under_nohup_survives_a_hangup() {
+    let (cluster, _, _) = start_shop(&[], json!({})).await;
+    let path = cluster.get_data_path().join("export.db");
+    let failpoint = cluster.arm_failpoint("database-named");
+    let export = cluster.create_command(&["db", "export", "shop", path.to_str().unwrap()]);
+    let mut command = tokio::process::Command::new("nohup");
+    command.arg(export.get_program()).args(export.get_args());
+    command.envs(
+        export
+            .get_envs()
+            .filter_map(|(name, value)| Some((name, value?))),
+    );
+    let command = command
+        .current_dir(cluster.get_data_path())
+        .kill_on_drop(true);
+    let mut export = command.spawn().unwrap();
+    failpoint.wait_until_reached().await;
+    send_signal(export.id().unwrap(), Signal::HUP);
+    drop(failpoint);
+    assert!(export.wait().await.unwrap().success());
 }

@@ -5,6 +5,7 @@ mod exported_schemas;
 mod formats;
 mod generated_schemas;
 mod handoffs;
+mod imported_comparisons;
 mod imported_definitions;
 mod imported_functions;
 mod imported_values;
@@ -21,6 +22,7 @@ mod s3_write_faults;
 mod stored_definitions;
 mod transfer;
 mod written_exports;
+mod written_round_trips;
 
 use std::path::{Path, PathBuf};
 use std::process::Output;

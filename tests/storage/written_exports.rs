@@ -40,8 +40,7 @@ impl Export {
 }
 
 #[tokio::test]
-#[should_panic(expected = "the result is Ärger.")]
-async fn known_issue_import_recomputes_a_generated_column() {
+async fn import_recomputes_a_generated_column() {
     let export = Export::create(
         "CREATE TABLE words (word text, folded text GENERATED ALWAYS AS (lower(word)) STORED)",
     )
@@ -54,8 +53,7 @@ async fn known_issue_import_recomputes_a_generated_column() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "the result is 2031-03-04 12:00:00.")]
-async fn known_issue_import_applies_the_offset_of_a_written_timestamp() {
+async fn import_applies_the_offset_of_a_written_timestamp() {
     let export = Export::create("CREATE TABLE visits (at timestamp)").await;
     let insert = "INSERT INTO visits VALUES ('2031-03-04T12:00:00+05:00')";
     export.execute_in_sqlite(insert).unwrap();
@@ -65,8 +63,7 @@ async fn known_issue_import_applies_the_offset_of_a_written_timestamp() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "CHECK constraint failed in spans")]
-async fn known_issue_export_with_long_numerics_is_intact_or_has_a_warning() {
+async fn export_with_long_numerics_is_intact_or_has_a_warning() {
     let export = Export::create(
         "CREATE TABLE spans (low numeric, high numeric, CHECK (low < high));
         INSERT INTO spans VALUES (1.00000000000000000001, 1.00000000000000000002)",
@@ -74,21 +71,21 @@ async fn known_issue_export_with_long_numerics_is_intact_or_has_a_warning() {
     .await;
     let connection = Connection::open(&export.path).unwrap();
     let result = connection.query_row("PRAGMA integrity_check", [], |row| row.get(0));
-    let problem: String = result.unwrap();
-    assert!(export.has_warning || problem == "ok", "{problem}");
+    assert!(
+        export.has_warning || result == Ok("ok".to_owned()),
+        "{result:?}"
+    );
 }
 
 #[tokio::test]
-#[should_panic(expected = "unknown function: tenure_default_nextval")]
-async fn known_issue_export_with_a_sequence_default_is_writable_or_has_a_warning() {
+async fn export_with_a_sequence_default_is_writable_or_has_a_warning() {
     let export = Export::create("CREATE TABLE tickets (position bigserial, title text)").await;
     let result = export.execute_in_sqlite("INSERT INTO tickets (title) VALUES ('a')");
     assert!(export.has_warning || result.is_ok(), "{result:?}");
 }
 
 #[tokio::test]
-#[should_panic(expected = "malformed array literal")]
-async fn known_issue_written_export_with_an_array_and_an_enum_is_imported() {
+async fn written_export_with_an_array_and_an_enum_is_imported() {
     let export = Export::create(
         "CREATE TYPE color AS ENUM ('red', 'blue'); CREATE TABLE shirts (sizes text[], color color);
         INSERT INTO shirts VALUES ('{s,m}', 'blue')",
@@ -101,8 +98,7 @@ async fn known_issue_written_export_with_an_array_and_an_enum_is_imported() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "'4' in view \"quarters\" would not match")]
-async fn known_issue_import_ignores_a_literal_that_is_not_compared() {
+async fn import_ignores_a_literal_that_is_not_compared() {
     let export = Export::create(
         "CREATE TABLE fees (amount numeric(8, 2)); CREATE VIEW quarters AS SELECT amount / 4 AS part FROM fees",
     )

@@ -74,7 +74,8 @@ pub use request::WorkerBatch;
 pub use sqlite::initialize_sqlite;
 pub use sqlite::{
     StaticEnvironment, confine_definition, convert_result, convert_value, enable_key_queue,
-    keeps_stored_forms, load_schema_with_limits, register_dialect_functions, register_row_source,
+    keeps_stored_forms, load_file_types, load_schema_with_limits, register_dialect_functions,
+    register_row_source,
 };
 pub use task::BlockReason;
 pub use tenure_sql::SessionSignal;

@@ -1,16 +1,29 @@
 //! What depends on the values of an imported table: its indexes, full-text indexes and foreign keys.
 
+use std::collections::BTreeSet;
 use std::hash::{DefaultHasher, Hash, Hasher};
 
 use anyhow::Context;
 use rusqlite::Connection;
-use tenure_sql::portable::find_content_table;
+use serde_json::json;
+use tenure_sql::portable::{TypedTable, find_content_table};
 
 use super::imported_values::TableConversion;
 use super::schema_edit::{list_objects, quote_name};
 
-/// A condition on the table `t` of `sqlite_schema`. Only the engine can compute the entries of such an index.
-pub const HAS_ROUTINE_INDEX: &str = "t.name IN (SELECT tbl_name FROM sqlite_schema WHERE type = 'index' AND instr(sql, 'tenure_call_immutable('))";
+/// Returns the tables with a virtual column that calls a stored function, which only the engine can compute.
+/// With `includes_indexes`, such an index counts too.
+pub fn list_routine_tables(
+    connection: &Connection,
+    includes_indexes: bool,
+) -> rusqlite::Result<BTreeSet<String>> {
+    let objects = list_objects(connection)?.into_iter().filter(|it| match &*it.kind {
+        _ if !it.sql.contains("tenure_call_immutable(") => false,
+        "index" => includes_indexes,
+        _ => matches!(TypedTable::parse(&it.sql), Ok(Some(table)) if table.has_virtual_routine_call()),
+    });
+    Ok(objects.map(|it| it.table_name).collect())
+}
 
 /// Returns the tables that do not match an index on an expression, whose value can depend on the version
 /// of SQLite. With `includes_plain_indexes`, any index counts.
@@ -18,15 +31,18 @@ pub fn list_stale_tables(
     connection: &Connection,
     includes_plain_indexes: bool,
 ) -> rusqlite::Result<Vec<String>> {
-    let sql = format!(
-        "SELECT name FROM sqlite_schema t WHERE CASE WHEN type = 'table' AND rootpage > 0 AND NOT {HAS_ROUTINE_INDEX} AND EXISTS ( \
+    let sql = "SELECT name FROM sqlite_schema t WHERE CASE WHEN type = 'table' AND rootpage > 0 \
+          AND name NOT IN (SELECT value FROM json_each(?2)) AND EXISTS ( \
           SELECT 1 FROM pragma_index_list(t.name) i, pragma_index_xinfo(i.name) k WHERE ?1 OR i.partial OR k.cid = -2 \
             OR k.cid IN (SELECT cid FROM pragma_table_xinfo(t.name) WHERE hidden = 2)) \
-        THEN (SELECT * FROM pragma_integrity_check(t.name)) <> 'ok' END"
+        THEN (SELECT * FROM pragma_integrity_check(t.name)) <> 'ok' END";
+    let parameters = (
+        includes_plain_indexes,
+        json!(list_routine_tables(connection, true)?).to_string(),
     );
     (connection
-        .prepare(&sql)?
-        .query_map([includes_plain_indexes], |row| row.get(0))?)
+        .prepare(sql)?
+        .query_map(parameters, |row| row.get(0))?)
     .collect()
 }
 

@@ -10,6 +10,7 @@ use tenure_sql::portable::{
     TypedTable, list_changed_names, remove_outdated_sources, restore_exported_sql,
 };
 
+use super::imported_comparisons::check_comparisons;
 use super::imported_indexes::{count_orphans, list_full_text_indexes, list_stale_tables};
 use super::imported_values::{DefaultChange, TableConversion, check_row_sizes};
 use super::schema_edit::{
@@ -63,11 +64,10 @@ impl Conversion {
                     connection,
                     table,
                     scope == Scope::AllButLegacyValues,
+                    is_export,
                 )?);
             }
-            tables
-                .iter()
-                .try_for_each(|table| table.check_literals(&objects))?;
+            check_comparisons(connection, &objects, &tables)?;
             default_changes.extend(tables.iter_mut().filter_map(|it| it.default_change.take()));
             tables.retain(TableConversion::changes_rows);
             stale_table_names = list_stale_tables(connection, is_export)?;

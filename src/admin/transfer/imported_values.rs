@@ -2,20 +2,20 @@
 //!
 //! Queries compare stored forms, so they would not find `2024-05-06T07:08:09Z` in a timestamp column.
 
+use std::collections::BTreeSet;
+
 use anyhow::{Context, anyhow, bail};
 use rusqlite::functions::FunctionFlags;
 use rusqlite::types::{Value as SqliteValue, ValueRef};
 use rusqlite::{Connection, OptionalExtension};
-use tenure_engine::{Limits, convert_result, convert_value};
-use tenure_sql::portable::{
-    TypedColumn, TypedTable, convert_imported_value, find_stale_literal, list_readable_names,
-};
+use tenure_engine::{Limits, convert_result, convert_value, load_file_types};
+use tenure_sql::portable::{TypedColumn, TypedTable, convert_imported_value};
 use tenure_sql::{Type, Value};
 
 use super::schema_edit::{SchemaObject, quote_name};
 
 pub struct TableConversion {
-    table_name: String,
+    pub table_name: String,
     /// Present if a default is converted.
     pub default_change: Option<DefaultChange>,
     /// The SQL expression that describes a row.
@@ -23,7 +23,9 @@ pub struct TableConversion {
     /// The columns that have a value in another form.
     columns: Vec<TypedColumn>,
     /// The columns for which the file's definitions may expect another form than Tenure stores.
-    reformatted_columns: Vec<TypedColumn>,
+    pub reformatted_columns: Vec<TypedColumn>,
+    /// See [`TypedTable::find_stale_row_condition`]. Present if SQLite may have computed a stored column.
+    stale_rows: Option<(String, BTreeSet<String>)>,
 }
 
 /// A row from before `ADD COLUMN` stores no value for that column, and reads its current default.
@@ -65,6 +67,7 @@ impl TableConversion {
         connection: &Connection,
         object: &mut SchemaObject,
         keeps_legacy_values: bool,
+        is_unchanged_export: bool,
     ) -> anyhow::Result<Option<Self>> {
         let table = TypedTable::parse(&object.sql)
             .map_err(|error| anyhow!("{object}: {}", error.message))?;
@@ -77,7 +80,14 @@ impl TableConversion {
             row_label: table.render_row_label(),
             columns: table.list_columns(),
             reformatted_columns: Vec::new(),
+            stale_rows: table
+                .find_stale_row_condition()
+                .filter(|_| !is_unchanged_export),
         };
+        for column in &mut conversion.columns {
+            column.user_types = load_file_types(connection, column.data_type)
+                .map_err(|error| anyhow!("{object}: {}", error.message))?;
+        }
         conversion
             .columns
             .retain(|it| !(keeps_legacy_values && it.is_legacy));
@@ -121,7 +131,7 @@ impl TableConversion {
     }
 
     pub fn changes_rows(&self) -> bool {
-        !self.columns.is_empty()
+        !self.columns.is_empty() || self.stale_rows.is_some()
     }
 
     pub fn changes_column(&self, table_name: &str, name: &str) -> bool {
@@ -172,27 +182,6 @@ impl TableConversion {
         ))
     }
 
-    /// Fails if one of `objects` relies on the form that the values have before the conversion.
-    pub fn check_literals(&self, objects: &[SchemaObject]) -> anyhow::Result<()> {
-        if self.reformatted_columns.is_empty() {
-            return Ok(());
-        }
-        for object in list_possible_readers(objects, &self.table_name) {
-            for column in &self.reformatted_columns {
-                if let Some(literal) = find_stale_literal(&object.sql, column) {
-                    bail!(
-                        "the values of column {:?} of table {:?} need conversion to the stored form of {}, \
-                         after which {literal} in {object} would not match them; change both to that form",
-                        column.name,
-                        self.table_name,
-                        column.data_type
-                    );
-                }
-            }
-        }
-        Ok(())
-    }
-
     /// Converts all columns of a row together, because a check may compare them.
     pub fn apply_to(self, connection: &Connection) -> anyhow::Result<()> {
         let names = Vec::from_iter(self.columns.iter().map(|column| quote_name(&column.name)));
@@ -204,11 +193,10 @@ impl TableConversion {
                     self.row_label
                 )),
                 // SQLite updates the indexes on a generated column only if one of its operands is assigned.
-                None => self
-                    .columns
-                    .iter()
-                    .any(|it| it.is_generated)
-                    .then(|| format!("{quoted_name} = {quoted_name}")),
+                None => (self.columns.iter().any(|it| it.is_generated)
+                    || (self.stale_rows.iter())
+                        .any(|(_, names)| names.contains(&name.to_ascii_lowercase())))
+                .then(|| format!("{quoted_name} = {quoted_name}")),
             }
         };
         let ordinary_names: Vec<String> = (connection
@@ -221,6 +209,21 @@ impl TableConversion {
             quote_name(&self.table_name),
             assignments.join(", ")
         );
+        if let Some((condition, _)) = self.stale_rows.filter(|_| self.columns.is_empty()) {
+            // The caller verifies the checks that still hold for old rows.
+            let sql = format!(
+                "PRAGMA ignore_check_constraints = ON; {sql} WHERE {condition}; PRAGMA ignore_check_constraints = OFF"
+            );
+            return match assignments.is_empty() {
+                true => Ok(()),
+                false => connection.execute_batch(&sql).with_context(|| {
+                    format!(
+                        "cannot compute the generated columns of table {:?}",
+                        self.table_name
+                    )
+                }),
+            };
+        }
         let (columns, (label_sender, last_label)) =
             (self.columns, tokio::sync::watch::channel(String::new()));
         connection.create_scalar_function(
@@ -253,6 +256,7 @@ fn evaluate_default(connection: &Connection, column: &TypedColumn) -> Option<Sql
     let value = match column.affinity {
         "BLOB" => "value",
         "TEXT" => "iif(typeof(value) = 'blob', value, CAST(value AS TEXT))",
+        "REAL" => "CASE value WHEN CAST(value AS REAL) THEN CAST(value AS REAL) ELSE value END",
         _ => {
             "CASE value WHEN CAST(value AS INTEGER) THEN CAST(value AS INTEGER) \
               WHEN CAST(value AS REAL) THEN CAST(value AS REAL) ELSE value END"
@@ -263,22 +267,6 @@ fn evaluate_default(connection: &Connection, column: &TypedColumn) -> Option<Sql
         column.default_sql.as_ref()?
     );
     connection.query_row(&sql, [], |row| row.get(0)).ok()
-}
-
-/// Returns the objects that may read the table, or a view that is one of them.
-fn list_possible_readers<'a>(
-    objects: &'a [SchemaObject],
-    table_name: &str,
-) -> Vec<&'a SchemaObject> {
-    let mut others = Vec::from_iter(objects.iter().map(|it| (it, list_readable_names(&it.sql))));
-    let (mut names, mut readers) = (vec![table_name.to_ascii_lowercase()], Vec::new());
-    while let Some(name) = names.pop() {
-        for (object, _) in others.extract_if(.., |(_, names)| names.contains(&name)) {
-            names.extend((object.kind == "view").then(|| object.name.to_ascii_lowercase()));
-            readers.push(object);
-        }
-    }
-    readers
 }
 
 /// Fails if `table` has a row that the engine could neither read in full nor update.
@@ -299,7 +287,7 @@ pub fn check_row_sizes(connection: &Connection, table: &SchemaObject) -> anyhow:
     }
 }
 
-fn convert_stored_value(
+pub fn convert_stored_value(
     value: ValueRef<'_>,
     column: &TypedColumn,
 ) -> anyhow::Result<Option<Value<'static>>> {

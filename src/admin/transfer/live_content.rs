@@ -8,9 +8,11 @@ use std::path::Path;
 use anyhow::Context;
 use rusqlite::Connection;
 use rusqlite::functions::FunctionFlags;
-use tenure_sql::portable::{find_module_name, render_missing_value_update};
+use tenure_sql::portable::{find_module_name, plan_missing_value_update};
 
-use super::schema_edit::{SchemaObject, list_objects, open_for_edits, quote_name};
+use super::schema_edit::{
+    SchemaObject, declare_unknown_names, list_objects, open_for_edits, quote_name,
+};
 
 /// A node starts with its depth and its cell count, of two bytes each.
 const RTREE_HEADER_SIZE: usize = 4;
@@ -18,6 +20,7 @@ const RTREE_HEADER_SIZE: usize = 4;
 /// Changes the file at `source_path`. Every row keeps its rowid.
 pub fn copy_live_content(source_path: &Path, output_path: &Path) -> anyhow::Result<()> {
     let connection = open_for_edits(source_path)?;
+    declare_unknown_names(&connection)?;
     for object in list_objects(&connection)? {
         remove_deleted_entries(&connection, &object)
             .with_context(|| format!("cannot remove the deleted entries of {object}"))?;
@@ -30,12 +33,33 @@ pub fn copy_live_content(source_path: &Path, output_path: &Path) -> anyhow::Resu
     Ok(())
 }
 
+/// The indexes and generated columns keep their values, since computing them may need a stored function.
 fn store_missing_values(connection: &Connection, object: &SchemaObject) -> rusqlite::Result<()> {
-    render_missing_value_update(&object.sql).map_or(Ok(()), |update| {
-        connection.execute_batch(&format!(
-            "PRAGMA ignore_check_constraints = ON; {update}; PRAGMA ignore_check_constraints = OFF"
-        ))
-    })
+    let Some(update) = plan_missing_value_update(&object.sql) else {
+        return Ok(());
+    };
+    let rows = "sqlite_schema WHERE type = 'index' AND tbl_name = ?1 COLLATE NOCASE";
+    let replace_definition = |sql: &str| {
+        connection.execute(
+            "UPDATE sqlite_schema SET sql = ?2 WHERE rowid = ?1",
+            (object.rowid, sql),
+        )?;
+        connection.execute_batch("PRAGMA writable_schema = RESET")
+    };
+    connection.execute_batch("PRAGMA writable_schema = ON")?;
+    connection.execute(
+        &format!("CREATE TEMP TABLE hidden_indexes AS SELECT rowid, * FROM {rows}"),
+        [&object.name],
+    )?;
+    connection.execute(&format!("DELETE FROM {rows}"), [&object.name])?;
+    replace_definition(&update.bare_definition)?;
+    connection.execute_batch(&format!(
+        "PRAGMA ignore_check_constraints = ON; {}; PRAGMA ignore_check_constraints = OFF; \
+         PRAGMA writable_schema = ON; INSERT INTO sqlite_schema (rowid, type, name, tbl_name, rootpage, sql) \
+         SELECT * FROM temp.hidden_indexes; DROP TABLE temp.hidden_indexes",
+        update.statement
+    ))?;
+    replace_definition(&object.sql)
 }
 
 fn remove_deleted_entries(connection: &Connection, object: &SchemaObject) -> rusqlite::Result<()> {

@@ -2,6 +2,7 @@
 
 mod export;
 mod import;
+mod imported_comparisons;
 mod imported_indexes;
 mod imported_schema;
 mod imported_values;
@@ -15,8 +16,9 @@ use std::io::ErrorKind;
 use std::path::Path;
 
 use anyhow::anyhow;
+use futures::future::OptionFuture;
 use indicatif::{ProgressBar, ProgressFinish, ProgressStyle};
-use tokio::signal::unix::{SignalKind, signal};
+use tokio::signal::unix::{Signal, SignalKind, signal};
 
 pub use self::export::export_database;
 pub use self::import::import_database;
@@ -59,11 +61,22 @@ fn create_progress_bar(message: &'static str, size: u64) -> anyhow::Result<Progr
 async fn run_until_signal<T>(work: impl Future<Output = anyhow::Result<T>>) -> anyhow::Result<T> {
     let mut interrupt = signal(SignalKind::interrupt())?;
     let mut terminate = signal(SignalKind::terminate())?;
+    let hangup = reacts_to_hangup().then(|| signal(SignalKind::hangup()));
+    let mut hangup = hangup.transpose()?;
     tokio::select! {
+        Some(_) = OptionFuture::from(hangup.as_mut().map(Signal::recv)) => Err(anyhow!("hung up")),
         result = work => result,
         _ = interrupt.recv() => Err(anyhow!("interrupted")),
         _ = terminate.recv() => Err(anyhow!("terminated")),
     }
+}
+
+/// Returns false under `nohup`, whose effect a handler would undo, and if that is unknown.
+fn reacts_to_hangup() -> bool {
+    let status = std::fs::read_to_string("/proc/self/status").unwrap_or_default();
+    let mask = status.lines().find_map(|it| it.strip_prefix("SigIgn:"));
+    (mask.and_then(|it| u128::from_str_radix(it.trim(), 16).ok()))
+        .is_some_and(|mask| mask >> (SignalKind::hangup().as_raw_value() - 1) & 1 == 0)
 }
 
 /// Unlike `spawn_blocking`, it does not keep the process from exiting after an error.

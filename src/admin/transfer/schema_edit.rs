@@ -7,6 +7,8 @@ use std::path::Path;
 use anyhow::Context;
 use rusqlite::Connection;
 use rusqlite::config::DbConfig;
+use rusqlite::functions::FunctionFlags;
+use tenure_sql::portable::{list_called_functions, list_collation_names};
 
 /// A row of `sqlite_schema` that has a definition.
 #[derive(Clone)]
@@ -52,6 +54,49 @@ pub fn open_for_edits(path: &Path) -> rusqlite::Result<Connection> {
          PRAGMA journal_mode = OFF; PRAGMA synchronous = OFF",
     )?;
     Ok(connection)
+}
+
+/// Lets `VACUUM` create a table whose definition names a collation or function of another application.
+/// It copies such rows without a comparison or a call, unless an index has the collation.
+pub fn declare_unknown_names(connection: &Connection) -> rusqlite::Result<()> {
+    let list_names = |sql| -> rusqlite::Result<BTreeSet<String>> {
+        connection
+            .prepare(sql)?
+            .query_map([], |row| row.get(0))?
+            .collect()
+    };
+    let functions = list_names("SELECT lower(name) FROM pragma_function_list")?;
+    let mut called_names = BTreeSet::new();
+    for table in list_objects(connection)?
+        .iter()
+        .filter(|it| it.kind == "table")
+    {
+        called_names.extend(list_called_functions(&table.sql));
+        for name in list_collation_names(&table.sql) {
+            let sql = "SELECT 1 FROM sqlite_schema i, pragma_index_xinfo(i.name) k WHERE k.key AND k.coll = ?1 COLLATE NOCASE";
+            if connection
+                .prepare(&format!("SELECT '' < '' COLLATE {}", quote_name(&name)))
+                .is_err()
+                && !connection.prepare(sql)?.exists([&name])?
+            {
+                connection.create_collation(&*name, str::cmp)?;
+            }
+        }
+    }
+    // A longer name is that of a type or a constraint.
+    for name in called_names
+        .difference(&functions)
+        .filter(|it| it.len() <= 255)
+    {
+        let message = format!("no such function: {name}");
+        let flags = FunctionFlags::default()
+            | FunctionFlags::SQLITE_DETERMINISTIC
+            | FunctionFlags::SQLITE_INNOCUOUS;
+        connection.create_scalar_function(&**name, -1, flags, move |_| {
+            Err::<bool, _>(rusqlite::Error::UserFunctionError(message.clone().into()))
+        })?;
+    }
+    Ok(())
 }
 
 /// Stores the text of each of `objects`, and rebuilds the indexes whose keys that may change.

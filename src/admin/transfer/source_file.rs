@@ -1,5 +1,6 @@
 //! Opens the user's SQLite file without changing it, and converts it if the engine needs that.
 
+use std::collections::BTreeSet;
 use std::fs::{File, Metadata};
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
@@ -11,12 +12,14 @@ use bytes::Bytes;
 use reqwest::Url;
 use rusqlite::types::FromSql;
 use rusqlite::{Connection, OpenFlags, ffi};
+use serde_json::json;
 use tenure_engine::{keeps_stored_forms, write_form_record};
 use tenure_protocol::page::PAGE_SIZE;
 use tenure_sql::schema::{FormRecord, STORED_FORMS_STAMP};
 
-use super::imported_indexes::HAS_ROUTINE_INDEX;
+use super::imported_indexes::list_routine_tables;
 use super::imported_schema::{Conversion, Scope};
+use super::schema_edit::declare_unknown_names;
 use super::{EXPORT_STAMP, EXPORT_STAMP_OFFSET};
 
 const HEADER_SIZE: usize = 100;
@@ -24,6 +27,7 @@ const HEADER_SIZE: usize = 100;
 const FORMAT_VERSIONS: std::ops::Range<usize> = 18..20;
 const CHANGE_COUNTER_OFFSET: u64 = 24;
 const LOCK_TIMEOUT: Duration = Duration::from_secs(5);
+const CORRUPTION_PREFIX: &str = "it is corrupt: ";
 const QUICK_CHECK: &str = "PRAGMA quick_check(1)";
 
 /// A file in a read transaction, which lasts until it is dropped.
@@ -115,7 +119,8 @@ impl SourceFile {
 
     /// Writes a consistent copy that needs no conversion, and opens it.
     pub fn write_converted_copy(self, output_path: &Path) -> anyhow::Result<Self> {
-        self.check_integrity(QUICK_CHECK)?;
+        self.check_structure()?;
+        declare_unknown_names(&self.connection)?;
         let sql = format!("COMMIT; PRAGMA page_size = {PAGE_SIZE}; PRAGMA auto_vacuum = NONE");
         self.connection.execute_batch(&sql)?;
         let parameters = [output_path.to_str().context("TMPDIR is not UTF-8")?];
@@ -141,7 +146,7 @@ impl SourceFile {
     pub fn plan_conversion(&self, scope: Scope) -> anyhow::Result<Conversion> {
         // Corruption would explain any other failure.
         Conversion::plan(&self.connection, scope, self.is_unchanged_export)
-            .or_else(|error| self.check_integrity(QUICK_CHECK).and(Err(error)))
+            .or_else(|error| self.check_structure().and(Err(error)))
     }
 
     /// Changes the file, which must be a temporary copy.
@@ -162,16 +167,36 @@ impl SourceFile {
             .map_err(|error| anyhow!("its schema exceeds Tenure's limits: {error}"))?;
         // The plan has compared the indexes of an export.
         if self.is_unchanged_export {
-            return self.check_integrity(QUICK_CHECK);
+            return self.check_structure();
         }
-        let sql = format!("SELECT 1 FROM sqlite_schema t WHERE {HAS_ROUTINE_INDEX}");
-        if !self.connection.prepare(&sql)?.exists([])? {
+        let skipped_names = list_routine_tables(&self.connection, true)?;
+        if skipped_names.is_empty() {
             return self.check_integrity("PRAGMA integrity_check(1)");
         }
-        self.check_integrity(QUICK_CHECK)?;
+        self.check_structure()?;
+        self.check_tables("pragma_integrity_check", &skipped_names)
+    }
+
+    /// Checks the pages and the rows, but compares no index.
+    fn check_structure(&self) -> anyhow::Result<()> {
+        let result = self.check_integrity(QUICK_CHECK);
+        // SQLite has checked all pages before it computes a virtual column.
+        if result
+            .as_ref()
+            .is_err_and(|error| !error.to_string().starts_with(CORRUPTION_PREFIX))
+            && let Ok(skipped_names) = list_routine_tables(&self.connection, false)
+            && !skipped_names.is_empty()
+        {
+            return self.check_tables("pragma_quick_check", &skipped_names);
+        }
+        result
+    }
+
+    fn check_tables(&self, function: &str, skipped_names: &BTreeSet<String>) -> anyhow::Result<()> {
+        let names = json!(skipped_names).to_string().replace('\'', "''");
         self.check_integrity(&format!(
-            "SELECT ifnull(max(nullif((SELECT * FROM pragma_integrity_check(t.name)), 'ok')), 'ok') \
-             FROM sqlite_schema t WHERE type = 'table' AND NOT {HAS_ROUTINE_INDEX}"
+            "SELECT ifnull(max(nullif((SELECT * FROM {function}(t.name)), 'ok')), 'ok') \
+             FROM sqlite_schema t WHERE type = 'table' AND name NOT IN (SELECT value FROM json_each('{names}'))"
         ))
     }
 
@@ -182,7 +207,7 @@ impl SourceFile {
         // Damaged pages are reported before a value that contradicts its column.
         ensure!(
             problem == "ok" || self.is_unchanged_export && problem.contains(" value in "),
-            "it is corrupt: {}",
+            "{CORRUPTION_PREFIX}{}",
             problem.replace(char::is_control, " ")
         );
         Ok(())
@@ -247,7 +272,7 @@ fn explain_error(error: rusqlite::Error) -> anyhow::Error {
                 "it has an interrupted transaction; open it with sqlite3 once to roll that back"
             )
         }
-        Some(ffi::SQLITE_CORRUPT | ffi::SQLITE_NOTADB) => anyhow!("it is corrupt: {error}"),
+        Some(ffi::SQLITE_CORRUPT | ffi::SQLITE_NOTADB) => anyhow!("{CORRUPTION_PREFIX}{error}"),
         _ => anyhow!("{error}"),
     }
 }

@@ -5,7 +5,8 @@
 use rusqlite::limits::Limit;
 use rusqlite::{Connection, ffi};
 use tenure_protocol::SqlError;
-use tenure_sql::portable::{apply_call_limits, find_module_name, list_called_functions};
+use tenure_sql::Type;
+use tenure_sql::portable::{FileTypes, apply_call_limits, find_module_name, list_called_functions};
 use tenure_sql::schema::{Row, Schema, SchemaCache, SchemaSource};
 
 use super::authorizer::Authorizer;
@@ -85,4 +86,12 @@ pub fn keeps_stored_forms(connection: &Connection) -> bool {
     let result =
         Schema::new(&ConvertedFile(connection), &SchemaCache::default()).may_store_other_forms();
     matches!(result, Ok(false))
+}
+
+/// Loads the types of `connection` that a value of `data_type` needs.
+pub fn load_file_types(connection: &Connection, data_type: Type) -> Result<FileTypes, SqlError> {
+    FileTypes::load(
+        Schema::new(&ConvertedFile(connection), &SchemaCache::default()),
+        data_type,
+    )
 }

@@ -47,7 +47,9 @@ pub use authorizer::{Effects, TableUse};
 pub use environment::SystemEnvironment;
 pub use functions::{convert_result, convert_value, register_dialect_functions};
 pub use handle::{Handle, TransactionState};
-pub use imported::{confine_definition, keeps_stored_forms, load_schema_with_limits};
+pub use imported::{
+    confine_definition, keeps_stored_forms, load_file_types, load_schema_with_limits,
+};
 pub use index_build::{EntryOperation, IndexOrder, IndexQuery, IndexTree, PreparedIndexChange};
 pub use key_hook::enable_key_queue;
 pub use page_snapshots::StatementSnapshot;

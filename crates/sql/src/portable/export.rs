@@ -10,12 +10,16 @@ use tenure_protocol::SqlError;
 use super::calls::{Node, rewrite_nodes};
 use super::missing_values::remove_missing_values;
 use super::substitutes::{find_substitute, render_interval_key};
+use crate::channel_calls::NOTIFY_FUNCTION;
 use crate::cursor::Cursor;
 use crate::functions::{AGGREGATES, FUNCTIONS};
 use crate::lexer::{Kind, Lexer, Token};
 use crate::quoting::{quote_name, unquote_text};
 use crate::schema::definition::{MARKER_PREFIX, Marker, TableDefinition};
 use crate::schema::split_stored_name;
+use crate::sequence_calls::{
+    CURRENT_VALUE_FUNCTION, DEFAULT_VALUE_FUNCTION, NEXT_VALUE_FUNCTION, SET_VALUE_FUNCTION,
+};
 use crate::types::{
     INTERVAL_COLLATION, JSONB_COLLATION, NUMERIC_COLLATION, VERSION_5_COLLATION_PREFIX,
 };
@@ -27,10 +31,19 @@ const COMMENT_PREFIX: &str = "/*tenure:exported ";
 const MAX_EXPORTED_DEPTH: usize = 8;
 const DEEP_EXPRESSION_SUBSTITUTE: &str = "pg_raise('54001', 'an export omitted this expression')";
 
+/// The functions of a stored definition that only the engine implements.
+const ENGINE_FUNCTIONS: [&str; 5] = [
+    NEXT_VALUE_FUNCTION,
+    DEFAULT_VALUE_FUNCTION,
+    SET_VALUE_FUNCTION,
+    CURRENT_VALUE_FUNCTION,
+    NOTIFY_FUNCTION,
+];
+
 #[derive(Debug, Default, PartialEq, Eq)]
 pub struct PortableSql {
     pub sql: String,
-    /// A call other than the check of a column's type was replaced.
+    /// A comparison, or a call other than the check of a column's type, was replaced.
     pub has_substitutes: bool,
     /// The functions that Tenure adds to SQLite and that `sql` still calls.
     pub remaining_functions: BTreeSet<String>,
@@ -48,7 +61,10 @@ pub fn convert_to_portable_sql(sql: &str) -> PortableSql {
         Node::Collate {
             name: NUMERIC_COLLATION,
             operand: Some(operand),
-        } => Some(format!("CAST({operand} AS NUMERIC)")),
+        } => {
+            has_substitutes = true;
+            Some(format!("CAST({operand} AS NUMERIC)"))
+        }
         // A query's result columns also have the collation, and must not become seconds.
         Node::Collate {
             name: INTERVAL_COLLATION,
@@ -60,7 +76,10 @@ pub fn convert_to_portable_sql(sql: &str) -> PortableSql {
         Node::Collate {
             name: INTERVAL_COLLATION,
             operand: Some(operand),
-        } if let Some(key) = render_interval_key(operand) => Some(key),
+        } if let Some(key) = render_interval_key(operand) => {
+            has_substitutes = true;
+            Some(key)
+        }
         Node::Collate {
             name: NUMERIC_COLLATION | JSONB_COLLATION | INTERVAL_COLLATION,
             operand,
@@ -167,6 +186,7 @@ fn is_added_function(name: &str, argument_count: usize) -> bool {
         .iter()
         .any(|function| has_signature(function.name, function.argument_count))
         || AGGREGATES.iter().any(|aggregate| aggregate.name == name)
+        || ENGINE_FUNCTIONS.contains(&name)
 }
 
 /// Reverses [`convert_to_portable_sql`]. A table that was changed since keeps its expressions as

@@ -5,16 +5,17 @@ use std::collections::BTreeSet;
 use tenure_protocol::{SqlError, SqlState};
 
 use super::calls::{Node, rewrite_nodes};
+use super::user_types::FileTypes;
+use crate::codec::{format_text, is_canonical};
 use crate::datetime::accept_earlier_offsets;
-use crate::environment::NoEnvironment;
 use crate::errors::abbreviate_text;
 use crate::functions::{CHECK_JSON_SIZE_FUNCTION, cast_value};
-use crate::lexer::{Kind, Lexer, Token};
+use crate::lexer::Lexer;
 use crate::procedural::calls::iter_routine_ids;
 use crate::quoting::{quote_name, unquote_text};
 use crate::routines::render_conversion;
 
-use crate::schema::definition::{ConstraintKind, Parser, TableDefinition};
+use crate::schema::definition::{ConstraintKind, Parser, TableDefinition, list_readable_names};
 use crate::types::Type;
 use crate::value::Value;
 
@@ -33,6 +34,17 @@ pub struct TypedColumn {
     pub affinity: &'static str,
     pub is_generated: bool,
     pub is_legacy: bool,
+    /// Empty until the caller loads them.
+    pub user_types: FileTypes,
+}
+
+impl TypedColumn {
+    /// Returns whether equal values of both columns have the same stored form.
+    pub fn has_same_form(&self, other: &Self) -> bool {
+        let types = [self, other].map(|it| it.data_type.without_modifier());
+        types[0] == types[1]
+            || (types.iter()).all(|it| matches!(*it, Type::TIMESTAMP | Type::TIMESTAMPTZ))
+    }
 }
 
 impl TypedTable {
@@ -54,6 +66,7 @@ impl TypedTable {
             affinity: column.type_name.get_affinity(),
             is_generated: column.generated.is_some(),
             is_legacy: column.is_legacy,
+            user_types: FileTypes::default(),
         }))
     }
 
@@ -76,23 +89,54 @@ impl TypedTable {
     /// So is one that calls a stored function, without which SQLite cannot write the values that it reads.
     pub fn list_violation_queries(&self) -> Vec<(&str, String)> {
         let (label, table) = (self.render_row_label(), quote_name(&self.0.name));
-        Vec::from_iter(
-            self.0
-                .constraints
-                .iter()
-                .filter_map(|constraint| match &constraint.kind {
-                    ConstraintKind::Check { condition, .. }
-                        if condition.source.is_some()
-                            && !condition.is_volatile()
-                            && iter_routine_ids(&condition.sql).next().is_none() =>
-                    {
-                        let sql = accept_earlier_offsets(&condition.sql);
-                        let query = format!("SELECT {label} FROM {table} WHERE NOT ({sql})");
-                        Some((&*constraint.name, query))
-                    }
-                    _ => None,
-                }),
-        )
+        Vec::from_iter(self.0.constraints.iter().filter_map(|constraint| {
+            match &constraint.kind {
+                ConstraintKind::Check { condition, .. }
+                    if condition.source.is_some()
+                        && !condition.is_volatile()
+                        && iter_routine_ids(&condition.sql).next().is_none()
+                        && !self
+                            .iter_routine_columns()
+                            .any(|it| condition.sql.contains(&quote_name(it))) =>
+                {
+                    let sql = accept_earlier_offsets(&condition.sql);
+                    let query = format!("SELECT {label} FROM {table} WHERE NOT ({sql})");
+                    Some((&*constraint.name, query))
+                }
+                _ => None,
+            }
+        }))
+    }
+
+    /// Returns the condition for a row whose stored generated columns contradict their translated expressions, and
+    /// the lowercase names in those expressions. SQLite cannot write a column that calls a stored function.
+    pub fn find_stale_row_condition(&self) -> Option<(String, BTreeSet<String>)> {
+        let (mut conditions, mut names) = (Vec::new(), BTreeSet::new());
+        for column in self.0.columns.iter().filter(|it| it.is_stored) {
+            if let Some(expression) = column.generated.as_ref().filter(|it| it.source.is_some())
+                && iter_routine_ids(&expression.sql).next().is_none()
+            {
+                let name = quote_name(&column.name);
+                conditions.push(format!("quote({name}) <> quote({})", expression.sql));
+                names.extend(list_readable_names(&expression.sql));
+            }
+        }
+        (!conditions.is_empty()).then(|| (format!("1 IN ({})", conditions.join(", ")), names))
+    }
+
+    /// Returns whether reading a row calls a stored function.
+    pub fn has_virtual_routine_call(&self) -> bool {
+        self.iter_routine_columns().next().is_some()
+    }
+
+    /// Returns the names of the virtual columns that call a stored function.
+    fn iter_routine_columns(&self) -> impl Iterator<Item = &str> {
+        self.0.columns.iter().filter_map(|column| {
+            let expression = column.generated.as_ref().filter(|_| !column.is_stored)?;
+            iter_routine_ids(&expression.sql)
+                .next()
+                .map(|_| &*column.name)
+        })
     }
 
     /// Returns the query for the labels of the rows whose values exceed `max_size` bytes.
@@ -188,14 +232,14 @@ fn has_nanoseconds(text: &str) -> bool {
         .any(|digit| digit != b'0')
 }
 
-/// Returns the stored form of `value`, or `None` if it has that form already. A foreign value is never
-/// rounded or cut, so one that would lose information is an error.
+/// Returns the stored form of `value`, or `None` if it has that form already. A value is rounded only to
+/// the precision that Tenure has declared for its column, so any other loss of information is an error.
 pub fn convert_imported_value(
     value: &Value<'_>,
     column: &TypedColumn,
 ) -> Result<Option<Value<'static>>, SqlError> {
     let convert =
-        |value: &Value<'_>, target| cast_value(value, Type::Any, target, false, &NoEnvironment);
+        |value: &Value<'_>, target| cast_value(value, Type::Any, target, false, &column.user_types);
     let create_error = || value.create_mismatch_error(column.data_type);
     let converted = match (value, column.data_type) {
         (Value::Null, _)
@@ -210,7 +254,15 @@ pub fn convert_imported_value(
             );
             return Err(SqlError::new(SqlState::DATATYPE_MISMATCH, message));
         }
-        _ if !column.is_legacy => convert(value, column.data_type)?,
+        (_, data_type @ (Type::Array(_) | Type::Enum(_) | Type::Record(_)))
+            if is_canonical(value, data_type) =>
+        {
+            return format_text(value, data_type, &column.user_types).map(|_| None);
+        }
+        (_, data_type) if !column.is_legacy && !data_type.is_temporal() => {
+            convert(value, data_type)?
+        }
+        (_, data_type) if !column.is_legacy && is_canonical(value, data_type) => return Ok(None),
         // The affinity of these declarations has converted every value that is such a number.
         (
             Value::Integer(_) | Value::Real(_),
@@ -219,7 +271,10 @@ pub fn convert_imported_value(
         (_, Type::Int8 | Type::LegacyNumeric) => return Err(create_error()),
         (_, Type::Json | Type::Jsonb) => convert(value, Type::Json)?,
         // SQLite's functions read a time with an offset as an instant.
-        (_, Type::Timestamp(_)) => convert(value, Type::TIMESTAMPTZ)?,
+        (_, Type::Timestamp(precision)) => convert(
+            value,
+            Type::Timestamptz(precision.filter(|_| !column.is_legacy)),
+        )?,
         (_, Type::Date) => {
             let date = convert(value, Type::Date)?;
             let is_midnight = convert(&date, Type::TIMESTAMP)? == convert(value, Type::TIMESTAMP)?;
@@ -231,43 +286,6 @@ pub fn convert_imported_value(
         (_, data_type) => convert(value, data_type)?,
     };
     Ok((converted != *value).then_some(converted))
-}
-
-/// Returns a string that the definition `sql` compares with `column` or assigns to it, and that is not
-/// in the stored form. Converting the column's values would change what that definition does.
-pub fn find_stale_literal<'a>(sql: &'a str, column: &TypedColumn) -> Option<&'a str> {
-    let tokens = Vec::from_iter(Lexer::for_stored(sql));
-    let is_column = |token: &Token<'_>| {
-        token.is_name() && unquote_text(token.text).eq_ignore_ascii_case(&column.name)
-    };
-    let is_adjacent = |token: &&Token<'_>| {
-        !token.is_name()
-            || token.is_any(&["IN", "IS", "NOT", "BETWEEN", "AND", "WHEN", "NEW", "OLD"])
-    };
-    let is_stale = |token: &&Token<'_>| {
-        if token.kind != Kind::String {
-            return false;
-        }
-        let text = unquote_text(token.text);
-        let value = match text.parse() {
-            Ok(number) if !matches!(column.affinity, "TEXT" | "BLOB") => Value::Integer(number),
-            _ => Value::Text(text),
-        };
-        matches!(convert_imported_value(&value, column), Ok(Some(_)))
-    };
-    let mut indexes = (0..tokens.len()).filter(|index| is_column(&tokens[*index]));
-    let literal = indexes.find_map(|index| {
-        let before = tokens[..index]
-            .iter()
-            .rev()
-            .take_while(|token| is_adjacent(token) && !token.is_any(&[",", "AND"]));
-        tokens[index + 1..]
-            .iter()
-            .take_while(is_adjacent)
-            .chain(before)
-            .find(is_stale)
-    });
-    literal.map(|token| token.text)
 }
 
 /// Returns the module of a virtual table's definition.
@@ -295,6 +313,17 @@ pub fn list_called_functions(sql: &str) -> BTreeSet<String> {
     rewrite_nodes(sql, |node| {
         if let Node::Call { name, .. } = node {
             names.insert(name.to_owned());
+        }
+        None
+    });
+    names
+}
+
+pub fn list_collation_names(sql: &str) -> BTreeSet<String> {
+    let mut names = BTreeSet::new();
+    rewrite_nodes(sql, |node| {
+        if let Node::Collate { name, .. } = node {
+            names.insert(unquote_text(name).into_owned());
         }
         None
     });

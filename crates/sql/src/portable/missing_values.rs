@@ -2,18 +2,32 @@
 //! in the rows, and omits it from the portable definition.
 
 use crate::quoting::quote_name;
-use crate::schema::definition::{TableDefinition, join_items};
+use crate::schema::definition::{KeyKind, TableDefinition, join_items};
 
-/// Returns the statement that stores the missing values of the object that `sql` defines, if it has any.
-pub fn render_missing_value_update(sql: &str) -> Option<String> {
-    let table = parse_table_with_missing_values(sql)?;
+/// Stores the missing values of a table in its rows.
+pub struct MissingValueUpdate {
+    /// Describes the same rows, but computes no column and has no index.
+    pub bare_definition: String,
+    /// It changes no value, and needs `bare_definition`.
+    pub statement: String,
+}
+
+/// Returns `None` unless the object that `sql` defines has missing values.
+pub fn plan_missing_value_update(sql: &str) -> Option<MissingValueUpdate> {
+    let mut table = parse_table_with_missing_values(sql)?;
     let columns = table.columns.iter().filter(|it| it.missing_value.is_some());
-    let assignments = columns.map(|it| format!("{0} = {0}", quote_name(&it.name)));
-    Some(format!(
-        "UPDATE {} SET {}",
-        quote_name(&table.name),
-        join_items(assignments)
-    ))
+    let assignments = join_items(columns.map(|it| format!("{0} = {0}", quote_name(&it.name))));
+    (table.columns).retain(|it| it.generated.is_none() || it.is_stored);
+    for column in &mut table.columns {
+        (column.generated, column.not_null) = (None, None);
+    }
+    (table.constraints).retain(|it| {
+        !table.has_rowid && it.get_key().is_some_and(|key| key.kind == KeyKind::Primary)
+    });
+    Some(MissingValueUpdate {
+        bare_definition: table.render_statement(""),
+        statement: format!("UPDATE main.{} SET {assignments}", quote_name(&table.name)),
+    })
 }
 
 pub(super) fn remove_missing_values(sql: &str) -> Option<String> {
