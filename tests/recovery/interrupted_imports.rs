@@ -9,8 +9,7 @@ use crate::ledger::Ledger;
 use crate::start_cluster;
 
 #[tokio::test]
-#[should_panic(expected = "it has objects but no index")]
-async fn known_issue_restore_ignores_an_import_without_a_complete_object() {
+async fn restore_ignores_an_import_without_a_complete_object() {
     let cluster = start_cluster(&["--page-servers", "1"]).await;
     let mut ledger = Ledger::create(&cluster, "ledger").await;
     ledger.stop(&cluster).await;

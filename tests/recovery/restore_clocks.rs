@@ -2,58 +2,98 @@
 
 use std::time::SystemTime;
 
-use serde_json::json;
+use serde_json::{Value, json};
 use tokio::process::Command;
 
-use crate::ledger::Ledger;
 use crate::start_cluster;
-use crate::support::run_client;
+use crate::support::{TestCluster, run_client};
 
-/// A library that sets the wall clock of a process back by ten minutes.
+/// A library that moves the wall clock of a process by `OFFSET` seconds.
 const CLOCK_SOURCE: &str = "
 #include <sys/syscall.h>
 #include <time.h>
 #include <unistd.h>
 int clock_gettime(clockid_t clock, struct timespec *time) {
     int result = syscall(SYS_clock_gettime, clock, time);
-    if (result == 0 && clock == CLOCK_REALTIME) time->tv_sec -= 600;
+    if (result == 0 && clock == CLOCK_REALTIME) time->tv_sec += OFFSET;
     return result;
 }";
 
-#[tokio::test]
-#[should_panic(expected = "the time selects the restored state")]
-async fn known_issue_time_before_a_restore_with_a_wrong_clock_selects_the_replaced_state() {
+/// Returns the state at the present time, and that time.
+async fn record_state(cluster: &TestCluster) -> (Value, u128) {
+    let state = cluster.get("/v1/databases/ledger/snapshot").await;
+    (
+        state.expect_status(200),
+        SystemTime::UNIX_EPOCH.elapsed().unwrap().as_micros(),
+    )
+}
+
+async fn check_times_around_a_restore(offset_seconds: i32) {
     let cluster = start_cluster(&["--controllers", "1"]).await;
     let [source_path, library_path] =
         ["clock.c", "clock.so"].map(|name| cluster.get_data_path().join(name));
     std::fs::write(&source_path, CLOCK_SOURCE).unwrap();
     let mut compiler = Command::new("cc");
-    compiler.args(["-shared", "-fPIC", "-o"]);
+    compiler.args([
+        &format!("-DOFFSET={offset_seconds}"),
+        "-shared",
+        "-fPIC",
+        "-o",
+    ]);
     run_client(compiler.args([&library_path, &source_path])).await;
-    let get_snapshot = async |query: &str| {
-        let path = format!("/v1/databases/ledger/snapshot{query}");
-        cluster.get(&path).await
-    };
 
-    let mut ledger = Ledger::create(&cluster, "ledger").await;
-    let restored = get_snapshot("").await.expect_status(200);
-    ledger.assert_complete(&cluster).await;
-    let time_us = SystemTime::UNIX_EPOCH.elapsed().unwrap().as_micros();
-    ledger.stop(&cluster).await;
+    let database = cluster.create_database("ledger", json!({})).await;
+    let commit = async |table: &str| {
+        let client = cluster.connect(&database).await;
+        client
+            .batch_execute(&format!("CREATE TABLE {table} (n int)"))
+            .await
+            .unwrap();
+        record_state(&cluster).await
+    };
+    let [first, last_before] = [commit("a").await, commit("b").await];
+    cluster
+        .post("/v1/databases/ledger/stop", json!({}))
+        .await
+        .expect_status(200);
     cluster.kill_node("controller-1").await;
     cluster.start_node_with("controller-1", |argv| {
         let variable = format!("LD_PRELOAD={}", library_path.display());
         argv.splice(..0, ["env".into(), variable]);
     });
-    let request = json!({"lsn": restored["lsn"]});
+    let request = json!({"lsn": first.0["lsn"]});
     let response = cluster.post("/v1/databases/ledger/restore", request).await;
     response.expect_status(200);
     cluster.restart_node("controller-1").await;
+    let [restored, first_after] = [record_state(&cluster).await, commit("c").await];
+    commit("d").await;
 
-    let response = get_snapshot(&format!("?timestamp_us={time_us}")).await;
-    assert!(
-        response.status != 200 || response.body["database_id"] == restored["database_id"],
-        "the time selects the restored state: {}",
-        response.body
-    );
+    // No commit lies between the restore and the other two times, so those may be ambiguous.
+    for ((expected, time_us), is_decided) in [
+        (first, true),
+        (last_before, offset_seconds >= 0),
+        (restored, offset_seconds <= 0),
+        (first_after, true),
+    ] {
+        let path = format!("/v1/databases/ledger/snapshot?timestamp_us={time_us}");
+        let response = cluster.get(&path).await;
+        if is_decided || !response.body.to_string().contains("the clocks disagree") {
+            assert_eq!(response.body, expected, "the time selects another state");
+        }
+    }
+}
+
+#[tokio::test]
+async fn time_selects_its_side_of_a_restore_whose_leader_was_behind() {
+    check_times_around_a_restore(-600).await;
+}
+
+#[tokio::test]
+async fn time_selects_its_side_of_a_restore_whose_leader_was_ahead() {
+    check_times_around_a_restore(600).await;
+}
+
+#[tokio::test]
+async fn every_time_around_a_restore_is_decided_if_the_clocks_agree() {
+    check_times_around_a_restore(0).await;
 }

@@ -310,6 +310,47 @@ async fn expiry_of_the_earlier_states_keeps_the_restored_one() {
 }
 
 #[tokio::test]
+async fn state_that_expires_during_its_restore_or_branch_is_reported_as_not_retained() {
+    let cluster = start_cluster(&["--deletion-grace-seconds", "0"]).await;
+    let mut ledger = Ledger::create(&cluster, "shop").await;
+    expect_success(&cluster, &["db", "update", "shop", "--retention", "3s"]).await;
+    for failpoint_name in ["restore-located", "restore-fenced", "branch-pending"] {
+        let lsn = get_lsn(&cluster).await;
+        restore_position(&cluster, json!({ "lsn": lsn })).await;
+        let failpoint = cluster.arm_failpoint(failpoint_name);
+        let expire_state = async {
+            failpoint.wait_until_reached().await;
+            let path = format!("/v1/databases/shop/snapshot?lsn={lsn}");
+            let has_expired = async || {
+                cluster
+                    .get(&path)
+                    .await
+                    .body
+                    .to_string()
+                    .contains("precedes a restore")
+            };
+            wait_until("the predecessor has expired", has_expired).await;
+            drop(failpoint);
+            std::future::pending().await
+        };
+        let (path, request) = match failpoint_name {
+            "branch-pending" => (
+                "/v1/databases",
+                json!({"name": "copy", "ancestor": {"name": "shop", "lsn": lsn}}),
+            ),
+            _ => (RESTORE_PATH, json!({ "lsn": lsn })),
+        };
+        // On a slow machine the state expires before the call, with the same result.
+        let response = tokio::select! {
+            response = cluster.post(path, request) => response,
+            response = expire_state => response,
+        };
+        assert_eq!(response.status, 410, "{failpoint_name}: {}", response.body);
+        ledger.assert_complete(&cluster).await;
+    }
+}
+
+#[tokio::test]
 async fn undeletion_brings_back_the_last_database_of_a_name() {
     let cluster = start_cluster(&[]).await;
     cluster

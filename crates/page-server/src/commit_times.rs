@@ -35,6 +35,26 @@ pub async fn fetch_latest_commit_time_us(
     Ok(commit_us.max(upload_us).unwrap_or(u64::MAX))
 }
 
+/// Returns `time_us`, which another node's clock showed when `object` was written, unless this node's clock and
+/// the store's both contradict it.
+pub async fn correct_time_us(
+    storage: &Storage,
+    object: ObjectId,
+    time_us: u64,
+) -> Result<u64, StorageError> {
+    let mut times_us = [
+        time_us,
+        storage.fetch_write_time_us(object).await?,
+        get_unix_time_us(),
+    ];
+    times_us.sort_unstable();
+    Ok(if times_us[1].abs_diff(time_us) > TOLERANCE_US {
+        times_us[1]
+    } else {
+        time_us
+    })
+}
+
 /// The timestamps of consecutive commits, of one layer or else in memory.
 struct CommitTimes {
     object: Option<ObjectId>,

@@ -23,7 +23,7 @@ use super::credentials::generate_password;
 use super::databases::{CreateBody, build_new_database, describe_with_password};
 use super::snapshots::{
     Position, build_response_error, call_any_page_server, call_live_page_server, call_page_server,
-    fetch_page_count, find_source, resolve_position, retry_while_unavailable,
+    fetch_page_count, find_source, report_expiry, resolve_position, retry_while_unavailable,
 };
 use super::{ApiError, ApiResult, JsonBody};
 use crate::catalog::{Command, DatabaseCommand, HistoryCommand, NewDatabase};
@@ -66,8 +66,18 @@ pub(super) async fn create_branch(
     ancestor: DatabaseId,
     position: Position,
 ) -> ApiResult<DatabaseId> {
+    let source = find_source(controller, ancestor, position).await?;
+    let creation = create_branch_of_source(controller, database, source, position);
+    report_expiry(controller, ancestor, source, creation).await
+}
+
+async fn create_branch_of_source(
+    controller: &Arc<Controller>,
+    database: Box<NewDatabase>,
+    ancestor: DatabaseId,
+    position: Position,
+) -> ApiResult<DatabaseId> {
     let verifier = database.verifier.clone();
-    let ancestor = find_source(controller, ancestor, position)?;
     // No state of the ancestor expires while the creation is pending, so this comes first.
     let id = begin_creation(controller, database, Some(ancestor)).await?;
     let write_branch = async {

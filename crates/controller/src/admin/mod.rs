@@ -25,6 +25,7 @@ mod public;
 mod recovery;
 mod replacement;
 mod restore;
+mod restore_times;
 mod snapshots;
 mod statements;
 mod status;

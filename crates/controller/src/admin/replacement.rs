@@ -17,7 +17,7 @@ use super::creation::{abandon_on_error, finish_branch};
 use super::overlapping_restores::wait_across_restores;
 use super::snapshots::{
     Position, READ_TIMEOUT, StateLocation, build_response_error, call_any_page_server,
-    fetch_page_count, locate_state, retry_while_unavailable,
+    fetch_page_count, locate_state, report_expiry, retry_while_unavailable,
 };
 use super::status::{DatabaseView, describe_database};
 use super::stop::STOP_TIMEOUT;
@@ -51,11 +51,16 @@ pub(super) async fn restore_database(
         return Err(ApiError::invalid("give lsn or timestamp_us"));
     }
     let state = locate_state(&controller, id, position).await?;
-    // A state that is not retained fails here, before any session is closed.
-    retry_while_unavailable(|| fetch_page_count(&controller, state.database, state.lsn)).await?;
-    wait_at_failpoint("restore-located").await;
-    let view = replace_database(&controller, id, state, ReplacementKind::Restore).await?;
-    Ok(Json(view))
+    let restore = async {
+        // A state that is not retained fails here, before any session is closed.
+        retry_while_unavailable(|| fetch_page_count(&controller, state.database, state.lsn))
+            .await?;
+        wait_at_failpoint("restore-located").await;
+        replace_database(&controller, id, state, ReplacementKind::Restore).await
+    };
+    Ok(Json(
+        report_expiry(&controller, id, state.database, restore).await?,
+    ))
 }
 
 pub(super) async fn undelete_database(

@@ -7,7 +7,7 @@ use axum::Json;
 use axum::extract::{Query, State};
 use serde::{Deserialize, Serialize};
 use tenure_protocol::messages::page_server::{
-    LogSource, MAX_PAGES_PER_REQUEST, PageServerRequest, PageServerResponse, Predecessor, ReadClass,
+    LogSource, MAX_PAGES_PER_REQUEST, PageServerRequest, PageServerResponse, ReadClass,
 };
 use tenure_protocol::page::PageNumber;
 use tenure_protocol::{DatabaseId, Lsn, Peer, Role};
@@ -15,8 +15,9 @@ use tenure_rpc::Backoff;
 use tokio::time::Instant;
 
 use super::databases::check_range;
+use super::restore_times::precedes_restore;
 use super::{ApiError, ApiResult, NamedDatabase};
-use crate::catalog::{CatalogError, NodeEntry};
+use crate::catalog::{Catalog, CatalogError, NodeEntry};
 use crate::driver::Controller;
 use crate::requests::fetch_head_lsn;
 
@@ -25,6 +26,8 @@ pub(super) const READ_TIMEOUT: Duration = Duration::from_secs(8);
 /// It covers a failover of the writer or of the uploader.
 const RETRY_TIMEOUT: Duration = Duration::from_secs(5);
 const MAX_CALLED_PAGE_SERVER_COUNT: usize = 3;
+const EXPIRED_RESTORE_MESSAGE: &str =
+    "the position precedes a restore that is older than the retention period";
 const HEALTH_POLL_INTERVAL: Duration = Duration::from_millis(100);
 
 /// With neither field, the newest committed state.
@@ -64,11 +67,12 @@ pub(super) async fn get_snapshot(
     NamedDatabase(id): NamedDatabase,
     Query(position): Query<Position>,
 ) -> ApiResult<Json<SnapshotView>> {
-    let StateLocation { database: id, lsn } = locate_state(&controller, id, position).await?;
+    let StateLocation { database, lsn } = locate_state(&controller, id, position).await?;
+    let page_count = fetch_page_count(&controller, database, lsn);
     Ok(Json(SnapshotView {
-        database_id: id,
+        database_id: database,
         lsn,
-        page_count: fetch_page_count(&controller, id, lsn).await?,
+        page_count: report_expiry(&controller, id, database, page_count).await?,
     }))
 }
 
@@ -90,14 +94,14 @@ pub(super) async fn fetch_page_count(
 
 pub(super) async fn get_pages(
     State(controller): State<Arc<Controller>>,
-    NamedDatabase(id): NamedDatabase,
+    NamedDatabase(named_id): NamedDatabase,
     Query(query): Query<PagesQuery>,
 ) -> ApiResult<Vec<u8>> {
     let position = Position {
         lsn: Some(query.lsn),
         timestamp_us: None,
     };
-    let id = find_source(&controller, id, position)?;
+    let id = find_source(&controller, named_id, position).await?;
     if query.database_id != id {
         return Err(CatalogError::UnknownDatabase.into());
     }
@@ -122,7 +126,7 @@ pub(super) async fn get_pages(
         response = call_any_page_server(&controller, id, READ_TIMEOUT, build_request) => response,
         Some(Err(error)) = check_slow_read => Err(error),
     };
-    match response? {
+    match report_expiry(&controller, named_id, id, async { response }).await? {
         PageServerResponse::Pages(pages) => Ok(pages.concat()),
         _ => Err(build_response_error()),
     }
@@ -137,23 +141,45 @@ fn check_lsn(lsn: Lsn, head_lsn: Lsn) -> ApiResult<()> {
 }
 
 /// Returns `id`, or the predecessor of it that has the state at `position`.
-pub(super) fn find_source(
-    controller: &Controller,
-    id: DatabaseId,
+pub(super) async fn find_source(
+    controller: &Arc<Controller>,
+    mut id: DatabaseId,
     position: Position,
 ) -> ApiResult<DatabaseId> {
-    let has_state = |predecessor: &Predecessor| {
-        position.lsn.is_some_and(|lsn| lsn <= predecessor.end_lsn)
-            || (position.timestamp_us).is_some_and(|time_us| time_us < predecessor.replaced_at_us)
-    };
-    controller.read_catalog(|catalog| {
-        (catalog.get_history_source(id)).ok_or(CatalogError::UnknownDatabase)?;
-        let source = catalog.find_history_source(id, has_state).ok_or_else(|| {
-            ApiError::not_retained(
-                "the position precedes a restore that is older than the retention period",
-            )
-        })?;
-        Ok(source.id)
+    let read_lineage =
+        |id| controller.read_catalog(|it| Some(it.get_history_source(id)?.get_lineage()));
+    let mut lineage = read_lineage(id).ok_or(CatalogError::UnknownDatabase)?;
+    while let Some(predecessor) = lineage.predecessor {
+        let is_earlier = match (position.lsn, position.timestamp_us) {
+            (None, Some(time_us)) => precedes_restore(controller, id, predecessor, time_us).await?,
+            (lsn, _) => lsn.is_some_and(|lsn| lsn <= predecessor.end_lsn),
+        };
+        if !is_earlier {
+            break;
+        }
+        id = predecessor.id;
+        lineage =
+            read_lineage(id).ok_or_else(|| ApiError::not_retained(EXPIRED_RESTORE_MESSAGE))?;
+    }
+    Ok(id)
+}
+
+/// Runs `read`, which uses the result `source` of [`find_source`] for `id`. If that is a predecessor which has expired
+/// meanwhile, any error says so.
+pub(super) async fn report_expiry<T>(
+    controller: &Controller,
+    id: DatabaseId,
+    source: DatabaseId,
+    read: impl Future<Output = ApiResult<T>>,
+) -> ApiResult<T> {
+    read.await.map_err(|error| {
+        // `id` is gone after a restore that has succeeded.
+        let has_expired =
+            |it: &Catalog| it.get_database(id).is_some() && it.get_history_source(source).is_none();
+        match controller.read_catalog(has_expired) {
+            true => ApiError::not_retained(EXPIRED_RESTORE_MESSAGE),
+            false => error,
+        }
     })
 }
 
@@ -162,8 +188,14 @@ pub(super) async fn locate_state(
     id: DatabaseId,
     position: Position,
 ) -> ApiResult<StateLocation> {
-    let database = find_source(controller, id, position)?;
-    let lsn = resolve_position(controller, database, position).await?;
+    let database = find_source(controller, id, position).await?;
+    let lsn = report_expiry(
+        controller,
+        id,
+        database,
+        resolve_position(controller, database, position),
+    )
+    .await?;
     Ok(StateLocation { database, lsn })
 }
 
@@ -262,17 +294,29 @@ async fn find_lsn(
     if Duration::from_micros(retention_time_us.saturating_sub(timestamp_us)) > retention {
         return Err(build_expiry_error());
     }
+    match fetch_lsn_at_time(controller, id, timestamp_us, max_lsn).await? {
+        Some(lsn) if lsn > Lsn::ZERO => Ok(lsn),
+        _ if age > retention => Err(build_expiry_error()),
+        _ => Err(ApiError::not_retained(
+            "the timestamp is before the database's oldest retained commit",
+        )),
+    }
+}
+
+/// Returns the last retained LSN through `max_lsn` whose commit is not later than `timestamp_us`.
+pub(super) async fn fetch_lsn_at_time(
+    controller: &Controller,
+    id: DatabaseId,
+    timestamp_us: u64,
+    max_lsn: Lsn,
+) -> ApiResult<Option<Lsn>> {
     let build_request = |source| PageServerRequest::FindLsn {
         source,
         timestamp_us,
         max_lsn,
     };
     match call_any_page_server(controller, id, READ_TIMEOUT, build_request).await? {
-        PageServerResponse::Lsn(Some(lsn)) if lsn > Lsn::ZERO => Ok(lsn),
-        PageServerResponse::Lsn(_) if age > retention => Err(build_expiry_error()),
-        PageServerResponse::Lsn(_) => Err(ApiError::not_retained(
-            "the timestamp is before the database's oldest retained commit",
-        )),
+        PageServerResponse::Lsn(lsn) => Ok(lsn),
         _ => Err(build_response_error()),
     }
 }

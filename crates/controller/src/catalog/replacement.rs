@@ -89,20 +89,6 @@ impl Catalog {
         (self.get_database(id)).or_else(|| self.get_entry(id).filter(is_predecessor))
     }
 
-    /// Follows the predecessors of `id` for as long as `has_state` holds for them. Returns `None` if
-    /// the last of those has expired.
-    pub fn find_history_source(
-        &self,
-        id: DatabaseId,
-        has_state: impl Fn(&Predecessor) -> bool,
-    ) -> Option<&Database> {
-        let mut database = self.get_history_source(id)?;
-        while let Some(predecessor) = database.get_lineage().predecessor.filter(&has_state) {
-            database = self.get_history_source(predecessor.id)?;
-        }
-        Some(database)
-    }
-
     pub fn get_successor(&self, database: &Database) -> Option<&Database> {
         self.get_entry(database.get_lineage().successor?)
     }
@@ -115,7 +101,22 @@ impl Catalog {
     /// Returns the last database that had `name`, if it can be undeleted. It visits every entry.
     pub fn find_deleted_database(&self, name: &str) -> Option<&Database> {
         let is_match = |it: &&Database| it.is_in_grace_period() && it.name == name;
-        let database = self.iter_entries().filter(is_match).last()?;
+        // An import has its id from its start, and its name only from its end, which `advanced_at` bounds.
+        let had_name_later = |first: &Database, second: &Database| {
+            first
+                .history
+                .advanced_at
+                .is_some_and(|it| it.0 > second.id.0)
+                && first.history.deleted_at_us > second.history.deleted_at_us
+        };
+        let entries = self.iter_entries().filter(is_match);
+        let database = entries.reduce(|first, second| {
+            if had_name_later(first, second) {
+                first
+            } else {
+                second
+            }
+        })?;
         let successor = database.get_lineage().successor;
         (successor.is_none_or(|id| self.creations.contains_key(&id))).then_some(database)
     }

@@ -79,8 +79,7 @@ fn a_step_of_the_clock_does_not_shorten_the_grace_period() {
 }
 
 #[test]
-#[should_panic(expected = "the earlier deletion would be undone")]
-fn known_issue_undeletion_finds_the_database_that_was_deleted_last() {
+fn undeletion_finds_the_database_that_was_deleted_last() {
     let script = Script::create_stopped();
     let mut database = Box::new(script.get_entry().to_definition(3));
     database.name = "shop".into();

@@ -6,6 +6,7 @@ use tokio::task::spawn_blocking;
 
 use super::FIRST_INDEX_VERSION;
 use crate::StorageError;
+use crate::commit_times::correct_time_us;
 use crate::context::Context;
 use crate::index::{Index, split_pending_layers};
 use crate::layer::{Commit, Layer, LayerKind};
@@ -38,13 +39,15 @@ pub async fn create_replacement(
     let mut index = find_branch_index(&context.storage, request.source, start_lsn).await?;
     let writer = (context.storage).create_writer(request.database, FIRST_INDEX_VERSION);
     let object = spawn_blocking(|| writer.finish()).await;
+    let object = object.map_err(StorageError::from)??;
+    let timestamp_us = correct_time_us(&context.storage, object, request.timestamp_us).await?;
     let newest_layer = index.layers.as_slice().last();
     let end_commit = Commit {
-        timestamp_us: request.timestamp_us,
+        timestamp_us,
         page_count: newest_layer.map_or(0, |layer| layer.end_commit.page_count),
     };
     index.layers.insert(Layer {
-        object: object.map_err(StorageError::from)??,
+        object,
         start_lsn,
         end_lsn,
         end_commit,

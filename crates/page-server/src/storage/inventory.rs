@@ -19,7 +19,7 @@ use tenure_protocol::messages::page_server::{
 };
 use tenure_protocol::{DatabaseId, Epoch, Revision, StoreOwner};
 
-use super::Storage;
+use super::{PartId, Storage};
 use crate::StorageError;
 use crate::index::{Index, IndexVersion};
 use crate::store_client::parse_id;
@@ -139,10 +139,15 @@ impl Storage {
     ) -> Result<Vec<DatabaseId>, StorageError> {
         let mut import_ids = Vec::new();
         for id in ids {
-            let objects = self.list_objects(id).await?;
-            if objects
+            // A directory store leaves an interrupted write under its name and a numbered suffix.
+            let parse = |name: &str| PartId::parse(id, name.split('#').next()?);
+            let parts = self
+                .ownership
+                .list_names(format!("{id}/layers"), parse)
+                .await?;
+            if parts
                 .iter()
-                .any(|it| it.version.generation == Revision::ZERO)
+                .any(|it| it.object.version.generation == Revision::ZERO)
             {
                 import_ids.push(id);
             }

@@ -1,0 +1,13 @@
+# An undeletion returned an earlier database of that name
+
+**Found by** an independent tester of the operator's tools (a model).
+
+**Symptom.** A database was created and deleted while an import of its name ran. After the imported one was deleted, `db undelete` returned the other.
+
+**Cause.** It took the highest id, and an import has its id from its start.
+
+**Fix.** A lower id wins if its data is newer than the other's creation and it was also deleted later. The time alone would depend on the leader's clock.
+
+**Cost.** None.
+
+**Test.** `undeletion_finds_the_database_that_was_deleted_last`.
