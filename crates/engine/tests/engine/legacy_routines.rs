@@ -78,25 +78,57 @@ async fn trigger_that_changes_another_column_keeps_the_form() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "which an earlier version translated incorrectly")]
-async fn known_issue_new_trigger_compares_a_column_with_another_form() {
-    let (type_name, form, _) = VALUES[0];
-    let [mut client] = open_file(&create_file(type_name, form)).connect();
-    let script = "CREATE FUNCTION mark_row() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN NEW.n := 1; RETURN NEW; END';;
-        CREATE TRIGGER g BEFORE UPDATE ON t FOR EACH ROW WHEN (OLD.v IS DISTINCT FROM NEW.v) EXECUTE FUNCTION mark_row();;
-        UPDATE t SET v = '2032-01-01' RETURNING n";
-    assert_eq!(client.query(script).await, ["1"]);
+async fn new_trigger_compares_a_column_with_another_form() {
+    for (type_name, form, literal) in VALUES {
+        for condition in [
+            "OLD.v IS DISTINCT FROM NEW.v",
+            "OLD.* IS DISTINCT FROM NEW.*",
+            "(OLD.v = NEW.v) IS NOT TRUE",
+        ] {
+            let [mut client] = open_file(&create_file(type_name, form)).connect();
+            let script = format!(
+                "CREATE FUNCTION mark_row() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN NEW.n := 1; RETURN NEW; END';;
+                CREATE TRIGGER g BEFORE UPDATE ON t FOR EACH ROW WHEN ({condition}) EXECUTE FUNCTION mark_row();;
+                UPDATE t SET v = {literal} RETURNING n;; UPDATE t SET v = NULL RETURNING n"
+            );
+            assert_eq!(
+                client.query(&script).await,
+                ["0", "1"],
+                "{form}: {condition}"
+            );
+        }
+    }
 }
 
 #[tokio::test]
-#[should_panic(expected = "has no field")]
-async fn known_issue_field_of_a_legacy_row_matches_in_any_letter_case() {
+async fn field_of_a_legacy_row_matches_in_any_letter_case() {
     let file = edit_file(
         &[],
         "CREATE TABLE t (ItemCount int); INSERT INTO t VALUES (7)",
     );
     let [mut client] = open_file(&file).connect();
-    let script = "CREATE FUNCTION get_count() RETURNS int LANGUAGE plpgsql AS
-        'DECLARE r record; BEGIN SELECT * INTO r FROM t; RETURN r.ItemCount; END';; SELECT get_count()";
-    assert_eq!(client.query(script).await, ["7"]);
+    for (index, body) in [
+        "DECLARE r record; BEGIN SELECT * INTO r FROM t; RETURN r.ItemCount; END",
+        "DECLARE r record; BEGIN FOR r IN SELECT itemcount FROM t LOOP RETURN r.ITEMCOUNT; END LOOP; END",
+        "DECLARE r t%ROWTYPE; BEGIN r.ItemCount := 7; RETURN r.\"ItemCount\"; END",
+        "DECLARE r t; BEGIN SELECT 7 INTO r.ItemCount; RETURN (r).ItemCount; END",
+    ].iter().enumerate() {
+        let script = format!("CREATE FUNCTION f{index}() RETURNS int LANGUAGE plpgsql AS '{body}';; SELECT f{index}()");
+        assert_eq!(client.query(&script).await, ["7"], "{body}");
+    }
+    let script = "CREATE FUNCTION double_count() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN NEW.ItemCount := 2 * NEW.ItemCount; RETURN NEW; END';;
+        CREATE TRIGGER g BEFORE INSERT ON t FOR EACH ROW EXECUTE FUNCTION double_count();; INSERT INTO t VALUES (4) RETURNING ItemCount";
+    assert_eq!(client.query(script).await, ["8"]);
+}
+
+#[tokio::test]
+async fn field_of_a_quoted_column_keeps_its_letter_case() {
+    let [mut client] = open_file(&edit_file(&[], "CREATE TABLE t (n int)")).connect();
+    client
+        .query("CREATE TABLE quoted (\"ItemCount\" int)")
+        .await;
+    let block = "DO 'DECLARE r quoted; BEGIN r.ItemCount := 1; END'";
+    client
+        .expect_error(block, tenure_protocol::SqlState::UNDEFINED_COLUMN)
+        .await;
 }

@@ -13,6 +13,7 @@ use crate::environment::Environment;
 use crate::errors::create_unsupported_error;
 use crate::functions::{cast_value, set_element};
 use crate::routines::{CastContext, can_cast};
+use crate::schema::Column;
 use crate::types::{Field, RecordType, Type, UserType};
 use crate::value::{Row, Value};
 
@@ -43,6 +44,20 @@ impl RowShape {
             data_type: Type::RECORD,
             fields: fields.into_iter().map(create_field).collect(),
         }
+    }
+
+    pub(crate) fn from_columns(columns: &[Column]) -> Self {
+        let mut shape = Self::from_fields(columns.iter().map(|it| (it.name.clone(), it.data_type)));
+        for (field, column) in shape.fields.iter_mut().zip(columns) {
+            field.ignores_case = column.ignores_case;
+        }
+        shape
+    }
+
+    fn find_field_index(&self, name: &str) -> Option<usize> {
+        let mut fields = self.fields.iter();
+        (fields.clone().position(|it| it.name == name))
+            .or_else(|| fields.position(|it| it.ignores_case && it.name.eq_ignore_ascii_case(name)))
     }
 
     pub fn list_types(&self) -> Vec<Type> {
@@ -283,9 +298,7 @@ impl Datum {
     /// Returns the index and the type of the field `name` of the variable `variable_name`.
     pub fn find_field(&self, variable_name: &str, name: &str) -> Result<(usize, Type)> {
         let (state, problem) = match self {
-            Self::Row(shape, _)
-                if let Some(index) = shape.fields.iter().position(|it| it.name == name) =>
-            {
+            Self::Row(shape, _) if let Some(index) = shape.find_field_index(name) => {
                 return Ok((index, shape.fields[index].data_type));
             }
             Self::Value(Type::RECORD, _) => (
@@ -333,9 +346,9 @@ impl Datum {
         let Self::Row(shape, Some(row)) = self else {
             return Ok(());
         };
-        (shape.fields.iter().zip(row))
-            .filter(|(field, _)| field.domain_oid.is_some() && field.name == name)
-            .try_for_each(|(field, value)| check_domain_value(value, field.domain_oid, environment))
+        shape.find_field_index(name).map_or(Ok(()), |index| {
+            check_domain_value(&row[index], shape.fields[index].domain_oid, environment)
+        })
     }
 
     pub fn replace_element(

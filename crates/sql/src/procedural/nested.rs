@@ -191,7 +191,7 @@ pub fn translate_nested(
                 || !it.locks.clauses.is_empty()
         }),
         parameters: resolver.nested.variable_uses,
-        result: RowShape::from_fields(columns.into_iter().map(|it| (it.name, it.data_type))).into(),
+        result: RowShape::from_columns(&columns).into(),
         output_slots: resolver.nested.output_slots,
     };
     Ok((translation, statement))

@@ -46,6 +46,7 @@ impl Resolver<'_> {
                     .iter()
                     .map(|it| Column {
                         domain_oid: it.domain_oid,
+                        ignores_case: it.ignores_case,
                         ..Column::new(&it.name, it.data_type)
                     })
                     .collect()

@@ -48,7 +48,9 @@ impl Schema<'_> {
         for object in objects {
             let is_outdated = if object.kind == ObjectKind::Trigger {
                 self.check_trigger_targets(&object.sql)?;
+                // No build that could execute a function generated such text.
                 object.is_generated_trigger()
+                    && get_trigger_name(name) == name
                     && TriggerDefinition::parse_stored(&object.sql).is_none()
                     && (self.is_outdated_trigger(object)? || self.compares_other_forms(object)?)
             } else {

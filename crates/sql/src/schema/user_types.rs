@@ -191,6 +191,7 @@ impl<'a> Schema<'a> {
                 name: it.name.clone(),
                 data_type: it.data_type,
                 domain_oid: it.domain_oid,
+                ignores_case: it.ignores_case,
             });
             Arc::new(UserType {
                 oid,

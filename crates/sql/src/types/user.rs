@@ -52,6 +52,9 @@ pub struct Field {
     /// Only in a row type. `data_type` is then the base type.
     #[serde(skip)]
     pub domain_oid: Option<TypeOid>,
+    /// Only in a row type or a query's row: `name` matches in any letter case.
+    #[serde(skip)]
+    pub ignores_case: bool,
 }
 
 impl Field {
@@ -60,6 +63,7 @@ impl Field {
             name,
             data_type,
             domain_oid: None,
+            ignores_case: false,
         }
     }
 }
