@@ -5,7 +5,7 @@ use tokio_postgres::Client;
 
 use crate::operator::expect_success;
 use crate::start_cluster;
-use crate::support::{RELEASED_TENURE, TENURE, TestCluster};
+use crate::support::{RELEASED_TENURE, TENURE, TestCluster, get_sqlstate};
 
 const ARGUMENTS: [&str; 3] = ["--no-restart", "--compute", "small=1"];
 
@@ -16,54 +16,118 @@ async fn connect_at_version_4() -> (TestCluster, Client) {
     (cluster, session)
 }
 
-/// A writer of 48f26e56 would return the enum's values as numbers.
 #[tokio::test]
-#[should_panic(expected = "the import has stored an enum at version 4")]
-async fn known_issue_import_of_a_file_that_needs_version_5_is_refused() {
+async fn import_of_a_file_that_needs_version_5_is_refused() {
     let source = start_cluster(&[]).await;
-    let database = source.create_database("shop", json!({})).await;
-    let script = "CREATE TYPE color AS ENUM ('red'); CREATE TABLE shirts (color color)";
-    let session = source.connect(&database).await;
-    session.batch_execute(script).await.unwrap();
-    let path = source.get_data_path().join("export.db");
-    let path = path.to_str().unwrap();
-    expect_success(&source, &["db", "export", "shop", path]).await;
     let target = TestCluster::start_old_build(&ARGUMENTS).await;
-    let output = target.run_cli(&["db", "import", "shop", path]).await;
-    assert!(
-        !output.status.success(),
-        "the import has stored an enum at version 4"
-    );
-    assert!(String::from_utf8_lossy(&output.stderr).contains("version"));
+    let scripts = [
+        "CREATE TABLE t (id serial PRIMARY KEY, price numeric CHECK (price > 0)); CREATE VIEW v AS SELECT price + 1 FROM t",
+        "CREATE TYPE color AS ENUM ('red'); CREATE TABLE t (color color)",
+        "CREATE DOMAIN code AS text NOT NULL; CREATE TABLE t (code code)",
+        "CREATE TABLE t (tags text[])",
+        "CREATE TABLE t (address inet)",
+        "CREATE TABLE t (position bigserial)",
+        "CREATE TABLE t (id int GENERATED ALWAYS AS IDENTITY (INCREMENT 2) PRIMARY KEY)",
+        "CREATE TABLE t (n int); INSERT INTO t VALUES (1); ALTER TABLE t ADD m int DEFAULT 1; ALTER TABLE t ALTER m SET DEFAULT 2",
+        "CREATE TABLE t (n int); CREATE FUNCTION f() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN RETURN NULL; END';
+         CREATE TRIGGER g BEFORE INSERT ON t FOR EACH ROW EXECUTE FUNCTION f()",
+        "CREATE VIEW v AS SELECT current_setting('TimeZone')",
+    ];
+    for (index, script) in scripts.into_iter().enumerate() {
+        let name = format!("shop{index}");
+        let database = source.create_database(&name, json!({})).await;
+        source
+            .connect(&database)
+            .await
+            .batch_execute(script)
+            .await
+            .unwrap();
+        let path = source.get_data_path().join(&name);
+        let path = path.to_str().unwrap();
+        expect_success(&source, &["db", "export", &name, path]).await;
+        let output = target.run_cli(&["db", "import", &name, path]).await;
+        let is_refused =
+            String::from_utf8_lossy(&output.stderr).contains("needs cluster version 5");
+        assert_eq!(
+            (output.status.success(), is_refused),
+            (index == 0, index > 0),
+            "{script}"
+        );
+    }
+}
+
+async fn query_text(session: &Client, sql: &str) -> Option<String> {
+    session.query_typed(sql, &[]).await.unwrap().first()?.get(0)
 }
 
 #[tokio::test]
-#[should_panic(expected = "the current schema is Some(\"public\")")]
-async fn known_issue_function_follows_an_empty_search_path_or_fails() {
+async fn functions_and_the_catalog_follow_the_settings_at_version_4() {
     let (_cluster, session) = connect_at_version_4().await;
-    let sql = "SELECT pg_catalog.set_config('search_path', '', false)";
+    let sql = "CREATE TABLE t (id serial PRIMARY KEY); SET TIME ZONE 'Asia/Tokyo'; SET application_name = '*/ \"'";
     session.batch_execute(sql).await.unwrap();
-    if let Ok(rows) = session.query_typed("SELECT current_schema()", &[]).await {
-        let schema: Option<&str> = rows[0].get(0);
-        assert_eq!(schema, None, "the current schema is {schema:?}");
+    for (path, schema, default) in [
+        ("public", Some("public"), "nextval('t_id_seq'::regclass)"),
+        ("", None, "nextval('public.t_id_seq'::regclass)"),
+    ] {
+        let sql = format!("SELECT pg_catalog.set_config('search_path', '{path}', false)");
+        session.batch_execute(&sql).await.unwrap();
+        for (sql, expected) in [
+            ("SELECT current_schema()", schema),
+            ("SELECT current_schema() FROM pg_settings", schema),
+            (
+                "SELECT pg_get_expr(adbin, adrelid) FROM pg_attrdef",
+                Some(default),
+            ),
+            (
+                "SELECT setting FROM pg_settings WHERE name = 'TimeZone'",
+                Some("Asia/Tokyo"),
+            ),
+            (
+                "SELECT setting FROM pg_settings WHERE name = 'application_name'",
+                Some("*/ \""),
+            ),
+        ] {
+            assert_eq!(
+                query_text(&session, sql).await.as_deref(),
+                expected,
+                "{sql}"
+            );
+        }
     }
 }
 
 /// psycopg sends this query when it closes a cursor that it has not declared.
 #[tokio::test]
-#[should_panic(expected = "E0A000")]
-async fn known_issue_lookup_of_a_cursor_works_at_version_4() {
+async fn lookup_of_a_cursor_works_at_version_4() {
     let (_cluster, session) = connect_at_version_4().await;
-    let sql = "SELECT 1 FROM pg_catalog.pg_cursors WHERE name = 'undeclared'";
-    session.batch_execute(sql).await.unwrap();
+    session
+        .batch_execute("BEGIN; DECLARE \"it's open\" CURSOR FOR SELECT 1")
+        .await
+        .unwrap();
+    for (name, row_count) in [("undeclared", 0), ("it''s open", 1)] {
+        let sql = format!("SELECT 1 FROM pg_catalog.pg_cursors WHERE name = '{name}'");
+        assert_eq!(
+            session.execute(&sql, &[]).await.unwrap(),
+            row_count,
+            "{name}"
+        );
+    }
 }
 
 #[tokio::test]
-#[should_panic(expected = "in this definition before cluster version 5")]
-async fn known_issue_view_calls_current_schema_at_version_4() {
+async fn view_calls_current_schema_at_version_4() {
     let (_cluster, session) = connect_at_version_4().await;
-    let sql = "CREATE VIEW origin AS SELECT current_schema() AS schema_name";
+    let sql = "CREATE VIEW origin AS SELECT current_schema() AS schema_name; CREATE TABLE t (name text DEFAULT current_schema)";
     session.batch_execute(sql).await.unwrap();
+    for sql in [
+        "TABLE origin",
+        "INSERT INTO t DEFAULT VALUES RETURNING name",
+    ] {
+        assert_eq!(query_text(&session, sql).await.as_deref(), Some("public"));
+    }
+    session.batch_execute("SET search_path = ''").await.unwrap();
+    let result = session.batch_execute("TABLE public.origin").await;
+    assert_eq!(get_sqlstate(&result), Some("0A000"));
 }
 
 #[tokio::test]

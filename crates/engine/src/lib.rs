@@ -79,6 +79,7 @@ pub use sqlite::{
 };
 pub use task::BlockReason;
 pub use tenure_sql::SessionSignal;
+pub use tenure_sql::extract_settings;
 pub use tenure_sql::schema::Migration;
 pub use transfer::{TempExporter, TempImporter, TempPart, TransactionExporter, TransferFormat};
 pub use workers::{Worker, WorkerConfig, WorkerPool};

@@ -78,7 +78,8 @@ pub use ddl::{
     run_migration_step,
 };
 pub use directives::{
-    BOUND_NAMES_DIRECTIVE, EMPTY_PATH_DIRECTIVE, SYNTAX_CHECK_DIRECTIVE, is_grammar_error,
+    BOUND_NAMES_DIRECTIVE, SYNTAX_CHECK_DIRECTIVE, embed_settings, extract_settings,
+    is_grammar_error,
 };
 pub use domain_checks::check_domain_value;
 pub use environment::{

@@ -15,11 +15,12 @@ use rusqlite::{Connection, OpenFlags, ffi};
 use serde_json::json;
 use tenure_engine::{keeps_stored_forms, write_form_record};
 use tenure_protocol::page::PAGE_SIZE;
+use tenure_sql::portable::{VERSION_5_OBJECT_QUERY, needs_version_5};
 use tenure_sql::schema::{FormRecord, STORED_FORMS_STAMP};
 
 use super::imported_indexes::list_routine_tables;
 use super::imported_schema::{Conversion, Scope};
-use super::schema_edit::declare_unknown_names;
+use super::schema_edit::{declare_unknown_names, list_objects};
 use super::{EXPORT_STAMP, EXPORT_STAMP_OFFSET};
 
 const HEADER_SIZE: usize = 100;
@@ -109,6 +110,20 @@ impl SourceFile {
                    WHERE instr(sql, column1)";
         // The engine leaves the counter at 1, and a portable export raises it once.
         Ok(u32::from_be_bytes(change_counter) <= 2 && self.connection.prepare(sql)?.exists([])?)
+    }
+
+    /// Describes an object that a writer of cluster version 4 would misread.
+    pub fn find_version_5_object(&self) -> anyhow::Result<Option<String>> {
+        if let Ok(mut statement) = self.connection.prepare(VERSION_5_OBJECT_QUERY)
+            && let Some(row) = statement.query([])?.next()?
+        {
+            let (kind, name): (String, String) = row.try_into()?;
+            return Ok(Some(format!("{kind} {name:?}")));
+        }
+        let mut objects = list_objects(&self.connection)?.into_iter();
+        Ok(objects
+            .find(|it| needs_version_5(&it.name, &it.sql))
+            .map(|it| it.to_string()))
     }
 
     pub fn needs_conversion(&self) -> anyhow::Result<bool> {

@@ -10,8 +10,8 @@ use tenure_protocol::statement::{CursorId, Execution, RowLimit, Step, Transactio
 use tenure_protocol::{SqlError, SqlState};
 use tenure_sql::procedural::may_call_stored_routine;
 use tenure_sql::{
-    BOUND_NAMES_DIRECTIVE, BOUND_PATH_ENTRY, CommandTag, EMPTY_PATH_DIRECTIVE,
-    SYNTAX_CHECK_DIRECTIVE, SearchPath, Statement, TransactionOptions,
+    BOUND_NAMES_DIRECTIVE, BOUND_PATH_ENTRY, CommandTag, Statement, TransactionOptions,
+    embed_settings,
 };
 
 use super::Session;
@@ -72,13 +72,9 @@ impl Session {
                 current => settings.iter().chain(current.iter()).collect(),
             };
             if self.handle.get_cluster_version() < SETTINGS_VERSION
-                && SearchPath::for_translation(settings)
-                    .iter_schemas()
-                    .next()
-                    .is_none()
-                && !sql.starts_with(SYNTAX_CHECK_DIRECTIVE.as_bytes())
+                && let Some(text) = embed_settings(sql, settings)
             {
-                *sql = [EMPTY_PATH_DIRECTIVE.as_bytes(), sql].concat().into();
+                *sql = text.into();
             } else if has_bound_path {
                 *sql = [BOUND_NAMES_DIRECTIVE.as_bytes(), sql].concat().into();
             }

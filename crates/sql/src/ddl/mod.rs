@@ -43,8 +43,8 @@ pub use self::migration::{
 pub(crate) use self::mistranslations::is_mistranslated;
 pub(crate) use self::names::get_relation;
 use self::script::Script;
-pub(crate) use self::script::render_catalog_update;
 pub use self::script::{assigns_oids, is_catalog_update, is_schema_edit};
+pub(crate) use self::script::{is_version_5_name, render_catalog_update};
 pub(crate) use self::trigger::check_temp_triggers;
 pub(crate) use self::types::translate_domain_default;
 use crate::directives::check_grammar;

@@ -470,7 +470,7 @@ impl<'a> Script<'a> {
     }
 }
 
-fn is_version_5_name(name: &str) -> bool {
+pub(crate) fn is_version_5_name(name: &str) -> bool {
     name == ROW_SOURCE_TABLE
         || name.starts_with(VERSION_5_COLLATION_PREFIX)
             && COLLATIONS.iter().any(|it| it.name == name)

@@ -7,6 +7,7 @@ mod import;
 mod missing_values;
 mod substitutes;
 mod user_types;
+mod versions;
 
 pub use self::comparisons::{COLUMN_PARAMETER, Comparison, Operand, Operator, list_comparisons};
 pub use self::export::{
@@ -19,3 +20,4 @@ pub use self::import::{
 };
 pub use self::missing_values::{MissingValueUpdate, plan_missing_value_update};
 pub use self::user_types::FileTypes;
+pub use self::versions::{VERSION_5_OBJECT_QUERY, needs_version_5};

@@ -19,6 +19,7 @@ use crate::datetime::{EPOCH_UNIX_MICROS, create_value};
 use crate::environment::Environment;
 use crate::errors::{abbreviate_text, create_unsupported_error};
 use crate::quoting::quote_string;
+use crate::search_path::{PUBLIC_SCHEMA, SearchPath};
 use crate::settings::SERVER_VERSION;
 use crate::types::{Type, find_column_type, find_type_or_array, get_type_name, oid};
 use crate::value::Value;
@@ -103,7 +104,7 @@ pub(super) static LEGACY_FUNCTIONS: &[Function] = &[
             value => quote_string(&format_value(value)).into(),
         })
     }),
-    define_deterministic("current_schema", 0, |_, _| Ok("public".into())),
+    define_deterministic("current_schema", 0, get_current_schema),
     // Only a legacy view or trigger can call this one.
     define_deterministic("pg_advisory_unlock_all", 0, |_, _| Ok(Value::Null)),
     define_deterministic("pg_is_in_recovery", 0, |_, _| Ok(false.into())),
@@ -194,4 +195,19 @@ fn format_type(arguments: &[Value<'_>], _: &dyn Environment) -> FunctionResult {
         Some(&Value::Integer(type_oid)) => get_type_name(TypeOid(type_oid as u32)).into(),
         _ => Value::Null,
     })
+}
+
+/// An index can hold the result, so it fails unless that is `public`.
+fn get_current_schema(_: &[Value<'_>], environment: &dyn Environment) -> FunctionResult {
+    let path = SearchPath::from_settings(&environment.get_settings());
+    if path.iter_schemas().next() == Some(PUBLIC_SCHEMA)
+        || (environment.get_catalog()?).call_function("current_schema", &[], environment)?
+            == PUBLIC_SCHEMA.into()
+    {
+        return Ok(PUBLIC_SCHEMA.into());
+    }
+    Err(create_unsupported_error(
+        "current_schema() with this search_path, in a definition from before cluster version 5,",
+        "Create that view, default or trigger again.",
+    ))
 }

@@ -1,0 +1,29 @@
+//! Finds the definitions of an imported file that a writer of cluster version 4 would misread.
+
+use crate::ddl::is_version_5_name;
+use crate::lexer::Lexer;
+use crate::schema::definition::{ColumnDefinition, TableDefinition};
+use crate::schema::split_stored_name;
+use crate::sequence_calls::iter_counter_names;
+use crate::types::Type;
+
+/// Selects the kind and the name of each object that has no definition in `sqlite_schema`. It fails for a file without a catalog.
+pub const VERSION_5_OBJECT_QUERY: &str =
+    "SELECT kind, name FROM sqlite_tenure_catalog WHERE kind IN ('type', 'routine', 'extension')";
+
+/// `name` and `sql` are those of a row of `sqlite_schema`.
+pub fn needs_version_5(name: &str, sql: &str) -> bool {
+    let is_new_column = |column: &ColumnDefinition| {
+        let data_type = column.data_type;
+        column.missing_value.is_some()
+            || column.sequence.as_ref().is_some_and(|it| !it.is_plain())
+            || !column.is_legacy
+                && (matches!(data_type, Type::Array(_)) || data_type.is_storable_registered())
+    };
+    // A foreign file may give a table or column any name.
+    sql.contains("/*tenure")
+        && (split_stored_name(name).0.is_some()
+            || iter_counter_names(sql).next().is_some()
+            || Lexer::for_stored(sql).any(|token| is_version_5_name(token.text))
+            || matches!(TableDefinition::parse_stored(sql), Ok(Some(table)) if table.columns.iter().any(is_new_column)))
+}
