@@ -207,7 +207,7 @@ static void codeIndexQuery(Parse *pParse, Index *pIndex, char *zDefinition){
   }else if( pQuery->eKind==QUERY_ROW_ENTRY ){
     codeRowLookup(pParse, pIndex, iTable);
   }else{
-    sqlite3UniqueConstraint(pParse, OE_Abort, pIndex);
+    codeIndexBuildViolation(pParse, pIndex);
   }
 }
 

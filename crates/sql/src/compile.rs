@@ -13,7 +13,7 @@ use crate::parse::{parse_data_statement, parse_expression, parse_query};
 use crate::resolve::{Binding, Resolver, RoutineScope};
 use crate::routines::Volatility;
 use crate::schema::{Namespace, Relation, Schema};
-use crate::types::{FIRST_USER_OID, RecordType, Type, TypeBody};
+use crate::types::{FIRST_USER_OID, RecordType, Type, TypeBody, split_user_oid};
 
 pub(crate) struct CompiledExpression {
     /// One operand in SQLite's dialect.
@@ -145,6 +145,8 @@ pub(crate) fn compile_stored_query(
             .collect(),
         domain_oids: (query.columns.iter().enumerate())
             .filter_map(|(index, it)| Some((index, it.domain_oid?)))
+            // A stored column has the array of the base type.
+            .filter(|(_, oid)| matches!(split_user_oid(*oid), Some((_, false))))
             .collect(),
         relations: resolver.read_relations,
         bindings: resolver.bindings.unwrap_or_default().into_inner(),

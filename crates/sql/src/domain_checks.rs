@@ -20,7 +20,7 @@ pub fn check_domain_value(
         && let Some(domain) = user_type.as_domain()
     {
         let collation = domain.base_type.get_collation().unwrap_or("BINARY");
-        for (check, error) in domain.list_violations(&user_type.name) {
+        for (check, error) in user_type.list_violations() {
             let is_violated = match check {
                 None => *value == Value::Null,
                 Some(check) => {

@@ -19,6 +19,7 @@ pub const DEFAULT_READ_ONLY: &str = "default_transaction_read_only";
 pub const DEFAULT_ISOLATION: &str = SessionIsolation::DEFAULT_PARAMETER;
 // These are properties of the transaction, which the session answers itself.
 pub const ISOLATION: &str = SessionIsolation::TRANSACTION_PARAMETER;
+pub const DATE_STYLE: &str = "DateStyle";
 pub const READ_ONLY: &str = "transaction_read_only";
 
 /// The PostgreSQL version whose protocol and catalog queries Tenure answers.
@@ -72,8 +73,7 @@ impl Definition {
 
     /// Returns whether every session has the default.
     pub(crate) fn is_fixed(&self) -> bool {
-        matches!(self.kind, Kind::Constant | Kind::Fixed(_) | Kind::DateStyle)
-            && self.name != SESSION_AUTHORIZATION
+        matches!(self.kind, Kind::Constant | Kind::Fixed(_)) && self.name != SESSION_AUTHORIZATION
     }
 
     /// Returns `pg_settings.vartype`.
@@ -119,7 +119,7 @@ pub const DEFINITIONS: &[Definition] = &[
     define_parameter("check_function_bodies", "on", Kind::Boolean),
     define_reported("client_encoding", "UTF8", Kind::Encoding),
     define_parameter("client_min_messages", "notice", Kind::Text),
-    define_reported("DateStyle", "ISO, MDY", Kind::DateStyle),
+    define_reported(DATE_STYLE, "ISO, MDY", Kind::DateStyle),
     define_parameter("default_table_access_method", "heap", Kind::Fixed(&["heap"])),
     define_parameter("default_tablespace", "", Kind::Fixed(&[""])),
     define_parameter("default_transaction_deferrable", "off", Kind::Boolean),
@@ -236,7 +236,13 @@ pub fn normalize_value(name: &str, value: &str) -> Result<SmolStr, SqlError> {
         Kind::DateStyle => {
             let is_supported = |part: &str| is_any_of(part.trim(), &["iso", "mdy", "dmy", "ymd"]);
             let is_iso = value.split(',').all(is_supported);
-            (is_iso.then(|| definition.default.into())).ok_or_else(|| refuse_value("ISO"))
+            // The order changes no result, since a date whose fields are ambiguous is refused.
+            let order = value
+                .rsplit(',')
+                .map(str::trim)
+                .find(|it| !it.eq_ignore_ascii_case("iso"));
+            let style = format!("ISO, {}", order.unwrap_or("MDY").to_ascii_uppercase());
+            (is_iso.then(|| style.into())).ok_or_else(|| refuse_value("ISO"))
         }
     }
 }

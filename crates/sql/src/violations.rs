@@ -8,13 +8,17 @@ use crate::codec::{format_text, format_value, parse_untyped};
 use crate::cursor::Cursor;
 use crate::environment::Environment;
 use crate::lexer::Kind;
-use crate::quoting::unquote_text;
+use crate::quoting::{quote_string, unquote_text};
 use crate::schema::definition::{
     IndexDefinition, KeyKind, RECHECK_PREFIX, TableDefinition, join_items,
 };
-use crate::schema::{Namespace, ObjectKind, Schema, SchemaCache, SchemaSource, split_stored_name};
+use crate::schema::{
+    Namespace, ObjectKind, Schema, SchemaCache, SchemaSource, StoredObject, split_stored_name,
+};
 use crate::search_path::PUBLIC_SCHEMA;
 use crate::value::Value;
+
+const EXISTING_ROW_PREFIX: &str = "a row violates the new constraint ";
 
 /// Returns any other `error` unchanged, and also one whose constraint the schema of `source` lacks.
 pub fn describe_violation(
@@ -22,11 +26,21 @@ pub fn describe_violation(
     source: &dyn SchemaSource,
     environment: &dyn Environment,
 ) -> SqlError {
-    let Some(parts) = error.message.split_once(" constraint failed: ") else {
+    if ![
+        SqlState::UNIQUE_VIOLATION,
+        SqlState::CHECK_VIOLATION,
+        SqlState::NOT_NULL_VIOLATION,
+        SqlState::FOREIGN_KEY_VIOLATION,
+    ]
+    .contains(&error.state)
+    {
         return error;
-    };
+    }
     let cache = SchemaCache::default();
     let schema = Schema::new(source, &cache);
+    let Some(parts) = error.message.split_once(" constraint failed: ") else {
+        return add_domain_fields(error, schema);
+    };
     let description = match (error.state, parts) {
         (SqlState::UNIQUE_VIOLATION, ("UNIQUE", text)) => {
             describe_duplicate(text, schema, environment)
@@ -37,6 +51,43 @@ pub fn describe_violation(
         _ => None,
     };
     description.unwrap_or(error)
+}
+
+/// Returns the message for a row of `table` that violates the new constraint, or the `NOT NULL` of the column, `name`.
+pub(crate) fn format_existing_violation(table: &StoredObject, name: &str) -> String {
+    let names = [table.namespace.get_sqlite_name(), &table.name, name].map(quote_string);
+    [EXISTING_ROW_PREFIX, &names.join(" ")].concat()
+}
+
+/// Returns `None` unless `message` is a result of [`format_existing_violation`].
+pub(crate) fn describe_existing_violation(state: SqlState, message: &str) -> Option<SqlError> {
+    let text = message.strip_prefix(EXISTING_ROW_PREFIX)?;
+    let (namespace, table_name, name) = take_names(&mut Cursor::for_stored(text))?;
+    let (table, mut error) = create_error(state, namespace, &table_name);
+    if state == SqlState::NOT_NULL_VIOLATION {
+        error.message = format!("column \"{name}\" of relation \"{table}\" contains null values");
+        error.diagnostics.column = Some(name);
+        return Some(error);
+    }
+    error.message =
+        format!("constraint \"{name}\" of relation \"{table}\" is violated by some row");
+    Some(error.with_constraint(&name))
+}
+
+/// A stored definition has only the message of a domain's violation.
+fn add_domain_fields(mut error: SqlError, schema: Schema<'_>) -> SqlError {
+    if error.diagnostics.schema.is_some() || !error.message.contains("domain ") {
+        return error;
+    }
+    let types = schema.list_declared_types().unwrap_or_default().iter();
+    let violations = types.flat_map(|it| it.list_violations());
+    let matches = Vec::from_iter(violations.filter(|(_, it)| it.message == error.message));
+    if let Some((_, first)) = matches.first() {
+        error.diagnostics = first.diagnostics.clone();
+        // The message does not tell which schema's domain it is.
+        error.diagnostics.schema.take_if(|_| matches.len() > 1);
+    }
+    error
 }
 
 /// Returns the table's own name, and an error with its fields and without a message.
@@ -90,6 +141,12 @@ fn describe_duplicate(
     let column_indexes = Vec::from_iter(
         std::iter::from_fn(|| take_text(&mut cursor)).flat_map(|it| it.parse::<usize>()),
     );
+    if column_indexes.is_empty() && !index_name.is_empty() {
+        let name = split_stored_name(&index_name).1;
+        let mut error = create_error(SqlState::UNIQUE_VIOLATION, namespace, &table_name).1;
+        error.message = format!("could not create unique index \"{name}\"");
+        return Some(error.with_constraint(name));
+    }
     let objects = schema
         .list_objects_in(namespace, "name IN (?1, ?2)", &[&table_name, &index_name])
         .ok()?;

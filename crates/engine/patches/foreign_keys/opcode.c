@@ -113,7 +113,7 @@ static int loadEvent(Vdbe *p, KeyEvent *pEvent, KeyHandler *pHandler, Mem *aImag
 static int reportKeyViolation(Vdbe *p, KeyDescription *pKey){
   if( pKey->zName ){
     sqlite3VdbeError(
-        p, "FOREIGN KEY constraint failed: \"%s\" of table \"%s\"", pKey->zName, pKey->zTable);
+        p, "FOREIGN KEY constraint failed: \"%w\" of table \"%w\"", pKey->zName, pKey->zTable);
   }else{
     sqlite3VdbeError(p, "FOREIGN KEY constraint failed: table \"%s\"", pKey->zTable);
   }

@@ -265,7 +265,7 @@ impl RunningPlan {
             statement.reset();
             skipped_count += i64::from(handle.get_change_count() == 0);
         }
-        if skipped_count > 0 {
+        if skipped_count > 0 && !self.plan.translation.copies_into_view() {
             let (value, column) = (Value::Integer(skipped_count), Column::new("", oid::INT8));
             let mut writer = RowWriter::begin(output, 1);
             writer.write_value(&value, &column, Format::Binary, &SystemEnvironment)?;

@@ -10,9 +10,10 @@ use std::{ptr, slice};
 
 use rusqlite::{Connection, ffi};
 use tenure_protocol::SqlError;
+use tenure_sql::describe_violation;
 
-use super::Handle;
 use super::statement::convert_string;
+use super::{Handle, SystemEnvironment};
 use crate::coroutine::report_failure;
 use crate::foreign_keys::{
     CheckKind, ChildWrite, DeferredChecks, Event, EventQueue, KeyChecker, KeyDescription,
@@ -146,6 +147,7 @@ impl KeyChecker for Handle {
         let _attachment = Attachment::new(self, None, Some(events));
         let signature = signature.replace('\'', "''");
         self.execute_cached(&format!("PRAGMA tenure_check_key('{signature}')"))
+            .map_err(|error| describe_violation(error, self, &SystemEnvironment))
     }
 }
 

@@ -1,6 +1,7 @@
 //! A prepared statement that keeps its connection open, so that a cache or a cursor can own it.
 
 use super::SystemEnvironment;
+use crate::coroutine::{report_failure, with_current_task};
 use std::ffi::{CStr, c_char, c_int};
 use std::ptr::{self, NonNull};
 use std::rc::Rc;
@@ -270,11 +271,17 @@ impl Statement {
                     _ => ConflictAction::Abort,
                 };
                 self.handle.conflict_action.set(action);
-                Err(describe_violation(
-                    self.handle.get_error(),
-                    &*self.handle,
-                    &SystemEnvironment,
-                ))
+                let describe = |error| describe_violation(error, &*self.handle, &SystemEnvironment);
+                let error = self.handle.get_error();
+                // A function's error, such as that of a domain's check, replaces SQLite's.
+                let Some(failure) =
+                    with_current_task(|task| task.failure.take_violation()).flatten()
+                else {
+                    return Err(describe(error));
+                };
+                let failure = describe(failure);
+                report_failure(failure.clone());
+                Err(failure)
             }
         }
     }

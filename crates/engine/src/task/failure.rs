@@ -30,6 +30,11 @@ impl CallbackFailure {
         self.error.borrow().clone().map_or(Ok(()), Err)
     }
 
+    /// Removes the error if it is the violation of a constraint.
+    pub fn take_violation(&self) -> Option<SqlError> {
+        (self.error.borrow_mut()).take_if(|it| it.state.as_str().starts_with("23"))
+    }
+
     pub fn take_error(&self) -> Option<SqlError> {
         self.is_refused_allocation.set(false);
         self.error.take()

@@ -5,8 +5,7 @@ use tenure_protocol::statement::Settings;
 use crate::support::*;
 
 #[tokio::test]
-#[should_panic(expected = "got <42P01>")]
-async fn known_issue_view_of_a_whole_row_survives_a_dropped_column() {
+async fn view_of_a_whole_row_survives_a_dropped_column() {
     let setup = "CREATE TABLE task (id int, note text);; INSERT INTO task VALUES (1, 'x');;
         CREATE VIEW document AS SELECT to_json(task)::text AS body FROM task;; ALTER TABLE task DROP note CASCADE";
     let cases = [("TABLE document", r#"{"id":1}"#)];

@@ -19,22 +19,6 @@ async fn known_issue_volatile_call_follows_the_end_of_a_set() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "the result is integer[].")]
-async fn known_issue_array_keeps_the_domain_of_its_elements() {
-    let query = "SELECT pg_typeof(ARRAY[1::amount])::text";
-    assert_result("CREATE DOMAIN amount AS int", query, "amount[]").await;
-}
-
-#[tokio::test]
-#[should_panic(expected = "the result is 4.")]
-async fn known_issue_filter_of_an_insert_sees_its_earlier_rows() {
-    let setup = "CREATE TABLE t (n bigint);;
-        CREATE FUNCTION count_rows() RETURNS bigint LANGUAGE plpgsql AS 'BEGIN RETURN (SELECT count(*) FROM t); END'";
-    let query = "INSERT INTO t SELECT count_rows() FROM generate_series(1, 4) s WHERE count_rows() + 0 * s < 2;; SELECT count(*) FROM t";
-    assert_result(setup, query, "2").await;
-}
-
-#[tokio::test]
 #[should_panic(expected = "the result is caught.")]
 async fn known_issue_cursor_with_a_volatile_call_fails_only_at_the_failing_row() {
     let setup =
@@ -44,13 +28,6 @@ async fn known_issue_cursor_with_a_volatile_call_fails_only_at_the_failing_row()
         BEGIN OPEN quotients; FETCH quotients INTO result;
         EXCEPTION WHEN division_by_zero THEN result := 'caught'; END $$";
     assert_result(setup, "SELECT fetch_first()", "3").await;
-}
-
-#[tokio::test]
-#[should_panic(expected = "the result is 4.")]
-async fn known_issue_lag_evaluates_only_the_arguments_that_it_returns() {
-    let query = "SELECT lag(nextval('s')) OVER () FROM generate_series(1, 3);; SELECT nextval('s')";
-    assert_result("CREATE SEQUENCE s", query, "3").await;
 }
 
 #[tokio::test]
@@ -76,4 +53,13 @@ async fn known_issue_function_adds_a_column_in_a_query_with_a_subquery() {
         "7|0",
     )
     .await;
+}
+
+#[tokio::test]
+#[should_panic(expected = "the result is 4.")]
+async fn known_issue_filter_under_a_limit_sees_the_earlier_rows_of_its_insert() {
+    let setup = "CREATE TABLE t (n bigint);;
+        CREATE FUNCTION count_rows() RETURNS bigint LANGUAGE plpgsql AS 'BEGIN RETURN (SELECT count(*) FROM t); END'";
+    let query = "INSERT INTO t SELECT count_rows() FROM generate_series(1, 4) s WHERE count_rows() + 0 * s < 2 LIMIT 9;; SELECT count(*) FROM t";
+    assert_result(setup, query, "2").await;
 }

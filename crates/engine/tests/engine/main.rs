@@ -8,6 +8,7 @@ mod buffered_cursors;
 mod caching;
 mod commit_batches;
 mod committed_writes;
+mod common_table_collations;
 mod conflict_clauses;
 mod connection_reuse;
 mod connection_state;

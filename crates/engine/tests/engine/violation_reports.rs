@@ -17,8 +17,7 @@ async fn list_violations(setup: &str, statements: &[&str]) -> Vec<String> {
 
 /// PostgreSQL tests indexes in the order of their creation, and checks in that of their names.
 #[tokio::test]
-#[should_panic(expected = "got <public t t_c_key; public t t_c_key; public t second>")]
-async fn known_issue_row_with_several_violations_reports_the_first() {
+async fn row_with_several_violations_reports_the_first() {
     let setup = "CREATE TABLE t (a text PRIMARY KEY, b text UNIQUE, c text UNIQUE, n int,
         CONSTRAINT second CHECK (n > 0), CONSTRAINT first CHECK (n > 1));; INSERT INTO t VALUES ('x', 'x', 'x')";
     let statements = [
@@ -31,8 +30,7 @@ async fn known_issue_row_with_several_violations_reports_the_first() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "got <- - -; - - -; - - -; - - -; - - ->")]
-async fn known_issue_violation_of_a_copy_a_domain_or_a_new_constraint_has_its_fields() {
+async fn violation_of_a_copy_a_domain_or_a_new_constraint_has_its_fields() {
     let setup = "CREATE DOMAIN positive AS int CHECK (VALUE > 0);; CREATE TABLE parent (id int PRIMARY KEY);;
         CREATE TABLE t (n positive, id int REFERENCES parent);; INSERT INTO t VALUES (1), (1)";
     let (statements, expected): (Vec<_>, Vec<_>) = [
@@ -44,6 +42,45 @@ async fn known_issue_violation_of_a_copy_a_domain_or_a_new_constraint_has_its_fi
             "ALTER TABLE t ADD FOREIGN KEY (n) REFERENCES parent",
             "public t t_n_fkey",
         ),
+    ]
+    .into_iter()
+    .unzip();
+    assert_outcomes_equal(&list_violations(setup, &statements).await, &expected);
+}
+
+#[tokio::test]
+async fn every_kind_of_write_reports_the_oldest_violated_index() {
+    let setup = "CREATE TABLE t (a text UNIQUE, b text PRIMARY KEY, c text, d text, e text);;
+        CREATE UNIQUE INDEX older ON t (d);; ALTER TABLE t ADD UNIQUE (c);; CREATE UNIQUE INDEX newer ON t (e);;
+        INSERT INTO t VALUES ('x', 'x', 'x', 'x', 'x'), ('y', 'y', 'y', 'y', 'y')";
+    let (statements, expected): (Vec<_>, Vec<_>) = [
+        ("INSERT INTO t SELECT * FROM t", "public t t_pkey"),
+        ("UPDATE t SET a = 'x', c = 'x'", "public t t_a_key"),
+        ("UPDATE t SET c = 'x', d = 'x', e = 'x'", "public t older"),
+        (
+            "INSERT INTO t VALUES ('z', 'z', 'x', 'z', 'x') ON CONFLICT (a) DO NOTHING",
+            "public t t_c_key",
+        ),
+    ]
+    .into_iter()
+    .unzip();
+    assert_outcomes_equal(&list_violations(setup, &statements).await, &expected);
+}
+
+#[tokio::test]
+async fn deferred_key_and_new_not_null_have_their_fields() {
+    let setup = "CREATE SCHEMA shop;; CREATE DOMAIN shop.code AS text NOT NULL;;
+        CREATE TABLE shop.t (id int PRIMARY KEY, parent_id int REFERENCES shop.t INITIALLY DEFERRED);; INSERT INTO shop.t VALUES (1)";
+    let (statements, expected): (Vec<_>, Vec<_>) = [
+        (
+            "INSERT INTO shop.t VALUES (2, 3)",
+            "shop t t_parent_id_fkey",
+        ),
+        (
+            "ALTER TABLE shop.t ALTER parent_id SET NOT NULL",
+            "shop t -",
+        ),
+        ("SELECT NULL::shop.code", "shop - -"),
     ]
     .into_iter()
     .unzip();

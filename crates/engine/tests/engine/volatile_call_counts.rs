@@ -4,15 +4,20 @@ use crate::cursor_snapshots::{create_opening, run_steps};
 use crate::support::*;
 
 #[tokio::test]
-#[should_panic(expected = "got <3; 1,2,3>")]
-async fn known_issue_joined_common_table_and_sorted_update_call_like_postgres() {
-    let setup = "CREATE TABLE task (id int PRIMARY KEY, position int);; INSERT INTO task VALUES (1), (2), (3);;
-        CREATE TABLE owner (id int PRIMARY KEY);; INSERT INTO owner VALUES (1);; CREATE SEQUENCE calls;; CREATE SEQUENCE positions;;
-        WITH numbered AS (SELECT nextval('calls') AS n FROM task) SELECT n FROM owner, numbered WHERE owner.id = 1 LIMIT 1;;
-        UPDATE task SET position = nextval('positions') FROM (SELECT id FROM task ORDER BY -id) sorted WHERE sorted.id = task.id";
+async fn cross_joined_common_table_stops_at_the_limit() {
+    let setup = "CREATE TABLE task (id int PRIMARY KEY);; INSERT INTO task VALUES (1), (2), (3);;
+        CREATE TABLE owner (id int PRIMARY KEY);; INSERT INTO owner VALUES (1);; CREATE SEQUENCE calls";
+    let queries = ["owner.id = 1", "owner.id = 9", "n > 3"].map(|condition| {
+        format!(
+            "WITH numbered AS (SELECT nextval('calls') AS n FROM task)
+            SELECT n FROM owner, numbered WHERE {condition} LIMIT 1"
+        )
+    });
     let cases = [
-        ("SELECT nextval('calls') - 1", "1"),
-        ("SELECT position FROM task ORDER BY id", "3,2,1"),
+        (&*queries[0], "1"),
+        (&queries[1], "ok"),
+        ("SELECT currval('calls')", "1"),
+        (&queries[2], "4"),
     ];
     assert_outcomes(setup, &cases).await;
 }

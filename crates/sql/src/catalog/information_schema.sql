@@ -12,8 +12,9 @@ FROM pg_attribute JOIN pg_class t ON t.oid = attrelid JOIN pg_namespace n ON n.o
 WHERE attnotnull AND relkind = 'r';
 
 CREATE VIEW check_constraints AS
-SELECT constraint_catalog, constraint_schema, constraint_name, substr(pg_get_constraintdef(oid), 7)::varchar AS check_clause
-FROM information_schema._pg_constraints WHERE contype = 'c'
+SELECT current_database() AS constraint_catalog, nspname AS constraint_schema, conname AS constraint_name,
+  substr(pg_get_constraintdef(k.oid), 7)::varchar AS check_clause
+FROM pg_constraint k JOIN pg_namespace n ON n.oid = connamespace WHERE contype = 'c'
 UNION ALL
 SELECT current_database(), nspname, conname, (attname || ' IS NOT NULL')::varchar FROM information_schema._pg_not_null_constraints;
 

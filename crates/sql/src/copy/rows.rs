@@ -14,6 +14,7 @@ use crate::translate::Translation;
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub(crate) struct CopyTarget {
     pub table: String,
+    pub is_view: bool,
     pub columns: Vec<String>,
 }
 

@@ -8,7 +8,7 @@ use crate::cursor::Cursor;
 use crate::errors::create_unsupported_error;
 use crate::identifier::Identifier;
 use crate::quoting::quote_name;
-use crate::schema::{Generation, Schema};
+use crate::schema::{Generation, RelationKind, Schema};
 
 /// Returns an `INSERT` of one row and its target for `COPY FROM`, and a query for `COPY TO`, in the
 /// client's dialect.
@@ -30,6 +30,8 @@ pub(crate) fn build_statement(
             let columns = columns.iter().map(|column| Cursor::new(column).take_name());
             let target = CopyTarget {
                 table: parse_path(source)?.pop().unwrap_or_default().text,
+                is_view: (schema.find_relation_by_path(&parse_path(source)?)?)
+                    .is_some_and(|it| matches!(it.kind, RelationKind::View { .. })),
                 columns: columns.collect::<Result<_, _>>()?,
             };
             return Ok((sql, Some(Box::new(target))));

@@ -2,20 +2,29 @@
 //!
 //! Only a few forms of a new translation are compared, because the source's names can denote other columns by now.
 
+use std::collections::HashSet;
+
 use tenure_protocol::SqlError;
 
 use super::trigger::translate_stored_source;
 use crate::compile::{compile_stored_query, compile_trigger_condition};
 use crate::errors::is_source_error;
-use crate::lexer::Lexer;
+use crate::functions::WHOLE_ROW_FUNCTION;
+use crate::lexer::{Lexer, Token};
 use crate::procedural::trigger::TriggerStub;
-use crate::quoting::quote_name;
+use crate::quoting::{quote_name, unquote_text};
 use crate::resolve::{RoutineScope, list_routine_oids};
 use crate::schema::definition::{TriggerDefinition, ViewDefinition};
 use crate::schema::{Namespace, ObjectKind, Schema, StoredObject};
 
 /// A definition without any of these, in lower case, needs no new translation.
-const AFFECTED_WORDS: [&str; 4] = ["pg_record(", "unnest", "string_agg", "pg_typeof"];
+const AFFECTED_WORDS: [&str; 5] = [
+    "pg_record(",
+    "pg_record_to_json(",
+    "unnest",
+    "string_agg",
+    "pg_typeof",
+];
 /// An incorrect text has too few of these: the fields of `unnest`, and the single evaluation of a volatile value in
 /// `pg_typeof` and in `string_agg(DISTINCT ...)`.
 const REQUIRED_FORMS: [&str; 3] = ["'unnest_fields'", "(length(typeof(", ", '[null]')"];
@@ -46,7 +55,45 @@ pub(crate) fn is_mistranslated(
     let count_form = |sql: &str, form: &str| sql.matches(form).take(max_count).count();
     let compare_counts = |form| count_form(&stored_sql, form).cmp(&count_form(&new_sql, form));
     Ok(REQUIRED_FORMS.iter().any(|it| compare_counts(it).is_lt())
-        || compare_counts(REPLACED_FORM).is_gt())
+        || compare_counts(REPLACED_FORM).is_gt()
+        || has_alias_as_field(object, &stored_sql, &new_sql))
+}
+
+/// Returns the names of the fields of the rows that the generated text `sql` builds.
+fn list_field_names(sql: &str) -> HashSet<String> {
+    let parse_names = |literal: Token<'_>| {
+        let text = unquote_text(literal.text);
+        serde_json::from_str::<Vec<String>>(&text[text.find('[')?..]).ok()
+    };
+    let tokens = Vec::from_iter(Lexer::for_stored(sql));
+    let calls = tokens.array_windows().filter(|[name, _, header]| {
+        name.is_any(&["pg_record", "pg_record_to_json", WHOLE_ROW_FUNCTION]) && header.is_string()
+    });
+    HashSet::from_iter(
+        calls
+            .filter_map(|[_, _, header]| parse_names(*header))
+            .flatten(),
+    )
+}
+
+/// Returns whether a whole row in `stored_sql` has a field with the name of a column alias, which `new_sql` has replaced.
+fn has_alias_as_field(object: &StoredObject, stored_sql: &str, new_sql: &str) -> bool {
+    let source = match object.kind {
+        ObjectKind::View => {
+            (ViewDefinition::parse_stored(&object.sql).ok()).and_then(|it| it.query.source)
+        }
+        _ => TriggerDefinition::parse_stored(&object.sql).map(|it| it.source),
+    };
+    let (stored_names, new_names) = (list_field_names(stored_sql), list_field_names(new_sql));
+    let tokens = Vec::from_iter(Lexer::new(source.as_deref().unwrap_or_default()));
+    let is_alias = |name: &String| {
+        tokens.array_windows().any(|[before, token, after]| {
+            before.is_any(&["(", ","])
+                && after.is_any(&[",", ")"])
+                && unquote_text(token.text).eq_ignore_ascii_case(name)
+        })
+    };
+    !new_names.is_subset(&stored_names) && stored_names.difference(&new_names).any(is_alias)
 }
 
 /// Returns the stored text of `object` and the translation of its source, if it has one.

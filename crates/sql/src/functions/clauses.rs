@@ -11,6 +11,7 @@ use crate::environment::Environment;
 use crate::errors::{create_function_failure, create_unsupported_error, parse_function_state};
 use crate::types::Type;
 use crate::value::Value;
+use crate::violations::describe_existing_violation;
 
 const MAX_MESSAGE_LENGTH: usize = 500;
 
@@ -138,7 +139,9 @@ pub(super) fn raise_error(arguments: &[Value<'_>], _: &dyn Environment) -> Funct
         state.unwrap_or(SqlState::RAISE_EXCEPTION),
         &format_text(&arguments[1]),
     );
-    if state == Some(SqlState::NOT_NULL_VIOLATION) {
+    if let Some(violation) = describe_existing_violation(error.state, &error.message) {
+        return Err(violation);
+    } else if state == Some(SqlState::NOT_NULL_VIOLATION) {
         // The message has these two names in quotes.
         [error.diagnostics.column, error.diagnostics.table] =
             [1, 3].map(|index| error.message.split('"').nth(index).map(str::to_owned));

@@ -7,8 +7,8 @@ use crate::codec::format_value;
 use crate::environment::Environment;
 use crate::errors::create_unsupported_error;
 use crate::settings::{
-    DEFINITIONS, READ_ONLY, SESSION_AUTHORIZATION, create_unknown_error, find_definition,
-    get_canonical_name, normalize_value,
+    DATE_STYLE, DEFINITIONS, READ_ONLY, SESSION_AUTHORIZATION, create_unknown_error,
+    find_definition, get_canonical_name, normalize_value,
 };
 use crate::value::{Row, Value};
 
@@ -23,7 +23,10 @@ fn find_setting(name: &str, environment: &dyn Environment) -> Result<Option<Stri
             Some(fixed.default)
         }
         // Before cluster version 5, a request has no settings.
-        None if name == READ_ONLY || settings.get(SESSION_AUTHORIZATION).is_none() => {
+        None if name == READ_ONLY
+            || settings.get(SESSION_AUTHORIZATION).is_none()
+                && !name.eq_ignore_ascii_case(DATE_STYLE) =>
+        {
             return Err(create_unsupported_error(
                 "current_setting of this parameter",
                 "Use SHOW.",

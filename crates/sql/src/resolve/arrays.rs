@@ -6,7 +6,7 @@ use sqlparser::ast::{self, Expr, Subscript};
 use tenure_protocol::SqlState;
 
 use super::coercion::choose_default_type;
-use super::domains::find_common_domain;
+use super::domains::{find_common_domain, get_array_domain};
 use super::records::create_native_call;
 use super::{Resolver, Result, fail, refuse};
 use crate::codec::array::{Dimension, check_dimensions};
@@ -44,7 +44,8 @@ impl Resolver<'_> {
                 "cannot determine type of empty array",
             );
         }
-        self.has_domain_array |= find_common_domain(&elements).is_some();
+        let domain_oid = get_array_domain(find_common_domain(&elements));
+        self.has_domain_array |= domain_oid.is_some();
         let element_type = choose_default_type(element_type);
         let array_type = get_array_type(element_type)?;
         let element_type = if element_type == Type::LegacyNumeric {
@@ -74,14 +75,16 @@ impl Resolver<'_> {
                 Expression::from_syntax(&["pg_array_stack(", ", 0)"], [array], array_type)
             }
             _ => array,
-        })
+        }
+        .with_domain(domain_oid))
     }
 
     /// Resolves `ARRAY(query)`.
     pub(super) fn resolve_query_array(&mut self, source: &ast::Query) -> Result<Expression> {
         let mut query = self.resolve_query(source)?;
         let array_type = get_array_type(get_column_type(&query)?)?;
-        self.has_domain_array |= query.columns[0].domain_oid.is_some();
+        let domain_oid = get_array_domain(query.columns[0].domain_oid);
+        self.has_domain_array |= domain_oid.is_some();
         // SQLite keeps the order of a subquery that has an offset.
         query
             .offset
@@ -99,6 +102,7 @@ impl Resolver<'_> {
             };
             Ok(Expression::from_syntax(syntax, [element], array_type))
         })
+        .map(|array| array.with_domain(domain_oid))
     }
 
     /// Returns a subquery with what `aggregate` computes from the one column of `query`.

@@ -193,6 +193,9 @@ impl Resolver<'_> {
             level: self.get_level(),
             routine,
         };
+        if let Some(value) = self.defer_window_arguments(&name, &aggregate, &arguments)? {
+            return Ok(value.with_domain(domain_oid));
+        }
         // The order is irrelevant to these, whose argument carries a collation.
         if matches!(&*name, "min" | "max") {
             aggregate.order.clear();
@@ -207,6 +210,7 @@ impl Resolver<'_> {
         Ok(match (stacks_arrays, value.data_type) {
             (true, data_type) => {
                 Expression::from_syntax(&["pg_array_stack(", ", 1)"], [value], data_type)
+                    .with_domain(domain_oid)
             }
             (false, _) => value.with_domain(domain_oid),
         })
@@ -309,6 +313,16 @@ impl Resolver<'_> {
                 let time = self.call_function(name, Vec::new())?;
                 let target = time.data_type.with_modifier(precision.min(6) as i32);
                 return self.cast_expression(time, target, CastContext::Explicit);
+            }
+            ("pg_typeof", [value])
+                if self.has_domain_array
+                    && value.domain_oid.is_none()
+                    && value.contains(|it| matches!(it.data_type, Type::Array(_))) =>
+            {
+                return refuse(
+                    "pg_typeof of a value that may be computed from an array of a domain",
+                    "Cast the elements to the base type.",
+                );
             }
             ("pg_typeof", [value]) if value.data_type != Type::Any => {
                 let type_oid = if value.data_type == Type::Unknown {

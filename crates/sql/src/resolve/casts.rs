@@ -14,6 +14,19 @@ use crate::routines::CastContext;
 use crate::tree::{Expression, ExpressionKind};
 use crate::types::{Type, TypeBody, UserType, is_ascii_collation, split_user_oid};
 
+/// The name and the syntax of each collation that only SQLite has.
+const SQLITE_COLLATIONS: [(&str, &[&str]); 2] = [
+    ("nocase", &["(", " COLLATE nocase)"]),
+    ("rtrim", &["(", " COLLATE rtrim)"]),
+];
+
+pub(super) fn find_collation_syntax(name: &str) -> Option<&'static [&'static str]> {
+    let mut collations = SQLITE_COLLATIONS.iter();
+    collations
+        .find(|it| it.0.eq_ignore_ascii_case(name))
+        .map(|it| it.1)
+}
+
 impl Resolver<'_> {
     pub(super) fn resolve_cast(
         &mut self,
@@ -99,6 +112,17 @@ impl Resolver<'_> {
         self.apply_collation(operand, collation)
     }
 
+    /// Returns the one of [`SQLITE_COLLATIONS`] that a query's column has if `value` is its output.
+    pub(super) fn find_sqlite_collation(&self, value: &Expression) -> Option<String> {
+        match &value.kind {
+            ExpressionKind::Column(column) => self.find_definition(*column)?.collation.clone(),
+            ExpressionKind::Syntax(syntax) => (SQLITE_COLLATIONS.iter())
+                .find(|it| it.1 == *syntax)
+                .map(|it| it.0.to_owned()),
+            _ => None,
+        }
+    }
+
     pub(super) fn apply_collation(
         &mut self,
         operand: Expression,
@@ -114,8 +138,7 @@ impl Resolver<'_> {
             name if is_ascii_collation(name) => ASCII_COLLATION,
             "default" | "c.utf8" | "c.utf-8" => UNICODE_COLLATION,
             "binary" => &["(", " COLLATE binary)"],
-            "nocase" => &["(", " COLLATE nocase)"],
-            "rtrim" => &["(", " COLLATE rtrim)"],
+            name if let Some(syntax) = find_collation_syntax(name) => syntax,
             other => {
                 let feature = format!("the collation \"{}\"", abbreviate_text(other));
                 return refuse(&feature, "Use \"C\", NOCASE or RTRIM.");

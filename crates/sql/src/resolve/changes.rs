@@ -231,7 +231,14 @@ impl Resolver<'_> {
         let mut target = self.resolve_scanned_target(targets, None)?;
         let tables = delete.using.as_deref().unwrap_or_default();
         let search = self.resolve_search(target.source, tables, delete.selection.as_ref())?;
-        if self.requires_candidates(target.source, &search, &[]) {
+        // A view's trigger fires for each row of the join.
+        let is_joined_view = search.from.is_some()
+            && self.stored_in.is_none()
+            && matches!(
+                self.get_relation(target.source).kind,
+                RelationKind::View { .. }
+            );
+        if is_joined_view || self.requires_candidates(target.source, &search, &[]) {
             let filter = self.add_candidates(&mut target, search, &mut [])?;
             return Ok((target, Action::Delete { filter }));
         }

@@ -5,6 +5,7 @@ use std::ops::Range;
 use sqlparser::ast;
 use tenure_protocol::SqlState;
 
+use super::casts::find_collation_syntax;
 use super::coercion::choose_default_type;
 use super::from::rename_columns;
 use super::names::fold_alias;
@@ -12,7 +13,7 @@ use super::{Resolver, Result, fail, refuse};
 use crate::identifier::Identifier;
 use crate::procedural::calls::STEP_ROWS;
 use crate::schema::{Column, matches_name};
-use crate::tree::{CommonTable, Expression, Origin, Query, Select};
+use crate::tree::{CommonTable, Expression, Origin, Query, QueryBody, Select};
 use crate::types::Type;
 
 pub(super) struct CommonTableEntry {
@@ -170,7 +171,16 @@ impl Resolver<'_> {
             Expression::from_constant(columns.len().into(), Type::Int8),
             Expression::from_constant(index.into(), Type::Int8),
         ];
-        self.select_from_origin(Origin::Rows(arguments.into()), columns)
+        let mut query = self.select_from_origin(Origin::Rows(arguments.into()), columns.clone())?;
+        // The row source's columns have no collation.
+        if let QueryBody::Select(select) = &mut query.body {
+            for (output, column) in select.outputs.iter_mut().zip(&columns) {
+                if let Some(syntax) = column.collation.as_deref().and_then(find_collation_syntax) {
+                    *output = Expression::from_syntax(syntax, [output.clone()], output.data_type);
+                }
+            }
+        }
+        Ok(query)
     }
 
     /// Lets the second term of a definition's `UNION` read the `columns` of the first.

@@ -1,6 +1,6 @@
 //! Comparisons of values and of rows.
 
-use sqlparser::ast::Expr;
+use sqlparser::ast::{self, Expr};
 use tenure_protocol::SqlState;
 
 use super::calls::find_whole_row_argument;
@@ -53,7 +53,14 @@ impl Resolver<'_> {
                 && !matches!(strip_parentheses(other), Expr::Subquery(_))
                 && list_row_fields(other).is_ok_and(|it| std::ptr::eq(it[0], other))
         };
-        if is_composite(left, right) || is_composite(right, left) {
+        let is_row_beside_null = |source, other| {
+            matches!(strip_parentheses(other), Expr::Value(it) if it.value == ast::Value::Null)
+                && list_row_fields(source).is_ok_and(|it| !std::ptr::eq(it[0], source))
+        };
+        if [(left, right), (right, left)]
+            .into_iter()
+            .any(|(it, other)| is_composite(it, other) || is_row_beside_null(it, other))
+        {
             let (left, right) = (
                 self.resolve_expression(left)?,
                 self.resolve_expression(right)?,

@@ -4,7 +4,7 @@
 //! before the first call, so it sees none of their writes.
 
 use super::distinct_on::append_key_outputs;
-use super::filter_pushdown::{list_source_ids, reads_any_source};
+use super::filter_pushdown::{join_conjuncts, list_source_ids, reads_any_source};
 use super::{Resolver, Result};
 use crate::routines::Volatility;
 use crate::schema::Column;
@@ -24,6 +24,8 @@ pub(super) struct LateOutputs {
     offset_source: Option<SourceId>,
     columns: Vec<Column>,
     outputs: Vec<Expression>,
+    /// The conditions with a side effect, if each row passes them directly before its outputs are computed.
+    filter: Option<Expression>,
     has_several_key_calls: bool,
 }
 
@@ -188,11 +190,18 @@ impl Resolver<'_> {
         );
         let source =
             self.run_in_scope(|resolver| resolver.add_derived_source("input", Vec::new()))?;
+        let is_single_pass =
+            query.order.is_empty() && query.limit.is_none() && query.offset.is_none();
+        let mut filter = (is_single_pass && self.requested_locks.clauses.is_empty())
+            .then(|| take_late_conditions(select))
+            .flatten();
         let mut outputs = Vec::new();
         for index in 0..select.outputs.len() {
             let mut output = create_column(source, index, &select.outputs[index]);
             // A literal or a parameter still gets its type from the query's context.
-            if is_late_output(index, &select.outputs[index], &query.order)
+            // An output that can fail must not be computed for a row that `filter` rejects.
+            if filter.is_some()
+                || is_late_output(index, &select.outputs[index], &query.order)
                 || output.data_type == Type::Unknown
             {
                 output = std::mem::replace(
@@ -202,6 +211,9 @@ impl Resolver<'_> {
                 split.move_inner_values(&mut output, source, &mut select.outputs);
             }
             outputs.push(output);
+        }
+        if let Some(filter) = &mut filter {
+            split.move_inner_values(filter, source, &mut select.outputs);
         }
         let inner_columns = Vec::from_iter(
             select
@@ -219,6 +231,7 @@ impl Resolver<'_> {
             offset_source: query.offset.as_ref().map(add_source).transpose()?,
             columns: std::mem::replace(&mut query.columns, inner_columns),
             outputs,
+            filter,
             has_several_key_calls,
         }))
     }
@@ -245,6 +258,7 @@ impl Resolver<'_> {
             offset_source,
             columns,
             outputs,
+            filter,
             has_several_key_calls,
         }: LateOutputs,
     ) -> Result<Query> {
@@ -256,7 +270,11 @@ impl Resolver<'_> {
         inner.limit = inner.create_row_count();
         let offset = inner.offset.replace(create_zero_offset());
         let Some(offset_source) = offset_source else {
-            return Ok(select_from_query(inner, source, outputs, columns));
+            let mut query = select_from_query(inner, source, outputs, columns);
+            if let QueryBody::Select(select) = &mut query.body {
+                select.filter = filter;
+            }
+            return Ok(query);
         };
         let copy_output = |(index, output): (usize, &Expression)| match output.data_type {
             Type::Unknown => output.clone(),
@@ -278,6 +296,35 @@ impl Resolver<'_> {
             ..select_from_query(calls, offset_source, copies, columns)
         })
     }
+}
+
+/// Removes the conditions with a side effect from `select`, if it scans one source and nothing else needs their result.
+fn take_late_conditions(select: &mut Select) -> Option<Expression> {
+    let is_aggregate = |part: &Expression| matches!(part.kind, ExpressionKind::Aggregate(_));
+    // PostgreSQL tests the cheaper conditions first, and the others in their order.
+    let is_costly = |value: &Expression| {
+        value.has_subquery()
+            || value.contains(
+                |it| matches!(&it.kind, ExpressionKind::Call(routine) if routine.is_stored),
+            )
+    };
+    let reads_tables = |value: &Expression| {
+        value.has_subquery() || value.contains(|it| is_stored_call(it, Volatility::Stable))
+    };
+    let conjuncts = select.filter.iter().flat_map(Expression::list_conjuncts);
+    if !matches!(select.from, Some(FromItem::Source(..)))
+        || select.group_keys.is_some()
+        || (select.outputs.iter()).any(|it| it.contains(is_aggregate) || reads_tables(it))
+        || (conjuncts.skip_while(|it| !it.has_side_effect()))
+            .any(|it| !it.has_side_effect() && is_costly(it))
+    {
+        return None;
+    }
+    let filter = select.filter.take_if(|it| it.contains(is_volatile_call))?;
+    let (late, early) =
+        (filter.list_conjuncts().into_iter().cloned()).partition(Expression::has_side_effect);
+    select.filter = join_conjuncts(early);
+    join_conjuncts(late)
 }
 
 pub(super) fn create_zero_offset() -> Expression {

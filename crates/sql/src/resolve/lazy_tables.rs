@@ -3,10 +3,12 @@
 //! PostgreSQL computes those rows on demand. SQLite runs a subquery as a coroutine, but completes the input of a sort
 //! and a materialized table first.
 
+use super::filter_pushdown::reads_any_source;
 use super::late_calls::{create_zero_offset, find_late_input};
 use super::{Resolver, Result};
 use crate::tree::{
-    Action, Change, Expression, ExpressionKind, FromItem, Origin, Query, QueryBody, Select, SortKey,
+    Action, Change, Expression, ExpressionKind, FromItem, JoinKind, Origin, Query, QueryBody,
+    Select, SortKey, SourceId,
 };
 use crate::types::Type;
 use crate::value::Value;
@@ -100,13 +102,38 @@ impl Resolver<'_> {
     }
 }
 
+fn combines_rows(select: &Select) -> bool {
+    let is_aggregate = |it: &Expression| matches!(it.kind, ExpressionKind::Aggregate(_));
+    select.is_distinct
+        || select.group_keys.is_some()
+        || select.outputs.iter().any(|it| it.contains(is_aggregate))
+}
+
 /// Returns whether each row of the result of `select` comes from one input row, in the order of those.
 fn preserves_order(select: &Select) -> bool {
-    let is_aggregate = |it: &Expression| matches!(it.kind, ExpressionKind::Aggregate(_));
-    matches!(select.from, Some(FromItem::Source(..)))
-        && !select.is_distinct
-        && select.group_keys.is_none()
-        && !select.outputs.iter().any(|it| it.contains(is_aggregate))
+    matches!(select.from, Some(FromItem::Source(..))) && !combines_rows(select)
+}
+
+/// Returns whether each row of `source` yields equally many rows of `select`, so that `n` of them suffice for `n` rows.
+fn uses_every_row(select: &Select, source: SourceId) -> bool {
+    let is_independent = |it: &Expression| !it.is_volatile() && !reads_any_source(it, &[source]);
+    let mut items = Vec::from_iter(&select.from);
+    while let Some(item) = items.pop() {
+        match item {
+            FromItem::Join(join)
+                if join.kind == JoinKind::Inner && join.condition.iter().all(is_independent) =>
+            {
+                items.extend([&join.left, &join.right]);
+            }
+            FromItem::Join(_) => return false,
+            FromItem::Source(_, origin) => match &**origin {
+                Origin::Relation { arguments, .. } if arguments.is_empty() => {}
+                Origin::CommonTable(_) => {}
+                _ => return false,
+            },
+        }
+    }
+    !combines_rows(select) && select.filter.iter().all(is_independent)
 }
 
 /// Returns the order of the outputs of its only source that gives `select` this `order`.
@@ -152,9 +179,8 @@ fn list_read_row_counts(query: &mut Query, name: &str) -> Vec<Option<i64>> {
         let QueryBody::Select(select) = &query.body else {
             return;
         };
-        let find_row_count = |_| {
-            let reads_prefix =
-                preserves_order(select) && select.filter.is_none() && query.order.is_empty();
+        let find_row_count = |(source, _)| {
+            let reads_prefix = query.order.is_empty() && uses_every_row(select, source);
             let limit = find_integer(query.limit.as_ref().filter(|_| reads_prefix)?)?;
             limit.checked_add(query.offset.as_ref().map_or(Some(0), find_integer)?)
         };

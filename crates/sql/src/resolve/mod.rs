@@ -54,6 +54,7 @@ mod table_functions;
 mod unique_search;
 mod unread_stars;
 mod variables;
+mod window_arguments;
 mod windows;
 
 use std::cell::RefCell;

@@ -107,6 +107,11 @@ impl Translation {
         }
     }
 
+    /// As in PostgreSQL, a `COPY` into a view counts each row, whatever its trigger returns.
+    pub fn copies_into_view(&self) -> bool {
+        self.copy_target.as_ref().is_some_and(|it| it.is_view)
+    }
+
     /// Returns whether a literal of `sql`, which has this translation, depends on the session's time zone.
     pub fn has_local_time_literal(&self, sql: &[u8]) -> bool {
         self.has_local_time_literal

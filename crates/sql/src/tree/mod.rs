@@ -52,7 +52,7 @@ pub(crate) struct Expression {
     pub kind: ExpressionKind,
     pub operands: Vec<Expression>,
     pub data_type: Type,
-    /// `data_type` is then the base type.
+    /// A domain or its array type. `data_type` is then the base type or its array.
     pub domain_oid: Option<TypeOid>,
 }
 

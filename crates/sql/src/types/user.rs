@@ -6,6 +6,7 @@ use tenure_protocol::{SqlError, SqlState};
 
 use super::{RecordType, Type};
 use crate::errors::abbreviate_text;
+use crate::search_path::PUBLIC_SCHEMA;
 use crate::value::Value;
 
 /// The column that stands for `VALUE` in the text of a domain's check.
@@ -118,6 +119,18 @@ impl Domain {
 }
 
 impl UserType {
+    /// Like [`Domain::list_violations`], with the fields of each error. Empty unless this is a domain.
+    pub(crate) fn list_violations(&self) -> Vec<(Option<&DomainCheck>, SqlError)> {
+        let mut violations =
+            (self.as_domain()).map_or(Vec::new(), |it| it.list_violations(&self.name));
+        for (check, error) in &mut violations {
+            error.diagnostics.schema =
+                Some(self.schema.as_deref().unwrap_or(PUBLIC_SCHEMA).to_owned());
+            error.diagnostics.constraint = check.map(|it| it.name.clone());
+        }
+        violations
+    }
+
     /// Returns the type of its values, which for a domain is the base type.
     pub fn get_type(&self) -> Type {
         match &self.body {

@@ -78,8 +78,7 @@ fn a_trigger_is_refused_until_it_is_created_again() {
 }
 
 #[test]
-#[should_panic(expected = "the view has the alias as its key")]
-fn known_issue_earlier_view_with_column_aliases_is_refused() {
+fn earlier_view_with_column_aliases_is_refused() {
     let database = Database::new(SCHEMA);
     let record = r#"pg_record_to_json('["a"]', pg_to_json(CAST("l".column1 AS TEXT), 23))"#;
     let definition = format!(

@@ -305,6 +305,14 @@ impl Parameters {
         limits: &Arc<DatabaseLimits>,
     ) -> Result<(), SqlError> {
         let name = get_canonical_name(name);
+        // A style without an order keeps the current one.
+        let keeps_order = name == settings::DATE_STYLE
+            && value.is_some_and(|it| it.trim().eq_ignore_ascii_case("iso"));
+        let value = if keeps_order {
+            self.current.get(name)
+        } else {
+            value
+        };
         let value = value.or(self.initial.get(name)).unwrap_or_default();
         let value = normalize_value(name, value)?;
         let mut values = Values::clone(&self.current);

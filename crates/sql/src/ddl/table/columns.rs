@@ -10,6 +10,7 @@ use crate::quoting::quote_name;
 use crate::routines::Volatility;
 use crate::schema::definition::{ColumnDefinition, Expression, Identity};
 use crate::types::Type;
+use crate::violations::format_existing_violation;
 
 impl TableEditor<'_, '_> {
     pub(super) fn add_columns(&mut self, columns: Vec<ColumnDefinition>) -> Result<(), SqlError> {
@@ -181,10 +182,7 @@ impl TableEditor<'_, '_> {
     }
 
     pub(super) fn describe_null_violation(&self, column_name: &str) -> String {
-        format!(
-            "column \"{column_name}\" of relation \"{}\" contains null values",
-            self.object.name
-        )
+        format_existing_violation(&self.object, column_name)
     }
 
     pub(super) fn drop_not_null(&mut self, index: usize) -> Result<(), SqlError> {

@@ -17,6 +17,7 @@ use crate::schema::definition::{
 use crate::schema::matches_name;
 use crate::schema::stored_catalog::{EntryKey, EntryKind};
 use crate::types::Type;
+use crate::violations::format_existing_violation;
 
 /// Choosing their names takes quadratic time, and the catalog has OIDs for about this many.
 const MAX_CONSTRAINT_COUNT: usize = 1000;
@@ -28,9 +29,12 @@ impl TableEditor<'_, '_> {
         &mut self,
         mut constraints: Vec<Constraint>,
     ) -> Result<(), SqlError> {
+        // SQLite's conflict clauses decide by the order of the keys.
+        let has_conflict_clause = (constraints.iter().filter_map(Constraint::get_key))
+            .any(|key| !key.conflict_clause.is_empty());
         // A foreign key may reference a key of its own table.
         constraints.sort_by_key(|constraint| match &constraint.kind {
-            ConstraintKind::Key(key) if key.kind == KeyKind::Primary => 0,
+            ConstraintKind::Key(key) if key.kind == KeyKind::Primary && !has_conflict_clause => 0,
             ConstraintKind::Key(_) | ConstraintKind::Check { .. } => 1,
             ConstraintKind::Foreign(_) => 2,
         });
@@ -206,12 +210,8 @@ impl TableEditor<'_, '_> {
                 SqlState::FOREIGN_KEY_VIOLATION,
             ),
         };
-        let subject = describe_constraint(&constraint.name, &self.object.name);
-        self.validate_rows(
-            &violation,
-            state,
-            &format!("{subject} is violated by some row"),
-        );
+        let message = format_existing_violation(&self.object, &constraint.name);
+        self.validate_rows(&violation, state, &message);
     }
 
     /// The caller has checked the name of `index`, unless that is empty.

@@ -7,6 +7,7 @@ use crate::ddl::dependencies::{create_dependency_error, find_column_use, list_de
 use crate::ddl::drop::{add_dependent_views, drop_object};
 use crate::ddl::outline::ColumnUse;
 use crate::ddl::routine::{check_no_stored_row, check_standard_bodies};
+use crate::ddl::whole_rows::try_remove_field;
 use crate::quoting::quote_name;
 use crate::schema::{ObjectKind, StoredObject};
 
@@ -28,9 +29,11 @@ impl TableEditor<'_, '_> {
                 );
                 return Err(create_dependency_error(&target, &dependent));
             }
+            self.has_single_action = false;
             self.drop_generated_column(generated_index)?;
         }
         let mut dependents = self.list_column_dependents(ObjectKind::View, &name)?;
+        self.remove_whole_row_uses(&mut dependents, &name)?;
         dependents.extend(self.list_column_dependents(ObjectKind::Trigger, &name)?);
         // An unqualified column may be another table's, so nothing is dropped for it.
         let is_blocking = |dependent: &&StoredObject| {
@@ -74,6 +77,25 @@ impl TableEditor<'_, '_> {
         self.script
             .record_dropped_part(self.get_namespace(), &self.current.table, "column", &name);
         self.script.add_statement(statement)
+    }
+
+    /// Edits those of `views` that read the column `name` only in a whole row, and removes them from the list.
+    fn remove_whole_row_uses(
+        &mut self,
+        views: &mut Vec<StoredObject>,
+        name: &str,
+    ) -> Result<(), SqlError> {
+        // Another action would edit the stored text of such a view, which lacks this edit.
+        if !self.has_single_action {
+            return Ok(());
+        }
+        let (relation, index) = (self.build_relation(), self.get_column_index(name)?);
+        for view in std::mem::take(views) {
+            if !try_remove_field(self.script, &view, &self.object, &relation, index)? {
+                views.push(view);
+            }
+        }
+        Ok(())
     }
 
     /// SQLite's generated columns can form chains. Refusing those bounds the recursion.
