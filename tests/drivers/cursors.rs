@@ -338,3 +338,21 @@ async fn cursor_with_a_function_starts_at_its_declaration() {
 async fn cursor_beside_a_temp_table_sees_no_later_write_of_a_function() {
     fetch_after_function_write("CREATE TEMP TABLE scratch (x int)", "n").await;
 }
+
+#[tokio::test]
+async fn cursor_cannot_have_a_write_inside_with() {
+    let (cluster, database) = start_shop().await;
+    let query = "WITH removed AS (DELETE FROM items RETURNING n) SELECT n FROM removed";
+    let script = [
+        ("INSERT INTO items (n) VALUES (1)", ""),
+        (&format!("DECLARE c CURSOR WITH HOLD FOR {query}"), "0A000"),
+        (&format!("BEGIN; DECLARE c CURSOR FOR {query}"), "0A000"),
+        ("ROLLBACK", ""),
+        (
+            "DECLARE c CURSOR WITH HOLD FOR WITH kept AS (SELECT n FROM items) TABLE kept",
+            "",
+        ),
+        ("FETCH c", "1"),
+    ];
+    assert_outcomes(&cluster.connect(&database).await, &script).await;
+}

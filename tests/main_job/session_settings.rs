@@ -135,8 +135,7 @@ async fn cursor_has_the_path_of_its_declaration_and_routines_that_of_the_fetch()
 }
 
 #[tokio::test]
-#[should_panic(expected = "search_path has changed")]
-async fn known_issue_bound_write_runs_after_a_change_of_search_path() {
+async fn bound_write_runs_after_a_change_of_search_path() {
     let (cluster, database) = start_default_shop().await;
     let mut client = cluster.connect(&database).await;
     client.batch_execute(TENANTS).await.unwrap();

@@ -212,8 +212,7 @@ async fn type_does_not_get_the_oid_of_one_that_was_rolled_back() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "the OID is reused")]
-async fn known_issue_next_writer_skips_the_oid_of_a_type_that_was_rolled_back() {
+async fn next_writer_skips_the_oid_of_a_type_that_was_rolled_back() {
     assert_oid_is_not_reused("CREATE TYPE pair AS", "ROLLBACK", true).await;
 }
 

@@ -179,8 +179,7 @@ async fn upgraded_nodes_move_serializable_transactions_at_the_released_version()
 }
 
 #[tokio::test]
-#[should_panic(expected = "id 2 was given twice")]
-async fn known_issue_handoff_keeps_the_rolled_back_ids_of_a_temp_table() {
+async fn handoff_keeps_the_rolled_back_ids_of_a_temp_table() {
     let (cluster, database) = start_mixed_cluster(&["gateway-1"]).await;
     let session = cluster.connect(&database).await;
     let script = format!("CREATE TEMP TABLE item (id serial PRIMARY KEY); {INSERT}");

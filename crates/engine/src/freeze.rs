@@ -75,6 +75,8 @@ impl Transaction {
             needs_recent_commits: !self.is_read_only
                 && self.isolation != IsolationLevel::ReadCommitted,
             is_tied_to_connection: !self.portals.is_empty(),
+            has_started_cursor: (self.portals.iter().flat_map(|portal| &portal.query))
+                .any(|query| query.definition.produced_row_count > 0),
         }
     }
 }

@@ -44,6 +44,8 @@ pub struct Shared {
     pub has_failed_exact_marks: Cell<bool>,
     /// The last record in which this writer has stored the mark of a sequence.
     pub last_mark_lsn: Cell<Lsn>,
+    /// Its transactions come from a writer of another release.
+    pub has_other_predecessor: Cell<bool>,
     pub notifications: RefCell<NotificationQueue>,
     notification_reservation: Cell<Option<Reservation>>,
     last_state_sequence: Cell<u64>,
@@ -59,6 +61,7 @@ impl Shared {
             config,
             sessions: RefCell::default(),
             paused_transactions: RefCell::default(),
+            has_other_predecessor: Cell::new(false),
             last_mark_lsn: Cell::new(store.get_head().lsn),
             pool: ConnectionPool::new(store.clone(), config.limits),
             store,

@@ -45,6 +45,11 @@ pub trait Environment {
     /// Notes that the statement has called `current_setting` or read `pg_settings`.
     fn record_setting_read(&self) {}
 
+    /// Returns the last count that the writer has given from the counter `table`, if it has used that counter.
+    fn find_sequence_count(&self, _is_temp: bool, _table: &str) -> Option<i64> {
+        None
+    }
+
     fn get_process_id(&self) -> i32 {
         0
     }

@@ -93,6 +93,46 @@ impl SequenceTarget {
         }
     }
 
+    /// Returns the SQL for the value that `nextval` gives `call_count` calls after `start`.
+    pub(crate) fn render_later_value(&self, start: i64, call_count: &str) -> String {
+        let ((first_value, last_value), increment) = (self.get_limits(), self.increment);
+        let count_values = |first: i64| {
+            (first.abs_diff(last_value) / increment.unsigned_abs()).min(i64::MAX as u64 - 1) + 1
+        };
+        let initial_count = count_values(start);
+        let later_value = match self.cycles {
+            true => format!(
+                "{first_value} + ({call_count} - {initial_count}) % {} * ({increment})",
+                count_values(first_value)
+            ),
+            false => {
+                let error = self.create_limit_error();
+                format!(
+                    "pg_raise('{}', {})",
+                    error.state,
+                    quote_string(&error.message)
+                )
+            }
+        };
+        format!(
+            "(CASE WHEN {call_count} < {initial_count} THEN {start} + {call_count} * ({increment}) ELSE {later_value} END)"
+        )
+    }
+
+    pub fn create_limit_error(&self) -> SqlError {
+        let limit = if self.increment > 0 {
+            "maximum"
+        } else {
+            "minimum"
+        };
+        let message = format!(
+            "nextval: reached {limit} value of sequence \"{}\" ({})",
+            self.name,
+            self.get_limits().1
+        );
+        SqlError::new(SqlState::SEQUENCE_GENERATOR_LIMIT_EXCEEDED, message)
+    }
+
     pub(crate) fn create_restart_error(&self, action: &str) -> SqlError {
         create_unsupported_error(
             &format!("{action} in sequence \"{}\"", self.name),

@@ -12,8 +12,7 @@ position in `sqlite_schema`.
 stores the provisional OIDs and raises the counter. A temp table or view gets its OID from a counter of the writer, and keeps it in the
 rowid of its row in `temp.sqlite_schema`. Each writer starts that counter at another point of its 11 million values.
 
-**Open.** The next writer does not know which OIDs of the main database its predecessor has rolled back. That needs a durable floor,
-logged like the marks of sequences.
+The next writer learns that floor [from the log](oid-reused-by-next-writer.md).
 
 **Failed attempts.** A temp table's OID as a hash of its definition: `ALTER TABLE` would change the OID, which temp routines store for
 their parameters. A random start for the temp counter: two databases with the same history then gave different replies, which a test compares.
@@ -22,4 +21,4 @@ Rejected: a fixed gap for each writer in the main counter, which a database that
 **Cost.** Two counting scans of `sqlite_schema` for each definition, and one update of the stored catalog after a rollback. If a session moves to
 a writer of an earlier release, its temp relations get OIDs by position again.
 
-**Tests.** `crates/engine/tests/engine/oids.rs`, and those around `known_issue_next_writer_skips_the_oid_of_a_type_that_was_rolled_back`.
+**Tests.** `crates/engine/tests/engine/oids.rs`, and those around `next_writer_skips_the_oid_of_a_type_that_was_rolled_back`.

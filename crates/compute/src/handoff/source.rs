@@ -148,6 +148,13 @@ impl EngineSource {
         let sessions = self.temp_objects.list_blockers(&sessions).into_iter();
         let transactions = match self.format {
             TransferFormat::Released => self.engine.list_open_transactions(),
+            TransferFormat::OtherRelease => {
+                let mut sessions = self.transactions.list_blockers();
+                sessions.extend(self.engine.list_sessions_with_started_cursors());
+                sessions.sort_unstable();
+                sessions.dedup();
+                sessions
+            }
             TransferFormat::Current => self.transactions.list_blockers(),
         };
         (sessions.map(|session| (session, reason)))
@@ -200,7 +207,9 @@ impl FeedSource for EngineSource {
         parts.push(StatePart::Transactions(match self.format {
             TransferFormat::Released => (self.engine.export_released_part())
                 .map_err(|error| SqlError::new(SqlState::OBJECT_IN_USE, error.to_string()))?,
-            TransferFormat::Current => self.transactions.export_final(),
+            TransferFormat::OtherRelease | TransferFormat::Current => {
+                self.transactions.export_final()
+            }
         }));
         Ok(parts)
     }

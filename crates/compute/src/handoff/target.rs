@@ -98,6 +98,7 @@ impl FeedTarget for EngineTarget {
 
     async fn install_part(&mut self, part: StatePart) -> Result<(), TargetError> {
         let engine = self.get_engine()?;
+        engine.set_predecessor_format(self.format);
         match part {
             StatePart::Pages(pages) => engine.install_pages(pages)?,
             StatePart::Statements {

@@ -414,6 +414,13 @@ impl Connection {
         self.clear_plans();
     }
 
+    /// Follows a change of the statistics. A reopened cursor needs the same plan from each connection at its snapshot.
+    pub fn reload_statistics(&mut self) -> Result<(), SqlError> {
+        self.discard_uncommitted_schema();
+        (tenure_sql::render_schema_version_change().iter())
+            .try_for_each(|sql| self.handle.edit_schema(sql))
+    }
+
     /// Must accompany each rollback. SQLite keeps an uncommitted schema that it has loaded again since
     /// the change, and would take it for that of the next commit, which has the same cookie.
     pub fn discard_uncommitted_schema(&mut self) {

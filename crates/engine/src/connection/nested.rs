@@ -124,6 +124,16 @@ impl Plan {
             .is_some_and(|it| it.has_volatile_call || !it.steps.is_empty())
     }
 
+    /// Returns whether a rollback may have to undo it, even if its routines only read.
+    pub fn can_write(&self) -> bool {
+        !self.is_read_only
+            || self.is_script()
+            || self.translation.is_definition
+            || self.translation.constraint_mode.is_some()
+            || !self.steps.is_empty()
+            || self.effects.sends_notification
+    }
+
     /// Like [`Self::has_nested_statements`], but also for a call in a constraint, an index or a generated column.
     pub fn needs_snapshot(&self) -> bool {
         self.has_nested_statements()

@@ -13,7 +13,7 @@ use tenure_protocol::statement::{Column, TypeOid, checksum_names};
 use tenure_protocol::{SqlError, SqlState};
 use tenure_sql::procedural::RowSet;
 use tenure_sql::procedural::Step;
-use tenure_sql::schema::Schema;
+use tenure_sql::schema::{Namespace, Schema};
 use tenure_sql::{ParameterSource, SearchPath, Translation, format_with_initial_rowid, oid};
 use tenure_transaction::TreeId;
 
@@ -220,12 +220,29 @@ impl Plan {
     /// Returns whether it is known to make changes that no write buffer can hold.
     pub fn writes_pages(&self) -> bool {
         self.is_vacuum()
+            || self.changes_statistics()
             || !self.is_read_only && self.needs_write_lock && self.effects.changes_schema
             || self.can_redefine_sequences() && self.needs_write_lock
     }
 
     pub fn can_redefine_sequences(&self) -> bool {
         self.translation.is_definition || self.effects.writes_sequence_table
+    }
+
+    /// Returns whether it can give a row of the main database a value of a sequence.
+    pub fn may_generate_ids(&self) -> bool {
+        self.effects.inserts_rows
+            || self.effects.writes_main_database && self.effects.uses_sequence
+            || self.steps.iter().any(|it| it.may_generate_ids())
+    }
+
+    /// Returns whether it writes or drops a table from which connections load the planner's statistics.
+    pub fn changes_statistics(&self) -> bool {
+        const PREFIX: &str = "sqlite_stat";
+        let translation = &self.translation;
+        let is_drop = |sql: &String| sql.starts_with("DROP ") && sql.contains(PREFIX);
+        matches!(&translation.written_table, Some((Namespace::Main, name)) if name.starts_with(PREFIX))
+            || translation.is_definition && translation.statements.iter().any(is_drop)
     }
 
     pub fn is_script(&self) -> bool {
@@ -246,6 +263,7 @@ impl Plan {
             && self.translation.advisory_call.is_none()
             && self.translation.locks.tables.is_none()
             && !self.can_redefine_sequences()
+            && !self.changes_statistics()
             && !self.effects.uses_sequence
             && !self.effects.sends_notification
             && !self.has_nested_statements()

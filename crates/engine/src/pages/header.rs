@@ -35,6 +35,23 @@ pub fn restore_change_counter(previous: &Page, current: &mut Page) {
     }
 }
 
+/// Marks a change counter that holds an OID floor. SQLite's own would take two billion commits to reach it.
+const OID_FLOOR_FLAG: u32 = 1 << 31;
+/// The change counter and its copy.
+const OID_FLOOR_OFFSETS: [usize; 2] = [24, 92];
+
+/// Returns the first OID that no transaction has shown to a client, or 0 if the schema has all those.
+pub fn read_oid_floor(header: &Page) -> u32 {
+    let counter = u32::from_be_bytes(std::array::from_fn(|it| header[OID_FLOOR_OFFSETS[0] + it]));
+    counter.saturating_sub(OID_FLOOR_FLAG)
+}
+
+pub fn write_oid_floor(header: &mut Page, first_oid: u32) {
+    for offset in OID_FLOOR_OFFSETS {
+        header[offset..][..4].copy_from_slice(&(first_oid | OID_FLOOR_FLAG).to_be_bytes());
+    }
+}
+
 pub fn read_form_record(header: &[u8]) -> FormRecord {
     let mut record = FormRecord::default();
     record.tag.copy_from_slice(&header[STORED_FORMS_FIELD]);

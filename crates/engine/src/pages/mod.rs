@@ -26,7 +26,7 @@ mod view;
 
 pub use cache::{PageCache, Version};
 pub use fetch::PageMiss;
-pub use header::{STORED_FORMS_FIELD, write_form_record};
+pub use header::{HEADER_PAGE, STORED_FORMS_FIELD, write_form_record};
 pub use history::PageVersion;
 pub use last_written::LastWrittenLsns;
 pub use leaf_scan::LeafScan;

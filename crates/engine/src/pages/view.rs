@@ -22,8 +22,8 @@ use self::size_limit::SizeLimit;
 use super::cache::Version;
 use super::fetch::PageMiss;
 use super::header::{
-    COUNTERS, HEADER_PAGE, STORED_FORMS_FIELD, is_equivalent, read_form_record,
-    restore_change_counter,
+    COUNTERS, HEADER_PAGE, STORED_FORMS_FIELD, is_equivalent, read_form_record, read_oid_floor,
+    restore_change_counter, write_oid_floor,
 };
 use super::private_pages::COMMIT_BYTES_PER_PAGE;
 use super::read_ahead::ReadAhead;
@@ -155,6 +155,24 @@ impl PageView {
         let mut header = [0; STORED_FORMS_FIELD.end];
         self.read_page(HEADER_PAGE, 0, &mut header, &BufferStamp::default())?;
         Ok(read_form_record(&header))
+    }
+
+    /// Returns the floor of the head, which a transaction that writes pages may lack. Runs on a coroutine.
+    pub fn read_oid_floor(&self) -> Result<u32, SqlError> {
+        let view = self.open_version(self.store.get_head());
+        let pages = view.copy_pages(&[HEADER_PAGE].into());
+        view.close();
+        Ok(pages?.get(&HEADER_PAGE).map_or(0, |it| read_oid_floor(it)))
+    }
+
+    /// Adds page 1 with the floor `first_oid` to the private pages of `snapshot`, which the view has open. Runs on a coroutine.
+    pub fn write_oid_floor(&self, snapshot: &Snapshot, first_oid: u32) -> Result<(), SqlError> {
+        let mut header = ZERO_PAGE;
+        self.read_page(HEADER_PAGE, 0, &mut header, &BufferStamp::default())?;
+        write_oid_floor(&mut header, first_oid);
+        let pages = [(HEADER_PAGE, StampedPage::copy_from(&header))];
+        snapshot.add_private_pages(None, pages.into(), snapshot.get_page_count());
+        Ok(())
     }
 
     /// Opens a second view of this view's version, which must be a committed one.

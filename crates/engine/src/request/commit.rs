@@ -11,6 +11,7 @@ use tenure_transaction::{LockRequest, RowWrite};
 use super::attempts::Attempts;
 use super::marks::write_private_marks;
 use super::notifications::{check_channel_actions, publish_channel_actions};
+use super::oids::keep_oid_floor;
 use super::scope::{RequestContext, TransactionScope};
 use super::sequences::{finish_sequence_use, log_statement_marks};
 use super::snapshots::are_reads_current;
@@ -19,6 +20,7 @@ use super::statement::start_statement;
 use super::table_locks::list_rewritten_trees;
 use crate::connection::Connection;
 use crate::memory::free_memory;
+use crate::pages::HEADER_PAGE;
 use crate::sequences::Marks;
 use crate::sqlite::SCHEMA_TREE;
 use crate::transaction::PageChanges;
@@ -214,6 +216,9 @@ async fn commit_pages(
     let commit = |connection: &mut Connection| {
         let mut trees = page_changes.list_changed_trees(&connection.handle)?;
         let rewritten_trees = list_rewritten_trees(context, &connection.handle, page_changes)?;
+        if mark_pages.contains(&HEADER_PAGE) {
+            keep_oid_floor(connection, &task.context, &snapshot)?;
+        }
         let prepared_commit = match mark_pages.is_empty() {
             true => snapshot.prepare_commit()?,
             false => {
@@ -224,6 +229,7 @@ async fn commit_pages(
         connection.commit_sqlite_transaction()?;
         let base = shared.store.get_head();
         snapshot.publish_commit(prepared_commit)?;
+        task.context.oid_floor.is_unlogged.set(false);
         confirm_marks(context, marks);
         let head = shared.store.get_head();
         trees.extend((head.schema_lsn != base.schema_lsn).then_some(SCHEMA_TREE));

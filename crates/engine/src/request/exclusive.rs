@@ -14,7 +14,7 @@ use tokio::time::timeout;
 use super::portal::finish_private_queries;
 use super::scope::{RequestContext, TransactionScope};
 use super::snapshots::advance_snapshot;
-use crate::connection::Connection;
+use crate::connection::{Connection, Plan};
 use crate::pages::{Snapshot, UndoPosition};
 use crate::transaction::{PageChanges, PageWrites};
 
@@ -59,6 +59,11 @@ pub async fn become_exclusive(
     }
     scope.release_connection();
     acquire_database(context, overtake_delay).await
+}
+
+/// Returns whether `mode` makes a write with `plan` exclusive. An autocommit one needs that only for the order of its ids.
+pub fn locks_database(mode: ConcurrencyControl, is_autocommit: bool, plan: &Plan) -> bool {
+    mode == ConcurrencyControl::Lock && (!is_autocommit || plan.may_generate_ids())
 }
 
 /// Takes the exclusive lock. After `overtake_delay`, it no longer waits for the transactions that were open.

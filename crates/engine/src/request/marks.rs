@@ -1,4 +1,4 @@
-//! Logs the marks of sequences in a commit of their own.
+//! Logs the marks of sequences, and the floor of OIDs, in a commit of their own.
 //!
 //! That cannot wait for a transaction that writes pages, which may be the one that needs it. So it bypasses
 //! that transaction's write lock, whose commit then replaces the changed pages and stores every mark again.
@@ -38,7 +38,7 @@ pub async fn log_exact_marks(shared: &Shared) -> Result<(), SqlError> {
     let Some(_mark_guard) = shared.get_locks().mark_lock.try_acquire(ENGINE_SESSION) else {
         return Ok(());
     };
-    let result = try_log_marks(context, |connection| {
+    let result = try_log_marks(context, None, |connection| {
         if context.get_sequences().counters.has_floors() {
             let tables = connection.handle.read_sequence_tables(Namespace::Main)?;
             context
@@ -64,16 +64,32 @@ pub async fn log_due_marks(context: &RequestContext<'_>) -> Result<(), SqlError>
     let _mark_guard = context.acquire_mark_lock().await?;
     let list_marks = |_: &Connection| Ok(context.get_sequences().counters.list_due_marks());
     while context.get_sequences().counters.has_unlogged_value() {
-        if try_log_marks(context, list_marks).await? {
+        if try_log_marks(context, None, list_marks).await? {
             break;
         }
     }
     Ok(())
 }
 
+/// Returns once the log has the floor of OIDs.
+pub async fn log_floor_mark(context: &RequestContext<'_>) -> Result<(), SqlError> {
+    let (_mark_guard, floor) = (
+        context.acquire_mark_lock().await?,
+        &context.task.context.oid_floor,
+    );
+    while !try_log_marks(context, Some(floor.get_first_oid()), |_| {
+        Ok(Marks::default())
+    })
+    .await?
+    {}
+    floor.is_unlogged.set(false);
+    Ok(())
+}
+
 /// Needs the mark lock. Returns false, with no effect, if the transaction that it bypassed has ended.
 async fn try_log_marks(
     context: &RequestContext<'_>,
+    oid_floor: Option<u32>,
     list_marks: impl FnOnce(&Connection) -> Result<Marks, SqlError>,
 ) -> Result<bool, SqlError> {
     let (
@@ -96,6 +112,17 @@ async fn try_log_marks(
     connection.view.open_transaction_snapshot(&snapshot, true);
     let prepare_commit = async {
         let marks = write_private_marks(&mut connection, task, list_marks).await?;
+        if let Some(first_oid) = oid_floor {
+            if snapshot.get_version().page_count == 0 {
+                let create_header = |it: &mut Connection| {
+                    it.begin_statement()?;
+                    it.handle.execute_trusted("PRAGMA user_version = 0")?;
+                    it.flush_statement()
+                };
+                run_private_write(&mut connection, task, create_header).await?;
+            }
+            (connection.run(task, |it| it.view.write_oid_floor(&snapshot, first_oid))).await?;
+        }
         Ok::<_, SqlError>((
             marks,
             connection.run(task, |_| snapshot.prepare_commit()).await?,
@@ -137,8 +164,16 @@ pub async fn write_private_marks(
         }
         Ok(marks)
     };
+    run_private_write(connection, task, write_marks).await
+}
+
+async fn run_private_write<T>(
+    connection: &mut Connection,
+    task: &Task,
+    write: impl FnOnce(&mut Connection) -> Result<T, SqlError>,
+) -> Result<T, SqlError> {
     let was_committing = task.is_committing();
-    let result = connection.run(task, write_marks).await;
+    let result = connection.run(task, write).await;
     if !was_committing {
         task.postpone_commit();
     }

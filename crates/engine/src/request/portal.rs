@@ -31,6 +31,7 @@ use crate::transaction::{
     AccessOptions, AccessOutcome, LocalStream, Portal, PortalQuery, RowLocks, RowOrigin, Stream,
     WriteTarget, create_update_conflict_error,
 };
+use crate::transfer::check_released_row_order;
 use crate::workers::{PartOptions, WorkerQuery};
 
 /// Holds a typical row without growing.
@@ -491,6 +492,10 @@ async fn restart_query(
     ))
     .await?;
     plan.check_execution(&execution)?;
+    if query.definition.is_from_other_release {
+        (connection.run(&context.task, |it| check_released_row_order(it, &plan))).await?;
+        query.definition.is_from_other_release = false;
+    }
     query.definition.inputs.rewind();
     let skipped_count = query.definition.produced_row_count;
     match skipped_count {

@@ -102,6 +102,7 @@ impl<'a> RunningRequest<'a> {
             return Ok(None);
         }
         let task = Rc::new(Task::new(shared.task_context.clone(), request.state));
+        task.environment.session.set(Some(id));
         task.environment.process_id.set(id.get_process_id());
         task.ignores_size_limit.set(id.gateway == Revision::ZERO);
         let session = match shared.sessions.borrow_mut().entry(id) {

@@ -11,7 +11,7 @@ use tenure_transaction::{KeyRange, LockRequest, TableMode, TreeId};
 
 use super::advisory::run_advisory_call;
 use super::attempts::{Attempts, Stop};
-use super::exclusive::check_writable;
+use super::exclusive::{check_writable, locks_database};
 use super::head_attempts::{
     restore_original_snapshot, start_at_head_after_key_reuse, validate_head_attempt,
 };
@@ -269,7 +269,7 @@ fn admit_statement(
         return Err(Stop::Restart(Restart::Exclusive));
     }
     let is_exclusive = plan.translation.locks.locks_database
-        || transaction.mode == ConcurrencyControl::Lock && !transaction.is_autocommit;
+        || locks_database(transaction.mode, transaction.is_autocommit, plan);
     let request = LockRequest::for_database(is_exclusive);
     if !context.get_locks().try_acquire(context.session, &request) {
         return Err(Stop::Restart(Restart::Wait(request)));
@@ -543,6 +543,7 @@ impl Attempt<'_> {
                 buffer_length: scope.transaction.buffer.len(),
                 page_row_position: scope.transaction.page_rows.get_position(),
                 produced_row_count,
+                is_from_other_release: false,
                 run_time: Default::default(),
                 is_private,
                 is_declared: false,

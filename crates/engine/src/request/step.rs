@@ -6,6 +6,7 @@ use tenure_protocol::{SqlError, SqlState};
 use super::attempts::{Attempts, Stop};
 use super::commit::{CommitOutcome, commit_transaction, run_deferred_work};
 use super::exclusive::{become_exclusive, end_page_writes};
+use super::oids::log_oid_floor;
 use super::output::{OutputBuffer, describe_plan};
 use super::pending_rows::{close_cursor, find_pending_execution, is_declaration};
 use super::portal::{
@@ -220,7 +221,10 @@ async fn execute_statement(
                 let result =
                     run_and_autocommit(scope, execution, pending_rows, outputs.get_free_size())
                         .await;
-                finish_sequence_use(scope, result).await?
+                let statement = finish_sequence_use(scope, result).await?;
+                log_oid_floor(scope, &execution.sql)
+                    .await
+                    .map(|()| statement)?
             }
         };
         outputs.has_commit |= scope.context.task.is_committing();

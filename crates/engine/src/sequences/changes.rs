@@ -146,7 +146,7 @@ impl SequenceChanges {
     }
 
     /// Returns the counter that `table` would have after the commit.
-    fn find_final_counter(&self, counters: &Counters, table: &str) -> Option<Counter> {
+    pub(super) fn find_final_counter(&self, counters: &Counters, table: &str) -> Option<Counter> {
         let mut counter = self.find_counter(counters, table)?;
         counter.advance_to(self.get_last_id(table, &counter));
         Some(counter)

@@ -34,6 +34,9 @@ pub struct Counters {
     last_version: u64,
     /// The ids that a writer of cluster version 4 has given without storing them, by [`hash_table_name`].
     floors: BTreeMap<u64, i64>,
+    /// Those of `floors` that a `setval` has left, which replace even a larger stored value.
+    #[serde(skip)]
+    assigned_floors: BTreeSet<u64>,
 }
 
 /// FNV-1a, by which cluster version 4 names a table.
@@ -66,7 +69,12 @@ impl Counters {
     pub(super) fn load_counter(&mut self, table: &str, stored_value: i64) -> Counter {
         self.find_counter(table).unwrap_or_else(|| {
             let mut counter = Counter::new(self.create_version(), stored_value);
-            counter.advance_to(self.floors.remove(&hash_table_name(table)).unwrap_or(0));
+            let key = hash_table_name(table);
+            let floor = self.floors.remove(&key).unwrap_or(0);
+            match self.assigned_floors.remove(&key) {
+                true => counter.assign_value(counter.version, floor),
+                false => counter.advance_to(floor),
+            }
             self.set_counter(table, counter);
             counter
         })
@@ -134,8 +142,14 @@ impl Counters {
     }
 
     /// Must precede the first use of any counter.
-    pub fn import_floors(&mut self, floors: impl IntoIterator<Item = (u64, i64)>) {
-        self.floors = BTreeMap::from_iter(floors);
+    pub fn import_floors(
+        &mut self,
+        floors: impl IntoIterator<Item = (u64, i64)>,
+        assigned_floors: impl IntoIterator<Item = u64>,
+    ) {
+        self.assigned_floors = BTreeSet::from_iter(assigned_floors);
+        let default_floors = self.assigned_floors.iter().map(|key| (*key, 0));
+        self.floors = default_floors.chain(floors).collect();
     }
 
     /// Returns what a writer of cluster version 4 cannot read from `sqlite_sequence`.
@@ -148,6 +162,14 @@ impl Counters {
             .chain(self.floors.clone())
     }
 
+    /// Returns the key of each exported floor that must replace even a larger stored value.
+    pub fn export_assigned_floors(&self) -> impl Iterator<Item = u64> {
+        let assigned_counters =
+            (self.counters.iter()).filter(|(_, it)| it.mark.is_none() && it.assignment.is_some());
+        (assigned_counters.map(|(table, _)| hash_table_name(table)))
+            .chain(self.assigned_floors.clone())
+    }
+
     pub fn has_floors(&self) -> bool {
         !self.floors.is_empty()
     }
@@ -157,6 +179,7 @@ impl Counters {
         if self.has_floors() {
             stored_values.for_each(|(table, value)| _ = self.load_counter(table, value));
             self.floors.clear();
+            self.assigned_floors.clear();
         }
     }
 }

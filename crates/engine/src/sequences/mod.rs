@@ -24,7 +24,7 @@ mod statement;
 mod tests;
 mod usage;
 
-pub use self::counters::{Marks, Values};
+pub use self::counters::{Counters, Marks, Values};
 pub use self::redefinition::{StoredTable, StoredTables};
 pub use self::rowids::find_free_rowid;
 pub use self::state::{SequencePosition, Sequences};

@@ -106,6 +106,37 @@ impl Sequences {
         })
     }
 
+    /// Returns the count above which the transaction of `session` would continue, unless `table` has no counter yet.
+    pub fn find_last_count(
+        &self,
+        session: Option<SessionId>,
+        is_temp: bool,
+        table: &str,
+    ) -> Option<i64> {
+        let transaction = session.and_then(|it| self.transactions.get(&it));
+        let (changes, counters) = match is_temp {
+            false => (transaction.map(|it| &it.main), &self.counters),
+            true => (
+                transaction.map(|it| &it.temp),
+                self.temp_counters.get(&session?)?,
+            ),
+        };
+        let counter = match changes {
+            Some(changes) => changes.find_final_counter(counters, table),
+            None => counters.find_counter(table),
+        };
+        counter.map(|it| it.value)
+    }
+
+    /// Returns the counters of each session's temp tables.
+    pub fn iter_temp_counters(&self) -> impl Iterator<Item = (&SessionId, &Counters)> {
+        self.temp_counters.iter()
+    }
+
+    pub fn get_temp_counters(&mut self, session: SessionId) -> &mut Counters {
+        self.temp_counters.entry(session).or_default()
+    }
+
     pub fn has_restarted_after(&self, table: &str, lsn: Lsn) -> bool {
         (self.counters.find_counter(table)).is_some_and(|it| it.restart_lsn > lsn)
     }

@@ -39,6 +39,7 @@ pub(super) enum Origin {
 pub struct Effects {
     pub reads_main_database: bool,
     pub writes_rows: bool,
+    pub inserts_rows: bool,
     pub writes_main_database: bool,
     /// It names `sqlite_sequence` as the target of a write.
     pub writes_sequence_table: bool,
@@ -169,6 +170,7 @@ impl Authorizer {
             }
             ffi::SQLITE_INSERT | ffi::SQLITE_UPDATE | ffi::SQLITE_DELETE => {
                 effects.writes_rows = true;
+                effects.inserts_rows |= action == ffi::SQLITE_INSERT && schema == Some("main");
                 effects.writes_sequence_table |= first == "sqlite_sequence";
                 effects.writes_main_database |=
                     schema == Some("main") && first != "sqlite_temp_master";

@@ -112,7 +112,10 @@ impl Environment for SystemEnvironment {
             return NoEnvironment.get_catalog();
         };
         let cache = handle.catalog_cache.borrow().clone();
-        with_current_task(|task| task.environment.has_used_catalog.set(true));
+        with_current_task(|task| {
+            task.environment.has_used_catalog.set(true);
+            task.environment.has_read_catalog.set(true);
+        });
         let find_own_catalog = |task: &Task| {
             let own_catalog = task.environment.own_catalog.borrow();
             let (own_cache, catalog) = own_catalog.as_ref()?;
@@ -210,6 +213,15 @@ impl Environment for SystemEnvironment {
 
     fn get_database_name(&self) -> String {
         with_current_task(|task| task.context.database_name.borrow().clone()).unwrap_or_default()
+    }
+
+    fn find_sequence_count(&self, is_temp: bool, table: &str) -> Option<i64> {
+        record_session_read();
+        let _ = require_writer_thread();
+        with_current_task(|task| {
+            let sequences = task.context.sequences.borrow();
+            sequences.find_last_count(task.environment.session.get(), is_temp, table)
+        })?
     }
 
     fn get_process_id(&self) -> i32 {

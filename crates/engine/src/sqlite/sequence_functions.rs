@@ -147,7 +147,7 @@ fn take_next_value(
 ) -> rusqlite::Result<i64> {
     check_write_access()?;
     check_definition(target)?;
-    let (first_value, last_value) = target.get_limits();
+    let (first_value, _) = target.get_limits();
     let value = with_sequences(|statement, sequences| {
         let take_count = |statement: &mut StatementSequences, sequences: &mut Sequences| {
             statement.take_value_with_step(
@@ -174,18 +174,7 @@ fn take_next_value(
     })?;
     value
         .filter(|it| (target.min_value..=target.max_value).contains(it))
-        .ok_or_else(|| {
-            let limit = if target.increment > 0 {
-                "maximum"
-            } else {
-                "minimum"
-            };
-            let message = format!(
-                "nextval: reached {limit} value of sequence \"{}\" ({last_value})",
-                target.name
-            );
-            create_error(SqlState::SEQUENCE_GENERATOR_LIMIT_EXCEEDED, message)
-        })
+        .ok_or_else(|| encode_error(target.create_limit_error()))
 }
 
 fn set_value(

@@ -5,6 +5,7 @@ use std::rc::Weak;
 use std::sync::Arc;
 use std::time::SystemTime;
 
+use tenure_protocol::SessionId;
 use tenure_protocol::statement::{SessionState, Settings};
 use tenure_sql::SystemCatalog;
 use tenure_sql::schema::CatalogCache;
@@ -21,6 +22,8 @@ pub struct StatementEnvironment {
     pub state: Cell<SessionState>,
     pub inputs: RefCell<StepInputs>,
     pub nested: RefCell<NestedRecord>,
+    /// `None` in a batch and on a worker.
+    pub session: Cell<Option<SessionId>>,
     /// The result of `pg_backend_pid()`.
     pub process_id: Cell<i32>,
     /// Those of the statement that is running.
@@ -31,6 +34,8 @@ pub struct StatementEnvironment {
     pub is_loading_catalog: Cell<bool>,
     /// A cached catalog needs no cursor, so this stands for its read until the statement's access ends.
     pub has_used_catalog: Cell<bool>,
+    /// Like `has_used_catalog`, until the statement ends.
+    pub has_read_catalog: Cell<bool>,
     /// The catalog of a session's own cache, if that may not keep it after the request.
     pub own_catalog: RefCell<Option<(CatalogCache, Arc<dyn SystemCatalog>)>>,
     /// Present from the first attempt of a write until its statement ends.

@@ -33,6 +33,8 @@ pub struct Mobility {
     pub needs_recent_commits: bool,
     /// Temp objects, advisory locks and cursors move only at the freeze, and not after a late read.
     pub is_tied_to_connection: bool,
+    /// A successor would have to skip the rows that a cursor has produced.
+    pub has_started_cursor: bool,
 }
 
 impl Mobility {

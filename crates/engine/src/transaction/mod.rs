@@ -169,11 +169,9 @@ impl Transaction {
                 query.locks_rows()
                     && query.definition.page_row_position < self.page_rows.get_position()
             };
-            portal
-                .query
-                .as_deref()
-                .is_some_and(|it| has_page_rows(it) || it.has_external_reads())
-                || portal.pending_rows.is_some()
+            portal.query.as_deref().is_some_and(|it| {
+                has_page_rows(it) || it.has_external_reads() || it.definition.is_from_other_release
+            }) || portal.pending_rows.is_some()
                 || !portal.rows.is_empty()
                     && (portal.locks.is_some() || portal.origin != RowOrigin::Permanent)
         })

@@ -117,6 +117,9 @@ pub struct QueryDefinition {
     #[serde(skip)]
     pub page_row_position: usize,
     pub produced_row_count: u64,
+    /// A writer of another release has produced those rows, and this one has not run it yet.
+    #[serde(skip)]
+    pub is_from_other_release: bool,
     /// The time that producing those rows took, which starting the query again would repeat.
     pub run_time: Duration,
     /// It runs on its session's own connection. Temp objects and private pages have no earlier versions,

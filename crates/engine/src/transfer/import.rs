@@ -84,6 +84,7 @@ impl Database {
             .transit_snapshots
             .borrow_mut()
             .extend(part.transit_snapshots);
+        self.mark_imported_cursors();
         self.finish_import(part.advisory_locks)
     }
 

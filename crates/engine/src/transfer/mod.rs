@@ -11,6 +11,7 @@
 //! | `image` | The small state of one transaction |
 //! | `delta`, `page_delta` | Its buffer, read set, unsent rows and private pages |
 //! | `recent_commits` | The commits since the oldest snapshot |
+//! | `other_release` | The cursors that another build may give other rows |
 //! | `released` | The final part of cluster version 4, for a node of the last release |
 //! | `temp_objects` | The sessions' temp databases |
 
@@ -18,6 +19,7 @@ mod delta;
 mod export;
 mod image;
 mod import;
+mod other_release;
 mod page_delta;
 mod parts;
 mod recent_commits;
@@ -26,6 +28,7 @@ mod temp_objects;
 
 pub use self::export::TransactionExporter;
 pub(crate) use self::import::StagedTransactions;
+pub(crate) use self::other_release::check_released_row_order;
 pub use self::released::TransferFormat;
 pub use self::temp_objects::{TempExporter, TempImporter, TempPart};
 

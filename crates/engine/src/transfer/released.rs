@@ -16,6 +16,7 @@ use crate::Database;
 use crate::interface::{EngineError, create_transfer_error};
 use crate::locks::{AdvisoryKey, AdvisoryLock, AdvisoryLocks, LockMode, ReleaseHistory};
 use crate::pages::{LastWrittenLsns, Version};
+use crate::sequences::Counters;
 use crate::session::SessionSlot;
 
 const RELEASED_VERSION: ClusterVersion = ClusterVersion(4);
@@ -25,6 +26,8 @@ const RELEASED_VERSION: ClusterVersion = ClusterVersion(4);
 pub enum TransferFormat {
     /// No transaction can move.
     Released,
+    /// Like `Current`, but the builds may give a query's rows in different orders.
+    OtherRelease,
     Current,
 }
 
@@ -32,6 +35,7 @@ impl TransferFormat {
     /// `newest_version` is the newest that both builds support, whichever the cluster has committed.
     pub fn for_peer(newest_version: ClusterVersion) -> Self {
         match newest_version >= ClusterVersion::FIRST_WITH_WRITE_BUFFERS {
+            true if newest_version < ClusterVersion::NEWEST => Self::OtherRelease,
             true => Self::Current,
             false => Self::Released,
         }
@@ -104,6 +108,22 @@ struct IdFloors {
     stored: Vec<StoredFloors>,
 }
 
+impl IdFloors {
+    /// `session` is the owner of temp `counters`.
+    fn from_counters(counters: &Counters, session: Option<SessionId>) -> Self {
+        let assigned_floors = counters.export_assigned_floors();
+        Self {
+            active: counters.export_floors().collect(),
+            assignments: assigned_floors.map(|key| (key, session)).collect(),
+            stored: Vec::new(),
+        }
+    }
+
+    fn install_in(self, counters: &mut Counters) {
+        counters.import_floors(self.active, self.assignments.into_iter().map(|it| it.0));
+    }
+}
+
 impl Database {
     /// Returns the sessions that postpone a handoff in [`TransferFormat::Released`].
     pub fn list_open_transactions(&self) -> Vec<SessionId> {
@@ -120,7 +140,13 @@ impl Database {
         let mut part = FinalPart::default();
         part.header.head = self.shared.store.get_head();
         let sequences = self.shared.get_sequences().export_state();
-        part.id_floors.active = sequences.counters.export_floors().collect();
+        part.id_floors = IdFloors::from_counters(&sequences.counters, None);
+        for (session, counters) in sequences.iter_temp_counters() {
+            let floors = IdFloors::from_counters(counters, Some(*session));
+            // With this count of generated ids, the importer takes no floor for an explicit id.
+            (part.rolled_back_temp_ids)
+                .extend((!floors.active.is_empty()).then_some((*session, (floors, i64::MAX))));
+        }
         for (session, slot) in self.shared.sessions.borrow().iter() {
             if let SessionSlot::Idle(state) = slot
                 && let AdvisoryLocks {
@@ -158,10 +184,10 @@ impl Database {
         check_no_transaction(header.transaction_count)?;
         self.check_final_head(header.head)?;
         let part: FinalPart = postcard::from_bytes_exact(bytes).map_err(create_transfer_error)?;
-        self.shared
-            .get_sequences()
-            .counters
-            .import_floors(part.id_floors.active);
+        (part.id_floors).install_in(&mut self.shared.get_sequences().counters);
+        for (session, (floors, _)) in part.rolled_back_temp_ids {
+            floors.install_in(self.shared.get_sequences().get_temp_counters(session));
+        }
         let releases = ReleaseHistory::start_at(header.head.content_lsn);
         self.shared.get_locks().advisory_releases.replace(releases);
         let convert_locks = |(session, SessionLocks { id, locks })| {

@@ -19,8 +19,7 @@ async fn known_issue_volatile_call_follows_the_end_of_a_set() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "the result is caught.")]
-async fn known_issue_cursor_with_a_volatile_call_fails_only_at_the_failing_row() {
+async fn cursor_with_a_volatile_call_fails_only_at_the_failing_row() {
     let setup =
         "CREATE FUNCTION divide(n int) RETURNS int LANGUAGE plpgsql AS 'BEGIN RETURN 6 / n; END';;
         CREATE FUNCTION fetch_first(OUT result text) LANGUAGE plpgsql AS $$

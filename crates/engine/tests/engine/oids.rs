@@ -2,6 +2,7 @@
 
 use std::collections::BTreeSet;
 
+use crate::moves::hand_off;
 use crate::support::*;
 
 const CREATIONS: [&str; 9] = [
@@ -74,4 +75,74 @@ async fn temp_table_keeps_its_oid() {
         let catalog_query = "SELECT reltype FROM pg_class WHERE relname = 'pair'";
         assert_eq!(client.query_outcome(catalog_query).await, oid, "{sql}");
     }
+}
+
+#[tokio::test]
+async fn no_later_writer_reuses_an_uncommitted_oid() {
+    let ends = [
+        None,
+        Some("ROLLBACK"),
+        Some("ROLLBACK TO start;; COMMIT"),
+        Some("ROLLBACK TO start;; CREATE INDEX ON kept (a);; COMMIT;; VACUUM"),
+    ];
+    for setup in ["SELECT 1", "CREATE TABLE kept (a int)"] {
+        for end in ends.iter().take(if setup.contains("kept") { 4 } else { 3 }) {
+            let (mut fixture, mut oids) = (Fixture::create(setup).await, BTreeSet::new());
+            for creation in CREATIONS.iter().filter(|it| !it.contains("TEMP")) {
+                let [mut client] = fixture.connect();
+                let sql = format!("BEGIN;; SAVEPOINT start;; {creation};; {OID_QUERY}");
+                assert!(
+                    oids.insert(client.query(&sql).await),
+                    "{setup}; {creation}; {end:?}"
+                );
+                if let Some(sql) = end {
+                    client.query(sql).await;
+                }
+                fixture = fixture.reopen(100);
+            }
+            let [mut client] = fixture.connect();
+            assert_eq!(client.query("PRAGMA integrity_check").await, ["ok"]);
+        }
+    }
+}
+
+#[tokio::test]
+async fn moved_transaction_keeps_its_oids_and_skips_those_that_it_has_rolled_back() {
+    for (setup, moves_early) in [
+        ("SELECT 1", false),
+        ("CREATE TABLE kept (a int)", false),
+        ("SELECT 1", true),
+    ] {
+        let fixture = Fixture::create(setup).await;
+        let [mut client] = fixture.connect();
+        let first_query = "SELECT 'first'::regtype::oid";
+        client.query("BEGIN;; CREATE TABLE first (a int)").await;
+        let first_oid = client.query(first_query).await;
+        client
+            .query("SAVEPOINT start;; CREATE TABLE pair (a int)")
+            .await;
+        if moves_early {
+            hand_off(&fixture, [&mut client]);
+        }
+        let old_oid = client.query(OID_QUERY).await;
+        hand_off(&fixture, [&mut client]);
+        let sql = "ROLLBACK TO start;; CREATE TABLE pair (b int);; COMMIT";
+        client.query(sql).await;
+        assert_ne!(client.query(OID_QUERY).await, old_oid);
+        assert_eq!(client.query(first_query).await, first_oid);
+    }
+}
+
+#[tokio::test]
+async fn committed_transaction_leaves_no_floor() {
+    let fixture = Fixture::create("CREATE TABLE kept (a int)").await;
+    let [mut client] = fixture.connect();
+    let lsn = fixture.storage.get_head_lsn();
+    client
+        .query("BEGIN;; CREATE TABLE pair (a int);; TABLE pair")
+        .await;
+    assert_eq!(fixture.storage.get_head_lsn(), lsn);
+    client.query(OID_QUERY).await;
+    client.query("COMMIT").await;
+    assert!(fixture.storage.build_file()[24] < 0x80);
 }

@@ -1,10 +1,11 @@
 //! A cursor returns the rows of one execution, also if its query reads what no snapshot fixes.
 
+use tenure_engine::TransferFormat;
 use tenure_protocol::IsolationLevel;
 
-use crate::cursor_snapshots::create_opening;
+use crate::cursor_snapshots::{create_opening, declare_cursor};
 use crate::locking_cursors::{fetch_rows, run_step};
-use crate::moves::hand_off;
+use crate::moves::{hand_off, open_candidate};
 use crate::support::*;
 
 const SCHEMA: &str = "CREATE TABLE item(id int PRIMARY KEY);; CREATE TABLE note(x int);;
@@ -64,8 +65,17 @@ async fn cursor_on_locks_keeps_its_rows_and_postpones_a_handoff() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "the cursor has 90 distinct rows")]
-async fn known_issue_cursor_keeps_its_order_after_a_change_of_statistics() {
+async fn cursor_keeps_its_order_after_a_change_of_statistics() {
+    for change in [
+        "DELETE FROM sqlite_stat1",
+        "DROP TABLE sqlite_stat1",
+        "UPDATE sqlite_stat1 SET stat = '100000 1 1'",
+    ] {
+        check_rows_after_change(change).await;
+    }
+}
+
+async fn check_rows_after_change(change: &str) {
     let fixture = Fixture::create(
         "CREATE TABLE item(id int PRIMARY KEY, kind int, rank int, body text);; CREATE INDEX ON item(kind, rank);;
         INSERT INTO item SELECT i, 1, -i, 'x' FROM generate_series(1, 100) AS i",
@@ -75,13 +85,48 @@ async fn known_issue_cursor_keeps_its_order_after_a_change_of_statistics() {
     client.state.isolation.database = IsolationLevel::RepeatableRead;
     let sql = "SELECT id FROM item WHERE kind = 1 AND body = 'x'";
     client
-        .query(&format!(
-            "ANALYZE;; {sql};; DELETE FROM sqlite_stat1;; BEGIN"
-        ))
+        .query(&format!("ANALYZE;; {sql};; {change};; BEGIN"))
         .await;
     let first_rows = run_step(&mut client, create_opening(1, sql, 10)).await;
     hand_off(&fixture, [&mut client]);
     let rows = format!("{first_rows} {}", fetch_rows(&mut client, 100).await);
     let count = std::collections::BTreeSet::from_iter(rows.split(' ')).len();
-    assert_eq!(count, 100, "the cursor has {count} distinct rows");
+    assert_eq!(count, 100, "distinct rows after {change}");
+}
+
+#[tokio::test]
+async fn cursor_from_another_release_fails_only_if_its_order_may_differ() {
+    let setup = "CREATE TABLE item(id int PRIMARY KEY, kind int, tags int[]);;
+        INSERT INTO item SELECT i, i % 50, ARRAY[i] FROM generate_series(1, 200) AS i;;
+        CREATE VIEW newest AS SELECT * FROM item ORDER BY kind DESC, id";
+    for (sql, expected) in [
+        ("SELECT id FROM item", "2"),
+        ("SELECT id FROM newest", "99"),
+        ("SELECT unnest(tags) FROM item", "2"),
+        ("SELECT a.id FROM item a JOIN item b ON b.id = a.kind", "2"),
+        ("SELECT unnest(tags) FROM newest", "40001"),
+        (
+            "SELECT item.id FROM item LEFT JOIN (SELECT max(id) AS last, kind FROM item GROUP BY kind, id % 3) s USING (kind)",
+            "40001",
+        ),
+    ] {
+        let fixture = Fixture::create(setup).await;
+        let [mut client] = fixture.connect();
+        client.query("BEGIN").await;
+        declare_cursor(&mut client, 1, sql).await.unwrap();
+        assert_eq!(fixture.database.list_sessions_with_started_cursors(), []);
+        run_step(&mut client, create_opening(1, sql, 1)).await;
+        assert_eq!(
+            fixture.database.list_sessions_with_started_cursors(),
+            [client.id]
+        );
+        let successor = open_candidate(&fixture);
+        successor.set_predecessor_format(TransferFormat::OtherRelease);
+        fixture.database.try_freeze().unwrap();
+        let part = fixture.database.create_exporter().export_final();
+        successor.install_transactions(&part).unwrap();
+        assert_eq!(successor.list_blockers().len(), 1);
+        client.database = successor;
+        assert_eq!(fetch_rows(&mut client, 1).await, expected, "{sql}");
+    }
 }

@@ -170,10 +170,39 @@ async fn loop_that_could_not_commit_keeps_the_rows_of_its_batch() {
         format!("BEGIN;; CREATE TABLE extra(x int);; {block}"),
         format!("{procedure};; BEGIN;; CALL run_jobs()"),
         format!("{procedure};; {function};; SELECT call_jobs()"),
+        format!("{procedure} SECURITY DEFINER;; CALL run_jobs()"),
+        format!("{procedure} SET search_path = public;; CALL run_jobs()"),
+        format!("{procedure};; DO $$ BEGIN EXECUTE 'CALL run_jobs()'; END $$"),
+        format!("{procedure};; DO $$ BEGIN CALL run_jobs(); EXCEPTION WHEN OTHERS THEN END $$"),
+        format!(
+            "{procedure};; CREATE PROCEDURE call_jobs() LANGUAGE plpgsql SECURITY DEFINER AS $$ BEGIN CALL run_jobs(); END $$;; CALL call_jobs()"
+        ),
     ] {
         let [mut client, _] = connect_clients().await;
         client.query(&script).await;
         let ids = client.query("SELECT id FROM result").await;
         assert_eq!(ids, ["1", "2", "3", "4"], "{script}");
+    }
+}
+
+#[tokio::test]
+async fn loop_that_could_commit_fetches_single_rows() {
+    let block = format_loop("", "UPDATE job SET state = 1 WHERE id > item.id;");
+    let procedure = block.replace("DO", "CREATE PROCEDURE run_jobs() LANGUAGE plpgsql AS");
+    for script in [
+        format!("{procedure};; CALL run_jobs()"),
+        format!("{procedure};; DO $$ BEGIN CALL run_jobs(); END $$"),
+        format!(
+            "{procedure};; DO $$ BEGIN RAISE 'undo'; EXCEPTION WHEN OTHERS THEN CALL run_jobs(); END $$"
+        ),
+        block.replace("END $$", "EXCEPTION WHEN OTHERS THEN END $$"),
+    ] {
+        let [mut client, _] = connect_clients().await;
+        client.query(&script).await;
+        assert_eq!(
+            client.query("SELECT id FROM result").await,
+            ["1"],
+            "{script}"
+        );
     }
 }

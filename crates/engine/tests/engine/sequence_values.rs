@@ -8,8 +8,7 @@ use tokio::task::yield_now;
 use crate::support::*;
 
 #[tokio::test]
-#[should_panic(expected = "got <f; f>")]
-async fn known_issue_last_value_is_the_last_generated_id() {
+async fn last_value_is_the_last_generated_id() {
     let setup = "CREATE TABLE event (id serial PRIMARY KEY);;
         INSERT INTO event VALUES (DEFAULT);; INSERT INTO event VALUES (DEFAULT);; INSERT INTO event VALUES (DEFAULT);; INSERT INTO event VALUES (DEFAULT)";
     let cases = [
@@ -31,8 +30,7 @@ async fn sequence_refuses_a_bound_that_excludes_its_value() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "got <23502; 5>")]
-async fn known_issue_alter_table_applies_options_to_a_column_with_a_sequence() {
+async fn alter_table_applies_options_to_a_column_with_a_sequence() {
     let setup =
         "CREATE TABLE ticket (number serial);; ALTER TABLE ticket ALTER number DROP NOT NULL;;
         CREATE TABLE job AS SELECT generate_series(1, 5) AS id;;
@@ -40,6 +38,17 @@ async fn known_issue_alter_table_applies_options_to_a_column_with_a_sequence() {
     let cases = [
         ("INSERT INTO ticket VALUES (NULL)", "ok"),
         ("SELECT max(shard) FROM job", "3"),
+        ("INSERT INTO job VALUES (6) RETURNING shard", "3"),
+        ("INSERT INTO job VALUES (7) RETURNING shard", "1"),
+        ("ALTER TABLE ticket ADD note text UNIQUE;; INSERT INTO ticket DEFAULT VALUES RETURNING number", "1"),
+        ("ALTER SEQUENCE ticket_number_seq OWNED BY NONE;; INSERT INTO ticket VALUES (NULL)", "ok"),
+        ("ALTER TABLE job ALTER shard DROP NOT NULL", "42601"),
+        ("ALTER TABLE job ADD rank int GENERATED ALWAYS AS IDENTITY (MAXVALUE 3)", "2200H"),
+        (
+            "ALTER TABLE job ADD step int GENERATED ALWAYS AS IDENTITY (INCREMENT -2 MINVALUE 0 MAXVALUE 5 START 2 CYCLE);;
+            SELECT string_agg(step::text, '' ORDER BY id) FROM job WHERE id <= 5",
+            "20531",
+        ),
     ];
     assert_outcomes(setup, &cases).await;
 }
@@ -53,8 +62,7 @@ async fn known_issue_explicit_id_does_not_advance_a_serial_key() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "the poller has missed rows of autocommit inserts")]
-async fn known_issue_lock_mode_commits_ids_in_order() {
+async fn lock_mode_commits_ids_in_order() {
     for (kind, begin, commit) in [
         ("transactional", "BEGIN;;", ";; COMMIT"),
         ("autocommit", "", ""),

@@ -4,7 +4,7 @@
 use tenure_protocol::statement::{Format, Settings};
 use tenure_protocol::{SqlError, SqlState};
 use tenure_sql::settings::{TIME_ZONE, find_definition};
-use tenure_sql::{BOUND_PATH_ENTRY, SEARCH_PATH_PARAMETER, Type};
+use tenure_sql::{BOUND_PATH_ENTRY, CommandTag, SEARCH_PATH_PARAMETER, Type};
 
 use super::portals::Portal;
 
@@ -20,7 +20,16 @@ impl Portal {
             return Ok(Settings::default());
         };
         let is_object_name = |it| [Type::REGCLASS, Type::REGTYPE, Type::REGPROCEDURE].contains(&it);
-        if !self.is_query() || self.has_text_parameter(is_object_name) {
+        let is_data_statement = (self.statement.engine_statement).is_some_and(|it| {
+            [
+                CommandTag::SELECT,
+                CommandTag::INSERT,
+                CommandTag::UPDATE,
+                CommandTag::DELETE,
+            ]
+            .contains(&it.tag)
+        });
+        if !is_data_statement || self.has_text_parameter(is_object_name) {
             return Err(create_change_error(SEARCH_PATH_PARAMETER));
         }
         Ok(Settings::from_iter([(BOUND_PATH_ENTRY, path)]))

@@ -19,6 +19,8 @@ pub struct CallingRoutine {
     pub(super) location: (usize, &'static str),
     /// `None` for an expression.
     pub(super) statement_text: Option<Rc<str>>,
+    /// In PostgreSQL, a procedure that the statement calls could commit.
+    pub(super) allows_commit: bool,
 }
 
 fn describe_location(
@@ -40,6 +42,17 @@ fn describe_location(
 }
 
 impl<H: Host> Frame<'_, H> {
+    /// Returns whether PostgreSQL would run this call in a context that allows `COMMIT`.
+    pub(super) fn could_commit(&mut self) -> bool {
+        let definition = self.definition;
+        (self.compiled.routine.oid == 0 || definition.is_procedure)
+            && definition.language == Language::Plpgsql
+            && !definition.is_security_definer
+            && definition.settings.is_empty()
+            && !self.host.is_in_transaction_block()
+            && (self.host.get_calling_routines().last()).is_none_or(|it| it.allows_commit)
+    }
+
     pub(super) fn describe_location(&self) -> String {
         describe_location(&self.compiled.routine, self.location, self.environment)
     }

@@ -99,15 +99,8 @@ impl<H: Host> Frame<'_, H> {
         position: usize,
     ) -> Result<Option<usize>> {
         // PostgreSQL fetches single rows only where the routine could commit.
-        let is_block_or_procedure = |routine: &tenure_sql::procedural::StoredRoutine| {
-            routine.oid == 0 || routine.definition.is_procedure
-        };
-        let could_commit = is_block_or_procedure(&self.compiled.routine)
-            && !self.host.is_in_transaction_block()
-            && (self.host.get_calling_routines().iter())
-                .all(|it| is_block_or_procedure(&it.routine));
         let batch_end = match position.checked_sub(FIRST_BATCH_SIZE) {
-            _ if could_commit => position + 1,
+            _ if self.could_commit() => position + 1,
             None => FIRST_BATCH_SIZE,
             Some(later_count) => position + LATER_BATCH_SIZE - later_count % LATER_BATCH_SIZE,
         };

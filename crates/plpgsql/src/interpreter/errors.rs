@@ -45,7 +45,10 @@ impl<H: Host> Frame<'_, H> {
     fn run_with_handlers(&mut self, block: &Block) -> Result<Flow> {
         let outer_cursors = Vec::from_iter(self.cursors.iter().map(|it| it.slot));
         let subtransaction = self.host.begin_subtransaction()?;
-        let error = match self.run_statements(&block.statements) {
+        self.subtransaction_depth += 1;
+        let result = self.run_statements(&block.statements);
+        self.subtransaction_depth -= 1;
+        let error = match result {
             Ok(flow) => {
                 return self
                     .host

@@ -44,6 +44,8 @@ struct Frame<'a, H: Host> {
     cursors: Vec<OpenCursor<H>>,
     /// The errors of the running handlers, the innermost last.
     caught_errors: Vec<SqlError>,
+    /// How many of its running blocks have handlers.
+    subtransaction_depth: usize,
     /// That of the last SQL statement.
     row_count: u64,
     /// The line number and the name of the running statement.
@@ -160,6 +162,7 @@ impl<'a, H: Host> Frame<'a, H> {
             memory: MemoryMeter::default(),
             cursors: Vec::new(),
             caught_errors: Vec::new(),
+            subtransaction_depth: 0,
             row_count: 0,
             location: (0, ""),
             has_added_context: false,

@@ -159,6 +159,8 @@ impl<H: Host> Frame<'_, H> {
         let Some(plan) = &prepared.plan else {
             return Ok(StatementResult::default());
         };
+        let allows_commit =
+            arguments.is_none() && self.subtransaction_depth == 0 && self.could_commit();
         let (slots, mut values) = (
             arguments.map_or(&self.slots, |it| &it.slots),
             SmallVec::<[Value<'_>; 8]>::new(),
@@ -177,6 +179,7 @@ impl<H: Host> Frame<'_, H> {
             opens_cursor: matches!(demand, RowDemand::Cursor),
         };
         self.host.get_calling_routines().push(CallingRoutine {
+            allows_commit,
             routine: self.compiled.routine.clone(),
             location: self.location,
             statement_text: (!matches!(demand, RowDemand::Value)).then(|| prepared.text.clone()),

@@ -8,6 +8,7 @@ use super::{CommandTag, Fetch, Statement, engine};
 use crate::cursor::Cursor;
 use crate::errors::{create_syntax_error, create_unsupported_error};
 use crate::lexer::Kind;
+use crate::procedural::steps::WithStatement;
 
 pub(super) fn parse_declare<'a>(cursor: &mut Cursor<'a>) -> Result<Statement<'a>, SqlError> {
     let name = cursor.take_name()?;
@@ -33,6 +34,12 @@ pub(super) fn parse_declare<'a>(cursor: &mut Cursor<'a>) -> Result<Statement<'a>
         ));
     }
     let sql = cursor.take_until(&[])?;
+    if WithStatement::parse_with_write(sql).is_some() {
+        return Err(create_unsupported_error(
+            "a write inside WITH in DECLARE CURSOR",
+            "Run the write in an earlier statement.",
+        ));
+    }
     Ok(Statement::Declare { name, is_held, sql })
 }
 

@@ -35,7 +35,7 @@ pub(crate) const SCHEMA_EDIT_PREFIX: &str = "/*schema edit*/ ";
 pub(super) const RELOAD_CONSTRAINT_NAME: &str = "tenure_reload";
 const CATALOG_UPDATE: &str = "CALL update_stored_catalog()";
 /// Adds the stored catalog, and the functions that [`is_version_5_name`] lists.
-const CATALOG_VERSION: ClusterVersion = ClusterVersion(5);
+pub const CATALOG_VERSION: ClusterVersion = ClusterVersion(5);
 const RELOAD_TABLE_NAME: &str = "tenure reload";
 /// Each action of an `ALTER TABLE` can repeat the table's whole definition.
 const MAX_SCRIPT_SIZE: usize = 64 << 20;
@@ -53,6 +53,15 @@ pub fn is_catalog_update(script_statement: &str) -> bool {
 
 pub(crate) fn render_catalog_update() -> String {
     [SCHEMA_EDIT_PREFIX, CATALOG_UPDATE].concat()
+}
+
+/// Returns statements that only make the other connections load the schema again.
+pub fn render_schema_version_change() -> [String; 2] {
+    let view = qualify_name(Namespace::Main, RELOAD_TABLE_NAME);
+    [
+        format!("CREATE VIEW {view} AS SELECT 1"),
+        format!("DROP VIEW {view}"),
+    ]
 }
 
 /// Returns whether `translation` can give a type or a relation in `namespace` an OID from a counter.
@@ -234,9 +243,7 @@ impl<'a> Script<'a> {
 
     /// Makes every connection discard what it has cached.
     pub fn change_schema_version(&mut self) -> Result<(), SqlError> {
-        let view = qualify_name(Namespace::Main, RELOAD_TABLE_NAME);
-        self.add_statement(format!("CREATE VIEW {view} AS SELECT 1"))?;
-        self.add_statement(format!("DROP VIEW {view}"))
+        (render_schema_version_change().into_iter()).try_for_each(|sql| self.add_statement(sql))
     }
 
     /// Notes that the script alters or drops an object in `namespace`.

@@ -352,6 +352,7 @@ static VERSION_5_FUNCTIONS: &[Function] = &[
     define_deterministic("pg_size_pretty", 1, strict!(system::format_size)),
     define_deterministic("pg_type_property", 3, strict!(system::get_type_property)),
     define_volatile("pg_backend_pid", 0, |_, environment| Ok(Value::Integer(environment.get_process_id().into()))),
+    define_volatile("tenure_sequence_count", 1, |arguments, environment| Ok(environment.find_sequence_count(false, &format_value(&arguments[0])).map_or(Value::Null, Value::Integer))),
     define_volatile("pg_cancel_backend", 1, strict!(activity::cancel_backend)),
     define_volatile("pg_terminate_backend", 1, strict!(activity::terminate_backend)),
     define_volatile("pg_blocking_pids", 1, strict!(settings::list_blocking_processes)),

@@ -53,7 +53,7 @@ impl Resolver<'_> {
         )
     }
 
-    /// Returns the query for the one row of a sequence. The value includes those that the writer has reserved.
+    /// Returns the query for the one row of a sequence.
     pub(super) fn find_sequence_relation(&mut self, path: &[Identifier]) -> Result<Option<Query>> {
         let text = Vec::from_iter(path.iter().map(|part| quote_name(part))).join(".");
         let name = Parser::for_session(&text, self.schema)
@@ -82,7 +82,7 @@ impl Resolver<'_> {
         let sql = format!(
             "SELECT (CASE count WHEN {initial_count} THEN {start} ELSE {value} END)::bigint AS last_value, 0::bigint AS log_cnt, \
              count NOT IN (0, {initial_count}) AS is_called \
-             FROM (SELECT greatest(0, max(seq::bigint)) AS count FROM main.sqlite_sequence WHERE name = {name}) AS counter"
+             FROM (SELECT greatest(0, coalesce(tenure_sequence_count({name}), max(seq::bigint))) AS count FROM main.sqlite_sequence WHERE name = {name}) AS counter"
         );
         self.resolve_view_query(&sql, self.schema).map(Some)
     }

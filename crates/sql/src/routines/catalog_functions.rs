@@ -26,6 +26,7 @@ pub(super) static CATALOG_FUNCTIONS: &[Signature] = &[
     define_native("version", &[], TEXT),
     define_native("pg_is_in_recovery", &[], BOOL),
     define_native("pg_backend_pid pg_trigger_depth", &[], INT4).stable(),
+    define_native("tenure_sequence_count", &[TEXT], INT8).volatile(),
     define_native("pg_blocking_pids", &[INT4], Exact(Type::INT4_ARRAY)).volatile(),
     define_native("pg_cancel_backend pg_terminate_backend", &[INT4], BOOL).volatile(),
     define("tenure_sessions", &[], ANY, "'sessions', 11").returning_rows(&[

@@ -13,7 +13,7 @@ use crate::locks::AdvisoryLock;
 use crate::request::advisory::apply_call;
 use crate::request::attempts::Attempts;
 use crate::request::attempts::Stop;
-use crate::request::exclusive::create_read_only_error;
+use crate::request::exclusive::{create_read_only_error, locks_database};
 use crate::request::scope::TransactionScope;
 use crate::request::table_locks::{acquire_table_locks, lock_clause_tables};
 use crate::task::create_stop_error;
@@ -27,8 +27,7 @@ pub(super) const MAX_REFRESH_COUNT: usize = 8;
 pub struct WritePermission {
     pub(super) is_autocommit: bool,
     pub is_read_only: bool,
-    /// Its first write locks the whole database.
-    pub locks_database: bool,
+    mode: ConcurrencyControl,
     pub snapshot_lsn: Lsn,
 }
 
@@ -52,8 +51,7 @@ impl WritePermission {
         is_write.then_some(Self {
             is_read_only: transaction.is_read_only,
             is_autocommit: transaction.is_autocommit,
-            locks_database: transaction.mode == ConcurrencyControl::Lock
-                && !transaction.is_autocommit,
+            mode: transaction.mode,
             snapshot_lsn,
         })
     }
@@ -116,7 +114,8 @@ impl NestedRunner<'_> {
         if is_write && permission.is_read_only {
             return Err(create_read_only_error());
         }
-        let is_exclusive = permission.locks_database || translation.locks.locks_database;
+        let is_exclusive = locks_database(permission.mode, permission.is_autocommit, plan)
+            || translation.locks.locks_database;
         if plan.needs_write_lock
             && !context
                 .get_locks()

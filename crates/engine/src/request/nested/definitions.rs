@@ -93,7 +93,11 @@ impl NestedRunner<'_> {
         if plan.writes_pages() {
             self.connection.handle.require_page_writes()?;
         }
-        if !plan.effects.changes_schema && !plan.is_vacuum() {
+        if plan.changes_statistics() {
+            self.connection.begin_schema_change();
+            let output = run_statement(self, plan)?;
+            return self.connection.reload_statistics().map(|()| output);
+        } else if !plan.effects.changes_schema && !plan.is_vacuum() {
             return run_statement(self, plan);
         }
         self.connection.begin_schema_change();

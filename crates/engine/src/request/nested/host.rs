@@ -63,6 +63,8 @@ impl Host for NestedRunner<'_> {
         options: RunOptions,
     ) -> std::result::Result<StatementResult, FailedStatement> {
         let plan = self.connection.choose_idle_copy(plan)?;
+        let initial_write_count = self.write_count;
+        self.write_count += u64::from(plan.can_write());
         self.read_only_depth += usize::from(options.uses_outer_snapshot);
         let result = plan.run_exclusively(|| self.run_nested(&plan, parameters, options));
         self.read_only_depth -= usize::from(options.uses_outer_snapshot);
@@ -71,7 +73,7 @@ impl Host for NestedRunner<'_> {
         result.map_err(|error| FailedStatement {
             error,
             rows: plan.take_rows_before_error(),
-            may_have_written: !plan.is_read_only || plan.may_have_nested_write(),
+            may_have_written: self.write_count != initial_write_count,
         })
     }
 

@@ -75,6 +75,8 @@ pub struct NestedRunner<'a> {
     outer_settings: Vec<Settings>,
     /// How many of the running statements belong to a function that is not volatile.
     read_only_depth: usize,
+    /// How many statements of routines have started that can have an effect of their own.
+    write_count: u64,
     trigger_depth: usize,
     /// What the last `BEFORE` trigger has returned.
     trigger_row: Row,
@@ -113,6 +115,7 @@ impl<'a> NestedRunner<'a> {
             calling_routines: Vec::new(),
             outer_settings: Vec::new(),
             read_only_depth: 0,
+            write_count: 0,
             trigger_depth: 0,
             trigger_row: Row::new(),
             postponed_scripts: Vec::new(),
@@ -213,13 +216,10 @@ impl<'a> NestedRunner<'a> {
         };
         let outer_state = std::mem::replace(&mut self.statement, state);
         plan.set_snapshot(snapshot);
-        self.with_depth += usize::from(!plan.steps.is_empty());
-        let result = if !plan.steps.is_empty() {
-            self.run_steps(plan, parameters, run_main)
-        } else {
-            self.serve_calls(run_main)
+        let result = match plan.steps.is_empty() {
+            true => self.serve_calls(run_main),
+            false => self.run_steps(plan, parameters, run_main),
         };
-        self.with_depth -= usize::from(!plan.steps.is_empty());
         self.statement = outer_state;
         result
     }

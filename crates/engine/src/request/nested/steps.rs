@@ -72,10 +72,11 @@ impl NestedRunner<'_> {
         parameters: &[Value<'_>],
         run_main: impl FnOnce() -> Result<T>,
     ) -> Result<T> {
+        self.with_depth += 1;
         let handle = self.connection.handle.clone();
         self.statement.triggers.postpones_checks =
             handle.use_deferred_checks(|it| it.defers_all()) == Some(false);
-        handle.postpone_key_checks(|| {
+        let result = handle.postpone_key_checks(|| {
             let (mut parts, mut is_out_of_order) = (Vec::new(), false);
             let mut result = handle.track_statement_parts(list_checked_targets(plan), || {
                 self.run_step_group(plan, parameters, false, &mut parts)?;
@@ -98,7 +99,9 @@ impl NestedRunner<'_> {
                 return Err(create_unsupported_error(feature, "Use separate statements."));
             }
             result
-        })
+        });
+        self.with_depth -= 1;
+        result
     }
 
     fn run_step_group(

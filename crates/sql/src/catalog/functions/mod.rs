@@ -187,7 +187,6 @@ fn find_sequence_target(names: &Names<'_>, oid: u32) -> Result<String, SqlError>
     Err(SqlError::new(state, message))
 }
 
-/// The value includes those that the writer has reserved.
 fn read_last_value(names: &Names<'_>, oid: u32) -> Result<Option<i64>, SqlError> {
     find_sequence_target(names, oid)?;
     let Some((start, target)) = names
@@ -202,13 +201,15 @@ fn read_last_value(names: &Names<'_>, oid: u32) -> Result<Option<i64>, SqlError>
         "SELECT CAST(seq AS INTEGER) FROM {}.sqlite_sequence WHERE name = ?1",
         if target.is_temp { "temp" } else { "main" }
     );
-    let count = names
+    let stored_count = names
         .environment
         .query_rows(&sql, &[&target.table])?
         .first()
         .and_then(|row| row[0].to_exact_integer());
-    let count =
-        count.filter(|count| *count > 0 && target.convert_to_count(start, false) != Ok(*count));
+    let count = (names.environment).find_sequence_count(target.is_temp, &target.table);
+    let count = count
+        .or(stored_count)
+        .filter(|count| *count > 0 && target.convert_to_count(start, false) != Ok(*count));
     Ok(count.map(|count| target.convert_to_value(count.min(target.get_max_count()))))
 }
 

@@ -192,6 +192,12 @@ impl TableEditor<'_, '_> {
         if is_key {
             let message = format!("column \"{}\" is in a primary key", column.name);
             return Err(SqlError::new(SqlState::INVALID_TABLE_DEFINITION, message));
+        } else if column.uses_sequence() && column.identity != Some(Identity::Serial) {
+            let message = format!(
+                "column \"{}\" of relation \"{}\" is an identity column",
+                column.name, self.object.name
+            );
+            return Err(SqlError::new(SqlState::SYNTAX_ERROR, message));
         }
         column.not_null = None;
         self.has_dropped_not_null = true;

@@ -54,7 +54,6 @@ impl TableEditor<'_, '_> {
                 sql: format!("({})", target.render_next_value()),
                 source,
             });
-            column.not_null.get_or_insert_default();
         }
         let mut sequence = column.sequence.take().unwrap_or_default();
         sequence.data_type.get_or_insert(column.data_type);
@@ -223,7 +222,9 @@ impl TableEditor<'_, '_> {
                 self.script
                     .rename_counter(namespace, &it.name, &self.object.name)
             });
-        } else if uses_sequence {
+        } else if uses_sequence
+            && (sequence.counter.is_none() || column.identity != Some(Identity::Serial))
+        {
             column.not_null.get_or_insert_default();
         }
         // Before version 5, the sequence of a dump has no counter until it becomes the default.
@@ -250,14 +251,13 @@ impl TableEditor<'_, '_> {
             && stored_table.is_some_and(|it| it.find_stored_column(&column.name).is_none())
         {
             // The engine has no counter for the sequence until the statement ends.
-            let (increment, count) = (target.increment, target.convert_to_count(start, true)?);
-            self.column_values.insert(
-                column.name.clone(),
-                format!("({start} + (row_number() OVER () - 1) * {increment})"),
-            );
+            let value = target.render_later_value(start, "(row_number() OVER () - 1)");
+            self.column_values.insert(column.name.clone(), value);
             self.needs_rebuild = true;
+            let last_value = target.render_later_value(start, "(count(*) - 1)");
+            let (origin, direction) = (target.origin, target.increment.signum());
             let query = format!(
-                "SELECT pg_int8({count} + (count(*) - 1) * abs({increment})) FROM {table} HAVING count(*)"
+                "SELECT pg_int8(({last_value} - ({origin})) * ({direction})) FROM {table} HAVING count(*)"
             );
             self.script
                 .restart_counter(namespace, &target.table, &query)?;

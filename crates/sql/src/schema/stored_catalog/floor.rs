@@ -13,15 +13,30 @@ use crate::ddl::render_catalog_update;
 use crate::schema::Schema;
 use crate::types::FIRST_USER_OID;
 
-/// For views and for tables, the first block of OIDs that no transaction of a writer has used.
 #[derive(Default)]
-pub struct OidFloor(Cell<[u32; 2]>);
+pub struct OidFloor {
+    /// For views and for tables, the first block of OIDs that no transaction has used.
+    blocks: Cell<[u32; 2]>,
+    /// Neither a commit nor a logged floor shows the next writer `blocks`.
+    pub is_unlogged: Cell<bool>,
+}
 
 impl OidFloor {
+    /// Returns 0 before the writer's first definition.
+    pub fn get_first_oid(&self) -> u32 {
+        let [view_block, table_block] = self.blocks.get();
+        view_block.max(table_block)
+    }
+
+    /// `first_oid` is the floor that an earlier writer has logged.
+    pub fn raise_to(&self, first_oid: u32) {
+        self.blocks
+            .update(|blocks| blocks.map(|it| it.max(first_oid)));
+    }
+
     /// Precedes a definition in the main database. Returns the schema edits that raise the counter, if it is too low.
     pub fn render_skip(&self, schema: Schema<'_>) -> Result<Vec<String>, SqlError> {
-        let floors = self.0.get();
-        let floor = floors[0].max(floors[1]);
+        let (floors, floor) = (self.blocks.get(), self.get_first_oid());
         if floor == 0 || floor > MAX_STORED_OID {
             return Ok(Vec::new());
         }
@@ -40,7 +55,8 @@ impl OidFloor {
 
     /// Follows that definition.
     pub fn record_used_oids(&self, schema: Schema<'_>) -> Result<(), SqlError> {
-        find_next_blocks(schema).map(|blocks| self.0.set(blocks))
+        self.is_unlogged.set(true);
+        find_next_blocks(schema).map(|blocks| self.blocks.set(blocks))
     }
 }
 

@@ -1,0 +1,58 @@
+//! A moved cursor runs again and skips the rows that it has produced, which needs the same order from both writers.
+
+use tenure_protocol::{SessionId, SqlError, SqlState};
+
+use super::TransferFormat;
+use crate::Database;
+use crate::connection::{Connection, Plan};
+use crate::session::SessionSlot;
+
+impl Database {
+    /// Precedes [`Self::install_transactions`].
+    pub fn set_predecessor_format(&self, format: TransferFormat) {
+        (self.shared.has_other_predecessor).set(format == TransferFormat::OtherRelease);
+    }
+
+    /// Returns the sessions that postpone a handoff in [`TransferFormat::OtherRelease`].
+    pub fn list_sessions_with_started_cursors(&self) -> Vec<SessionId> {
+        let sessions = self.shared.sessions.borrow();
+        let blockers = (sessions.iter()).filter(|(_, slot)| slot.get_mobility().has_started_cursor);
+        blockers.map(|(session, _)| *session).collect()
+    }
+
+    /// Follows the import of all transactions.
+    pub(super) fn mark_imported_cursors(&self) {
+        for (_, slot) in self.shared.sessions.borrow_mut().iter_mut() {
+            let SessionSlot::Idle(session) = slot else {
+                continue;
+            };
+            let portals = session
+                .transaction
+                .iter_mut()
+                .flat_map(|it| &mut it.portals);
+            for query in portals.flat_map(|it| &mut it.query) {
+                query.definition.is_from_other_release = self.shared.has_other_predecessor.get()
+                    && query.definition.produced_row_count > 0;
+            }
+        }
+    }
+}
+
+/// Fails if the last release gives the rows of `plan` in another order: `481-subquery-order.patch` changes that of a
+/// subquery with an automatic index or a set-returning function. Runs on a coroutine.
+pub fn check_released_row_order(connection: &Connection, plan: &Plan) -> Result<(), SqlError> {
+    let [sql] = &plan.translation.statements[..] else {
+        return Ok(());
+    };
+    if plan.table_use.nested_names.is_empty() && !sql.contains("(SELECT") && !sql.contains("(WITH")
+    {
+        return Ok(());
+    }
+    let steps = connection.handle.list_plan_steps(sql)?;
+    if !(steps.iter()).any(|it| it.contains(" USING AUTOMATIC ") || it.starts_with("SCAN rows")) {
+        return Ok(());
+    }
+    let message = "this cursor has moved from a writer of another release, which gives its rows in another order";
+    Err(SqlError::new(SqlState::SERIALIZATION_FAILURE, message)
+        .with_hint("Run the transaction again."))
+}

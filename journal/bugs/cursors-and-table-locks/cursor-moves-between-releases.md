@@ -1,0 +1,15 @@
+# A cursor skipped rows in a rolling upgrade
+
+**Found by** an independent tester of upgrades (a model).
+
+**Symptom.** A cursor that moved between fdb380dc and this build had the right number of rows, but some twice and others not at all.
+
+**Cause.** The new writer runs the query again and skips the produced rows. `481-subquery-order.patch` changes the order of some queries.
+
+**Fix.** A started cursor postpones a handoff to an earlier release. One that arrives from there gets `40001` at its next fetch if its plan is one that the patch can affect.
+
+**Rejected.** A digest of the produced rows: fdb380dc sends none. Failing every cursor that arrives, since nearly all keep their order.
+
+**Test.** `cursor_from_another_release_fails_only_if_its_order_may_differ`.
+
+**Cost.** That error, also if an `ORDER BY` would have kept the order. The next release must list its own changes of order in `check_released_row_order`.
