@@ -34,7 +34,8 @@ async fn portal_resolves_names_with_the_search_path_of_its_bind() {
         ("SELECT n FROM t", "", Ok(1i64)),
         ("SELECT n FROM t", "INSERT INTO t VALUES (3)", Ok(1)),
         ("SELECT n * 10 + public.read_n() FROM t", "", Ok(12)),
-        ("DELETE FROM t RETURNING n", "", Err("0A000")),
+        ("DELETE FROM t RETURNING n", "", Ok(1)),
+        ("TRUNCATE t", "", Err("0A000")),
     ] {
         let transaction = client.transaction().await.unwrap();
         transaction

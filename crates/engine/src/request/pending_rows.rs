@@ -63,10 +63,10 @@ impl<'a> RowSelection<'a> {
     }
 }
 
-/// Fails unless `plan` makes the same calls as the plan that has read `pending_rows`.
+/// Fails unless `plan` can make its calls for `pending_rows`, which an earlier plan of its statement has read.
 pub fn check_pending_plan(plan: &Plan, pending_rows: &PendingRows) -> Result<(), SqlError> {
-    let output_sql = (plan.translation.fetched_calls.as_ref()).map(|it| &it.output_sql[..]);
-    if pending_rows.output_sql.is_none() || pending_rows.output_sql.as_deref() == output_sql {
+    let input_types = (plan.translation.fetched_calls.as_ref()).map(|it| &it.input_types[..]);
+    if pending_rows.input_types.is_none() || pending_rows.input_types.as_deref() == input_types {
         return Ok(());
     }
     Err(create_unsupported_error(

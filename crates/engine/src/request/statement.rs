@@ -182,7 +182,7 @@ async fn run_plan(
     );
     if let Some(rows) = &attempts.pending_rows {
         check_pending_plan(&plan, rows)?;
-        if rows.output_sql.is_none() {
+        if rows.input_types.is_none() {
             return Ok(Box::pin(encode_pending_rows(scope, (&plan, execution), rows)).await?);
         }
     }

@@ -101,7 +101,7 @@ fn run_fetch(
             has_locks: !plan.translation.locks.clauses.is_empty(),
             ..PendingRows::new(
                 runner.read_input_rows(&input_plan, execution)?,
-                Some(calls.output_sql[..].into()),
+                Some(calls.input_types[..].into()),
             )
         },
     };

@@ -7,6 +7,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tenure_protocol::Lsn;
 use tenure_protocol::statement::{CursorId, Execution, SessionState};
+use tenure_sql::Type;
 use tenure_sql::procedural::RowSet;
 
 use crate::clause_state::LockedRow;
@@ -37,8 +38,8 @@ pub struct Portal {
 pub struct PendingRows {
     pub rows: Rc<RowSet>,
     pub next_index: usize,
-    /// The statement that computes the result from `rows`. Without one, they are the result.
-    pub output_sql: Option<Rc<str>>,
+    /// Present if `rows` are the input of the statement's calls, and not its result.
+    pub input_types: Option<Rc<[Type]>>,
     /// That of the first fetch.
     pub execution: Option<Execution>,
     /// A locking clause has produced `rows`.
@@ -49,10 +50,10 @@ pub struct PendingRows {
 }
 
 impl PendingRows {
-    pub fn new(rows: RowSet, output_sql: Option<Rc<str>>) -> Self {
+    pub fn new(rows: RowSet, input_types: Option<Rc<[Type]>>) -> Self {
         Self {
             rows: rows.into(),
-            output_sql,
+            input_types,
             ..Self::default()
         }
     }

@@ -13,6 +13,7 @@ use crate::parse::parse_data_statement;
 use crate::resolve::Resolver;
 use crate::schema::Column;
 use crate::translate::{Translation, translate_single_statement};
+use crate::types::Type;
 
 /// `tenure_find_earlier_change(database_index, table, key, ...)` returns an [`EarlierChange`].
 pub const EARLIER_CHANGE_FUNCTION: &str = "tenure_find_earlier_change";
@@ -48,6 +49,7 @@ pub struct Step {
 pub struct FetchedCalls {
     /// Reads the tables, and has no side effect but locks.
     pub input_sql: String,
+    pub input_types: Vec<Type>,
     /// Has one row of the result for each row of the step [`Self::INPUT_STEP`].
     pub output_sql: String,
 }

@@ -57,9 +57,11 @@ impl Resolver<'_> {
             return Ok(None);
         }
         let input_sql = self.generate_sql(|it| it.render_query(input, Naming::Positional))?;
+        let input_types = input.list_types();
         *input = self.select_step_rows(FetchedCalls::INPUT_STEP, input.columns.clone())?;
         Ok(Some(FetchedCalls {
             input_sql,
+            input_types,
             output_sql: self.generate_sql(|it| it.render_query(&query, Naming::Result))?,
         }))
     }
