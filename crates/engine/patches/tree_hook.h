@@ -46,7 +46,7 @@ int tenure_start_filter_condition(void *pState, int iField);
 void tenure_add_filter_bound(void *pState, int eHint, UnpackedRecord *pRegisters, int iRegister);
 int tenure_count_added_entries(void *pState, i64*);
 int tenure_prepare_page_write(void *pHook, Pgno);
-int tenure_check_new_entry(void *pHook, Pgno, i64, const void *pIndexRecord);
+int tenure_check_new_entry(void *pHook, Pgno, i64, const void *pIndexRecord, BtCursor *pFound);
 int tenure_check_stored_entry(void *pHook, Pgno, BtCursor*, enum EntryUse);
 void tenure_set_new_key(void *pHook, const void *pRecord, int nRecord);
 int tenure_record_page_delete(void *pHook, Pgno, BtCursor*);
@@ -358,13 +358,19 @@ static int invalidateOtherCursors(BtCursor *pCur, const i64 *pRowid){
   return SQLITE_OK;
 }
 
+/* Precedes an insert by a real cursor. If that overwrites an entry, the cursor is at it, and seekResult is 0. */
+static int checkNewEntry(BtCursor *pCur, const BtreePayload *pX, int seekResult){
+  int rc = seekResult ? SQLITE_OK : restoreCursorPosition(pCur);
+  BtCursor *pFound = seekResult==0 && pCur->eState==CURSOR_VALID ? pCur : 0;
+  return rc ? rc : tenure_check_new_entry(pCur->pBtree->pTreeHook, pCur->pgnoRoot, pX->nKey, pX->pKey, pFound);
+}
+
 /* A merged cursor always moves to the new entry, so it needs neither flags nor seekResult. */
 static int hookedInsert(BtCursor *pCur, const BtreePayload *pX, int flags, int seekResult){
   MergedCursor *pMerged = pCur->pMerged;
   int rc;
   if( pMerged==0 ){
-    rc = checksLocks(pCur) && (flags & BTREE_PREFORMAT)==0
-      ? tenure_check_new_entry(pCur->pBtree->pTreeHook, pCur->pgnoRoot, pX->nKey, pX->pKey) : SQLITE_OK;
+    rc = checksLocks(pCur) && (flags & BTREE_PREFORMAT)==0 ? checkNewEntry(pCur, pX, seekResult) : SQLITE_OK;
     if( rc==SQLITE_OK ) rc = recordTreeWrite(pCur->pBtree, pCur->pgnoRoot, 0);
     return rc ? rc : sqlite3BtreeInsert(pCur, pX, flags, seekResult);
   }

@@ -15,4 +15,4 @@ together with the table's definition (`TableChanges`). The reader's later write 
 
 **Cost.** `READ COMMITTED` has a further cause of `40001`, also if the write does not depend on the read.
 
-**Still open.** The transfer format has no field for either record, so a handoff between the read and the write drops them (`known_issue_moved_reader_cannot_overwrite_an_exclusive_change`).
+The first fix [missed handoffs](moved-reader-overwrites-exclusive-change.md) and [refused inserts](insert-fails-after-exclusive-change.md).

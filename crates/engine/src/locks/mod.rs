@@ -22,6 +22,7 @@ pub use database_locks::Locks;
 pub use predictions::{Predictions, ReadContext};
 pub use reads::{ReadLockOutcome, ReadingStatement};
 pub use release_history::ReleaseHistory;
+pub use table_changes::TableChanges;
 pub use tenure_transaction::{AdvisoryKey, LockMode};
 pub use transfer::LocksImage;
 pub use waiter::{LockWaiter, wait_for_resumptions};

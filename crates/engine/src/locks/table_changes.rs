@@ -3,12 +3,14 @@
 use std::cell::RefCell;
 
 use rustc_hash::FxHashMap;
+use serde::{Deserialize, Serialize};
 use tenure_protocol::Lsn;
 use tenure_transaction::TreeId;
 
-#[derive(Default)]
+#[derive(Clone, Default, Serialize, Deserialize)]
 pub struct TableChanges {
-    /// Its transaction had a `LOCK TABLE` that excludes writes.
+    /// Its transaction had a `LOCK TABLE` that excludes writes. No statement's snapshot outlasts a handoff.
+    #[serde(skip)]
     lock_lsns: RefCell<FxHashMap<TreeId, Lsn>>,
     /// It changed existing rows under `ACCESS EXCLUSIVE` or with the table's definition. In PostgreSQL, it would
     /// have waited for the table's readers.
@@ -21,7 +23,17 @@ impl TableChanges {
     }
 
     pub fn record_rewrite(&self, table: TreeId, lsn: Lsn) {
-        self.rewrite_lsns.borrow_mut().insert(table, lsn);
+        let mut lsns = self.rewrite_lsns.borrow_mut();
+        let last_lsn = lsns.entry(table).or_default();
+        *last_lsn = lsn.max(*last_lsn);
+    }
+
+    pub fn import_rewrites(&self, other: Self) {
+        self.rewrite_lsns.replace(other.rewrite_lsns.into_inner());
+    }
+
+    pub fn list_rewritten_tables(&self) -> Vec<TreeId> {
+        self.rewrite_lsns.borrow().keys().copied().collect()
     }
 
     pub fn has_lock_after(&self, table: TreeId, lsn: Lsn) -> bool {

@@ -5,11 +5,12 @@ use std::time::Duration;
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 use tenure_protocol::SessionId;
+use tenure_protocol::version::FieldSince;
 use tenure_transaction::LockTable;
 
 use super::reads::ObservedReads;
 use super::timeouts::SuspendedStep;
-use super::{Locks, Predictions, ReleaseHistory};
+use super::{Locks, Predictions, ReleaseHistory, TableChanges};
 
 /// Everything except the lock table, the commit index and the write lock.
 #[derive(Default, Serialize, Deserialize)]
@@ -21,6 +22,8 @@ pub struct LocksImage {
     observed_reads: FxHashMap<SessionId, ObservedReads>,
     predictions: Predictions,
     advisory_releases: ReleaseHistory,
+    #[serde(with = "FieldSince::<6>")]
+    table_changes: TableChanges,
 }
 
 impl Locks {
@@ -42,6 +45,7 @@ impl Locks {
                 observed_reads: state.observed_reads.clone(),
                 predictions: self.predictions.borrow().clone(),
                 advisory_releases: self.advisory_releases.borrow().clone(),
+                table_changes: self.table_changes.clone(),
             }
         })
     }
@@ -54,6 +58,7 @@ impl Locks {
         }
         self.predictions.replace(image.predictions);
         self.advisory_releases.replace(image.advisory_releases);
+        self.table_changes.import_rewrites(image.table_changes);
         self.update_state(|state| {
             (state.table, state.observed_reads) = (table, image.observed_reads);
             let timeouts = &mut state.timeouts;

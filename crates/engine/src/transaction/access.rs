@@ -11,6 +11,7 @@ use tenure_transaction::{
     TableMode, TreeId, TreeSchema, WriteBuffer,
 };
 
+use super::table_reads::create_overwrite_error;
 use super::{PageRemovals, PageRowLog, TableReads, create_update_conflict_error};
 use crate::coroutine::{block_on, record_work};
 use crate::locks::LockWaiter;
@@ -339,12 +340,7 @@ impl<'a> StatementAccess<'a> {
         };
         if let Some(lsn) = self.options.original_lsn
             && self.is_stale(tree, key, checked_mode, lsn)
-            && (self
-                .buffer
-                .borrow()
-                .view_tree(tree, usize::MAX)
-                .find_write(key))
-            .is_none()
+            && !self.has_buffered_write(tree, key)
         {
             match mode {
                 _ if (self.task.context.locks.commits.borrow()).has_tree_changed(tree, lsn) => {
@@ -358,6 +354,11 @@ impl<'a> StatementAccess<'a> {
             }
         }
         Ok(())
+    }
+
+    fn has_buffered_write(&self, tree: TreeId, key: &Key) -> bool {
+        let buffer = self.buffer.borrow();
+        buffer.view_tree(tree, usize::MAX).find_write(key).is_some()
     }
 
     fn keep_lookups(&self) {
@@ -587,14 +588,15 @@ impl TreeAccess for StatementAccess<'_> {
                 self.mark_stale()?;
             }
         }
-        if self.read_tables.could_overwrite_change(locks, table) {
-            let message = "could not serialize access, because LOCK TABLE or ALTER TABLE has changed rows \
-                that this transaction may have read";
-            return Err(SqlError::new(SqlState::SERIALIZATION_FAILURE, message)
-                .with_hint("Retry the transaction. Read with FOR SHARE to make such a change wait.")
-                .with_origin(ErrorOrigin::Tenure));
-        }
         Ok(())
+    }
+
+    fn check_row_overwrite(&self, table: TreeId) -> Result<(), SqlError> {
+        let changes = &self.task.context.locks.table_changes;
+        match self.read_tables.could_overwrite_change(changes, table) {
+            true => Err(create_overwrite_error()),
+            false => Ok(()),
+        }
     }
 
     fn lock_found_key(
@@ -689,6 +691,13 @@ impl TreeAccess for StatementAccess<'_> {
                 .with_origin(ErrorOrigin::Tenure));
         };
         self.last_rowid.set(None);
+        if write.old_record.is_some()
+            && tree.id == tree.table
+            && let Err(error) = self.check_row_overwrite(tree.id)
+            && !self.has_buffered_write(tree.id, &write.key)
+        {
+            return Err(error);
+        }
         let record = write.get_record();
         let size = self.buffer.borrow().get_size() + record.len();
         if size > max_size {
@@ -784,6 +793,10 @@ impl TreeAccess for StatementAccess<'_> {
         context.locks.has_other_writer(self.session)
             || !context.row_trackers.is_empty()
             || self.options.records_page_rows
+            || !(self
+                .read_tables
+                .list_outdated_tables(&context.locks.table_changes))
+            .is_empty()
     }
 
     fn check_page_entry(

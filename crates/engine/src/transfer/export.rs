@@ -73,7 +73,7 @@ impl Database {
         }
         let part = LatePart {
             head,
-            transaction: TransactionImage::new(session, transaction, None),
+            transaction: TransactionImage::new(&self.shared, session, transaction, None),
         };
         Some(encode_part(&self.shared, &part))
     }
@@ -142,6 +142,7 @@ impl TransactionExporter {
                 && !late_readers.contains(&session)
             {
                 transactions.push(TransactionImage::new(
+                    &shared,
                     session,
                     transaction,
                     self.transactions.remove(&session),

@@ -4,17 +4,20 @@ use std::rc::Rc;
 
 use serde::{Deserialize, Serialize};
 use tenure_protocol::statement::{CursorId, StateId};
-use tenure_protocol::{ConcurrencyControl, IsolationLevel, SessionId};
-use tenure_transaction::ChannelActions;
+use tenure_protocol::version::FieldSince;
+use tenure_protocol::{ClusterVersion, ConcurrencyControl, IsolationLevel, SessionId};
+use tenure_transaction::{ChannelActions, KeyRange};
 
 use super::delta::{SentTransaction, StagedTransaction, TransactionDelta};
 use super::page_delta::list_stamps;
+use super::parts::get_part_version;
 use crate::foreign_keys::DeferredChecks;
 use crate::interface::{EngineError, create_transfer_error};
 use crate::pages::{PrivatePages, Snapshot, Version};
 use crate::shared::Shared;
 use crate::transaction::{
-    PageChanges, PageWrites, Portal, PortalQuery, QueryDefinition, Savepoint, Transaction,
+    PageChanges, PageWrites, Portal, PortalQuery, QueryDefinition, Savepoint, TableReads,
+    Transaction,
 };
 
 #[derive(Serialize, Deserialize)]
@@ -34,6 +37,9 @@ pub(super) struct TransactionImage {
     page_writes: Option<(PageChanges, PrivatePages<u64>)>,
     savepoints: Vec<Savepoint>,
     portals: Vec<PortalImage>,
+    /// Before that version, the read set of a `READ COMMITTED` transaction names its outdated tables instead.
+    #[serde(with = "FieldSince::<6>")]
+    read_tables: Option<TableReads>,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -49,12 +55,19 @@ struct PortalImage {
 
 impl TransactionImage {
     pub fn new(
+        shared: &Shared,
         session: SessionId,
         transaction: &mut Transaction,
         sent: Option<SentTransaction>,
     ) -> Self {
         let mut sent = sent.unwrap_or_else(|| SentTransaction::new(transaction.id));
         transaction.validate_check_reads(0);
+        if get_part_version(shared) < ClusterVersion(6) {
+            let changes = &shared.get_locks().table_changes;
+            for table in transaction.read_tables.list_outdated_tables(changes) {
+                transaction.read_set.add_range(table, KeyRange::all());
+            }
+        }
         let delta = sent.take_delta(transaction, &mut { usize::MAX });
         // A new field does not compile until it is transferred too.
         let Transaction {
@@ -70,8 +83,7 @@ impl TransactionImage {
             key_reuse_index,
             buffer: _,
             read_set: _,
-            // The format has no field for it.
-            read_tables: _,
+            ref read_tables,
             check_reads: _,
             ref deferred_checks,
             ref channel_actions,
@@ -116,6 +128,7 @@ impl TransactionImage {
             }),
             savepoints: savepoints.clone(),
             portals: portals.iter().map(copy_portal).collect(),
+            read_tables: Some(read_tables.clone()),
         }
     }
 
@@ -192,7 +205,16 @@ impl TransactionImage {
         }) {
             return Err(create_error("has a savepoint past the end of its undo log"));
         }
+        let read_tables = match self.read_tables {
+            None if self.isolation == IsolationLevel::ReadCommitted => TableReads::create_unknown(
+                &shared.get_locks().table_changes,
+                exporter_head.lsn,
+                staged.read_set.iter().map(|read| read.tree),
+            ),
+            read_tables => read_tables.unwrap_or_default(),
+        };
         let mut transaction = Transaction {
+            read_tables,
             is_read_only: self.is_read_only,
             step_count: self.step_count,
             portals,

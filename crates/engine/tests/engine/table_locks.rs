@@ -1,6 +1,6 @@
 //! `LOCK TABLE` and schema changes beside statements that lock no row.
 
-use tenure_protocol::{IsolationLevel, SqlState};
+use tenure_protocol::{ClusterVersion, IsolationLevel, SqlState};
 
 use crate::moves::hand_off;
 use crate::support::*;
@@ -122,13 +122,108 @@ async fn reader_writes_beside_a_change_that_it_cannot_overwrite() {
     }
 }
 
+/// The second writes pages.
+const WRITE_PREFIXES: [&str; 2] = ["", "CREATE TABLE own(x int);;"];
+
 #[tokio::test]
-#[should_panic(expected = "the write has succeeded")]
-async fn known_issue_moved_reader_cannot_overwrite_an_exclusive_change() {
+async fn only_a_write_of_an_existing_row_can_overwrite_an_exclusive_change() {
+    for change in EXCLUSIVE_CHANGES {
+        for prefix in WRITE_PREFIXES {
+            for (write, expected) in [
+                ("INSERT INTO item VALUES (2, 20)", "ok"),
+                (
+                    "INSERT INTO item VALUES (1, 20) ON CONFLICT DO NOTHING",
+                    "ok",
+                ),
+                (
+                    "INSERT INTO item VALUES (2, 20) ON CONFLICT (id) DO UPDATE SET price = 0",
+                    "ok",
+                ),
+                ("UPDATE item SET price = 0 WHERE id = 2", "ok"),
+                (
+                    "INSERT INTO item VALUES (1, 20) ON CONFLICT (id) DO UPDATE SET price = 0",
+                    "40001",
+                ),
+                ("UPDATE item SET price = 0 WHERE id = 1", "40001"),
+                ("UPDATE item SET id = 2", "40001"),
+                ("DELETE FROM item WHERE id = 1", "40001"),
+            ] {
+                let fixture = Fixture::create(SCHEMA).await;
+                let [mut reader, mut other] = start_reader(&fixture, "TABLE item").await;
+                other.query(change).await;
+                let sql = format!("{prefix} {write};; COMMIT");
+                assert_eq!(
+                    reader.query_outcome(&sql).await,
+                    expected,
+                    "{change}; {sql}"
+                );
+            }
+        }
+        let fixture = Fixture::create(SCHEMA).await;
+        let [mut reader, mut other] = start_reader(&fixture, "TABLE item").await;
+        other.query(change).await;
+        let sql =
+            "INSERT INTO item VALUES (2, 20);; UPDATE item SET price = 0 WHERE id = 2;; COMMIT";
+        assert_eq!(reader.query_outcome(sql).await, "ok", "{change}");
+    }
+}
+
+/// Returns the outcome of an update by a reader that moves twice. `change` precedes the move at `change_index`.
+async fn update_after_moves(version: u16, read: &str, change: &str, change_index: usize) -> String {
     let fixture = Fixture::create(SCHEMA).await;
-    let [mut reader, mut other] = start_reader(&fixture, "SELECT * FROM item").await;
-    hand_off(&fixture, [&mut reader, &mut other]);
-    other.query(EXCLUSIVE_CHANGES[0]).await;
-    let result = reader.try_query("UPDATE item SET price = 11").await;
-    assert!(result.is_err(), "the write has succeeded");
+    (fixture.storage.cluster_version).set(Some(ClusterVersion(version)));
+    let [mut reader, mut other] = start_reader(&fixture, read).await;
+    for index in 0..3 {
+        if index == change_index {
+            other.query(change).await;
+        }
+        if index < 2 {
+            hand_off(&fixture, [&mut reader, &mut other]);
+        }
+    }
+    reader.query_outcome("UPDATE item SET price = 11").await
+}
+
+#[tokio::test]
+async fn moved_reader_cannot_overwrite_an_exclusive_change() {
+    for version in [5, 6] {
+        for change in EXCLUSIVE_CHANGES {
+            for index in 0..3 {
+                let outcome = update_after_moves(version, "TABLE item", change, index).await;
+                assert_eq!(outcome, "40001", "{version}, {index}: {change}");
+            }
+        }
+    }
+}
+
+#[tokio::test]
+async fn moved_reader_writes_beside_a_change_that_it_cannot_overwrite() {
+    let other_change =
+        "BEGIN;; INSERT INTO note VALUES (1);; LOCK TABLE note;; UPDATE note SET x = 2;; COMMIT";
+    for index in 0..3 {
+        for (version, read, change) in [
+            (5, "TABLE item", "UPDATE item SET price = 0"),
+            (5, "TABLE item", other_change),
+            (6, "TABLE item", "UPDATE item SET price = 0"),
+            (6, "TABLE note", EXCLUSIVE_CHANGES[0]),
+        ] {
+            let outcome = update_after_moves(version, read, change, index).await;
+            assert_eq!(outcome, "ok", "{version}, {index}: {read}; {change}");
+        }
+    }
+}
+
+#[tokio::test]
+async fn page_write_to_a_table_without_rowids_cannot_overwrite_an_exclusive_change() {
+    let schema = "CREATE TABLE item(id text PRIMARY KEY, price int) WITHOUT ROWID;; INSERT INTO item VALUES ('a', 1)";
+    for (write, expected) in [
+        ("INSERT INTO item VALUES ('b', 1)", "ok"),
+        ("UPDATE item SET price = 2", "40001"),
+    ] {
+        let fixture = Fixture::create(schema).await;
+        let [mut reader, mut other] = start_reader(&fixture, "TABLE item").await;
+        other.query(EXCLUSIVE_CHANGES[0]).await;
+        let sql = format!("{} {write}", WRITE_PREFIXES[1]);
+        assert_eq!(reader.query_outcome(&sql).await, expected, "{write}");
+    }
 }

@@ -286,13 +286,15 @@ fn check_page_entry(
     })
 }
 
-/// `number` is the size of `index_record`, or the rowid if that is null.
+/// `number` is the size of `index_record`, or the rowid if that is null. `cursor` is null, or at an entry that the new
+/// one may overwrite.
 #[unsafe(no_mangle)]
 unsafe extern "C" fn tenure_check_new_entry(
     hook: &TreeHook,
     root: u32,
     number: i64,
     index_record: *const u8,
+    cursor: *mut BtCursor,
 ) -> c_int {
     check_page_entry(hook, root, LockMode::Write, |schema| {
         let key = if index_record.is_null() {
@@ -304,6 +306,12 @@ unsafe extern "C" fn tenure_check_new_entry(
         };
         if let Some(key) = key.as_ref().filter(|_| schema.id == schema.table) {
             hook.with_access(|access| access.record_page_row(schema.id, key));
+            if let Some(Err(error)) = hook.with_access(|it| it.check_row_overwrite(schema.id))
+                && !cursor.is_null()
+                && unsafe { StoredTree::new(cursor, schema.clone()) }.read_key()? == *key
+            {
+                return Err(report_access_error(error));
+            }
         }
         Ok(key)
     })
@@ -322,6 +330,11 @@ unsafe extern "C" fn tenure_check_stored_entry(
         EntryUse::Updated => LockMode::Write,
     };
     check_page_entry(hook, root, mode, |schema| {
+        if mode == LockMode::Delete && schema.id == schema.table {
+            (hook.with_access(|access| access.check_row_overwrite(schema.id)))
+                .transpose()
+                .map_err(report_access_error)?;
+        }
         let mut stored = unsafe { StoredTree::new(cursor, schema.clone()) };
         Ok(schema.find_lock_key(&stored.read_key()?, &stored.read_record()?))
     })

@@ -128,6 +128,11 @@ pub trait TreeAccess {
         Ok(())
     }
 
+    /// Fails if the statement may not update or delete an existing row of `table`.
+    fn check_row_overwrite(&self, _table: TreeId) -> Result<(), SqlError> {
+        Ok(())
+    }
+
     /// Follows a lookup that has found the entry whose lock key is `key`.
     fn lock_found_key(
         &self,
