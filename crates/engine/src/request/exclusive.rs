@@ -52,7 +52,12 @@ pub async fn become_exclusive(
         .get_locks()
         .get_table()
         .iter_transaction_locks(context.session))
-    .any(|(_, mode)| mode == LockMode::Table(TableMode::Exclusive));
+    .any(|(_, mode)| {
+        matches!(
+            mode,
+            LockMode::Table(TableMode::Exclusive | TableMode::AccessExclusive)
+        )
+    });
     if !has_table_lock && !context.waiter.has_awaited_page_write_lock.get() {
         context.get_locks().release_statement_locks(context.session);
         context.task.environment.record_lock_loss();

@@ -7,7 +7,7 @@ use tenure_protocol::statement::{
 };
 use tenure_protocol::{ConcurrencyControl, IsolationLevel, Lsn, SqlError};
 use tenure_sql::{CommandTag, ParameterSource};
-use tenure_transaction::{KeyRange, LockRequest, TableMode, TreeId};
+use tenure_transaction::{KeyRange, LockRequest, TreeId};
 
 use super::advisory::run_advisory_call;
 use super::attempts::{Attempts, Stop};
@@ -32,7 +32,7 @@ use super::read_locks::{StatementKind, can_lock_reads, lock_attempt_reads, read_
 use super::scope::TransactionScope;
 use super::sequences::{Redefinition, enable_sequences, find_sequence_restart};
 use super::snapshots::{advance_snapshot, choose_snapshot};
-use super::table_locks::{lock_clause_tables, lock_tables};
+use super::table_locks::{lock_changed_tables, lock_clause_tables, lock_tables};
 use super::write::run_write;
 use crate::connection::{Connection, Plan, Progress, RunningPlan};
 use crate::foreign_keys::DeferredChecks;
@@ -208,7 +208,7 @@ async fn run_plan(
         .await?;
         Portal::create_empty()
     } else if let Some(tables) = &translation.locks.tables {
-        let result = Box::pin(lock_tables(scope, tables)).await;
+        let result = Box::pin(lock_tables(scope, tables, attempts.had_snapshot)).await;
         // As in PostgreSQL, only the next query gives the transaction its snapshot.
         attempts.drop_own_snapshot(scope);
         result.map(|()| Portal::create_empty())?
@@ -590,9 +590,8 @@ impl Attempt<'_> {
         let selection = RowSelection::for_plan(scope, (plan, self.execution), pending_rows);
         let mut newest_snapshot = None;
         let (mut conflict_action, mut awaited_lock) = (ConflictAction::Abort, None);
-        let (locks, session) = (scope.context.get_locks(), scope.context.session);
         let page_changes = (scope.transaction.page_writes.as_ref())
-            .filter(|_| !plan.is_row_change() && locks.has_other_writer(session))
+            .filter(|_| !plan.is_row_change())
             .map(|it| it.changes.clone());
         let write = |connection: &mut Connection, checks: &mut DeferredChecks| {
             // SQLite refuses `VACUUM` in a transaction.
@@ -612,6 +611,7 @@ impl Attempt<'_> {
                 .then(start_redefinition)
                 .transpose()?;
             connection.apply_execution_path(&self.execution.settings);
+            let schema_version = connection.handle.get_schema_version();
             let mut runner = NestedRunner::new(context, connection, permission);
             let mut result = run_write(
                 &mut runner,
@@ -646,10 +646,10 @@ impl Attempt<'_> {
             }
             redefinition.map_or(Ok(()), |it| it.finish(&connection.handle))?;
             if let Some(changes) = &page_changes {
-                let trees = changes.list_changed_trees(&connection.handle)?.into_iter();
-                let mut requests =
-                    trees.map(|tree| LockRequest::for_table(tree, TableMode::Exclusive));
-                awaited_lock = requests.find(|request| !locks.try_acquire(session, request));
+                let has_changed_schema = plan.translation.is_definition
+                    || connection.handle.get_schema_version() != schema_version;
+                awaited_lock =
+                    lock_changed_tables(context, &connection.handle, changes, has_changed_schema)?;
                 if awaited_lock.is_some() {
                     return Err(create_stop_error());
                 }

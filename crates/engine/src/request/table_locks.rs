@@ -1,8 +1,8 @@
 //! `LOCK TABLE`. It delays writes and locking clauses, but no plain query. A transaction whose query it should have
 //! waited for fails instead at its next write of the table.
 
-use tenure_protocol::{SqlError, SqlState};
-use tenure_sql::TableLocks;
+use tenure_protocol::{IsolationLevel, SqlError, SqlState};
+use tenure_sql::{TableLocks, Translation};
 use tenure_transaction::{LockRequest, TableMode, TreeId};
 
 use super::attempts::Stop;
@@ -13,14 +13,24 @@ use crate::coroutine::block_on;
 use crate::sqlite::Handle;
 use crate::transaction::{PageChanges, Restart};
 
+/// `had_snapshot` is true if an earlier statement has given the transaction its snapshot.
 pub async fn lock_tables(
     scope: &mut TransactionScope<'_>,
     tables: &TableLocks,
+    had_snapshot: bool,
 ) -> Result<(), Stop> {
     let context = scope.context;
+    // No change of a table can reach such a transaction, as which `pg_dump` runs. A migration that waited for it
+    // could stop all writers meanwhile.
+    let has_fixed_snapshot = had_snapshot
+        && scope.transaction.is_read_only
+        && scope.transaction.isolation == IsolationLevel::RepeatableRead;
     if scope.transaction.is_autocommit {
         let message = "LOCK TABLE can only be used in transaction blocks";
         return Err(SqlError::new(SqlState::NO_ACTIVE_SQL_TRANSACTION, message).into());
+    }
+    if tables.mode == TableMode::AccessShare && has_fixed_snapshot {
+        return Ok(());
     }
     let acquire_locks = |connection: &mut Connection| {
         connection.synchronize_schema()?;
@@ -47,6 +57,38 @@ pub fn lock_clause_tables(
     .filter_map(|table| table.lock.and_then(|_| handle.find_table_tree(&table.name)))
     .map(|tree| LockRequest::for_table(tree, TableMode::RowShare))
     .find(|request| !context.get_locks().try_acquire(context.session, request))
+}
+
+/// Locks the tables that `translation` empties. Returns the first request that must wait.
+pub fn lock_truncated_tables(
+    context: &RequestContext<'_>,
+    handle: &Handle,
+    translation: &Translation,
+) -> Option<LockRequest> {
+    (translation.iter_truncated_tables())
+        .filter_map(|name| handle.find_table_tree(&name))
+        .map(|tree| LockRequest::for_table(tree, TableMode::AccessExclusive))
+        .find(|request| !context.get_locks().try_acquire(context.session, request))
+}
+
+/// Follows a statement that has written pages and is no plain row change. Returns the first request that must wait.
+/// Runs on a coroutine.
+pub fn lock_changed_tables(
+    context: &RequestContext<'_>,
+    handle: &Handle,
+    changes: &PageChanges,
+    has_changed_schema: bool,
+) -> Result<Option<LockRequest>, SqlError> {
+    let (locks, mut requests) = (context.get_locks(), Vec::new());
+    if has_changed_schema {
+        let trees = changes.list_altered_trees(handle)?.into_iter();
+        requests.extend(trees.map(|tree| LockRequest::for_table(tree, TableMode::AccessExclusive)));
+    }
+    if locks.has_other_writer(context.session) {
+        let trees = changes.list_changed_trees(handle)?.into_iter();
+        requests.extend(trees.map(|tree| LockRequest::for_table(tree, TableMode::Exclusive)));
+    }
+    Ok((requests.into_iter()).find(|request| !locks.try_acquire(context.session, request)))
 }
 
 /// Returns the trees whose pages the transaction has written under what is `ACCESS EXCLUSIVE` in PostgreSQL. Runs on a

@@ -4,6 +4,7 @@
 
 use std::collections::BTreeSet;
 use std::hash::BuildHasher;
+use std::rc::Rc;
 
 use rustc_hash::FxBuildHasher;
 use serde::{Deserialize, Serialize};
@@ -35,7 +36,7 @@ pub struct PageChanges {
     pub removals: PageRemovals,
     /// `VACUUM` moves every tree and can renumber rows.
     pub has_rewritten_database: bool,
-    initial_objects: BTreeSet<SchemaObject>,
+    initial_objects: Rc<BTreeSet<SchemaObject>>,
 }
 
 /// These run on a coroutine.
@@ -45,7 +46,7 @@ impl PageChanges {
             written_trees: BTreeSet::new(),
             removals: PageRemovals::default(),
             has_rewritten_database: false,
-            initial_objects: read_schema_objects(handle)?,
+            initial_objects: read_schema_objects(handle)?.into(),
         })
     }
 
@@ -54,6 +55,15 @@ impl PageChanges {
         let objects = read_schema_objects(handle)?;
         Ok((objects.symmetric_difference(&self.initial_objects))
             .map(|it| it.tree)
+            .collect())
+    }
+
+    /// Returns the trees from before the transaction that it has dropped or redefined.
+    pub fn list_altered_trees(&self, handle: &Handle) -> Result<Vec<TreeId>, SqlError> {
+        let objects = read_schema_objects(handle)?;
+        Ok((self.initial_objects.difference(&objects))
+            .map(|it| it.tree)
+            .filter(|tree| *tree != VIEW_AND_TRIGGER_TREE)
             .collect())
     }
 

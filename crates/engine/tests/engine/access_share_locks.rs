@@ -25,23 +25,90 @@ async fn run_in_two_sessions(
     second.query_outcome(second_sql).await
 }
 
+const CHANGES: [&str; 10] = [
+    "TRUNCATE dumped",
+    "TRUNCATE other, dumped",
+    "ALTER TABLE dumped DROP n",
+    "ALTER TABLE dumped ADD note text",
+    "ALTER TABLE dumped ALTER n TYPE text",
+    "ALTER TABLE dumped ALTER n SET DEFAULT 1",
+    "ALTER TABLE dumped RENAME TO renamed",
+    "DROP TABLE dumped",
+    "DO $$ BEGIN TRUNCATE dumped; END $$",
+    "DO $$ BEGIN ALTER TABLE dumped DROP n; END $$",
+];
+
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "got <ok; ok; ok>")]
-async fn known_issue_access_share_lock_delays_a_change_of_its_table() {
-    let (lock, mut outcomes) = (format!("BEGIN;; {LOCK}"), Vec::new());
-    for change in [
-        "TRUNCATE dumped",
-        "ALTER TABLE dumped DROP n",
-        "DROP TABLE dumped",
-    ] {
-        outcomes.push(run_in_two_sessions(ConcurrencyControl::Hybrid, &lock, change).await);
+async fn access_share_lock_and_a_change_of_its_table_wait_for_each_other() {
+    for change in CHANGES {
+        for prefix in ["", "CREATE TABLE extra (n int);;"] {
+            let script = format!(
+                "a: BEGIN;; {LOCK}
+                b: BEGIN;; {prefix} {change} -> waits
+                a: SELECT count(n) FROM dumped -> 0
+                a: COMMIT
+                b: -> ok
+                a: BEGIN;; {LOCK} -> waits
+                b: ROLLBACK
+                a: -> ok
+                b: {change} -> waits
+                a: COMMIT
+                b: -> ok"
+            );
+            run_schedule(SCHEMA, &script).await;
+        }
     }
-    assert_outcomes_equal(&outcomes, &["55P03"; 3]);
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "got <55P03; 55P03; 55P03; 55P03>")]
-async fn known_issue_dump_and_writes_to_another_table_do_not_wait_for_each_other() {
+async fn access_share_lock_and_other_changes_do_not_wait_for_each_other() {
+    for change in [
+        "DELETE FROM dumped",
+        "CREATE INDEX ON dumped (n)",
+        "CREATE TABLE copy AS TABLE dumped",
+        "CREATE TABLE extra (n int);; DELETE FROM dumped",
+        "CREATE VIEW extra AS TABLE dumped",
+        "COMMENT ON TABLE dumped IS 'a'",
+        "ANALYZE",
+        "TRUNCATE other",
+        "DROP TABLE other",
+    ] {
+        let (lock, change) = (format!("BEGIN;; {LOCK}"), format!("BEGIN;; {change}"));
+        for (first_sql, second_sql) in [(&lock, &change), (&change, &lock)] {
+            let outcome =
+                run_in_two_sessions(ConcurrencyControl::Hybrid, first_sql, second_sql).await;
+            assert_eq!(outcome, "ok", "{first_sql}, then {second_sql}");
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn dump_keeps_its_snapshot_and_delays_no_change() {
+    for change in CHANGES {
+        let fixture =
+            Fixture::create(&format!("{SCHEMA};; INSERT INTO dumped VALUES (1, 2)")).await;
+        let [mut dump, mut other] = fixture.connect();
+        dump.state.isolation.database = IsolationLevel::RepeatableRead;
+        other.timeouts.lock_ms = 10_000;
+        dump.query(&format!("BEGIN READ ONLY;; TABLE other;; {LOCK}"))
+            .await;
+        assert_eq!(other.query_outcome(change).await, "ok", "{change}");
+        assert_eq!(dump.query("SELECT n FROM dumped").await, ["2"], "{change}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn access_share_lock_outlasts_a_handoff() {
+    let fixture = Fixture::create(SCHEMA).await;
+    let [mut holder, mut other] = fixture.connect();
+    other.timeouts.lock_ms = 10_000;
+    holder.query(&format!("BEGIN;; {LOCK}")).await;
+    crate::moves::hand_off(&fixture, [&mut holder, &mut other]);
+    assert_eq!(other.query_outcome("DROP TABLE dumped").await, "55P03");
+}
+
+#[tokio::test(start_paused = true)]
+async fn dump_and_writes_to_another_table_do_not_wait_for_each_other() {
     use ConcurrencyControl::{Hybrid, Lock};
     let dump = &*format!("BEGIN READ ONLY;; {LOCK}");
     let mut outcomes = Vec::new();

@@ -4,6 +4,7 @@
 //! foreign keys to such a table are removed from their definitions first. `TRUNCATE` does the same
 //! with the table's triggers.
 
+use std::borrow::Cow;
 use std::collections::HashSet;
 
 use tenure_protocol::{ErrorOrigin, SqlError};
@@ -17,8 +18,10 @@ use super::names::{find_object, qualify_name};
 use super::reference_graph::ReferenceGraph;
 use super::routine::drop_routines_of_relations;
 use super::script::Script;
+use crate::Translation;
 use crate::errors::create_unsupported_error;
 use crate::procedural::TriggerTiming;
+use crate::quoting::{quote_name, unquote_text};
 use crate::schema::definition::{Constraint, Parser, QualifiedName, TableDefinition};
 use crate::schema::{Namespace, ObjectKind, Schema, StoredObject};
 use crate::sequence_calls::iter_counter_names;
@@ -136,6 +139,17 @@ pub(super) fn add_dependent_views(
         index += 1;
     }
     Ok(())
+}
+
+impl Translation {
+    /// Iterates over the tables of the main database that it empties, if it is a `TRUNCATE`.
+    pub fn iter_truncated_tables(&self) -> impl Iterator<Item = Cow<'_, str>> {
+        let statements = self.statements.iter().filter(|_| self.is_definition);
+        statements.filter_map(|sql| {
+            let quoted_name = sql.strip_prefix("DELETE FROM main.")?;
+            Some(unquote_text(quoted_name)).filter(|name| quote_name(name) == quoted_name)
+        })
+    }
 }
 
 pub(super) fn truncate_tables(

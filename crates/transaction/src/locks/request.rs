@@ -93,6 +93,10 @@ impl LockRequest {
     /// Returns the request that must be granted before this one.
     pub fn get_parent(&self) -> Option<Self> {
         match (&self.target, self.table) {
+            // Its holder writes nothing, so it can run beside an exclusive transaction.
+            (LockTarget::Table(_), _) if self.mode == LockMode::Table(TableMode::AccessShare) => {
+                None
+            }
             (LockTarget::Table(_), _) => Some(Self::for_database(false)),
             (_, Some(table)) => Some(Self::new(
                 LockTarget::Table(table),

@@ -15,7 +15,7 @@ use crate::request::attempts::Attempts;
 use crate::request::attempts::Stop;
 use crate::request::exclusive::{create_read_only_error, locks_database};
 use crate::request::scope::TransactionScope;
-use crate::request::table_locks::{acquire_table_locks, lock_clause_tables};
+use crate::request::table_locks::{acquire_table_locks, lock_clause_tables, lock_truncated_tables};
 use crate::task::create_stop_error;
 use crate::transaction::Restart;
 
@@ -131,7 +131,13 @@ impl NestedRunner<'_> {
                 })));
             }
         }
-        if let Some(request) = lock_clause_tables(context, &self.connection.handle, plan) {
+        let handle = &self.connection.handle;
+        // A `TRUNCATE` of one statement runs like a `DELETE`.
+        let lock_truncated = || match plan.is_script() {
+            true => None,
+            false => lock_truncated_tables(context, handle, translation),
+        };
+        if let Some(request) = lock_clause_tables(context, handle, plan).or_else(lock_truncated) {
             return Err(self.stop_for(Prerequisite::Restart(Restart::Wait(request))));
         }
         match translation

@@ -6,10 +6,13 @@ use tenure_plpgsql::{RunOptions, StatementResult};
 use tenure_protocol::SqlError;
 use tenure_sql::procedural::create_unsupported_error;
 
+use super::admission::Prerequisite;
 use super::{NestedRunner, Result};
 use crate::connection::Plan;
 use crate::request::oids::OidAssignment;
 use crate::request::sequences::Redefinition;
+use crate::request::table_locks::lock_truncated_tables;
+use crate::transaction::Restart;
 
 const SCRIPT_OPTIONS: RunOptions = RunOptions {
     max_row_count: u64::MAX,
@@ -33,6 +36,12 @@ impl NestedRunner<'_> {
         run_statement: impl Fn(&mut Self, &Rc<Plan>) -> Result<T>,
     ) -> Result<T> {
         let (translation, context) = (&plan.translation, &self.context.task.context);
+        if self.connection.handle.find_buffer_length().is_none()
+            && let Some(request) =
+                lock_truncated_tables(self.context, &self.connection.handle, translation)
+        {
+            return Err(self.stop_for(Prerequisite::Restart(Restart::Wait(request))));
+        }
         let oid_assignment = OidAssignment::start(self.connection, context, translation)?;
         let output = match plan.is_script() || oid_assignment.has_changed_schema {
             false => self.track_schema_change(plan, run_statement)?,

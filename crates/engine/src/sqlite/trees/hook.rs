@@ -210,6 +210,11 @@ impl Handle {
         .unwrap_or(Ok(false))
     }
 
+    /// Returns a number that changes with the loaded schema of the main database.
+    pub fn get_schema_version(&self) -> u64 {
+        unsafe { ffi::tenure_get_schema_version(self.get_tree_hook().connection) }
+    }
+
     /// Returns the table of the index `tree`, or else `tree`, if the loaded schema has it.
     pub fn find_table_of_tree(&self, tree: TreeId) -> Option<TreeId> {
         self.get_tree_hook()
