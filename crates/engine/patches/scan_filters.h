@@ -152,7 +152,7 @@ static void codeScanFilter(WhereInfo *pWInfo, WhereLevel *pLevel, int iCursor, I
         isChildSearch(pParse) ? SCAN_CHILD_SEARCH : isUnvalidated ? SCAN_SKIP_LOCKED : SCAN_ORDINARY);
   }
   /* The cursor of a single row's UPDATE also checks its new key. A RIGHT JOIN returns rows that fail. */
-  if( isUnvalidated
+  if( isChildSearch(pParse)
    || (pLevel->pWLoop->wsFlags & WHERE_ONEROW && pWInfo->nLevel==1)
    || (pWInfo->wctrlFlags & WHERE_OR_SUBCLAUSE)
    || (pWInfo->pTabList->a[0].fg.jointype & JT_LTORJ)

@@ -21,7 +21,7 @@ const MAX_REOPEN_TIME: Duration = Duration::from_secs(1);
 const MAX_TOTAL_REOPEN_TIME: Duration = Duration::from_secs(2);
 /// The final part names every private page.
 const MAX_PRIVATE_PAGE_COUNT: usize = 16 << 10;
-/// Deferred checks, notifications and the statements of cursors are not sent ahead.
+/// Deferred checks, notifications, the scans of `SKIP LOCKED` and the statements of cursors are not sent ahead.
 const MAX_UNSTAGED_SIZE: usize = 4 << 20;
 
 /// A step that has waited more often is too long to run again.
@@ -65,7 +65,10 @@ impl Transaction {
             || self.has_immovable_portal()
             || self.count_private_pages() > MAX_PRIVATE_PAGE_COUNT
             || (self.snapshot.as_ref()).is_some_and(|it| it.get_private_pages().is_spilled())
-            || self.deferred_checks.get_size() + self.channel_actions.get_size() + query_size
+            || self.deferred_checks.get_size()
+                + self.channel_actions.get_size()
+                + query_size
+                + self.get_skipping_scans_size()
                 > MAX_UNSTAGED_SIZE;
         Mobility {
             block_reason: is_large.then_some(BlockReason::LargeTransaction),

@@ -6,7 +6,9 @@ use std::rc::Rc;
 use rustc_hash::FxHashMap;
 use tenure_protocol::statement::{SchemaId, StateId};
 use tenure_protocol::{ConcurrencyControl, IsolationLevel, Lsn, SessionId};
-use tenure_transaction::{Key, LockMode, NotificationQueue, RemovedRow, RowWrite, TreeId};
+use tenure_transaction::{
+    CommitReads, Key, LockMode, NotificationQueue, RemovedRow, RowWrite, TreeId,
+};
 
 use crate::DatabaseConfig;
 use crate::connection::{Connection, ConnectionPool};
@@ -127,12 +129,12 @@ impl Shared {
         &self,
         session: SessionId,
         base: Version,
-        changes: &[RowWrite],
+        (changes, reads): (&[RowWrite], Option<CommitReads>),
         removed_rows: Vec<RemovedRow>,
     ) {
         if let Some(lsn) = self.assign_commit_lsn(base, changes) {
             (self.get_locks().commits.borrow_mut().removals).record_removals(lsn, removed_rows);
-            self.get_locks().record_commit(session, lsn, changes);
+            self.get_locks().record_commit(session, lsn, changes, reads);
         }
     }
 
@@ -140,14 +142,14 @@ impl Shared {
     pub fn record_unlocked_commit(
         &self,
         base: Version,
-        changes: &[RowWrite],
+        (changes, reads): (&[RowWrite], Option<CommitReads>),
         removed_rows: Vec<RemovedRow>,
         key_locks: Vec<(TreeId, Key, LockMode)>,
     ) {
         if let Some(lsn) = self.assign_commit_lsn(base, changes) {
             let mut commits = self.get_locks().commits.borrow_mut();
             commits.removals.record_removals(lsn, removed_rows);
-            commits.record_commit(lsn, changes, key_locks);
+            commits.record_commit_with_reads(lsn, changes, key_locks, reads);
         }
     }
 

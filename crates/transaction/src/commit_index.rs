@@ -12,11 +12,13 @@ use bytes::Bytes;
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 use tenure_protocol::Lsn;
+use tenure_protocol::version::FieldSince;
 
 use crate::prefix_index::{KeyUse, PrefixIndex};
 use crate::removals::RemovalDelta;
 use crate::{
-    Key, LockMode, Read, ReadSet, RemovalHistory, RowLocation, RowWrite, TreeId, TreeSchema,
+    CommitReads, Key, LockMode, Read, ReadSet, RemovalHistory, RowLocation, RowWrite, TreeId,
+    TreeSchema,
 };
 
 /// Past this size, the oldest commits count as changes of their whole trees. The removals may take as much again.
@@ -38,6 +40,9 @@ struct Commit {
     /// The keys that its transaction held in [`LockMode::KeyShare`], and with [`LockMode::Delete`] the rows
     /// whose update counts as a change of their keys.
     key_locks: Vec<(TreeId, Key, LockMode)>,
+    /// See [`CommitIndex::needs_reads`].
+    #[serde(with = "FieldSince::<6>")]
+    reads: Option<Box<CommitReads>>,
 }
 
 struct Entry {
@@ -56,6 +61,8 @@ pub struct CommitDelta {
     removals: RemovalDelta,
     floor_lsn: Lsn,
     tree_change_lsns: FxHashMap<TreeId, Lsn>,
+    #[serde(with = "FieldSince::<6>")]
+    needs_reads: bool,
 }
 
 #[derive(Default)]
@@ -81,6 +88,8 @@ pub struct CommitIndex {
     size: usize,
     /// A commit's removals are recorded before [`Self::record_commit`], which bounds them.
     pub removals: RemovalHistory,
+    /// Set from the first serializable query with `SKIP LOCKED` on. Only that needs the reads of commits.
+    pub needs_reads: bool,
 }
 
 impl Commit {
@@ -101,7 +110,9 @@ impl Commit {
             .iter_keys()
             .map(|(_, key, _)| 2 * (size_of::<RowWrite>() + key.get_heap_size()));
         let record_sizes = self.writes.iter().flat_map(iter_records).map(<[u8]>::len);
-        size_of::<Self>() + record_sizes.chain(key_sizes).sum::<usize>()
+        size_of::<Self>()
+            + record_sizes.chain(key_sizes).sum::<usize>()
+            + self.reads.as_ref().map_or(0, |it| it.get_size())
     }
 }
 
@@ -149,7 +160,18 @@ impl CommitIndex {
         writes: impl IntoIterator<Item = &'a RowWrite, IntoIter: Clone>,
         key_locks: impl IntoIterator<Item = (TreeId, Key, LockMode)>,
     ) {
+        self.record_commit_with_reads(lsn, writes, key_locks, None);
+    }
+
+    pub fn record_commit_with_reads<'a>(
+        &mut self,
+        lsn: Lsn,
+        writes: impl IntoIterator<Item = &'a RowWrite, IntoIter: Clone>,
+        key_locks: impl IntoIterator<Item = (TreeId, Key, LockMode)>,
+        reads: Option<CommitReads>,
+    ) {
         self.add_commit(Arc::new(Commit {
+            reads: reads.map(Box::new),
             lsn,
             writes: copy_writes(writes.into_iter()),
             key_locks: key_locks.into_iter().collect(),
@@ -263,6 +285,15 @@ impl CommitIndex {
         mode != LockMode::DuplicateCheck
             && (self.has_tree_changed(tree, since)
                 || self.has_commit_after(since) && list_required_uses(mode).iter().any(has_use))
+    }
+
+    /// Iterates over the writes and the reads of each commit after the snapshot `since`.
+    pub(crate) fn iter_commits_since(
+        &self,
+        since: Lsn,
+    ) -> impl Iterator<Item = (&[RowWrite], Option<&CommitReads>)> {
+        (self.entries.range(self.find_first_index(since)..))
+            .map(|entry| (&entry.commit.writes[..], entry.commit.reads.as_deref()))
     }
 
     fn has_commit_after(&self, lsn: Lsn) -> bool {
@@ -396,6 +427,7 @@ impl CommitIndex {
             removals: (self.removals).export_range(start_lsn, *since, remaining_size),
             floor_lsn: self.floor_lsn,
             tree_change_lsns: self.tree_change_lsns.clone(),
+            needs_reads: self.needs_reads,
         }
     }
 
@@ -416,6 +448,7 @@ impl CommitIndex {
         for (tree, lsn) in delta.tree_change_lsns {
             self.record_tree_change(lsn, tree);
         }
+        self.needs_reads |= delta.needs_reads;
         self.remove_before(delta.floor_lsn);
         Ok(())
     }

@@ -21,6 +21,7 @@ mod removals;
 mod row_filter;
 mod row_write;
 mod scan;
+mod skipping_scans;
 mod tree_schema;
 
 pub use self::notifications::{
@@ -43,4 +44,5 @@ pub use removals::{Removal, RemovalHistory, RemovedRow, RowLocation};
 pub use row_filter::{FieldCondition, FieldSet, RowFilter};
 pub use row_write::RowWrite;
 pub use scan::Scan;
+pub use skipping_scans::{CommitReads, Scans, SkippingScans};
 pub use tree_schema::TreeSchema;

@@ -6,7 +6,8 @@ use std::sync::Arc;
 
 use tenure_protocol::{Lsn, SessionId, SqlError};
 use tenure_transaction::{
-    CommitIndex, LockMode, LockPosition, LockRequest, LockTable, LockTarget, RowWrite, TableMode,
+    CommitIndex, CommitReads, LockMode, LockPosition, LockRequest, LockTable, LockTarget, RowWrite,
+    TableMode,
 };
 
 use super::state::LockState;
@@ -249,7 +250,13 @@ impl Locks {
 
     /// Follows the commit of `session` at `lsn`, and precedes the release of its locks.
     /// `writes` are sorted by tree and key.
-    pub fn record_commit(&self, session: SessionId, lsn: Lsn, writes: &[RowWrite]) {
+    pub fn record_commit(
+        &self,
+        session: SessionId,
+        lsn: Lsn,
+        writes: &[RowWrite],
+        reads: Option<CommitReads>,
+    ) {
         let (table, mut releases) = (self.get_table(), self.advisory_releases.borrow_mut());
         let (mut commits, mut key_locks) = (self.commits.borrow_mut(), Vec::new());
         releases.record_commit(session, lsn);
@@ -294,7 +301,7 @@ impl Locks {
                 _ => {}
             }
         }
-        commits.record_commit(lsn, writes, key_locks);
+        commits.record_commit_with_reads(lsn, writes, key_locks, reads);
         if commits.get_size() > MAX_SMALL_COMMIT_INDEX_SIZE && !self.account.has_spare_memory() {
             commits.shrink_to(MAX_SMALL_COMMIT_INDEX_SIZE);
         }

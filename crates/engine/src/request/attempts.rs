@@ -112,6 +112,7 @@ impl Attempts {
         self.undo_writes(scope);
         if scope.transaction.is_autocommit {
             scope.transaction.read_set = ReadSet::default();
+            scope.transaction.skipping_scans = None;
         }
         if !matches!(stop, Stop::Error(_)) {
             task.environment.state.set(self.state);

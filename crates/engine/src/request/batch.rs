@@ -15,7 +15,8 @@ use futures::FutureExt;
 use tenure_protocol::statement::{Execution, Output, Reply, Request, SessionState, Step};
 use tenure_protocol::{SessionId, SqlError};
 use tenure_transaction::{
-    Key, LockMode, LockRequest, Read, RowWrite, TableMode, TreeId, TreeSchema, WriteBuffer,
+    CommitReads, Key, LockMode, LockRequest, Read, ReadSet, RowWrite, TableMode, TreeId,
+    TreeSchema, WriteBuffer,
 };
 
 use super::commit_batch::{MAX_BATCH_BUFFER_SIZE, is_commit, run_commits, try_commit_changes};
@@ -209,6 +210,7 @@ impl Batch<'_> {
             session,
             buffer: RefCell::default(),
             key_locks: RefCell::default(),
+            reads: (shared.get_locks().commits.borrow().needs_reads).then(RefCell::default),
         };
         self.connection.view.open_snapshot();
         let replies = self
@@ -240,7 +242,13 @@ impl Batch<'_> {
             return None;
         }
         let removed_rows = access.buffer.borrow().iter_removed_rows().collect();
-        shared.record_unlocked_commit(base, &changes, removed_rows, access.key_locks.take());
+        let reads = (access.reads.as_ref()).map(|it| CommitReads::new(&it.borrow(), None));
+        shared.record_unlocked_commit(
+            base,
+            (&changes, reads),
+            removed_rows,
+            access.key_locks.take(),
+        );
         Some(replies)
     }
 
@@ -338,6 +346,8 @@ struct BatchAccess<'a> {
     session: SessionId,
     buffer: RefCell<WriteBuffer>,
     key_locks: RefCell<Vec<(TreeId, Key, LockMode)>>,
+    /// Present if the commit index needs them.
+    reads: Option<RefCell<ReadSet>>,
 }
 
 impl BatchAccess<'_> {
@@ -367,10 +377,14 @@ impl TreeAccess for BatchAccess<'_> {
     }
 
     fn records_reads(&self) -> bool {
-        false
+        self.reads.is_some()
     }
 
-    fn record_read(&self, _: Read) {}
+    fn record_read(&self, read: Read) {
+        if let Some(reads) = &self.reads {
+            reads.borrow_mut().add_read(read);
+        }
+    }
 
     fn lock_written_table(&self, table: TreeId) -> Result<(), SqlError> {
         let (locks, request) = (

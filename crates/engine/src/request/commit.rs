@@ -14,7 +14,7 @@ use super::notifications::{check_channel_actions, publish_channel_actions};
 use super::oids::keep_oid_floor;
 use super::scope::{RequestContext, TransactionScope};
 use super::sequences::{finish_sequence_use, log_statement_marks};
-use super::snapshots::are_reads_current;
+use super::snapshots::{abort_for_conflict, are_reads_current};
 use super::statement::run_command;
 use super::statement::start_statement;
 use super::table_locks::list_rewritten_trees;
@@ -79,6 +79,9 @@ pub async fn commit_transaction(
     if let Some(page_changes) =
         (scope.transaction.page_writes.as_ref()).map(|it| it.changes.clone())
     {
+        if has_skipped_conflict(scope, &changes) {
+            return Err(abort_for_conflict(scope));
+        }
         Box::pin(commit_pages(scope, &page_changes, &changes)).await?;
     } else if !changes.is_empty() {
         outcome = commit_buffer(scope, &changes).await?;
@@ -111,6 +114,10 @@ fn confirm_marks(context: &RequestContext<'_>, marks: Marks) {
         .for_each(|it| it.has_unlogged_value = false);
 }
 
+fn has_skipped_conflict(scope: &TransactionScope<'_>, changes: &[RowWrite]) -> bool {
+    (scope.transaction).has_skipped_conflict(&scope.context.get_locks().commits.borrow(), changes)
+}
+
 pub fn are_all_deletions(changes: &[RowWrite]) -> bool {
     changes.iter().all(|change| change.new_record.is_none())
 }
@@ -140,7 +147,9 @@ async fn commit_buffer(
         context.wait_for_log_capacity().await?;
         if context.get_locks().get_table().is_overtaken(*session) {
             continue;
-        } else if scope.transaction.is_serializable() && !are_reads_current(scope) {
+        } else if scope.transaction.is_serializable() && !are_reads_current(scope)
+            || has_skipped_conflict(scope, changes)
+        {
             return Ok(CommitOutcome::Conflict);
         } else if let Some(request) = context.get_locks().find_commit_conflict(*session, changes) {
             drop(write_guard);
@@ -171,10 +180,11 @@ async fn commit_buffer(
         task.set_miss_deferral(false);
         task.ignores_size_limit.set(was_limit_ignored);
         let (Err(error), miss) = (result, task.take_deferred_miss()) else {
+            let reads = (scope.transaction).copy_commit_reads(&shared.get_locks().commits.borrow());
             shared.record_commit(
                 *session,
                 head,
-                changes,
+                (changes, reads),
                 scope.transaction.list_removed_rows(),
             );
             confirm_marks(context, marks);
@@ -204,6 +214,7 @@ async fn commit_pages(
     context.wait_for_log_capacity().await?;
     let snapshot = scope.get_snapshot();
     let removed_rows = scope.transaction.list_removed_rows();
+    let reads = (scope.transaction).copy_commit_reads(&shared.get_locks().commits.borrow());
     let connection = scope.open_connection(&snapshot).await?;
     let _mark_guard = context.acquire_mark_lock().await?;
     let list_marks = |_: &Connection| {
@@ -233,7 +244,7 @@ async fn commit_pages(
         confirm_marks(context, marks);
         let head = shared.store.get_head();
         trees.extend((head.schema_lsn != base.schema_lsn).then_some(SCHEMA_TREE));
-        shared.record_commit(context.session, base, changes, removed_rows);
+        shared.record_commit(context.session, base, (changes, reads), removed_rows);
         let mut commits = context.get_locks().commits.borrow_mut();
         if page_changes.has_rewritten_database {
             commits.remove_before(head.content_lsn);

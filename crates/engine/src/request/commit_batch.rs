@@ -9,7 +9,7 @@ use std::task::{Context, Waker};
 use futures::FutureExt;
 use tenure_protocol::SessionId;
 use tenure_protocol::statement::{Output, Request, SessionState, Step};
-use tenure_transaction::{RemovedRow, RowWrite};
+use tenure_transaction::{CommitReads, RemovedRow, RowWrite};
 
 use super::commit::are_all_deletions;
 use super::running::RunningRequest;
@@ -21,6 +21,8 @@ use crate::task::Task;
 
 /// Bounds one apply, which cannot yield.
 pub const MAX_BATCH_BUFFER_SIZE: usize = 64 << 10;
+
+type CommitDetails = (Option<CommitReads>, Vec<RemovedRow>);
 
 /// Writes the `changes` of `sessions` to the head, under the write lock. Returns false, with no
 /// effect, if that fails or would have to wait.
@@ -62,12 +64,12 @@ pub fn is_commit(request: &Request) -> bool {
     matches!(request.steps[..], [Step::Commit])
 }
 
-/// Returns the changes that `request` commits, its removed rows and its size, if they can follow `earlier_changes`.
+/// Returns the changes that `request` commits, their details and its size, if they can follow `earlier_changes`.
 fn find_changes(
     shared: &Shared,
     (id, request): &(SessionId, Request),
     earlier_changes: &[RowWrite],
-) -> Option<(Vec<RowWrite>, Vec<RemovedRow>, usize)> {
+) -> Option<(Vec<RowWrite>, CommitDetails, usize)> {
     let (sessions, locks, state) = (shared.sessions.borrow(), shared.get_locks(), &request.state);
     let SessionSlot::Idle(session) = sessions.get(id).filter(|_| is_commit(request))? else {
         return None;
@@ -80,9 +82,10 @@ fn find_changes(
                 .commits
                 .borrow()
                 .has_changed(reads, it.get_version().lsn)
-        }) || earlier_changes
-            .iter()
-            .any(|change| reads.is_affected_by(change))
+        }) || earlier_changes.iter().any(|change| {
+            reads.is_affected_by(change)
+                || (transaction.skipping_scans.as_ref()).is_some_and(|it| it.may_miss_write(change))
+        })
     };
     let is_batchable = (Some(transaction.id), transaction.step_count)
         == (state.transaction, state.step_count)
@@ -100,10 +103,17 @@ fn find_changes(
         && !locks.get_table().is_overtaken(*id)
         && !(transaction.is_serializable() && has_changed_reads());
     let changes = is_batchable.then(|| Vec::from_iter(transaction.buffer.iter_changes()))?;
-    locks
-        .find_commit_conflict(*id, &changes)
-        .is_none()
-        .then(|| (changes, transaction.list_removed_rows(), size))
+    if transaction.has_skipped_conflict(&locks.commits.borrow(), &changes)
+        || locks.find_commit_conflict(*id, &changes).is_some()
+    {
+        return None;
+    }
+    let commit_reads = transaction.copy_commit_reads(&locks.commits.borrow());
+    Some((
+        changes,
+        (commit_reads, transaction.list_removed_rows()),
+        size,
+    ))
 }
 
 /// Completes those of `requests` that only commit a small transaction.
@@ -115,18 +125,18 @@ pub fn run_commits(
 ) {
     let mut indexes = 0..requests.len();
     loop {
-        // Each member is a request's index, with the range of its changes and its removed rows.
+        // Each member is a request's index, with the range of its changes and their details.
         let (mut members, mut changes, mut total_size) = (Vec::new(), Vec::new(), 0);
         while total_size < MAX_BATCH_BUFFER_SIZE
             && let Some(index) = indexes.next()
         {
-            if let Some((own_changes, removed_rows, size)) =
+            if let Some((own_changes, details, size)) =
                 find_changes(shared, &requests[index], &changes)
             {
                 members.push((
                     index,
                     changes.len()..changes.len() + own_changes.len(),
-                    removed_rows,
+                    details,
                 ));
                 changes.extend(own_changes);
                 total_size += size;
@@ -137,9 +147,9 @@ pub fn run_commits(
         if sessions.is_empty() || !try_commit_changes(shared, connection, &sessions, &changes) {
             return;
         }
-        for (index, range, removed_rows) in members {
+        for (index, range, (reads, removed_rows)) in members {
             let (session, request) = &requests[index];
-            shared.record_commit(*session, base, &changes[range], removed_rows);
+            shared.record_commit(*session, base, (&changes[range], reads), removed_rows);
             let Ok(Some(mut request)) = RunningRequest::start(shared, *session, request) else {
                 unreachable!("a batch runs only the idle sessions of a database that is serving");
             };

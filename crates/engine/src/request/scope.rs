@@ -7,6 +7,7 @@ use std::rc::Rc;
 use bytes::Bytes;
 use tenure_protocol::statement::Step;
 use tenure_protocol::{IsolationLevel, Lsn, SessionId, SqlError, SqlState};
+use tenure_transaction::Scans;
 
 use crate::connection::Connection;
 use crate::foreign_keys::DeferredChecks;
@@ -287,8 +288,9 @@ impl TransactionScope<'_> {
     }
 
     /// Keeps what the last attempt of a statement has read and written.
-    pub fn record_outcome<T>(&mut self, outcome: AccessOutcome, result: &Result<T, SqlError>) {
+    pub fn record_outcome<T>(&mut self, mut outcome: AccessOutcome, result: &Result<T, SqlError>) {
         if self.shows_data(result) {
+            self.record_skipping_scans(&mut outcome, None);
             self.transaction.read_set.append(outcome.reads);
             self.transaction.read_tables.append(outcome.read_tables);
             self.transaction.check_reads.extend(outcome.check_reads);
@@ -305,6 +307,20 @@ impl TransactionScope<'_> {
                 }
             }
         }
+    }
+
+    /// `portal_lsn` is the snapshot of a portal whose query has continued.
+    fn record_skipping_scans(&mut self, outcome: &mut AccessOutcome, portal_lsn: Option<Lsn>) {
+        if outcome.skipping_scans.is_empty() {
+            return;
+        }
+        let lsn = self.get_snapshot().get_version().lsn;
+        let known = self.transaction.skipping_scans.get_or_insert_default();
+        // The last fetch of any cursor finds no row.
+        let has_row = outcome.has_claimed_row || portal_lsn.is_some() && known.has_claimed_row();
+        let scans = Scans::new(std::mem::take(&mut outcome.skipping_scans), has_row);
+        let commits = self.context.get_locks().commits.borrow();
+        known.add_scans(&commits, scans, portal_lsn.unwrap_or(lsn), lsn);
     }
 
     /// Runs `function` on a coroutine, where SQL sees and extends the transaction's writes. It uses
@@ -351,6 +367,9 @@ impl TransactionScope<'_> {
         }
         let mut outcome;
         (transaction.buffer, outcome) = access.finish();
+        if !options.can_restart {
+            self.record_skipping_scans(&mut outcome, Some(options.snapshot_lsn));
+        }
         // The child may have left its parent.
         if outcome.has_found_outdated_row
             && (result.as_ref()).is_err_and(|error| error.state == SqlState::FOREIGN_KEY_VIOLATION)

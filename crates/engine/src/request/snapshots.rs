@@ -31,6 +31,10 @@ pub fn try_advance_snapshot(scope: &mut TransactionScope<'_>) -> bool {
         && can_advance
         && snapshot.get_version().lsn < store.get_head().lsn
     {
+        if let Some(scans) = &mut scope.transaction.skipping_scans {
+            let commits = scope.context.get_locks().commits.borrow();
+            scans.record_missed_commits(&commits, snapshot.get_version().lsn);
+        }
         *snapshot = Snapshot::open_at_head(store);
     }
     can_advance

@@ -24,6 +24,8 @@ use crate::task::{Task, create_stop_error};
 /// The cost of a lock and a buffer entry, in the unit of [`record_work`].
 const WRITE_COST: usize = 2048;
 const MAX_LOOKUP_COUNT: usize = 16;
+/// Each further scan of a statement with `SKIP LOCKED` counts as one of its whole tree.
+const MAX_SKIPPING_SCAN_COUNT: usize = 128;
 
 /// Why an attempt of a statement must be undone, and what precedes the next one.
 pub enum Restart {
@@ -92,6 +94,10 @@ pub struct AccessOutcome {
     pub reads: ReadSet,
     pub read_tables: TableReads,
     pub check_reads: Vec<Read>,
+    /// Empty unless the transaction is serializable.
+    pub skipping_scans: ReadSet,
+    /// A clause with `SKIP LOCKED` has returned a row.
+    pub has_claimed_row: bool,
     /// Beyond `reads`, it may depend on a commit after [`AccessOptions::durable_lsn`].
     pub has_undurable_dependency: bool,
     /// A foreign key check has found a row that has changed since a snapshot which cannot advance.
@@ -469,6 +475,7 @@ impl<'a> StatementAccess<'a> {
             if row.lock.wait_policy == WaitPolicy::SkipLocked {
                 // A rollback to a savepoint ends the lock, but not what the client knows.
                 self.record_read(Read::new(tree, KeyRange::with_prefix(key)));
+                self.outcome.borrow_mut().has_claimed_row = true;
             }
             return Ok(ClauseOutcome::Locked);
         }
@@ -561,6 +568,17 @@ impl TreeAccess for StatementAccess<'_> {
     fn record_check_read(&self, read: Read) {
         if self.options.records_check_reads {
             self.outcome.borrow_mut().check_reads.push(read);
+        }
+    }
+
+    fn record_skipping_scan(&self, read: Read) {
+        if self.options.isolation == IsolationLevel::Serializable {
+            self.task.context.locks.commits.borrow_mut().needs_reads = true;
+            let scans = &mut self.outcome.borrow_mut().skipping_scans;
+            match scans.len() < MAX_SKIPPING_SCAN_COUNT {
+                true => scans.add_read(read),
+                false => scans.add_range(read.tree, KeyRange::all()),
+            }
         }
     }
 

@@ -12,13 +12,17 @@ mod page_writes;
 mod portal;
 mod table_reads;
 
+use std::collections::BTreeSet;
 use std::rc::Rc;
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 use tenure_protocol::statement::{CursorId, StateId};
 use tenure_protocol::{ConcurrencyControl, IsolationLevel, Lsn};
-use tenure_transaction::{ChannelActions, LockPosition, Read, ReadSet, RemovedRow, WriteBuffer};
+use tenure_transaction::{
+    ChannelActions, CommitIndex, CommitReads, LockPosition, Read, ReadSet, RemovedRow, RowWrite,
+    SkippingScans, WriteBuffer,
+};
 
 pub use self::access::{
     AccessOptions, AccessOutcome, Restart, StatementAccess, WriteTarget, get_clause_mode,
@@ -79,6 +83,7 @@ pub struct Transaction {
     /// No commit up to `snapshot` has changed it since it was read.
     pub read_set: ReadSet,
     pub read_tables: TableReads,
+    pub skipping_scans: Option<Box<SkippingScans>>,
     /// The reads of foreign key checks under a savepoint. Locks stand for them until a rollback releases those.
     pub check_reads: Vec<Read>,
     pub deferred_checks: DeferredChecks,
@@ -106,6 +111,7 @@ impl Transaction {
             buffer: WriteBuffer::default(),
             read_set: ReadSet::default(),
             read_tables: TableReads::default(),
+            skipping_scans: None,
             check_reads: Vec::new(),
             deferred_checks: DeferredChecks::default(),
             channel_actions: ChannelActions::default(),
@@ -132,6 +138,7 @@ impl Transaction {
     pub fn discard_first_snapshot(&mut self) {
         if self.page_writes.is_none() {
             (self.snapshot, self.read_set) = (None, ReadSet::default());
+            self.skipping_scans = None;
         }
     }
 
@@ -151,6 +158,34 @@ impl Transaction {
         for savepoint in &mut self.savepoints {
             savepoint.check_read_count = savepoint.check_read_count.min(start);
         }
+    }
+
+    /// Returns whether a query with `SKIP LOCKED` forbids its commit. `changes` are those of the buffer.
+    pub fn has_skipped_conflict(&self, commits: &CommitIndex, changes: &[RowWrite]) -> bool {
+        let (Some(scans), Some(snapshot)) = (&self.skipping_scans, &self.snapshot) else {
+            return false;
+        };
+        let no_trees = BTreeSet::new();
+        let page_trees =
+            (self.page_writes.as_ref()).map_or(&no_trees, |it| &it.changes.written_trees);
+        scans.has_conflict(
+            commits,
+            snapshot.get_version().lsn,
+            &self.read_set,
+            (changes, page_trees),
+        )
+    }
+
+    /// Returns what its commit must add to `commits`.
+    pub fn copy_commit_reads(&self, commits: &CommitIndex) -> Option<CommitReads> {
+        commits.needs_reads.then(|| match self.is_serializable() {
+            true => CommitReads::new(&self.read_set, self.skipping_scans.as_deref()),
+            false => CommitReads::default(),
+        })
+    }
+
+    pub fn get_skipping_scans_size(&self) -> usize {
+        self.skipping_scans.as_ref().map_or(0, |it| it.get_size())
     }
 
     pub fn is_serializable(&self) -> bool {
@@ -203,6 +238,7 @@ impl Transaction {
         let locks = self.portals.iter().flat_map(|portal| &portal.locks);
         self.buffer.get_size()
             + self.read_set.get_size()
+            + self.get_skipping_scans_size()
             + self.page_rows.get_size()
             + self.check_reads.capacity() * size_of::<Read>()
             + locks.map(|it| it.get_size()).sum::<usize>()

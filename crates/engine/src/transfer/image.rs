@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 use tenure_protocol::statement::{CursorId, StateId};
 use tenure_protocol::version::FieldSince;
 use tenure_protocol::{ClusterVersion, ConcurrencyControl, IsolationLevel, SessionId};
-use tenure_transaction::{ChannelActions, KeyRange};
+use tenure_transaction::{ChannelActions, KeyRange, SkippingScans};
 
 use super::delta::{SentTransaction, StagedTransaction, TransactionDelta};
 use super::page_delta::list_stamps;
@@ -40,6 +40,9 @@ pub(super) struct TransactionImage {
     /// Before that version, the read set of a `READ COMMITTED` transaction names its outdated tables instead.
     #[serde(with = "FieldSince::<6>")]
     read_tables: Option<TableReads>,
+    /// Before that version, the read set has the scans that returned no row.
+    #[serde(with = "FieldSince::<6>")]
+    skipping_scans: Option<Box<SkippingScans>>,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -67,6 +70,13 @@ impl TransactionImage {
             for table in transaction.read_tables.list_outdated_tables(changes) {
                 transaction.read_set.add_range(table, KeyRange::all());
             }
+            for scan in transaction
+                .skipping_scans
+                .iter()
+                .flat_map(|it| it.iter_empty_scans())
+            {
+                transaction.read_set.add_read(scan.clone());
+            }
         }
         let delta = sent.take_delta(transaction, &mut { usize::MAX });
         // A new field does not compile until it is transferred too.
@@ -84,6 +94,7 @@ impl TransactionImage {
             buffer: _,
             read_set: _,
             ref read_tables,
+            ref skipping_scans,
             check_reads: _,
             ref deferred_checks,
             ref channel_actions,
@@ -129,6 +140,7 @@ impl TransactionImage {
             savepoints: savepoints.clone(),
             portals: portals.iter().map(copy_portal).collect(),
             read_tables: Some(read_tables.clone()),
+            skipping_scans: skipping_scans.clone(),
         }
     }
 
@@ -215,6 +227,7 @@ impl TransactionImage {
         };
         let mut transaction = Transaction {
             read_tables,
+            skipping_scans: self.skipping_scans,
             is_read_only: self.is_read_only,
             step_count: self.step_count,
             portals,

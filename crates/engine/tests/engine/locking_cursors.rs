@@ -264,23 +264,3 @@ async fn offset_locks_the_rows_that_it_skips() {
         SqlState::LOCK_NOT_AVAILABLE.as_str()
     );
 }
-
-#[tokio::test]
-#[should_panic(expected = "both transactions have committed")]
-async fn known_issue_empty_result_of_skip_locked_is_validated() {
-    let [mut worker, mut producer] = Fixture::create(SCHEMA).await.connect();
-    (worker.timeouts.lock_ms, producer.timeouts.lock_ms) = (1, 1);
-    producer.query("BEGIN;; SELECT * FROM tag").await;
-    let sql = "BEGIN;; SELECT id FROM job WHERE id > 8 FOR UPDATE SKIP LOCKED;; DELETE FROM tag";
-    let results = [
-        worker.try_query(sql).await,
-        producer
-            .try_query("INSERT INTO job VALUES (9, 9);; COMMIT")
-            .await,
-        worker.try_query("COMMIT").await,
-    ];
-    assert!(
-        results.iter().any(Result::is_err),
-        "both transactions have committed"
-    );
-}

@@ -26,7 +26,7 @@ use crate::tree::{
 use crate::types::Type;
 use crate::value::Value;
 
-/// `SKIP LOCKED` asks for an incomplete result, so the engine does not validate what SQLite reads from a
+/// `SKIP LOCKED` asks for an incomplete result, so the engine has another validation for what SQLite reads from a
 /// table whose alias starts with this.
 const UNVALIDATED_ALIAS_PREFIX: &str = "tenure_unvalidated_";
 

@@ -50,7 +50,7 @@ impl CursorFilter {
         };
         match self.purpose {
             ScanPurpose::Ordinary => access.record_read(read),
-            ScanPurpose::SkipLocked => {}
+            ScanPurpose::SkipLocked => access.record_skipping_scan(read),
             ScanPurpose::ChildSearch => access.record_check_read(read),
         }
     }

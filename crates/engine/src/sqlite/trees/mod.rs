@@ -115,6 +115,9 @@ pub trait TreeAccess {
     /// Reports a read of a foreign key's check, for which a lock of the statement stands.
     fn record_check_read(&self, _read: Read) {}
 
+    /// Reports a read of a table that has a clause with `SKIP LOCKED`.
+    fn record_skipping_scan(&self, _read: Read) {}
+
     /// Returns whether the statement needs [`Self::record_table_read`].
     fn records_tables(&self) -> bool {
         false

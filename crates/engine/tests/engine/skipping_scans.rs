@@ -1,0 +1,168 @@
+//! `SKIP LOCKED` under `SERIALIZABLE` commits no write skew, and fails no worker for a new job.
+
+use tenure_protocol::statement::Request;
+use tenure_protocol::{ClusterVersion, ConcurrencyControl};
+
+use crate::moves::hand_off;
+use crate::support::*;
+
+const SCHEMA: &str = "CREATE TABLE queue (is_open boolean, job_count int);; INSERT INTO queue VALUES (true, 0);;
+    CREATE TABLE job (id serial PRIMARY KEY, state text, priority int DEFAULT 0);; INSERT INTO job (state) VALUES ('paused');;
+    CREATE TABLE log (n int);;
+    CREATE FUNCTION claim_job() RETURNS SETOF int LANGUAGE sql AS $$SELECT id FROM job WHERE state = 'new' FOR UPDATE SKIP LOCKED$$";
+const INDEXES: [&str; 2] = ["SELECT 1", "CREATE INDEX ON job (state, priority)"];
+/// Each passes the key of a further job.
+const QUERIES: [&str; 4] = [
+    "SELECT id FROM job WHERE state = 'new' LIMIT 10 FOR UPDATE SKIP LOCKED",
+    "SELECT id FROM job WHERE state = 'new' ORDER BY -priority, id LIMIT 1 FOR UPDATE SKIP LOCKED",
+    "UPDATE job SET state = 'done' WHERE id IN (SELECT id FROM job WHERE state = 'new' FOR UPDATE SKIP LOCKED)",
+    "SELECT claim_job()",
+];
+const ADD_JOB: &str = "INSERT INTO job (state) VALUES ('new')";
+const ADD_IF_OPEN: &str = "INSERT INTO job (state) SELECT 'new' FROM queue WHERE is_open";
+const CLOSE_QUEUE: &str = "UPDATE queue SET is_open = false";
+const COUNT_JOB: &str = "UPDATE queue SET job_count = job_count + 1";
+
+/// Asserts the outcome of a worker that runs a query, and `write` after another session's `change`.
+async fn assert_worker_outcome(job_count: usize, change: &str, write: &str, expected: &str) {
+    for (index, query) in INDEXES
+        .iter()
+        .flat_map(|index| QUERIES.map(|query| (index, query)))
+    {
+        for move_index in 0..3 {
+            let jobs = format!(
+                "INSERT INTO job (state) SELECT 'new' FROM generate_series(1, {job_count})"
+            );
+            let fixture = Fixture::create(&format!("{SCHEMA};; {index};; {jobs}")).await;
+            let [mut worker, mut other] = fixture.connect();
+            other.timeouts.lock_ms = 1000;
+            worker.query(&format!("BEGIN;; {query}")).await;
+            if move_index == 1 {
+                hand_off(&fixture, [&mut worker, &mut other]);
+            }
+            other.query(change).await;
+            if move_index == 2 {
+                worker.query("INSERT INTO log VALUES (0)").await;
+                hand_off(&fixture, [&mut worker, &mut other]);
+            }
+            let result = worker.try_query(&format!("{write};; COMMIT")).await;
+            let outcome = result.map_or_else(|error| error.state.to_string(), |_| "ok".into());
+            assert_eq!(
+                outcome, expected,
+                "{index}; {query}; {change}; {write}; {move_index}"
+            );
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn worker_cannot_close_a_queue_whose_new_job_it_has_missed() {
+    let resume_job = "UPDATE job SET state = 'new' WHERE id = 1 AND (SELECT is_open FROM queue)";
+    for job_count in [0, 1] {
+        for change in [
+            ADD_IF_OPEN,
+            &format!("BEGIN;; TABLE queue;; {ADD_JOB};; COMMIT"),
+        ] {
+            assert_worker_outcome(job_count, change, CLOSE_QUEUE, "40001").await;
+        }
+        assert_worker_outcome(job_count, resume_job, CLOSE_QUEUE, "40001").await;
+    }
+    let write = format!("CREATE TABLE extra (n int);; {CLOSE_QUEUE}");
+    assert_worker_outcome(0, ADD_IF_OPEN, &write, "40001").await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn worker_without_a_job_cannot_follow_a_missed_commit() {
+    let change = format!("BEGIN;; {COUNT_JOB} WHERE is_open;; {ADD_JOB};; COMMIT");
+    for write in [CLOSE_QUEUE, "INSERT INTO log SELECT job_count FROM queue"] {
+        assert_worker_outcome(0, &change, write, "40001").await;
+    }
+    let change = format!("BEGIN;; {};; {ADD_JOB};; COMMIT", QUERIES[0]);
+    assert_worker_outcome(0, &change, ADD_JOB, "40001").await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn worker_commits_beside_producers_and_other_workers() {
+    let log = "INSERT INTO log VALUES (1)";
+    let other_job = "INSERT INTO job (state) SELECT 'later' FROM queue";
+    for job_count in [0, 1] {
+        assert_worker_outcome(job_count, ADD_IF_OPEN, log, "ok").await;
+        assert_worker_outcome(job_count, ADD_JOB, CLOSE_QUEUE, "ok").await;
+        assert_worker_outcome(job_count, other_job, CLOSE_QUEUE, "ok").await;
+    }
+    assert_worker_outcome(0, ADD_JOB, QUERIES[2], "ok").await;
+    let producer = format!("BEGIN;; {ADD_JOB};; {COUNT_JOB};; COMMIT");
+    assert_worker_outcome(1, &producer, COUNT_JOB, "ok").await;
+    let claim = QUERIES[2].replace("'new'", "'paused'");
+    let worker = format!("BEGIN;; {claim};; {ADD_JOB};; {COUNT_JOB};; COMMIT");
+    assert_worker_outcome(2, &worker, &format!("{ADD_JOB};; {COUNT_JOB}"), "ok").await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn other_worker_that_finishes_its_job_is_not_missed() {
+    let claim =
+        "SELECT id FROM job WHERE priority IS NULL ORDER BY -id LIMIT 1 FOR UPDATE SKIP LOCKED";
+    let script = format!(
+        "a: BEGIN;; {claim} -> 3
+        b: BEGIN;; {claim} -> 2
+        b: UPDATE job SET priority = (SELECT job_count FROM queue) WHERE id = 2;; COMMIT
+        a: {COUNT_JOB};; COMMIT"
+    );
+    run_schedule(
+        &format!("{SCHEMA};; INSERT INTO job (priority) VALUES (NULL), (NULL)"),
+        &script,
+    )
+    .await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn producer_that_commits_between_a_write_and_its_commit_is_missed() {
+    for version in [None, Some(5), Some(6)] {
+        let fixture = Fixture::create(SCHEMA).await;
+        (fixture.database).set_concurrency_control(ConcurrencyControl::Optimistic);
+        (fixture.storage.cluster_version).set(version.map(ClusterVersion));
+        let [mut worker, mut producer] = fixture.connect();
+        worker
+            .query(&format!("BEGIN;; {};; {CLOSE_QUEUE}", QUERIES[0]))
+            .await;
+        if version.is_some() {
+            hand_off(&fixture, [&mut worker, &mut producer]);
+        }
+        producer.query(ADD_IF_OPEN).await;
+        assert_eq!(worker.query_outcome("COMMIT").await, "40001", "{version:?}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn batches_have_the_same_conflicts() {
+    for (change, expected) in [(ADD_IF_OPEN, "40001"), (ADD_JOB, "ok")] {
+        let fixture = Fixture::create(SCHEMA).await;
+        (fixture.database).set_concurrency_control(ConcurrencyControl::Optimistic);
+        let [mut worker, mut producer] = fixture.connect();
+        producer.query(&format!("{change};; DELETE FROM job")).await;
+        worker
+            .query(&format!("BEGIN;; {};; {CLOSE_QUEUE}", QUERIES[0]))
+            .await;
+        let try_batch = |client: &Client, sql| {
+            let request = Request {
+                state: client.state,
+                timeouts: client.timeouts,
+                steps: parse_steps(sql),
+            };
+            fixture.database.execute_batch(&[(client.id, request)])[0].is_some()
+        };
+        // A preempted statement leaves its batch, and keeps its plan out of the next ones.
+        assert!((0..10_000).any(|_| try_batch(&producer, change)));
+        assert_eq!(try_batch(&worker, "COMMIT"), expected == "ok");
+        if expected != "ok" {
+            assert_eq!(worker.query_outcome("COMMIT").await, expected);
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "left: \"ok\"")]
+async fn known_issue_worker_cannot_close_a_cycle_through_a_third_transaction() {
+    let observer = "INSERT INTO log SELECT count(*) FROM job, queue WHERE is_open";
+    assert_worker_outcome(0, &format!("{ADD_JOB};; {observer}"), CLOSE_QUEUE, "40001").await;
+}
