@@ -34,6 +34,8 @@ pub struct Scans {
     /// Those of the queries that have returned a row.
     claiming: ReadSet,
     empty: ReadSet,
+    /// The rows that they have omitted for a lock, whose holders may change them.
+    skipped_keys: ReadSet,
 }
 
 /// The union of the commits that a transaction has missed.
@@ -102,8 +104,11 @@ impl CommitReads {
 }
 
 impl Scans {
-    pub fn new(reads: ReadSet, has_returned_row: bool) -> Self {
-        let mut scans = Self::default();
+    pub fn new(reads: ReadSet, skipped_keys: ReadSet, has_returned_row: bool) -> Self {
+        let mut scans = Self {
+            skipped_keys,
+            ..Self::default()
+        };
         match has_returned_row {
             true => scans.claiming = reads,
             false => scans.empty = reads,
@@ -122,11 +127,12 @@ impl MissedCommits {
         self.has_unknown_commit |= (scans.claiming.iter().chain(scans.empty.iter()))
             .any(|read| commits.has_tree_changed(read.tree, since));
         for (writes, reads) in commits.iter_commits_since(since) {
-            let is_missed_by = |scans: &ReadSet| {
+            let is_missed_by = |ranges: &ReadSet| {
                 writes.iter().any(|write| {
                     let has_claimed =
                         reads.is_some_and(|it| it.claimed_trees.contains(&write.tree));
-                    may_add_row(scans, write, has_claimed)
+                    may_add_row(ranges, write, has_claimed)
+                        && !scans.skipped_keys.is_affected_by(write)
                 })
             };
             let has_filled_empty_scan = is_missed_by(&scans.empty);
@@ -200,6 +206,7 @@ impl SkippingScans {
         }
         self.scans.claiming.append(scans.claiming);
         self.scans.empty.append(scans.empty);
+        self.scans.skipped_keys.append(scans.skipped_keys);
     }
 
     /// Must precede each advance of the transaction's snapshot from `snapshot_lsn`, after which `commits` drops them.
@@ -246,6 +253,7 @@ impl SkippingScans {
         let sets = [
             &scans.claiming,
             &scans.empty,
+            &scans.skipped_keys,
             &missed.reads,
             &missed.empty_scans,
             &missed.written_keys,

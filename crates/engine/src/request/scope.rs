@@ -318,7 +318,11 @@ impl TransactionScope<'_> {
         let known = self.transaction.skipping_scans.get_or_insert_default();
         // The last fetch of any cursor finds no row.
         let has_row = outcome.has_claimed_row || portal_lsn.is_some() && known.has_claimed_row();
-        let scans = Scans::new(std::mem::take(&mut outcome.skipping_scans), has_row);
+        let scans = Scans::new(
+            std::mem::take(&mut outcome.skipping_scans),
+            std::mem::take(&mut outcome.skipped_keys),
+            has_row,
+        );
         let commits = self.context.get_locks().commits.borrow();
         known.add_scans(&commits, scans, portal_lsn.unwrap_or(lsn), lsn);
     }

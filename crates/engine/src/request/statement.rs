@@ -6,7 +6,7 @@ use tenure_protocol::statement::{
     Column, Execution, Output, SessionState, Settings, Step, TypeOid,
 };
 use tenure_protocol::{ConcurrencyControl, IsolationLevel, Lsn, SqlError};
-use tenure_sql::{CommandTag, ParameterSource};
+use tenure_sql::{CommandTag, ParameterSource, WaitPolicy};
 use tenure_transaction::{KeyRange, LockRequest, TreeId};
 
 use super::advisory::run_advisory_call;
@@ -277,6 +277,10 @@ fn admit_statement(
     if let Some(request) = lock_clause_tables(context, &scope.get_connection().handle, plan) {
         return Err(Stop::Restart(Restart::Wait(request)));
     }
+    // A cursor's scan can start long after its snapshot.
+    if scope.transaction.is_serializable() && has_skipping_clause(plan) {
+        context.get_locks().commits.borrow_mut().needs_reads = true;
+    }
     let version = scope.get_snapshot().get_version();
     if scope.transaction.is_serializable() || scope.transaction.has_statement_snapshots() {
         // If what the transaction has read is outdated, it fails now instead of at `COMMIT`.
@@ -295,6 +299,12 @@ fn admit_statement(
         connection.view.open_transaction_snapshot(&snapshot, false);
     }
     Ok(())
+}
+
+fn has_skipping_clause(plan: &Plan) -> bool {
+    (plan.translation.locks.clauses.iter())
+        .flat_map(|clause| clause.tables.iter().filter_map(|table| table.lock))
+        .any(|lock| lock.wait_policy == WaitPolicy::SkipLocked)
 }
 
 /// Returns whether a schema change precedes the first commit in `steps`.

@@ -98,6 +98,7 @@ pub struct AccessOutcome {
     pub skipping_scans: ReadSet,
     /// A clause with `SKIP LOCKED` has returned a row.
     pub has_claimed_row: bool,
+    pub skipped_keys: ReadSet,
     /// Beyond `reads`, it may depend on a commit after [`AccessOptions::durable_lsn`].
     pub has_undurable_dependency: bool,
     /// A foreign key check has found a row that has changed since a snapshot which cannot advance.
@@ -459,7 +460,13 @@ impl<'a> StatementAccess<'a> {
                 self.wait_for_lock(table_request)?;
                 return self.lock_row_at(row, key);
             }
-            WaitPolicy::SkipLocked => return Ok(ClauseOutcome::Skipped),
+            WaitPolicy::SkipLocked => {
+                if self.options.isolation == IsolationLevel::Serializable {
+                    let skipped_keys = &mut self.outcome.borrow_mut().skipped_keys;
+                    skipped_keys.add_range(tree, KeyRange::with_prefix(key));
+                }
+                return Ok(ClauseOutcome::Skipped);
+            }
             WaitPolicy::NoWait => {
                 let message = format!(
                     "could not obtain lock on row in relation \"{}\"",
