@@ -47,12 +47,38 @@ fn a_view_of_a_sequence_is_refused() {
 }
 
 #[test]
-#[should_panic(expected = "actual:   42000")]
-fn known_issue_a_rename_reaches_a_common_table_that_reads_a_triggers_target() {
-    let sql = format!(
-        "{TABLES}; CREATE TRIGGER g AFTER INSERT ON b BEGIN DELETE FROM a WHERE (WITH w AS (SELECT a.id < 0 AS x) SELECT x FROM w); END"
-    );
-    check_steps("", &[(&sql, ""), ("ALTER TABLE a RENAME id TO pk", "")]);
+fn a_rename_reaches_a_common_table_that_reads_a_triggers_target() {
+    let is_first = "(WITH w AS (SELECT a.id = 1 AS x) SELECT x FROM w)";
+    for (write, expected) in [
+        (format!("DELETE FROM a WHERE {is_first}"), "0"),
+        (format!("UPDATE a SET id = 5 WHERE {is_first}"), "5"),
+        (
+            format!("UPDATE a SET id = c.z + {is_first}::int FROM c"),
+            "8",
+        ),
+        (
+            format!(
+                "INSERT INTO a VALUES (1) ON CONFLICT (id) DO UPDATE SET id = 6 WHERE {is_first}"
+            ),
+            "6",
+        ),
+    ] {
+        let sql = format!(
+            "{TABLES}; CREATE UNIQUE INDEX ON a (id); CREATE TRIGGER g AFTER INSERT ON b BEGIN {write}; END"
+        );
+        let steps = [
+            (&*sql, ""),
+            (
+                "ALTER TABLE a RENAME id TO pk; ALTER TABLE a RENAME TO z",
+                "",
+            ),
+            (
+                "INSERT INTO b VALUES (3, 3); SELECT coalesce(max(pk), 0) FROM z",
+                expected,
+            ),
+        ];
+        check_steps("", &steps);
+    }
 }
 
 #[test]
