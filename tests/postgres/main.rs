@@ -11,6 +11,7 @@ mod call_counts;
 mod client;
 mod compound_changes;
 mod dumps;
+mod generated_dumps;
 mod generator;
 mod handlers;
 mod known_issues;

@@ -223,8 +223,7 @@ async fn restore_during_an_upgrade_succeeds_with_controllers_of_the_last_release
 }
 
 #[tokio::test]
-#[should_panic(expected = "reading this sequence here is not supported")]
-async fn known_issue_unowned_sequence_of_a_release_is_readable_after_the_upgrade() {
+async fn unowned_sequence_of_a_release_is_readable_after_the_upgrade() {
     let mut cluster = TestCluster::new(&["--no-restart", "--compute", "small=1"], &[]);
     cluster.install_executable(RELEASED_TENURE);
     cluster.start_again().await;
@@ -248,4 +247,8 @@ async fn known_issue_unowned_sequence_of_a_release_is_readable_after_the_upgrade
     .await;
     let query_of_dump = "SELECT last_value, is_called FROM public.tickets";
     session.batch_execute(query_of_dump).await.unwrap();
+    let change = "ALTER SEQUENCE tickets INCREMENT BY 2; SELECT nextval('tickets')";
+    session.batch_execute(change).await.unwrap();
+    let value = tenure_test_support::query_integer(&session, "SELECT nextval('tickets')").await;
+    assert_eq!(value.unwrap(), 3);
 }

@@ -81,8 +81,7 @@ async fn imported_views_keep_their_sqlite_meaning() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "E42P01")]
-async fn known_issue_dumped_view_qualifies_a_table_with_the_name_of_its_common_table() {
+async fn dumped_view_qualifies_a_table_with_the_name_of_its_common_table() {
     let (_cluster, _, client) = crate::start_shop(&[], serde_json::json!({})).await;
     let view = "CREATE VIEW ids AS WITH items AS (SELECT id FROM items) SELECT id FROM items";
     for sql in [view, "SET search_path = ''"] {

@@ -9,6 +9,7 @@
 
 mod advisory;
 mod bound_names;
+mod bound_source;
 mod catalog;
 pub mod channel_calls;
 mod classify;

@@ -6,8 +6,9 @@
 
 **Cause.** The stored text lists every column in the whole row, so each counted as a use.
 
-**Fix.** The column is removed from those lists if the view has no other use of it.
+**Fix.** The column is removed from those lists if the view has no other use of it. The statement's later actions start from the edited text.
+`DROP a, ADD b` had also left `b` out of a whole row.
 
-**Cost.** The view is still a dependent if it reads a field by position or calls a set-returning function, or if the `ALTER TABLE` has several actions.
+**Cost.** The view is still a dependent if it reads a field by position or calls a set-returning function.
 
-**Test.** `view_of_a_whole_row_survives_a_dropped_column` and `tests/postgres/cases/rare_writes.sql`.
+**Test.** `view_of_a_whole_row_survives_a_dropped_column`, `whole_row_follows_each_action_of_a_statement` and `tests/postgres/cases/rare_writes.sql`.

@@ -179,8 +179,8 @@ INSERT INTO t VALUES (2), (3) ON CONFLICT (id) DO UPDATE SET id = t.id + 10;
 CREATE TABLE t (id int PRIMARY KEY, n int);
 CREATE VIEW v AS SELECT id, n FROM t GROUP BY id;
 ALTER TABLE t RENAME n TO m;
--- refused
 ALTER TABLE t DROP CONSTRAINT t_pkey CASCADE;
+SELECT * FROM v;
 
 -- A key changes to an equal value in another form.
 CREATE EXTENSION IF NOT EXISTS citext;

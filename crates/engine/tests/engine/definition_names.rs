@@ -13,6 +13,20 @@ async fn view_of_a_whole_row_survives_a_dropped_column() {
 }
 
 #[tokio::test]
+async fn whole_row_follows_each_action_of_a_statement() {
+    let setup = "CREATE TABLE task (a int, b int, c int NOT NULL, d int);; INSERT INTO task VALUES (1, 2, 3, 4);;
+        CREATE VIEW document AS SELECT to_json(t)::text AS body FROM task t ORDER BY c";
+    #[rustfmt::skip]
+    let cases = [
+        ("ALTER TABLE task DROP a, ADD e int DEFAULT 5, DROP b, ALTER c DROP NOT NULL;; TABLE document", r#"{"c":3,"d":4,"e":5}"#),
+        ("ALTER TABLE task DROP e, ADD e text DEFAULT 'x';; TABLE document", r#"{"c":3,"d":4,"e":"x"}"#),
+        ("ALTER TABLE task DROP c", "2BP01"),
+        ("CREATE VIEW field AS SELECT (t).e FROM task t;; ALTER TABLE task DROP d", "2BP01"),
+    ];
+    assert_outcomes(setup, &cases).await;
+}
+
+#[tokio::test]
 async fn table_named_like_a_pragma_function_blocks_no_schema_change() {
     let setup = "CREATE TABLE pragma_table_info (id int)";
     let cases = [
@@ -57,4 +71,10 @@ async fn no_table_hides_a_pragma_function_from_the_engine() {
         ("DROP TABLE pragma_index_list", "ok"),
     ];
     assert_outcomes(&creations.join(";; "), &cases).await;
+}
+
+#[tokio::test]
+async fn missing_table_with_a_long_name_in_a_schema_is_reported() {
+    let query = format!("TABLE tenant.{}", "n".repeat(63));
+    assert_outcomes("CREATE SCHEMA tenant", &[(&query, "42P01")]).await;
 }

@@ -117,8 +117,7 @@ async fn cascade_drops_no_trigger_for_the_function_of_a_default() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "the copy counts 2 rows")]
-async fn known_issue_dumped_atomic_body_keeps_its_parameter_after_a_new_column() {
+async fn dumped_atomic_body_keeps_its_parameter_after_a_new_column() {
     let [mut client] = Fixture::create(
         "CREATE TABLE t (n int);; INSERT INTO t VALUES (1), (2);;
         CREATE FUNCTION count_rows(key int) RETURNS bigint RETURN (SELECT count(*) FROM t WHERE n = key);;
@@ -153,8 +152,7 @@ async fn temp_view_is_still_checked_after_its_own_sessions_renames() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "the view reads the new column")]
-async fn known_issue_temp_view_notices_that_the_last_column_was_dropped_and_added() {
+async fn temp_view_notices_that_the_last_column_was_dropped_and_added() {
     let [mut client, mut other] = Fixture::create("CREATE TABLE t AS SELECT 1 AS a, 2 AS b")
         .await
         .connect();

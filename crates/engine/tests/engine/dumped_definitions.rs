@@ -13,8 +13,7 @@ const RESTORE_TRIGGER: &str = "DO $$ DECLARE sql text := pg_get_triggerdef((SELE
     BEGIN DROP TRIGGER audit ON task; EXECUTE sql; END $$";
 
 #[tokio::test]
-#[should_panic(expected = "got <9; 1|2>")]
-async fn known_issue_dumped_view_keeps_its_columns() {
+async fn dumped_view_keeps_its_columns() {
     let setup = &format!("{RESTORE_VIEW};;
         CREATE TABLE pair (a int, b int);; INSERT INTO pair VALUES (1, 2);;
         CREATE VIEW extended (x, y, z) AS SELECT *, 3 FROM pair;;
@@ -29,8 +28,7 @@ async fn known_issue_dumped_view_keeps_its_columns() {
 }
 
 #[tokio::test]
-#[should_panic(expected = r#"got <1|2.0|["a"]>"#)]
-async fn known_issue_dumped_view_keeps_its_literals_after_a_rename() {
+async fn dumped_view_keeps_its_literals_after_a_rename() {
     let setup = &format!("{RESTORE_VIEW};;
         CREATE TYPE stage AS ENUM ('open', 'done');; CREATE TABLE task AS SELECT 1 AS id;;
         CREATE VIEW constants AS SELECT true AS flag, 'done'::stage AS stage, '{{a}}'::text[] AS tags FROM task;;
@@ -41,8 +39,7 @@ async fn known_issue_dumped_view_keeps_its_literals_after_a_rename() {
 }
 
 #[tokio::test]
-#[should_panic(expected = r#"got <{"id":1,"n":2}; 0>"#)]
-async fn known_issue_dumped_view_ignores_a_later_column() {
+async fn dumped_view_ignores_a_later_column() {
     let setup = &format!(
         "{RESTORE_VIEW};;
         CREATE TABLE task AS SELECT 1 AS id;; CREATE TABLE owner AS SELECT 1 AS id;;
@@ -60,8 +57,7 @@ async fn known_issue_dumped_view_ignores_a_later_column() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "got <2>")]
-async fn known_issue_dumped_trigger_follows_a_renamed_function() {
+async fn dumped_trigger_follows_a_renamed_function() {
     let setup = &format!("{AUDIT};;
         CREATE FUNCTION is_audited(int) RETURNS bool IMMUTABLE LANGUAGE sql AS 'SELECT $1 = 1';;
         CREATE TRIGGER audit AFTER INSERT ON task FOR EACH ROW WHEN (is_audited(NEW.id)) EXECUTE FUNCTION log_task();;
@@ -73,8 +69,7 @@ async fn known_issue_dumped_trigger_follows_a_renamed_function() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "got <2; f>")]
-async fn known_issue_dumped_trigger_and_default_follow_a_renamed_label() {
+async fn dumped_trigger_and_default_follow_a_renamed_label() {
     let setup = &format!(
         r#"{AUDIT};;
         CREATE TRIGGER audit AFTER INSERT ON task FOR EACH ROW WHEN (NEW.stage = 'done') EXECUTE FUNCTION log_task();;
@@ -97,8 +92,7 @@ async fn known_issue_dumped_trigger_and_default_follow_a_renamed_label() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "got <ok; f>")]
-async fn known_issue_dumped_time_literal_keeps_its_value() {
+async fn dumped_time_literal_keeps_its_value() {
     let setup = "CREATE TABLE stamp (created timestamp DEFAULT 'now'::timestamp);; INSERT INTO stamp DEFAULT VALUES";
     let [mut author, mut dumper] = Fixture::create(setup).await.connect();
     author.state.time_zone = find_zone("Asia/Tokyo");
@@ -120,8 +114,7 @@ async fn known_issue_dumped_time_literal_keeps_its_value() {
 
 /// `pg_dump` writes a column's collation only if it differs from that of its type.
 #[tokio::test]
-#[should_panic(expected = "got <binary_name>")]
-async fn known_issue_catalog_shows_the_nocase_collation_of_a_column() {
+async fn catalog_shows_the_nocase_collation_of_a_column() {
     let setup = r#"CREATE TABLE person (name text, binary_name text COLLATE "C", folded_name text COLLATE NOCASE)"#;
     let sql = "SELECT attname FROM pg_attribute a JOIN pg_type t ON t.oid = a.atttypid
         WHERE attrelid = 'person'::regclass AND attcollation <> typcollation ORDER BY attnum";
@@ -130,8 +123,7 @@ async fn known_issue_catalog_shows_the_nocase_collation_of_a_column() {
 
 /// A dump is written and restored with an empty `search_path`.
 #[tokio::test]
-#[should_panic(expected = "got <email; id; pair_check; positive_check>")]
-async fn known_issue_dumped_expression_has_the_schemas_of_extensions_and_functions() {
+async fn dumped_expression_has_the_schemas_of_extensions_and_functions() {
     let setup = r#"CREATE EXTENSION "uuid-ossp";; CREATE EXTENSION citext;;
         CREATE FUNCTION is_positive(int) RETURNS bool IMMUTABLE LANGUAGE sql AS 'SELECT $1 > 0';;
         CREATE DOMAIN positive AS int CHECK (is_positive(VALUE));;
@@ -148,8 +140,7 @@ async fn known_issue_dumped_expression_has_the_schemas_of_extensions_and_functio
 
 /// Version 0.1.0 stored a `serial` key in this way.
 #[tokio::test]
-#[should_panic(expected = "got <t|f>")]
-async fn known_issue_catalog_has_the_sequence_of_a_legacy_autoincrement_key() {
+async fn catalog_has_the_sequence_of_a_legacy_autoincrement_key() {
     let sql = "CREATE TABLE task (id INTEGER PRIMARY KEY AUTOINCREMENT); INSERT INTO task VALUES (7); DELETE FROM task";
     let [mut client] = open_file(&edit_file(&[], sql)).connect();
     let sql =
@@ -162,4 +153,50 @@ async fn known_issue_catalog_has_the_sequence_of_a_legacy_autoincrement_key() {
         .remove(0);
     let sql = format!("SELECT last_value >= 7 FROM {sequence}");
     assert_eq!(client.query(&sql).await, ["t"]);
+}
+
+/// A rename by fdb380dc or earlier has removed the source of each view.
+#[tokio::test]
+async fn view_without_its_source_is_restored_with_its_results_or_rejected() {
+    #[rustfmt::skip]
+    let cases = [
+        ("int4", r#"SELECT "t"."id" AS "x" FROM "task" AS "t""#, "1,2"),
+        ("int4", r#"SELECT "t"."id" AS "x" FROM "task" AS "t" WHERE ("t"."at" >= '2020-01-01 05:00:00')"#, "2"),
+        ("bool", r#"SELECT 1 AS "x" FROM "task" AS "t""#, "42601"),
+        ("float8", r#"SELECT CAST("t"."id" AS REAL) AS "x" FROM "task" AS "t""#, "42601"),
+    ];
+    for (data_type, query, expected) in cases {
+        let sql = format!(
+            r#"CREATE VIEW "v" /*tenure {{"revision":2,"types":["{data_type}"]}}*/ ("x") AS {query}"#
+        );
+        let [mut client] = open_file(&edit_file(&[], &sql)).connect();
+        client.query(RESTORE_VIEW).await;
+        client
+            .query("CREATE TABLE task (id int, at timestamptz)")
+            .await;
+        client
+            .query("INSERT INTO task VALUES (1, '2020-01-01 02:00Z'), (2, '2020-01-01 06:00Z')")
+            .await;
+        client.state.time_zone = find_zone("Asia/Tokyo");
+        let outcome = client
+            .query_outcome("CALL restore_view('v');; TABLE restored_v")
+            .await;
+        assert_eq!(outcome, expected, "{query}");
+    }
+}
+
+#[tokio::test]
+async fn view_is_shown_as_it_was_written_while_that_has_its_meaning() {
+    let query = "SELECT *, upper(name) AS shout FROM person NATURAL JOIN team WHERE name <> 'now'";
+    let setup = &format!(
+        "CREATE TABLE person (id int, name text);; CREATE TABLE team (id int);; CREATE VIEW member AS {query}"
+    );
+    let cases = [
+        ("SELECT pg_get_viewdef('member')", &*format!(" {query};")),
+        (
+            "ALTER TABLE team RENAME TO club;; SELECT pg_get_viewdef('member')",
+            " SELECT *, upper(name) AS shout FROM public.person NATURAL JOIN public.club AS team WHERE name <> 'now';",
+        ),
+    ];
+    assert_outcomes(setup, &cases).await;
 }

@@ -41,21 +41,38 @@ async fn change_of_unread_columns_keeps_the_result() {
 }
 
 #[tokio::test]
+async fn body_does_not_see_an_added_column() {
+    #[rustfmt::skip]
+    let cases = [
+        ("SELECT s::text FROM (SELECT * FROM t) s", ADD_COLUMN, "(1,10,0)"),
+        ("WITH r AS (SELECT * FROM t) SELECT row_to_json(r)::text FROM r", ADD_COLUMN, r#"{"id":1,"n":10,"unused":0}"#),
+        ("SELECT count(*)::text FROM (SELECT DISTINCT * FROM t) s", ADD_COLUMN, "2"),
+        ("SELECT count(*)::text FROM (TABLE t UNION SELECT 1, 10, 0) s", ADD_COLUMN, "2"),
+        ("SELECT id::text FROM (SELECT * FROM t, u ORDER BY 4, 1 DESC) s", ADD_COLUMN, "2"),
+        ("SELECT d::text FROM (SELECT * FROM t, u) s(a, b, c, d)", ADD_COLUMN, "5"),
+        ("SELECT d::text FROM (SELECT * FROM t, u) s(a, b, c, d)", "ALTER TABLE t ADD k int", "5"),
+        ("WITH r(a, b, c, d) AS (SELECT * FROM t, u) SELECT d::text FROM r", ADD_COLUMN, "5"),
+        ("SELECT count(*)::text FROM (SELECT * FROM t) s NATURAL JOIN u", "ALTER TABLE t ADD k int", "2"),
+        ("SELECT p::text FROM (SELECT * FROM t) s", ADD_PARAMETER_NAME, "1"),
+        ("SELECT p::text FROM t x(i, j)", ADD_PARAMETER_NAME, "1"),
+        ("SELECT id::text FROM (SELECT * FROM t ORDER BY p, n LIMIT 1) s", ADD_PARAMETER_NAME, "2"),
+        ("WITH d AS (DELETE FROM t WHERE id = p RETURNING *) SELECT d::text FROM d", ADD_PARAMETER_NAME, "(1,10,0)"),
+        ("INSERT INTO t VALUES (p) ON CONFLICT (id) DO UPDATE SET n = p RETURNING n::text", ADD_PARAMETER_NAME, "1"),
+    ];
+    for (body, change, expected) in cases {
+        let [mut client] = Fixture::create(&format_setup(body)).await.connect();
+        let outcome = client
+            .query_outcome(&format!("{change};; SELECT f(1)"))
+            .await;
+        assert_eq!(outcome, expected, "{body}: {change}");
+    }
+}
+
+#[tokio::test]
 async fn change_of_columns_that_an_inner_star_passes_on_is_refused() {
     const RETYPE: &str = "ALTER TABLE t ALTER n TYPE text";
     #[rustfmt::skip]
     let cases = [
-        ("SELECT s::text FROM (SELECT * FROM t) s", ADD_COLUMN),
-        ("WITH r AS (SELECT * FROM t) SELECT row_to_json(r)::text FROM r", ADD_COLUMN),
-        ("SELECT count(*)::text FROM (SELECT DISTINCT * FROM t) s", ADD_COLUMN),
-        ("SELECT id::text FROM (SELECT * FROM t, u ORDER BY 4) s", ADD_COLUMN),
-        ("SELECT d::text FROM (SELECT * FROM t, u) s(a, b, c, d)", ADD_COLUMN),
-        ("SELECT d::text FROM (SELECT * FROM t, u) s(a, b, c, d)", "ALTER TABLE t ADD k int"),
-        ("WITH r(a, b, c, d) AS (SELECT * FROM t, u) SELECT d::text FROM r", ADD_COLUMN),
-        ("SELECT count(*)::text FROM (SELECT * FROM t) s NATURAL JOIN u", "ALTER TABLE t ADD k int"),
-        ("SELECT p::text FROM (SELECT * FROM t) s", ADD_PARAMETER_NAME),
-        ("SELECT p::text FROM t x(i, j)", ADD_PARAMETER_NAME),
-        ("SELECT id::text FROM (SELECT * FROM t ORDER BY p LIMIT 1) s", ADD_PARAMETER_NAME),
         ("SELECT id::text FROM (SELECT * FROM t ORDER BY n LIMIT 1) s", RETYPE),
         ("SELECT max(n)::text FROM (SELECT * FROM t) s", RETYPE),
         ("SELECT max(j)::text FROM t x(i, j)", "ALTER TABLE t DROP n"),
@@ -70,8 +87,7 @@ async fn change_of_columns_that_an_inner_star_passes_on_is_refused() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "a change of what a name or * denotes")]
-async fn known_issue_column_is_added_beside_an_inner_star_with_a_positional_key() {
+async fn column_is_added_beside_an_inner_star_with_a_positional_key() {
     let setup = format_setup("SELECT id::text FROM (SELECT * FROM t ORDER BY 2 LIMIT 1) s");
     let [mut client] = Fixture::create(&setup).await.connect();
     assert_eq!(

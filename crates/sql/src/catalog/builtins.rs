@@ -18,8 +18,13 @@ pub(super) const DEFAULT_TABLESPACE_OID: u32 = 1663;
 pub(super) const ASCII_COLLATION_OID: u32 = 950;
 pub(super) const UTF8_ENCODING: i64 = 6;
 
-pub(super) const COLLATIONS: [(u32, &str); 3] =
-    [(100, "default"), (ASCII_COLLATION_OID, "C"), (951, "POSIX")];
+pub(super) const COLLATIONS: [(u32, &str); 5] = [
+    (100, "default"),
+    (ASCII_COLLATION_OID, "C"),
+    (951, "POSIX"),
+    (12_901, "nocase"),
+    (12_902, "rtrim"),
+];
 pub(super) const LANGUAGES: [(u32, &str); 4] = [
     (12, "internal"),
     (13, "c"),
@@ -124,4 +129,12 @@ pub(crate) fn find_operator_class(
                 it == class.name
             })
     })
+}
+
+/// Returns the OID of SQLite's collation `name`, unless it compares bytes. PostgreSQL rejects a dump that has one.
+pub(super) fn find_sqlite_collation(name: &str) -> Option<u32> {
+    let collation = COLLATIONS[3..]
+        .iter()
+        .find(|it| it.1.eq_ignore_ascii_case(name));
+    collation.map(|it| it.0)
 }

@@ -1,11 +1,13 @@
 //! The text that `pg_get_indexdef`, `pg_get_constraintdef` and `pg_get_expr` return.
 
+use tenure_protocol::SqlError;
+
+use super::bound_text::ExpressionScope;
 use super::builtins::find_operator_class;
 use super::deparse::{deparse_expression, describe_index_column};
 use super::names::Names;
 use super::objects::FIRST_TYPE_MEMBER_OID;
 use super::objects::{ColumnEntry, ConstraintBody, ConstraintEntry, IndexEntry, RelationEntry};
-use super::view_text::ViewText;
 use crate::environment::Environment;
 use crate::lexer::Lexer;
 use crate::quoting::{format_name, quote_name};
@@ -17,19 +19,22 @@ use crate::types::DOMAIN_VALUE_NAME;
 use crate::types::Type;
 use crate::value::Value;
 
-/// A `pg_node_tree` is the JSON of this: each expression's text and whether that is a client's source, and the
-/// type that they are assigned to.
-type NodeTree = (Vec<(String, bool)>, Option<Type>);
+/// A `pg_node_tree` is the JSON of this: each expression's generated text and source, the type that they are assigned
+/// to, and whether they can read columns.
+type NodeTree = (Vec<(String, Option<String>)>, Option<Type>, bool);
 
 /// Returns NULL if there are no `expressions`.
 pub(super) fn encode_node_tree<'e>(
     expressions: impl IntoIterator<Item = &'e Expression>,
     target: Option<Type>,
+    reads_columns: bool,
 ) -> Value<'static> {
-    let texts = expressions
-        .into_iter()
-        .map(|it| (it.get_display_text().to_owned(), it.source.is_some()));
-    let tree: NodeTree = (texts.collect(), target.map(Type::without_modifier));
+    let texts = (expressions.into_iter()).map(|it| (it.sql.clone(), it.source.clone()));
+    let tree: NodeTree = (
+        texts.collect(),
+        target.map(Type::without_modifier),
+        reads_columns,
+    );
     serde_json::to_string(&tree)
         .ok()
         .filter(|_| !tree.0.is_empty())
@@ -42,80 +47,77 @@ impl Names<'_> {
         text: &str,
         relation_oid: u32,
         is_pretty: bool,
-    ) -> Option<String> {
-        let (texts, target): NodeTree = serde_json::from_str(text).ok()?;
-        let columns = if relation_oid == 0 {
-            &[][..]
-        } else {
-            &self.catalog.relations.find(relation_oid)?.columns
+    ) -> Result<Option<String>, SqlError> {
+        let relation = self.catalog.relations.find(relation_oid);
+        let tree = serde_json::from_str::<NodeTree>(text).ok();
+        let Some((texts, target, reads_columns)) =
+            tree.filter(|_| relation.is_some() || relation_oid == 0)
+        else {
+            return Ok(None);
         };
+        let scope = relation
+            .filter(|_| reads_columns)
+            .map_or(ExpressionScope::Empty, ExpressionScope::Table);
         // A legacy or dynamic type is shown as the one that clients see.
         let target = target.map(|it| Type::from_oid(it.get_oid()).unwrap_or(it));
-        Some(join_items(texts.into_iter().map(|(sql, is_source)| {
-            let expression = Expression {
-                source: is_source.then(|| sql.clone()),
-                sql,
-            };
-            deparse_expression(&expression, columns, target, is_pretty, self.environment).text
-        })))
+        let texts = (texts.into_iter()).map(|(sql, source)| {
+            self.format_expression(&Expression { sql, source }, scope, target, is_pretty)
+        });
+        Ok(Some(join_items(texts.collect::<Result<Vec<_>, _>>()?)))
     }
 
-    pub fn format_domain_check(&self, oid: u32, is_pretty: bool) -> Option<String> {
-        let (type_index, index) = *self
-            .catalog
-            .type_members
-            .get(oid.checked_sub(FIRST_TYPE_MEMBER_OID)? as usize)?;
-        let domain = self.catalog.declared_types[type_index].as_domain()?;
-        let condition = Expression::from_source(domain.checks[index].source.clone());
-        let mut text = self.format_condition(
-            &condition,
-            &[ColumnEntry::new(DOMAIN_VALUE_NAME, domain.base_type)],
-            is_pretty,
-        );
+    pub fn format_domain_check(
+        &self,
+        oid: u32,
+        is_pretty: bool,
+    ) -> Result<Option<String>, SqlError> {
+        let member = (oid.checked_sub(FIRST_TYPE_MEMBER_OID))
+            .and_then(|it| self.catalog.type_members.get(it as usize));
+        let Some((domain, index)) =
+            member.and_then(|it| Some((self.catalog.declared_types[it.0].as_domain()?, it.1)))
+        else {
+            return Ok(None);
+        };
+        let condition = Expression {
+            sql: domain.checks[index].sql.clone(),
+            source: Some(domain.checks[index].source.clone()),
+        };
+        let scope = ExpressionScope::Domain(domain.base_type);
+        let mut text = self.format_expression(&condition, scope, Some(Type::Bool), is_pretty)?;
         for token in Lexer::new(&text.clone()).filter(|token| token.text == DOMAIN_VALUE_NAME) {
             text[token.start..token.get_end_offset()].make_ascii_uppercase();
         }
-        Some(format!("CHECK ({text})"))
+        Ok(Some(format!("CHECK ({text})")))
+    }
+
+    fn format_expression(
+        &self,
+        expression: &Expression,
+        scope: ExpressionScope<'_>,
+        target: Option<Type>,
+        is_pretty: bool,
+    ) -> Result<String, SqlError> {
+        let columns = match scope {
+            ExpressionScope::Empty => &[][..],
+            ExpressionScope::Table(table) => &table.columns,
+            ExpressionScope::Domain(base_type) => &[ColumnEntry::new(DOMAIN_VALUE_NAME, base_type)],
+        };
+        let expression = self.bind_expression(expression, scope, target)?;
+        Ok(deparse_expression(&expression, columns, target, is_pretty, self.environment).text)
     }
 
     fn format_condition(
         &self,
         condition: &Expression,
-        columns: &[ColumnEntry],
+        table: &RelationEntry,
         is_pretty: bool,
-    ) -> String {
-        deparse_expression(
+    ) -> Result<String, SqlError> {
+        self.format_expression(
             condition,
-            columns,
+            ExpressionScope::Table(table),
             Some(Type::Bool),
             is_pretty,
-            self.environment,
         )
-        .text
-    }
-
-    /// Adds the schema of each relation that the `search_path` does not find.
-    pub fn format_view(&self, view: &ViewText) -> String {
-        let (mut text, mut copied_end) = (" ".to_owned(), 0);
-        for (offset, index) in view
-            .references
-            .iter()
-            .filter_map(|it| it.unqualified_offset.zip(it.relation_index))
-        {
-            let relation = &self.catalog.relations[index];
-            if let Some(schema) = self
-                .catalog
-                .find_schema_name(relation.schema_oid)
-                .filter(|_| !self.is_relation_visible(relation))
-            {
-                text.extend([
-                    &view.query[std::mem::replace(&mut copied_end, offset)..offset],
-                    &format_name(schema),
-                    ".",
-                ]);
-            }
-        }
-        text + &view.query[copied_end..] + ";"
     }
 
     /// Returns a key or an included column of `index`, without its options.
@@ -124,33 +126,37 @@ impl Names<'_> {
         index: &IndexEntry,
         position: usize,
         is_pretty: bool,
-    ) -> Option<String> {
+    ) -> Result<Option<String>, SqlError> {
         let Some(KeyOperand::Expression(expression)) =
             index.definition.keys.get(position).map(|key| &key.operand)
         else {
-            return Some(format_name(
-                &self.catalog.relations[index.relation_index]
-                    .columns
-                    .get(position)?
-                    .name,
-            ));
+            let column = self.catalog.relations[index.relation_index]
+                .columns
+                .get(position);
+            return Ok(column.map(|it| format_name(&it.name)));
         };
-        let columns = &self.catalog.relations[index.table_index].columns;
-        Some(format_key_expression(
-            expression,
-            columns,
+        let table = &self.catalog.relations[index.table_index];
+        let expression = self.bind_expression(expression, ExpressionScope::Table(table), None)?;
+        Ok(Some(format_key_expression(
+            &expression,
+            &table.columns,
             is_pretty,
             self.environment,
-        ))
+        )))
     }
 
-    fn format_index_key(&self, index: &IndexEntry, position: usize, is_pretty: bool) -> String {
+    fn format_index_key(
+        &self,
+        index: &IndexEntry,
+        position: usize,
+        is_pretty: bool,
+    ) -> Result<String, SqlError> {
         let (key, options) = (
             &index.definition.keys[position],
             index.definition.options.get_key(position),
         );
         let mut text = self
-            .format_index_column(index, position, is_pretty)
+            .format_index_column(index, position, is_pretty)?
             .unwrap_or_default();
         let collation = key
             .collation
@@ -166,21 +172,24 @@ impl Names<'_> {
                 .operator_class
                 .as_deref()
                 .filter(|name| Some(*name) != default_class)
-                .map(|name| format!(" {name}")),
+                .map(|name| format!(" {}", self.format_operator_class(name))),
         );
-        text + match (key.is_descending, options.has_reversed_nulls) {
-            (false, false) => "",
-            (false, true) => " NULLS FIRST",
-            (true, false) => " DESC",
-            (true, true) => " DESC NULLS LAST",
-        }
+        Ok(text
+            + match (key.is_descending, options.has_reversed_nulls) {
+                (false, false) => "",
+                (false, true) => " NULLS FIRST",
+                (true, false) => " DESC",
+                (true, true) => " DESC NULLS LAST",
+            })
     }
 
-    pub fn format_index(&self, index: &IndexEntry, is_pretty: bool) -> String {
+    pub fn format_index(&self, index: &IndexEntry, is_pretty: bool) -> Result<String, SqlError> {
         let (definition, table) = (
             &index.definition,
             &self.catalog.relations[index.table_index],
         );
+        let keys = (0..definition.keys.len())
+            .map(|position| self.format_index_key(index, position, is_pretty));
         let mut text = format!(
             "CREATE {}INDEX {} ON {} USING {} ({}){}",
             if definition.is_unique { "UNIQUE " } else { "" },
@@ -191,21 +200,23 @@ impl Names<'_> {
                 self.qualify_relation(table)
             },
             definition.options.get_method(),
-            join_items(
-                (0..definition.keys.len())
-                    .map(|position| self.format_index_key(index, position, is_pretty))
-            ),
+            join_items(keys.collect::<Result<Vec<_>, _>>()?),
             format_included_columns(index, table),
         );
-        let predicate = definition
-            .predicate
-            .iter()
-            .map(|it| self.format_condition(it, &table.columns, is_pretty));
-        text.extend(predicate.map(|predicate| format!(" WHERE {predicate}")));
-        text
+        if let Some(predicate) = &definition.predicate {
+            text += &format!(
+                " WHERE {}",
+                self.format_condition(predicate, table, is_pretty)?
+            );
+        }
+        Ok(text)
     }
 
-    pub fn format_constraint(&self, constraint: &ConstraintEntry, is_pretty: bool) -> String {
+    pub fn format_constraint(
+        &self,
+        constraint: &ConstraintEntry,
+        is_pretty: bool,
+    ) -> Result<String, SqlError> {
         let table = &self.catalog.relations[constraint.table_index];
         let columns = format_columns(table, &constraint.column_numbers);
         let format_included = || {
@@ -221,7 +232,7 @@ impl Names<'_> {
             ConstraintBody::Unique => format!("UNIQUE ({columns}){}", format_included()),
             ConstraintBody::Check(condition) => format!(
                 "CHECK ({})",
-                self.format_condition(condition, &table.columns, is_pretty)
+                self.format_condition(condition, table, is_pretty)?
             ),
             ConstraintBody::Foreign {
                 key,
@@ -244,11 +255,12 @@ impl Names<'_> {
                 )
             }
         };
-        text + if constraint.is_validated {
-            ""
-        } else {
-            " NOT VALID"
-        }
+        Ok(text
+            + if constraint.is_validated {
+                ""
+            } else {
+                " NOT VALID"
+            })
     }
 }
 

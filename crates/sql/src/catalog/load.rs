@@ -1,5 +1,6 @@
 //! Builds a [`Catalog`] from the definitions in `sqlite_schema` and the stored catalog.
 
+mod literal_dependencies;
 mod user_types;
 
 use std::collections::{BTreeSet, HashMap};
@@ -8,13 +9,13 @@ use tenure_protocol::SqlError;
 
 use super::builtins::{
     CATALOG_SCHEMA_OID, DATABASE_OID, INFORMATION_SCHEMA_OID, PUBLIC_SCHEMA_OID, TEMP_SCHEMA_NAME,
-    TEMP_SCHEMA_OID,
+    TEMP_SCHEMA_OID, find_sqlite_collation,
 };
 use super::deparse::describe_index_column;
 use super::objects::*;
 use super::tables::{SYSTEM_TABLES, get_class_oid};
-use super::view_text::ViewText;
 use super::views::SYSTEM_VIEWS;
+use crate::ddl::Outline;
 use crate::procedural::trigger::{TriggerStub, get_trigger_name};
 use crate::quoting::quote_string;
 use crate::schema::definition::{
@@ -26,7 +27,8 @@ use crate::schema::stored_catalog::{
     ARRAY_TYPE_OFFSET, EntryKey, EntryKind, OidAllocator, ParsedObject, ROW_TYPE_OFFSET,
 };
 use crate::schema::{
-    Namespace, ObjectKind, Schema, StoredObject, find_sequence_target, split_stored_name,
+    Namespace, ObjectKind, Schema, StoredObject, find_sequence_target, list_implicit_sequences,
+    split_stored_name,
 };
 use crate::search_path::PUBLIC_SCHEMA;
 use crate::sequence_calls::COUNTER_NAME_PREFIX;
@@ -42,6 +44,10 @@ struct Loader<'a> {
     oids: OidAllocator,
     /// The indexes in [`Catalog::relations`] of tables and views, by their stored names in lower case.
     stored_relations: HashMap<(Namespace, String), usize>,
+    /// The index of each view, with the database and the lowercase name of a relation that it reads.
+    view_sources: Vec<(usize, Namespace, String)>,
+    /// The index of each table that has an implicit sequence, with its row and its definition.
+    legacy_tables: Vec<(usize, StoredObject, TableDefinition)>,
 }
 
 pub(super) fn load_objects(schema: Schema<'_>) -> Result<Catalog, SqlError> {
@@ -51,17 +57,21 @@ pub(super) fn load_objects(schema: Schema<'_>) -> Result<Catalog, SqlError> {
         catalog: Catalog::default(),
         oids,
         stored_relations: HashMap::new(),
+        view_sources: Vec::new(),
+        legacy_tables: Vec::new(),
     };
     loader.add_builtins();
     loader.add_extensions();
     loader.add_database(Namespace::Main)?;
     loader.add_declared_types()?;
+    loader.add_implicit_sequences();
     loader.oids = OidAllocator::new(Namespace::Temp, schema.list_temp_entries()?);
     loader.add_database(Namespace::Temp)?;
     loader.catalog.add_routines(schema)?;
     loader.resolve_foreign_keys();
     loader.resolve_sequence_uses();
     loader.resolve_view_references();
+    loader.add_literal_dependencies();
     loader.catalog.comments.sort();
     Ok(loader.catalog)
 }
@@ -208,57 +218,55 @@ impl Loader<'_> {
                 .iter()
                 .filter_map(|it| Some((&*it.target.as_ref()?.table, it.oid))),
         );
+        let list_used_sequences = |text: &str| {
+            let names = text
+                .split('\'')
+                .filter(|it| it.starts_with(COUNTER_NAME_PREFIX));
+            Vec::from_iter(names.filter_map(|it| counters.get(it).copied()))
+        };
         let mut uses = Vec::new();
+        for user_type in &self.catalog.declared_types {
+            let default = user_type.as_domain().and_then(|it| it.default.as_deref());
+            let oids = list_used_sequences(default.unwrap_or_default());
+            uses.extend(
+                oids.into_iter()
+                    .map(|oid| (("pg_type", user_type.oid.0), oid)),
+            );
+        }
         for column in self
             .catalog
             .relations
             .iter()
             .flat_map(|relation| &relation.columns)
         {
-            let strings = column
-                .default
-                .iter()
-                .flat_map(|it| it.get_display_text().split('\''));
-            let oids = strings
-                .filter(|it| it.starts_with(COUNTER_NAME_PREFIX))
-                .filter_map(|it| counters.get(it).copied());
+            let oids =
+                (column.default.iter()).flat_map(|it| list_used_sequences(it.get_display_text()));
             let serial_oid = column
                 .sequence_oid
                 .filter(|_| column.identity == Some(Identity::Serial));
-            uses.extend(oids.chain(serial_oid).map(|oid| (column.oid, oid)));
+            uses.extend(
+                oids.chain(serial_oid)
+                    .map(|oid| (("pg_attrdef", column.oid), oid)),
+            );
         }
-        for (default_oid, oid) in uses {
-            self.add_dependency(("pg_attrdef", default_oid), ("pg_class", oid), 0, "n");
+        for (dependent, oid) in uses {
+            self.add_dependency(dependent, ("pg_class", oid), 0, "n");
         }
     }
 
     /// A view has no rule, so it depends on its relations itself.
     fn resolve_view_references(&mut self) {
-        let mut indexes = Vec::from_iter(
-            self.stored_relations
-                .iter()
-                .map(|((namespace, _), index)| (*index, *namespace)),
-        );
-        indexes.sort_by_key(|(index, _)| *index);
-        for (index, namespace) in indexes {
-            let Some(mut view) = self.catalog.relations[index].view_text.take() else {
-                continue;
-            };
-            for reference in &mut view.references {
-                let find_in = |namespace| {
-                    self.stored_relations
-                        .get(&(namespace, reference.stored_name.clone()))
-                };
-                reference.relation_index = find_in(namespace).or(find_in(Namespace::Main)).copied();
-            }
-            for other_index in
-                BTreeSet::from_iter(view.references.iter().filter_map(|it| it.relation_index))
-            {
-                let [dependent, referenced] =
-                    [index, other_index].map(|it| ("pg_class", self.catalog.relations[it].oid));
-                self.add_dependency(dependent, referenced, 0, "n");
-            }
-            self.catalog.relations[index].view_text = Some(view);
+        let mut pairs = BTreeSet::new();
+        for (index, namespace, name) in &self.view_sources {
+            let mut namespaces = [*namespace, Namespace::Main].into_iter();
+            pairs.extend(
+                namespaces.find_map(|it| Some([*index, self.find_stored_relation(it, name)?])),
+            );
+        }
+        for indexes in pairs {
+            let [dependent, referenced] =
+                indexes.map(|it| ("pg_class", self.catalog.relations[it].oid));
+            self.add_dependency(dependent, referenced, 0, "n");
         }
     }
 
@@ -359,7 +367,7 @@ impl Loader<'_> {
             (ParsedObject::Sequence(sequence), _) => _ = self.add_sequence(object, &sequence, None),
             (ParsedObject::Table(table), _) => self.add_table(object, table),
             (ParsedObject::View(view), _) => {
-                let columns = match view.column_types {
+                let columns = match view.column_types.clone() {
                     Some(types) => view
                         .column_names
                         .iter()
@@ -377,9 +385,15 @@ impl Loader<'_> {
                     view.name.ignores_case || object.is_legacy(),
                     columns,
                 );
-                let relation = &mut self.catalog.relations[index];
-                let column_names = Vec::from_iter(relation.columns.iter().map(|it| &*it.name));
-                relation.view_text = Some(ViewText::new(&view.query, &column_names));
+                self.catalog.relations[index].view = Some(view.into());
+                let outline = Outline::parse(object);
+                for source in &outline.sources {
+                    let name = source.name_index.map(|it| outline.get_name(it));
+                    let namespace = source.namespace.unwrap_or(object.namespace);
+                    let name = name.filter(|it| outline.is_relation(source, it));
+                    self.view_sources
+                        .extend(name.map(|it| (index, namespace, it)));
+                }
             }
             (ParsedObject::OtherRelation, _) => {
                 _ = self.add_table_or_view(object, true, self.list_sqlite_columns(object)?)
@@ -400,7 +414,7 @@ impl Loader<'_> {
                     stub: TriggerStub::parse_stored(object),
                 };
                 self.catalog
-                    .add_routine_calls(("pg_trigger", oid), entry.table_oid, &object.sql);
+                    .add_routine_calls(("pg_trigger", oid), &object.sql);
                 self.catalog.triggers.insert(oid, entry);
             }
             (ParsedObject::Index(_) | ParsedObject::Trigger, None) => {}
@@ -483,7 +497,7 @@ impl Loader<'_> {
             self.add_dependency(("pg_class", oid), ("pg_type", type_oid), 0, "n");
         }
         self.catalog
-            .add_routine_calls(("pg_class", oid), oid, &object.sql);
+            .add_routine_calls(("pg_class", oid), &object.sql);
         index
     }
 
@@ -494,6 +508,37 @@ impl Loader<'_> {
         owner: Option<&ColumnDefinition>,
     ) -> u32 {
         let oid = self.register_member(object, EntryKind::Sequence, &sequence.name, "pg_class");
+        self.insert_sequence(oid, object, sequence, owner);
+        oid
+    }
+
+    /// Each has the OID of its column, which has no default to take it.
+    fn add_implicit_sequences(&mut self) {
+        for (table_index, object, table) in std::mem::take(&mut self.legacy_tables) {
+            let relation = &self.catalog.relations[table_index];
+            let is_available = |it: &&Sequence| {
+                self.catalog
+                    .find_relation(relation.schema_oid, &it.name)
+                    .is_none()
+            };
+            if let Some((index, column, sequences)) = list_implicit_sequences(&table)
+                && let Some(sequence) = sequences.iter().find(is_available)
+            {
+                let (oid, table_oid) = (relation.columns[index].oid, relation.oid);
+                self.insert_sequence(oid, &object, sequence, Some(&column));
+                self.catalog.relations[table_index].columns[index].sequence_oid = Some(oid);
+                self.add_dependency(("pg_class", oid), ("pg_class", table_oid), index + 1, "i");
+            }
+        }
+    }
+
+    fn insert_sequence(
+        &mut self,
+        oid: u32,
+        object: &StoredObject,
+        sequence: &Sequence,
+        owner: Option<&ColumnDefinition>,
+    ) {
         let index = self.add_relation(oid, self.get_schema_oid(object), &sequence.name, "S");
         let columns = [
             ("last_value", Type::Int8),
@@ -519,7 +564,6 @@ impl Loader<'_> {
             target: find_sequence_target(object, owner, sequence),
         };
         self.catalog.sequences.insert(oid, entry);
-        oid
     }
 
     fn add_table(&mut self, object: &StoredObject, table: TableDefinition) {
@@ -539,6 +583,7 @@ impl Loader<'_> {
             columns.push(ColumnEntry {
                 is_not_null: column.not_null.is_some() || rowid_index == Some(index),
                 has_ascii_collation: column.has_ascii_collation,
+                sqlite_collation_oid: column.collation.as_deref().and_then(find_sqlite_collation),
                 domain_oid: column.domain.as_ref().map(|it| it.get_oid().0),
                 default: describe_default(column, sequence_oid)
                     .filter(|_| column.domain.as_ref().is_none_or(|it| !it.provides_default)),
@@ -558,6 +603,10 @@ impl Loader<'_> {
         );
         let table_index = self.add_table_or_view(object, table.ignores_case, columns);
         let table_oid = self.catalog.relations[table_index].oid;
+        if list_implicit_sequences(&table).is_some() {
+            self.legacy_tables
+                .push((table_index, object.clone(), table.clone()));
+        }
         for (oid, identity, number) in sequences {
             let kind = if matches!(identity, Some(Identity::Always | Identity::ByDefault)) {
                 "i"
@@ -686,7 +735,7 @@ impl Loader<'_> {
             self.add_dependency(("pg_class", oid), ("pg_constraint", constraint_oid), 0, "i");
         } else {
             self.catalog
-                .add_routine_calls(("pg_class", oid), table_oid, &object.sql);
+                .add_routine_calls(("pg_class", oid), &object.sql);
             for number in &column_numbers {
                 self.add_dependency(("pg_class", oid), ("pg_class", table_oid), *number, "a");
             }

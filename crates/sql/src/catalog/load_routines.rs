@@ -70,25 +70,17 @@ impl Catalog {
                         definition.iter_inputs().map(|it| it.get_declared_oid().0),
                     ),
                     routine,
+                    bound_definition: Default::default(),
                 },
             );
         }
         Ok(())
     }
 
-    /// Records the calls in `sql`, which defines `dependent`: the relation with `relation_oid`, or one of its indexes or triggers.
-    pub fn add_routine_calls(
-        &mut self,
-        dependent: (&'static str, u32),
-        relation_oid: u32,
-        sql: &str,
-    ) {
+    /// Records the calls in `sql`, which defines `dependent`.
+    pub fn add_routine_calls(&mut self, dependent: (&'static str, u32), sql: &str) {
         for oid in iter_routine_ids(sql) {
             self.add_normal_dependency(dependent, ("pg_proc", oid));
-            self.called_routines
-                .entry(relation_oid)
-                .or_default()
-                .push(oid);
         }
     }
 }

@@ -4,9 +4,11 @@
 //! OID. A catalog table is a list of those objects and a function that computes a column ([`rows`]), which SQLite
 //! reads through [`crate::row_source`]. A catalog view is a query in `views.sql`, which replaces its name.
 
+mod bound_text;
 mod builtins;
 mod definitions;
 mod deparse;
+mod extension_names;
 mod functions;
 mod load;
 mod load_routines;
@@ -81,9 +83,9 @@ impl SystemCatalog for LoadedCatalog {
     ) -> Result<Value<'static>, SqlError> {
         let names = names::Names::new(&self.catalog, environment);
         Ok(match functions::call_function(&names, name, arguments)? {
-            Value::Text(definition) if name.starts_with("pg_get_") => {
-                names.replace_bound_names(&definition).into()
-            }
+            Value::Text(definition) if name.starts_with("pg_get_") => names
+                .qualify_extension_names(names.replace_bound_names(&definition))
+                .into(),
             value => value,
         })
     }
@@ -94,6 +96,11 @@ impl SystemCatalog for LoadedCatalog {
         key: Option<(usize, &Value<'_>)>,
         environment: &dyn Environment,
     ) -> Result<Vec<u32>, SqlError> {
+        // Reading a value cannot fail.
+        if tables::SYSTEM_TABLES[table_index].name == "pg_proc" {
+            let names = names::Names::new(&self.catalog, environment);
+            (self.catalog.routines.iter()).try_for_each(|it| names.bind_routine(it))?;
+        }
         self.tables
             .find_rows(&self.catalog, table_index, key, environment)
     }

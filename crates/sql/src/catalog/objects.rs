@@ -1,13 +1,15 @@
 //! The objects of one version of a schema.
 
 use std::collections::HashMap;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
-use super::view_text::ViewText;
-use crate::procedural::StoredRoutine;
+use super::bound_text::SharedSchemaCache;
 use crate::procedural::trigger::TriggerStub;
+use crate::procedural::{RoutineDefinition, StoredRoutine};
 use crate::schema::Namespace;
-use crate::schema::definition::{Expression, ForeignKey, Identity, IndexDefinition};
+use crate::schema::definition::{
+    Expression, ForeignKey, Identity, IndexDefinition, ViewDefinition,
+};
 use crate::sequence_calls::SequenceTarget;
 use crate::types::{Type, TypeDefinition, UserType};
 
@@ -32,14 +34,13 @@ pub(super) struct Catalog {
     pub routines: ObjectList<RoutineEntry>,
     /// The OIDs of those with each name.
     pub routines_by_name: HashMap<String, Vec<u32>>,
-    /// By the OID of each relation whose definition, indexes or triggers call any.
-    pub called_routines: HashMap<u32, Vec<u32>>,
     pub is_connect_revoked: bool,
     /// Sorted.
     pub comments: Vec<(CommentTarget, String)>,
     pub dependencies: Vec<Dependency>,
     /// The indexes in `relations`, by name in lower case.
     pub relations_by_name: HashMap<String, Vec<usize>>,
+    pub schema_cache: SharedSchemaCache,
 }
 
 /// Objects of one kind, which are also found by their OIDs.
@@ -99,7 +100,7 @@ pub(super) struct RelationEntry {
     pub index_oids: Vec<u32>,
     /// As in PostgreSQL, a foreign key counts as a trigger on both of its tables.
     pub has_triggers: bool,
-    pub view_text: Option<ViewText>,
+    pub view: Option<Box<ViewDefinition>>,
 }
 
 pub(super) struct ColumnEntry {
@@ -111,6 +112,8 @@ pub(super) struct ColumnEntry {
     pub domain_oid: Option<u32>,
     pub is_not_null: bool,
     pub has_ascii_collation: bool,
+    /// Present for `NOCASE` and `RTRIM`.
+    pub sqlite_collation_oid: Option<u32>,
     /// Also the expression of a generated column.
     pub default: Option<Expression>,
     pub is_generated: bool,
@@ -127,6 +130,7 @@ impl ColumnEntry {
             domain_oid: None,
             is_not_null: false,
             has_ascii_collation: false,
+            sqlite_collation_oid: None,
             default: None,
             is_generated: false,
             identity: None,
@@ -203,6 +207,14 @@ pub(super) struct RoutineEntry {
     pub routine: Arc<StoredRoutine>,
     pub schema_oid: u32,
     pub input_types: Vec<u32>,
+    /// Set before the catalog shows a routine that has a default or a body without quotes.
+    pub bound_definition: OnceLock<Box<RoutineDefinition>>,
+}
+
+impl RoutineEntry {
+    pub fn get_displayed_definition(&self) -> &RoutineDefinition {
+        (self.bound_definition.get()).map_or(&self.routine.definition, |it| it)
+    }
 }
 
 pub(super) struct TypeEntry {

@@ -1,5 +1,7 @@
 //! The names and the definitions of stored routines, and of the triggers that execute them.
 
+use tenure_protocol::SqlError;
+
 use super::builtins::{CATALOG_SCHEMA_OID, FUNCTIONS, find_function};
 use super::deparse::deparse_expression;
 use super::names::Names;
@@ -9,7 +11,7 @@ use crate::procedural::trigger::TriggerStub;
 use crate::procedural::{
     Language, Parameter, ParameterMode, RoutineDefinition, RoutineResult, TriggerOperation,
 };
-use crate::quoting::{format_name, quote_name, quote_string, unquote_text};
+use crate::quoting::{format_name, quote_string, unquote_text};
 use crate::routines::Volatility;
 use crate::schema::definition::{Expression, join_items};
 
@@ -132,7 +134,7 @@ impl Names<'_> {
 
     /// Implements the `pg_get_function...` that is called `function_name`.
     pub fn describe_routine(&self, function_name: &str, entry: &RoutineEntry) -> Option<String> {
-        let definition = &entry.routine.definition;
+        let definition = entry.get_displayed_definition();
         let format_parameters =
             |is_table: bool, includes_defaults: bool| {
                 let parameters = definition
@@ -209,7 +211,11 @@ impl Names<'_> {
         text
     }
 
-    pub fn format_trigger(&self, entry: &TriggerEntry, is_pretty: bool) -> Option<String> {
+    pub fn format_trigger(
+        &self,
+        entry: &TriggerEntry,
+        is_pretty: bool,
+    ) -> Result<Option<String>, SqlError> {
         let Some(
             stub @ TriggerStub {
                 trigger,
@@ -218,9 +224,14 @@ impl Names<'_> {
             },
         ) = &entry.stub
         else {
-            return Some(entry.sql.clone());
+            return Ok(Some(entry.sql.clone()));
         };
-        let table = self.catalog.relations.find(entry.table_oid)?;
+        let (Some(table), Some(function_name)) = (
+            self.catalog.relations.find(entry.table_oid),
+            self.format_function_name(trigger.function_oid, false),
+        ) else {
+            return Ok(None);
+        };
         let format_operation = |operation: &TriggerOperation| match operation {
             TriggerOperation::Update if !column_names.is_empty() => format!(
                 "UPDATE OF {}",
@@ -228,17 +239,10 @@ impl Names<'_> {
             ),
             _ => operation.get_name().to_owned(),
         };
-        let format_condition = |source| {
-            deparse_expression(
-                &create_expression(source),
-                &table.columns,
-                None,
-                is_pretty,
-                self.environment,
-            )
-            .text
-        };
-        Some(format!(
+        let condition = (self.bind_condition(stub, table)?).map(|it| {
+            deparse_expression(&it, &table.columns, None, is_pretty, self.environment).text
+        });
+        Ok(Some(format!(
             "CREATE {}TRIGGER {} {} {} ON {} {}FOR EACH {} {}EXECUTE FUNCTION {}({})",
             if trigger.is_constraint {
                 "CONSTRAINT "
@@ -264,36 +268,12 @@ impl Names<'_> {
                 _ => "DEFERRABLE INITIALLY DEFERRED ",
             },
             trigger.get_level_name(),
-            find_current_condition(stub)
-                .map(|it| format!("WHEN ({}) ", format_condition(it)))
+            condition
+                .map(|it| format!("WHEN ({it}) "))
                 .unwrap_or_default(),
-            self.format_function_name(trigger.function_oid, false)?,
+            function_name,
             join_items(trigger.arguments.iter().map(|it| quote_string(it))),
-        ))
-    }
-
-    /// Adds the schema to each call in `text`, which is a part of the definition of the object with `owner_oid`, if the
-    /// `search_path` does not find its routine.
-    pub fn qualify_routine_calls(&self, text: String, owner_oid: u32) -> String {
-        let Some(called_oids) = self.catalog.called_routines.get(&owner_oid) else {
-            return text;
-        };
-        let (tokens, mut qualified) = (Vec::from_iter(Lexer::new(&text)), text.clone());
-        for (index, [name, next]) in tokens.array_windows().enumerate().rev() {
-            let mut routines = called_oids
-                .iter()
-                .filter_map(|oid| self.find_function_identity(*oid));
-            if next.text == "("
-                && name.is_name()
-                && (index == 0 || tokens[index - 1].text != ".")
-                && let Some(routine) =
-                    routines.find(|it| it.name.eq_ignore_ascii_case(&unquote_text(name.text)))
-                && let Some(new_name) = self.format_function_name(routine.oid, false)
-            {
-                qualified.replace_range(name.start..name.start + name.text.len(), &new_name);
-            }
-        }
-        qualified
+        )))
     }
 }
 
@@ -351,29 +331,4 @@ fn format_options(definition: &RoutineDefinition) -> String {
         .filter(|line| !line.is_empty())
         .map(|line| line + "\n")
         .collect()
-}
-
-/// Returns the client's text of the condition, with the names that SQLite has since given its columns.
-fn find_current_condition(stub: &TriggerStub) -> Option<String> {
-    let (source, original_sql) = stub.trigger.condition.as_ref()?;
-    let token_pairs =
-        Lexer::for_stored(original_sql).zip(Lexer::for_stored(stub.condition_sql.as_ref()?));
-    let renames = Vec::from_iter(
-        token_pairs
-            .map(|(old, new)| (unquote_text(old.text), unquote_text(new.text)))
-            .filter(|(old, new)| old != new),
-    );
-    let mut text = source.clone();
-    for [separator, name] in Vec::from_iter(Lexer::new(source)).array_windows().rev() {
-        if let Some((_, new_name)) = renames
-            .iter()
-            .find(|it| separator.text == "." && it.0.eq_ignore_ascii_case(&unquote_text(name.text)))
-        {
-            text.replace_range(
-                name.start..name.start + name.text.len(),
-                &quote_name(new_name),
-            );
-        }
-    }
-    Some(text)
 }

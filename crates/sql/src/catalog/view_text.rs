@@ -1,12 +1,15 @@
-//! Finds the relations that the text of a view names.
+//! Adds the schemas of its relations to the text of a view that the resolver cannot read, such as a legacy one.
 
 use std::collections::{HashMap, HashSet};
 
+use super::bound_text::rename_result_columns;
+use super::builtins::{PUBLIC_SCHEMA_OID, TEMP_SCHEMA_OID};
+use super::names::Names;
+use super::objects::RelationEntry;
 use crate::lexer::{Lexer, Token};
 use crate::quoting::{format_name, unquote_text};
-use crate::schema::definition::{Expression, join_items};
-use crate::schema::split_stored_name;
-use crate::search_path::PUBLIC_SCHEMA;
+use crate::schema::definition::ViewDefinition;
+use crate::schema::{Namespace, split_stored_name};
 
 /// The keywords after which a comma no longer precedes a relation.
 const CLAUSE_KEYWORDS: [&str; 7] = [
@@ -14,17 +17,16 @@ const CLAUSE_KEYWORDS: [&str; 7] = [
 ];
 
 pub(super) struct ViewText {
-    pub query: String,
-    pub references: Vec<Reference>,
+    query: String,
+    references: Vec<Reference>,
 }
 
-pub(super) struct Reference {
+/// The name of a relation without its schema.
+struct Reference {
     /// In lower case.
-    pub stored_name: String,
-    /// The offset of the name in the query, if it has no schema there.
-    pub unqualified_offset: Option<usize>,
-    /// The index in the catalog's relations, once all are loaded.
-    pub relation_index: Option<usize>,
+    stored_name: String,
+    /// In the query.
+    offset: usize,
 }
 
 /// The state within one pair of parentheses.
@@ -35,21 +37,49 @@ struct Group {
 }
 
 impl ViewText {
-    pub fn new(query: &Expression, column_names: &[&str]) -> Self {
-        let mut text = query.get_display_text().to_owned();
-        // `*` may have gained columns since, or the view had a list of names.
-        let mut tokens = Lexer::new(&text);
-        if !column_names
-            .iter()
-            .all(|name| tokens.any(|token| fold_name(token).eq_ignore_ascii_case(name)))
+    /// `relation` is the entry of `view`.
+    pub fn new(view: &ViewDefinition, relation: &RelationEntry) -> Self {
+        let mut text = view.query.get_display_text().to_owned();
+        let (mut tokens, names) = (
+            Lexer::new(&text),
+            relation.columns.iter().map(|it| &*it.name),
+        );
+        // SQLite has other names than PostgreSQL for the columns without an alias.
+        if !view.column_names.is_empty()
+            || !(names.clone())
+                .all(|name| tokens.any(|token| fold_name(token).eq_ignore_ascii_case(name)))
         {
-            let names = join_items(column_names.iter().map(|name| format_name(name)));
-            text = format!("SELECT {names} FROM ({text}) AS query ({names})");
+            text = rename_result_columns(&text, names);
         }
         Self {
-            references: list_references(&text, &query.sql),
+            references: list_references(&text, &view.query.sql),
             query: text,
         }
+    }
+}
+
+impl Names<'_> {
+    /// Adds the schema of each relation that the `search_path` does not find. The view is in `namespace`.
+    pub fn qualify_view_text(&self, view: &ViewText, namespace: Namespace) -> String {
+        let mut text = view.query.clone();
+        for reference in view.references.iter().rev() {
+            let (schema, name) = split_stored_name(&reference.stored_name);
+            let schema_oid =
+                schema.map_or(Some(PUBLIC_SCHEMA_OID), |it| self.catalog.find_schema(it));
+            let schema_oids = (namespace == Namespace::Temp)
+                .then_some(TEMP_SCHEMA_OID)
+                .into_iter()
+                .chain(schema_oid);
+            if let Some(relation) = schema_oids
+                .filter_map(|it| self.catalog.find_relation(it, name))
+                .next()
+                && let Some(schema) = self.catalog.find_schema_name(relation.schema_oid)
+                && !self.is_relation_visible(relation)
+            {
+                text.insert_str(reference.offset, &(format_name(schema) + "."));
+            }
+        }
+        text
     }
 }
 
@@ -126,18 +156,12 @@ fn list_references(text: &str, stored_sql: &str) -> Vec<Reference> {
             stored_names.insert((is_qualified.then_some(schema), name), stored_name);
         }
     }
-    let references = sources.into_iter().filter_map(|(schema, token)| {
-        let key = (schema, fold_name(token));
-        let public_name = key
-            .0
-            .as_ref()
-            .is_none_or(|schema| schema == PUBLIC_SCHEMA)
-            .then_some(&key.1);
-        Some(Reference {
-            stored_name: stored_names.get(&key).or(public_name)?.clone(),
-            unqualified_offset: key.0.is_none().then_some(token.start),
-            relation_index: None,
-        })
-    });
-    references.collect()
+    let references = sources.into_iter().filter(|(schema, _)| schema.is_none());
+    Vec::from_iter(references.map(|(_, token)| {
+        let key = (None, fold_name(token));
+        Reference {
+            stored_name: stored_names.get(&key).unwrap_or(&key.1).clone(),
+            offset: token.start,
+        }
+    }))
 }

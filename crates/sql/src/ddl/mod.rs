@@ -42,13 +42,14 @@ pub use self::migration::{
 };
 pub(crate) use self::mistranslations::is_mistranslated;
 pub(crate) use self::names::get_relation;
+pub(crate) use self::outline::Outline;
 use self::script::Script;
 pub use self::script::{
     CATALOG_VERSION, assigns_oids, is_catalog_update, is_schema_edit, render_schema_version_change,
 };
 pub(crate) use self::script::{is_version_5_name, render_catalog_update};
 pub(crate) use self::trigger::check_temp_triggers;
-pub(crate) use self::types::translate_domain_default;
+pub(crate) use self::types::{create_value_relation, translate_domain_default};
 use crate::directives::check_grammar;
 use crate::schema::Schema;
 use crate::schema::definition::Parser;

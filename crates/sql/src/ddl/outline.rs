@@ -31,7 +31,7 @@ const RELATION_SUFFIXES: [&str; 13] = [
     "OUTER", "RIGHT", "USING",
 ];
 
-pub(super) struct Outline<'a> {
+pub(crate) struct Outline<'a> {
     pub tokens: Vec<Token<'a>>,
     /// The first of a trigger is the relation that it is on.
     pub sources: Vec<Source>,
@@ -45,7 +45,7 @@ pub(super) struct Outline<'a> {
 }
 
 /// A relation, common table or subquery that a statement reads or writes.
-pub(super) struct Source {
+pub(crate) struct Source {
     pub namespace: Option<Namespace>,
     /// An index into the tokens. A subquery has none.
     pub name_index: Option<usize>,
@@ -71,7 +71,7 @@ struct Position {
 
 /// Whether a definition reads a column.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-pub(super) enum ColumnUse {
+pub(crate) enum ColumnUse {
     None,
     /// The name may also denote another relation's column.
     Possible,

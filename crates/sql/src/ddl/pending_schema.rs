@@ -3,7 +3,7 @@
 //! A script is translated before any of it runs, so [`Schema`] shows none of its edits. An action that started from
 //! a stored definition would undo an earlier action's edit, or create a dropped index or trigger again.
 
-use std::collections::{BTreeMap, HashSet};
+use std::collections::{BTreeMap, HashMap, HashSet};
 
 use tenure_protocol::SqlError;
 
@@ -17,6 +17,8 @@ pub(super) struct PendingSchema<'a> {
     stored: Schema<'a>,
     tables: BTreeMap<TableKey, TableDefinition>,
     indexes: BTreeMap<TableKey, Vec<IndexDefinition>>,
+    /// The text of each view that follows a change of its table's columns.
+    view_texts: HashMap<(Namespace, String), String>,
     /// With lowercase names.
     dropped_objects: HashSet<(Namespace, &'static str, String)>,
 }
@@ -34,6 +36,7 @@ impl<'a> PendingSchema<'a> {
             stored,
             tables: BTreeMap::new(),
             indexes: BTreeMap::new(),
+            view_texts: HashMap::new(),
             dropped_objects: HashSet::new(),
         }
     }
@@ -46,6 +49,22 @@ impl<'a> PendingSchema<'a> {
     pub fn set_indexes(&mut self, table: &StoredObject, indexes: &[IndexDefinition]) {
         self.indexes
             .insert(create_key(table.namespace, &table.name), indexes.to_vec());
+    }
+
+    pub fn set_view_text(&mut self, view: &StoredObject, sql: String) {
+        self.view_texts
+            .insert((view.namespace, view.name.clone()), sql);
+    }
+
+    /// Returns the remaining ones of `views`, with the results of [`Self::set_view_text`].
+    pub fn update_views(&self, views: Vec<StoredObject>) -> Vec<StoredObject> {
+        let mut views = self.remove_dropped(views);
+        for view in &mut views {
+            if let Some(sql) = self.view_texts.get(&(view.namespace, view.name.clone())) {
+                view.sql.clone_from(sql);
+            }
+        }
+        views
     }
 
     pub fn set_dropped(&mut self, object: &StoredObject, is_dropped: bool) {

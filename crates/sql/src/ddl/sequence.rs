@@ -95,12 +95,12 @@ pub(super) fn alter_sequence(
     let stored_name = join_table_schema(&object.name, &old.name);
     let Some(column) = column else {
         let mut sequence = old.clone();
-        let next_value = sequence.change_options(&options, Type::Int8)?;
+        let mut next_value = sequence.change_options(&options, Type::Int8)?;
+        // It is from before cluster version 5, and nothing has used it.
         if sequence.counter.is_none() && !options.is_empty() {
-            return Err(create_unsupported_error(
-                "altering a sequence that was created before cluster version 5",
-                "Drop it and create it again.",
-            ));
+            let start = *next_value.get_or_insert(old.get_start());
+            let origin = sequence.choose_origin(Type::Int8, start);
+            sequence.counter = Some(script.create_counter(Namespace::Main, origin)?);
         }
         let [old_target, target] = [&old, &sequence].map(|it| it.create_target(Type::Int8));
         if let Some(value) = next_value {

@@ -3,9 +3,9 @@
 use tenure_protocol::SqlError;
 
 use super::dependencies::{find_column_use, list_dependents, list_own_triggers};
-use super::drop::drop_object;
 use super::outline::{ColumnUse, Outline};
 use super::script::Script;
+use super::trigger::replace_stub;
 use crate::cursor::Cursor;
 use crate::errors::create_unsupported_error;
 use crate::functions::WHOLE_ROW_FUNCTION;
@@ -22,54 +22,38 @@ pub(super) fn update_whole_rows(
     object: &StoredObject,
     relation: &Relation,
 ) -> Result<(), SqlError> {
-    for view in list_dependents(script.schema, ObjectKind::View, object)? {
-        for (offset, alias) in list_whole_rows(&view, object) {
-            let texts = replace_arguments(&view.sql[offset..], alias, relation)?;
-            replace_view_text(script, &view, texts.0, &texts.1)?;
-        }
-    }
+    update_view_rows(script, object, relation, None)?;
     (list_own_triggers(script.schema, object)?.iter())
         .try_for_each(|it| update_trigger_condition(script, it, relation))
 }
 
-/// Returns the offset of the arguments of each whole row of `object` in `view`, and the alias of its table.
-fn list_whole_rows<'a>(view: &'a StoredObject, object: &StoredObject) -> Vec<(usize, &'a str)> {
-    let outline = Outline::parse(view);
-    let sources = outline.sources.iter().filter(|it| {
-        outline.is_relation(it, &object.name)
-            && it.namespace.is_none_or(|it| it == object.namespace)
-    });
-    // In a generated view, every table has an alias of its own.
-    let aliases = Vec::from_iter(sources.filter_map(|it| Some(outline.get_name(it.alias_index?))));
-    let calls = (outline.tokens.iter().enumerate()).filter(|(_, it)| it.text == WHOLE_ROW_FUNCTION);
-    Vec::from_iter(calls.filter_map(|(index, token)| {
-        let alias_index = (index..outline.tokens.len()).find(|it| outline.is_at(it + 1, &["."]))?;
-        (aliases.contains(&outline.get_name(alias_index)))
-            .then(|| (token.get_end_offset(), outline.tokens[alias_index].text))
-    }))
-}
-
-fn replace_view_text(
+/// `relation` is `object` after columns were renamed or appended, or after the one at `dropped_index` was dropped.
+pub(super) fn update_view_rows(
     script: &mut Script<'_>,
-    view: &StoredObject,
-    old_text: &str,
-    new_text: &str,
+    object: &StoredObject,
+    relation: &Relation,
+    dropped_index: Option<usize>,
 ) -> Result<(), SqlError> {
-    let [old_text, new_text, name] = [old_text, new_text, &view.name].map(quote_string);
-    script.edit_schema(
-        view.namespace,
-        &format!(
-            "sql = replace(sql, {old_text}, {new_text}) WHERE type = 'view' AND name = {name}"
-        ),
-    )?;
-    script.request_reload(view.namespace);
+    for view in
+        (script.pending).update_views(list_dependents(script.schema, ObjectKind::View, object)?)
+    {
+        let mut sql = view.sql.clone();
+        for (old_text, new_text) in list_replacements(&view, object, relation, dropped_index)? {
+            if old_text == new_text {
+                continue;
+            }
+            sql = sql.replace(old_text, &new_text);
+            let [old_text, new_text, name] = [old_text, &new_text, &view.name].map(quote_string);
+            script.edit_schema(view.namespace, &format!("sql = replace(sql, {old_text}, {new_text}) WHERE type = 'view' AND name = {name}"))?;
+            script.request_reload(view.namespace);
+        }
+        script.pending.set_view_text(&view, sql);
+    }
     Ok(())
 }
 
-/// Removes the column at `index` of `relation`, which is `object`, from the whole rows in `view`. Returns false, without
-/// an edit, if the view has another use of it or may read a field by its position.
-pub(super) fn try_remove_field(
-    script: &mut Script<'_>,
+/// Returns whether `view` reads the column at `index` of `relation`, which is `object`, only as a part of whole rows.
+pub(super) fn reads_only_in_whole_rows(
     view: &StoredObject,
     object: &StoredObject,
     relation: &Relation,
@@ -77,28 +61,44 @@ pub(super) fn try_remove_field(
 ) -> Result<bool, SqlError> {
     let (mut remaining, mut edited) = (relation.clone(), view.clone());
     let column = remaining.columns.remove(index);
-    for (offset, _) in list_whole_rows(view, object) {
-        let mut cursor = Cursor::for_stored(&view.sql[offset..]);
-        let mut arguments = cursor.take_optional_list(|it| it.take_until(&[",", ")"]))?;
-        if arguments.len() != relation.columns.len() + 1 {
-            return Ok(false);
+    for (old_text, new_text) in list_replacements(view, object, &remaining, Some(index))? {
+        edited.sql = edited.sql.replace(old_text, &new_text);
+    }
+    // The generated text selects a field of a row by its position.
+    let positional_reads = ["pg_array_element(", "pg_record(", ROW_SOURCE_TABLE];
+    Ok(!remaining.columns.is_empty()
+        && !positional_reads.iter().any(|it| view.sql.contains(it))
+        && find_column_use(&edited, &object.name, &column.name) == ColumnUse::None)
+}
+
+/// Returns the present and the new arguments of each whole row of `object` in `view`. See [`update_view_rows`].
+fn list_replacements<'v>(
+    view: &'v StoredObject,
+    object: &StoredObject,
+    relation: &Relation,
+    dropped_index: Option<usize>,
+) -> Result<Vec<(&'v str, String)>, SqlError> {
+    let (outline, mut replacements) = (Outline::parse(view), Vec::new());
+    let sources = outline.sources.iter().filter(|it| {
+        outline.is_relation(it, &object.name)
+            && it.namespace.is_none_or(|it| it == object.namespace)
+    });
+    // In a generated view, every table has an alias of its own.
+    let aliases = Vec::from_iter(sources.filter_map(|it| Some(outline.get_name(it.alias_index?))));
+    for (index, token) in outline.tokens.iter().enumerate() {
+        if token.text == WHOLE_ROW_FUNCTION
+            && let Some(alias_index) =
+                (index..outline.tokens.len()).find(|it| outline.is_at(it + 1, &["."]))
+            && aliases.contains(&outline.get_name(alias_index))
+        {
+            let (sql, alias) = (
+                &view.sql[token.get_end_offset()..],
+                outline.tokens[alias_index].text,
+            );
+            replacements.push(replace_arguments(sql, alias, relation, dropped_index)?);
         }
-        let header = quote_string(&remaining.format_row_header());
-        arguments.remove(index + 1);
-        arguments[0] = &header;
-        let old_text = &view.sql[offset..][..cursor.get_consumed_end()];
-        edited.sql = (edited.sql).replace(old_text, &format!("({})", arguments.join(", ")));
     }
-    let is_independent = !remaining.columns.is_empty()
-        && !["pg_array_element(", "pg_record(", ROW_SOURCE_TABLE]
-            .iter()
-            .any(|it| view.sql.contains(it))
-        && find_column_use(&edited, &object.name, &column.name) == ColumnUse::None;
-    if is_independent {
-        script.edit_definition(view.namespace, view.kind, &view.name, &edited.sql)?;
-        script.request_reload(view.namespace);
-    }
-    Ok(is_independent)
+    Ok(replacements)
 }
 
 fn update_trigger_condition(
@@ -116,17 +116,22 @@ fn update_trigger_condition(
     let tokens = Vec::from_iter(Lexer::for_stored(&old_sql));
     for [function, _, _header, _, alias] in tokens.array_windows() {
         if function.text == WHOLE_ROW_FUNCTION {
-            let (old_text, new_text) =
-                replace_arguments(&old_sql[function.get_end_offset()..], alias.text, relation)?;
+            let (old_text, new_text) = replace_arguments(
+                &old_sql[function.get_end_offset()..],
+                alias.text,
+                relation,
+                None,
+            )?;
             let translation = stub.trigger.condition.as_mut().map(|(_, sql)| sql);
             for sql in stub.condition_sql.iter_mut().chain(translation) {
                 *sql = sql.replace(old_text, &new_text);
             }
         }
     }
-    drop_object(script, trigger)?;
-    script.pending.set_dropped(trigger, false);
-    script.add_statement(stub.render_creation(trigger.namespace, &trigger.table_name))
+    match stub.condition_sql == Some(old_sql) {
+        true => Ok(()),
+        false => replace_stub(script, trigger, &stub),
+    }
 }
 
 /// Returns the parenthesized arguments at the start of `sql`, and those for the columns that `relation` has now.
@@ -134,6 +139,7 @@ fn replace_arguments<'a>(
     sql: &'a str,
     alias: &str,
     relation: &Relation,
+    dropped_index: Option<usize>,
 ) -> Result<(&'a str, String), SqlError> {
     if relation.columns.len() > MAX_FIELD_COUNT {
         let feature = format!(
@@ -147,7 +153,12 @@ fn replace_arguments<'a>(
     let mut cursor = Cursor::for_stored(sql);
     let old_arguments = cursor.take_optional_list(|it| it.take_until(&[",", ")"]))?;
     let mut arguments = vec![quote_string(&relation.format_row_header())];
-    arguments.extend(old_arguments.into_iter().skip(1).map(str::to_owned));
+    let fields = old_arguments.into_iter().skip(1).enumerate();
+    arguments.extend(
+        fields
+            .filter(|it| Some(it.0) != dropped_index)
+            .map(|it| it.1.to_owned()),
+    );
     let added_columns = relation
         .columns
         .iter()

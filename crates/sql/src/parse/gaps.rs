@@ -43,6 +43,7 @@ pub(super) fn normalize_suffix(tokens: &mut Vec<TokenWithSpan>) {
             tokens[end - 1].token = Token::make_word(ALL_FIELDS_MARKER, Some('"'));
         }
         (Token::RParen, _) => move_frame_exclusion(tokens),
+        (_, [_, _, _, Keyword::ANY | Keyword::ALL]) => remove_operator_schema(tokens),
         (_, [_, _, ROW | ROWS, ONLY]) => replace_fetch_clause(tokens),
         (_, [FOR, NO, KEY, UPDATE]) => mark_key_strength(tokens, end - 3),
         (_, [_, FOR, KEY, SHARE]) => mark_key_strength(tokens, end - 2),
@@ -77,6 +78,18 @@ fn get_last_keywords<const COUNT: usize>(tokens: &[TokenWithSpan]) -> [Keyword; 
         Some(index) => get_keyword(&tokens[index]),
         None => Keyword::NoKeyword,
     })
+}
+
+/// `OPERATOR(public.=) ANY`, as a dump spells an operator of `citext`, becomes `= ANY`.
+fn remove_operator_schema(tokens: &mut Vec<TokenWithSpan>) {
+    if let [.., keyword, open, schema, period, symbol, close, _] = &tokens[..]
+        && [keyword, schema].map(get_keyword) == [Keyword::OPERATOR, Keyword::PUBLIC]
+        && [&open.token, &period.token, &close.token]
+            == [&Token::LParen, &Token::Period, &Token::RParen]
+    {
+        let (symbol, end) = (symbol.clone(), tokens.len() - 1);
+        tokens.splice(end - 6..end, [symbol]);
+    }
 }
 
 /// `FETCH FIRST count ROWS ONLY` becomes `LIMIT count`, whose count can be any expression.

@@ -10,6 +10,7 @@ use tenure_protocol::statement::TypeOid;
 use tenure_protocol::{SqlError, SqlState};
 
 use super::{ConflictPolicy, Datum, RoutineDefinition, RowShape, Variables};
+use crate::bound_source::spell_out_statement;
 use crate::cursor::Cursor;
 use crate::errors::create_unsupported_error;
 use crate::lexer::{Lexer, Token};
@@ -263,6 +264,28 @@ impl RoutineDefinition {
             self.body = Vec::from_iter(texts).join(";\n");
         }
         self.creation_path = SearchPath::EMPTY;
+        Ok(())
+    }
+
+    /// Like [`Self::qualify_names`], and also makes a body without quotes independent of the columns that its tables gain.
+    /// See [`spell_out_statement`] for `keeps_unread_stars`.
+    pub(crate) fn spell_out_names(
+        &mut self,
+        keeps_unread_stars: bool,
+        schema: Schema<'_>,
+    ) -> Result<(), SqlError> {
+        if self.creation_path != SearchPath::EMPTY {
+            self.qualify_names(schema)?;
+        }
+        let Some(binder) =
+            ignore_source_error(Binder::new(self, schema))?.filter(|_| self.has_standard_body)
+        else {
+            return Ok(());
+        };
+        let schema = binder.schema.with_search_path(&self.creation_path);
+        let statements = split_statements(&self.body)
+            .map(|text| spell_out_statement(text, &binder.inputs, keeps_unread_stars, schema));
+        self.body = statements.collect::<Result<Vec<_>, _>>()?.join(";\n");
         Ok(())
     }
 

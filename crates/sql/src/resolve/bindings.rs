@@ -102,7 +102,7 @@ impl Resolver<'_> {
             &mut self.routine_scope,
             RoutineScope::from_stored(stored_sql),
         );
-        let result = self.run_without_bindings(resolve);
+        let result = self.run_without_log(|it| it.run_without_bindings(resolve));
         self.routine_scope = scope;
         result
     }

@@ -1,6 +1,7 @@
 //! `UPDATE` and `DELETE`, and the target and `RETURNING` that `INSERT` has too.
 
 use sqlparser::ast::{self, Expr, SqliteOnConflict, TableFactor};
+use sqlparser::tokenizer::Span;
 use tenure_protocol::SqlState;
 
 use super::candidate_rows::Search;
@@ -292,7 +293,7 @@ impl Resolver<'_> {
         self.set_clause(Clause::Scalar("RETURNING"));
         let read_start = self.read_relations.len();
         let mut outputs = Vec::new();
-        for mut output in self.resolve_select_list(items)? {
+        for mut output in self.resolve_select_list(items, Span::empty())? {
             let is_joined = |source: SourceId| {
                 source != target && self.sources[source].level == self.get_level()
             };

@@ -62,6 +62,9 @@ impl Resolver<'_> {
             return Ok(object);
         }
         self.allow_domain_calls(target.get_element_oid())?;
+        if let Some(value) = self.find_bound_literal(&expression, target, false) {
+            return Ok(Expression::from_constant(value, target));
+        }
         // `ALTER TYPE` can change the labels after a definition is stored.
         let reads_labels = self.stored_in.is_some()
             && source != Type::Unknown
@@ -107,9 +110,13 @@ impl Resolver<'_> {
         let call = Expression::new(ExpressionKind::Call(cast.into()), vec![expression], target);
         // A definition keeps the meaning that its literal has in this session's time zone.
         if is_session_literal && self.stored_in.is_some() {
+            if let Some(value) = self.find_bound_literal(&call.operands[0], target, true) {
+                return Ok(Expression::from_constant(value, target));
+            }
             let sql = self.generate_sql(|generator| generator.render_expression(&call))?;
             let rows = self.schema.query_rows(&format!("SELECT {sql}"), &[])?;
             let value = rows.into_iter().flatten().next().unwrap_or(Value::Null);
+            self.log_literal(&call.operands[0], target, &value);
             return Ok(Expression::from_constant(value, target));
         }
         // SQLite then computes it once, and can search an index for it.

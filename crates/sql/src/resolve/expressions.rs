@@ -24,7 +24,10 @@ pub(super) const ARRAY_HINT: &str = "Use a JSON array, with json_each and json_g
 
 impl Resolver<'_> {
     pub(super) fn resolve_expression(&mut self, source: &Expr) -> Result<Expression> {
-        self.descend(|resolver| resolver.dispatch_expression(strip_parentheses(source)))
+        let source = strip_parentheses(source);
+        let value = self.descend(|resolver| resolver.dispatch_expression(source))?;
+        self.log_caseless_use(source, &value);
+        Ok(value)
     }
 
     pub(super) fn resolve_each<'e>(

@@ -1,5 +1,6 @@
 //! The tables, views, common tables and subqueries of a `FROM` clause.
 
+use std::borrow::Cow;
 use std::sync::Arc;
 
 use sqlparser::ast::{self, TableAlias, TableFactor, TableIndexDirective};
@@ -11,7 +12,7 @@ use super::{Resolver, Result, fail, refuse};
 use crate::errors::create_relation_error;
 use crate::identifier::Identifier;
 use crate::parse::fold_identifier;
-use crate::schema::{Column, Relation};
+use crate::schema::{Column, Relation, split_stored_name};
 use crate::tree::{Expression, FromItem, IndexHint, Origin};
 use crate::types::Type;
 
@@ -123,7 +124,8 @@ impl Resolver<'_> {
         // SQLite renames columns only in a query.
         if alias.is_some_and(|alias| !alias.columns.is_empty()) {
             let query = self.run_in_scope(|resolver| {
-                let from = resolver.resolve_named_source(name, None, None, None)?;
+                let from = resolver
+                    .run_for_column_list(|it| it.resolve_named_source(name, None, None, None))?;
                 match resolver.binds_object_names {
                     true => resolver.run_without_bindings(|it| it.select_all(from, &[])),
                     false => resolver.select_all(from, &[]),
@@ -134,6 +136,7 @@ impl Resolver<'_> {
             let item = self.add_derived_item(origin, columns.clone(), None, alias)?;
             if let FromItem::Source(source, _) = item {
                 let relation = self.find_relation(&path)?;
+                relation.iter().for_each(|it| self.hide_unread_columns(it));
                 self.renamed_sources.push((source, relation, columns));
             }
             return Ok(item);
@@ -142,18 +145,18 @@ impl Resolver<'_> {
             && !self.schema.is_sequence(&relation)?
         {
             self.read_relations.push(relation.clone());
+            self.log_relation(name, &relation, alias.is_some());
             if let Some(item) = self.expand_outdated_view(&relation, alias)? {
                 return Ok(item);
             }
             let arguments = Vec::new();
-            return self.add_relation_item(
-                relation,
-                Origin::Relation {
-                    arguments,
-                    index_hint,
-                },
-                alias,
-            );
+            let origin = Origin::Relation {
+                arguments,
+                index_hint,
+            };
+            let item = self.add_relation_item(relation.clone(), origin, alias)?;
+            self.hide_unread_columns(&relation);
+            return Ok(item);
         }
         if let Some(item) = self.find_system_relation(&path, alias)? {
             return Ok(item);
@@ -180,7 +183,10 @@ impl Resolver<'_> {
     }
 
     pub(super) fn find_relation(&self, path: &[Identifier]) -> Result<Option<Arc<Relation>>> {
-        self.schema.find_relation_by_path(path)
+        match (self.get_stored_names()).and_then(|it| it.find_relation(path)) {
+            Some(relation) => Ok(Some(relation)),
+            None => self.schema.find_relation_by_path(path),
+        }
     }
 
     pub(super) fn add_relation_item(
@@ -190,7 +196,12 @@ impl Resolver<'_> {
         alias: Option<&TableAlias>,
     ) -> Result<FromItem> {
         let name = alias.map_or_else(|| relation.get_own_name(), |alias| fold_alias(&alias.name));
-        let source = self.add_source(relation, Some(&name), false);
+        // The translations before and after a rename must be comparable.
+        let qualifier = match alias.is_none() && self.name_log.is_some() {
+            true => Cow::Owned(split_stored_name(&relation.name).1.to_owned()),
+            false => Cow::Borrowed(&*name.text),
+        };
+        let source = self.add_source(relation, Some(&qualifier), false);
         self.expose_source(source, Some(name), alias.is_some())?;
         Ok(FromItem::Source(source, origin.into()))
     }

@@ -123,7 +123,10 @@ impl Resolver<'_> {
             self.find_output(source, &outputs, "GROUP BY")?
         };
         let key = match index {
-            Some(index) => self.copy_output(&outputs[index].value, level)?,
+            Some(index) => {
+                self.log_group_key(source, index);
+                self.copy_output(&outputs[index].value, level)?
+            }
             None => self.resolve_expression(source)?,
         };
         check_comparable(key.data_type)?;

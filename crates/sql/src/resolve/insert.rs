@@ -225,7 +225,7 @@ impl Resolver<'_> {
             let table = resolver.add_source(relation, None, false);
             resolver.expose_source(table, Some(name), alias.is_some())?;
             resolver.set_clause(Clause::Scalar("ON CONFLICT"));
-            resolver.resolve_conflict_target(&source.target, table)
+            resolver.run_without_log(|it| it.resolve_conflict_target(&source.target, table))
         })?;
         let read_start = self.read_relations.len();
         let assignments = self.resolve_assignments(target, &source.assignments)?;

@@ -11,6 +11,7 @@ use super::{Resolver, Result, fail, refuse};
 use crate::errors::abbreviate_text;
 use crate::identifier::{Identifier, join_path};
 use crate::tree::{Expression, ExpressionKind, FromItem, Join, JoinKind};
+use crate::types::Type;
 
 /// SQLite's limit.
 const MAX_JOINED_TABLE_COUNT: usize = 64;
@@ -84,9 +85,11 @@ impl Resolver<'_> {
                         resolver.resolve_condition(condition, "JOIN/ON")
                     })?)
                 }
-                JoinConstraint::Natural => self.merge_columns(kind, start, right_start, None)?,
+                JoinConstraint::Natural => {
+                    self.merge_columns(join, kind, start, right_start, None)?
+                }
                 JoinConstraint::Using(names) => {
-                    self.merge_columns(kind, start, right_start, Some(names))?
+                    self.merge_columns(join, kind, start, right_start, Some(names))?
                 }
                 JoinConstraint::UsingAlias(..) => {
                     return refuse("an alias for USING", "Omit the alias.");
@@ -109,6 +112,7 @@ impl Resolver<'_> {
     /// first. Returns the condition that the two sides agree on them.
     fn merge_columns(
         &mut self,
+        join: &ast::Join,
         kind: JoinKind,
         start: ScopePosition,
         right_start: usize,
@@ -116,6 +120,7 @@ impl Resolver<'_> {
     ) -> Result<Option<Expression>> {
         let mut right = self.get_scope().columns.split_off(right_start);
         let mut left = self.get_scope().columns.split_off(start.column_index);
+        let (is_natural, mut pairs) = (names.is_none(), Vec::new());
         let names: Vec<Identifier> = match names {
             Some(names) => names
                 .iter()
@@ -136,6 +141,7 @@ impl Resolver<'_> {
                 self.read_column(&columns.remove(index))
             };
             let (mut merged, other) = (take_column(&mut left)?, take_column(&mut right)?);
+            pairs.extend((self.name_log.is_some()).then(|| [merged.clone(), other.clone()]));
             terms.push(self.compare_values(merged.value.clone(), "=", other.value.clone())?);
             let types = [merged.value.data_type, other.value.data_type];
             let (mut values, common_type) =
@@ -156,6 +162,11 @@ impl Resolver<'_> {
             self.get_scope()
                 .columns
                 .push(ScopeColumn::Merged(Rc::new(merged)));
+        }
+        self.log_join(join, is_natural, &pairs);
+        // The text that spells this join out has `ON true`, and must have the same translation.
+        if terms.is_empty() && self.name_log.is_some() {
+            terms.push(Expression::from_constant(true.into(), Type::Bool));
         }
         self.get_scope()
             .columns

@@ -273,7 +273,7 @@ impl Resolver<'_> {
             std::mem::replace(&mut self.schema, schema),
             std::mem::take(&mut self.common_tables),
         );
-        let query = self.resolve_query(&source);
+        let query = self.run_without_log(|it| it.resolve_query(&source));
         (self.schema, self.common_tables) = outer;
         query.map(Some)
     }

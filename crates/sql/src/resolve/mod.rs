@@ -31,6 +31,7 @@ mod lazy_tables;
 mod legacy_values;
 mod locking;
 mod membership;
+mod name_log;
 mod names;
 mod object_names;
 mod operands;
@@ -67,6 +68,9 @@ use tenure_protocol::{SqlError, SqlState};
 
 pub(crate) use self::bindings::{Binding, RoutineScope, list_routine_oids};
 use self::common_tables::CommonTableEntry;
+pub(crate) use self::name_log::{
+    ColumnUse, LiteralKey, NameLog, NameUse, Placeholders, format_placeholder,
+};
 pub(crate) use self::records::MAX_FIELD_COUNT;
 use self::scope::{Clause, Scope};
 use crate::advisory::AdvisoryCall;
@@ -127,6 +131,8 @@ pub(crate) struct Resolver<'a> {
     pub binds_object_names: bool,
     /// If present, collects what the names denote.
     pub bindings: Option<RefCell<BTreeSet<Binding>>>,
+    /// If present, collects where the source has each name.
+    pub name_log: Option<Box<NameLog>>,
     inner_select_list: Option<unread_stars::InnerSelectList>,
     /// `bindings` lacks the columns of a `*`.
     has_unread_star: bool,
@@ -183,6 +189,7 @@ impl<'a> Resolver<'a> {
             is_default: false,
             binds_object_names: schema.binds_object_names,
             bindings: None,
+            name_log: None,
             inner_select_list: None,
             has_unread_star: false,
             routine_scope: RoutineScope::default(),

@@ -24,7 +24,11 @@ const PATH_DEPENDENT_TYPES: [Type; 3] = [
 
 impl Resolver<'_> {
     /// Returns `None` unless the literal `name` of type `target` needs binding.
-    pub(super) fn bind_object_name(&self, name: &str, target: Type) -> Result<Option<Expression>> {
+    pub(super) fn bind_object_name(
+        &mut self,
+        name: &str,
+        target: Type,
+    ) -> Result<Option<Expression>> {
         match target {
             Type::REGCLASS | Type::REGTYPE if name == "-" || name.parse::<u32>().is_ok() => {
                 Ok(None)
@@ -47,8 +51,13 @@ impl Resolver<'_> {
     }
 
     /// A definition keeps the relation that `name` denotes under this session's `search_path`.
-    fn bind_relation(&self, name: &str) -> Result<Expression> {
-        let qualified_name = qualify_relation_name(self.schema, name)?;
+    fn bind_relation(&mut self, name: &str) -> Result<Expression> {
+        let qualified_name = match self.get_stored_names().and_then(|it| it.find_literal(name)) {
+            Some(qualified_name) => qualified_name.to_owned().into(),
+            None => qualify_relation_name(self.schema, name)?,
+        };
+        let literal = Expression::from_constant(name.to_owned().into(), Type::Unknown);
+        self.log_literal(&literal, Type::REGCLASS, &qualified_name);
         self.record_binding(|| {
             Binding::RelationLiteral(format_value(&qualified_name).into_owned())
         });
@@ -63,7 +72,7 @@ impl Resolver<'_> {
         ))
     }
 
-    fn bind_type(&self, name: &str) -> Result<Option<Expression>> {
+    fn bind_type(&mut self, name: &str) -> Result<Option<Expression>> {
         let Some((user_type, is_array)) = self.schema.find_literal_type(name)? else {
             if self.stored_in.is_some() {
                 let rows = self

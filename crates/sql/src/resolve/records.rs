@@ -1,6 +1,6 @@
 //! Composite values: whole rows, `ROW(...)`, named composite types and the results of functions with several columns.
 
-use sqlparser::ast::{AccessExpr, Expr, Ident};
+use sqlparser::ast::{AccessExpr, Expr, Ident, Spanned};
 use tenure_protocol::SqlState;
 
 use super::coercion::{choose_default_type, list_types};
@@ -122,8 +122,13 @@ impl Resolver<'_> {
         }
         let (columns, fields) = split_outputs(
             match self.has_unread_star && self.sources[source].is_derived {
-                true => self.expand_star(qualifier)?,
-                false => self.run_without_bindings(|it| it.expand_star(qualifier))?,
+                true => {
+                    self.log_positional_read();
+                    self.expand_star(qualifier)?
+                }
+                false => self.run_without_log(|it| {
+                    it.run_without_bindings(|it| it.expand_star(qualifier))
+                })?,
             },
         );
         let record = self.create_whole_row(source, columns, fields)?;
@@ -283,7 +288,10 @@ impl Resolver<'_> {
     pub(super) fn expand_wildcard(&mut self, source: &Expr) -> Result<Option<Vec<Output>>> {
         let source = strip_parentheses(source);
         match source {
-            Expr::QualifiedWildcard(name, _) => self.expand_star(&fold_path(name)).map(Some),
+            Expr::QualifiedWildcard(name, star) => {
+                let span = name.span().union(&star.0.span);
+                self.expand_logged_star(&fold_path(name), span).map(Some)
+            }
             Expr::CompoundFieldAccess { root, access_chain }
                 if let [accesses @ .., AccessExpr::Dot(Expr::Identifier(name))] =
                     &access_chain[..]

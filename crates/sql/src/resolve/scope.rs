@@ -314,6 +314,7 @@ impl Resolver<'_> {
     pub(super) fn resolve_column(&mut self, path: &[ast::Ident]) -> Result<Output> {
         let names = Vec::from_iter(path.iter().map(fold_identifier));
         if let Some(output) = self.resolve_variable(&names)? {
+            self.log_parameter(path, &output);
             return Ok(output);
         }
         let (name, qualifier) = names.split_last().expect("the parser yields no empty name");
@@ -332,6 +333,7 @@ impl Resolver<'_> {
                 }
             }
         };
+        output.iter().for_each(|it| self.log_column(path, it));
         output.ok_or_else(|| {
             let message = format!(
                 "column \"{}\" does not exist",
@@ -427,6 +429,14 @@ impl Resolver<'_> {
         Some(self.create_output(definition.map_or("rowid", |column| &column.name), rowid))
     }
 
+    /// Returns the name by which the enclosing queries know `source`.
+    pub(super) fn find_source_name(&self, source: SourceId) -> Option<&str> {
+        let mut tables = self.scopes.iter().flat_map(|scope| &scope.tables);
+        tables
+            .find(|it| it.source == source)
+            .map(|it| &*it.name.text)
+    }
+
     /// Resolves `table` or `schema.table` in front of a column or a star.
     pub(super) fn resolve_qualifier(&self, qualifier: &[Identifier]) -> Result<SourceId> {
         let is_match = |table: &&ScopeTable| {
@@ -481,6 +491,7 @@ impl Resolver<'_> {
             _ => {
                 let source = self.resolve_qualifier(qualifier)?;
                 (0..self.sources[source].relation.columns.len())
+                    .filter(|index| !self.is_unread_column(source, *index))
                     .map(|index| ScopeColumn::Source(ColumnReference { source, index }))
                     .collect()
             }

@@ -3,7 +3,10 @@
 use std::collections::HashMap;
 use std::rc::Rc;
 
-use sqlparser::ast::{self, Expr, OrderByExpr, SelectItem, SelectItemQualifiedWildcardKind};
+use sqlparser::ast::{
+    self, Expr, OrderByExpr, SelectItem, SelectItemQualifiedWildcardKind, Spanned,
+};
+use sqlparser::tokenizer::Span;
 use tenure_protocol::SqlState;
 
 use super::coercion::check_comparable;
@@ -44,7 +47,8 @@ impl Resolver<'_> {
         self.define_windows(&source.named_window)?;
         self.set_clause(Clause::Output);
         self.get_scope().set_calls = Some(Default::default());
-        let outputs = Rc::new(self.resolve_select_list(&source.projection)?);
+        let keyword_span = source.select_token.0.span;
+        let outputs = Rc::new(self.resolve_select_list(&source.projection, keyword_span)?);
         let set_calls = self.get_scope().set_calls.take().unwrap_or_default();
         self.get_scope().outputs = outputs.clone();
         let filter = self.resolve_filter(source.selection.as_ref())?;
@@ -159,13 +163,21 @@ impl Resolver<'_> {
         }
     }
 
-    pub(super) fn resolve_select_list(&mut self, items: &[SelectItem]) -> Result<Vec<Output>> {
+    pub(super) fn resolve_select_list(
+        &mut self,
+        items: &[SelectItem],
+        keyword_span: Span,
+    ) -> Result<Vec<Output>> {
         let mut outputs = Vec::new();
-        for item in items {
+        for (index, item) in items.iter().enumerate() {
             match item {
                 SelectItem::UnnamedExpr(source) => match self.expand_wildcard(source)? {
                     Some(mut fields) => outputs.append(&mut fields),
-                    None => outputs.push(self.resolve_output(source)?),
+                    None => {
+                        let output = self.resolve_output(source)?;
+                        self.log_unnamed_item(keyword_span, index, &output);
+                        outputs.push(output);
+                    }
                 },
                 SelectItem::ExprWithAlias { expr, alias } => {
                     let value = self.resolve_expression(expr)?;
@@ -180,14 +192,16 @@ impl Resolver<'_> {
                     output.column.ignores_case = name.ignores_case;
                     outputs.push(output);
                 }
-                SelectItem::Wildcard(_) => {
-                    outputs.append(&mut self.expand_listed_star(items, &[])?)
+                SelectItem::Wildcard(options) => {
+                    let span = options.wildcard_token.0.span;
+                    outputs.append(&mut self.expand_listed_star(items, &[], span)?)
                 }
                 SelectItem::QualifiedWildcard(
                     SelectItemQualifiedWildcardKind::ObjectName(name),
-                    _,
+                    options,
                 ) => {
-                    outputs.append(&mut self.expand_listed_star(items, &fold_path(name))?);
+                    let span = name.span().union(&options.wildcard_token.0.span);
+                    outputs.append(&mut self.expand_listed_star(items, &fold_path(name), span)?);
                 }
 
                 _ => return refuse("this item of a select list", "List the columns."),
@@ -209,6 +223,9 @@ impl Resolver<'_> {
     ) -> Result<Query> {
         self.run_in_scope(|resolver| {
             let from = resolver.resolve_named_source(name, arguments, None, None)?;
+            if resolver.name_log.is_some() {
+                resolver.expand_logged_star(&[], name.span())?;
+            }
             resolver.select_all(from, order)
         })
     }

@@ -56,19 +56,26 @@ impl Resolver<'_> {
     /// Returns the query for the one row of a sequence.
     pub(super) fn find_sequence_relation(&mut self, path: &[Identifier]) -> Result<Option<Query>> {
         let text = Vec::from_iter(path.iter().map(|part| quote_name(part))).join(".");
-        let name = Parser::for_session(&text, self.schema)
-            .take_qualified_name()
-            .ok();
-        let Some(stored) = name
-            .map(|it| self.schema.find_sequence(&it))
-            .transpose()?
-            .flatten()
-        else {
+        let Ok(name) = Parser::for_session(&text, self.schema).take_qualified_name() else {
             return Ok(None);
         };
-        let is_readable = self.stored_in.is_none() && stored.object.namespace == Namespace::Main;
-        let Some(target) = stored.find_target().filter(|_| is_readable) else {
+        let stored = match self.schema.find_sequence(&name)? {
+            None => self.schema.find_implicit_sequence(&name)?,
+            stored => stored,
+        };
+        let Some(stored) = stored else {
+            return Ok(None);
+        };
+        if self.stored_in.is_some() || stored.object.namespace != Namespace::Main {
             return refuse("reading this sequence here", "Select the largest id.");
+        }
+        let Some(target) = stored.find_target() else {
+            // It is from before cluster version 5, and has no counter because nothing has used it.
+            let start = stored.sequence.get_start();
+            let sql = format!(
+                "SELECT {start}::bigint AS last_value, 0::bigint AS log_cnt, false AS is_called"
+            );
+            return self.resolve_view_query(&sql, self.schema).map(Some);
         };
         let (name, start) = (quote_string(&target.table), stored.sequence.get_start());
         let (initial_count, direction) = (

@@ -109,7 +109,7 @@ impl Resolver<'_> {
         sources: &[FunctionArg],
         is_procedure: bool,
     ) -> Result<Option<StoredCall>> {
-        let path = fold_path(name);
+        let (written_name, path) = (name, fold_path(name));
         let routines = self.list_callable_routines(&path)?;
         let Some(name) = routines.first().map(|it| &*it.definition.name) else {
             return Ok(None);
@@ -182,6 +182,7 @@ impl Resolver<'_> {
         };
         let routine = candidates[index].routine.clone();
         self.record_binding(|| super::Binding::Routine(routine.oid));
+        self.log_call(written_name, &routine, &overloads[index].types);
         self.check_stored_call(&routine, &describe_call(name, &types), is_procedure)?;
         Ok(Some(StoredCall {
             arguments: self.bind_stored_arguments(&candidates[index], values)?,

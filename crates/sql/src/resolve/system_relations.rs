@@ -92,7 +92,8 @@ impl<'a> Resolver<'a> {
             std::mem::replace(&mut self.schema, schema),
             std::mem::take(&mut self.common_tables),
         );
-        let query = parse_query(sql).and_then(|source| self.resolve_query(&source));
+        let query = parse_query(sql)
+            .and_then(|source| self.run_without_log(|it| it.resolve_query(&source)));
         (self.schema, self.common_tables) = outer;
         query
     }

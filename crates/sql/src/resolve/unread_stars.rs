@@ -1,6 +1,7 @@
 //! Finds each `*` in a routine's body whose columns matter only where a name reads them, so that others can come and go.
 
 use sqlparser::ast::{self, Expr, SelectItem};
+use sqlparser::tokenizer::Span;
 
 use super::scope::Output;
 use super::{Binding, Resolver, Result};
@@ -43,6 +44,7 @@ impl InnerSelectList {
                 key = inner;
             }
             match key {
+                Expr::Value(it) if matches!(it.value, ast::Value::Placeholder(_)) => {}
                 Expr::Value(_) | Expr::Tuple(_) => return None,
                 Expr::Identifier(name) => key_names.push(fold_identifier(name)),
                 _ => {}
@@ -77,13 +79,15 @@ impl Resolver<'_> {
         &mut self,
         items: &[SelectItem],
         qualifier: &[Identifier],
+        span: Span,
     ) -> Result<Vec<Output>> {
         let key_names = match &self.inner_select_list {
             Some(list) if list.address == items.as_ptr().addr() => list.key_names.clone(),
-            _ => return self.expand_star(qualifier),
+            _ => return self.expand_logged_star(qualifier, span),
         };
         self.has_unread_star = true;
         let outputs = self.run_without_bindings(|it| it.expand_star(qualifier))?;
+        self.log_star(span, &outputs, true);
         for Output { column, .. } in &outputs {
             if key_names.iter().any(|name| column.matches_name(name)) {
                 self.record_binding(|| Binding::from_field("*", column));
@@ -93,7 +97,10 @@ impl Resolver<'_> {
     }
 
     /// Records which of `columns` each name in the column list of `alias` denotes.
-    pub(super) fn record_renamed_columns(&self, columns: &[Column], alias: &ast::TableAlias) {
+    pub(super) fn record_renamed_columns(&mut self, columns: &[Column], alias: &ast::TableAlias) {
+        if !alias.columns.is_empty() && self.has_unread_star {
+            self.log_positional_read();
+        }
         for (column, new_name) in columns.iter().zip(&alias.columns) {
             self.record_binding(|| {
                 let namesake_count = columns.iter().filter(|it| it.name == column.name).count();

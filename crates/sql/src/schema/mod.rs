@@ -36,7 +36,7 @@ pub use self::forms::{FormRecord, STORED_FORMS_STAMP, ScanResult, StoredColumn};
 pub(crate) use self::outdated::may_have_star;
 pub use self::relation::{Column, Generation, IndexColumn, Relation, RelationKind, UniqueKey};
 pub use self::sequences::parse_max_id;
-pub(crate) use self::sequences::{StoredSequence, find_sequence_target};
+pub(crate) use self::sequences::{StoredSequence, find_sequence_target, list_implicit_sequences};
 use self::stored_catalog::INTERNAL_NAME_PREFIX;
 pub use self::stored_catalog::update_stored_catalog;
 pub(crate) use self::stored_name::{
@@ -363,7 +363,7 @@ impl<'a> Schema<'a> {
                 text: name.as_ref().to_owned(),
                 ignores_case: name.ignores_case(),
             };
-            return match name.len() > MAX_NAME_LENGTH {
+            return match truncate_name(&name).len() < name.len() {
                 true => self.find_relation(namespace, &name.into_truncated()),
                 false => Ok(None),
             };

@@ -2,7 +2,10 @@
 
 use tenure_protocol::{SqlError, SqlState};
 
-use super::definition::{ColumnDefinition, Placeholder, QualifiedName, Sequence, TableDefinition};
+use super::definition::{
+    ColumnDefinition, Identity, Placeholder, QualifiedName, Sequence, TableDefinition,
+    generate_names,
+};
 use super::{
     Namespace, ObjectKind, Relation, RelationKind, Schema, StoredObject, join_table_schema,
     split_stored_name, truncate_name,
@@ -69,7 +72,55 @@ pub(crate) fn find_sequence_target(
     })
 }
 
+/// The key of a legacy table with `AUTOINCREMENT` has a counter, but no sequence in its definition. The catalog shows one,
+/// so that a dump has its position. Returns the key's index, and that sequence under each name that it can have.
+pub(crate) fn list_implicit_sequences(
+    table: &TableDefinition,
+) -> Option<(usize, ColumnDefinition, Vec<Sequence>)> {
+    let index = table
+        .find_key_column()
+        .filter(|_| table.is_autoincrement())?;
+    let mut column = table.columns[index].clone();
+    column
+        .identity
+        .replace(Identity::ByDefault)
+        .filter(|it| *it == Identity::Rowid && column.sequence.is_none())?;
+    let sequences = generate_names(&table.name, &[column.name.clone()], "seq")
+        .take(3)
+        .map(|name| {
+            let mut sequence = Sequence::default();
+            sequence.name = name;
+            sequence
+        });
+    Some((index, column, sequences.collect()))
+}
+
 impl Schema<'_> {
+    /// Finds one of [`list_implicit_sequences`], which no statement can change.
+    pub(crate) fn find_implicit_sequence(
+        &self,
+        name: &QualifiedName,
+    ) -> Result<Option<StoredSequence>, SqlError> {
+        let condition = "type = 'table' AND instr(lower(sql), 'autoincrement') AND instr(?1, substr(name, 1, 20)) = 1";
+        if !name.name.contains("_seq") || name.namespace == Some(Namespace::Temp) {
+            return Ok(None);
+        }
+        for object in self.list_objects_in(Namespace::Main, condition, &[&name.name])? {
+            if let Ok(Some(table)) = TableDefinition::parse_stored(&object.sql)
+                && let Some((_, column, mut sequences)) = list_implicit_sequences(&table)
+                && let Some(index) = (sequences.iter())
+                    .position(|it| join_table_schema(&object.name, &it.name) == name.name.text)
+            {
+                return Ok(Some(StoredSequence {
+                    object,
+                    column: Some(column),
+                    sequence: sequences.swap_remove(index),
+                }));
+            }
+        }
+        Ok(None)
+    }
+
     pub(crate) fn find_sequence(
         &self,
         name: &QualifiedName,

@@ -3,9 +3,10 @@
 use std::collections::BTreeSet;
 
 use serde::{Deserialize, Serialize};
-use tenure_protocol::{SqlError, SqlState};
+use tenure_protocol::{ClusterVersion, SqlError, SqlState};
 
 use super::definition::{QualifiedName, ViewDefinition};
+use super::stored_catalog::{EntryKey, EntryKind};
 use super::{Namespace, Relation, RelationKind, Schema};
 use crate::lexer::Lexer;
 use crate::quoting::unquote_text;
@@ -19,6 +20,9 @@ pub(crate) struct UsedColumn {
     pub table: String,
     table_oid: Option<u32>,
     pub name: String,
+    /// Absent before cluster version 5, and in a view of an earlier release.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    oid: Option<u32>,
     data_type: Type,
     index: usize,
     column_count: usize,
@@ -28,6 +32,10 @@ impl UsedColumn {
     /// Returns whether `current`, which has the same names, is this column. Only a drop can move one, and only forward.
     fn is_same_column(&self, current: &Self) -> bool {
         (self.table_oid, self.data_type) == (current.table_oid, current.data_type)
+            && self
+                .oid
+                .zip(current.oid)
+                .is_none_or(|(oid, current_oid)| oid == current_oid)
             && (current.index == self.index
                 || current.index < self.index && current.column_count < self.column_count)
     }
@@ -49,6 +57,7 @@ impl Schema<'_> {
             return Ok(None);
         };
         let table_oid = self.find_relation_oid(Namespace::Main, table_name)?;
+        let entry = self.find_entry(&EntryKey::new(EntryKind::Column, table_name, name))?;
         Ok(table
             .columns
             .iter()
@@ -57,6 +66,7 @@ impl Schema<'_> {
                 table: table_name.to_owned(),
                 table_oid,
                 name: name.to_owned(),
+                oid: entry.map(|it| it.oid),
                 data_type: table.columns[index].data_type,
                 index,
                 column_count: table.columns.len(),
@@ -77,6 +87,16 @@ impl Schema<'_> {
                     .any(|it| it.namespace == Namespace::Main && it.name == *table_name)
             {
                 columns.extend(self.find_used_column(table_name, name)?);
+            }
+        }
+        // A new table has no stored entries until the next change, which keeps these OIDs.
+        if columns.iter().any(|it| it.oid.is_none())
+            && self.source.get_cluster_version() >= ClusterVersion(5)
+        {
+            let entries = self.allocate_table_entries()?;
+            for column in &mut columns {
+                let key = EntryKey::new(EntryKind::Column, &column.table, &column.name);
+                column.oid = entries.get(&key).map(|it| it.oid);
             }
         }
         Ok(columns)

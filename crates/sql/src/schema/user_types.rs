@@ -1,6 +1,7 @@
 //! Finds the types that a database defines, by name or by OID.
 
 use std::collections::HashMap;
+use std::ops::Range;
 use std::sync::{Arc, Mutex, OnceLock, PoisonError};
 
 use sqlparser::ast;
@@ -16,14 +17,18 @@ use super::{
 use crate::cursor::Cursor;
 use crate::errors::create_unsupported_error;
 use crate::identifier::Identifier;
+use crate::lexer::{Kind, Token};
 use crate::parse::{parse_custom_type, resolve_builtin_type};
-use crate::quoting::{decode_string, quote_name, quote_string};
+use crate::quoting::{decode_string, format_name, quote_name, quote_string};
 use crate::search_path::PUBLIC_SCHEMA;
 use crate::type_syntax::TypeSyntax;
 use crate::types::{
     BUILTIN_TYPES, Field, Type, TypeBody, UNNAMED_TYPE_PREFIX, UserType, create_missing_oid_error,
     format_bound_qualifier, parse_bound_qualifier,
 };
+
+/// The type of a literal such as `mood 'happy'`, and the range of its string.
+type TypedLiteral = (Arc<UserType>, Range<usize>);
 
 #[derive(Default)]
 pub(super) struct UserTypeCache {
@@ -287,14 +292,46 @@ impl<'a> Schema<'a> {
         Type::from_any_oid(type_oid, |it| self.get_user_type(it))
     }
 
-    /// Gives each declared type in a cast or a `regtype` literal of `source`, and the sequence in each `nextval`,
+    /// Returns the literal of a declared type that starts at `token`.
+    fn find_literal_prefix(
+        &self,
+        source: &str,
+        token: Token<'_>,
+    ) -> Result<Option<TypedLiteral>, SqlError> {
+        let mut cursor = Cursor::new(&source[token.start..]);
+        let names = token
+            .is_name()
+            .then(|| cursor.take_type_syntax().ok())
+            .flatten();
+        let literal = cursor
+            .advance()
+            .filter(|it| it.is_string() && !cursor.peek().is_some_and(|it| it.is_string()));
+        let Some((syntax, literal)) = names.zip(literal) else {
+            return Ok(None);
+        };
+        let is_keyword = token.kind == Kind::Word
+            && (token.matches_text("ESCAPE") || format_name(&syntax.path[0]) != syntax.path[0]);
+        if is_keyword || syntax.is_array || !syntax.modifiers.is_empty() {
+            return Ok(None);
+        }
+        let user_type =
+            (self.find_user_type(&syntax.path)?).filter(|it| !matches!(it.body, TypeBody::Row(_)));
+        Ok(user_type.map(|it| {
+            (
+                it,
+                token.start + literal.start..token.start + literal.get_end_offset(),
+            )
+        }))
+    }
+
+    /// Gives each declared type in a cast, before a string or in a `regtype` literal of `source`, and the sequence in each `nextval`,
     /// the spelling that a stored definition needs.
     pub(crate) fn bind_names(&self, source: &str) -> Result<String, SqlError> {
         let (mut cursor, mut output, mut copied_end) =
             (Cursor::for_single_statement(source), String::new(), 0);
         // Whether each open parenthesis follows `CAST`.
         let (mut are_casts, mut follows_cast, mut follows_next_value) = (Vec::new(), false, false);
-        let mut follows_regtype = false;
+        let (mut follows_regtype, mut follows_qualifier) = (false, false);
         while let Some(token) = cursor.advance() {
             if token.is_string()
                 && (follows_regtype || is_at_regtype_cast(cursor.clone()))
@@ -308,6 +345,19 @@ impl<'a> Schema<'a> {
                 copied_end = token.get_end_offset();
             }
             follows_regtype = token.matches_text("regtype");
+            if token.start >= copied_end
+                && !std::mem::replace(&mut follows_qualifier, token.is_any(&[".", "TIME"]))
+                && let Some((user_type, literal)) = self.find_literal_prefix(source, token)?
+            {
+                let name = format_bound_qualifier(user_type.oid) + &quote_name(&user_type.name);
+                output.extend([
+                    &source[copied_end..token.start],
+                    &source[literal.clone()],
+                    "::",
+                    &name,
+                ]);
+                copied_end = literal.end;
+            }
             match token.text {
                 "(" => are_casts.push(follows_cast),
                 ")" => _ = are_casts.pop(),

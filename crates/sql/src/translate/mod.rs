@@ -311,10 +311,12 @@ pub(crate) fn translate_with_resolver(
 fn resolve_command(sql: &str, resolver: &mut Resolver<'_>) -> Result<Statement, SqlError> {
     let mut cursor = Cursor::new(sql);
     if cursor.accept("CALL") {
-        let query = resolver
-            .resolve_procedure_call(&parse_expression(&sql[cursor.get_consumed_end()..])?)?;
+        let call = &sql[cursor.get_consumed_end()..];
+        resolver.enter_source_part(call);
+        let query = resolver.resolve_procedure_call(&parse_expression(call)?)?;
         return Ok(Statement::Query(query.into()));
     }
+    resolver.enter_source_part(sql);
     let mut statement = resolver.resolve_statement(&parse_data_statement(sql)?)?;
     let common_tables = match &mut statement {
         Statement::Query(query) => &mut query.common_tables,

@@ -49,6 +49,16 @@ impl Type {
         }
     }
 
+    /// Returns how a stored definition spells this type in a cast.
+    pub(crate) fn format_cast_target(self) -> String {
+        match self {
+            Self::Char(None) => "bpchar".to_owned(),
+            Self::Any => Self::Text.to_string(),
+            Self::Array(element) => element.get_type().format_cast_target() + "[]",
+            _ => (self.format_bound_name()).unwrap_or_else(|| self.to_string()),
+        }
+    }
+
     /// The inverse of [`Self::format_bound_name`].
     pub(crate) fn from_bound_name(name: &str) -> Option<Self> {
         match name.split_once('.')? {

@@ -75,6 +75,10 @@ impl Environment for FixedEnvironment {
         load_user_type(&database, &cache, type_oid)
     }
 
+    fn query_rows(&self, sql: &str, parameters: &[&str]) -> Result<Vec<Row>, SqlError> {
+        get_current_database().0.query_rows(sql, parameters)
+    }
+
     fn query_has_row(&self, sql: &str, parameter: &Value<'_>) -> Result<bool, SqlError> {
         let sql = sql.replacen("?1", &parameter.to_sql_literal(), 1);
         Ok(!get_current_database().0.query_rows(&sql, &[])?.is_empty())

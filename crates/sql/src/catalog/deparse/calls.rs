@@ -4,6 +4,7 @@ use sqlparser::ast::{self, Expr, FunctionArg, FunctionArgExpr, FunctionArguments
 
 use super::Deparser;
 use super::term::{Context, Shape, Term, list_types};
+use crate::catalog::extension_names::is_extension_function;
 use crate::parse::fold_identifier;
 use crate::quoting::format_name;
 use crate::routines::resolve_function;
@@ -91,6 +92,13 @@ impl Deparser<'_> {
 
     fn deparse_function(&self, call: &ast::Function) -> Option<(String, Type)> {
         let name = fold_identifier(call.name.0.last()?.as_ident()?).text;
+        // A stored routine can have the name of a built-in one.
+        if let [schema, _] = &call.name.0[..]
+            && fold_identifier(schema.as_ident()?).text != "pg_catalog"
+            && !is_extension_function(&name)
+        {
+            return None;
+        }
         let list = match &call.args {
             FunctionArguments::None => {
                 return Some((

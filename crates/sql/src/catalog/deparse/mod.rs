@@ -9,7 +9,7 @@ mod term;
 
 use sqlparser::ast::{self, Expr, UnaryOperator};
 
-use self::term::{Context, Shape, Term, format_type};
+use self::term::{Context, Shape, Term};
 use super::objects::ColumnEntry;
 use crate::environment::{Environment, NoEnvironment};
 use crate::parse::{
@@ -218,7 +218,7 @@ impl Deparser<'_> {
         let (elements, element_type) = self.unify_terms(elements, element_type)?;
         let array_type = element_type.to_array()?;
         let suffix = if elements.is_empty() {
-            format!("::{}", format_type(array_type))
+            format!("::{}", array_type.format_cast_target())
         } else {
             String::new()
         };

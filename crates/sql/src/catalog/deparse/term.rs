@@ -46,17 +46,6 @@ impl Term {
     }
 }
 
-pub(super) fn format_type(data_type: Type) -> String {
-    match data_type {
-        Type::Char(None) => "bpchar".to_owned(),
-        Type::Any => Type::Text.to_string(),
-        Type::Array(element) => format_type(element.get_type()) + "[]",
-        _ => data_type
-            .format_bound_name()
-            .unwrap_or_else(|| data_type.to_string()),
-    }
-}
-
 impl Deparser<'_> {
     /// Returns a term whose outermost node is an operator.
     pub(super) fn create_operation(&self, text: String, data_type: Type, shape: Shape) -> Term {
@@ -113,7 +102,11 @@ impl Deparser<'_> {
             Type::Bool => (text == "t").to_string(),
             Type::Int4 if !text.starts_with('-') => text,
             Type::NUMERIC if !text.starts_with('-') && text.contains('.') => text,
-            _ => format!("{}::{}", quote_string(&text), format_type(data_type)),
+            _ => format!(
+                "{}::{}",
+                quote_string(&text),
+                data_type.format_cast_target()
+            ),
         };
         Some(Term::new(text, data_type, Shape::Atom))
     }
@@ -131,7 +124,7 @@ impl Deparser<'_> {
             _ => self.embed_term(term, Context::Cast),
         };
         Some(Term::new(
-            format!("{operand}::{}", format_type(target)),
+            format!("{operand}::{}", target.format_cast_target()),
             target,
             Shape::Atom,
         ))

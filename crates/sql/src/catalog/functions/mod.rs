@@ -172,7 +172,7 @@ fn find_sequence_target(names: &Names<'_>, oid: u32) -> Result<String, SqlError>
         (Some(sequence), _) => {
             let argument = sequence.target.as_ref().map(|it| it.encode_argument());
             return argument.ok_or_else(|| {
-                create_unsupported_error("using a sequence that was created before cluster version 5 and is no column's default", "Drop it and create it again.")
+                create_unsupported_error("using a sequence that was created before cluster version 5 and is no column's default", "Run ALTER SEQUENCE ... RESTART once.")
             });
         }
         (None, Some(relation)) => (
@@ -188,7 +188,9 @@ fn find_sequence_target(names: &Names<'_>, oid: u32) -> Result<String, SqlError>
 }
 
 fn read_last_value(names: &Names<'_>, oid: u32) -> Result<Option<i64>, SqlError> {
-    find_sequence_target(names, oid)?;
+    if names.catalog.sequences.find(oid).is_none() {
+        find_sequence_target(names, oid)?;
+    }
     let Some((start, target)) = names
         .catalog
         .sequences
@@ -245,20 +247,11 @@ fn format_definition(
         }
         _ => arguments.get_integer(0) as u32,
     };
-    let table_index = catalog
-        .constraints
-        .find(oid)
-        .map(|it| it.table_index)
-        .or(catalog.indexes.find(oid).map(|it| it.table_index));
-    let relation_oid = match (table_index, catalog.triggers.find(oid)) {
-        _ if name == "pg_get_expr" => arguments.get_integer(1) as u32,
-        (Some(index), _) => catalog.relations[index].oid,
-        (None, trigger) => trigger.map_or(oid, |it| it.table_oid),
-    };
-    let text = match name {
+    Ok(match name {
         _ if name.starts_with("pg_get_function")
             && let Some(entry) = catalog.routines.find(oid) =>
         {
+            names.bind_routine(entry)?;
             names.describe_routine(name, entry)
         }
         "pg_get_functiondef" => None,
@@ -266,33 +259,23 @@ fn format_definition(
             arguments.get_text(0),
             arguments.get_integer(1) as u32,
             get_flag(2),
-        ),
-        "pg_get_constraintdef" => catalog
-            .constraints
-            .find(oid)
-            .map(|it| names.format_constraint(it, get_flag(1)))
-            .or_else(|| names.format_domain_check(oid, get_flag(1))),
-        "pg_get_indexdef" => {
-            catalog
-                .indexes
-                .find(oid)
-                .and_then(|index| match arguments.get_integer(1) {
-                    0 => Some(names.format_index(index, get_flag(2))),
-                    number => names.format_index_column(
-                        index,
-                        usize::try_from(number).ok()? - 1,
-                        get_flag(2),
-                    ),
-                })
+        )?,
+        "pg_get_constraintdef" => match catalog.constraints.find(oid) {
+            Some(constraint) => Some(names.format_constraint(constraint, get_flag(1))?),
+            None => names.format_domain_check(oid, get_flag(1))?,
+        },
+        "pg_get_indexdef" => match (catalog.indexes.find(oid), arguments.get_integer(1)) {
+            (Some(index), 0) => Some(names.format_index(index, get_flag(2))?),
+            (Some(index), number @ 1..) => {
+                names.format_index_column(index, number as usize - 1, get_flag(2))?
+            }
+            _ => None,
+        },
+        "pg_get_triggerdef" => (catalog.triggers.find(oid))
+            .map_or(Ok(None), |it| names.format_trigger(it, get_flag(1)))?,
+        "pg_get_viewdef" => {
+            (catalog.relations.find(oid)).map_or(Ok(None), |it| names.format_view(it))?
         }
-        "pg_get_triggerdef" => catalog
-            .triggers
-            .find(oid)
-            .and_then(|it| names.format_trigger(it, get_flag(1))),
-        "pg_get_viewdef" => catalog
-            .relations
-            .find(oid)
-            .and_then(|it| Some(names.format_view(it.view_text.as_ref()?))),
         "pg_get_function_arguments" | "pg_get_function_identity_arguments" => {
             find_function(oid).map(|function| names.format_types(&function.argument_types, ", "))
         }
@@ -304,8 +287,7 @@ fn format_definition(
             )
         }),
         _ => return Err(create_unknown_function_error(name)),
-    };
-    Ok(text.map(|text| names.qualify_routine_calls(text, relation_oid)))
+    })
 }
 
 fn create_unknown_function_error(name: &str) -> SqlError {

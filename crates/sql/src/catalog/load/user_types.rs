@@ -53,6 +53,16 @@ impl Loader<'_> {
 
             self.add_dependency(("pg_type", oid), ("pg_namespace", schema_oid), 0, "n");
             self.add_dependency(("pg_type", array_oid), ("pg_type", oid), 0, "i");
+            if let Some(domain) = user_type.as_domain() {
+                for sql in domain
+                    .checks
+                    .iter()
+                    .map(|it| &it.sql)
+                    .chain(&domain.default_sql)
+                {
+                    self.catalog.add_routine_calls(("pg_type", oid), sql);
+                }
+            }
             let parts = user_type
                 .get_fields()
                 .iter()

@@ -31,7 +31,7 @@ pub(super) fn read_constraint<'a>(
         ("conkey", _) if !constraint.column_numbers.is_empty() => {
             create_array(1, constraint.column_numbers.iter().copied())
         }
-        ("conbin", Check(condition)) => encode_node_tree([condition], Some(Type::Bool)),
+        ("conbin", Check(condition)) => encode_node_tree([condition], Some(Type::Bool), true),
         ("condeferrable", Foreign { key, .. }) => key.is_deferrable.into(),
         ("condeferred", Foreign { key, .. }) => key.is_deferred.into(),
         ("confrelid", Foreign { parent_oid, .. }) => (*parent_oid).into(),

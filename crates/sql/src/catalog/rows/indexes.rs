@@ -59,9 +59,9 @@ pub(super) fn read_index(
                 KeyOperand::Expression(expression) => Some(expression),
                 KeyOperand::Column(_) => None,
             });
-            encode_node_tree(expressions, None)
+            encode_node_tree(expressions, None, true)
         }
-        "indpred" => encode_node_tree(&definition.predicate, Some(Type::Bool)),
+        "indpred" => encode_node_tree(&definition.predicate, Some(Type::Bool), true),
         _ => return None,
     })
 }

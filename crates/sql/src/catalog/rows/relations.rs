@@ -83,12 +83,13 @@ pub(super) fn read_column<'a>(
             Identity::Serial => return None,
         },
         "attgenerated" if column.is_generated => "s".into(),
+        "attcollation" if let Some(oid) = column.sqlite_collation_oid => oid.into(),
         "attcollation" => get_collation_oid(column.data_type, column.has_ascii_collation).into(),
         "attndims" => matches!(column.data_type, Type::Array(_)).into(),
         "attstattarget" | "attcacheoff" => Value::Integer(-1),
         "attislocal" => true.into(),
         "oid" => column.oid.into(),
-        "adbin" => encode_node_tree(&column.default, Some(column.data_type)),
+        "adbin" => encode_node_tree(&column.default, Some(column.data_type), column.is_generated),
         _ => {
             return read_storage_property(
                 column.data_type.get_storage_oid(),

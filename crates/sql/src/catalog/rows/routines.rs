@@ -15,7 +15,7 @@ pub(super) fn read_routine<'a>(
     name: &str,
     environment: &dyn Environment,
 ) -> Option<Value<'a>> {
-    let definition = &entry.routine.definition;
+    let definition = entry.get_displayed_definition();
     let parameters = definition.parameters.iter();
     let has_modes = parameters.clone().any(|it| it.mode != ParameterMode::In);
     Some(match name {

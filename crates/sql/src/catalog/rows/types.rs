@@ -7,10 +7,11 @@ use super::user_types::read_declared_type;
 use crate::catalog::builtins::{
     ASCII_COLLATION_OID, BuiltinFunction, CATALOG_SCHEMA_OID, LANGUAGES, OWNER_OID,
 };
+use crate::catalog::deparse::deparse_expression;
 use crate::catalog::names::Names;
 use crate::catalog::objects::{Catalog, TypeEntry, TypeKind};
 use crate::environment::Environment;
-use crate::schema::get_text;
+use crate::schema::definition::Expression;
 use crate::types::{RECORD, Type, find_element_type, find_type_definition};
 use crate::value::Value;
 
@@ -37,11 +38,16 @@ pub(super) fn read_type<'a>(
         ("typarray", _) => entry.array_oid.into(),
         ("typisdefined", _) => true.into(),
         ("typdelim", Declared { .. }) => ",".into(),
-        ("typdefault", Declared { .. }) => {
-            let tree = read_type(catalog, entry, "typdefaultbin", environment)?;
-            let names = Names::new(catalog, environment);
-            names
-                .replace_bound_names(&names.format_node_tree(get_text(&tree), 0, false)?)
+        // A dump uses `typdefaultbin`.
+        ("typdefault", Declared { index }) => {
+            let domain = catalog.declared_types[index].as_domain()?;
+            let (default, target) = (
+                Expression::from_source(domain.default.clone()?),
+                Some(domain.base_type),
+            );
+            let text = deparse_expression(&default, &[], target, false, environment).text;
+            Names::new(catalog, environment)
+                .replace_bound_names(&text)
                 .into()
         }
         (_, Declared { index }) => {

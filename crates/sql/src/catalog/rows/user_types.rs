@@ -42,8 +42,12 @@ pub(super) fn read_declared_type<'a>(
         "typndims" => matches!(domain.base_type, Type::Array(_)).into(),
         "typcollation" => get_collation_oid(domain.base_type, false).into(),
         "typdefaultbin" => encode_node_tree(
-            &domain.default.clone().map(Expression::from_source),
+            &domain.default.clone().map(|source| Expression {
+                sql: domain.default_sql.clone().unwrap_or_default(),
+                source: Some(source),
+            }),
             Some(domain.base_type),
+            false,
         ),
         "typelem" | "typrelid" | "typsubscript" | "typispreferred" => return None,
         _ if let Some(oid) = function_index.and_then(|index| DOMAIN_FUNCTION_OIDS[index]) => {
@@ -91,8 +95,12 @@ pub(super) fn read_member<'a>(catalog: &'a Catalog, index: usize, name: &str) ->
         "contype" => "c".into(),
         "convalidated" | "conislocal" => true.into(),
         "conbin" => encode_node_tree(
-            [&Expression::from_source(check?.source.clone())],
+            [&Expression {
+                sql: String::new(),
+                source: Some(check?.source.clone()),
+            }],
             Some(Type::Bool),
+            false,
         ),
         "confupdtype" | "confdeltype" | "confmatchtype" => " ".into(),
         _ => return None,

@@ -2,12 +2,14 @@
 
 use tenure_protocol::SqlError;
 
+use super::encode_definition;
 use crate::cursor::Cursor;
 use crate::ddl::script::Script;
 use crate::lexer::Lexer;
 use crate::procedural::BindingCheck;
 use crate::procedural::calls::BINDING_FUNCTION;
 use crate::quoting::quote_string;
+use crate::schema::Namespace;
 
 /// Returns the lowercase text that a routine must contain for `sql` to affect its names, or `None` if that is impossible.
 /// Without this filter, restoring a dump would translate every routine for each statement.
@@ -43,6 +45,21 @@ fn find_required_text(sql: &str) -> Option<String> {
     Some(String::from_iter(characters.take(15)).to_ascii_lowercase())
 }
 
+/// Returns the lowercase name of the table to which `sql` may add a column.
+fn find_extended_table(sql: &str) -> Option<String> {
+    let mut cursor = Cursor::new(sql);
+    cursor.expect("ALTER TABLE").ok()?;
+    cursor.accept("IF EXISTS");
+    cursor.accept("ONLY");
+    let mut name = cursor.take_name().ok()?;
+    if cursor.accept(".") {
+        name = cursor.take_name().ok()?;
+    }
+    Lexer::new(sql)
+        .any(|it| it.matches_text("ADD"))
+        .then(|| name.to_ascii_lowercase())
+}
+
 /// `script` has all other statements of `sql`.
 pub(in crate::ddl) fn add_binding_check(
     script: &mut Script<'_>,
@@ -53,7 +70,7 @@ pub(in crate::ddl) fn add_binding_check(
     else {
         return Ok(());
     };
-    let mut routines = Vec::new();
+    let (mut routines, extended_table) = (Vec::new(), find_extended_table(sql));
     for routine in script.schema.list_all_routines()? {
         let definition = &routine.definition;
         let mut texts =
@@ -63,7 +80,23 @@ pub(in crate::ddl) fn add_binding_check(
             && script.replaced_routine != Some(routine.oid)
             && texts.any(|text| text.to_ascii_lowercase().contains(&required_text))
         {
-            let hashes = definition.hash_bindings(script.schema)?;
+            let mut new_definition = definition.clone();
+            // As in PostgreSQL, a body does not see a later column.
+            if routine.get_namespace() == Namespace::Main
+                && definition.has_standard_body
+                && (extended_table.as_ref())
+                    .is_some_and(|it| definition.body.to_ascii_lowercase().contains(it))
+            {
+                new_definition.spell_out_names(true, script.schema)?;
+            }
+            if new_definition != *definition {
+                let json = encode_definition(&new_definition);
+                script.edit_catalog(
+                    Namespace::Main,
+                    definition.get_entry_key().render_definition_change(&json),
+                );
+            }
+            let hashes = new_definition.hash_bindings(script.schema)?;
             routines.push((routine.oid, hashes.into_iter().map(Result::ok).collect()));
         }
     }

@@ -19,6 +19,8 @@ pub(super) use self::syntax::RoutineName;
 use self::syntax::{RoutineSyntax, take_option};
 use super::names::{qualify_name, skip_owner};
 use super::script::Script;
+use super::trigger::rename_condition_calls;
+use crate::bound_source::qualify_routine;
 use crate::compile::compile_table_expression;
 use crate::errors::create_unsupported_error;
 use crate::lexer::Lexer;
@@ -537,7 +539,17 @@ pub(super) fn alter_routine(
         &definition,
     )? {
         Some(other) if other.oid != old.oid => Err(create_duplicate_error(&definition)),
-        _ => replace_routine(script, &old, definition),
+        _ if definition.get_stored_name() == old.definition.get_stored_name() => {
+            replace_routine(script, &old, definition)
+        }
+        _ => {
+            let renamed = StoredRoutine {
+                oid: old.oid,
+                definition,
+            };
+            rename_condition_calls(script, old.oid, &qualify_routine(&renamed))?;
+            replace_routine(script, &old, renamed.definition)
+        }
     }
 }
 

@@ -147,7 +147,6 @@ pub(in crate::ddl) fn alter_table(
         )
     });
     let mut editor = TableEditor::open(script, &table)?;
-    editor.has_single_action = actions.len() == 1;
     actions.sort_by_key(Action::get_pass);
     check_dropped_operands(&actions)?;
     while let Some(pass) = actions.first().map(Action::get_pass) {

@@ -15,12 +15,14 @@ use crate::schema::{ObjectKind, SchemaCache};
 impl TableEditor<'_, '_> {
     /// Adds the `NULLS` clauses that were omitted because a column was `NOT NULL`.
     pub(super) fn restore_null_orders(&mut self) -> Result<(), SqlError> {
-        for view in list_dependents(self.script.schema, ObjectKind::View, &self.object)? {
+        let views = list_dependents(self.script.schema, ObjectKind::View, &self.object)?;
+        for view in self.script.pending.update_views(views) {
             let sql = add_null_orders(&view.sql);
             if sql != view.sql {
                 self.script
                     .edit_definition(view.namespace, view.kind, &view.name, &sql)?;
                 self.script.request_reload(view.namespace);
+                self.script.pending.set_view_text(&view, sql);
             }
         }
         Ok(())
@@ -37,7 +39,7 @@ impl TableEditor<'_, '_> {
         let schema = self.script.schema.with_cache(&cache);
         schema.replace_relation(self.build_relation())?;
         let mut views = list_dependents(schema, ObjectKind::View, &self.object)?;
-        // A rename removes the source that would tell whether the view relies on the key.
+        // A rename by an earlier release has removed the source that would tell whether the view relies on the key.
         if let Some(view) = views.iter().find(|view| {
             let query = ViewDefinition::parse_stored(&view.sql).map(|it| it.query);
             !view.is_legacy()

@@ -7,7 +7,7 @@ use crate::ddl::dependencies::{create_dependency_error, find_column_use, list_de
 use crate::ddl::drop::{add_dependent_views, drop_object};
 use crate::ddl::outline::ColumnUse;
 use crate::ddl::routine::{check_no_stored_row, check_standard_bodies};
-use crate::ddl::whole_rows::try_remove_field;
+use crate::ddl::whole_rows::{reads_only_in_whole_rows, update_view_rows};
 use crate::quoting::quote_name;
 use crate::schema::{ObjectKind, StoredObject};
 
@@ -29,11 +29,17 @@ impl TableEditor<'_, '_> {
                 );
                 return Err(create_dependency_error(&target, &dependent));
             }
-            self.has_single_action = false;
             self.drop_generated_column(generated_index)?;
         }
-        let mut dependents = self.list_column_dependents(ObjectKind::View, &name)?;
-        self.remove_whole_row_uses(&mut dependents, &name)?;
+        let (relation, index) = (self.build_relation(), self.get_column_index(&name)?);
+        let mut dependents = Vec::new();
+        for view in (self.script.pending)
+            .update_views(self.list_column_dependents(ObjectKind::View, &name)?)
+        {
+            if !reads_only_in_whole_rows(&view, &self.object, &relation, index)? {
+                dependents.push(view);
+            }
+        }
         dependents.extend(self.list_column_dependents(ObjectKind::Trigger, &name)?);
         // An unqualified column may be another table's, so nothing is dropped for it.
         let is_blocking = |dependent: &&StoredObject| {
@@ -48,7 +54,7 @@ impl TableEditor<'_, '_> {
             .iter()
             .try_for_each(|view| drop_object(self.script, view))?;
 
-        let (index, table) = (self.get_column_index(&name)?, self.current.table.clone());
+        let table = self.current.table.clone();
         self.remove_keys(&target, cascades, |definitions| {
             (definitions.table.constraints)
                 .retain(|it| !table.list_constraint_columns(&it.kind).contains(&index));
@@ -69,6 +75,8 @@ impl TableEditor<'_, '_> {
         self.current.table.dropped_column = None;
         self.current.table.columns.remove(index);
         self.stored = Some(self.current.clone());
+        let relation = self.build_relation();
+        update_view_rows(self.script, &self.object, &relation, Some(index))?;
         let statement = format!(
             "ALTER TABLE {} DROP COLUMN {}",
             self.get_qualified_name(),
@@ -77,25 +85,6 @@ impl TableEditor<'_, '_> {
         self.script
             .record_dropped_part(self.get_namespace(), &self.current.table, "column", &name);
         self.script.add_statement(statement)
-    }
-
-    /// Edits those of `views` that read the column `name` only in a whole row, and removes them from the list.
-    fn remove_whole_row_uses(
-        &mut self,
-        views: &mut Vec<StoredObject>,
-        name: &str,
-    ) -> Result<(), SqlError> {
-        // Another action would edit the stored text of such a view, which lacks this edit.
-        if !self.has_single_action {
-            return Ok(());
-        }
-        let (relation, index) = (self.build_relation(), self.get_column_index(name)?);
-        for view in std::mem::take(views) {
-            if !try_remove_field(self.script, &view, &self.object, &relation, index)? {
-                views.push(view);
-            }
-        }
-        Ok(())
     }
 
     /// SQLite's generated columns can form chains. Refusing those bounds the recursion.

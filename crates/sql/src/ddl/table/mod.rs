@@ -68,8 +68,6 @@ pub(super) struct TableEditor<'a, 'schema> {
     column_values: HashMap<String, String>,
     needs_rebuild: bool,
     has_dropped_not_null: bool,
-    /// The statement is an `ALTER TABLE` that makes one change.
-    has_single_action: bool,
     /// The value at which a sequence must continue, by the name of its column.
     next_values: HashMap<String, i64>,
     /// The sequences when the editor was opened, by the names of their columns.
@@ -105,7 +103,6 @@ impl<'a, 'schema> TableEditor<'a, 'schema> {
             column_values: HashMap::new(),
             needs_rebuild: false,
             has_dropped_not_null: false,
-            has_single_action: false,
             next_values: HashMap::new(),
             initial_sequences: HashMap::new(),
             initial_key_names: Vec::new(),
@@ -197,7 +194,7 @@ impl<'a, 'schema> TableEditor<'a, 'schema> {
         if old.is_none_or(|old| old.columns != new.columns || old.unique_keys != new.unique_keys) {
             refresh_triggers(self.script, &self.object, old, &new)?;
         }
-        if old.is_some_and(|old| old.columns.len() < new.columns.len()) {
+        if old.is_some_and(|old| old.columns != new.columns) {
             update_whole_rows(self.script, &self.object, &new)?;
         }
         self.validate_legacy_keys(&new)?;

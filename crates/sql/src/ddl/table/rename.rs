@@ -4,6 +4,7 @@ use tenure_protocol::SqlError;
 
 use super::TableEditor;
 use super::column_operands::replace_operand;
+use crate::bound_source::{BoundSource, RelationRename};
 use crate::ddl::dependencies::list_dependents;
 use crate::ddl::names::{NewName, qualify_name};
 use crate::ddl::routine::check_standard_bodies;
@@ -36,9 +37,11 @@ pub(super) fn rename_table(
     new_name.check_available(script.schema)?;
     check_standard_bodies(script, table, None)?;
     check_row_type_name(script.schema, table.namespace, &new_name.name)?;
-    remove_view_sources(
+    update_view_sources(
         script,
         list_dependents(script.schema, ObjectKind::View, table)?,
+        table,
+        (None, &new_name.name),
         |column| {
             if table.namespace == Namespace::Main && column.table == table.name {
                 column.table.clone_from(&new_name.name.text)
@@ -82,16 +85,31 @@ pub(super) fn rename_table(
     refresh_triggers(script, &renamed_table, None, &relation)
 }
 
-/// Without a source, the catalog shows the text that SQLite keeps up to date.
-fn remove_view_sources(
+/// Gives `table`, or else its column at `column_index`, the name `new_name` in the sources of `views`. A view loses a
+/// source that cannot be edited, and the catalog then shows the text that SQLite keeps up to date.
+fn update_view_sources(
     script: &mut Script<'_>,
     views: Vec<StoredObject>,
+    table: &StoredObject,
+    (column_index, new_name): (Option<usize>, &str),
     rename: impl Fn(&mut UsedColumn),
 ) -> Result<(), SqlError> {
+    let relation = (script.schema).find_relation(Some(table.namespace), &table.name)?;
     for object in views {
         let mut view = ViewDefinition::parse_stored(&object.sql)?;
         view.used_columns.iter_mut().for_each(&rename);
-        if view.query.source.take().is_some() || !view.used_columns.is_empty() {
+        let source = view.query.source.take();
+        if let Some((source, relation)) = source.as_ref().zip(relation.as_deref())
+            && let Ok(bound) =
+                BoundSource::for_view(&object, source, &view.query.sql, script.schema)?
+        {
+            view.query.source = bound.apply_rename(&RelationRename {
+                relation,
+                column_index,
+                new_name,
+            })?;
+        }
+        if source.is_some() || !view.used_columns.is_empty() {
             script.edit_definition(
                 object.namespace,
                 ObjectKind::View,
@@ -116,9 +134,11 @@ impl TableEditor<'_, '_> {
         }
         check_standard_bodies(self.script, &self.object, Some(&name))?;
         let (namespace, table) = (self.get_namespace(), self.get_qualified_name());
-        remove_view_sources(
+        update_view_sources(
             self.script,
             self.list_column_dependents(ObjectKind::View, &name)?,
+            &self.object,
+            (Some(column_index), new_name),
             |column| {
                 if namespace == Namespace::Main
                     && column.table == self.object.name

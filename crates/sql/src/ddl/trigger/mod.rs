@@ -1,5 +1,6 @@
 //! SQLite's `CREATE TRIGGER`.
 
+mod conditions;
 mod refresh;
 mod rename;
 mod source;
@@ -7,6 +8,7 @@ mod temp;
 
 use tenure_protocol::{SqlError, SqlState};
 
+pub(super) use self::conditions::{edit_condition_source, rename_condition_calls, replace_stub};
 pub(super) use self::refresh::{refresh_triggers, store_action};
 pub(super) use self::rename::{record_rename, replace_conflicting_aliases};
 pub(super) use self::source::{find_source_error, translate_stored_source};

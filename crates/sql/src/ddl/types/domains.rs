@@ -106,7 +106,7 @@ pub(crate) fn translate_domain_default(
 }
 
 /// Returns a table whose one column is the `VALUE` of a domain.
-pub(super) fn create_value_relation(base_type: Type) -> Relation {
+pub(crate) fn create_value_relation(base_type: Type) -> Relation {
     Relation::new(
         Namespace::Main,
         DOMAIN_VALUE_NAME,

@@ -4,9 +4,10 @@ use tenure_protocol::SqlError;
 
 use super::domains::create_value_relation;
 use super::store_definition;
-use crate::compile::{compile_in_scope, compile_stored_query};
+use crate::bound_source::BoundSource;
+use crate::compile::{compile_in_scope, compile_stored_query, compile_trigger_condition};
 use crate::ddl::script::Script;
-use crate::ddl::trigger::{find_source_error, store_action};
+use crate::ddl::trigger::{edit_condition_source, find_source_error, store_action};
 use crate::lexer::Lexer;
 use crate::quoting::{decode_string, quote_string};
 use crate::resolve::RoutineScope;
@@ -51,6 +52,22 @@ pub(super) fn rename_literals(
             if new.source != old.source {
                 store_action(script, &object, &new)?;
             }
+        } else if object.kind == ObjectKind::Trigger {
+            edit_condition_source(script, &object, |bound, table| {
+                let mut source = bound.format_text(schema.with_default_path())?;
+                rename.update_source(source.as_mut(), |it| {
+                    let scope = RoutineScope::SearchPath;
+                    compile_trigger_condition(
+                        it,
+                        table,
+                        table.namespace,
+                        &scope,
+                        schema.with_default_path(),
+                    )
+                    .err()
+                });
+                Ok(source)
+            })?;
         } else if let Some(sql) = rename
             .update_object(&object)?
             .filter(|sql| *sql != object.sql)
@@ -80,6 +97,11 @@ pub(super) fn rename_literals(
         }
     }
     Ok(())
+}
+
+/// Returns `label` as it is between the quotes of an array's element.
+fn escape_label(label: &str) -> String {
+    label.replace('\\', "\\\\").replace('"', "\\\"")
 }
 
 impl LabelRename<'_> {
@@ -125,10 +147,24 @@ impl LabelRename<'_> {
                 Some(index.render_statement(""))
             }
             Some(ParsedObject::View(mut view)) if view.query.source.is_some() => {
-                self.update_source(view.query.source.as_mut(), |it| {
-                    compile_stored_query(it, Some(object.namespace), self.schema).err()
+                let (schema, source) = (
+                    self.schema.with_default_path(),
+                    view.query.get_display_text(),
+                );
+                // The source as it was written may have another meaning by now, or none.
+                let mut text = match BoundSource::for_view(object, source, &view.query.sql, schema)?
+                {
+                    Ok(bound) => bound.format_text(schema)?,
+                    Err(_) => None,
+                };
+                let original = text.get_or_insert_with(|| source.to_owned()).clone();
+                self.update_source(text.as_mut(), |it| {
+                    compile_stored_query(it, Some(object.namespace), schema).err()
                 });
-                Some(view.render_statement(""))
+                text.filter(|it| *it != original).map(|text| {
+                    view.query.source = Some(text);
+                    view.render_statement("")
+                })
             }
             _ => None,
         })
@@ -161,7 +197,9 @@ impl LabelRename<'_> {
                 .map(|it| it.message.clone()),
         );
         // An array literal may need one of these spellings.
-        let escaped_name = self.new_name.replace('\\', "\\\\").replace('"', "\\\"");
+        let escaped_name = escape_label(self.new_name);
+        let mut old_spellings = vec![self.name.to_owned(), escape_label(self.name)];
+        old_spellings.dedup();
         let quoted_name = format!("\"{escaped_name}\"");
         for token in Vec::from_iter(Lexer::new(&original).filter(|token| token.is_string()))
             .into_iter()
@@ -171,15 +209,13 @@ impl LabelRename<'_> {
                 continue;
             };
             let mut renamed = text.to_string();
-            for (offset, _) in text.rmatch_indices(self.name) {
+            let mut matches =
+                Vec::from_iter(old_spellings.iter().flat_map(|it| text.match_indices(it)));
+            matches.sort_by_key(|(offset, _)| std::cmp::Reverse(*offset));
+            for (offset, name) in matches {
                 let is_label = |spelling: &&str| {
                     let literal = quote_string(
-                        &[
-                            &text[..offset],
-                            *spelling,
-                            &text[offset + self.name.len()..],
-                        ]
-                        .concat(),
+                        &[&text[..offset], *spelling, &text[offset + name.len()..]].concat(),
                     );
                     let probe = [
                         &original[..token.start],
@@ -193,7 +229,7 @@ impl LabelRename<'_> {
                     .into_iter()
                     .find(is_label)
                 {
-                    renamed.replace_range(offset..offset + self.name.len(), spelling);
+                    renamed.replace_range(offset..offset + name.len(), spelling);
                 }
             }
             if renamed != text {

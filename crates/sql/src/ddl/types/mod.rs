@@ -10,8 +10,8 @@ use std::sync::Arc;
 
 use tenure_protocol::{SqlError, SqlState};
 
-pub(crate) use self::domains::translate_domain_default;
 pub(super) use self::domains::{create_domain, describe_domain, remove_domain_calls};
+pub(crate) use self::domains::{create_value_relation, translate_domain_default};
 pub(super) use self::drop::{drop_types, drop_with_dependents};
 use super::names::skip_owner;
 use super::script::Script;

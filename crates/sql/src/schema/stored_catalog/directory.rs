@@ -8,6 +8,7 @@ use tenure_protocol::SqlError;
 use super::TABLE_NAME;
 use super::members::{EntryKey, EntryKind};
 use super::oids::{FIRST_TEMP_OID, OidAllocator, Series};
+use super::{Entry, ParsedObject};
 use crate::procedural::lookup::TEMP_ROUTINE_PREFIX;
 use crate::schema::{Namespace, Schema, get_text};
 use crate::value::Value;
@@ -40,6 +41,16 @@ impl Schema<'_> {
             .iter()
             .find(|entry| *entry.1 == oid);
         Ok(entry.map(|(name, _)| (namespace, &**name)))
+    }
+
+    /// Returns the entries of the permanent tables and their members, also those that the next update will store.
+    pub(crate) fn allocate_table_entries(&self) -> Result<HashMap<EntryKey, Entry>, SqlError> {
+        let mut allocator = OidAllocator::new(Namespace::Main, self.list_entries("true", &[])?);
+        for object in self.list_objects_in(Namespace::Main, "type = 'table'", &[])? {
+            self.source.record_work(object.sql.len())?;
+            ParsedObject::parse(&object).inspect(|it| allocator.add_object(&object, it));
+        }
+        Ok(allocator.entries)
     }
 
     fn get_relation_oids(&self, namespace: Namespace) -> Result<&HashMap<String, u32>, SqlError> {

@@ -1,0 +1,89 @@
+//! Adds the schema to the operators and functions of `citext`. Without it, PostgreSQL silently uses those of `text`
+//! under an empty `search_path`.
+
+use super::edits::{Edit, SourceTokens, apply_edits};
+use crate::resolve::NameUse;
+
+#[rustfmt::skip]
+const OPERAND_TERMINATORS: [&str; 24] = [
+    "AND", "OR", "IS", "ISNULL", "NOTNULL", "AS", "WHEN", "THEN", "ELSE", "ESCAPE", "ASC", "DESC", "NULLS", "JOIN", "NATURAL",
+    "LEFT", "RIGHT", "FULL", "INNER", "CROSS", "ON", "=", "<>", "!=",
+];
+#[rustfmt::skip]
+const OPERATORS: [&str; 16] = [
+    "=", "<>", "!=", "<", "<=", ">", ">=", "~", "!~", "~~", "!~~", "~*", "!~*", "LIKE", "IN", "BETWEEN",
+];
+
+/// Returns `None` if an operator has no such spelling. `uses` are those of `source`.
+pub(super) fn qualify_caseless_uses(source: &str, uses: &[NameUse]) -> Option<String> {
+    let (tokens, mut edits) = (SourceTokens::new(source), Vec::new());
+    for name_use in uses {
+        match name_use {
+            NameUse::CaselessCall { offset } => {
+                edits.push(Edit::insert_text(*offset, "public.".to_owned()))
+            }
+            NameUse::CaselessOperator { right_offset } => {
+                edits.push(qualify_operator(&tokens, *right_offset)?)
+            }
+            _ => {}
+        }
+    }
+    Some(apply_edits(source, &edits))
+}
+
+fn qualify_operator(source: &SourceTokens<'_>, right_offset: usize) -> Option<Edit> {
+    let earlier = &source.tokens[..source.find_index(right_offset)];
+    let index = earlier.iter().rposition(|it| it.is_any(&OPERATORS))?;
+    let token = earlier[index];
+    if source.is_at(index.checked_sub(1)?, &[".", "("]) {
+        return Some(Edit(Vec::new()));
+    }
+    let is_negated = token.is_name() && source.is_at(index - 1, &["NOT"]);
+    let range = earlier[index - usize::from(is_negated)].start..token.get_end_offset();
+    let format_operator = |symbol: &str| format!("OPERATOR(public.{symbol})");
+    if token.matches_text("BETWEEN") {
+        return None;
+    } else if token.matches_text("IN") {
+        let operator = match is_negated {
+            true => format_operator("<>") + " ALL",
+            false => format_operator("=") + " ANY",
+        };
+        let mut edit = Edit::replace_range(range, operator);
+        if !source.is_at(index + 2, &["SELECT", "WITH", "VALUES", "TABLE"]) {
+            let mut end = source.find_end(index + 2, &[]);
+            while source.is_at(end, &[","]) {
+                end = source.find_end(end + 1, &[]);
+            }
+            let (first, last) = (
+                source.tokens[index + 2].start,
+                source.get_offset_before(end),
+            );
+            (edit.0).extend([
+                (first..first, "ARRAY[".to_owned()),
+                (last..last, "]::public.citext[]".to_owned()),
+            ]);
+        }
+        return Some(edit);
+    }
+    let symbol = match token.text {
+        "!=" => "<>",
+        _ if is_negated => "!~~",
+        _ if token.is_name() => "~~",
+        symbol => symbol,
+    };
+    let mut edit = Edit::replace_range(range, format_operator(symbol));
+    // This form of an operator binds as tightly as `||`.
+    let end = source.find_end(index + 1, &OPERAND_TERMINATORS);
+    if source.is_at(end, &["ESCAPE"]) {
+        return None;
+    } else if !source.is_at(index + 1, &["ANY", "SOME", "ALL"])
+        && (index + 1..end).any(|it| source.is_at(it, &["||", "->>", "#>>"]))
+    {
+        let (first, last) = (
+            source.tokens[index + 1].start,
+            source.get_offset_before(end),
+        );
+        (edit.0).extend([(first..first, "(".to_owned()), (last..last, ")".to_owned())]);
+    }
+    Some(edit)
+}

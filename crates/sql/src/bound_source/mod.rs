@@ -1,0 +1,520 @@
+//! Rewrites the source of a stored definition, so that it means now what its generated text does.
+//!
+//! A source is stored as the client wrote it. Its meaning depended on the `search_path`, the time zone, the clock, and
+//! the columns, labels and overloads of that time. The generated text has the results, and follows renames. So the source is
+//! resolved with the [`StoredNames`] and the constants of that text, and then edited until it has the same translation
+//! without them. Both translations come from this build, so it does not matter which release stored the definition.
+
+mod caseless;
+mod conditions;
+mod edits;
+mod literals;
+mod renames;
+mod routine_bodies;
+mod stored_names;
+
+use std::collections::HashMap;
+use std::rc::Rc;
+
+use tenure_protocol::{SqlError, SqlState};
+
+pub(crate) use self::conditions::find_current_condition;
+use self::edits::{Edit, SourceTokens, apply_edits};
+use self::literals::{ConstantFilter, has_time_pattern, list_constants, match_placeholders};
+pub(crate) use self::renames::RelationRename;
+pub(crate) use self::routine_bodies::spell_out_statement;
+pub(crate) use self::stored_names::StoredNames;
+use self::stored_names::get_schema_name;
+use crate::bound_names::BOUND_NAME_PREFIX;
+use crate::codec::{format_text, format_value};
+use crate::datetime::mark_zone_calls;
+use crate::environment::NoEnvironment;
+use crate::errors::is_source_error;
+use crate::generate::Naming;
+use crate::lexer::Lexer;
+use crate::parse::{parse_expression, parse_query};
+use crate::procedural::calls::iter_routine_ids;
+use crate::procedural::{StoredRoutine, Variables};
+use crate::quoting::format_name;
+use crate::resolve::{LiteralKey, NameLog, NameUse, Placeholders, Resolver, RoutineScope};
+use crate::routines::has_function;
+use crate::schema::definition::ViewDefinition;
+use crate::schema::{Column, Namespace, Relation, Schema, StoredObject, split_stored_name};
+use crate::search_path::{PUBLIC_SCHEMA, SearchPath};
+use crate::translate::translate_with_resolver;
+use crate::types::{FIRST_USER_OID, Type};
+use crate::value::Value;
+
+/// Each needs a translation, if they do not all keep the meaning.
+const MAX_PROBED_EDIT_COUNT: usize = 512;
+
+/// What a source is.
+#[derive(Clone, Copy)]
+pub(crate) enum Form<'a> {
+    /// The query of a view in this database.
+    Query(Namespace),
+    /// A default, a check, a generated column or a part of an index.
+    Expression {
+        table: Option<&'a Relation>,
+        target: Option<Type>,
+    },
+    /// The condition of a trigger on this relation.
+    Condition(&'a Relation),
+    /// A statement of a routine with these parameters.
+    Statement(&'a dyn Variables),
+}
+
+/// How much a text spells out. Each includes the earlier ones.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Detail {
+    /// The values of literals, and the schemas that the `search_path` lacks.
+    Objects,
+    /// The schemas in `regclass` literals, and the types of the arguments of overloaded routines.
+    Overloads,
+    /// The columns of each `*` and `NATURAL` join, and the qualifier of each column.
+    Columns,
+    /// `ON` instead of `USING`.
+    Joins,
+}
+
+struct Resolution {
+    sql: String,
+    columns: Vec<Column>,
+    log: NameLog,
+}
+
+/// A source with the meaning that it had when its definition was created.
+pub(crate) struct BoundSource<'a> {
+    form: Form<'a>,
+    schema: Schema<'a>,
+    source: String,
+    context: StoredContext,
+    resolution: Resolution,
+}
+
+struct StoredContext {
+    names: Rc<StoredNames>,
+    search_path: SearchPath,
+    routine_scope: RoutineScope,
+    literal_values: HashMap<LiteralKey, Value<'static>>,
+}
+
+/// Why a source has no [`BoundSource`].
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum BindingFailure {
+    /// This build refuses it, and its generated text has no value that depended on the session.
+    Unsupported,
+    Outdated,
+}
+
+/// Returns whether the meaning of an expression's source, whose translation is `sql`, can depend on its session.
+pub(crate) fn may_depend_on_session(sql: &str) -> bool {
+    sql.contains(BOUND_NAME_PREFIX)
+        || iter_routine_ids(sql).next().is_some()
+        || list_constants(sql).iter().any(has_time_pattern)
+}
+
+/// Returns the name of `routine` with its schema.
+pub(crate) fn qualify_routine(routine: &StoredRoutine) -> String {
+    let schema_name = match routine.get_namespace() {
+        Namespace::Temp => "pg_temp",
+        Namespace::Main => routine
+            .definition
+            .schema
+            .as_deref()
+            .unwrap_or(PUBLIC_SCHEMA),
+    };
+    [schema_name, &routine.definition.name]
+        .map(format_name)
+        .join(".")
+}
+
+/// The inner error is one of `text`, and the outer one a failure of the running statement.
+fn resolve_source(
+    form: Form<'_>,
+    text: &str,
+    schema: Schema<'_>,
+    routine_scope: RoutineScope,
+    log: NameLog,
+) -> Result<Result<Resolution, SqlError>, SqlError> {
+    schema.get_source().record_work(64 * text.len())?;
+    let stored_in = match form {
+        Form::Query(namespace) => Some(namespace),
+        Form::Expression { .. } => Some(Namespace::Main),
+        Form::Condition(table) => Some(table.namespace),
+        Form::Statement(_) => None,
+    };
+    let mut resolver = Resolver::new(schema, stored_in, text.len());
+    (resolver.routine_scope, resolver.name_log) = (routine_scope, Some(log.into()));
+    match translate_form(form, text, &mut resolver) {
+        Ok((sql, columns)) => Ok(Ok(Resolution {
+            sql,
+            columns,
+            log: *resolver.name_log.unwrap_or_default(),
+        })),
+        Err(error) if is_source_error(&error) || error.state == SqlState::STATEMENT_TOO_COMPLEX => {
+            Ok(Err(error))
+        }
+        Err(error) => Err(error),
+    }
+}
+
+/// Resolves `text` as a new definition in `schema`.
+fn resolve_plainly(
+    form: Form<'_>,
+    text: &str,
+    schema: Schema<'_>,
+) -> Result<Option<Resolution>, SqlError> {
+    resolve_source(
+        form,
+        text,
+        schema,
+        RoutineScope::SearchPath,
+        NameLog::new(text),
+    )
+    .map(Result::ok)
+}
+
+fn translate_form<'a>(
+    form: Form<'a>,
+    text: &str,
+    resolver: &mut Resolver<'a>,
+) -> Result<(String, Vec<Column>), SqlError> {
+    let target = match form {
+        Form::Query(_) => {
+            let query = resolver.resolve_result_query(&*parse_query(text)?)?;
+            let sql =
+                resolver.generate_sql(|it| it.render_table_query(&query, Naming::Declared))?;
+            return Ok((sql, query.columns));
+        }
+        Form::Statement(variables) => {
+            (resolver.nested.variables, resolver.binds_object_names) = (Some(variables), true);
+            let (translation, columns) = translate_with_resolver(text, resolver)?;
+            let steps = translation.nested_use.iter().flat_map(|it| &it.steps);
+            let translations = steps.map(|it| &it.translation).chain([&translation]);
+            let slots = (resolver.nested.variable_uses.iter())
+                .map(|it| format!("{:?}", (it.slot, it.field_index)));
+            let parts = translations
+                .flat_map(|it| it.statements.clone())
+                .chain(slots);
+            return Ok((Vec::from_iter(parts).join(";"), columns));
+        }
+        Form::Expression { table, target } => {
+            resolver.is_default = table.is_none();
+            table
+                .map(|it| resolver.enter_table(it.clone().into()))
+                .transpose()?;
+            target
+        }
+        Form::Condition(table) => {
+            resolver.enter_trigger(&table.clone().into());
+            Some(Type::Bool)
+        }
+    };
+    let value = resolver.resolve_standalone(&parse_expression(text)?, target)?;
+    Ok((
+        resolver.generate_sql(|it| it.render_expression(&value))?,
+        Vec::new(),
+    ))
+}
+
+impl StoredContext {
+    fn resolve_text(
+        &self,
+        form: Form<'_>,
+        text: &str,
+        schema: Schema<'_>,
+        placeholders: Placeholders,
+    ) -> Result<Result<Resolution, SqlError>, SqlError> {
+        let mut log = NameLog::new(text);
+        (log.stored_names, log.placeholders) = (Some(self.names.clone()), placeholders);
+        log.literal_values.clone_from(&self.literal_values);
+        let schema = schema.with_search_path(&self.search_path);
+        resolve_source(form, text, schema, self.routine_scope.clone(), log)
+    }
+}
+
+impl<'a> BoundSource<'a> {
+    /// `sql` is the stored translation of `source`, for an object in `own_schema`.
+    pub fn new(
+        form: Form<'a>,
+        source: &str,
+        sql: &str,
+        own_schema: Option<&str>,
+        schema: Schema<'a>,
+    ) -> Result<Result<Self, BindingFailure>, SqlError> {
+        let names = match form {
+            Form::Query(namespace) => StoredNames::for_query(source, sql, namespace, schema)?,
+            _ => StoredNames::for_expression(sql),
+        };
+        let mut context = StoredContext {
+            search_path: names.guess_search_path(own_schema),
+            names: names.into(),
+            routine_scope: RoutineScope::from_stored(sql),
+            literal_values: HashMap::new(),
+        };
+        let creation_schema = match form {
+            Form::Query(Namespace::Main) => schema.without_temp(),
+            _ => schema,
+        };
+        let source = match creation_schema
+            .with_search_path(&context.search_path)
+            .bind_names(source)
+        {
+            Err(error) if is_source_error(&error) => source.to_owned(),
+            result => result?,
+        };
+        let resolve = |context: &StoredContext, placeholders| {
+            context.resolve_text(form, &source, creation_schema, placeholders)
+        };
+        let mut resolution = resolve(&context, Placeholders::None)?;
+        let is_current = |it: &Resolution| {
+            [sql, &format!("({sql})")].iter().any(|sql| {
+                [&it.sql, &format!("({})", it.sql)]
+                    .iter()
+                    .any(|it| it == sql || mark_zone_calls(it) == *sql)
+            })
+        };
+        if resolution.is_err() && matches!(form, Form::Query(_)) {
+            // The translation may have omitted the only use of a column.
+            let all_names = context.names.with_all_columns().into();
+            let names = std::mem::replace(&mut context.names, all_names);
+            match resolve(&context, Placeholders::None)? {
+                Ok(other) if is_current(&other) => resolution = Ok(other),
+                _ => context.names = names,
+            }
+        }
+        if !resolution.as_ref().is_ok_and(is_current) {
+            let attempts: [(_, ConstantFilter); 2] = [
+                (Placeholders::TimesAndLabels, |_| true),
+                (Placeholders::Times, has_time_pattern),
+            ];
+            for (placeholders, is_compared) in attempts {
+                if let Ok(marked) = resolve(&context, placeholders)?
+                    && let keys = Vec::from_iter(marked.log.literals.into_iter().map(|it| it.0))
+                    && let Some(values) = match_placeholders(&keys, &marked.sql, sql, is_compared)
+                {
+                    context.literal_values = values;
+                    resolution = resolve(&context, Placeholders::None)?;
+                    break;
+                }
+            }
+        }
+        let constants = list_constants(sql);
+        Ok(match resolution {
+            Ok(resolution)
+                if resolution
+                    .log
+                    .literals
+                    .iter()
+                    .all(|it| constants.contains(&it.1))
+                    || is_current(&resolution) =>
+            {
+                context.literal_values.extend(
+                    resolution
+                        .log
+                        .literals
+                        .iter()
+                        .filter(|it| it.0.1 != Type::REGCLASS)
+                        .cloned(),
+                );
+                Ok(Self {
+                    form,
+                    schema: creation_schema,
+                    source,
+                    context,
+                    resolution,
+                })
+            }
+            Err(error)
+                if error.state == SqlState::FEATURE_NOT_SUPPORTED
+                    && !constants.iter().any(has_time_pattern) =>
+            {
+                Err(BindingFailure::Unsupported)
+            }
+            _ => Err(BindingFailure::Outdated),
+        })
+    }
+
+    /// `source` and `sql` are the two texts of the query of `view`.
+    pub fn for_view(
+        view: &StoredObject,
+        source: &str,
+        sql: &str,
+        schema: Schema<'a>,
+    ) -> Result<Result<Self, BindingFailure>, SqlError> {
+        Self::new(
+            Form::Query(view.namespace),
+            source,
+            sql,
+            split_stored_name(&view.name).0,
+            schema,
+        )
+    }
+
+    /// Returns the result columns of a query.
+    pub fn get_columns(&self) -> &[Column] {
+        &self.resolution.columns
+    }
+
+    /// Returns whether this query has the result of `view`. A rename by an earlier release has removed the source of a
+    /// view. Its generated text, which often is valid in PostgreSQL too, stands for that only if it is its own translation.
+    pub fn defines_view(&self, view: &ViewDefinition) -> bool {
+        let list_tokens = |sql| {
+            let tokens = Lexer::for_stored(sql).map(|it| it.text);
+            // Each translation adds a prefix to the name of a common table.
+            Vec::from_iter(tokens.map(|it| if it.starts_with("\"tenure_") { "" } else { it }))
+        };
+        let types = self.get_columns().iter().map(|it| it.data_type);
+        self.get_columns().len() == view.column_names.len()
+            && (view.query.source.is_some()
+                || list_tokens(&self.resolution.sql) == list_tokens(&view.query.sql)
+                    && types.eq(view.column_types.iter().flatten().copied()))
+    }
+
+    /// Returns a text that has the same meaning as a new definition in `schema`, if it finds one.
+    pub fn format_text(&self, schema: Schema<'_>) -> Result<Option<String>, SqlError> {
+        for detail in [
+            Detail::Objects,
+            Detail::Overloads,
+            Detail::Columns,
+            Detail::Joins,
+        ] {
+            if let Some((text, resolution)) = self.find_equivalent_text(detail, schema)? {
+                return Ok(
+                    match schema
+                        .search_path
+                        .iter_schemas()
+                        .any(|it| it == PUBLIC_SCHEMA)
+                    {
+                        true => Some(text),
+                        false => caseless::qualify_caseless_uses(&text, &resolution.log.uses),
+                    },
+                );
+            }
+        }
+        Ok(None)
+    }
+
+    fn has_same_translation(&self, other: &Resolution) -> bool {
+        let [types, other_types] =
+            [&self.resolution, other].map(|it| it.columns.iter().map(|column| column.data_type));
+        self.resolution.sql == other.sql && types.eq(other_types)
+    }
+
+    fn find_equivalent_text(
+        &self,
+        detail: Detail,
+        schema: Schema<'_>,
+    ) -> Result<Option<(String, Resolution)>, SqlError> {
+        let verify = |edits: &[Edit]| {
+            let text = apply_edits(&self.source, edits);
+            let resolution = resolve_plainly(self.form, &text, schema)?
+                .filter(|it| self.has_same_translation(it));
+            Ok::<_, SqlError>(resolution.map(|it| (text, it)))
+        };
+        let keeps_meaning = |edits: &[Edit]| {
+            let text = apply_edits(&self.source, edits);
+            let resolution =
+                (self.context).resolve_text(self.form, &text, self.schema, Placeholders::None)?;
+            Ok(resolution.is_ok_and(|it| self.has_same_translation(&it)))
+        };
+        let edits = self.list_edits(detail, schema)?;
+        match verify(&edits)? {
+            None if !keeps_meaning(&edits)? => verify(&select_edits(edits, keeps_meaning)?),
+            result => Ok(result),
+        }
+    }
+
+    /// `schema` is that of the text's reader.
+    fn list_edits(&self, detail: Detail, schema: Schema<'_>) -> Result<Vec<Edit>, SqlError> {
+        let (tokens, log, mut edits) = (
+            SourceTokens::new(&self.source),
+            &self.resolution.log,
+            Vec::new(),
+        );
+        for ((text, data_type), value) in &log.literals {
+            let new_text = match *data_type {
+                Type::REGCLASS if detail < Detail::Overloads => continue,
+                Type::REGCLASS => format_value(value).into_owned(),
+                _ if data_type.get_element_oid().0 >= FIRST_USER_OID => {
+                    format_text(value, *data_type, schema.get_source().get_environment())?
+                }
+                _ => format_text(value, *data_type, &NoEnvironment)?,
+            };
+            edits.extend(tokens.replace_literals(text, &new_text));
+        }
+        for name_use in &log.uses {
+            match name_use {
+                NameUse::Relation {
+                    range,
+                    relation,
+                    path,
+                    ..
+                } => {
+                    let (own_name, found) =
+                        (relation.get_own_name(), schema.find_relation_by_path(path)?);
+                    let is_found = found.is_some_and(|it| {
+                        (it.namespace, &it.name) == (relation.namespace, &relation.name)
+                    });
+                    // Generated text has SQLite's names of schemas and of the relations in them.
+                    let is_portable = path[path.len() - 1].len() <= own_name.len()
+                        && !(path.len() == 2 && matches!(&*path[0], "main" | "temp"));
+                    if !is_found || !is_portable {
+                        let text = [get_schema_name(relation), &own_name]
+                            .map(format_name)
+                            .join(".");
+                        edits.push(Edit::replace_range(range.clone(), text));
+                    }
+                }
+                NameUse::Call {
+                    range,
+                    routine,
+                    argument_types,
+                } => {
+                    let name = &routine.definition.name;
+                    let visible = schema.list_visible_routines(&[name.clone().into()])?;
+                    if detail >= Detail::Overloads
+                        || has_function(name)
+                        || visible.iter().all(|it| it.oid != routine.oid)
+                    {
+                        edits.push(Edit::replace_range(range.clone(), qualify_routine(routine)));
+                    }
+                    let schema_name = routine
+                        .definition
+                        .schema
+                        .as_deref()
+                        .unwrap_or(PUBLIC_SCHEMA);
+                    if detail >= Detail::Overloads
+                        && schema.list_overloads(schema_name, name)?.len() > 1
+                    {
+                        edits.extend(tokens.cast_arguments(range.end, argument_types));
+                    }
+                }
+                NameUse::Join { .. } if detail == Detail::Joins => {}
+                _ if detail >= Detail::Columns => edits.extend(tokens.spell_out_columns(name_use)),
+                _ => {}
+            }
+        }
+        // A merged column needs its qualifier first.
+        if detail == Detail::Joins {
+            edits.extend(log.uses.iter().filter_map(|it| tokens.spell_out_join(it)));
+        }
+        Ok(edits)
+    }
+}
+
+/// Returns those of `edits` after which `keeps_meaning` holds, in their order.
+fn select_edits(
+    edits: Vec<Edit>,
+    keeps_meaning: impl Fn(&[Edit]) -> Result<bool, SqlError>,
+) -> Result<Vec<Edit>, SqlError> {
+    let mut selected = Vec::new();
+    for edit in edits.into_iter().take(MAX_PROBED_EDIT_COUNT) {
+        selected.push(edit);
+        if !keeps_meaning(&selected)? {
+            selected.pop();
+        }
+    }
+    Ok(selected)
+}

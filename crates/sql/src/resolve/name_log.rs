@@ -1,0 +1,432 @@
+//! Records what each name in the source of a definition denotes, for [`crate::bound_source`].
+//!
+//! With [`StoredNames`], the names denote what they did when the definition was created.
+
+use std::collections::{HashMap, HashSet};
+use std::ops::Range;
+use std::rc::Rc;
+use std::sync::Arc;
+
+use sqlparser::ast::{self, Expr, Spanned};
+use sqlparser::tokenizer::Span;
+
+use super::scope::{Output, ScopeColumn};
+use super::{Resolver, Result};
+use crate::bound_source::StoredNames;
+use crate::identifier::Identifier;
+use crate::procedural::StoredRoutine;
+use crate::schema::Relation;
+use crate::tree::{Expression, ExpressionKind, SourceId};
+use crate::types::Type;
+use crate::value::Value;
+
+/// The text of a string literal, and the type that its context gives it.
+pub(crate) type LiteralKey = (String, Type);
+
+/// The literals whose values are replaced by the result of [`format_placeholder`].
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
+pub(crate) enum Placeholders {
+    #[default]
+    None,
+    /// Those that depend on the clock or on `TimeZone`.
+    Times,
+    TimesAndLabels,
+}
+
+#[derive(Default)]
+pub(crate) struct NameLog {
+    pub stored_names: Option<Rc<StoredNames>>,
+    /// These literals have these values, whatever their texts denote by now.
+    pub literal_values: HashMap<LiteralKey, Value<'static>>,
+    pub placeholders: Placeholders,
+    /// The literals whose values depend on the session or the schema. That of a `regclass` is its qualified name.
+    pub literals: Vec<(LiteralKey, Value<'static>)>,
+    pub uses: Vec<NameUse>,
+    /// A column list or a whole row reads the columns of a subquery by their positions.
+    pub reads_positions: bool,
+    /// The addresses of the whole source.
+    source_addresses: Range<usize>,
+    /// Of the part of the source that was parsed last. It is `None` if that was another text.
+    part_offset: Option<usize>,
+    /// The next relation has an alias with a column list.
+    has_column_list: bool,
+    /// The columns that only a qualified name finds.
+    hidden_columns: HashSet<(SourceId, usize)>,
+}
+
+/// Each range and offset refers to the source.
+pub(crate) enum NameUse {
+    Relation {
+        range: Range<usize>,
+        relation: Arc<Relation>,
+        path: Vec<Identifier>,
+        has_alias: bool,
+    },
+    Column {
+        range: Range<usize>,
+        part_count: usize,
+        column: ColumnUse,
+    },
+    /// `range` is that of the `*` and its qualifier, or else of the relation after `TABLE`.
+    Star {
+        range: Range<usize>,
+        columns: Vec<ColumnUse>,
+        /// Its columns matter only where a name reads them.
+        is_unread: bool,
+    },
+    /// A `NATURAL` join or one with `USING`.
+    Join {
+        right_offset: usize,
+        is_natural: bool,
+        pairs: Vec<[ColumnUse; 2]>,
+    },
+    /// An item of a select list, which takes `name` from its expression.
+    UnnamedItem {
+        select_offset: usize,
+        index: usize,
+        name: String,
+    },
+    /// A key of `GROUP BY` that names a result column.
+    GroupKey { range: Range<usize>, index: usize },
+    Call {
+        range: Range<usize>,
+        routine: Arc<StoredRoutine>,
+        argument_types: Vec<Type>,
+    },
+    /// A name without a qualifier that denotes the routine's input at `index`.
+    Parameter {
+        range: Range<usize>,
+        index: usize,
+        name: String,
+    },
+    /// A call of a function of `citext`.
+    CaselessCall { offset: usize },
+    /// An operator of `citext`, which is the last one before `right_offset`.
+    CaselessOperator { right_offset: usize },
+}
+
+pub(crate) struct ColumnUse {
+    /// The name of its item in `FROM`.
+    pub qualifier: Option<String>,
+    pub name: String,
+    /// Absent for a computed column, and for a name from a column list.
+    pub relation: Option<Arc<Relation>>,
+}
+
+impl NameLog {
+    pub fn new(source: &str) -> Self {
+        let start = source.as_ptr().addr();
+        Self {
+            source_addresses: start..start + source.len(),
+            part_offset: Some(0),
+            ..Self::default()
+        }
+    }
+
+    /// Returns `None` for a node that the parser or the resolver has made up.
+    fn locate_span(&self, span: Span) -> Option<Range<usize>> {
+        let locate = |column: u64| Some(self.part_offset? + (column as usize).checked_sub(1)?);
+        Some(locate(span.start.column)?..locate(span.end.column)?)
+    }
+}
+
+/// Returns what stands for the literal at `index` in [`NameLog::literals`].
+pub(crate) fn format_placeholder(index: usize) -> String {
+    format!("tenure literal {index}")
+}
+
+fn join_spans<'i>(names: impl IntoIterator<Item = &'i ast::Ident>) -> Span {
+    Span::union_iter(names.into_iter().map(|it| it.span))
+}
+
+fn is_caseless_test(value: &Expression) -> bool {
+    let is_caseless = |it: &Expression| {
+        it.data_type.get_element_type().unwrap_or(it.data_type) == Type::CITEXT
+            || it.kind == ExpressionKind::Row && is_caseless_test(it)
+    };
+    let mut operands = value.operands.iter();
+    operands.any(|it| is_caseless(it) || it.data_type == Type::Bool && is_caseless_test(it))
+}
+
+impl Resolver<'_> {
+    fn log_use(&mut self, span: Span, create_use: impl FnOnce(&Self, Range<usize>) -> NameUse) {
+        let range = self.name_log.as_ref().and_then(|it| it.locate_span(span));
+        if let Some(name_use) = range.map(|it| create_use(self, it))
+            && let Some(log) = &mut self.name_log
+        {
+            log.uses.push(name_use);
+        }
+    }
+
+    /// The next spans refer to `part`, if that is a slice of the source.
+    pub fn enter_source_part(&mut self, part: &str) {
+        if let Some(log) = &mut self.name_log {
+            let (addresses, address) = (&log.source_addresses, part.as_ptr().addr());
+            log.part_offset = (addresses.contains(&address)).then(|| address - addresses.start);
+        }
+    }
+
+    /// `resolve` resolves another text than the source, or a part whose names must stay as they are.
+    pub(super) fn run_without_log<T>(&mut self, resolve: impl FnOnce(&mut Self) -> T) -> T {
+        let log = self.name_log.take();
+        let result = resolve(self);
+        self.name_log = log;
+        result
+    }
+
+    pub(super) fn get_stored_names(&self) -> Option<&StoredNames> {
+        self.name_log.as_ref()?.stored_names.as_deref()
+    }
+
+    /// `resolve` reads all columns of a relation for an alias with a column list.
+    pub(super) fn run_for_column_list<T>(&mut self, resolve: impl FnOnce(&mut Self) -> T) -> T {
+        (self.name_log.iter_mut()).for_each(|it| it.has_column_list = true);
+        let result = resolve(self);
+        (self.name_log.iter_mut()).for_each(|it| it.has_column_list = false);
+        result
+    }
+
+    /// Hides the columns of `relation` that the stored definition does not read. It is the last source of the scope.
+    pub(super) fn hide_unread_columns(&mut self, relation: &Relation) {
+        let source = self.sources.len() - 1;
+        if let Some(log) = self.name_log.as_mut().filter(|it| !it.has_column_list)
+            && let Some(are_read) =
+                (log.stored_names.as_ref()).and_then(|it| it.find_read_columns(relation))
+            && let Some(scope) = self.scopes.last_mut()
+        {
+            let indexes = (0..are_read.len()).filter(|index| !are_read[*index]);
+            log.hidden_columns
+                .extend(indexes.map(|index| (source, index)));
+            scope.columns.retain(|column| {
+                !matches!(column, ScopeColumn::Source(it) if it.source == source && !are_read[it.index])
+            });
+        }
+    }
+
+    pub(super) fn is_unread_column(&self, source: SourceId, index: usize) -> bool {
+        (self.name_log.as_ref()).is_some_and(|it| it.hidden_columns.contains(&(source, index)))
+    }
+
+    fn describe_column(&self, output: &Output) -> ColumnUse {
+        let reference = output.value.as_column();
+        let Some((reference, column)) =
+            reference.and_then(|it| Some((it, self.find_definition(it)?)))
+        else {
+            return ColumnUse {
+                qualifier: None,
+                name: output.column.name.clone(),
+                relation: None,
+            };
+        };
+        let source = &self.sources[reference.source];
+        let renamed = self
+            .renamed_sources
+            .iter()
+            .find(|it| it.0 == reference.source);
+        ColumnUse {
+            qualifier: self.find_source_name(reference.source).map(str::to_owned),
+            name: column.name.clone(),
+            relation: match renamed {
+                Some((_, relation, columns)) => {
+                    (relation.clone()).filter(|_| columns[reference.index].name == column.name)
+                }
+                None => (!source.is_derived).then(|| source.relation.clone()),
+            },
+        }
+    }
+
+    pub(super) fn log_positional_read(&mut self) {
+        (self.name_log.iter_mut()).for_each(|it| it.reads_positions = true);
+    }
+
+    pub(super) fn log_relation(
+        &mut self,
+        name: &ast::ObjectName,
+        relation: &Arc<Relation>,
+        has_alias: bool,
+    ) {
+        let has_alias = has_alias || self.name_log.as_ref().is_some_and(|it| it.has_column_list);
+        self.log_use(name.span(), |_, range| NameUse::Relation {
+            range,
+            relation: relation.clone(),
+            path: super::names::fold_path(name),
+            has_alias,
+        });
+    }
+
+    pub(super) fn log_column(&mut self, path: &[ast::Ident], output: &Output) {
+        if output.value.as_column().is_some() {
+            self.log_use(join_spans(path), |it, range| NameUse::Column {
+                range,
+                part_count: path.len(),
+                column: it.describe_column(output),
+            });
+        }
+    }
+
+    pub(super) fn log_parameter(&mut self, path: &[ast::Ident], output: &Output) {
+        if let ([name], ExpressionKind::Parameter(index)) = (path, &output.value.kind) {
+            self.log_use(name.span, |it, range| NameUse::Parameter {
+                range,
+                index: it.nested.variable_uses[*index].slot,
+                name: output.column.name.clone(),
+            });
+        }
+    }
+
+    /// Expands the `*` at `span`.
+    pub(super) fn expand_logged_star(
+        &mut self,
+        qualifier: &[Identifier],
+        span: Span,
+    ) -> Result<Vec<Output>> {
+        let outputs = self.expand_star(qualifier)?;
+        // The fields of a parameter are not columns.
+        if self.find_row_variable(qualifier).is_none() {
+            self.log_star(span, &outputs, false);
+        }
+        Ok(outputs)
+    }
+
+    pub(super) fn log_star(&mut self, span: Span, outputs: &[Output], is_unread: bool) {
+        self.log_use(span, |it, range| NameUse::Star {
+            range,
+            columns: Vec::from_iter(outputs.iter().map(|output| it.describe_column(output))),
+            is_unread,
+        });
+    }
+
+    pub(super) fn log_join(&mut self, join: &ast::Join, is_natural: bool, pairs: &[[Output; 2]]) {
+        if self.name_log.is_some() {
+            self.log_use(join.relation.span(), |it, range| NameUse::Join {
+                right_offset: range.start,
+                is_natural,
+                pairs: Vec::from_iter(
+                    (pairs.iter()).map(|pair| pair.each_ref().map(|side| it.describe_column(side))),
+                ),
+            });
+        }
+    }
+
+    /// `keyword_span` is that of the `SELECT` before the list.
+    pub(super) fn log_unnamed_item(&mut self, keyword_span: Span, index: usize, output: &Output) {
+        self.log_use(keyword_span, |_, range| NameUse::UnnamedItem {
+            select_offset: range.start,
+            index,
+            name: output.column.name.clone(),
+        });
+    }
+
+    pub(super) fn log_group_key(&mut self, source: &Expr, index: usize) {
+        if let Expr::Identifier(name) = source {
+            self.log_use(name.span, |_, range| NameUse::GroupKey { range, index });
+        }
+    }
+
+    pub(super) fn log_call(
+        &mut self,
+        name: &ast::ObjectName,
+        routine: &Arc<StoredRoutine>,
+        argument_types: &[Type],
+    ) {
+        self.log_use(name.span(), |_, range| NameUse::Call {
+            range,
+            routine: routine.clone(),
+            argument_types: argument_types.to_vec(),
+        });
+    }
+
+    /// `value` is the resolved form of `source`.
+    pub(super) fn log_caseless_use(&mut self, source: &Expr, value: &Expression) {
+        use ast::BinaryOperator::{And, Is, IsNot, Or};
+
+        const FUNCTIONS: [&str; 6] = [
+            "min",
+            "max",
+            "strpos",
+            "regexp_match",
+            "regexp_replace",
+            "regexp_split_to_array",
+        ];
+        if self.name_log.is_none() {
+            return;
+        }
+        let right_span = match source {
+            Expr::Function(call) => {
+                if FUNCTIONS.contains(&&*call.name.to_string().to_ascii_lowercase())
+                    && value.operands.iter().any(|it| it.data_type == Type::CITEXT)
+                {
+                    self.log_use(call.name.span(), |_, range| NameUse::CaselessCall {
+                        offset: range.start,
+                    });
+                }
+                return;
+            }
+            Expr::BinaryOp {
+                op: And | Or | Is | IsNot,
+                ..
+            } => return,
+            _ if value.data_type != Type::Bool || !is_caseless_test(value) => return,
+            Expr::BinaryOp { right, .. }
+            | Expr::AnyOp { right, .. }
+            | Expr::AllOp { right, .. }
+            | Expr::Like { pattern: right, .. }
+            | Expr::Between { low: right, .. } => right.span(),
+            Expr::In { target, .. } => match target {
+                ast::InTarget::List(list) => list.first().map_or(Span::empty(), Spanned::span),
+                ast::InTarget::Subquery(query) => query.span(),
+                _ => return,
+            },
+            _ => return,
+        };
+        self.log_use(right_span, |_, range| NameUse::CaselessOperator {
+            right_offset: range.start,
+        });
+    }
+
+    /// Returns the value of the string `literal` as a `target`, if its text does not decide that.
+    pub(super) fn find_bound_literal(
+        &mut self,
+        literal: &Expression,
+        target: Type,
+        depends_on_session: bool,
+    ) -> Option<Value<'static>> {
+        let (log, key) = (self.name_log.as_ref()?, create_key(literal, target)?);
+        let has_labels = matches!(target.get_element_type().unwrap_or(target), Type::Enum(_));
+        let has_placeholder = match log.placeholders {
+            Placeholders::None => false,
+            Placeholders::Times => depends_on_session,
+            Placeholders::TimesAndLabels => depends_on_session || has_labels,
+        };
+        let value = match has_placeholder {
+            true => {
+                let index = log.literals.iter().position(|it| it.0 == key);
+                format_placeholder(index.unwrap_or(log.literals.len())).into()
+            }
+            false => log.literal_values.get(&key)?.clone(),
+        };
+        self.log_literal(literal, target, &value);
+        Some(value)
+    }
+
+    pub(super) fn log_literal(
+        &mut self,
+        literal: &Expression,
+        target: Type,
+        value: &Value<'static>,
+    ) {
+        if let Some(log) = &mut self.name_log
+            && let Some(key) = create_key(literal, target)
+            && log.literals.iter().all(|it| it.0 != key)
+        {
+            log.literals.push((key, value.clone()));
+        }
+    }
+}
+
+fn create_key(literal: &Expression, target: Type) -> Option<LiteralKey> {
+    match (literal.as_constant()?, literal.data_type) {
+        (Value::Text(text), Type::Unknown) => Some((text.to_string(), target)),
+        _ => None,
+    }
+}
