@@ -16,6 +16,28 @@ async fn connect_at_version_4() -> (TestCluster, Client) {
     (cluster, session)
 }
 
+/// Runs `script` in a new database of `source`, and imports its export into `target`. Returns the error of that import.
+async fn transfer_database(
+    source: &TestCluster,
+    target: &TestCluster,
+    index: usize,
+    script: &str,
+) -> Option<String> {
+    let name = format!("shop{index}");
+    let database = source.create_database(&name, json!({})).await;
+    source
+        .connect(&database)
+        .await
+        .batch_execute(script)
+        .await
+        .unwrap();
+    let path = source.get_data_path().join(&name);
+    let path = path.to_str().unwrap();
+    expect_success(source, &["db", "export", &name, path]).await;
+    let output = target.run_cli(&["db", "import", &name, path]).await;
+    (!output.status.success()).then(|| String::from_utf8_lossy(&output.stderr).into_owned())
+}
+
 #[tokio::test]
 async fn import_of_a_file_that_needs_version_5_is_refused() {
     let source = start_cluster(&[]).await;
@@ -34,23 +56,37 @@ async fn import_of_a_file_that_needs_version_5_is_refused() {
         "CREATE VIEW v AS SELECT current_setting('TimeZone')",
     ];
     for (index, script) in scripts.into_iter().enumerate() {
-        let name = format!("shop{index}");
-        let database = source.create_database(&name, json!({})).await;
-        source
-            .connect(&database)
-            .await
-            .batch_execute(script)
-            .await
-            .unwrap();
-        let path = source.get_data_path().join(&name);
-        let path = path.to_str().unwrap();
-        expect_success(&source, &["db", "export", &name, path]).await;
-        let output = target.run_cli(&["db", "import", &name, path]).await;
-        let is_refused =
-            String::from_utf8_lossy(&output.stderr).contains("needs cluster version 5");
+        let stderr = transfer_database(&source, &target, index, script).await;
         assert_eq!(
-            (output.status.success(), is_refused),
-            (index == 0, index > 0),
+            stderr.map(|it| it.contains("needs cluster version 5")),
+            (index > 0).then_some(true),
+            "{script}"
+        );
+    }
+}
+
+#[tokio::test]
+async fn import_of_a_file_that_needs_version_6_is_refused() {
+    let source = start_cluster(&[]).await;
+    let mut target = TestCluster::new(&ARGUMENTS, &[]);
+    target.install_build(("released", 4, 5));
+    target.start_again().await;
+    let function = "CREATE DOMAIN amount AS int; CREATE FUNCTION f(int) RETURNS int LANGUAGE sql AS 'SELECT 1'";
+    for (index, script) in [
+        "CREATE TABLE t (n amount)",
+        "REVOKE EXECUTE ON FUNCTION f FROM PUBLIC",
+        "REVOKE CONNECT ON DATABASE shop2 FROM PUBLIC",
+        "CREATE FUNCTION g(amount) RETURNS int LANGUAGE sql AS 'SELECT 1'",
+        "CREATE FUNCTION g() RETURNS amount LANGUAGE sql AS 'SELECT 1'",
+    ]
+    .into_iter()
+    .enumerate()
+    {
+        let stderr =
+            transfer_database(&source, &target, index, &format!("{function}; {script}")).await;
+        assert_eq!(
+            stderr.map(|it| it.contains("needs cluster version 6")),
+            (index > 0).then_some(true),
             "{script}"
         );
     }

@@ -45,7 +45,15 @@ const DEPENDENT_QUERIES: [&str; 17] = [
 ];
 
 /// Like [`DEPENDENT_QUERIES`], for one type.
-const TYPED_DEPENDENT_QUERIES: [(usize, &str); 10] = [
+const TYPED_DEPENDENT_QUERIES: [(usize, &str); 12] = [
+    (
+        0,
+        "SELECT count(*) FROM parent p, copy c, json_each(json_array(c.text)) e WHERE e.value = p.value",
+    ),
+    (
+        1,
+        "SELECT count(*) FROM parent WHERE substr(value, 1, 13) < strftime('%Y-%m-%dT%H', '2031-03-04 12:00')",
+    ),
     (
         0,
         "SELECT count(*) FROM search WHERE text IN (SELECT value FROM parent)",
@@ -71,7 +79,15 @@ const TYPED_DEPENDENT_QUERIES: [(usize, &str); 10] = [
 ];
 
 /// The conversion changes no result of these. Without an index into [`VALUES`], that holds for all types.
-const INDEPENDENT_QUERIES: [(Option<usize>, &str); 16] = [
+const INDEPENDENT_QUERIES: [(Option<usize>, &str); 18] = [
+    (
+        None,
+        "SELECT count(*) FROM parent p, json_each('[2, 3]') e WHERE e.value IN (p.id, p.value) AND trim(p.value) <> '' AND p.id > 1",
+    ),
+    (
+        Some(1),
+        "SELECT count(*) FROM parent WHERE trim(value) > '2031-01-01' AND typeof(value) = 'text'",
+    ),
     (
         None,
         "SELECT count(*) FROM (SELECT 1, value FROM parent UNION SELECT 2, text FROM copy)",

@@ -8,7 +8,7 @@ use super::transfer::export_database;
 use super::*;
 
 const DECLARATIONS: &str = "CREATE EXTENSION citext; CREATE TYPE color AS ENUM ('red', 'blue');
-    CREATE TYPE paint AS (color color, layers int[], mixed_at timestamp); CREATE DOMAIN code AS text CHECK (VALUE <> '');
+    CREATE TYPE paint AS (color color, layers int[], mixed_at timestamp); CREATE DOMAIN code AS text CHECK (VALUE = lower(VALUE));
     CREATE FUNCTION negate(int) RETURNS int IMMUTABLE LANGUAGE sql AS 'SELECT -$1'";
 
 const VALUES: [(&str, &str); 29] = [
@@ -69,8 +69,7 @@ async fn every_type_in_every_kind_of_table_comes_back() {
             let script = template.replace("$name", &name).replace("$type", type_name);
             query_rows(&client, &script.replace("$value", &format!("'{text}'"))).await;
             queries.push(format!("SELECT * FROM {name} ORDER BY id"));
-            // Only Tenure can check a domain.
-            if *is_writable && *type_name != "code" {
+            if *is_writable {
                 inserts.push(format!(
                     "INSERT INTO {name} (id, v) SELECT 9, v FROM {name} WHERE id = 1"
                 ));
@@ -137,6 +136,8 @@ async fn a_written_value_keeps_its_meaning_or_is_refused() {
         ("color[]", "'{blue}'", Some("{blue}")),
         ("color[]", "'{green}'", None),
         ("paint", "'[]'", None),
+        ("code", "'é'", Some("é")),
+        ("code", "'É'", None),
     ];
     for (index, (type_name, ..)) in cases.iter().enumerate() {
         query_rows(&client, &format!("CREATE TABLE t{index} (v {type_name})")).await;

@@ -7,6 +7,7 @@
 **Cause.** Only the translator checked the cluster version, and an import uploads pages.
 
 **Fix.** The command looks for such objects in the file's catalog and definitions, and then requires version 5. A file without them still imports.
+Revoked privileges and the domains of a routine's signature likewise need version 6.
 
 **Cost.** Such a file is refused until `cluster upgrade`. A client that uploads pages by itself is not checked.
 

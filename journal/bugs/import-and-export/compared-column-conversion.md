@@ -15,4 +15,4 @@ is evaluated on each value before and after its conversion, and another column i
 **Cost.** One scan for each distinct expression on a converted column. A file is also refused if the other column is empty, or if the column is combined with another before the comparison.
 Sorting and grouping are not judged, since the stored forms give them the type's meaning.
 
-**Test.** `import_changes_no_result_of_a_view_or_trigger` compares 78 files with SQLite, and `import_accepts_the_comparisons_that_it_does_not_change` has the near misses.
+**Test.** `import_changes_no_result_of_a_view_or_trigger` compares 80 files with SQLite, and `import_accepts_the_comparisons_that_it_does_not_change` has the near misses.

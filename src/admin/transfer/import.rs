@@ -29,7 +29,7 @@ pub async fn import_database(
             run_until_signal(open_source(cluster, path, keeps_values)).await?;
         run_until_signal(check_cluster_version(
             cluster,
-            source.find_version_5_object()?,
+            source.find_required_version()?,
         ))
         .await?;
         let import = cluster.client.post(&["imports"], request).await?;
@@ -49,13 +49,13 @@ pub async fn import_database(
 /// A cluster's version never decreases, so the result holds for the whole import.
 async fn check_cluster_version(
     cluster: &Cluster,
-    version_5_object: Option<String>,
+    requirement: Option<(u16, String)>,
 ) -> anyhow::Result<()> {
-    if let Some(object) = version_5_object {
+    if let Some((required_version, object)) = requirement {
         let version = cluster.client.get(&["cluster"]).await?["version"].as_u64();
         ensure!(
-            version >= Some(5),
-            "its {object} needs cluster version 5; finish the upgrade with `tenure cluster upgrade`"
+            version >= Some(required_version.into()),
+            "its {object} needs cluster version {required_version}; finish the upgrade with `tenure cluster upgrade`"
         );
     }
     Ok(())

@@ -143,8 +143,7 @@ impl Judge<'_> {
             (Operator::Assignment, _) => false,
             (Operator::Pattern(keyword), Operand::Constant(sql)) if !is_combined => {
                 let has_time_letter = target.column.data_type.is_temporal()
-                    && sql.starts_with('\'')
-                    && sql.contains(['T', 'Z']);
+                    && self.evaluate_text(sql).contains(['T', 'Z']);
                 // `LIKE` ignores the case of a `uuid`.
                 is_plain
                     && (has_time_letter
@@ -152,6 +151,15 @@ impl Judge<'_> {
                     || self.changes_result(target, &format!("{expression} {keyword} {sql}"))?
             }
             (_, Operand::Constant(sql)) if is_plain => self.is_stale_constant(target, sql)?,
+            // Such a text can match rows that the file does not have yet.
+            (_, Operand::Constant(sql))
+                if self
+                    .evaluate_text(sql)
+                    .contains(|it: char| it.is_ascii_alphabetic())
+                    && self.changes_result(target, expression)? =>
+            {
+                true
+            }
             (Operator::Equality, Operand::Constant(sql)) if !is_combined => {
                 self.changes_result(target, &format!("{expression} = {sql}"))?
             }
@@ -198,6 +206,14 @@ impl Judge<'_> {
                 )?
             }
         })
+    }
+
+    /// Returns an empty string unless the constant `sql` is text.
+    fn evaluate_text(&self, sql: &str) -> String {
+        (self
+            .connection
+            .query_row(&format!("SELECT {sql}"), [], |row| row.get(0)))
+        .unwrap_or_default()
     }
 
     fn is_stale_constant(

@@ -15,7 +15,7 @@ use rusqlite::{Connection, OpenFlags, ffi};
 use serde_json::json;
 use tenure_engine::{keeps_stored_forms, write_form_record};
 use tenure_protocol::page::PAGE_SIZE;
-use tenure_sql::portable::{VERSION_5_OBJECT_QUERY, needs_version_5};
+use tenure_sql::portable::{CATALOG_VERSION_QUERY, needs_version_5};
 use tenure_sql::schema::{FormRecord, STORED_FORMS_STAMP};
 
 use super::imported_indexes::list_routine_tables;
@@ -112,18 +112,17 @@ impl SourceFile {
         Ok(u32::from_be_bytes(change_counter) <= 2 && self.connection.prepare(sql)?.exists([])?)
     }
 
-    /// Describes an object that a writer of cluster version 4 would misread.
-    pub fn find_version_5_object(&self) -> anyhow::Result<Option<String>> {
-        if let Ok(mut statement) = self.connection.prepare(VERSION_5_OBJECT_QUERY)
+    /// Returns the cluster version that the file needs, and describes an object that an earlier one would misread.
+    pub fn find_required_version(&self) -> anyhow::Result<Option<(u16, String)>> {
+        if let Ok(mut statement) = self.connection.prepare(CATALOG_VERSION_QUERY)
             && let Some(row) = statement.query([])?.next()?
         {
-            let (kind, name): (String, String) = row.try_into()?;
-            return Ok(Some(format!("{kind} {name:?}")));
+            return Ok(Some(row.try_into()?));
         }
         let mut objects = list_objects(&self.connection)?.into_iter();
         Ok(objects
             .find(|it| needs_version_5(&it.name, &it.sql))
-            .map(|it| it.to_string()))
+            .map(|it| (5, it.to_string())))
     }
 
     pub fn needs_conversion(&self) -> anyhow::Result<bool> {

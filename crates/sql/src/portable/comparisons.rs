@@ -547,6 +547,12 @@ impl Analysis<'_> {
             } else {
                 let columns = match first.is_query() {
                     true => self.visit_subquery(first, scope),
+                    false
+                        if let [arguments, ..] = rest
+                            && first.is_any(&["json_each", "json_tree"]) =>
+                    {
+                        self.trace_json_elements(first, arguments, scope)
+                    }
                     false => self.find_relation(&first.get_name(), scope),
                 };
                 let alias = (rest.iter().find(|it| !it.is_any(&["AS", "("])))
@@ -570,6 +576,27 @@ impl Analysis<'_> {
             }
             is_natural = rest.iter().any(|it| it.is_any(&["NATURAL"]));
         }
+    }
+
+    /// The least and the greatest text of a document stand for all of its elements.
+    fn trace_json_elements(
+        &mut self,
+        function: &Item<'_>,
+        arguments: &Item<'_>,
+        scope: &Scope<'_>,
+    ) -> Columns {
+        let arguments = Vec::from_iter(
+            split_list(&arguments.children).map(|it| self.trace_operands(it, scope)),
+        );
+        Rc::new(Vec::from(["key", "value", "atom"].map(|name| {
+            let operands = ["min", "max"].map(|aggregate| {
+                combine_operands(arguments.clone(), |texts| {
+                    let (function, arguments) = (function.text, texts.join(", "));
+                    format!("(SELECT {aggregate}({name}) FROM {function}({arguments}) WHERE typeof({name}) = 'text')")
+                })
+            });
+            (name.to_owned(), operands.concat())
+        })))
     }
 
     /// Visits `query` only once, although several comparisons may read it.

@@ -15,7 +15,9 @@ use crate::procedural::calls::iter_routine_ids;
 use crate::quoting::{quote_name, unquote_text};
 use crate::routines::render_conversion;
 
-use crate::schema::definition::{ConstraintKind, Parser, TableDefinition, list_readable_names};
+use crate::schema::definition::{
+    ConstraintKind, Expression, Parser, TableDefinition, list_readable_names,
+};
 use crate::types::Type;
 use crate::value::Value;
 
@@ -85,26 +87,38 @@ impl TypedTable {
     }
 
     /// Returns the name of each translated check, and the query for the labels of the rows that violate it.
+    /// That of a domain has its column's name, and fails for such a row.
     /// A check that reads the clock or the time zone is left out, since it held only when a row was written.
     /// So is one that calls a stored function, without which SQLite cannot write the values that it reads.
     pub fn list_violation_queries(&self) -> Vec<(&str, String)> {
         let (label, table) = (self.render_row_label(), quote_name(&self.0.name));
-        Vec::from_iter(self.0.constraints.iter().filter_map(|constraint| {
-            match &constraint.kind {
-                ConstraintKind::Check { condition, .. }
-                    if condition.source.is_some()
-                        && !condition.is_volatile()
-                        && iter_routine_ids(&condition.sql).next().is_none()
-                        && !self
-                            .iter_routine_columns()
-                            .any(|it| condition.sql.contains(&quote_name(it))) =>
-                {
-                    let sql = accept_earlier_offsets(&condition.sql);
-                    let query = format!("SELECT {label} FROM {table} WHERE NOT ({sql})");
-                    Some((&*constraint.name, query))
+        let checks = self
+            .0
+            .constraints
+            .iter()
+            .filter_map(|constraint| match &constraint.kind {
+                ConstraintKind::Check { condition, .. } if condition.source.is_some() => {
+                    Some((&*constraint.name, condition.clone()))
                 }
                 _ => None,
-            }
+            });
+        let domain_checks = self.0.columns.iter().filter_map(|column| {
+            let sql = column.domain.as_ref()?.render_check(&column.name)?;
+            Some((&*column.name, Expression { sql, source: None }))
+        });
+        let checks = checks.chain(domain_checks).filter(|(_, condition)| {
+            !condition.is_volatile()
+                && iter_routine_ids(&condition.sql).next().is_none()
+                && !self
+                    .iter_routine_columns()
+                    .any(|it| condition.sql.contains(&quote_name(it)))
+        });
+        Vec::from_iter(checks.map(|(name, condition)| {
+            let sql = accept_earlier_offsets(&condition.sql);
+            (
+                name,
+                format!("SELECT {label} FROM {table} WHERE NOT ({sql})"),
+            )
         }))
     }
 

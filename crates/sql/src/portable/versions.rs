@@ -1,4 +1,4 @@
-//! Finds the definitions of an imported file that a writer of cluster version 4 would misread.
+//! Finds the definitions of an imported file that a writer of an earlier cluster version would misread.
 
 use crate::ddl::is_version_5_name;
 use crate::lexer::Lexer;
@@ -7,9 +7,15 @@ use crate::schema::split_stored_name;
 use crate::sequence_calls::iter_counter_names;
 use crate::types::Type;
 
-/// Selects the kind and the name of each object that has no definition in `sqlite_schema`. It fails for a file without a catalog.
-pub const VERSION_5_OBJECT_QUERY: &str =
-    "SELECT kind, name FROM sqlite_tenure_catalog WHERE kind IN ('type', 'routine', 'extension')";
+/// Selects the highest version that an object without a row in `sqlite_schema` needs, and describes that object.
+/// It fails for a file without a catalog.
+pub const CATALOG_VERSION_QUERY: &str = r#"SELECT CASE
+        WHEN kind = 'builtin' AND name = 'revoked connect' THEN 6
+        WHEN kind = 'routine' AND EXISTS (SELECT 1 FROM json_tree(definition)
+            WHERE key IN ('is_execute_revoked', 'domain_oid', 'result_domain_oid')) THEN 6
+        WHEN kind IN ('type', 'routine', 'extension') THEN 5 END AS version,
+        iif(kind = 'builtin', 'REVOKE CONNECT', format('%s "%s"', kind, name))
+    FROM sqlite_tenure_catalog WHERE version > 0 ORDER BY version DESC LIMIT 1"#;
 
 /// `name` and `sql` are those of a row of `sqlite_schema`.
 pub fn needs_version_5(name: &str, sql: &str) -> bool {
