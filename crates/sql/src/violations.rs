@@ -18,6 +18,8 @@ use crate::schema::{
 use crate::search_path::PUBLIC_SCHEMA;
 use crate::value::Value;
 
+/// Follows the name of a table in that of the copy into which `ALTER TABLE` writes its rows.
+pub(crate) const REBUILT_TABLE_SUFFIX: &str = " (altered)";
 const EXISTING_ROW_PREFIX: &str = "a row violates the new constraint ";
 
 /// Returns any other `error` unchanged, and also one whose constraint the schema of `source` lacks.
@@ -93,6 +95,7 @@ fn add_domain_fields(mut error: SqlError, schema: Schema<'_>) -> SqlError {
 /// Returns the table's own name, and an error with its fields and without a message.
 fn create_error(state: SqlState, namespace: Namespace, stored_name: &str) -> (&str, SqlError) {
     let (schema, table) = split_stored_name(stored_name);
+    let table = table.strip_suffix(REBUILT_TABLE_SUFFIX).unwrap_or(table);
     let default_schema = if namespace == Namespace::Temp {
         "pg_temp"
     } else {

@@ -2,7 +2,7 @@
 
 **Found by** an independent tester of queries (a model).
 
-**Symptom.** `COPY`, a deferred foreign key, a domain's check, a new constraint and a new unique index gave errors without these fields. A foreign key outside `public` named its schema as the table.
+**Symptom.** `COPY`, a deferred foreign key, a domain's check, a new constraint of a table or domain and a new unique index gave errors without these fields. A foreign key outside `public` named its schema as the table, and a change of type named `t (altered)`.
 
 **Cause.** Only the errors of SQLite's own step were described. A function's error replaces that one, and the foreign key's message did not double the quotes of a stored name.
 

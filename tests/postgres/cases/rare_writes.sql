@@ -6,6 +6,9 @@ INSERT INTO t SELECT count_rows(), s FROM generate_series(1, 5) s WHERE count_ro
 SELECT count_rows(), 6 / s, 'x', -s FROM generate_series(0, 3) s WHERE add_row(s) AND s <> 2;
 SELECT * FROM (SELECT count_rows() AS n, s FROM generate_series(0, 3) s WHERE add_row(s)) q LIMIT 1;
 SELECT count_rows() FROM generate_series(0, 2) s WHERE EXISTS (SELECT WHERE add_row(s));
+CREATE TABLE pairs AS SELECT generate_series(1, 3) AS n;
+TRUNCATE t;
+INSERT INTO t SELECT count_rows() FROM pairs a, pairs b WHERE a.n <= b.n AND count_rows() < 2;
 
 -- A view's trigger fires for each row of the join.
 CREATE TABLE t (id int, name text);
@@ -63,6 +66,15 @@ SELECT g, lag(log_value(g, name), 1, log_value(-g)) OVER (PARTITION BY k ORDER B
 SELECT g, lead(name, g, log_value(g * 10)) OVER (ORDER BY g) FROM t;
 SELECT g, first_value(log_value(g * 100)) OVER w, nth_value(log_value(g * 1000), 3) OVER w FROM t WINDOW w AS (ORDER BY g);
 SELECT k + 1, lag(log_value(k + 1) || log_value(count(*)::int)) OVER (ORDER BY k + 1) FROM t GROUP BY k + 1;
+SELECT g, lag(nextval('s')) OVER (ORDER BY g DESC) FROM t ORDER BY g LIMIT 2;
+SELECT g, lag(log_value(g + 50)) OVER (ORDER BY g DESC), nextval('s') FROM t ORDER BY g LIMIT 2;
+SELECT g, lead(nextval('s')) OVER (ORDER BY g DESC) FROM t ORDER BY k, g;
+SELECT nextval('s');
+
+-- The functions of a window share a key that has a subquery.
+CREATE SEQUENCE s;
+SELECT rank() OVER w, sum(n) OVER w FROM generate_series(1, 3) n WINDOW w AS (ORDER BY (SELECT n + nextval('s')));
+SELECT n, count(*) OVER w, sum(n) OVER w, sum(n) OVER v FROM generate_series(1, 4) n WINDOW w AS (PARTITION BY (SELECT n % 2 + 0 * nextval('s'))), v AS (PARTITION BY (SELECT n % 3));
 SELECT nextval('s');
 
 -- An array keeps the domain of its elements.

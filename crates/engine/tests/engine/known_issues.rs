@@ -30,14 +30,6 @@ async fn cursor_with_a_volatile_call_fails_only_at_the_failing_row() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "the result is 7.")]
-async fn known_issue_windows_share_a_key_with_a_correlated_subquery() {
-    let query = "SELECT rank() OVER w, sum(n) OVER w FROM generate_series(1, 3) n
-        WINDOW w AS (ORDER BY (SELECT n + nextval('s')));; SELECT nextval('s')";
-    assert_result("CREATE SEQUENCE s", query, "4").await;
-}
-
-#[tokio::test]
 #[should_panic(expected = "abort due to ROLLBACK")]
 async fn known_issue_function_adds_a_column_in_a_query_with_a_subquery() {
     let setup = "CREATE TABLE items (id int);; INSERT INTO items VALUES (1), (2);; CREATE TABLE notes (id int);;

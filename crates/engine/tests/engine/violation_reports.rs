@@ -86,3 +86,22 @@ async fn deferred_key_and_new_not_null_have_their_fields() {
     .unzip();
     assert_outcomes_equal(&list_violations(setup, &statements).await, &expected);
 }
+
+#[tokio::test]
+async fn changed_domain_or_type_reports_the_table() {
+    let setup = "CREATE DOMAIN amount AS int;; CREATE TABLE t (n amount, code text UNIQUE);; INSERT INTO t VALUES (0, '1'), (NULL, '01')";
+    let (statements, expected): (Vec<_>, Vec<_>) = [
+        (
+            "ALTER DOMAIN amount ADD CHECK (VALUE > 0)",
+            "public t amount_check",
+        ),
+        ("ALTER DOMAIN amount SET NOT NULL", "public t -"),
+        (
+            "ALTER TABLE t ALTER code TYPE int USING code::int",
+            "public t t_code_key",
+        ),
+    ]
+    .into_iter()
+    .unzip();
+    assert_outcomes_equal(&list_violations(setup, &statements).await, &expected);
+}

@@ -93,7 +93,10 @@ fn has_alias_as_field(object: &StoredObject, stored_sql: &str, new_sql: &str) ->
                 && unquote_text(token.text).eq_ignore_ascii_case(name)
         })
     };
-    !new_names.is_subset(&stored_names) && stored_names.difference(&new_names).any(is_alias)
+    // Only JSON shows the names.
+    stored_sql.contains("json")
+        && !new_names.is_subset(&stored_names)
+        && stored_names.difference(&new_names).any(is_alias)
 }
 
 /// Returns the stored text of `object` and the translation of its source, if it has one.

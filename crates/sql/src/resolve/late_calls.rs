@@ -5,6 +5,7 @@
 
 use super::distinct_on::append_key_outputs;
 use super::filter_pushdown::{join_conjuncts, list_source_ids, reads_any_source};
+use super::window_arguments::WINDOW_VALUE;
 use super::{Resolver, Result};
 use crate::routines::Volatility;
 use crate::schema::Column;
@@ -86,7 +87,9 @@ impl OutputSplit {
         self.group_keys.contains(part)
             || self.window_keys.contains(part)
             || match part.kind {
-                ExpressionKind::Column(_) | ExpressionKind::Aggregate(_) => true,
+                ExpressionKind::Column(_)
+                | ExpressionKind::Aggregate(_)
+                | ExpressionKind::Syntax(WINDOW_VALUE) => true,
                 ExpressionKind::Subquery(_) => !is_late(),
                 ExpressionKind::Call(_) => false,
                 ExpressionKind::Syntax([first, ..]) if first.contains("count(*)") => true,
@@ -298,7 +301,7 @@ impl Resolver<'_> {
     }
 }
 
-/// Removes the conditions with a side effect from `select`, if it scans one source and nothing else needs their result.
+/// Removes the conditions with a side effect from `select`, if they are the last step before its outputs.
 fn take_late_conditions(select: &mut Select) -> Option<Expression> {
     let is_aggregate = |part: &Expression| matches!(part.kind, ExpressionKind::Aggregate(_));
     // PostgreSQL tests the cheaper conditions first, and the others in their order.
@@ -312,7 +315,19 @@ fn take_late_conditions(select: &mut Select) -> Option<Expression> {
         value.has_subquery() || value.contains(|it| is_stored_call(it, Volatility::Stable))
     };
     let conjuncts = select.filter.iter().flat_map(Expression::list_conjuncts);
-    if !matches!(select.from, Some(FromItem::Source(..)))
+    // In a join, PostgreSQL tests a condition on a column where its plan has that column.
+    let is_last_test = match &select.from {
+        Some(from @ FromItem::Join(_)) => {
+            let has_set_call =
+                (from.list_sources().iter()).any(|(_, it)| matches!(it, Origin::Rows(_)));
+            let reads_row = |it: &Expression| {
+                it.has_side_effect() && reads_any_source(it, &list_source_ids(from))
+            };
+            !has_set_call && !conjuncts.clone().any(reads_row)
+        }
+        from => from.is_some(),
+    };
+    if !is_last_test
         || select.group_keys.is_some()
         || (select.outputs.iter()).any(|it| it.contains(is_aggregate) || reads_tables(it))
         || (conjuncts.skip_while(|it| !it.has_side_effect()))

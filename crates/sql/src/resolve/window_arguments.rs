@@ -9,6 +9,8 @@ use crate::tree::{Aggregate, Expression, ExpressionKind};
 use crate::types::Type;
 use crate::value::Value;
 
+/// Marks a value that is computed with the window, and so before a sort or a limit.
+pub(super) const WINDOW_VALUE: &[&str] = &["(((", ")))"];
 const ROW_FUNCTIONS: [&str; 5] = ["lag", "lead", "first_value", "last_value", "nth_value"];
 
 /// Returns whether the side effects of `value` are calls that evaluate all of their operands.
@@ -67,7 +69,12 @@ impl Resolver<'_> {
         let data_type = call.routine.result_type;
         operands.push(Expression::from_constant(Value::Null, data_type));
         let kind = ExpressionKind::Case { has_subject: true };
-        Ok(Some(Expression::new(kind, operands, data_type)))
+        let value = Expression::new(kind, operands, data_type);
+        Ok(Some(Expression::from_syntax(
+            WINDOW_VALUE,
+            [value],
+            data_type,
+        )))
     }
 
     /// Makes each part of `value` without a side effect read the row that `lookup` finds.

@@ -92,6 +92,17 @@ fn earlier_view_with_column_aliases_is_refused() {
 }
 
 #[test]
+fn earlier_view_that_shows_no_alias_is_usable() {
+    let database = Database::new(SCHEMA);
+    let sql = r#"SELECT pg_cast_local(pg_record('23;["a"]', "l".column1), 2249, 25, -1, 0) AS "value" FROM (SELECT "log"."id" AS column1 FROM "log" AS "log") AS "l""#;
+    create_earlier_view(
+        &database,
+        ["text", "SELECT l::text AS value FROM log l (a)", sql],
+    );
+    assert!(is_usable(&database, "v"));
+}
+
+#[test]
 fn a_view_of_this_build_is_not_translated_again() {
     let database = Database::new(SCHEMA);
     // The source has the form that is searched for, as it can under another `search_path`.

@@ -10,6 +10,7 @@ use crate::quoting::{quote_name, quote_string};
 use crate::schema::StoredObject;
 use crate::schema::definition::{TableDefinition, join_items};
 use crate::tree::ROWID_NAMES;
+use crate::violations::REBUILT_TABLE_SUFFIX;
 
 impl TableEditor<'_, '_> {
     /// Leaves the table without its separate indexes.
@@ -21,7 +22,7 @@ impl TableEditor<'_, '_> {
             .iter_mut()
             .for_each(|column| (column.is_added, column.missing_value) = (false, None));
         let mut copy = self.current.table.clone();
-        copy.name = format!("{name} (altered)");
+        copy.name = format!("{name}{REBUILT_TABLE_SUFFIX}");
         copy.constraints
             .retain(|constraint| constraint.get_foreign_key().is_none());
         self.script

@@ -5,9 +5,10 @@ use tenure_protocol::{SqlError, SqlState};
 
 use super::TableEditor;
 use crate::ddl::expressions::SourceKind;
-use crate::ddl::types::describe_domain;
-use crate::schema::definition::{ColumnDefinition, ConstraintKind, Expression};
+use crate::ddl::types::{describe_domain, render_violation_test};
+use crate::schema::definition::{ColumnDefinition, ColumnDomain, ConstraintKind, Expression};
 use crate::types::{Domain, UserType};
+use crate::violations::format_existing_violation;
 
 /// Each column has a copy of its domain's checks and default.
 const MAX_DOMAIN_COPIES_SIZE: usize = 16 << 20;
@@ -95,7 +96,10 @@ impl TableEditor<'_, '_> {
         });
         for &index in &indexes {
             let old_default = self.current.table.columns[index].default.clone();
+            let validation_count = self.validations.len();
             self.replace_domain(index, Some((user_type, domain)))?;
+            self.validations.truncate(validation_count);
+            self.validate_domain_column(index, user_type, domain);
             let column = &mut self.current.table.columns[index];
             if has_same_default {
                 column.default = old_default;
@@ -104,6 +108,34 @@ impl TableEditor<'_, '_> {
             }
         }
         Ok(indexes.len())
+    }
+
+    /// Fails the statement if a row violates a constraint that `domain` adds to `user_type`.
+    fn validate_domain_column(&mut self, index: usize, user_type: &UserType, domain: &Domain) {
+        let column_name = self.current.table.columns[index].name.clone();
+        let copy = ColumnDomain {
+            check: None,
+            ..describe_domain(user_type, domain)
+        };
+        let old_violations = user_type.list_violations();
+        for (check, error) in domain.list_violations(&user_type.name) {
+            if (old_violations.iter())
+                .any(|(old, _)| old.map(|it| &it.sql) == check.map(|it| &it.sql))
+            {
+                continue;
+            }
+            let test = ColumnDomain {
+                check: Some(render_violation_test(check)),
+                ..copy.clone()
+            };
+            let message =
+                format_existing_violation(&self.object, check.map_or(&column_name, |it| &it.name));
+            self.validate_rows(
+                &test.render_check(&column_name).unwrap_or_default(),
+                error.state,
+                &message,
+            );
+        }
     }
 
     /// Replaces the column's own default with that of its domain.

@@ -302,14 +302,19 @@ fn update_dependents(
     Ok(())
 }
 
+/// Returns the condition that the value violates `check`, or without one `NOT NULL`.
+pub(in crate::ddl) fn render_violation_test(check: Option<&DomainCheck>) -> String {
+    check.map_or_else(
+        || format!("{} IS NULL", quote_name(DOMAIN_VALUE_NAME)),
+        |it| format!("NOT {}", it.sql),
+    )
+}
+
 /// Returns what a column without a default copies from `domain`, which is the definition of `user_type`.
 pub(in crate::ddl) fn describe_domain(user_type: &UserType, domain: &Domain) -> ColumnDomain {
     let mut branches = String::new();
     for (check, error) in domain.list_violations(&user_type.name) {
-        let test = check.map_or_else(
-            || format!("{} IS NULL", quote_name(DOMAIN_VALUE_NAME)),
-            |it| format!("NOT {}", it.sql),
-        );
+        let test = render_violation_test(check);
         branches += &format!(
             "WHEN {test} THEN {} ",
             render_error(error.state, &error.message)

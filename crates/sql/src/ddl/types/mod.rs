@@ -10,7 +10,9 @@ use std::sync::Arc;
 
 use tenure_protocol::{SqlError, SqlState};
 
-pub(super) use self::domains::{create_domain, describe_domain, remove_domain_calls};
+pub(super) use self::domains::{
+    create_domain, describe_domain, remove_domain_calls, render_violation_test,
+};
 pub(crate) use self::domains::{create_value_relation, translate_domain_default};
 pub(super) use self::drop::{drop_types, drop_with_dependents};
 use super::names::skip_owner;

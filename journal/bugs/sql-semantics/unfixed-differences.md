@@ -1,0 +1,15 @@
+# Differences in SQL that stay, and leads that did not show
+
+A developer (a model) compared these with PostgreSQL 18.
+
+| Open | Why |
+| --- | --- |
+| A volatile call beside a set-returning function runs once less for each set | Designed, but not written. The row source would add a last row, and a filter would make the calls and reject it. That filter keeps a cursor from making its calls at each fetch, which is the worse bug, and the fix only adds a call whose result is discarded |
+| A view, trigger, check or index of fdb380dc with a pattern or `initcap` under `COLLATE "C"` | Refusing them was tried, and stopped definitions that were right for ASCII text. A background rewrite, which was not tried, would leave the first statements wrong and could invalidate stored rows |
+
+| Lead | Result |
+| --- | --- |
+| A `RETURN QUERY` that fails into a handler drops its earlier rows | It shows on fdb380dc, and was already fixed |
+| `now()` dates from the first statement after `BEGIN` | It was over 250 ms old after a sleep of 300 ms that was the first statement, as in PostgreSQL |
+| `char(0)` stores a zero byte in `text` | It does. That is SQLite's function with SQLite's result. `chr(0)` and `convert_from` fail as in PostgreSQL |
+| An equality replaces a `numeric`, `interval` or `jsonb` column in a cast to text, as it did a float | No |
