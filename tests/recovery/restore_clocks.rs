@@ -28,8 +28,9 @@ async fn record_state(cluster: &TestCluster) -> (Value, u128) {
     )
 }
 
-async fn check_times_around_a_restore(offset_seconds: i32) {
-    let cluster = start_cluster(&["--controllers", "1"]).await;
+/// The clocks of `node_ids` are wrong during the restore.
+async fn check_times_around_a_restore(offset_seconds: i32, node_ids: &[&str]) {
+    let cluster = start_cluster(&["--controllers", "1", "--page-servers", "1"]).await;
     let [source_path, library_path] =
         ["clock.c", "clock.so"].map(|name| cluster.get_data_path().join(name));
     std::fs::write(&source_path, CLOCK_SOURCE).unwrap();
@@ -56,15 +57,19 @@ async fn check_times_around_a_restore(offset_seconds: i32) {
         .post("/v1/databases/ledger/stop", json!({}))
         .await
         .expect_status(200);
-    cluster.kill_node("controller-1").await;
-    cluster.start_node_with("controller-1", |argv| {
-        let variable = format!("LD_PRELOAD={}", library_path.display());
-        argv.splice(..0, ["env".into(), variable]);
-    });
+    for id in node_ids {
+        cluster.kill_node(id).await;
+        cluster.start_node_with(id, |argv| {
+            let variable = format!("LD_PRELOAD={}", library_path.display());
+            argv.splice(..0, ["env".into(), variable]);
+        });
+    }
     let request = json!({"lsn": first.0["lsn"]});
     let response = cluster.post("/v1/databases/ledger/restore", request).await;
     response.expect_status(200);
-    cluster.restart_node("controller-1").await;
+    for id in node_ids {
+        cluster.restart_node(id).await;
+    }
     let [restored, first_after] = [record_state(&cluster).await, commit("c").await];
     commit("d").await;
 
@@ -77,7 +82,9 @@ async fn check_times_around_a_restore(offset_seconds: i32) {
     ] {
         let path = format!("/v1/databases/ledger/snapshot?timestamp_us={time_us}");
         let response = cluster.get(&path).await;
-        if is_decided || !response.body.to_string().contains("the clocks disagree") {
+        if is_decided && node_ids.len() == 1
+            || !response.body.to_string().contains("the clocks disagree")
+        {
             assert_eq!(response.body, expected, "the time selects another state");
         }
     }
@@ -85,15 +92,23 @@ async fn check_times_around_a_restore(offset_seconds: i32) {
 
 #[tokio::test]
 async fn time_selects_its_side_of_a_restore_whose_leader_was_behind() {
-    check_times_around_a_restore(-600).await;
+    check_times_around_a_restore(-600, &["controller-1"]).await;
 }
 
 #[tokio::test]
 async fn time_selects_its_side_of_a_restore_whose_leader_was_ahead() {
-    check_times_around_a_restore(600).await;
+    check_times_around_a_restore(600, &["controller-1"]).await;
 }
 
 #[tokio::test]
 async fn every_time_around_a_restore_is_decided_if_the_clocks_agree() {
-    check_times_around_a_restore(0).await;
+    check_times_around_a_restore(0, &["controller-1"]).await;
+}
+
+/// The two nodes then record the same time, as an earlier release did for a wrong leader.
+#[tokio::test]
+async fn no_time_selects_the_other_side_of_a_restore_on_a_host_with_a_wrong_clock() {
+    for offset_seconds in [-600, 600] {
+        check_times_around_a_restore(offset_seconds, &["page-server-1", "controller-1"]).await;
+    }
 }

@@ -38,6 +38,10 @@ impl ApiError {
         self.status == StatusCode::GONE
     }
 
+    pub fn is_invalid(&self) -> bool {
+        self.status == StatusCode::BAD_REQUEST
+    }
+
     pub fn is_unavailable(&self) -> bool {
         self.status == StatusCode::SERVICE_UNAVAILABLE
     }

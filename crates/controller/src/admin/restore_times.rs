@@ -1,19 +1,20 @@
 //! Decides on which side of a restore in place a time lies, although a clock may have been wrong.
 //!
 //! The catalog has the restore's time by the leader's clock. The successor's first LSN has it by the clocks of a
-//! page server and the store. Between the two, only a writer's commit decides.
+//! page server and the store. Between the two, only a writer's commit decides. Those two times can also be wrong
+//! together, on one host or after a restore by an earlier release, so neither counts against a writer's commit.
 
 use std::sync::Arc;
 
-use tenure_protocol::DatabaseId;
 use tenure_protocol::messages::page_server::Predecessor;
+use tenure_protocol::{DatabaseId, Lsn};
 
-use super::snapshots::{Position, fetch_lsn_at_time, resolve_position};
+use super::snapshots::{Position, fetch_end_lsn, fetch_lsn_at_time, resolve_position};
 use super::{ApiError, ApiResult};
 use crate::driver::Controller;
 
-/// The catalog records a restore at most this long after the page server, if both clocks are right.
-const MAX_DELAY_US: u64 = 5_000_000;
+/// The times of two correct clocks for one restore may differ by this much.
+const TOLERANCE_US: u64 = 5_000_000;
 
 /// `successor` has replaced `predecessor`.
 pub(super) async fn precedes_restore(
@@ -29,16 +30,32 @@ pub(super) async fn precedes_restore(
         let result = fetch_lsn_at_time(controller, successor, time_us, first_lsn).await;
         result.map_or(is_earlier_for_leader, |lsn| lsn.is_none())
     };
-    if is_earlier_for_store(time_us).await == is_earlier_for_leader
-        || is_earlier_for_leader
-            && is_earlier_for_store(predecessor.replaced_at_us.saturating_sub(MAX_DELAY_US)).await
-    {
-        return Ok(is_earlier_for_leader);
-    }
-    if controller.read_catalog(|it| it.get_history_source(predecessor.id).is_some())
-        && fetch_lsn_at_time(controller, predecessor.id, time_us, end_lsn).await? < Some(end_lsn)
-    {
+    let has_later_commit = async |time_us| {
+        let result = fetch_lsn_at_time(controller, predecessor.id, time_us, end_lsn).await;
+        result.map(|lsn| lsn < Some(end_lsn))
+    };
+    let min_us = predecessor.replaced_at_us.saturating_sub(TOLERANCE_US);
+    let max_us = predecessor.replaced_at_us.saturating_add(TOLERANCE_US);
+    let is_confirmed = is_earlier_for_store(time_us).await == is_earlier_for_leader
+        || is_earlier_for_leader && is_earlier_for_store(min_us).await;
+    if controller.read_catalog(|it| it.get_history_source(predecessor.id).is_none()) {
+        if is_confirmed {
+            return Ok(is_earlier_for_leader);
+        }
+    } else if is_confirmed && !is_earlier_for_leader {
+        // Such a commit contradicts the leader, which matters only if the store's time is no later.
+        if !has_later_commit(max_us).await.unwrap_or(false) || is_earlier_for_store(max_us).await {
+            return Ok(false);
+        }
+    } else if has_later_commit(time_us).await? {
         return Ok(true);
+    } else if is_confirmed {
+        return match is_earlier_for_store(min_us).await
+            && has_earlier_commit(controller, successor, first_lsn, min_us).await
+        {
+            true => Err(create_ambiguity_error(predecessor)),
+            false => Ok(true),
+        };
     }
     let position = Position {
         lsn: None,
@@ -47,9 +64,34 @@ pub(super) async fn precedes_restore(
     match resolve_position(controller, successor, position).await {
         Ok(lsn) if lsn > first_lsn => Ok(false),
         Err(error) if error.is_unavailable() => Err(error),
-        _ => Err(ApiError::invalid(format!(
-            "the clocks disagree on whether the timestamp precedes a restore; give lsn {end_lsn} for the state \
-             before that restore, or {first_lsn} for the state after it"
-        ))),
+        _ => Err(create_ambiguity_error(predecessor)),
     }
+}
+
+/// Returns false if that is unknown.
+async fn has_earlier_commit(
+    controller: &Arc<Controller>,
+    successor: DatabaseId,
+    first_lsn: Lsn,
+    time_us: u64,
+) -> bool {
+    let Some(end_lsn) = fetch_end_lsn(controller, successor)
+        .await
+        .filter(|it| *it > first_lsn)
+    else {
+        return false;
+    };
+    match fetch_lsn_at_time(controller, successor, time_us, end_lsn).await {
+        Ok(lsn) => lsn > Some(first_lsn),
+        // The page server refuses a time across which the commits run backwards.
+        Err(error) => error.is_invalid(),
+    }
+}
+
+fn create_ambiguity_error(Predecessor { end_lsn, .. }: Predecessor) -> ApiError {
+    ApiError::invalid(format!(
+        "the clocks disagree on whether the timestamp precedes a restore; give lsn {end_lsn} for the state \
+         before that restore, or {} for the state after it",
+        end_lsn.next()
+    ))
 }

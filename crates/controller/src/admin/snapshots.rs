@@ -210,10 +210,7 @@ pub(super) async fn resolve_position(
         return Err(ApiError::invalid("give lsn or timestamp_us, not both"));
     }
     retry_while_unavailable(|| async {
-        let head_lsn = fetch_head_lsn(controller, id).await.or_else(|| {
-            controller.read_catalog(|it| it.get_history_source(id)?.get_lineage().deleted_lsn)
-        });
-        let Some(head_lsn) = head_lsn else {
+        let Some(head_lsn) = fetch_end_lsn(controller, id).await else {
             return resolve_without_writer(controller, id, position).await;
         };
         match (position.lsn, position.timestamp_us) {
@@ -223,6 +220,13 @@ pub(super) async fn resolve_position(
         }
     })
     .await
+}
+
+/// Like [`fetch_head_lsn`], also for a predecessor.
+pub(super) async fn fetch_end_lsn(controller: &Arc<Controller>, id: DatabaseId) -> Option<Lsn> {
+    (fetch_head_lsn(controller, id).await).or_else(|| {
+        controller.read_catalog(|it| it.get_history_source(id)?.get_lineage().deleted_lsn)
+    })
 }
 
 /// A page server has only committed records, so a past state is available even if no writer can start.
