@@ -230,3 +230,25 @@ async fn lock_prediction_survives_a_wake() {
     };
     wait_until("a woken writer to know the read", learn_and_wake).await;
 }
+
+#[tokio::test]
+async fn transaction_time_is_that_of_its_begin() {
+    const QUERY: &str = "SELECT (statement_timestamp() - now() >= '100 ms')::int::int8";
+    let (cluster, database) = crate::start_default_shop().await;
+    let client = cluster.connect(&database).await;
+    let prepared = client.prepare(QUERY).await.unwrap();
+    for is_prepared in [true, false] {
+        client.batch_execute("BEGIN").await.unwrap();
+        tokio::time::sleep(std::time::Duration::from_millis(100)).await;
+        client
+            .batch_execute("SET TRANSACTION READ ONLY")
+            .await
+            .unwrap();
+        let row = match is_prepared {
+            true => client.query_one(&prepared, &[]).await,
+            false => client.query_one(&format!("{QUERY} + 0"), &[]).await,
+        };
+        assert_eq!(row.unwrap().get::<_, i64>(0), 1);
+        client.batch_execute("COMMIT").await.unwrap();
+    }
+}

@@ -19,6 +19,8 @@ pub const DEFAULT_READ_ONLY: &str = "default_transaction_read_only";
 pub const DEFAULT_ISOLATION: &str = SessionIsolation::DEFAULT_PARAMETER;
 // These are properties of the transaction, which the session answers itself.
 pub const ISOLATION: &str = SessionIsolation::TRANSACTION_PARAMETER;
+/// The microseconds since the client's `BEGIN`, in the statement that follows its step. No parameter can have this name.
+pub const TRANSACTION_AGE_ENTRY: &str = "Transaction age";
 pub const DATE_STYLE: &str = "DateStyle";
 pub const READ_ONLY: &str = "transaction_read_only";
 

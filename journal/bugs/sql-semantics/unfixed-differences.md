@@ -10,6 +10,7 @@ A developer (a model) compared these with PostgreSQL 18.
 | Lead | Result |
 | --- | --- |
 | A `RETURN QUERY` that fails into a handler drops its earlier rows | It shows on fdb380dc, and was already fixed |
-| `now()` dates from the first statement after `BEGIN` | It was over 250 ms old after a sleep of 300 ms that was the first statement, as in PostgreSQL |
+| In page mode, a delete succeeds where PostgreSQL gives `27000` | Five forms with triggers, functions and cascades had PostgreSQL's result |
+| Nested queries get a false `42703`, and views are created but unreadable | 1,400 generated queries and views with correlated subqueries, `LATERAL`, windows and common tables had PostgreSQL's outcome |
 | `char(0)` stores a zero byte in `text` | It does. That is SQLite's function with SQLite's result. `chr(0)` and `convert_from` fail as in PostgreSQL |
 | An equality replaces a `numeric`, `interval` or `jsonb` column in a cast to text, as it did a float | No |

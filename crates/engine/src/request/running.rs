@@ -251,6 +251,9 @@ impl<'a> RunningRequest<'a> {
         if !was_in_transaction {
             task.environment
                 .set_transaction_time(matches!(step, Step::Begin(_)));
+            if let (Step::Begin(_), Some(next_step)) = (step, request.steps.get(index + 1)) {
+                task.environment.subtract_transaction_age(next_step);
+            }
         }
         if result.is_ok() {
             result = run_step(

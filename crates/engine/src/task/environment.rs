@@ -6,9 +6,10 @@ use std::sync::Arc;
 use std::time::SystemTime;
 
 use tenure_protocol::SessionId;
-use tenure_protocol::statement::{SessionState, Settings};
+use tenure_protocol::statement::{Execution, SessionState, Settings, Step};
 use tenure_sql::SystemCatalog;
 use tenure_sql::schema::CatalogCache;
+use tenure_sql::settings::TRANSACTION_AGE_ENTRY;
 use tenure_transaction::ChannelActions;
 
 use super::nested::NestedRecord;
@@ -71,6 +72,21 @@ impl StatementEnvironment {
             transaction_time_us: is_beginning.then(|| self.get_step_time_us()),
             ..state
         });
+    }
+
+    /// A gateway holds `BEGIN` until `first_step`, which says for how long.
+    pub fn subtract_transaction_age(&self, first_step: &Step) {
+        if let Step::Execute(Execution { settings, .. }) | Step::Describe { settings, .. } =
+            first_step
+            && let Some(Ok(age_us)) = settings.get(TRANSACTION_AGE_ENTRY).map(str::parse)
+        {
+            self.state.update(|state| SessionState {
+                transaction_time_us: state
+                    .transaction_time_us
+                    .map(|it| it.saturating_sub(age_us)),
+                ..state
+            });
+        }
     }
 }
 

@@ -140,6 +140,7 @@ impl Session {
             is_running_script: _,
             is_skipping_to_sync,
             is_awaiting_sync,
+            block_started_at: _,
         } = self;
         let mut shared = SharedValues::new();
         let statement_indexes = (statements.iter())
@@ -304,6 +305,7 @@ impl SessionImage {
             is_running_script: false,
             is_skipping_to_sync: self.is_skipping_to_sync,
             is_awaiting_sync: self.is_awaiting_sync,
+            block_started_at: None,
         })
     }
 }

@@ -110,6 +110,8 @@ pub(crate) struct Session {
     error_source: error_source::ErrorSource,
     /// Whether the client has started work since the last `ReadyForQuery`.
     is_awaiting_sync: bool,
+    /// When the client began a block whose first statement has not come yet.
+    block_started_at: Option<std::time::Instant>,
 }
 
 enum Event {
@@ -158,6 +160,7 @@ impl Session {
             is_skipping_to_sync: false,
             error_source: Default::default(),
             is_awaiting_sync: false,
+            block_started_at: None,
         }
     }
 

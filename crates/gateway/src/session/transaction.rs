@@ -4,11 +4,13 @@
 //! with the first statement, and a statement that is alone before its `Sync` commits by itself.
 
 use std::mem::take;
+use std::time::{Duration, Instant};
 
 use serde::{Deserialize, Serialize};
 use tenure_protocol::statement::{CursorId, Execution, RowLimit, Step, TransactionMode};
 use tenure_protocol::{SqlError, SqlState};
 use tenure_sql::procedural::may_call_stored_routine;
+use tenure_sql::settings::TRANSACTION_AGE_ENTRY;
 use tenure_sql::{
     BOUND_NAMES_DIRECTIVE, BOUND_PATH_ENTRY, CommandTag, Statement, TransactionOptions,
     embed_settings,
@@ -20,6 +22,9 @@ use super::parameters::SETTINGS_VERSION;
 use super::prepared::LiteralContext;
 use crate::wire::backend::TransactionStatus;
 use crate::wire::{Interrupt, Outcome};
+
+/// A shorter delay is like that of a network, and not worth a copy of the settings for each transaction.
+const MIN_REPORTED_AGE: Duration = Duration::from_millis(10);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(super) enum Transaction {
@@ -91,7 +96,7 @@ impl Session {
     /// Adds a step that belongs to the current transaction, and starts that if necessary.
     pub(super) fn push_transactional_step(
         &mut self,
-        step: Step,
+        mut step: Step,
         output: StepOutput,
         can_write: bool,
     ) {
@@ -110,7 +115,10 @@ impl Session {
                 let step_index = self.batch.steps.len();
                 self.transaction = Transaction::Lone { step_index };
             }
-            Transaction::Declared(mode) => self.send_begin(mode),
+            Transaction::Declared(mode) => {
+                self.send_begin(mode);
+                self.add_transaction_age(&mut step);
+            }
             _ => {}
         }
         if !self.has_write
@@ -172,7 +180,10 @@ impl Session {
         self.wrap_lone_statement();
         self.set_isolation(options).await?;
         match self.transaction {
-            Transaction::Idle => self.declare_block(options),
+            Transaction::Idle => {
+                self.block_started_at = Some(Instant::now());
+                self.declare_block(options);
+            }
             // As in PostgreSQL, the block takes over the statements since the last `Sync`.
             Transaction::Implicit => {
                 self.set_access_mode(options)?;
@@ -353,6 +364,21 @@ impl Session {
         match mode {
             TransactionMode::Immediate => self.send_begin(mode),
             _ => self.transaction = Transaction::Declared(mode),
+        }
+    }
+
+    /// Lets `now()` date from the client's `BEGIN`, by the writer's clock. `step` is the first of its block.
+    fn add_transaction_age(&mut self, step: &mut Step) {
+        let age = self.block_started_at.take().map(|it| it.elapsed());
+        if let Some(age) = age.filter(|it| *it >= MIN_REPORTED_AGE)
+            && let Step::Execute(Execution { settings, .. }) | Step::Describe { settings, .. } =
+                step
+        {
+            let age_us = age.as_micros().to_string();
+            *settings = settings
+                .iter()
+                .chain([(TRANSACTION_AGE_ENTRY, &*age_us)])
+                .collect();
         }
     }
 
