@@ -75,14 +75,23 @@ async fn assert_libpq_logs_in(
 }
 
 #[tokio::test]
-#[should_panic(expected = "channel binding is required")]
-async fn known_issue_channel_binding_works_with_a_pss_sha384_certificate() {
+async fn channel_binding_works_with_a_pss_sha384_certificate() {
     assert_pss_channel_binding("-sha384").await;
 }
 
 #[tokio::test]
 async fn channel_binding_works_with_a_pss_sha256_certificate() {
     assert_pss_channel_binding("-sha256").await;
+}
+
+#[tokio::test]
+async fn channel_binding_works_with_a_pss_sha512_certificate() {
+    assert_pss_channel_binding("-sha512").await;
+}
+
+#[tokio::test]
+async fn channel_binding_works_with_a_pss_sha224_certificate() {
+    assert_pss_channel_binding("-sha224").await;
 }
 
 async fn assert_pss_channel_binding(hash_flag: &str) {

@@ -3,7 +3,7 @@
 use std::io;
 use std::sync::Arc;
 
-use pgwire::api::auth::sasl::scram::ScramServerAuth;
+use sha2::{Digest, Sha224, Sha256, Sha384, Sha512};
 use tenure_node::{NodeError, TlsError, read_text_file};
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::runtime::{Builder, Runtime};
@@ -24,7 +24,7 @@ pub(crate) struct Tls {
     pub wire_acceptor: TlsAcceptor,
     pub http_acceptor: TlsAcceptor,
     /// Binds a SCRAM exchange to the certificate, for `SCRAM-SHA-256-PLUS`.
-    pub scram: Option<ScramServerAuth>,
+    pub certificate_hash: Option<Vec<u8>>,
     /// A handshake takes as much CPU as 50 requests, so on a shard a burst of connections would
     /// delay every session. `None` only during the drop.
     handshake_runtime: Option<Runtime>,
@@ -42,10 +42,6 @@ impl Tls {
             TlsAcceptor::from(Arc::new(config))
         };
         let pem = read_text_file(path).map_err(TlsError::convert_from(path))?;
-        let mut scram = ScramServerAuth::new();
-        scram
-            .configure_certificate(pem.as_bytes())
-            .map_err(TlsError::convert_from(path))?;
         let handshake_runtime = Builder::new_multi_thread()
             .worker_threads(options.threads.into())
             .thread_name("tls-handshake")
@@ -54,7 +50,7 @@ impl Tls {
         Ok(Some(Self {
             wire_acceptor: create_acceptor("postgresql"),
             http_acceptor: create_acceptor("http/1.1"),
-            scram: supports_channel_binding(&pem).then_some(scram),
+            certificate_hash: compute_certificate_hash(&pem),
             handshake_runtime: Some(handshake_runtime),
         }))
     }
@@ -87,24 +83,32 @@ impl Drop for Tls {
     }
 }
 
-/// A client binds to the hash that the certificate's signature uses. pgwire chooses the same one only for these algorithms.
-fn supports_channel_binding(pem: &str) -> bool {
-    let der = CertificateDer::from_pem_slice(pem.as_bytes()).ok();
-    let Some(certificate) = der.and_then(|der| Certificate::from_der(&der).ok()) else {
-        return false;
-    };
+/// Returns the `tls-server-end-point` of RFC 5929, which has the hash function of the certificate's signature.
+/// An algorithm such as Ed25519 defines none.
+fn compute_certificate_hash(pem: &str) -> Option<Vec<u8>> {
+    let der = CertificateDer::from_pem_slice(pem.as_bytes()).ok()?;
+    let certificate = Certificate::from_der(&der).ok()?;
     let algorithm = certificate.signature_algorithm();
-    match algorithm.oid {
+    let oid = match algorithm.oid {
+        rfc5912::ID_RSASSA_PSS => find_pss_hash(algorithm)?,
+        oid => oid,
+    };
+    Some(match oid {
+        rfc5912::ID_SHA_224
+        | rfc5912::SHA_224_WITH_RSA_ENCRYPTION
+        | rfc5912::ECDSA_WITH_SHA_224 => Sha224::digest(&der).to_vec(),
         rfc5912::SHA_1_WITH_RSA_ENCRYPTION
+        | rfc5912::ID_SHA_256
         | rfc5912::SHA_256_WITH_RSA_ENCRYPTION
+        | rfc5912::ECDSA_WITH_SHA_256 => Sha256::digest(&der).to_vec(),
+        rfc5912::ID_SHA_384
         | rfc5912::SHA_384_WITH_RSA_ENCRYPTION
+        | rfc5912::ECDSA_WITH_SHA_384 => Sha384::digest(&der).to_vec(),
+        rfc5912::ID_SHA_512
         | rfc5912::SHA_512_WITH_RSA_ENCRYPTION
-        | rfc5912::ECDSA_WITH_SHA_256
-        | rfc5912::ECDSA_WITH_SHA_384
-        | rfc5912::ECDSA_WITH_SHA_512 => true,
-        rfc5912::ID_RSASSA_PSS => find_pss_hash(algorithm) == Some(rfc5912::ID_SHA_256),
-        _ => false,
-    }
+        | rfc5912::ECDSA_WITH_SHA_512 => Sha512::digest(&der).to_vec(),
+        _ => return None,
+    })
 }
 
 /// Returns `hashAlgorithm`, the field `[0]` of RFC 4055's `RSASSA-PSS-params`, unless it is omitted.

@@ -5,14 +5,17 @@
 
 use std::future::poll_fn;
 
+use base64::Engine;
+use base64::engine::general_purpose::STANDARD;
 use bytes::Bytes;
-use pgwire::api::auth::sasl::scram::{SCRAM_ITERATIONS, ScramSecret, ScramServerAuth};
 use sha2::{Digest, Sha256};
+use tenure_node::SCRAM_ITERATION_COUNT;
 use tenure_protocol::SqlState;
 use tenure_protocol::messages::controller::{Credentials, ScramVerifier};
 
 use super::StartupConfig;
 use super::negotiation::{MAX_PACKET_SIZE, StartupRequest};
+use super::scram::ScramExchange;
 use crate::wire::backend::{self, Authentication};
 use crate::wire::frontend::{self, Message};
 use crate::wire::{Client, Interrupt, Outcome};
@@ -29,13 +32,14 @@ pub(crate) async fn authenticate_client(
     credentials: Option<Credentials>,
 ) -> Outcome<(Credentials, String)> {
     let tls = config.tls.as_ref().filter(|_| startup.is_encrypted);
-    let (scram, mechanisms) = match tls.and_then(|tls| tls.scram.as_ref()) {
-        Some(scram) => (scram, &[CHANNEL_BINDING_MECHANISM, MECHANISM][..]),
-        None => (&ScramServerAuth::new(), &[MECHANISM][..]),
+    let certificate_hash = tls.and_then(|tls| tls.certificate_hash.as_deref());
+    let mechanisms = match certificate_hash {
+        Some(_) => &[CHANNEL_BINDING_MECHANISM, MECHANISM][..],
+        None => &[MECHANISM][..],
     };
     let offer = mechanisms.join("\0") + "\0\0";
     let response = exchange_messages(client, Authentication::Sasl, &offer).await?;
-    let (_, client_first) = frontend::decode_sasl_initial_response(response)
+    let (mechanism, client_first) = frontend::decode_sasl_initial_response(response)
         .filter(|(mechanism, _)| mechanisms.contains(&mechanism.as_str()))
         .ok_or_else(|| Interrupt::create_violation("the client chose no offered SASL mechanism"))?;
 
@@ -43,25 +47,13 @@ pub(crate) async fn authenticate_client(
         Some(credentials) => credentials.verifier.clone(),
         None => create_mock_verifier(config, startup),
     };
-    let secret = ScramSecret::Verifier {
-        salt: verifier.salt.into(),
-        iterations: verifier.iteration_count as usize,
-        stored_key: verifier.stored_key.into(),
-        server_key: verifier.server_key.into(),
-    };
-    let (server_first, scram) = scram
-        .on_client_first_message_with_secret(&client_first, secret)
-        .map_err(|error| Interrupt::create_violation(error.to_string()))?;
+    let binding = (certificate_hash, mechanism == CHANNEL_BINDING_MECHANISM);
+    let nonce = STANDARD.encode(rand::random::<[u8; 18]>());
+    let exchange = ScramExchange::start(&client_first, verifier, binding, &nonce)
+        .map_err(Interrupt::create_violation)?;
     let client_final =
-        exchange_messages(client, Authentication::SaslContinue, &server_first).await?;
-
-    match (scram.on_client_final_message(&client_final), credentials) {
-        // The other kind of final message, `e=`, reports a failure.
-        (Ok(server_final), Some(credentials)) if server_final.starts_with("v=") => {
-            Ok((credentials, server_final))
-        }
-        _ => Err(create_password_error(startup)),
-    }
+        exchange_messages(client, Authentication::SaslContinue, &exchange.server_first).await?;
+    (credentials.zip(exchange.finish(&client_final))).ok_or_else(|| create_password_error(startup))
 }
 
 pub(crate) fn create_password_error(startup: &StartupRequest) -> Interrupt {
@@ -93,7 +85,7 @@ fn create_mock_verifier(config: &StartupConfig, startup: &StartupRequest) -> Scr
         .finalize();
     ScramVerifier {
         salt: std::array::from_fn(|index| digest[index]),
-        iteration_count: SCRAM_ITERATIONS as u32,
+        iteration_count: SCRAM_ITERATION_COUNT,
         stored_key: rand::random(),
         server_key: rand::random(),
     }

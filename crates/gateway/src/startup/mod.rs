@@ -6,6 +6,7 @@
 pub(crate) mod authentication;
 mod login;
 pub(crate) mod negotiation;
+mod scram;
 pub(crate) mod throttle;
 
 use std::net::SocketAddr;
