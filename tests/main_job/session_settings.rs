@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use tokio_postgres::SimpleQueryMessage;
 use tokio_postgres::types::Type;
 
 use crate::support::{get_sqlstate, query_integer};
@@ -151,4 +152,59 @@ async fn bound_write_runs_after_a_change_of_search_path() {
         .unwrap();
     let rows = transaction.query_portal(&portal, 0).await.unwrap();
     assert_eq!(rows[0].get::<_, i64>(0), 1);
+}
+
+#[tokio::test]
+async fn set_config_changes_no_name_or_literal_of_its_statement() {
+    let (cluster, database) = start_default_shop().await;
+    let client = cluster.connect(&database).await;
+    client.batch_execute(TENANTS).await.unwrap();
+    let (path, zone) = ("'search_path', 'b'", "'TimeZone', 'Asia/Tokyo'");
+    for (arguments, expression, expected) in [
+        (path, "(SELECT n FROM t)", Ok("1")),
+        (path, "(SELECT n FROM b.t)", Ok("2")),
+        (
+            path,
+            "'t'::regclass::oid = 'a.t'::regclass::oid",
+            Ok("true"),
+        ),
+        (
+            path,
+            "to_regclass('t')::oid = 'b.t'::regclass::oid",
+            Ok("true"),
+        ),
+        (path, "public.read_n()", Ok("2")),
+        (path, "current_schema()", Ok("b")),
+        (path, "current_setting('search_path')", Ok("b")),
+        (
+            zone,
+            "timestamptz '2020-01-01 00:00Z'",
+            Ok("2020-01-01 09:00:00+09"),
+        ),
+        (
+            zone,
+            "timestamp '2020-01-01 00:00'",
+            Ok("2020-01-01 00:00:00"),
+        ),
+        (zone, "timestamptz '2020-01-01 00:00'", Err("0A000")),
+        (
+            "'TimeZone', 'UTC'",
+            "timestamptz '2020-01-01'",
+            Ok("2020-01-01 00:00:00+00"),
+        ),
+    ] {
+        let sql = format!("SELECT set_config({arguments}, true), ({expression})::text");
+        client.batch_execute("SET search_path = a").await.unwrap();
+        let read_simple = |messages: Vec<SimpleQueryMessage>| match &messages[1] {
+            SimpleQueryMessage::Row(row) => row.get(1).unwrap().to_owned(),
+            message => panic!("{message:?}"),
+        };
+        for result in [
+            client.simple_query(&sql).await.map(read_simple),
+            client.query_one(&sql, &[]).await.map(|row| row.get(1)),
+        ] {
+            let actual = get_sqlstate(&result).map_or_else(|| Ok(&**result.as_ref().unwrap()), Err);
+            assert_eq!(actual, expected, "{sql}");
+        }
+    }
 }

@@ -21,8 +21,7 @@ async fn sum_totals(cluster: &TestCluster, keyword: &str, field: &str) -> u64 {
 }
 
 #[tokio::test]
-#[should_panic(expected = "the statement has 0 calls")]
-async fn known_issue_totals_have_a_statement_whose_client_disconnected() {
+async fn totals_have_a_statement_whose_client_disconnected() {
     let (cluster, database) = start_default_shop().await;
     let observer = cluster.connect(&database).await;
     let config = cluster.get_connection_config(&database, 0);
@@ -43,25 +42,21 @@ async fn known_issue_totals_have_a_statement_whose_client_disconnected() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "the totals lack rows of the COPY")]
-async fn known_issue_totals_have_the_rows_of_a_copy() {
+async fn totals_have_the_rows_of_a_copy() {
     let (cluster, database) = start_default_shop().await;
     let client = cluster.connect(&database).await;
     let sink = client.copy_in("COPY items (tag) FROM STDIN").await.unwrap();
     let mut sink = std::pin::pin!(sink);
-    let rows = bytes::Bytes::from("tag\n".repeat(1000));
+    // Several batches.
+    let rows = bytes::Bytes::from(("x".repeat(999) + "\n").repeat(1000));
     sink.send(rows).await.unwrap();
     assert_eq!(sink.finish().await.unwrap(), 1000);
-    let row_count = sum_totals(&cluster, "COPY", "row_count").await;
-    assert!(
-        row_count >= 1000,
-        "the totals lack rows of the COPY: {row_count}"
-    );
+    assert_eq!(sum_totals(&cluster, "COPY", "row_count").await, 1000);
+    assert_eq!(sum_totals(&cluster, "COPY", "call_count").await, 1);
 }
 
 #[tokio::test]
-#[should_panic(expected = "the totals have 7 rows")]
-async fn known_issue_totals_have_the_rows_of_every_fetch() {
+async fn totals_have_the_rows_of_every_fetch() {
     let (cluster, database) = start_default_shop().await;
     let client = cluster.connect(&database).await;
     let declare = "BEGIN; DECLARE numbers CURSOR FOR SELECT n FROM generate_series(1, 10) n";
@@ -76,4 +71,39 @@ async fn known_issue_totals_have_the_rows_of_every_fetch() {
     let row_count = sum_totals(&cluster, "generate_series", "row_count").await
         + sum_totals(&cluster, "FETCH", "row_count").await;
     assert_eq!(row_count, 10, "the totals have {row_count} rows");
+    assert_eq!(
+        sum_totals(&cluster, "generate_series", "call_count").await,
+        1
+    );
+}
+
+/// The first error hides that the rest of each statement has a value with wrong quotes, or none.
+#[tokio::test]
+async fn totals_show_no_possible_value_of_a_statement_that_never_succeeded() {
+    let (cluster, database) = start_default_shop().await;
+    let client = cluster.connect(&database).await;
+    for value in ["\"secret\"", "secret", "`secret`", "my.secret"] {
+        for rest in [
+            format!("{value} FROM items"),
+            format!("upper({value})"),
+            format!("1 FROM items WHERE tag IN ('a', {value})"),
+            format!("1 FROM items WHERE {value} = tag"),
+            format!("1 FROM items WHERE tag LIKE {value}"),
+            format!("1 FROM items WHERE tag IS DISTINCT FROM {value}"),
+        ] {
+            let sql = format!("SELECT 'x'::int, {rest}");
+            client.batch_execute(&sql).await.unwrap_err();
+        }
+    }
+    let sql = "SELECT tag AS \"shown\" FROM items WHERE tag = 'a'";
+    client.batch_execute(sql).await.unwrap();
+    let response = cluster.get("/v1/databases/shop/statements").await;
+    let text = response.expect_status(200).to_string();
+    assert!(!text.contains("secret"), "{text}");
+    for expected in [
+        "SELECT ?::int, ? FROM items",
+        r#"SELECT tag AS \"shown\" FROM items WHERE tag = ?"#,
+    ] {
+        assert!(text.contains(expected), "{text}");
+    }
 }

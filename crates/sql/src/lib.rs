@@ -104,7 +104,7 @@ pub use locking::{
 };
 pub use open_cursors::{OpenCursor, add_open_cursors};
 pub use parse::estimate_tree_size;
-pub use redaction::redact_statement;
+pub use redaction::{redact_names, redact_statement};
 pub use row_source::{
     ROW_SOURCE_ARGUMENT_COUNT, ROW_SOURCE_TABLES, RowCursor, declare_row_source, plan_row_source,
 };

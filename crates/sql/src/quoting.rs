@@ -131,6 +131,20 @@ fn take_digits(rest: &mut &[u8], radix: u32, max_count: usize) -> u32 {
 
 /// Quotes `name` only if PostgreSQL requires it.
 pub(crate) fn format_name(name: &str) -> String {
+    let is_plain = name
+        .bytes()
+        .all(|byte| matches!(byte, b'a'..=b'z' | b'0'..=b'9' | b'_'))
+        && name.starts_with(|first: char| !first.is_ascii_digit())
+        && !is_reserved_word(name);
+    if is_plain {
+        name.to_owned()
+    } else {
+        quote_name(name)
+    }
+}
+
+/// `name` is in lower case.
+pub(crate) fn is_reserved_word(name: &str) -> bool {
     const RESERVED_WORDS: &str = "\
         all analyse analyze and any array as asc asymmetric authorization between bigint binary bit \
         boolean both case cast char character check coalesce collate collation column concurrently \
@@ -144,14 +158,5 @@ pub(crate) fn format_name(name: &str) -> String {
         some substring symmetric table tablesample then time timestamp to trailing treat trim true union \
         unique user using values varchar variadic verbose when where window with xmlattributes xmlconcat \
         xmlelement xmlexists xmlforest xmlnamespaces xmlparse xmlpi xmlroot xmlserialize xmltable";
-    let is_plain = name
-        .bytes()
-        .all(|byte| matches!(byte, b'a'..=b'z' | b'0'..=b'9' | b'_'))
-        && name.starts_with(|first: char| !first.is_ascii_digit())
-        && !RESERVED_WORDS.split(' ').any(|word| word == name);
-    if is_plain {
-        name.to_owned()
-    } else {
-        quote_name(name)
-    }
+    RESERVED_WORDS.split(' ').any(|word| word == name)
 }

@@ -1,6 +1,7 @@
 //! Removes the values from a statement's text, for its statistics.
 
 use crate::lexer::{Kind, Lexer, Token};
+use crate::quoting::is_reserved_word;
 
 /// Returns whether the quote that ends `literal` may belong to its value, as in `'O'Brien'` or `'a\' b'`.
 /// The rest of the value would then be taken for names, and so would later values.
@@ -36,6 +37,40 @@ pub fn redact_statement(sql: &str, output: &mut String) {
             return output.push_str("...");
         }
     }
+}
+
+/// Returns `redacted_sql` with `?` also for each name that may be a value with double quotes or none. Only keywords
+/// remain, and the names of tables, functions, types and aliases.
+pub fn redact_names(redacted_sql: &str) -> String {
+    const UNRESERVED_KEYWORDS: &[&str] = &[
+        "BY", "CALL", "CONFLICT", "COPY", "DELETE", "INDEX", "INSERT", "NOTHING", "SET", "STDIN",
+        "UPDATE",
+    ];
+    const NAME_PREFIXES: &[&str] = &[
+        "FROM", "JOIN", "INTO", "UPDATE", "TABLE", "COPY", "SET", "AS", "::",
+    ];
+    let tokens = Vec::from_iter(Lexer::new(redacted_sql));
+    let (mut output, mut end_offset, mut is_name_expected) = (String::new(), 0, false);
+    for (index, token) in tokens.iter().enumerate() {
+        let matches_token =
+            |index: usize, text| (tokens.get(index)).is_some_and(|it| it.matches_text(text));
+        let is_keyword = token.kind == Kind::Word
+            && (index == 0
+                || token.is_any(UNRESERVED_KEYWORDS)
+                || is_reserved_word(&token.text.to_ascii_lowercase()));
+        let is_shown = matches!(token.kind, Kind::Symbol | Kind::Parameter)
+            || is_keyword
+            || is_name_expected
+            || matches_token(index + 1, "(");
+        output.push_str(&redacted_sql[end_offset..token.start]);
+        output.push_str(if is_shown { token.text } else { "?" });
+        end_offset = token.get_end_offset();
+        // A value follows `IS DISTINCT FROM`, and a qualified name continues after its dot.
+        is_name_expected = token.is_any(NAME_PREFIXES)
+            && !matches_token(index.wrapping_sub(1), "DISTINCT")
+            || is_name_expected && (token.matches_text(".") || matches_token(index + 1, "."));
+    }
+    output
 }
 
 #[cfg(test)]

@@ -28,7 +28,11 @@ pub(super) enum Interrupt {
 impl Interrupt {
     /// The timeout applies to each step separately.
     pub fn from_timeout(request: &Request, now: Duration) -> Option<Self> {
-        let timeout_ms = u64::from(request.timeouts.statement_ms) * request.steps.len() as u64;
+        Self::from_step_count(request, request.steps.len(), now)
+    }
+
+    fn from_step_count(request: &Request, step_count: usize, now: Duration) -> Option<Self> {
+        let timeout_ms = u64::from(request.timeouts.statement_ms) * step_count as u64;
         (timeout_ms > 0).then(|| Self::StatementTimeout {
             expires_at: now + Duration::from_millis(timeout_ms),
         })
@@ -112,6 +116,16 @@ impl Command {
 }
 
 impl Router {
+    /// Lets a cancel or `statement_timeout` end the session's request, which has no steps.
+    pub fn enable_interrupts(&mut self, id: SessionId, now: Duration) {
+        if let Some(command) = (self.sessions.get_mut(&id)).and_then(|it| it.command.as_mut()) {
+            command.is_cancelable = true;
+            command.interrupt =
+                (command.get_request()).and_then(|it| Interrupt::from_step_count(it, 1, now));
+            self.check_interrupt(id, now);
+        }
+    }
+
     /// Ignores a request that the client has not caused, such as the one that takes over a lease.
     pub fn cancel_request(&mut self, id: SessionId, now: Duration) {
         let command = self.sessions.get(&id).and_then(|it| it.command.as_ref());

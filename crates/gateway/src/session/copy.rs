@@ -26,11 +26,31 @@ use crate::wire::{Interrupt, Outcome};
 /// Rows are sent to the writer once they have this many bytes.
 const ROW_BATCH_SIZE: usize = 256 << 10;
 
-/// `None` without a `statement_timeout`.
-type StatementTimer = Option<Pin<Box<Sleep>>>;
+/// Decides when a cancel or a timeout ends the wait for the client's data.
+struct CopyInterrupts {
+    /// `None` without a `statement_timeout`.
+    timer: Option<Pin<Box<Sleep>>>,
+    /// A driver sends a `Sync` with its `Execute`, before it knows that the statement is a COPY, and expects no
+    /// `ReadyForQuery` for it. After an error it would get one, so no error may precede the message that shows
+    /// whether there is such a `Sync`.
+    is_sync_possible: bool,
+}
+
+impl CopyInterrupts {
+    fn poll_timeout(&mut self, context: &mut Context<'_>) -> bool {
+        (self.timer.as_mut()).is_some_and(|it| {
+            it.deadline() <= Instant::now() || it.as_mut().poll(context).is_ready()
+        })
+    }
+}
 
 impl Session {
-    pub(super) async fn copy_from_client(&mut self, sql: &Bytes, options: CopyOptions) -> Outcome {
+    pub(super) async fn copy_from_client(
+        &mut self,
+        sql: &Bytes,
+        options: CopyOptions,
+        is_extended_protocol: bool,
+    ) -> Outcome {
         // A cancel that arrived earlier was meant for another statement.
         self.handle.take_cancel_request();
         self.handle.start_statement(sql);
@@ -39,7 +59,10 @@ impl Session {
             .get_resource_limits()
             .limit_timeouts(&mut timeouts);
         let timeout = Duration::from_millis(timeouts.statement_ms.into());
-        let mut timer = (!timeout.is_zero()).then(|| Box::pin(sleep(timeout)));
+        let mut interrupts = CopyInterrupts {
+            timer: (!timeout.is_zero()).then(|| Box::pin(sleep(timeout))),
+            is_sync_possible: is_extended_protocol,
+        };
         let statement = Prepared::new(
             decode_sql(sql)?,
             None,
@@ -62,7 +85,7 @@ impl Session {
         self.push_copy_step(&statement, format, None);
         let (decoder, mut rows) = (CopyDecoder::new(options, column_count), Vec::new());
         let result = self
-            .read_rows(decoder, &statement, format, &mut rows, &mut timer)
+            .read_rows(decoder, &statement, format, &mut rows, &mut interrupts)
             .await;
         // The rows before a malformed one still run, so that the first error is reported.
         self.push_rows(&statement, format, rows);
@@ -87,8 +110,9 @@ impl Session {
                 message,
             ));
         }
-        let tag =
-            CommandTag::COPY.with_row_count(row_count.saturating_sub(self.batch.skipped_row_count));
+        let row_count = row_count.saturating_sub(self.batch.skipped_row_count);
+        self.handle.record_copied_rows(sql, row_count);
+        let tag = CommandTag::COPY.with_row_count(row_count);
         backend::write_command_complete(&mut self.client.output, tag);
         Ok(())
     }
@@ -121,12 +145,12 @@ impl Session {
         statement: &Prepared,
         format: Format,
         rows: &mut Vec<u8>,
-        timer: &mut StatementTimer,
+        interrupts: &mut CopyInterrupts,
     ) -> Outcome<u64> {
         let mut charge = self.handle.get_limits().create_charge();
         let (mut row_count, mut is_finished) = (0, false);
         while !is_finished {
-            is_finished = self.read_copy_data(&mut decoder, timer).await?;
+            is_finished = self.read_copy_data(&mut decoder, interrupts).await?;
             charge.resize_beyond_allowance(decoder.get_buffered_size())?;
             while let Some(row) = decoder.next_row()? {
                 pack_row(decoder.get_line_number(), &row, rows);
@@ -148,19 +172,26 @@ impl Session {
     async fn read_copy_data(
         &mut self,
         decoder: &mut CopyDecoder,
-        timer: &mut StatementTimer,
+        interrupts: &mut CopyInterrupts,
     ) -> Outcome<bool> {
-        // Between its requests, neither the router nor the writer knows that the statement runs.
-        let poll_message = |context: &mut Context<'_>| {
-            let is_timeout = (timer.as_mut()).is_some_and(|it| {
-                it.deadline() <= Instant::now() || it.as_mut().poll(context).is_ready()
-            });
-            if is_timeout || self.handle.take_cancel_request() {
-                return Poll::Ready(Err(create_cancel_error(is_timeout).into()));
+        let message = loop {
+            // Between its requests, neither the router nor the writer knows that the statement runs.
+            let poll_message = |context: &mut Context<'_>| {
+                if !interrupts.is_sync_possible {
+                    let is_timeout = interrupts.poll_timeout(context);
+                    if is_timeout || self.handle.take_cancel_request() {
+                        return Poll::Ready(Err(create_cancel_error(is_timeout).into()));
+                    }
+                }
+                self.client.poll_message(context)
+            };
+            match self.handle.guard_io(poll_message).await? {
+                Message::Flush if interrupts.is_sync_possible => {}
+                message => break message,
             }
-            self.client.poll_message(context)
         };
-        match self.handle.guard_io(poll_message).await? {
+        interrupts.is_sync_possible = false;
+        match message {
             Message::CopyData(data) => decoder.push(&data),
             Message::CopyDone => {
                 decoder.finish();
@@ -173,7 +204,6 @@ impl Session {
                 );
                 return Err(Interrupt::create_error(SqlState::QUERY_CANCELED, message));
             }
-            // A driver sends these with its `Execute`, before it knows that the statement is a COPY.
             Message::Flush | Message::Sync => {}
             Message::Terminate => return Err(Interrupt::Disconnected),
             _ => {

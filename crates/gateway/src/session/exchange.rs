@@ -106,6 +106,7 @@ impl Session {
                     return Ok(reply.error);
                 }
                 Delivery::Failed(error) => {
+                    self.last_reply_at = Instant::now();
                     // A request that was interrupted while held leaves its transaction intact. If the
                     // writer has rolled it back instead, it refuses the next request.
                     if error.state != SqlState::QUERY_CANCELED {
@@ -124,10 +125,9 @@ impl Session {
         }
     }
 
-    /// Sends a request without steps, and returns whether a writer has answered. After an error that is not
+    /// Follows a request without steps, and returns whether a writer has answered. After an error that is not
     /// fatal the state stays as it was, and the client's next request gets that error.
-    pub(super) async fn exchange_empty_request(&mut self) -> Outcome<bool> {
-        self.submit_request();
+    pub(super) async fn receive_empty_reply(&mut self) -> Outcome<bool> {
         let delivery = self.handle.receive_delivery().await;
         self.last_reply_at = Instant::now();
         match delivery {

@@ -248,6 +248,14 @@ impl Session {
         row_count: u32,
         tag: Option<CommandTag>,
     ) -> Outcome {
+        // These calls come first, so that the portal's bound settings differ from the current ones.
+        if (statement.engine_statement)
+            .is_some_and(|it| tag.unwrap_or(it.tag) == CommandTag::SELECT)
+            && may_call_set_config(&statement.sql)
+        {
+            let values = self.get_portal(name)?.arguments.values.clone();
+            Box::pin(self.apply_setting_calls(&statement.sql, &values)).await?;
+        }
         self.cursor_count = self.cursor_count.wrapping_add(1) % CursorId::UNUSED.0;
         let cursor = (row_count > 0).then_some(CursorId(self.cursor_count));
         self.has_implicit_cursor |= row_count > 0 && tag.is_none() && !self.transaction.is_block();
@@ -300,9 +308,6 @@ impl Session {
             settings,
             ..arguments.bind_to(&statement, self.get_literal_context())
         };
-        if engine_statement.tag == CommandTag::SELECT && may_call_set_config(&execution.sql) {
-            Box::pin(self.apply_setting_calls(&execution)).await?;
-        }
         self.push_execution(execution, engine_statement, options);
         Ok(())
     }

@@ -19,12 +19,16 @@ impl Session {
             && timeout_ms > 0
             && self.last_reply_at.elapsed()
                 > Duration::from_millis(timeout_ms.into()) / REQUESTS_PER_IDLE_TIMEOUT
+            && self.handle.has_transaction()
     }
 
     pub(super) async fn restart_idle_timer(&mut self) -> Outcome {
         if !self.batch.steps.is_empty() {
             return self.run_batch().await;
         }
-        self.exchange_empty_request().await.map(drop)
+        self.submit_request();
+        // The client waits for it as for a statement.
+        self.handle.enable_interrupts();
+        self.receive_empty_reply().await.map(drop)
     }
 }

@@ -2,12 +2,15 @@
 
 use std::time::Instant;
 
+use bytes::Bytes;
 use tenure_protocol::statement::{
     Column, Description, Execution, PragmaSet, SessionState, Step, TypeOid,
 };
 use tenure_protocol::{SessionIsolation, SqlError, SqlState};
+use tenure_sql::settings::find_definition;
 use tenure_sql::{
-    CommandTag, Statement, TransactionOptions, classify_statement, list_setting_calls, oid,
+    BOUND_PATH_ENTRY, CommandTag, SEARCH_PATH_PARAMETER, Statement, TransactionOptions,
+    classify_statement, list_setting_calls, oid,
 };
 
 use super::Session;
@@ -170,12 +173,36 @@ impl Session {
         Ok(CommandTag("SELECT 1"))
     }
 
-    /// Applies the calls of `set_config` with which `execution` starts. The writer then only returns their values.
-    pub(super) async fn apply_setting_calls(&mut self, execution: &Execution) -> Outcome {
-        let get_parameter = |index: usize| {
-            String::from_utf8(execution.parameters.get(index)?.as_deref()?.to_vec()).ok()
-        };
-        for call in list_setting_calls(decode_sql(&execution.sql)?, &get_parameter) {
+    /// Applies the calls of `set_config` with which a simple query starts, and returns its execution. As a portal
+    /// does, that has the names and literals of the settings before those calls.
+    pub(super) async fn bind_setting_query(&mut self, sql: &Bytes) -> Outcome<Execution> {
+        let (settings, time_zone) = (
+            self.parameters.get_settings().clone(),
+            self.parameters.get_time_zone(),
+        );
+        self.apply_setting_calls(sql, &[]).await?;
+        let path = settings.get(SEARCH_PATH_PARAMETER);
+        let has_path_changed = self.parameters.get_settings().get(SEARCH_PATH_PARAMETER) != path;
+        let bound_path = path.or_else(|| Some(find_definition(SEARCH_PATH_PARAMETER)?.default));
+        let entry = bound_path
+            .filter(|_| has_path_changed)
+            .map(|it| (BOUND_PATH_ENTRY, it));
+        Ok(Execution {
+            settings: entry.into_iter().collect(),
+            has_time_zone_changed: self.parameters.get_time_zone() != time_zone,
+            ..Execution::new(sql.clone())
+        })
+    }
+
+    /// Applies the calls of `set_config` with which `sql` starts. The writer then only returns their values.
+    pub(super) async fn apply_setting_calls(
+        &mut self,
+        sql: &[u8],
+        values: &[Option<Bytes>],
+    ) -> Outcome {
+        let get_parameter =
+            |index: usize| String::from_utf8(values.get(index)?.as_deref()?.to_vec()).ok();
+        for call in list_setting_calls(decode_sql(sql)?, &get_parameter) {
             self.run_batch().await?;
             self.set_parameter(&call.name, Some(&call.value), call.is_local)
                 .await?;

@@ -110,10 +110,11 @@ impl Session {
                 Box::pin(self.answer_needless_unlock()).await?
             }
             Statement::Engine(statement) => {
-                let execution = Execution::new(sql.clone());
-                if statement.tag == CommandTag::SELECT && may_call_set_config(sql) {
-                    Box::pin(self.apply_setting_calls(&execution)).await?;
-                }
+                let execution =
+                    match statement.tag == CommandTag::SELECT && may_call_set_config(sql) {
+                        true => Box::pin(self.bind_setting_query(sql)).await?,
+                        false => Execution::new(sql.clone()),
+                    };
                 self.push_execution(execution, statement, options);
                 return Ok(());
             }
@@ -179,7 +180,10 @@ impl Session {
                     .await;
             }
             Statement::Fetch(fetch) => return self.fetch_from_cursor(fetch, options).await,
-            Statement::CopyIn(copy) => return self.copy_from_client(sql, copy).await,
+            Statement::CopyIn(copy) => {
+                let is_extended_protocol = !matches!(options.announcement, Announcement::IfAny);
+                return self.copy_from_client(sql, copy, is_extended_protocol).await;
+            }
             Statement::CopyOut(copy) => {
                 self.copy_to_client(sql, copy);
                 return Ok(());

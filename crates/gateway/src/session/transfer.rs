@@ -87,7 +87,8 @@ impl Session {
             || self.state.advisory_locks.is_some()
             || self.state.listener.is_some();
         while Instant::now() < deadline {
-            if self.exchange_empty_request().await? || !has_state {
+            self.submit_request();
+            if self.receive_empty_reply().await? || !has_state {
                 // The writer answers a read only to the lease's holder.
                 self.handle.read_notifications(self.notification_read);
                 return Ok(());

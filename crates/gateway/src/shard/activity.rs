@@ -81,6 +81,16 @@ impl Activity {
             Delivery::Failed(_) => {}
             _ => return,
         }
+        self.finish_request();
+    }
+
+    /// Counts a request that is still running.
+    pub fn finish_session(&mut self) {
+        self.counters.record_interrupt();
+        self.finish_request();
+    }
+
+    fn finish_request(&mut self) {
         let start = std::mem::replace(&mut self.state_change, Instant::now());
         self.counters.finish_request(self.state_change - start);
     }

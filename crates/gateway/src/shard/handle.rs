@@ -24,6 +24,7 @@ use tenure_protocol::{
 };
 
 use super::activity::Activity;
+use super::statistics::truncate_text;
 use super::{Database, Shard};
 use crate::drain::{CountedSession, create_shutdown_error};
 use crate::limits::{ALLOWANCE_SIZE, DatabaseLimits, MemoryCharge};
@@ -368,8 +369,14 @@ impl SessionHandle {
 
     /// Shows `sql` as active before any request executes it.
     pub fn start_statement(&self, sql: &[u8]) {
-        let text = &sql[..sql.len().min(super::statistics::MAX_QUERY_SIZE)];
-        self.entry.activity.borrow_mut().start_statements([text]);
+        self.entry
+            .activity
+            .borrow_mut()
+            .start_statements([truncate_text(sql)]);
+    }
+
+    pub fn record_copied_rows(&self, sql: &[u8], row_count: u64) {
+        (self.shard.statistics.borrow_mut()).add_rows(self.database, sql, row_count);
     }
 
     pub fn set_application_name(&self, name: &str) {
@@ -427,6 +434,12 @@ impl SessionHandle {
     /// Returns whether a cancel request has arrived since the last call.
     pub fn take_cancel_request(&self) -> bool {
         self.entry.is_cancel_requested.take()
+    }
+
+    pub fn enable_interrupts(&self) {
+        (self.shard).update_router(self.database, |router, now| {
+            router.enable_interrupts(self.id, now)
+        });
     }
 
     pub fn cancel_request(&self) {
@@ -520,6 +533,7 @@ impl SessionHandle {
 
 impl Drop for SessionHandle {
     fn drop(&mut self) {
+        self.entry.activity.borrow_mut().finish_session();
         self.shard.update_router(self.database, |router, now| {
             router.close_session(self.id, now);
         });

@@ -9,7 +9,7 @@ use rustc_hash::FxBuildHasher;
 use tenure_protocol::messages::activity::StatementTotals;
 use tenure_protocol::statement::{Output, Request, Step};
 use tenure_protocol::{DatabaseId, SqlError};
-use tenure_sql::{CommandTag, redact_statement};
+use tenure_sql::{CommandTag, redact_names, redact_statement};
 
 /// For one database. When it is reached, the half with the least total time is dropped.
 const MAX_STATEMENT_COUNT: usize = 256;
@@ -23,13 +23,17 @@ pub(super) const MAX_QUERY_SIZE: usize = 1024;
 
 /// Stands for every text that may not be a statement. With a misplaced quote, its values would look like names.
 const INVALID_TEXT: &str = "<invalid statement>";
-/// The starts of the SQLSTATEs that only a statement gets which has parsed, and whose names exist.
+/// The starts of the SQLSTATEs that do not suggest a mistake in the statement's text.
 const EXECUTION_STATES: [&str; 8] = ["22", "23", "27", "40P01", "55", "57014", "58", "P0"];
+
+pub(super) fn truncate_text(sql: &[u8]) -> &[u8] {
+    &sql[..sql.len().min(MAX_QUERY_SIZE)]
+}
 
 /// Returns the start of the statement that `step` runs.
 fn get_step_text(step: &Step) -> Option<&[u8]> {
     match step {
-        Step::Execute(execution) => Some(&execution.sql[..execution.sql.len().min(MAX_QUERY_SIZE)]),
+        Step::Execute(execution) => Some(truncate_text(&execution.sql)),
         Step::Fetch(_) => Some(b"FETCH"),
         Step::Commit => Some(b"COMMIT"),
         Step::Rollback => Some(b"ROLLBACK"),
@@ -49,8 +53,23 @@ pub(super) fn iter_statement_texts(request: &Request) -> impl Iterator<Item = Op
 #[derive(Default)]
 struct TextCounter {
     totals: Cell<StatementTotals>,
-    /// A statement with this text has been executed, so the operator may see it.
-    is_valid: Cell<bool>,
+    validity: Cell<Validity>,
+}
+
+impl TextCounter {
+    fn raise_validity(&self, validity: Validity) {
+        self.validity.update(|previous| previous.max(validity));
+    }
+}
+
+/// The best outcome of the statements with one text, which decides how much of it the operator may see.
+#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
+enum Validity {
+    #[default]
+    Invalid,
+    /// It has ended early, perhaps before its names were resolved. Any of those may be a value with wrong quotes.
+    Unproven,
+    Valid,
 }
 
 type Counter = Rc<TextCounter>;
@@ -81,14 +100,25 @@ impl StatementStatistics {
         let statements = self.databases.peek(&database).into_iter().flatten();
         let (mut listed, mut invalid_totals) = (Vec::new(), StatementTotals::default());
         for (text, counter) in statements {
-            match counter.is_valid.get() {
-                true => listed.push((String::from_utf8_lossy(text).into(), counter.totals.get())),
-                false => invalid_totals += counter.totals.get(),
+            let (text, totals) = (String::from_utf8_lossy(text), counter.totals.get());
+            match counter.validity.get() {
+                Validity::Valid => listed.push((text.into(), totals)),
+                Validity::Unproven => listed.push((redact_names(&text), totals)),
+                Validity::Invalid => invalid_totals += totals,
             }
         }
         listed.push((INVALID_TEXT.into(), invalid_totals));
         listed.retain(|(_, totals)| totals.call_count > 0);
         listed
+    }
+
+    /// Adds the rows of a `COPY FROM`, which its steps do not report.
+    pub fn add_rows(&mut self, database: DatabaseId, sql: &[u8], row_count: u64) {
+        let totals = StatementTotals {
+            row_count,
+            ..Default::default()
+        };
+        add_totals(&self.get_counter(database, truncate_text(sql)), totals);
     }
 
     fn get_counter(&mut self, database: DatabaseId, text: &[u8]) -> Counter {
@@ -128,11 +158,46 @@ impl StatementStatistics {
     }
 }
 
+struct StepCounter {
+    counter: Counter,
+    /// False for a step that another step of the same statement precedes or follows.
+    is_call: bool,
+    is_copy_part: bool,
+    /// The rows that the step has returned if it is suspended.
+    row_limit: u32,
+}
+
+impl StepCounter {
+    fn new(counter: Counter, step: &Step, next_step: Option<&Step>) -> Self {
+        let (row_limit, copy_rows) = match step {
+            Step::Fetch(limit) => (Some(*limit), None),
+            Step::Execute(execution) => {
+                let is_copy =
+                    (execution.sql.get(..4)).is_some_and(|it| it.eq_ignore_ascii_case(b"COPY"));
+                (
+                    execution.row_limit,
+                    execution.parameters.first().filter(|_| is_copy),
+                )
+            }
+            _ => (None, None),
+        };
+        // The query of a portal runs again at its first fetch.
+        let is_declaration = row_limit.is_some_and(|it| {
+            it.row_count == 0 && next_step == Some(&Step::CloseCursor(it.cursor))
+        });
+        Self {
+            counter,
+            is_call: !is_declaration && copy_rows.is_none_or(Option::is_none),
+            is_copy_part: copy_rows.is_some(),
+            row_limit: row_limit.map_or(0, |it| it.row_count),
+        }
+    }
+}
+
 /// The statements of a session's current request.
 #[derive(Default)]
 pub(super) struct RequestCounters {
-    /// For each step.
-    counters: Vec<Option<Counter>>,
+    steps: Vec<Option<StepCounter>>,
     finished_step_count: usize,
 }
 
@@ -144,27 +209,43 @@ impl RequestCounters {
         request: &Request,
     ) {
         self.finished_step_count = 0;
-        self.counters.clear();
-        self.counters.shrink_to(request.steps.len().max(4));
-        (self.counters).extend(
-            iter_statement_texts(request).map(|text| Some(statistics.get_counter(database, text?))),
+        self.steps.clear();
+        self.steps.shrink_to(request.steps.len().max(4));
+        (self.steps).extend(
+            iter_statement_texts(request)
+                .enumerate()
+                .map(|(index, text)| {
+                    let counter = statistics.get_counter(database, text?);
+                    Some(StepCounter::new(
+                        counter,
+                        &request.steps[index],
+                        request.steps.get(index + 1),
+                    ))
+                }),
         );
+    }
+
+    fn get_unfinished_step(&self) -> Option<&StepCounter> {
+        self.steps.get(self.finished_step_count)?.as_ref()
     }
 
     pub fn record_outputs(&mut self, outputs: &[Output]) {
         for output in outputs {
-            let row_count = match output {
-                Output::Done {
-                    row_count: CommandTag::SKIPPED_ROW_COUNT,
-                }
-                | Output::Suspended => 0,
-                Output::Done { row_count } => *row_count,
-                _ => continue,
-            };
-            if let Some(Some(counter)) = self.counters.get(self.finished_step_count) {
-                counter.is_valid.set(true);
+            if !matches!(output, Output::Done { .. } | Output::Suspended) {
+                continue;
+            }
+            if let Some(step) = self.get_unfinished_step() {
+                let row_count = match output {
+                    _ if step.is_copy_part => 0,
+                    Output::Done {
+                        row_count: CommandTag::SKIPPED_ROW_COUNT,
+                    } => 0,
+                    Output::Done { row_count } => *row_count,
+                    _ => step.row_limit.into(),
+                };
+                step.counter.raise_validity(Validity::Valid);
                 add_totals(
-                    counter,
+                    &step.counter,
                     StatementTotals {
                         row_count,
                         ..Default::default()
@@ -177,22 +258,27 @@ impl RequestCounters {
 
     /// Records that the first unfinished step has failed with `error`.
     pub fn record_error(&mut self, error: &SqlError) {
-        if let Some(Some(counter)) = self.counters.get(self.finished_step_count)
-            && (EXECUTION_STATES.iter()).any(|it| error.state.as_str().starts_with(it))
-        {
-            counter.is_valid.set(true);
+        if (EXECUTION_STATES.iter()).any(|it| error.state.as_str().starts_with(it)) {
+            self.record_interrupt();
+        }
+    }
+
+    /// Records that the first unfinished step has ended for another reason than its text.
+    pub fn record_interrupt(&mut self) {
+        if let Some(step) = self.get_unfinished_step() {
+            step.counter.raise_validity(Validity::Unproven);
         }
     }
 
     /// The statements that have started share `duration` equally.
     pub fn finish_request(&mut self, duration: Duration) {
-        self.counters.truncate(self.finished_step_count + 1);
-        let statement_count = self.counters.iter().flatten().count() as u32;
-        for counter in self.counters.drain(..).flatten() {
+        self.steps.truncate(self.finished_step_count + 1);
+        let statement_count = self.steps.iter().flatten().count() as u32;
+        for step in self.steps.drain(..).flatten() {
             add_totals(
-                &counter,
+                &step.counter,
                 StatementTotals {
-                    call_count: 1,
+                    call_count: step.is_call.into(),
                     total_time: duration / statement_count,
                     row_count: 0,
                 },
@@ -220,7 +306,7 @@ mod tests {
                 row_count: 0,
             };
             let counter = statistics.get_counter(DatabaseId(database), text.as_bytes());
-            counter.is_valid.set(true);
+            counter.raise_validity(Validity::Valid);
             add_totals(&counter, totals);
         };
         (1..20_000).for_each(|database| run_statement(database, "a".repeat(1000), 1));

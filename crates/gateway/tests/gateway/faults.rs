@@ -2,13 +2,13 @@
 
 use std::time::Duration;
 
-use bytes::BufMut;
 use tenure_protocol::messages::gateway_control::{GatewayRequest, GatewayResponse};
 use tenure_protocol::messages::probe::{LiveGateways, Probe, ProbeService};
 use tenure_protocol::messages::session::{Notice, PinReason};
 use tenure_protocol::{Revision, Route};
 
 use crate::cluster::{Cluster, DATABASE, PASSWORD, wait_until};
+use crate::interrupts::send_cancel;
 use crate::raw_client::RawClient;
 use crate::writer::Writer;
 
@@ -176,22 +176,15 @@ async fn cancel_request_needs_the_right_key() {
     let cluster = Cluster::start().await;
     let mut client = cluster.connect_raw().await;
     start_hanging(&cluster, &mut client, "SELECT hang").await;
-    let send_cancel = async |key: &[u8]| {
-        let mut connection = RawClient::connect(cluster.address).await;
-        connection.output.put_u32(16);
-        connection.output.put_u32(80_877_102);
-        connection.output.put_slice(key);
-        assert_eq!(connection.read_until('Z').await, "EOF");
-    };
     let mut wrong_key = client.cancel_key.clone();
     wrong_key[7] ^= 1;
-    send_cancel(&wrong_key).await;
+    send_cancel(&cluster, &wrong_key).await;
     assert!(
         tokio::time::timeout(Duration::from_millis(200), client.read_message())
             .await
             .is_err()
     );
-    send_cancel(&client.cancel_key).await;
+    send_cancel(&cluster, &client.cancel_key).await;
     assert_eq!(client.read_until('Z').await, "E(57014) Z(I)");
 }
 

@@ -5,6 +5,7 @@ mod disconnects;
 mod extended;
 mod faults;
 mod held_cleanup;
+mod interrupts;
 mod outcomes;
 mod pending_logins;
 mod pipelines;

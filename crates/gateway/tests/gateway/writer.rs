@@ -48,6 +48,8 @@ pub struct State {
     pub has_dropped_state: bool,
     pub do_commits_fail: bool,
     pub watch_count: usize,
+    /// How often the gateway has given up a transaction.
+    pub abort_count: usize,
     pub requests: Vec<Request>,
     /// The responses that wait for a `Continue`.
     pub unsent: VecDeque<SessionResponse>,
@@ -185,7 +187,10 @@ impl State {
                 self.leases.remove(&session);
                 None
             }
-            SessionCommand::ExpectTransaction(_) => None,
+            SessionCommand::ExpectTransaction(expected) => {
+                self.abort_count += usize::from(expected.is_none());
+                None
+            }
             SessionCommand::UpdatePins(pins) => {
                 self.leases.insert(session, pins.has_prepared_statement);
                 None
