@@ -9,8 +9,7 @@ use crate::start_default_shop;
 use crate::support::query_integer;
 
 #[tokio::test]
-#[should_panic(expected = "a COPY of 2000 rows has stored several statement times")]
-async fn known_issue_copy_has_one_statement_time() {
+async fn copy_has_one_statement_time() {
     let (cluster, database) = start_default_shop().await;
     let client = cluster.connect(&database).await;
     let sql = "CREATE TABLE line (body text, at timestamptz DEFAULT statement_timestamp())";

@@ -14,7 +14,7 @@ mod dumps;
 mod generated_dumps;
 mod generator;
 mod handlers;
-mod known_issues;
+mod large_copies;
 mod migrations;
 mod pair;
 mod plans;

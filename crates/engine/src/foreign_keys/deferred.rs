@@ -6,6 +6,7 @@ use std::ops::Range;
 use hashlink::LinkedHashMap;
 use hashlink::linked_hash_map::RawEntryMut;
 use serde::{Deserialize, Serialize};
+use tenure_protocol::version::FieldSince;
 use tenure_protocol::{SqlError, SqlState};
 use tenure_sql::schema::ConstraintMode;
 
@@ -126,6 +127,9 @@ pub struct DeferredChecks {
     /// The table into which a part of a `COPY` is inserting. A later part can supply a row's missing parent.
     #[serde(skip)]
     pub copy_table: Option<String>,
+    /// The statement time of the last `COPY`'s first execution, which its others share.
+    #[serde(default, with = "FieldSince::<6>")]
+    pub copy_time_us: Option<u64>,
     #[serde(skip)]
     charge: MemoryCharge,
     /// Orders the events of different triggers. `None` until it is derived from the stored ones.

@@ -26,6 +26,15 @@ impl NestedRunner<'_> {
     ) -> Result<T> {
         let handle = self.connection.handle.clone();
         self.replace_settings(execution.settings.clone());
+        let environment = &self.context.task.environment;
+        handle.use_deferred_checks(|checks| {
+            match (&execution.parameters[..], checks.copy_time_us) {
+                ([None], _) => checks.copy_time_us = Some(environment.get_step_time_us()),
+                (_, Some(time_us)) => environment.inputs.borrow_mut().time_us = Some(time_us),
+                // An older gateway or writer has started the statement.
+                (_, None) => {}
+            }
+        });
         match &execution.parameters[..] {
             [None] => {
                 handle.use_deferred_checks(DeferredChecks::clear_copy_events);

@@ -1,11 +1,10 @@
-//! Differences from PostgreSQL that need the gateway. `README.md` lists them.
+//! A `COPY` that the gateway sends in several batches.
 
 use crate::run_jobs;
 use crate::statement::{Protocol, Statement};
 
 #[tokio::test]
-#[should_panic(expected = "SELECT count(DISTINCT loaded_at) FROM loads")]
-async fn known_issue_large_copy_has_one_statement_time() {
+async fn large_copy_has_one_statement_time() {
     let statements = [
         Statement::new(
             "CREATE TEMP TABLE loads (body text, loaded_at timestamptz DEFAULT statement_timestamp())",
