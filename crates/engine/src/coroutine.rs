@@ -437,7 +437,9 @@ pub fn record_uninterruptible_work(cost: usize) {
 pub fn record_allocation(size: usize) {
     with_current_frame(|frame| {
         let largest_size = &frame.task.usage.largest_allocation_size;
-        largest_size.update(|largest| largest.max(size));
+        if !frame.task.usage.is_allocating_row_buffer.get() {
+            largest_size.update(|largest| largest.max(size));
+        }
         (frame.max_stack_depth).update(|depth| depth.max(frame.get_stack_depth()));
         // A function may scan the largest value between any two allocations.
         record_uninterruptible_work(size + (largest_size.get() / 16).max(MIN_ALLOCATION_COST));

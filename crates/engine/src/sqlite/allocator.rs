@@ -209,6 +209,12 @@ unsafe extern "C" fn resize_block(block: *mut c_void, size: c_int) -> *mut c_voi
     }
 }
 
+/// `patches/110-sorter-progress.patch` calls this around the allocation of a sorter's buffer.
+#[unsafe(no_mangle)]
+extern "C" fn tenure_set_allocating_row_buffer(is_allocating: c_int) {
+    with_current_task(|task| task.usage.is_allocating_row_buffer.set(is_allocating != 0));
+}
+
 unsafe extern "C" fn get_block_size(block: *mut c_void) -> c_int {
     if block.is_null() {
         return 0;

@@ -11,6 +11,8 @@ pub struct ResourceUsage {
     pub cpu_time: Cell<Duration>,
     /// Bounds the size of the values that one instruction can process.
     pub largest_allocation_size: Cell<usize>,
+    /// Set while SQLite allocates a buffer for many values, of which no instruction processes all at once.
+    pub is_allocating_row_buffer: Cell<bool>,
     /// The last large value that a function built outside SQLite's memory, where it may yield.
     pub value_reservation: Cell<Option<Reservation>>,
     /// Set while SQLite copies a value for rusqlite, which panics if that fails.

@@ -244,8 +244,7 @@ async fn long_statement_is_translated_with_the_schema_and_can_be_canceled() {
 
 /// The clock is paused and the thread is never idle, so a sort that sleeps once never continues.
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "the sort sleeps, with has_neighbour = true")]
-async fn known_issue_sort_of_small_rows_does_not_sleep_for_a_neighbour() {
+async fn sort_of_small_rows_does_not_sleep_for_a_neighbour() {
     let config = DatabaseConfig {
         time_slice: Duration::from_millis(5),
         ..DatabaseConfig::default()
@@ -281,4 +280,33 @@ async fn known_issue_sort_of_small_rows_does_not_sleep_for_a_neighbour() {
             yield_now().await;
         }
     }
+}
+
+/// The rows fit in the sorter's memory, so one instruction sorts all of them.
+#[tokio::test]
+async fn sort_yields_between_its_comparisons() {
+    let config = DatabaseConfig {
+        time_slice: Duration::from_nanos(1),
+        ..DatabaseConfig::default()
+    };
+    let setup = format!(
+        "CREATE TABLE t AS SELECT md5(i::text) AS x FROM {}",
+        format_series(8000)
+    );
+    let fixture = Fixture::create_with_config(config, &setup).await;
+    let [mut client] = fixture.connect();
+    let mut poll_counts = [0; 2];
+    // Sorted input needs half as many comparisons, and the same instructions.
+    client
+        .query("CREATE TABLE u AS SELECT x FROM t ORDER BY x")
+        .await;
+    for (table, poll_count) in ["u", "t"].into_iter().zip(&mut poll_counts) {
+        let sql = format!("SELECT count(*) FROM (SELECT x FROM {table} GROUP BY x)");
+        client.query(&sql).await;
+        let mut query = pin!(client.query(&sql));
+        while futures::poll!(&mut query).is_pending() {
+            *poll_count += 1;
+        }
+    }
+    assert!(poll_counts[1] > poll_counts[0] + 40, "{poll_counts:?}");
 }
