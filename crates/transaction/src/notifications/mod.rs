@@ -1,11 +1,15 @@
 //! `LISTEN`, `UNLISTEN` and `NOTIFY`: what a transaction has requested, and the queue that its commit extends.
 
+mod channel_index;
+
 use std::collections::{BTreeMap, HashSet, VecDeque};
 
 use serde::{Deserialize, Serialize};
 use tenure_protocol::SessionId;
 use tenure_protocol::notification::{Notification, NotificationBatch, NotificationRead};
 use tenure_protocol::statement::StateId;
+
+use self::channel_index::{ChannelIndex, QueueContent};
 
 /// Bounds the [`ChannelActions`] of one transaction.
 pub const MAX_CHANNEL_ACTIONS_SIZE: usize = 16 << 20;
@@ -102,6 +106,8 @@ pub struct NotificationQueue {
     first_position: u64,
     size: usize,
     listeners: BTreeMap<SessionId, Listener>,
+    #[serde(skip)]
+    channel_index: ChannelIndex,
 }
 
 impl NotificationQueue {
@@ -236,19 +242,15 @@ impl NotificationQueue {
     /// Answers the waiting reads that can be, and frees what no listener needs. Call it after any change.
     pub fn take_batches(&mut self) -> Vec<(SessionId, NotificationBatch)> {
         let (mut batches, queue_end) = (Vec::new(), self.get_end_position());
+        let content = QueueContent {
+            notifications: &self.notifications,
+            first_position: self.first_position,
+        };
+        self.channel_index.add_new_notifications(content);
         for (&session, listener) in &mut self.listeners {
-            let start_index = (listener.position - self.first_position) as usize;
-            let mut unread = (self
-                .notifications
-                .range(start_index..)
-                .zip(listener.position..))
-            .filter(|(it, position)| {
-                listener
-                    .channels
-                    .get(&*it.channel)
-                    .is_some_and(|since| since <= position)
-            })
-            .peekable();
+            let mut unread = (self.channel_index)
+                .iter_matches(content, &listener.channels, listener.position)
+                .peekable();
             listener.position = unread.peek().map_or(queue_end, |(_, position)| *position);
             let Some(read) = listener
                 .waiting_read
@@ -282,7 +284,10 @@ impl NotificationQueue {
             let removed = self
                 .notifications
                 .drain(..(position - self.first_position) as usize);
-            self.size -= removed.map(|it| it.get_size()).sum::<usize>();
+            for notification in removed {
+                self.size -= notification.get_size();
+                self.channel_index.remove_notification(&notification);
+            }
             self.first_position = position;
             if self.size <= MAX_QUEUE_SIZE {
                 return self.notifications.shrink_to(4 * self.notifications.len());
