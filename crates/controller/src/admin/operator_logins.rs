@@ -20,6 +20,8 @@ use crate::driver::Controller;
 
 const USER_PREFIX: &str = "operator.";
 const LIFETIME: Duration = Duration::from_secs(15 * 60);
+/// How far the clock of the controller that has created a login may be ahead of this one's.
+const MAX_CLOCK_OFFSET: Duration = Duration::from_secs(60);
 /// A password has 128 secret bits, and every connection derives its verifier.
 const ITERATION_COUNT: u32 = 1;
 
@@ -42,11 +44,12 @@ impl OperatorKey {
         key[..16].iter().map(|byte| format!("{byte:02x}")).collect()
     }
 
-    /// Returns `None` unless `user` is an operator login that has not expired.
+    /// Returns `None` unless `user` is an operator login that has not expired, and whose expiry no wrong clock has postponed.
     pub fn find_verifier(&self, user: &str) -> Option<ScramVerifier> {
         let expiry_s: u64 = user.strip_prefix(USER_PREFIX)?.parse().ok()?;
         let salt = u128::from(expiry_s).to_be_bytes();
-        (get_unix_time().as_secs() < expiry_s)
+        let remaining_time = Duration::from_secs(expiry_s).checked_sub(get_unix_time())?;
+        (remaining_time <= LIFETIME + MAX_CLOCK_OFFSET)
             .then(|| derive_verifier(&self.derive_password(user), salt, ITERATION_COUNT))
     }
 }
@@ -80,13 +83,31 @@ mod tests {
 
     #[test]
     fn a_login_expires_and_belongs_to_one_cluster() {
+        let user = format!("operator.{}", (get_unix_time() + LIFETIME).as_secs());
         let find_verifier = |secret, user| {
             OperatorKey::new(&ClusterSecret::new(secret), "token").find_verifier(user)
         };
         assert_eq!(find_verifier("a", "operator.1"), None);
         assert_ne!(
-            find_verifier("a", "operator.99999999999").unwrap(),
-            find_verifier("b", "operator.99999999999").unwrap()
+            find_verifier("a", &user).unwrap(),
+            find_verifier("b", &user).unwrap()
         );
+    }
+
+    #[test]
+    fn login_from_a_clock_that_was_ahead_is_refused() {
+        let key = OperatorKey::new(&ClusterSecret::new("a"), "token");
+        for (offset_s, is_valid) in [
+            (0, true),
+            (30, true),
+            (3600, false),
+            (u32::MAX.into(), false),
+        ] {
+            let user = format!(
+                "operator.{}",
+                (get_unix_time() + LIFETIME).as_secs() + offset_s
+            );
+            assert_eq!(key.find_verifier(&user).is_some(), is_valid, "{offset_s}");
+        }
     }
 }
