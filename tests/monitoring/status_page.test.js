@@ -242,12 +242,7 @@ test("a draining node counts as up", async (context) => {
   await waitForTexts(page, "#summary", [`${manifest.nodes.length} of ${manifest.nodes.length} nodes up`]);
 });
 
-/** Registers a test that must fail with a message that matches `expected`. */
-function testKnownIssue(name, expected, run) {
-  test(`known_issue_${name}`, (context) => assert.rejects(run(context), expected));
-}
-
-testKnownIssue("warning_about_outdated_nodes_is_on_screen", /the warning is off screen/, async (context) => {
+test("warning about outdated nodes is on screen", async (context) => {
   const page = await openPage(context);
   await page.setViewportSize({ width: 1100, height: 300 });
   await logIn(page);
@@ -259,7 +254,7 @@ testKnownIssue("warning_about_outdated_nodes_is_on_screen", /the warning is off 
   assert.ok(y >= 0 || (await page.locator("#nodes .up").count()) === 0, "the warning is off screen");
 });
 
-testKnownIssue("statement_totals_name_an_unreachable_gateway", /the totals shrink silently/, async (context) => {
+test("statement totals name an unreachable gateway", async (context) => {
   const page = await openPage(context, "#demo");
   await editResponses(page, "databases/demo/statements", (response) => {
     response.statements = [{ query: "marker", total_time_ms: 1, call_count: 1, row_count: 1 }];
@@ -270,14 +265,16 @@ testKnownIssue("statement_totals_name_an_unreachable_gateway", /the totals shrin
   assert.match(await page.locator("body").innerText(), /gateway-9/, "the totals shrink silently");
 });
 
-testKnownIssue("error_about_a_missing_database_can_be_closed", /nothing closes the error/, async (context) => {
+test("error about a missing database can be closed", async (context) => {
   const page = await openPage(context, "#missing");
   await logIn(page);
   await page.getByRole("alert").getByText("does not exist").waitFor();
   assert.ok(await page.getByText("Close", { exact: true }).first().isVisible(), "nothing closes the error");
+  await page.getByRole("alert").getByRole("link", { name: "Close" }).click();
+  await page.locator("#error").waitFor({ state: "hidden" });
 });
 
-testKnownIssue("filter_for_running_databases_omits_a_stalled_one", /a stalled database is listed/, async (context) => {
+test("filter for running databases omits a stalled one", async (context) => {
   const page = await showRunningDatabase(context);
   await page.getByLabel("State").selectOption("running");
   const markAcceptors = ({ nodes }) => nodes.filter((it) => it.role === "acceptor").forEach((it) => (it.state = "down"));

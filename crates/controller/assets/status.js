@@ -99,9 +99,13 @@ function isOrderHeld(query) {
 }
 
 /** The catalog's state does not depend on acceptors, without a majority of which a writer answers nothing. */
-function createDatabaseState({ state, acceptors, next_acceptors }, nodes) {
+function isStalled({ state, acceptors, next_acceptors }, nodes) {
   const lacksMajority = (ids) => 2 * nodes.filter((it) => ids.includes(it.id) && !isUp(it)).length >= ids.length;
-  if (state !== "running" || ![acceptors, next_acceptors ?? acceptors].some(lacksMajority)) return createState(state);
+  return state === "running" && [acceptors, next_acceptors ?? acceptors].some(lacksMajority);
+}
+
+function createDatabaseState(database, nodes) {
+  if (!isStalled(database, nodes)) return createState(database.state);
   return Object.assign(createState("stalled"), { title: "No majority of its acceptors is up" });
 }
 
@@ -114,7 +118,10 @@ function drawDatabases({ query, databases, next_cursor, isHeld, hasDeletion }, n
   // The pointer has arrived during the fetch.
   if (!isHeld && !hasDeletion && isOrderHeld(query)) return;
   shownList = { query, names: databases.map(({ name }) => name) };
-  const rows = databases.map((database) =>
+  // The server's filter goes by the catalog's state.
+  const omitsStalled = new URLSearchParams(query).get("state") === "running";
+  const matches = databases.filter((database) => !(omitsStalled && isStalled(database, nodes)));
+  const rows = matches.map((database) =>
     createElement(
       "tr",
       { ariaCurrent: database.name === selectedName ? "true" : null },
@@ -132,8 +139,10 @@ function drawDatabases({ query, databases, next_cursor, isHeld, hasDeletion }, n
   getElement("previous").disabled = cursors.length === 0;
   getElement("next").disabled = !nextCursor;
   const offset = cursors.length * PAGE_SIZE;
-  const range = `${offset + 1} to ${offset + rows.length}${isHeld ? " · order paused" : ""}`;
-  getElement("range").textContent = rows.length ? range : "No database matches.";
+  const range = `${offset + 1} to ${offset + databases.length}`;
+  const stalledCount = databases.length - matches.length;
+  const notes = [range, stalledCount && `${stalledCount} stalled and omitted`, isHeld && "order paused"];
+  getElement("range").textContent = databases.length ? notes.filter(Boolean).join(" · ") : "No database matches.";
 }
 
 function formatLoad({ role, database_count, session_count }) {
@@ -215,12 +224,15 @@ function createHandoff(handoff, sessions) {
 async function fetchDetails(name) {
   const path = `databases/${encodeURIComponent(name)}`;
   // This call needs cluster version 5.
-  const totals = fetchJson(`${path}/statements`).catch(() => ({ statements: [] }));
+  const totals = fetchJson(`${path}/statements`).catch((error) => ({ statements: [], error }));
   const [database, { handoffs }] = await Promise.all([path, `${path}/handoffs`].map(fetchJson));
-  const { statements } = await totals;
+  const { statements, unreachable_gateways = [], error } = await totals;
+  const statementWarning = unreachable_gateways.length
+    ? `These totals lack the part of each gateway that does not answer: ${unreachable_gateways.join(", ")}.`
+    : (error?.message ?? "");
   const isBlocked = handoffs.some((handoff) => handoff.blocked_by.length > 0);
   const { sessions } = isBlocked ? await fetchJson(`${path}/sessions`) : { sessions: [] };
-  return { database, handoffs, sessions, statements };
+  return { database, handoffs, sessions, statements, statementWarning };
 }
 
 function createStatementRow({ query, total_time_ms, call_count, row_count }) {
@@ -228,7 +240,7 @@ function createStatementRow({ query, total_time_ms, call_count, row_count }) {
   return createElement("tr", {}, ...numbers.map(createNumberCell), createCell(query));
 }
 
-function drawDetails({ database, handoffs, sessions, statements }) {
+function drawDetails({ database, handoffs, sessions, statements, statementWarning }) {
   const articles = handoffs.map((handoff) => createHandoff(handoff, sessions));
   const totals = [
     `${formatDuration(database.awake_time_ms)} awake`,
@@ -237,6 +249,7 @@ function drawDetails({ database, handoffs, sessions, statements }) {
   ];
   updateChildren("details-title", [new Text(database.name)]);
   updateChildren("usage", [new Text(`In total: ${totals.join(" · ")}`)]);
+  updateChildren("statements-warning", [new Text(statementWarning)]);
   updateChildren("statements", statements.slice(0, MAX_STATEMENT_COUNT).map(createStatementRow));
   updateChildren("handoffs", articles.length ? articles : [createNote("None yet.")]);
 }
@@ -260,6 +273,14 @@ function showLoginOrCluster() {
   return hasToken;
 }
 
+/** The last of `results` has the selected database's details. Its error ends with the selection. */
+function drawError(results) {
+  const failure = results.find((result) => result.reason);
+  const children = failure ? [new Text(failure.reason.message)] : [];
+  if (failure === results.at(-1)) children.push(createElement("a", { href: "#" }, "Close"));
+  updateChildren("error", children);
+}
+
 async function refresh() {
   clearTimeout(refreshTimer);
   const refreshNumber = ++refreshCount;
@@ -272,7 +293,7 @@ async function refresh() {
     name && fetchDetails(name),
   ]);
   if (refreshNumber !== refreshCount) return;
-  getElement("error").textContent = results.find((result) => result.reason)?.reason.message ?? "";
+  drawError(results);
   if (!showLoginOrCluster()) return;
   const [databases, nodes, details] = results.map((result) => result.value);
   if (databases) drawDatabases(databases, nodes?.nodes ?? [], name);
