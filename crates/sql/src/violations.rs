@@ -141,10 +141,12 @@ fn describe_duplicate(
 ) -> Option<SqlError> {
     let mut cursor = Cursor::for_stored(text);
     let (namespace, table_name, index_name) = take_names(&mut cursor)?;
+    // Only an index build lists no key.
+    let is_index_build = cursor.peek().is_none() && !index_name.is_empty();
     let column_indexes = Vec::from_iter(
         std::iter::from_fn(|| take_text(&mut cursor)).flat_map(|it| it.parse::<usize>()),
     );
-    if column_indexes.is_empty() && !index_name.is_empty() {
+    if is_index_build {
         let name = split_stored_name(&index_name).1;
         let mut error = create_error(SqlState::UNIQUE_VIOLATION, namespace, &table_name).1;
         error.message = format!("could not create unique index \"{name}\"");

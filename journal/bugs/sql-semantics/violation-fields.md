@@ -8,7 +8,7 @@
 
 **Fix.** Each of these paths now passes through `violations.rs`. A domain is found by its message, since stored checks have nothing else.
 
-**Wrong guess.** Describing SQLite's error was expected to cover `pg_raise`.
+**Wrong guess.** Describing SQLite's error was expected to cover `pg_raise`. The first fix also took a duplicate in an index of only expressions for a failed build, which `violation_has_the_fields_of_postgresql` showed.
 
 **Cost.** The messages of new constraints and indexes changed. If two schemas have a domain and a check with the same names, the schema is omitted.
 
