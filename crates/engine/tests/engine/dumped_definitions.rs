@@ -200,3 +200,53 @@ async fn view_is_shown_as_it_was_written_while_that_has_its_meaning() {
     ];
     assert_outcomes(setup, &cases).await;
 }
+
+#[tokio::test]
+#[should_panic(expected = "got <f>")]
+async fn known_issue_catalog_has_a_sequence_for_a_legacy_key_without_autoincrement() {
+    let file = edit_file(&[], "CREATE TABLE task (id INTEGER PRIMARY KEY)");
+    let [mut client] = open_file(&file).connect();
+    let sql =
+        "SELECT count(*) = 1 FROM pg_depend WHERE refobjid = 'task'::regclass AND deptype = 'i'";
+    assert_outcomes_equal(&client.query(sql).await, &["t"]);
+}
+
+/// 48f26e56 has stored a sequence that is no column's default in this way.
+#[tokio::test]
+#[should_panic(expected = "got <0A000>")]
+async fn known_issue_earlier_sequence_without_an_owner_has_a_next_value() {
+    let sql = r#"CREATE VIEW "tickets" /*tenure {"placeholder":{"sequence":{"name":"tickets"}}}*/ AS SELECT NULL WHERE NULL"#;
+    let [mut client] = open_file(&edit_file(&[], sql)).connect();
+    assert_eq!(client.query("SELECT is_called FROM tickets").await, ["f"]);
+    assert_outcomes_equal(
+        &[client.query_outcome("SELECT nextval('tickets')").await],
+        &["1"],
+    );
+}
+
+#[tokio::test]
+async fn dumped_view_with_the_fields_of_a_whole_row_ignores_a_later_column() {
+    let setup = &format!(
+        "{RESTORE_VIEW};; CREATE TABLE task AS SELECT 1 AS id;;
+        CREATE VIEW fields AS SELECT (task).* FROM task;; ALTER TABLE task ADD note text"
+    );
+    assert_outcomes(
+        setup,
+        &[("CALL restore_view('fields');; TABLE restored_fields", "1")],
+    )
+    .await;
+}
+
+#[tokio::test]
+#[should_panic(expected = "got <42601>")]
+async fn known_issue_dumped_view_with_a_field_of_a_whole_row_follows_its_rename() {
+    let setup = &format!(
+        "{RESTORE_VIEW};; CREATE TABLE task AS SELECT 1 AS id;;
+        CREATE VIEW fields AS SELECT (task).id FROM task;; ALTER TABLE task RENAME id TO key"
+    );
+    assert_outcomes(
+        setup,
+        &[("CALL restore_view('fields');; TABLE restored_fields", "1")],
+    )
+    .await;
+}

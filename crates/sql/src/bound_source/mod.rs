@@ -5,15 +5,15 @@
 //! resolved with the [`StoredNames`] and the constants of that text, and then edited until it has the same translation
 //! without them. Both translations come from this build, so it does not matter which release stored the definition.
 
-mod caseless;
 mod conditions;
+mod dumps;
 mod edits;
 mod literals;
 mod renames;
 mod routine_bodies;
 mod stored_names;
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 use std::rc::Rc;
 
 use tenure_protocol::{SqlError, SqlState};
@@ -366,10 +366,21 @@ impl<'a> BoundSource<'a> {
             Vec::from_iter(tokens.map(|it| if it.starts_with("\"tenure_") { "" } else { it }))
         };
         let types = self.get_columns().iter().map(|it| it.data_type);
-        self.get_columns().len() == view.column_names.len()
+        (self.get_columns().len() == view.column_names.len() || self.has_appended_columns(view))
             && (view.query.source.is_some()
                 || list_tokens(&self.resolution.sql) == list_tokens(&view.query.sql)
                     && types.eq(view.column_types.iter().flatten().copied()))
+    }
+
+    /// Returns whether the query is that of `view` with further columns at its end, which do not affect its rows. The
+    /// fields of a whole row, or of a function's result, follow the columns of their table.
+    fn has_appended_columns(&self, view: &ViewDefinition) -> bool {
+        let names = Vec::from_iter(self.get_columns().iter().map(|it| &*it.name));
+        names.starts_with(&Vec::from_iter(
+            view.column_names.iter().map(|it| &*it.text),
+        )) && HashSet::<_>::from_iter(&names).len() == names.len()
+            && !Lexer::new(&self.source)
+                .any(|it| it.is_any(&["DISTINCT", "UNION", "INTERSECT", "EXCEPT", "NATURAL"]))
     }
 
     /// Returns a text that has the same meaning as a new definition in `schema`, if it finds one.
@@ -388,7 +399,7 @@ impl<'a> BoundSource<'a> {
                         .any(|it| it == PUBLIC_SCHEMA)
                     {
                         true => Some(text),
-                        false => caseless::qualify_caseless_uses(&text, &resolution.log.uses),
+                        false => dumps::adapt_for_dump(&text, &resolution.log.uses),
                     },
                 );
             }

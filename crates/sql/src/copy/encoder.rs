@@ -12,12 +12,15 @@ pub struct CopyEncoder {
     options: CopyOptions,
     /// The binary header shares a message with what follows it: drivers parse one tuple from each.
     is_binary_header_pending: bool,
+    /// The next line is the first, at whose start a reader skips a byte order mark.
+    is_at_start: bool,
 }
 
 impl CopyEncoder {
     pub fn new(options: CopyOptions) -> Self {
         Self {
             is_binary_header_pending: options.format == CopyFormat::Binary,
+            is_at_start: !options.has_header,
             options,
         }
     }
@@ -52,6 +55,7 @@ impl CopyEncoder {
                     self.write_line(values, self.options.quotes_all_values, output);
                 }
             });
+            self.is_at_start = false;
         }
         Ok(())
     }
@@ -86,6 +90,18 @@ impl CopyEncoder {
             }
             match (value, self.options.format) {
                 (None, _) => output.put_slice(self.options.null.as_bytes()),
+                (Some(value), format)
+                    if index == 0
+                        && self.is_at_start
+                        && let Some(rest) = value.strip_prefix("\u{feff}".as_bytes()) =>
+                {
+                    if format == CopyFormat::Csv {
+                        self.write_csv_value(value, true, output);
+                    } else {
+                        output.put_slice(br"\357\273\277");
+                        self.write_text_value(rest, output);
+                    }
+                }
                 (Some(value), CopyFormat::Csv) => {
                     self.write_csv_value(value, forces_quotes || is_end_marker, output)
                 }

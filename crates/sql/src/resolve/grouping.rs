@@ -93,6 +93,9 @@ impl Resolver<'_> {
             return Err(create_syntax_error(Some("ALL")));
         };
         self.set_clause(Clause::Scalar("GROUP BY"));
+        if self.name_log.is_some() {
+            self.get_scope().group_key_span = sources.first().map(sqlparser::ast::Spanned::span);
+        }
         let mut keys = Vec::new();
         for source in sources {
             match strip_parentheses(source) {
@@ -147,19 +150,21 @@ impl Resolver<'_> {
         keys: &[Expression],
     ) -> Result<()> {
         let level = self.get_level();
-        let (mut ungrouped, mut work) = (None, 0);
+        let (mut ungrouped, mut determined, mut work) = (None, Vec::new(), 0);
         expression.visit(&mut |part| {
             work += keys.len();
             if work > self.remaining_work || is_call_at(part, level, false) || keys.contains(part) {
                 return false;
             }
-            ungrouped = ungrouped.or(part.as_column().filter(|reference| {
-                self.sources[reference.source].level == level
-                    && !self.is_determined(*reference, keys)
-            }));
+            let reference = (part.as_column()).filter(|it| self.sources[it.source].level == level);
+            match reference {
+                Some(it) if self.is_determined(it, keys) => determined.push(it),
+                _ => ungrouped = ungrouped.or(reference),
+            }
             true
         });
         self.charge_work(work)?;
+        self.log_determined_columns(&determined);
         let Some(reference) = ungrouped else {
             return Ok(());
         };

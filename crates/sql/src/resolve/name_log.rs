@@ -16,7 +16,7 @@ use crate::bound_source::StoredNames;
 use crate::identifier::Identifier;
 use crate::procedural::StoredRoutine;
 use crate::schema::Relation;
-use crate::tree::{Expression, ExpressionKind, SourceId};
+use crate::tree::{ColumnReference, Expression, ExpressionKind, SourceId};
 use crate::types::Type;
 use crate::value::Value;
 
@@ -98,6 +98,11 @@ pub(crate) enum NameUse {
         range: Range<usize>,
         index: usize,
         name: String,
+    },
+    /// A column that is no key of the `GROUP BY` before `key_offset`, because the primary key of its table is.
+    DeterminedColumn {
+        key_offset: usize,
+        column: ColumnUse,
     },
     /// A call of a function of `citext`.
     CaselessCall { offset: usize },
@@ -320,6 +325,22 @@ impl Resolver<'_> {
     pub(super) fn log_group_key(&mut self, source: &Expr, index: usize) {
         if let Expr::Identifier(name) = source {
             self.log_use(name.span, |_, range| NameUse::GroupKey { range, index });
+        }
+    }
+
+    pub(super) fn log_determined_columns(&mut self, references: &[ColumnReference]) {
+        let Some(span) = self.get_scope().group_key_span else {
+            return;
+        };
+        for reference in references {
+            let output = self.create_output(
+                "rowid",
+                self.create_reference(reference.source, reference.index),
+            );
+            self.log_use(span, |it, range| NameUse::DeterminedColumn {
+                key_offset: range.start,
+                column: it.describe_column(&output),
+            });
         }
     }
 

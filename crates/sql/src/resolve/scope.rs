@@ -35,6 +35,8 @@ pub(super) struct Scope {
     pub visible_start: ScopePosition,
     pub clause: Clause,
     pub has_aggregate: bool,
+    /// Of the first key of `GROUP BY`, if the resolver has a name log.
+    pub group_key_span: Option<sqlparser::tokenizer::Span>,
     /// The subqueries so far, by their keyword and syntax. Only a query that groups its rows keeps them.
     pub subqueries: Option<HashMap<(&'static str, sqlparser::ast::Query), Rc<Expression>>>,
     pub windows: Vec<(String, Window)>,

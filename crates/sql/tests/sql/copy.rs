@@ -189,3 +189,13 @@ fn skips_blank_lines_and_refuses_lines_that_end_with_cr() {
         assert!(error.message.contains("carriage return"), "{error}");
     }
 }
+
+#[test]
+fn a_first_value_keeps_its_leading_byte_order_mark() {
+    let value = "\u{feff}a\tb";
+    let rows = [[Some(value.to_owned()), None]];
+    for clause in OPTION_CLAUSES {
+        let decoded = decode_rows(clause, &encode_rows(clause, &rows), 100).unwrap();
+        assert_eq!(decoded, [[Some(Bytes::from(value)), None]], "{clause}");
+    }
+}

@@ -1,7 +1,9 @@
-//! Adds the schema to the operators and functions of `citext`. Without it, PostgreSQL silently uses those of `text`
-//! under an empty `search_path`.
+//! The edits that only a dump needs, and that change the translation of a text but not its results.
+//!
+//! Under an empty `search_path`, PostgreSQL silently replaces the operators and functions of `citext` by those of `text`.
+//! And a dump creates its views before the primary keys on which their `GROUP BY` can rely.
 
-use super::edits::{Edit, SourceTokens, apply_edits};
+use super::edits::{Edit, SourceTokens, apply_edits, format_column};
 use crate::resolve::NameUse;
 
 #[rustfmt::skip]
@@ -15,7 +17,7 @@ const OPERATORS: [&str; 16] = [
 ];
 
 /// Returns `None` if an operator has no such spelling. `uses` are those of `source`.
-pub(super) fn qualify_caseless_uses(source: &str, uses: &[NameUse]) -> Option<String> {
+pub(super) fn adapt_for_dump(source: &str, uses: &[NameUse]) -> Option<String> {
     let (tokens, mut edits) = (SourceTokens::new(source), Vec::new());
     for name_use in uses {
         match name_use {
@@ -24,6 +26,16 @@ pub(super) fn qualify_caseless_uses(source: &str, uses: &[NameUse]) -> Option<St
             }
             NameUse::CaselessOperator { right_offset } => {
                 edits.push(qualify_operator(&tokens, *right_offset)?)
+            }
+            NameUse::DeterminedColumn { key_offset, column } => {
+                let earlier = &tokens.tokens[..tokens.find_index(*key_offset)];
+                let offset = earlier
+                    .iter()
+                    .rfind(|it| it.matches_text("BY"))?
+                    .get_end_offset();
+                let edit =
+                    Edit::insert_text(offset, format!(" {},", format_column(column, &column.name)));
+                edits.extend((!edits.contains(&edit)).then_some(edit));
             }
             _ => {}
         }
