@@ -93,8 +93,8 @@ pub trait Storage: 'static {
 /// Receives the parts of a large result.
 pub trait OutputSink {
     /// Takes `outputs`, which may reach the client once `gate_lsn` is durable. The request continues
-    /// when the future completes. Only an abort or a close drops the future; a cancel or a statement
-    /// timeout waits for it.
+    /// when the future completes. An abort or a close drops the future. A cancel or a statement timeout
+    /// does so only under a savepoint, and after the first poll, which must take `outputs`.
     fn send_partial(&mut self, outputs: Vec<Output>, gate_lsn: Lsn) -> impl Future<Output = ()>;
 }
 

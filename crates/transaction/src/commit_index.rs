@@ -296,6 +296,15 @@ impl CommitIndex {
             .map(|entry| (&entry.commit.writes[..], entry.commit.reads.as_deref()))
     }
 
+    /// Returns whether a known commit after the snapshot `since` has inserted an entry that starts with `lock_key`.
+    pub fn has_inserted(&self, tree: TreeId, lock_key: &[u8], since: Lsn) -> bool {
+        self.is_stale(tree, lock_key, LockMode::Write, since)
+            && (self
+                .iter_commits_since(since)
+                .flat_map(|(writes, _)| writes))
+            .any(|it| it.tree == tree && it.old_record.is_none() && it.key.starts_with(lock_key))
+    }
+
     fn has_commit_after(&self, lsn: Lsn) -> bool {
         self.entries.back().is_some_and(|last| last.lsn > lsn)
     }

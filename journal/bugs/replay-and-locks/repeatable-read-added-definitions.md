@@ -8,6 +8,6 @@
 
 **Fix.** Statistics are no definition. An added definition counts only if an existing one has its name, or the statement, a routine, a view or a trigger mentions it.
 
-**Still open.** A changed or dropped definition counts even if the routine does not use it, since dynamic SQL could. A volatile function counts as a write.
+A changed or dropped definition [still counted](../cursors-and-table-locks/routine-fails-after-unused-change.md).
 
 **Tests.** `routine_does_not_conflict_with_an_added_definition_that_it_cannot_use` and `routine_conflicts_with_an_added_definition_that_it_may_use`.

@@ -272,8 +272,10 @@ impl Locks {
             match lock {
                 (
                     LockTarget::Key(tree, key),
-                    LockMode::Share | LockMode::NoKeyExclusive | LockMode::Exclusive,
-                ) if !is_written(*tree, key) => unwritten_locks.record_key_lock(*tree, key, lsn),
+                    mode @ (LockMode::Share | LockMode::NoKeyExclusive | LockMode::Exclusive),
+                ) if !is_written(*tree, key) => {
+                    unwritten_locks.record_key_lock(*tree, key, mode, lsn)
+                }
                 (LockTarget::Table(tree), mode)
                     if mode.conflicts_with(LockMode::Table(TableMode::RowExclusive)) =>
                 {

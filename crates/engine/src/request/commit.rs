@@ -3,6 +3,7 @@
 //! One that has written nothing is serialized at its snapshot. Any other is serialized at its commit: its
 //! locks have kept the keys that it writes unchanged, and under `SERIALIZABLE` its reads are validated.
 
+use bytes::Bytes;
 use tenure_protocol::SqlError;
 use tenure_protocol::statement::Execution;
 use tenure_sql::schema::Namespace;
@@ -118,8 +119,20 @@ fn has_skipped_conflict(scope: &TransactionScope<'_>, changes: &[RowWrite]) -> b
     (scope.transaction).has_skipped_conflict(&scope.context.get_locks().commits.borrow(), changes)
 }
 
+/// Returns whether `changes` remove entries and enlarge no tree's contents. That includes `ON DELETE SET NULL`, which
+/// shortens rows and moves their index entries.
 pub fn are_all_deletions(changes: &[RowWrite]) -> bool {
-    changes.iter().all(|change| change.new_record.is_none())
+    let measure_growth = |changes: &[RowWrite], measure: fn(&Bytes) -> usize| -> isize {
+        let get_size = |record: &Option<Bytes>| record.as_ref().map_or(0, measure) as isize;
+        (changes
+            .iter()
+            .map(|it| get_size(&it.new_record) - get_size(&it.old_record)))
+        .sum()
+    };
+    changes.is_empty()
+        || measure_growth(changes, |_| 1) < 0
+            && (changes.chunk_by(|left, right| left.tree == right.tree))
+                .all(|it| measure_growth(it, |_| 1) <= 0 && measure_growth(it, Bytes::len) <= 0)
 }
 
 async fn commit_buffer(

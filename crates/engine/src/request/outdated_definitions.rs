@@ -10,7 +10,7 @@ use tenure_sql::schema::{DefinitionSet, DefinitionUse};
 use tenure_transaction::{KeyRange, TreeId};
 
 use super::scope::TransactionScope;
-use super::statement::prepare_plan;
+use super::statement::prepare_execution;
 use crate::connection::Connection;
 use crate::pages::Snapshot;
 
@@ -33,13 +33,7 @@ pub async fn check_definitions(
     scope: &mut TransactionScope<'_>,
     execution: &Execution,
 ) -> Result<(), SqlError> {
-    let plan = prepare_plan(
-        scope,
-        &execution.sql,
-        &execution.parameter_types,
-        &execution.settings,
-    )
-    .await?;
+    let plan = prepare_execution(scope, execution).await?;
     let (is_definition, calls_routine) =
         (plan.translation.is_definition, plan.has_nested_statements());
     let may_write = is_definition || plan.needs_write_lock || plan.may_have_nested_write();
@@ -49,6 +43,7 @@ pub async fn check_definitions(
         (scope.transaction.read_set.iter()).any(|read| read.tree == OUTDATED_DEFINITION_TREE);
     // A schema change is translated again at the head.
     if !is_outdated && !is_definition {
+        let has_temp_objects = scope.get_connection().has_private_state();
         let [old, new] = load_definitions(scope).await?;
         let statement = DefinitionUse {
             sql: &String::from_utf8_lossy(&execution.sql),
@@ -56,6 +51,7 @@ pub async fn check_definitions(
             nested_names: &table_use.nested_names,
             calls_routine,
             may_write,
+            has_temp_objects,
         };
         is_outdated = old.has_relevant_change(&new, &statement);
     }

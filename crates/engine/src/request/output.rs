@@ -18,6 +18,8 @@ pub struct OutputBuffer<'a, S> {
     size: usize,
     /// A step of the request has committed.
     pub has_commit: bool,
+    /// The running step has a savepoint, to which its error rolls back. That must not wait for a stalled client.
+    pub has_savepoint: bool,
 }
 
 impl<'a, S: OutputSink> OutputBuffer<'a, S> {
@@ -27,6 +29,7 @@ impl<'a, S: OutputSink> OutputBuffer<'a, S> {
             outputs: Vec::new(),
             size: 0,
             has_commit: false,
+            has_savepoint: false,
         }
     }
 
@@ -80,6 +83,14 @@ impl<'a, S: OutputSink> OutputBuffer<'a, S> {
         let outputs = self.take_outputs();
         // A cancel must not lose these outputs, which may report a commit.
         let future = self.sink.send_partial(outputs, store.get_head().lsn);
+        if self.has_savepoint && !self.has_commit {
+            let mut future = Box::pin(future);
+            // Its first poll takes the outputs.
+            return match futures::poll!(&mut future).is_ready() {
+                true => Ok(()),
+                false => Box::pin(task.control.wait_until_cancel(future)).await,
+            };
+        }
         match Box::pin(task.control.wait_until_interrupt(Interrupt::Abort, future)).await {
             Some(()) => Ok(()),
             None if self.has_commit => {

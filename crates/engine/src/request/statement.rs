@@ -100,6 +100,18 @@ pub async fn prepare_plan(
     result
 }
 
+pub fn prepare_execution(
+    scope: &mut TransactionScope<'_>,
+    execution: &Execution,
+) -> impl Future<Output = Result<Rc<Plan>, SqlError>> {
+    prepare_plan(
+        scope,
+        &execution.sql,
+        &execution.parameter_types,
+        &execution.settings,
+    )
+}
+
 fn record_schema_read(scope: &mut TransactionScope<'_>, tree: TreeId) {
     let transaction = &mut *scope.transaction;
     if transaction.isolation != IsolationLevel::ReadCommitted
@@ -144,13 +156,7 @@ async fn run_attempt(
     if has_outdated_schema(scope) {
         Box::pin(check_definitions(scope, execution)).await?;
     }
-    let plan = prepare_plan(
-        scope,
-        &execution.sql,
-        &execution.parameter_types,
-        &execution.settings,
-    )
-    .await?;
+    let plan = prepare_execution(scope, execution).await?;
     let definition_tree = plan.find_definition_tree();
     let result = run_plan(scope, attempts, plan, execution, first_part_size).await;
     let is_shown = match &result {
@@ -571,6 +577,10 @@ impl Attempt<'_> {
             scope.create_access_options(false),
             scope.get_free_row_size(),
         );
+        // A routine can read a table at one snapshot, and write it at a later one.
+        options.records_tables |= options.isolation == IsolationLevel::ReadCommitted
+            && options.write_target != WriteTarget::Pages
+            && plan.needs_snapshot();
         options.records_catalog_use = !plan.effects.uses_sequence;
         if plan.translation.is_definition && options.write_target != WriteTarget::Pages {
             // Its first write to the main database shows that it changes more than temp objects.

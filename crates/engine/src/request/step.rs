@@ -79,6 +79,7 @@ pub async fn run_step(
     let had_snapshot = scope.transaction.snapshot.is_some();
     let had_page_writes = scope.transaction.page_writes.is_some();
     let lock_position = context.get_locks().get_position(context.session);
+    outputs.has_savepoint = !scope.transaction.savepoints.is_empty();
     let mut result = match step {
         _ if !scope.transaction.has_snapshot_for_reads() && *step != Step::Rollback => {
             Err(abort_for_conflict(scope))
@@ -102,6 +103,7 @@ pub async fn run_step(
             outputs.push(Output::Done { row_count: 0 });
         }),
     };
+    outputs.has_savepoint = false;
     outputs.push_notices(&context.task);
     outputs.has_commit |= context.task.is_committing();
     match &result {

@@ -114,8 +114,27 @@ impl TaskControl {
     }
 
     /// Awaits `future`, unless the task is interrupted or its deadline passes first.
-    pub async fn wait<T>(&self, future: impl Future<Output = T>) -> Result<T, SqlError> {
-        let future = self.wait_until_interrupt(Interrupt::Suspend, future);
+    pub fn wait<T>(
+        &self,
+        future: impl Future<Output = T>,
+    ) -> impl Future<Output = Result<T, SqlError>> {
+        self.wait_within_deadline(Interrupt::Suspend, future)
+    }
+
+    /// Like [`Self::wait`], but goes on at a suspension.
+    pub async fn wait_until_cancel<T>(
+        &self,
+        future: impl Future<Output = T>,
+    ) -> Result<T, SqlError> {
+        self.wait_within_deadline(Interrupt::Cancel, future).await
+    }
+
+    async fn wait_within_deadline<T>(
+        &self,
+        level: Interrupt,
+        future: impl Future<Output = T>,
+    ) -> Result<T, SqlError> {
+        let future = self.wait_until_interrupt(level, future);
         let output = match self.deadline.get() {
             // Boxed to keep the timer out of every request's future.
             Some(deadline) => Box::pin(tokio::time::timeout_at(deadline.into(), future))
@@ -127,6 +146,7 @@ impl TaskControl {
         output.ok_or_else(|| {
             self.check_interrupt()
                 .err()
+                .filter(|_| self.interrupt.get().is_none_or(|it| it >= level))
                 .unwrap_or_else(create_timeout_error)
         })
     }

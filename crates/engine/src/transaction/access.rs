@@ -273,14 +273,7 @@ impl<'a> StatementAccess<'a> {
             .check_memory(self.session)
             .map_err(|error| self.handle_memory_error(error))?;
         self.check_durability(tree.id, &key, mode);
-        if matches!(
-            mode,
-            LockMode::NoKeyExclusive | LockMode::Write | LockMode::Delete
-        ) && let Some(lsn) = (locks.unwritten_locks.borrow()).find_lsn(tree.table, tree.id, &key)
-        {
-            let required_lsn = &mut self.task.environment.nested.borrow_mut().required_lsn;
-            *required_lsn = lsn.max(*required_lsn);
-        }
+        self.require_commits_of_holders(tree, &key, mode);
         let mode = match mode {
             // A duplicate is none if a later commit has deleted it.
             LockMode::DuplicateCheck if self.options.can_refresh => LockMode::KeyShare,
@@ -289,6 +282,28 @@ impl<'a> StatementAccess<'a> {
             _ => mode,
         };
         Ok(self.is_stale(tree.id, &key, mode, self.snapshot_lsn.get()))
+    }
+
+    /// Follows a lock on `key`. The routines that run under it must see what its earlier holders have committed.
+    fn require_commits_of_holders(&self, tree: &TreeSchema, key: &Key, mode: LockMode) {
+        if !self.is_read_committed() || matches!(mode, LockMode::Insert | LockMode::DuplicateCheck)
+        {
+            return;
+        }
+        let (locks, snapshot_lsn) = (&self.task.context.locks, self.snapshot_lsn.get());
+        // The commit index has the holders of `KeyShare`.
+        let lsn = match mode == LockMode::Exclusive
+            && self.is_stale(tree.id, key, LockMode::Delete, snapshot_lsn)
+        {
+            true => Some(Lsn(snapshot_lsn.0 + 1)),
+            false => None,
+        };
+        let lsn =
+            lsn.max((locks.unwritten_locks.borrow()).find_lsn(tree.table, tree.id, key, mode));
+        if let Some(lsn) = lsn {
+            let required_lsn = &mut self.task.environment.nested.borrow_mut().required_lsn;
+            *required_lsn = lsn.max(*required_lsn);
+        }
     }
 
     fn lock_key(&self, tree: &TreeSchema, key: Key, mode: LockMode) -> Result<(), SqlError> {
@@ -341,6 +356,12 @@ impl<'a> StatementAccess<'a> {
         {
             self.outcome.borrow_mut().has_newer_child = true;
         }
+        if let (LockMode::KeyShare, Some(lsn)) = (mode, self.options.original_lsn)
+            && (self.task.context.locks.commits.borrow()).has_inserted(tree, key, lsn)
+            && !self.has_buffered_write(tree, key)
+        {
+            self.outcome.borrow_mut().has_found_newer_row = true;
+        }
         let checked_mode = match mode {
             LockMode::KeyShare => mode,
             _ => LockMode::Write,
@@ -366,6 +387,21 @@ impl<'a> StatementAccess<'a> {
     fn has_buffered_write(&self, tree: TreeId, key: &Key) -> bool {
         let buffer = self.buffer.borrow();
         buffer.view_tree(tree, usize::MAX).find_write(key).is_some()
+    }
+
+    fn check_buffered_overwrite(&self, table: TreeId, key: &Key) -> Result<(), SqlError> {
+        let (result, changes) = (
+            self.check_row_overwrite(table),
+            &self.task.context.locks.table_changes,
+        );
+        // A routine has read the table at an earlier snapshot of this statement.
+        let is_attempt_outdated =
+            (self.outcome.borrow().read_tables).could_overwrite_change(changes, table);
+        if result.is_ok() && !is_attempt_outdated || self.has_buffered_write(table, key) {
+            return Ok(());
+        }
+        result?;
+        Err(self.stop_for(Restart::Stale))
     }
 
     fn keep_lookups(&self) {
@@ -478,6 +514,7 @@ impl<'a> StatementAccess<'a> {
         if !self.options.can_restart {
             locks.check_memory(session)?;
         }
+        self.require_commits_of_holders(&row.tree, key, mode);
         if !self.is_stale(tree, key, mode, self.snapshot_lsn.get()) {
             if row.lock.wait_policy == WaitPolicy::SkipLocked {
                 // A rollback to a savepoint ends the lock, but not what the client knows.
@@ -716,12 +753,8 @@ impl TreeAccess for StatementAccess<'_> {
                 .with_origin(ErrorOrigin::Tenure));
         };
         self.last_rowid.set(None);
-        if write.old_record.is_some()
-            && tree.id == tree.table
-            && let Err(error) = self.check_row_overwrite(tree.id)
-            && !self.has_buffered_write(tree.id, &write.key)
-        {
-            return Err(error);
+        if write.old_record.is_some() && tree.id == tree.table {
+            self.check_buffered_overwrite(tree.id, &write.key)?;
         }
         let record = write.get_record();
         let size = self.buffer.borrow().get_size() + record.len();

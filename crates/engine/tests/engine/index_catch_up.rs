@@ -26,8 +26,7 @@ async fn vacuum_between_the_read_and_the_commit_of_a_batch_restarts_the_build() 
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "after CREATE TABLE extra (n int), an insert has waited for")]
-async fn known_issue_last_round_is_short_after_a_migration() {
+async fn last_round_is_short_after_a_migration() {
     /// The last round may have 256 rows, which take a few commits. All rows take about 200.
     const MAX_COMMIT_COUNT: u64 = 20;
     for statement in ["SELECT 1", "CREATE TABLE extra (n int)"] {

@@ -109,9 +109,53 @@ async fn routine_conflicts_with_an_added_definition_that_it_may_use() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "40001")]
-async fn known_issue_routine_conflicts_with_a_change_of_an_unused_definition() {
-    let change = "ALTER TABLE second ADD COLUMN note text";
-    let result = run_after_change(change, "SELECT get_outer()").await;
-    assert_eq!(result, Ok(vec!["1".to_owned()]));
+async fn routine_does_not_conflict_with_a_change_of_an_unused_definition() {
+    for change in [
+        "ALTER TABLE second ADD COLUMN note text",
+        "DROP TABLE second",
+        "CREATE OR REPLACE VIEW inner_view AS TABLE second",
+    ] {
+        for sql in [
+            "SELECT get_outer()",
+            "INSERT INTO checked SELECT get_outer() RETURNING n",
+        ] {
+            let result = run_after_change(change, sql).await;
+            assert_eq!(result, Ok(vec!["1".to_owned()]), "{change}: {sql}");
+        }
+    }
+}
+
+#[tokio::test]
+async fn routine_conflicts_with_a_change_that_it_reaches_indirectly() {
+    let function = |name, result, body| {
+        format!(
+            "CREATE FUNCTION {name}() RETURNS {result} LANGUAGE plpgsql AS $$ BEGIN {body}; RETURN NULL; END $$"
+        )
+    };
+    let write = "INSERT INTO log SELECT n FROM\nouter_view";
+    let (writer, trigger_writer) = (
+        function("write_log", "int", write),
+        function("write_log", "trigger", write),
+    );
+    for (setup, statement) in [
+        (writer.clone(), "PERFORM write_log()"),
+        (format!("{writer};; CREATE TABLE other (n int DEFAULT write_log())"), "INSERT INTO other DEFAULT VALUES"),
+        (function("write_log", "int", "EXECUTE 'INSERT INTO log TABLE outer' || '_view'"), "PERFORM write_log()"),
+        (function("pg_temp.write_log", "int", write), "PERFORM pg_temp.write_log()"),
+        (
+            format!(
+                "{trigger_writer};; CREATE TABLE parent (id int PRIMARY KEY);; INSERT INTO parent VALUES (1);;
+                CREATE TABLE child (id int REFERENCES parent ON DELETE CASCADE);; INSERT INTO child VALUES (1);;
+                CREATE TRIGGER log_row AFTER DELETE ON child FOR EACH ROW EXECUTE FUNCTION write_log()"
+            ),
+            "DELETE FROM parent",
+        ),
+    ] {
+        let [mut client, mut other] = Fixture::create(SETUP).await.connect();
+        client.state.isolation.database = tenure_protocol::IsolationLevel::RepeatableRead;
+        client.query(&format!("{setup};; BEGIN;; TABLE unrelated")).await;
+        other.query(CASES[0].1).await;
+        let outcome = client.query_outcome(&format!("DO $$ BEGIN {statement}; END $$")).await;
+        assert_eq!(outcome, "40001", "{setup}");
+    }
 }

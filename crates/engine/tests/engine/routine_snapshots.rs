@@ -238,25 +238,56 @@ async fn concurrent_routines_lose_no_write_across_snapshots_and_page_misses() {
     assert_eq!(clients[0].query(sql).await, ["600", "ok"]);
 }
 
-/// The commit to `t` pins the snapshot of a statement that uses that table.
+/// Each statement has a pinned snapshot, because it is reading `t` or writes inside `WITH`. Its routine reads only
+/// unchanged tables, so the sleep alone does not repeat it.
 #[tokio::test(start_paused = true)]
 async fn statement_after_a_write_sees_the_previous_holder_of_its_lock() {
-    let functions = "CREATE FUNCTION count_after_update() RETURNS bigint LANGUAGE plpgsql AS $$ BEGIN
-            UPDATE other SET result = 'closed' WHERE id = 1; RETURN (SELECT count(*) FROM t);
+    let functions = "CREATE TABLE unchanged (n int);; CREATE TABLE child (id int REFERENCES other, n bigint);;
+        CREATE TABLE sibling (id int REFERENCES other);;
+        CREATE FUNCTION count_unchanged() RETURNS bigint LANGUAGE plpgsql AS $$ BEGIN RETURN (SELECT count(*) FROM unchanged); END $$;;
+        CREATE FUNCTION count_after_update() RETURNS bigint LANGUAGE plpgsql AS $$ BEGIN
+            UPDATE other SET result = 'closed' WHERE id = 1; RETURN count_unchanged();
         END $$;;
-        CREATE FUNCTION store_count() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN
-            UPDATE other SET result = (SELECT count(*) FROM t) WHERE id = 2; RETURN NULL;
-        END $$;;
-        CREATE TRIGGER store_count AFTER UPDATE ON other FOR EACH ROW WHEN (NEW.result = 'trigger') EXECUTE FUNCTION store_count()";
-    for lock in [
-        "SELECT 1 FROM other WHERE id = 1 FOR SHARE",
-        "SELECT 1 FROM other WHERE id = 1 FOR UPDATE",
-        "LOCK other IN SHARE MODE",
+        CREATE FUNCTION read_table() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN PERFORM count(*) FROM unchanged; RETURN NULL; END $$;;
+        CREATE TRIGGER read_table AFTER UPDATE ON other FOR EACH ROW EXECUTE FUNCTION read_table();;
+        CREATE TRIGGER read_table AFTER INSERT ON child FOR EACH ROW EXECUTE FUNCTION read_table()";
+    let (count, slow_id) = (
+        "(SELECT count(*) FROM t)",
+        "(SELECT 1 + length(pg_sleep(10)::text) FROM t WHERE id = 1)",
+    );
+    let lock_row = |strength| {
+        format!(
+            "SELECT count_unchanged() + {count} FROM (SELECT id FROM other WHERE id = {slow_id} FOR {strength}) AS locked"
+        )
+    };
+    let statements = [
+        format!(
+            "SELECT count_after_update() + {count} FROM (SELECT pg_sleep(10) FROM t WHERE id = 1) AS sleeps"
+        ),
+        format!(
+            "WITH written AS (UPDATE other SET result = {count} WHERE id = {slow_id} RETURNING result) TABLE written"
+        ),
+        lock_row("UPDATE"),
+        lock_row("SHARE"),
+        format!(
+            "WITH written AS (INSERT INTO child SELECT {slow_id}, {count} RETURNING n) TABLE written"
+        ),
+    ];
+    // Has a 1 for each statement that must see the commit. A locking clause has its table from the start, and delays `LOCK`.
+    for (lock, expected_pattern) in [
+        ("SELECT 1", "00000"),
+        ("SELECT 1 FROM other WHERE id = 2 FOR UPDATE", "00000"),
+        ("INSERT INTO sibling VALUES (1)", "00100"),
+        ("SELECT 1 FROM other WHERE id = 1 FOR SHARE", "11100"),
+        (
+            "SELECT 1 FROM other WHERE id = 1 FOR NO KEY UPDATE",
+            "11110",
+        ),
+        ("SELECT 1 FROM other WHERE id = 1 FOR UPDATE", "11111"),
+        ("LOCK other IN EXCLUSIVE MODE", "11001"),
     ] {
-        for sql in [
-            "SELECT count_after_update() FROM (SELECT pg_sleep(10) FROM t WHERE id = 1) AS sleeps",
-            "UPDATE other SET result = 'trigger' WHERE id = 1 AND (SELECT pg_sleep(10)::text FROM t WHERE id = 1) = '';; SELECT result FROM other WHERE id = 2",
-        ] {
+        let mut pattern = String::new();
+        for sql in &statements {
             let (_fixture, [mut client, mut holder]) =
                 connect_at(IsolationLevel::ReadCommitted).await;
             client.query(functions).await;
@@ -266,14 +297,12 @@ async fn statement_after_a_write_sees_the_previous_holder_of_its_lock() {
                     .query(&format!("BEGIN;; {lock};; {INSERT_ROWS};; COMMIT"))
                     .await;
             };
-            // An `UPDATE` has its table from its start, so that lock waits for it.
-            let is_holder_later = lock.starts_with("LOCK") && sql.starts_with("UPDATE");
-            assert_eq!(
-                tokio::join!(client.query(sql), insert_rows).0,
-                [if is_holder_later { "1" } else { "101" }],
-                "{lock}: {sql}"
-            );
+            let row_count: u32 = tokio::join!(client.query(sql), insert_rows).0[0]
+                .parse()
+                .unwrap();
+            pattern += &(row_count / 100).to_string();
         }
+        assert_eq!(pattern, expected_pattern, "{lock}");
     }
 }
 

@@ -3,8 +3,7 @@
 use crate::support::*;
 
 #[tokio::test]
-#[should_panic(expected = "got <ok; 53100>")]
-async fn known_issue_delete_that_sets_a_key_to_null_works_above_the_size_limit() {
+async fn delete_that_sets_a_key_to_null_works_above_the_size_limit() {
     let mut outcomes = Vec::new();
     for action in ["CASCADE", "SET NULL"] {
         let fixture = Fixture::create(&format!(
@@ -22,4 +21,21 @@ async fn known_issue_delete_that_sets_a_key_to_null_works_above_the_size_limit()
         );
     }
     assert_outcomes_equal(&outcomes, &["ok"; 2]);
+}
+
+#[tokio::test]
+async fn delete_does_not_exempt_the_other_writes_of_its_transaction() {
+    for write in [
+        "INSERT INTO t SELECT i, repeat('x', 500) FROM generate_series(3, 100) i",
+        "UPDATE t SET body = repeat('x', 50000)",
+    ] {
+        let fixture = Fixture::create(
+            "CREATE TABLE t (id int PRIMARY KEY, body text);; INSERT INTO t VALUES (1), (2)",
+        )
+        .await;
+        fixture.database.set_max_size_bytes(Some(1));
+        let [mut client] = fixture.connect();
+        let sql = format!("BEGIN;; DELETE FROM t WHERE id = 1;; {write};; COMMIT");
+        assert_eq!(client.query_outcome(&sql).await, "53100", "{write}");
+    }
 }

@@ -346,3 +346,33 @@ async fn suspended_request_with_a_commit_resumes_on_the_successor() {
     assert_eq!(client.send_steps(steps).await.reply.error, None);
     assert_eq!(client.query("SELECT id FROM audit").await, ["1"]);
 }
+
+#[tokio::test(start_paused = true)]
+async fn timeout_of_a_stalled_reader_releases_the_locks_after_its_savepoint() {
+    let fixture = Fixture::create(&format_filled_table("t", 2000)).await;
+    let [mut reader, mut other] = fixture.connect();
+    reader.state.isolation.database = tenure_protocol::IsolationLevel::ReadCommitted;
+    let update = |id| format!("UPDATE t SET value = 7 WHERE id = {id}");
+    reader
+        .query(&format!(
+            "BEGIN;; {};; SAVEPOINT s;; {}",
+            update(1),
+            update(2)
+        ))
+        .await;
+    (reader.timeouts.statement_ms, other.timeouts.lock_ms) = (60_000, 1000);
+    let mut sink = BlockedSink;
+    let request = reader.send_with_sink(parse_steps("SELECT * FROM t FOR UPDATE"), &mut sink);
+    let completion = tokio::time::timeout(Duration::from_secs(600), request).await;
+    let error = completion
+        .expect("the request waits for its client")
+        .reply
+        .error;
+    assert_eq!(error.map(|it| it.state), Some(SqlState::QUERY_CANCELED));
+    other.query(&update(2)).await;
+    other
+        .expect_error(&update(1), SqlState::LOCK_NOT_AVAILABLE)
+        .await;
+    reader.query("ROLLBACK TO s;; COMMIT").await;
+    assert_eq!(other.query("SELECT value FROM t WHERE id = 1").await, ["7"]);
+}

@@ -1,5 +1,7 @@
 //! `LOCK TABLE` and schema changes beside statements that lock no row.
 
+use std::time::Duration;
+
 use tenure_protocol::{ClusterVersion, IsolationLevel, SqlState};
 
 use crate::moves::hand_off;
@@ -21,11 +23,12 @@ const STATEMENTS: [&str; 8] = [
     "SELECT remove_item()",
     "SELECT lock_item()",
 ];
-const EXCLUSIVE_CHANGES: [&str; 4] = [
+const EXCLUSIVE_CHANGES: [&str; 5] = [
     "BEGIN;; LOCK TABLE item;; UPDATE item SET price = price * 100;; COMMIT",
     "BEGIN;; LOCK TABLE item;; CREATE TABLE extra(x int);; UPDATE item SET price = price * 100;; COMMIT",
     "ALTER TABLE item ALTER price TYPE bigint USING price * 100",
     "ALTER TABLE item ALTER price TYPE int USING price * 100",
+    "BEGIN;; TRUNCATE item;; INSERT INTO item VALUES (1, 1000);; COMMIT",
 ];
 
 #[tokio::test(start_paused = true)]
@@ -225,5 +228,27 @@ async fn page_write_to_a_table_without_rowids_cannot_overwrite_an_exclusive_chan
         other.query(EXCLUSIVE_CHANGES[0]).await;
         let sql = format!("{} {write}", WRITE_PREFIXES[1]);
         assert_eq!(reader.query_outcome(&sql).await, expected, "{write}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn routine_runs_again_instead_of_overwriting_an_exclusive_change() {
+    let routine = "DO $$ DECLARE old_price int := (SELECT price FROM item); BEGIN
+        PERFORM pg_sleep(10); UPDATE item SET price = old_price + 1; END $$";
+    for change in EXCLUSIVE_CHANGES {
+        for sql in [routine, &format!("BEGIN;; {routine};; COMMIT")] {
+            let [mut reader, mut other] = Fixture::create(SCHEMA).await.connect();
+            reader.state.isolation.database = IsolationLevel::ReadCommitted;
+            let run_change = async {
+                tokio::time::sleep(Duration::from_secs(5)).await;
+                other.query(change).await;
+            };
+            tokio::join!(reader.query(sql), run_change);
+            assert_eq!(
+                other.query("SELECT price FROM item").await,
+                ["1001"],
+                "{change}; {sql}"
+            );
+        }
     }
 }

@@ -20,6 +20,7 @@ struct Definition {
     /// Tells apart two tables that have swapped their names.
     root_page: i64,
     type_oid: Option<u32>,
+    routine_oid: Option<u32>,
     text: String,
 }
 
@@ -34,6 +35,8 @@ pub struct DefinitionUse<'a> {
     pub nested_names: &'a BTreeSet<String>,
     pub calls_routine: bool,
     pub may_write: bool,
+    /// Their definitions are unknown, and may use any other.
+    pub has_temp_objects: bool,
 }
 
 fn iter_words(text: &str) -> impl Iterator<Item = String> {
@@ -43,7 +46,61 @@ fn iter_words(text: &str) -> impl Iterator<Item = String> {
         .map(|it| super::truncate_name(it).to_ascii_lowercase())
 }
 
+impl Definition {
+    /// Returns the words of its text, in which JSON may have escaped the white space of a body.
+    fn collect_words(&self) -> HashSet<String> {
+        let unescaped_text = ["\\n", "\\r", "\\t", "\\f"]
+            .iter()
+            .fold(self.text.clone(), |text, it| text.replace(it, " "));
+        iter_words(&self.text)
+            .chain(iter_words(&unescaped_text))
+            .collect()
+    }
+
+    /// Returns whether a text with `words` may name it, with or without its schema.
+    fn is_mentioned(&self, words: &HashSet<String>) -> bool {
+        iter_words(split_stored_name(&self.name).1).all(|word| words.contains(&word))
+            || self
+                .routine_oid
+                .is_some_and(|oid| words.contains(&oid.to_string()))
+    }
+}
+
 impl DefinitionSet {
+    /// Extends a statement's `words` by those of each definition that it may use, directly or not. Returns `None` if it
+    /// may run dynamic SQL.
+    fn collect_reachable_words(&self, mut words: HashSet<String>) -> Option<HashSet<String>> {
+        const DYNAMIC_SQL_KEYWORD: &str = "execute";
+        if words.contains(DYNAMIC_SQL_KEYWORD) {
+            return None;
+        }
+        let mut unreached = Vec::from_iter(self.0.iter().map(|it| (it, it.collect_words())));
+        let mut table_words = HashSet::new();
+        loop {
+            let is_reached = |(it, own_words): &mut (&Definition, HashSet<String>)| {
+                // A write of a table runs the actions of the keys that refer to it.
+                let has_action = it.root_page != 0
+                    && own_words.contains("references")
+                    && (own_words.contains("cascade") || own_words.contains("set"));
+                it.type_oid.is_some()
+                    || it.is_mentioned(&words)
+                    || has_action && !own_words.is_disjoint(&table_words)
+            };
+            let reached = Vec::from_iter(unreached.extract_if(.., is_reached));
+            if reached.is_empty() {
+                return Some(words);
+            }
+            for (definition, own_words) in reached {
+                if definition.routine_oid.is_some() && own_words.contains(DYNAMIC_SQL_KEYWORD) {
+                    return None;
+                }
+                let name_words = || iter_words(split_stored_name(&definition.name).1);
+                table_words.extend(name_words().filter(|_| definition.root_page != 0));
+                words.extend(own_words.into_iter().chain(name_words()));
+            }
+        }
+    }
+
     pub fn load(schema: Schema<'_>) -> Result<Self, SqlError> {
         let sql = format!(
             "SELECT tbl_name, name, rootpage, sql FROM main.sqlite_schema WHERE type <> 'index' AND name NOT GLOB '{INTERNAL_NAME_PREFIX}*' AND name NOT GLOB 'sqlite_stat[1-4]'"
@@ -56,6 +113,7 @@ impl DefinitionSet {
                 nested_name: (root_page == 0).then(|| get_text(&row[1]).to_owned()),
                 root_page,
                 type_oid: None,
+                routine_oid: None,
                 text: get_text(&row[3]).to_owned(),
             });
         }
@@ -74,6 +132,7 @@ impl DefinitionSet {
                 root_page: 0,
                 type_oid: (entry.key.kind == EntryKind::Type)
                     .then_some(entry.oid + ROW_TYPE_OFFSET),
+                routine_oid: (entry.key.kind == EntryKind::Routine).then_some(entry.oid),
                 text: entry.definition.unwrap_or_default(),
             });
         }
@@ -83,12 +142,13 @@ impl DefinitionSet {
     /// Returns the words of all names, and of the texts of all definitions but tables.
     fn collect_known_words(&self) -> HashSet<String> {
         let names = self.0.iter().map(|it| split_stored_name(&it.name).1);
-        let texts = (self.0.iter().filter(|it| it.root_page == 0)).map(|it| &*it.text);
-        names.chain(texts).flat_map(iter_words).collect()
+        let texts =
+            (self.0.iter().filter(|it| it.root_page == 0)).flat_map(Definition::collect_words);
+        names.flat_map(iter_words).chain(texts).collect()
     }
 
     /// Returns whether `newer` adds, changes or lacks a definition that `statement` may use.
-    /// A routine may use any existing one, and an added one whose name the existing ones have or mention.
+    /// A routine with dynamic SQL may use any existing one, and an added one whose name the existing ones have or mention.
     pub fn has_relevant_change(&self, newer: &Self, statement: &DefinitionUse<'_>) -> bool {
         let is_nested = |it: &&Definition| {
             let mut names = statement.nested_names.iter();
@@ -125,8 +185,16 @@ impl DefinitionSet {
             iter_words(split_stored_name(&it.name).1)
                 .all(|word| known_words.contains(&word) || words.contains(&word))
         };
+        let reachable_words = LazyCell::new(|| match statement.has_temp_objects {
+            true => None,
+            false => self.collect_reachable_words(words.clone()),
+        });
+        let is_reachable = |it: &Definition| match &*reachable_words {
+            Some(words) => it.is_mentioned(words),
+            None => self.0.contains(it) || has_known_name(it),
+        };
         self.0.symmetric_difference(&newer.0).any(|it| {
-            calls_routine && (self.0.contains(it) || has_known_name(it))
+            calls_routine && is_reachable(it)
                 || is_named(&it)
                 || is_nested(&it)
                 || it.type_oid.is_some_and(|oid| type_oids.contains(&oid))

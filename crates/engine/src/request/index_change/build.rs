@@ -200,6 +200,11 @@ impl<'a> IndexBuild<'a> {
         self.check_tracker()
     }
 
+    /// Returns whether a large commit has followed [`Self::reduce_lag`].
+    pub fn has_large_lag(&self) -> bool {
+        self.index.tracker.count_rows() > 8 * MAX_FINAL_ROW_COUNT
+    }
+
     /// No other transaction may commit from here on.
     pub async fn finish(mut self) -> Result<Rc<dyn PreparedIndexChange>, BuildError> {
         self.commits_per_turn = usize::MAX;

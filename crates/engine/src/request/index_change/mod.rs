@@ -30,6 +30,8 @@ use crate::task::{BlockReason, Mobility};
 
 /// If the table is rewritten or redefined during this many builds, the next one excludes other commits.
 const MAX_BUILD_COUNT: usize = 4;
+/// A build gives the database back this often to catch up with a large commit, so that such commits cannot starve it.
+const MAX_POSTPONEMENT_COUNT: usize = 4;
 /// A drop reads at most about this many changed leaves while it excludes other commits.
 const MAX_FINAL_LEAF_COUNT: usize = 256;
 
@@ -103,11 +105,16 @@ async fn prepare_target(
         TargetKind::Create(definition) => {
             let mut build = IndexBuild::start(context, definition).await?;
             build.load_entries().await?;
+            let mut postponement_count = 0;
             loop {
                 build.reduce_lag().await?;
-                if exclusion.try_exclude_writers(context).await? {
+                if !exclusion.try_exclude_writers(context).await? {
+                    continue;
+                } else if !build.has_large_lag() || postponement_count == MAX_POSTPONEMENT_COUNT {
                     return build.finish().await;
                 }
+                postponement_count += 1;
+                (context.get_locks()).release_transaction_locks(context.session);
             }
         }
         TargetKind::Drop { roots } => {
