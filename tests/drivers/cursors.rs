@@ -356,3 +356,36 @@ async fn cursor_cannot_have_a_write_inside_with() {
     ];
     assert_outcomes(&cluster.connect(&database).await, &script).await;
 }
+
+#[tokio::test]
+async fn held_cursor_commits_its_writes_only_if_its_rows_fit() {
+    let (cluster, database) = start_shop().await;
+    let declare = |name: &str, column: &str, row_count: u32| {
+        format!(
+            "DECLARE {name} CURSOR WITH HOLD FOR SELECT {column}, repeat('x', 1000000) FROM generate_series(1, {row_count})"
+        )
+    };
+    let function = "CREATE FUNCTION add_item() RETURNS bigint LANGUAGE sql AS 'INSERT INTO items (n) VALUES (1) RETURNING n'";
+    let script = [
+        (function, ""),
+        (&declare("first", "1", 64), ""),
+        (&declare("second", "add_item()", 5), "54000"),
+        ("SELECT count(*) FROM items", "0"),
+        (&declare("second", "add_item()", 2), ""),
+        ("ROLLBACK; SELECT count(*) FROM items", "2"),
+    ];
+    assert_outcomes(&cluster.connect(&database).await, &script).await;
+}
+
+#[tokio::test]
+#[should_panic(expected = "the first part has 5 rows")]
+async fn known_issue_fetch_obeys_the_row_limit_of_its_execution() {
+    let (cluster, database) = start_shop().await;
+    let mut client = cluster.connect(&database).await;
+    let transaction = client.transaction().await.unwrap();
+    let declaration = "DECLARE c CURSOR FOR SELECT generate_series(1, 5)";
+    transaction.batch_execute(declaration).await.unwrap();
+    let portal = transaction.bind("FETCH ALL FROM c", &[]).await.unwrap();
+    let row_count = transaction.query_portal(&portal, 2).await.unwrap().len();
+    assert_eq!(row_count, 2, "the first part has {row_count} rows");
+}

@@ -108,6 +108,10 @@ impl ClauseState {
         );
     }
 
+    pub fn has_skipped_rows(&self) -> bool {
+        !self.skipped_rows.is_empty()
+    }
+
     pub fn has_changed_rows(&self) -> bool {
         !self.changed_rows.is_empty()
     }

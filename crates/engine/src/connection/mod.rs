@@ -440,6 +440,7 @@ impl Connection {
         self.plans = StatementCache::default();
         self.templates = TemplateCache::default();
         self.routines = Default::default();
+        self.handle.forget_serial_keys();
         self.plan_generation += 1;
         self.set_relations(Rc::default());
     }

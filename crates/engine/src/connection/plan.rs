@@ -78,6 +78,16 @@ impl Plan {
         let schema = Schema::new(connection, &connection.relations.schema);
         (plan.table_use.nested_names.iter())
             .try_for_each(|name| schema.check_stored_query(name))?;
+        if !plan.translation.is_definition {
+            for (is_temp, table) in &plan.table_use.inserted_tables {
+                let namespace = if *is_temp {
+                    Namespace::Temp
+                } else {
+                    Namespace::Main
+                };
+                connection.handle.load_serial_key(namespace, table)?;
+            }
+        }
         Ok(plan)
     }
 

@@ -68,6 +68,11 @@ pub async fn send_rows(
             (portal.rows, locks, is_query_done) = Box::pin(production).await?;
             portal.locks = None;
             append_locks(&mut portal.locks, query, locks);
+            if let (Some(index), RowOrigin::Permanent) =
+                (find_omitting_savepoint(scope, query), portal.origin)
+            {
+                portal.origin = RowOrigin::AfterSavepoint(index);
+            }
         }
         check_settings(scope, portal)?;
         check_origin(portal)?;
@@ -97,6 +102,15 @@ pub async fn send_rows(
     Ok(true)
 }
 
+/// Returns the last savepoint whose rollback could restore a row that `query` has omitted ahead of its fetch.
+fn find_omitting_savepoint(scope: &TransactionScope<'_>, query: &PortalQuery) -> Option<usize> {
+    let state = query.definition.inputs.clause_state.as_ref()?;
+    let written_range = query.definition.buffer_length..scope.transaction.buffer.len();
+    let mut savepoints = scope.transaction.savepoints.iter();
+    (savepoints.rposition(|it| written_range.contains(&it.buffer_length)))
+        .filter(|_| state.has_skipped_rows() && must_lock_all_rows(scope, &state.clauses))
+}
+
 /// In PostgreSQL, a row has the settings of its fetch. Here it has those of its query's start.
 fn check_settings(scope: &TransactionScope<'_>, portal: &Portal) -> Result<(), SqlError> {
     let checksum =
@@ -118,7 +132,7 @@ pub fn check_origin(portal: &Portal) -> Result<(), SqlError> {
         return Ok(());
     }
     Err(create_unsupported_error(
-        "fetching from a cursor after a rollback has undone the writes of its functions, or released the locks of their rows,",
+        "fetching from a cursor after a rollback has undone writes or locks on which its remaining rows depend",
         "Fetch its first row before the savepoint.",
     ))
 }

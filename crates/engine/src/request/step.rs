@@ -260,7 +260,7 @@ async fn execute_statement(
                     && environment.state.get().total_change_count != initial_change_count
             }
         };
-        if let Some(old_portal) = &old_portal {
+        if let Some(old_portal) = old_portal.as_ref().filter(|_| is_fetch) {
             portal.origin = old_portal.origin;
         } else if has_early_effect
             && let Some(index) = scope.transaction.savepoints.len().checked_sub(1)

@@ -71,6 +71,8 @@ pub struct Effects {
 pub struct TableUse {
     /// The views, triggers and common tables that a statement uses.
     pub nested_names: BTreeSet<String>,
+    /// The stored names of the tables into which it or its triggers insert, and whether each is a temp table.
+    pub inserted_tables: BTreeSet<(bool, String)>,
 }
 
 #[derive(Default)]
@@ -104,6 +106,9 @@ impl Authorizer {
             table_use
                 .nested_names
                 .extend(trigger_or_view.map(String::from));
+            if action == ffi::SQLITE_INSERT {
+                (table_use.inserted_tables).insert((schema == Some("temp"), first.to_owned()));
+            }
         }
         let is_listed = |names: &[&str]| names.iter().any(|name| name.eq_ignore_ascii_case(second));
         let deny = |message: String| Err(SqlError::new(SqlState::INSUFFICIENT_PRIVILEGE, message));

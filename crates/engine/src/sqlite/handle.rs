@@ -9,6 +9,7 @@ use std::time::Duration;
 use rusqlite::config::DbConfig;
 use rusqlite::limits::Limit;
 use rusqlite::{Connection, OpenFlags, StatementStatus, ffi};
+use rustc_hash::FxHashMap;
 use tenure_protocol::{SqlError, SqlState};
 use tenure_sql::map_error;
 use tenure_sql::schema::{CatalogCache, update_stored_catalog};
@@ -51,6 +52,8 @@ pub struct Handle {
     pub catalog_cache: RefCell<CatalogCache>,
     /// Other connections use the same `catalog_cache`.
     pub has_shared_catalog: Cell<bool>,
+    /// For main and temp: whether each table that a compiled plan inserts into has a serial or identity key.
+    pub(super) serial_keys: RefCell<[FxHashMap<String, bool>; 2]>,
     pub temp_types: Rc<super::TempTypes>,
     tree_hook: Rc<TreeHook>,
     /// That of the last client statement that failed.
@@ -79,6 +82,7 @@ impl Handle {
             key_pointers: Cell::default(),
             page_snapshots: PageSnapshots::default(),
             catalog_cache: RefCell::default(),
+            serial_keys: RefCell::default(),
             has_shared_catalog: Cell::new(false),
             temp_types: Rc::default(),
         };

@@ -39,6 +39,11 @@ fn is_table_outdated(
         && (task.context.locks.commits.borrow()).has_tree_changed(tree, statement.snapshot_lsn)
 }
 
+fn has_serial_key(task: &Task, namespace: Namespace, table: &str) -> bool {
+    (task.environment.handle.borrow().upgrade())
+        .is_some_and(|it| it.has_serial_key(namespace, table))
+}
+
 /// Returns a function that tells whether the insert of a rowid into `tree` would wait or be stale.
 fn create_rowid_probe<'a>(
     task: &'a Task,
@@ -106,6 +111,7 @@ unsafe extern "C" fn tenure_has_counter(database_index: c_int, table: *const c_c
 }
 
 /// Returns the next id of a table with a sequence, 0 if SQLite must generate it, or -1 for a failure.
+/// `is_repeated` is set if a row has the previous result.
 ///
 /// # Safety
 ///
@@ -117,6 +123,7 @@ unsafe extern "C" fn tenure_generate_id(
     table: *const c_char,
     stored_value: i64,
     largest_id: i64,
+    is_repeated: c_int,
 ) -> i64 {
     if let Err(error) = record_work(ID_COST) {
         report_failure(error);
@@ -139,6 +146,10 @@ unsafe extern "C" fn tenure_generate_id(
             },
             &mut task.context.sequences.borrow_mut(),
         );
+        // A serial key ignores the stored ids until it meets one, where PostgreSQL would fail.
+        let ignores_rows =
+            is_repeated == 0 && largest_id > 0 && has_serial_key(task, namespace, table);
+        let largest_id = if ignores_rows { 0 } else { largest_id };
         statement.take_value(sequences, row, (largest_id, i64::MAX), is_taken)
     });
     id.map_or(0, |id| id.unwrap_or(-1))
@@ -165,7 +176,9 @@ unsafe extern "C" fn tenure_record_id(
             table,
             stored_value,
         };
-        if !is_table_outdated(task, statement, namespace, TreeId(root_page)) {
+        if !has_serial_key(task, namespace, table)
+            && !is_table_outdated(task, statement, namespace, TreeId(root_page))
+        {
             statement.record_id(&mut task.context.sequences.borrow_mut(), row, id);
         }
         namespace

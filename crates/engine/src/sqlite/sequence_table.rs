@@ -3,14 +3,15 @@
 use std::borrow::Cow;
 use std::collections::BTreeSet;
 
-use rusqlite::{Connection, Row};
+use rusqlite::{Connection, OptionalExtension, Row};
 use tenure_protocol::SqlError;
-use tenure_sql::schema::Namespace;
+use tenure_sql::schema::{Namespace, defines_serial_key};
 use tenure_sql::sequence_calls::{
     COUNTER_DEFINITION_PREFIX, iter_counter_names, render_uncalled_count,
 };
 
 use super::Handle;
+use crate::coroutine::run_undivided;
 use crate::sequences::{StoredTable, StoredTables, Values};
 
 impl Handle {
@@ -21,6 +22,36 @@ impl Handle {
             return Ok(StoredTables::new());
         }
         self.run_trusted(|connection| read_sequence_tables(connection, namespace))
+    }
+
+    /// Lets [`Self::has_serial_key`] answer for `table`, until [`Self::forget_serial_keys`].
+    pub fn load_serial_key(&self, namespace: Namespace, table: &str) -> Result<(), SqlError> {
+        if self.serial_keys.borrow()[namespace as usize].contains_key(table) {
+            return Ok(());
+        }
+        let sql = format!(
+            "SELECT sql FROM {}.sqlite_schema WHERE type = 'table' AND name = ?1",
+            namespace.get_sqlite_name()
+        );
+        let definition = self.run_trusted(|connection| {
+            let read_definition = |row: &Row<'_>| read_text(row, 0).map(Cow::into_owned);
+            connection
+                .prepare_cached(&sql)?
+                .query_row([table], read_definition)
+                .optional()
+        })?;
+        let is_serial = definition.is_some_and(|it| run_undivided(|| defines_serial_key(&it)));
+        self.serial_keys.borrow_mut()[namespace as usize].insert(table.to_owned(), is_serial);
+        Ok(())
+    }
+
+    /// Returns whether `table` takes its rowids from a sequence with PostgreSQL's rules, and not SQLite's.
+    pub(super) fn has_serial_key(&self, namespace: Namespace, table: &str) -> bool {
+        self.serial_keys.borrow()[namespace as usize].get(table) == Some(&true)
+    }
+
+    pub fn forget_serial_keys(&self) {
+        self.serial_keys.take();
     }
 
     /// Writes only the rows that differ. A missing row counts as 0.

@@ -274,3 +274,21 @@ async fn cursor_calls_a_function_only_for_fetched_rows() {
     let count = client.query("SELECT sum(state) FROM job").await.remove(0);
     assert_eq!(count, "1", "{count} jobs are claimed");
 }
+
+#[tokio::test]
+async fn fetch_fails_if_a_rollback_has_restored_a_row_that_it_omitted_early() {
+    for (sql, write, expected) in [
+        (SUBQUERY, "DELETE FROM job WHERE id = 3", "0A000"),
+        (SUBQUERY, "INSERT INTO note VALUES (1)", "2 3 4 5"),
+        (QUERY, "DELETE FROM job WHERE id = 3", "2 3 4 5"),
+    ] {
+        let [mut client] = create_fixture(TABLES[0]).await.connect();
+        client.state.isolation.database = IsolationLevel::ReadCommitted;
+        client.query("BEGIN").await;
+        declare_cursor(&mut client, 1, sql).await.unwrap();
+        client.query(&format!("SAVEPOINT s;; {write}")).await;
+        assert_eq!(run_step(&mut client, create_opening(1, sql, 1)).await, "1");
+        client.query("ROLLBACK TO s").await;
+        assert_eq!(fetch_rows(&mut client, 9).await, expected, "{sql}; {write}");
+    }
+}

@@ -206,3 +206,13 @@ async fn loop_that_could_commit_fetches_single_rows() {
         );
     }
 }
+
+#[tokio::test]
+#[should_panic(expected = "the loop has 4 rows")]
+async fn known_issue_loop_over_a_temp_table_omits_its_deleted_rows() {
+    let [mut client, _] = connect_clients().await;
+    let block = format_loop("", "DELETE FROM job WHERE id = item.id + 1;");
+    let sql = format!("CREATE TEMP TABLE job AS TABLE job;; {block};; SELECT id FROM result");
+    let ids = client.query(&sql).await;
+    assert_eq!(ids, ["1", "3"], "the loop has {} rows", ids.len());
+}

@@ -56,7 +56,7 @@ const CASES: &[(&str, &str)] = &[
         "1 50 51 2",
     ),
     (
-        "CREATE TABLE u(id bigserial PRIMARY KEY); INSERT INTO u VALUES (3000000000); BEGIN; ALTER TABLE t RENAME TO v; ALTER TABLE u RENAME TO t; NEXT; ROLLBACK; NEXT",
+        "CREATE TABLE u(id bigserial PRIMARY KEY); ALTER SEQUENCE u_id_seq RESTART WITH 3000000001; BEGIN; ALTER TABLE t RENAME TO v; ALTER TABLE u RENAME TO t; NEXT; ROLLBACK; NEXT",
         "3000000001 1",
     ),
     (
@@ -386,7 +386,8 @@ async fn old_snapshot_neither_undoes_a_restart_nor_copies_a_renamed_sequence() {
 #[tokio::test]
 async fn committed_explicit_id_is_not_generated_after_its_delete() {
     for begin in ["", "BEGIN"] {
-        let fixture = Fixture::create(SCHEMA).await;
+        let table = "CREATE TABLE t(id INTEGER PRIMARY KEY AUTOINCREMENT, tag text)";
+        let fixture = Fixture::create(table).await;
         let [mut client] = fixture.connect();
         client
             .query(&format!(

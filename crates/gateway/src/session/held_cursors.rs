@@ -114,11 +114,19 @@ impl Session {
             StepOutput::Hold(held.clone()),
             false,
         );
-        self.end_implicit_transaction(StepOutput::Discard);
+        // Its writes may commit only once all rows have fit.
+        match str::from_utf8(&portal.statement.sql).is_ok_and(tenure_sql::has_call_with_effect) {
+            true => self.wrap_lone_statement(),
+            false => self.end_implicit_transaction(StepOutput::Discard),
+        }
         match (self.run_batch().await, held.borrow_mut().error.take()) {
             // The session has canceled the query for that error.
             (Ok(()) | Err(Interrupt::Error(_)), Some(error)) => return Err(error.into()),
             (outcome, _) => outcome?,
+        }
+        if self.transaction == Transaction::Implicit {
+            self.end_implicit_transaction(StepOutput::Discard);
+            self.run_batch().await?;
         }
         (portal.progress, portal.held_rows) = (Progress::Started(None), Some(held));
         portal.time_settings = self.parameters.get_time_settings();

@@ -35,8 +35,8 @@ pub(crate) use self::forms::render_assumption;
 pub use self::forms::{FormRecord, STORED_FORMS_STAMP, ScanResult, StoredColumn};
 pub(crate) use self::outdated::may_have_star;
 pub use self::relation::{Column, Generation, IndexColumn, Relation, RelationKind, UniqueKey};
-pub use self::sequences::parse_max_id;
 pub(crate) use self::sequences::{StoredSequence, find_sequence_target, list_implicit_sequences};
+pub use self::sequences::{defines_serial_key, parse_max_id};
 use self::stored_catalog::INTERNAL_NAME_PREFIX;
 pub use self::stored_catalog::update_stored_catalog;
 pub(crate) use self::stored_name::{

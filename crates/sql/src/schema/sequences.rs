@@ -185,3 +185,8 @@ pub fn parse_max_id(table_sql: &str) -> Option<i64> {
         .filter(|_| table.is_autoincrement())?;
     Some(table.columns[index].get_max_id())
 }
+
+/// Returns whether the stored definition `table_sql` takes its rowids from the sequence of a serial or identity column.
+pub fn defines_serial_key(table_sql: &str) -> bool {
+    matches!(super::definition::TableDefinition::parse_stored(table_sql), Ok(Some(table)) if table.find_rowid_sequence().is_some())
+}

@@ -27,7 +27,16 @@ impl TableEditor<'_, '_> {
             .retain(|constraint| constraint.get_foreign_key().is_none());
         self.script
             .add_statement(copy.render_statement(&get_qualifier(namespace)))?;
-        self.rename_sequence(&name, &copy.name)?;
+        // The copied ids must not advance a sequence that the table already has.
+        let keeps_sequence = (copy.find_rowid_sequence()).is_some_and(|(index, _)| {
+            let column_name = &copy.columns[index].name;
+            (stored.table.find_rowid_sequence())
+                .is_some_and(|(index, _)| stored.table.columns[index].name == *column_name)
+                && !self.next_values.contains_key(column_name)
+        });
+        if !keeps_sequence {
+            self.rename_sequence(&name, &copy.name)?;
+        }
         // A new identity column numbers the copied rows.
         if let Some(next_id) = self.take_next_id()? {
             let object = StoredObject {
@@ -38,6 +47,9 @@ impl TableEditor<'_, '_> {
         }
         self.script
             .add_statement(self.render_row_copy(&stored.table, &copy)?)?;
+        if keeps_sequence {
+            self.rename_sequence(&name, &copy.name)?;
+        }
 
         let unlinked_tables = stored.iter_tables().cloned().map(|mut table| {
             table
