@@ -365,7 +365,7 @@ async fn held_cursor_commits_its_writes_only_if_its_rows_fit() {
             "DECLARE {name} CURSOR WITH HOLD FOR SELECT {column}, repeat('x', 1000000) FROM generate_series(1, {row_count})"
         )
     };
-    let function = "CREATE FUNCTION add_item() RETURNS bigint LANGUAGE sql AS 'INSERT INTO items (n) VALUES (1) RETURNING n'";
+    let function = "CREATE FUNCTION add_item() RETURNS bigint LANGUAGE sql AS 'INSERT INTO items (n) SELECT count(*) FROM items RETURNING n'";
     let script = [
         (function, ""),
         (&declare("first", "1", 64), ""),

@@ -239,7 +239,7 @@ async fn statement_that_ends_sqlites_transaction_leaves_the_block_failed() {
 async fn stored_state_survives_a_stop_and_a_stale_statement_does_not_block_a_handoff() {
     let (cluster, database) = start_shop().await;
     let client = cluster.connect(&database).await;
-    let script = "PRAGMA user_version = 7; PRAGMA application_id = 8; INSERT INTO items VALUES (41, 1);
+    let script = "PRAGMA user_version = 7; PRAGMA application_id = 8; SELECT setval('items_id_seq', 40); INSERT INTO items (n) VALUES (1);
         DELETE FROM items; CREATE TABLE dropped (n integer); PREPARE stale AS SELECT * FROM dropped;
         DROP TABLE dropped; CREATE VIRTUAL TABLE words USING fts5 (body); INSERT INTO words VALUES ('a b')";
     client.batch_execute(script).await.unwrap();

@@ -124,6 +124,13 @@ impl Plan {
             .is_some_and(|it| it.has_volatile_call || !it.steps.is_empty())
     }
 
+    /// Returns whether a subquery can follow a call in its only row, which its [`FetchedCalls`] would avoid.
+    pub fn can_read_after_call(&self) -> bool {
+        (self.translation.fetched_calls.as_ref()).is_some_and(|it| it.is_single_row)
+            && self.program_use.opens_read_cursor
+            && self.effects.reads_main_database
+    }
+
     /// Returns whether a rollback may have to undo it, even if its routines only read.
     pub fn can_write(&self) -> bool {
         !self.is_read_only

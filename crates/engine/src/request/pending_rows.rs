@@ -49,13 +49,21 @@ impl<'a> RowSelection<'a> {
         let max_row_count = get_max_row_count(execution.row_limit);
         // PostgreSQL too runs an `INSERT`, `UPDATE` or `DELETE` to its end at the first fetch.
         let is_query = plan.is_read_only && plan.steps.is_empty() && !plan.is_script();
-        if pending_rows.is_some() {
+        let calls = plan.translation.fetched_calls.as_ref();
+        let reads_input_first = scope
+            .context
+            .task
+            .environment
+            .nested
+            .borrow()
+            .reads_input_first;
+        if pending_rows.is_some() || calls.is_some() && reads_input_first {
             Self::Next(max_row_count, pending_rows)
         } else if max_row_count == u64::MAX || !is_query {
             Self::All
         } else if scope.transaction.is_autocommit {
             Self::First(max_row_count)
-        } else if plan.translation.fetched_calls.is_some() {
+        } else if calls.is_some_and(|it| !it.is_single_row || max_row_count == 0) {
             Self::Next(max_row_count, None)
         } else {
             Self::All

@@ -301,6 +301,10 @@ async fn buffer_queries(
         else {
             continue;
         };
+        // A stream that has not started holds no read of its snapshot, so its view may be closed.
+        if query.definition.is_private && query.definition.produced_row_count == 0 {
+            scope.context.shared.close_stream(query.stream.take());
+        }
         let mut result = produce_rows(scope, &mut query, scope.get_free_row_size(), u64::MAX).await;
         scope.context.shared.close_stream(query.stream.take());
         let portal = &mut scope.transaction.portals[index];

@@ -19,6 +19,8 @@ pub struct NestedRecord {
     pub required_lsn: Lsn,
     /// An earlier attempt has advanced to a snapshot at which it could not go on.
     pub keeps_snapshot: bool,
+    /// A routine changes the schema, after which the query that calls it could open no table.
+    pub reads_input_first: bool,
     /// The current attempt has called `pg_sleep`, or has waited in a loop on the clock.
     pub has_slept: bool,
 }

@@ -234,3 +234,11 @@ async fn known_issue_cursor_calls_a_function_in_its_filter_only_for_fetched_rows
     let call_count = client.query(COUNT_CALLS).await.remove(0);
     assert_eq!(call_count, "1", "{call_count} calls");
 }
+
+#[tokio::test]
+async fn single_row_with_a_limit_evaluates_only_its_chosen_branch() {
+    let (_fixture, [mut client, _]) = connect_clients().await;
+    client.query("BEGIN").await;
+    let sql = "SELECT CASE WHEN log_call(1) = 1 THEN 7 ELSE (SELECT id FROM job) END";
+    assert_eq!(run_step(&mut client, create_opening(1, sql, 1)).await, "7");
+}

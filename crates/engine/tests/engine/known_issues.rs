@@ -30,8 +30,7 @@ async fn cursor_with_a_volatile_call_fails_only_at_the_failing_row() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "abort due to ROLLBACK")]
-async fn known_issue_function_adds_a_column_in_a_query_with_a_subquery() {
+async fn function_adds_a_column_in_a_query_with_a_subquery() {
     let setup = "CREATE TABLE items (id int);; INSERT INTO items VALUES (1), (2);; CREATE TABLE notes (id int);;
         CREATE FUNCTION add_stock() RETURNS int LANGUAGE plpgsql AS $$ BEGIN
             EXECUTE 'ALTER TABLE items ADD stock int DEFAULT 1';
@@ -53,4 +52,12 @@ async fn known_issue_filter_under_a_limit_sees_the_earlier_rows_of_its_insert() 
         CREATE FUNCTION count_rows() RETURNS bigint LANGUAGE plpgsql AS 'BEGIN RETURN (SELECT count(*) FROM t); END'";
     let query = "INSERT INTO t SELECT count_rows() FROM generate_series(1, 4) s WHERE count_rows() + 0 * s < 2 LIMIT 9;; SELECT count(*) FROM t";
     assert_result(setup, query, "2").await;
+}
+
+#[tokio::test]
+#[should_panic(expected = "55006")]
+async fn known_issue_function_drops_a_table_for_each_row_of_a_query() {
+    let setup = "CREATE TABLE stale (id int);; CREATE TABLE names AS SELECT 'stale' AS name;;
+        CREATE FUNCTION drop_table(name text) RETURNS int LANGUAGE plpgsql AS $$ BEGIN EXECUTE 'DROP TABLE ' || name; RETURN 1; END $$";
+    assert_result(setup, "SELECT drop_table(name) FROM names", "1").await;
 }

@@ -7,8 +7,7 @@ use crate::cursor_snapshots::{create_opening, run_steps};
 use crate::support::*;
 
 #[tokio::test]
-#[should_panic(expected = "XX000: SQLite attempted an unexpected read")]
-async fn known_issue_session_with_a_temp_table_writes_beside_a_locking_cursor() {
+async fn session_with_a_temp_table_writes_beside_a_locking_cursor() {
     let setup =
         "CREATE TABLE task (id int);; INSERT INTO task VALUES (7);; CREATE TABLE log (n int)";
     let [mut client, mut other] = Fixture::create(setup).await.connect();

@@ -52,6 +52,8 @@ pub struct FetchedCalls {
     pub input_types: Vec<Type>,
     /// Has one row of the result for each row of the step [`Self::INPUT_STEP`].
     pub output_sql: String,
+    /// The query has no `FROM`, so any fetch needs all of its calls.
+    pub is_single_row: bool,
 }
 
 impl FetchedCalls {

@@ -39,6 +39,8 @@ impl Resolver<'_> {
         if !has_call {
             return Ok(None);
         }
+        let is_single_row =
+            matches!(&query.body, QueryBody::Select(select) if select.from.is_none());
         let mut query = query.clone();
         if find_late_input(&mut query).is_none() {
             if !query.order.is_empty() || !self.requested_locks.clauses.is_empty() {
@@ -62,6 +64,7 @@ impl Resolver<'_> {
         Ok(Some(FetchedCalls {
             input_sql,
             input_types,
+            is_single_row,
             output_sql: self.generate_sql(|it| it.render_query(&query, Naming::Result))?,
         }))
     }

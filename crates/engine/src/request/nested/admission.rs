@@ -114,6 +114,16 @@ impl NestedRunner<'_> {
         if is_write && permission.is_read_only {
             return Err(create_read_only_error());
         }
+        let record = &context.task.environment.nested;
+        if translation.is_definition
+            && self
+                .callers
+                .first()
+                .is_some_and(|it| it.can_read_after_call())
+            && !std::mem::replace(&mut record.borrow_mut().reads_input_first, true)
+        {
+            return Err(self.stop_for(Prerequisite::Restart(Restart::Repeat)));
+        }
         let is_exclusive = locks_database(permission.mode, permission.is_autocommit, plan)
             || translation.locks.locks_database;
         if plan.needs_write_lock
