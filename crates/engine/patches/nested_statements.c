@@ -23,6 +23,14 @@ int tenure_begin_subtransaction(sqlite3 *db, Subtransaction *p){
   return isBuffered(db->aDb[0].pBt) ? sqlite3BtreeBeginStmt(db->aDb[0].pBt, db->nSavepoint) : SQLITE_OK;
 }
 
+/* The running statements look up their tables in the schema, so they need it back after a nested one discards it. */
+int tenure_load_schema(sqlite3 *db){
+  char *zError = 0;
+  int rc = sqlite3Init(db, &zError);
+  sqlite3DbFree(db, zError);
+  return rc;
+}
+
 static int endTreeSavepoints(sqlite3 *db, int op, int iSavepoint){
   int rc = SQLITE_OK;
   for(int i=0; rc==SQLITE_OK && i<db->nDb; i++) rc = sqlite3BtreeSavepoint(db->aDb[i].pBt, op, iSavepoint);
@@ -51,6 +59,7 @@ int tenure_end_subtransaction(sqlite3 *db, const Subtransaction *p, _Bool isUndo
   if( isUndone && hasSchemaChange ){
     sqlite3ResetAllSchemasOfConnection(db);
     db->mDbFlags |= DBFLAG_SchemaChange;
+    if( rc==SQLITE_OK ) rc = tenure_load_schema(db);
   }
   return rc;
 }

@@ -89,6 +89,8 @@ pub(crate) fn compile_stored_query(
     let mut resolver = Resolver::new(schema, stored_in, source.len());
     resolver.bindings = (stored_in == Some(Namespace::Temp)).then(Default::default);
     resolver.foldable_branch_types = stored_in.is_none().then(Default::default);
+    let scope = schema.table_query_scope.filter(|_| stored_in.is_none());
+    resolver.nested.variables = scope.map(|it| it.variables);
     let query = resolver.resolve_result_query(&*parse_query(source)?)?;
     // PostgreSQL takes the type modifiers of a new table from its plan.
     for branch_type in resolver.foldable_branch_types.iter().flatten() {
@@ -126,15 +128,19 @@ pub(crate) fn compile_stored_query(
             return Err(create_unsupported_error(&feature, "Cast it to text."));
         }
     }
-    if !resolver.parameter_types.is_empty() {
+    if resolver.parameter_types.len() > resolver.nested.variable_uses.len() {
         let hint = "Create the table, and then run INSERT ... SELECT.";
         return Err(create_unsupported_error(
             "a parameter in CREATE TABLE AS",
             hint,
         ));
     }
+    let sql = resolver.generate_sql(|it| it.render_table_query(&query, Naming::Declared))?;
+    if let Some(scope) = scope {
+        scope.uses.replace(resolver.nested.variable_uses);
+    }
     Ok(CompiledQuery {
-        sql: resolver.generate_sql(|it| it.render_table_query(&query, Naming::Declared))?,
+        sql,
         columns: (query
             .columns
             .iter()

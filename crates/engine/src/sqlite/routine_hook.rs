@@ -30,6 +30,7 @@ unsafe extern "C" {
         connection: *mut ffi::sqlite3,
         output: &mut RawSubtransaction,
     ) -> c_int;
+    fn tenure_load_schema(connection: *mut ffi::sqlite3) -> c_int;
     fn tenure_end_subtransaction(
         connection: *mut ffi::sqlite3,
         subtransaction: &RawSubtransaction,
@@ -114,6 +115,15 @@ impl Handle {
                 has_schema_change,
             )
         })
+    }
+
+    /// Loads SQLite's schema if a statement has discarded it.
+    pub fn load_schema(&self) -> Result<(), SqlError> {
+        // SAFETY: the connection is open.
+        match unsafe { tenure_load_schema(self.get_raw()) } {
+            ffi::SQLITE_OK => Ok(()),
+            code => Err(map_error(code, "cannot load the changed schema")),
+        }
     }
 
     /// Returns the trees of the main database that the running statements use, unless some are unknown.

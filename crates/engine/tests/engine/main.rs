@@ -57,6 +57,7 @@ mod move_schedules;
 mod moved_children;
 mod moves;
 mod neighbours;
+mod nested_definitions;
 mod nested_writes;
 mod oids;
 mod optimistic;

@@ -22,6 +22,7 @@ pub use self::definition::{
     Language, Parameter, ParameterMode, RoutineDefinition, RoutineResult, StoredRoutine,
 };
 pub use self::detection::may_call_stored_routine;
+pub(crate) use self::nested::TableQueryScope;
 pub use self::nested::{
     ConflictPolicy, NestedStatement, VariableUse, Variables, check_nested_syntax, translate_nested,
 };

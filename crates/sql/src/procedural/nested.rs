@@ -1,5 +1,6 @@
 //! Translates a statement of a routine, in which variables become parameters, and the statements that run a routine.
 
+use std::cell::RefCell;
 use std::sync::Arc;
 
 use tenure_protocol::{SqlError, SqlState};
@@ -45,6 +46,12 @@ pub trait Variables {
     fn find_creation_path(&self) -> Option<&SearchPath> {
         None
     }
+}
+
+/// Gives the query of `CREATE TABLE AS` the variables of a routine, and collects those that it reads.
+pub(crate) struct TableQueryScope<'a> {
+    pub variables: &'a dyn Variables,
+    pub uses: RefCell<Vec<VariableUse>>,
 }
 
 /// The variable, or the field of one, that gives a parameter its value.
@@ -177,7 +184,15 @@ pub fn translate_nested(
                 .map_err(|error| schema.insert_type_names(error))?;
             (Some(translation), columns)
         }
-        Some(_) => (Some(translate(sql, &[], schema)?), Vec::new()),
+        Some(_) => {
+            let uses = RefCell::default();
+            let scope = TableQueryScope { variables, uses };
+            let mut schema = schema;
+            schema.table_query_scope = Some(&scope);
+            let translation = translate(sql, &[], schema)?;
+            resolver.nested.variable_uses = scope.uses.take();
+            (Some(translation), Vec::new())
+        }
     };
     if creation_path.is_some() && resolver.has_local_time_literal {
         return Err(create_time_literal_error());

@@ -49,6 +49,7 @@ use crate::errors::create_unsupported_error;
 pub(crate) use crate::identifier::MAX_NAME_LENGTH;
 use crate::identifier::{Identifier, LookupName};
 use crate::lexer::{Kind, Lexer};
+use crate::procedural::TableQueryScope;
 use crate::procedural::lookup::RoutineDirectory;
 use crate::procedural::trigger::get_trigger_name;
 use crate::search_path::SearchPath;
@@ -168,6 +169,7 @@ pub struct Schema<'a> {
     pub(crate) search_path: &'a SearchPath,
     /// The execution has another path than `search_path`, which `regclass` literals must not follow.
     pub(crate) binds_object_names: bool,
+    pub(crate) table_query_scope: Option<&'a TableQueryScope<'a>>,
     /// How deeply the inference of a legacy view's types is nested.
     inference_depth: usize,
 }
@@ -278,6 +280,7 @@ impl<'a> Schema<'a> {
             searches_temp: true,
             search_path: &DEFAULT_SEARCH_PATH,
             binds_object_names: false,
+            table_query_scope: None,
             inference_depth: 0,
         }
     }

@@ -4,6 +4,7 @@ use std::rc::Rc;
 
 use tenure_plpgsql::{RunOptions, StatementResult};
 use tenure_protocol::SqlError;
+use tenure_sql::Value;
 use tenure_sql::procedural::create_unsupported_error;
 
 use super::admission::Prerequisite;
@@ -118,7 +119,11 @@ impl NestedRunner<'_> {
         Ok(output)
     }
 
-    pub(super) fn run_nested_definition(&mut self, plan: &Rc<Plan>) -> Result<StatementResult> {
+    pub(super) fn run_nested_definition(
+        &mut self,
+        plan: &Rc<Plan>,
+        parameters: &[Value<'_>],
+    ) -> Result<StatementResult> {
         if self.trigger_depth > 0 || self.is_inside_write() {
             return Err(create_nested_change_error());
         }
@@ -140,7 +145,9 @@ impl NestedRunner<'_> {
         )?;
         let run_statements = || {
             self.run_each_statement(plan, |runner, plan| {
-                runner.run_at_new_snapshot(plan, &[], || plan.collect_rows(&[], SCRIPT_OPTIONS))?;
+                runner.run_at_new_snapshot(plan, parameters, || {
+                    plan.collect_rows(parameters, SCRIPT_OPTIONS)
+                })?;
                 Ok(if plan.is_row_change() {
                     handle.get_change_count()
                 } else {
@@ -151,7 +158,8 @@ impl NestedRunner<'_> {
         let row_count = handle.track_definition_writes(|| {
             handle.run_schema_change(&plan.translation.statements, run_statements)
         })?;
-        redefinition.finish(&handle).map(|()| StatementResult {
+        redefinition.finish(&handle)?;
+        handle.load_schema().map(|()| StatementResult {
             row_count,
             ..StatementResult::default()
         })

@@ -254,7 +254,7 @@ impl<'a> NestedRunner<'a> {
         } else if plan.is_script() && !translation.is_definition {
             return (self.run_nested_script(plan)).map(|()| StatementResult::default());
         } else if plan.is_script() || plan.effects.changes_schema {
-            return self.run_nested_definition(plan);
+            return self.run_nested_definition(plan, parameters);
         }
         let (handle, is_row_change) = (self.connection.handle.clone(), plan.is_row_change());
         let last_rowid = handle.get_last_insert_rowid();
