@@ -53,8 +53,13 @@ use tenure_test_support as support;
 async fn start_cluster(arguments: &[&str]) -> TestCluster {
     let arguments = [&["--no-restart", "--compute", "small=1"], arguments].concat();
     let cluster = TestCluster::start(&arguments).await;
-    // The leader records a new cluster's disks in the background, and a restore needs those records.
-    let store_path = disasters::get_store_path(&cluster);
+    wait_for_disk_records(&cluster).await;
+    cluster
+}
+
+/// The leader records a new cluster's disks in the background, and a restore needs those records.
+async fn wait_for_disk_records(cluster: &TestCluster) {
+    let store_path = disasters::get_store_path(cluster);
     for id in cluster.list_node_ids("acceptor") {
         let directory = store_path.join("acceptors").join(id);
         let is_recorded =
@@ -64,5 +69,4 @@ async fn start_cluster(arguments: &[&str]) -> TestCluster {
         })
         .await;
     }
-    cluster
 }

@@ -179,6 +179,7 @@ async fn fail_restore_during_upgrade() -> (TestCluster, Ledger) {
     let mut cluster = TestCluster::new(&arguments, &[]);
     cluster.install_executable(RELEASED_TENURE);
     cluster.start_again().await;
+    crate::wait_for_disk_records(&cluster).await;
     let ledger = Ledger::create(&cluster, "ledger").await;
     create_backup(&cluster).await;
     cluster.install_executable(TENURE);
