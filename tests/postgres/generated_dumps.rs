@@ -54,6 +54,7 @@ const DEFINITIONS: &[&str] = &[
     "CREATE VIEW v# AS SELECT * FROM owner UNION ALL SELECT 9, 'x', 'y'",
     "CREATE VIEW v# AS SELECT DISTINCT ON (owner_id) owner_id, title FROM public.task ORDER BY owner_id, title DESC",
     "CREATE VIEW v# AS SELECT k, name FROM owner o (k)",
+    "CREATE VIEW v# AS SELECT (o).name, (o).id + 1 AS next FROM owner o",
     "CREATE VIEW v# AS SELECT o.*, count(title) FROM owner o JOIN public.task ON o.id = owner_id GROUP BY (o.id) ORDER BY name",
     "CREATE VIEW v# AS SELECT public.owner.name, public.task.title FROM owner, public.task, app.task other WHERE cost = 10",
     "CREATE VIEW v# AS SELECT id, rank() OVER (PARTITION BY owner_id ORDER BY title) FROM public.task",

@@ -18,7 +18,7 @@ for every translator fix, so only constants and names are read from the stored o
 **Wrong guesses.** Hiding only the columns after the last one that a view reads misses an earlier column that was renamed since. A bound type
 name before a string is no valid syntax, so a typed literal became a cast.
 
-**Left.** A view loses its source if a column that it reads as `(t).field` is renamed, and then fails its restore. So does one with a `regtype` literal of a table
+**Left.** A view loses its source if a column that it reads through `(t).*` is renamed, and then fails its restore. So does one with a `regtype` literal of a table
 without its schema. A legacy view is shown as it is stored, so its time literals get the zone of the restore.
 
 **Tests.** `dumped_definitions.rs` of the engine, and `tests/postgres/generated_dumps.rs`.

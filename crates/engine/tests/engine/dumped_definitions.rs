@@ -238,8 +238,7 @@ async fn dumped_view_with_the_fields_of_a_whole_row_ignores_a_later_column() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "got <42601>")]
-async fn known_issue_dumped_view_with_a_field_of_a_whole_row_follows_its_rename() {
+async fn dumped_view_with_a_field_of_a_whole_row_follows_its_rename() {
     let setup = &format!(
         "{RESTORE_VIEW};; CREATE TABLE task AS SELECT 1 AS id;;
         CREATE VIEW fields AS SELECT (task).id FROM task;; ALTER TABLE task RENAME id TO key"
@@ -247,6 +246,36 @@ async fn known_issue_dumped_view_with_a_field_of_a_whole_row_follows_its_rename(
     assert_outcomes(
         setup,
         &[("CALL restore_view('fields');; TABLE restored_fields", "1")],
+    )
+    .await;
+}
+
+/// An earlier release may have stored a query that this one refuses, and that PostgreSQL accepts.
+#[tokio::test]
+async fn refused_source_is_shown_unless_its_star_has_gained_a_column() {
+    let sql = r#"CREATE VIEW "v" /*tenure {"revision":2,"types":["int4","int4"]}*/ ("id", "n") AS
+        /*tenure {"source":"SELECT *, 1 AS n FROM task INTERSECT ALL SELECT 1, 1"}*/ SELECT "t"."id", 1 FROM "task" AS "t""#;
+    let [mut client] = open_file(&edit_file(&[], sql)).connect();
+    let is_rejected = "SELECT pg_get_viewdef('v') LIKE ' NOT RESTORABLE%'";
+    client.query("CREATE TABLE task (id int)").await;
+    assert_eq!(client.query(is_rejected).await, ["f"]);
+    client.query("ALTER TABLE task ADD note text").await;
+    assert_eq!(client.query(is_rejected).await, ["t"]);
+}
+
+#[tokio::test]
+#[should_panic(expected = "got <42601>")]
+async fn known_issue_dumped_view_with_all_fields_of_a_whole_row_follows_a_rename() {
+    let setup = &format!(
+        "{RESTORE_VIEW};; CREATE TABLE task AS SELECT 1 AS id;;
+        CREATE VIEW fields AS SELECT (task).* FROM task;; ALTER TABLE task RENAME id TO key"
+    );
+    assert_outcomes(
+        setup,
+        &[(
+            "CALL restore_view('fields');; SELECT id FROM restored_fields",
+            "1",
+        )],
     )
     .await;
 }

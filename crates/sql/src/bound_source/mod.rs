@@ -102,7 +102,7 @@ struct StoredContext {
 /// Why a source has no [`BoundSource`].
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) enum BindingFailure {
-    /// This build refuses it, and its generated text has no value that depended on the session.
+    /// This build refuses it, but it has no literal or `*` whose meaning may have changed.
     Unsupported,
     Outdated,
 }
@@ -328,7 +328,8 @@ impl<'a> BoundSource<'a> {
             }
             Err(error)
                 if error.state == SqlState::FEATURE_NOT_SUPPORTED
-                    && !constants.iter().any(has_time_pattern) =>
+                    && !constants.iter().any(has_time_pattern)
+                    && !context.names.may_cover_unread_column(&source) =>
             {
                 Err(BindingFailure::Unsupported)
             }

@@ -76,6 +76,9 @@ impl RelationRename<'_> {
             } if column.relation.as_ref().is_some_and(|it| self.is_of(it)) => {
                 Edit::replace_range(range.clone(), format_column(column, &column.name))
             }
+            NameUse::Field { range, column } if self.renames_column(column) => {
+                Edit::replace_range(range.clone(), format_name(self.new_name))
+            }
             NameUse::UnnamedItem {
                 select_offset,
                 index,

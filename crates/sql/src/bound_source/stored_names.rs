@@ -163,6 +163,16 @@ impl StoredNames {
         (relation.kind != RelationKind::Virtual).then_some(&used.are_columns_read)
     }
 
+    /// Returns whether a `*`, a `TABLE` or a `NATURAL` join in `source` may cover a column that the definition does not read.
+    pub fn may_cover_unread_column(&self, source: &str) -> bool {
+        let tokens = Vec::from_iter(Lexer::new(source));
+        let has_star = (tokens.array_windows()).any(|[previous, token]| {
+            token.text == "*" && previous.is_any(&["SELECT", "DISTINCT", "ALL", ",", "."])
+        });
+        (has_star || tokens.iter().any(|it| it.is_any(&["TABLE", "NATURAL"])))
+            && (self.relations.iter()).any(|it| it.are_columns_read.contains(&false))
+    }
+
     /// Returns the same names, except that they hide no column.
     pub fn with_all_columns(&self) -> Self {
         let mut names = self.clone();

@@ -14,6 +14,7 @@ use super::scope::{Output, ScopeColumn};
 use super::{Resolver, Result};
 use crate::bound_source::StoredNames;
 use crate::identifier::Identifier;
+use crate::parse::fold_identifier;
 use crate::procedural::StoredRoutine;
 use crate::schema::Relation;
 use crate::tree::{ColumnReference, Expression, ExpressionKind, SourceId};
@@ -65,6 +66,11 @@ pub(crate) enum NameUse {
     Column {
         range: Range<usize>,
         part_count: usize,
+        column: ColumnUse,
+    },
+    /// The name of a column after its whole row, as in `(table).column`.
+    Field {
+        range: Range<usize>,
         column: ColumnUse,
     },
     /// `range` is that of the `*` and its qualifier, or else of the relation after `TABLE`.
@@ -265,6 +271,24 @@ impl Resolver<'_> {
                 range,
                 part_count: path.len(),
                 column: it.describe_column(output),
+            });
+        }
+    }
+
+    /// `name` selects a field of `record`. The operands of a whole row are a header and its columns.
+    pub(super) fn log_row_field(&mut self, record: &Expression, name: &ast::Ident) {
+        let has_name = |value: &&Expression| {
+            let column = value.as_column().and_then(|it| self.find_definition(it));
+            column.is_some_and(|it| it.matches_name(&fold_identifier(name)))
+        };
+        if self.name_log.is_some()
+            && matches!(&record.kind, ExpressionKind::Call(it) if !it.is_stored)
+            && let Some(value) = record.operands.iter().find(has_name)
+        {
+            let output = self.create_output(&name.value, value.clone());
+            self.log_use(name.span, |it, range| NameUse::Field {
+                range,
+                column: it.describe_column(&output),
             });
         }
     }

@@ -86,6 +86,7 @@ impl Resolver<'_> {
         while let [access, rest @ ..] = accesses {
             document = match (access, document.data_type.get_element_type()) {
                 (AccessExpr::Dot(Expr::Identifier(name)), _) => {
+                    self.log_row_field(&document, name);
                     self.select_field(&document, &fold_identifier(name))?
                 }
                 (AccessExpr::Subscript(_), Some(element_type)) => {
