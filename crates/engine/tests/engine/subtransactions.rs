@@ -164,3 +164,38 @@ async fn block_is_atomic_at_every_limit_of_space() {
         );
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn locking_clause_locks_its_rows_after_an_undone_schema_change() {
+    let create_block = |kind| {
+        format!(
+            "BEGIN CREATE {kind} TABLE scratch (n int); RAISE 'undo'; EXCEPTION WHEN raise_exception THEN END;"
+        )
+    };
+    let setup = format!(
+        "CREATE TABLE item (id int PRIMARY KEY);; INSERT INTO item VALUES (1), (2);;
+        CREATE FUNCTION accept_id(id int) RETURNS boolean LANGUAGE plpgsql AS $$ BEGIN {} RETURN true; END $$",
+        create_block("TEMP")
+    );
+    let create_loop = |kind| {
+        format!(
+            "DO $$ DECLARE item_id int; BEGIN FOR item_id IN SELECT id FROM item FOR UPDATE LOOP {} END LOOP; END $$",
+            create_block(kind)
+        )
+    };
+    for sql in [
+        "SELECT id FROM item WHERE id = 2 AND accept_id(id) FOR UPDATE".into(),
+        create_loop("TEMP"),
+        create_loop(""),
+    ] {
+        let [mut client, mut other] = Fixture::create(&setup).await.connect();
+        client.state.isolation.database = tenure_protocol::IsolationLevel::ReadCommitted;
+        other.timeouts.lock_ms = 1000;
+        client.query(&format!("BEGIN;; {sql}")).await;
+        assert_eq!(
+            other.query_outcome("DELETE FROM item WHERE id = 2").await,
+            "55P03",
+            "{sql}"
+        );
+    }
+}
