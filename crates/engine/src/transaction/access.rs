@@ -136,7 +136,7 @@ pub struct StatementAccess<'a> {
     /// The tables that the cursors of its routines lock.
     tracked_tables: RefCell<BTreeSet<TreeId>>,
     last_tracked_position: Cell<usize>,
-    is_page_log_full: Cell<bool>,
+    page_log_error: RefCell<Option<SqlError>>,
     outcome: RefCell<AccessOutcome>,
 }
 
@@ -183,7 +183,7 @@ impl<'a> StatementAccess<'a> {
             last_rowid: Cell::new(None),
             tracked_tables: RefCell::default(),
             last_tracked_position: Cell::new(0),
-            is_page_log_full: Cell::new(false),
+            page_log_error: RefCell::default(),
             outcome: RefCell::default(),
         }
     }
@@ -436,16 +436,20 @@ impl<'a> StatementAccess<'a> {
             &self.task.context.memory_account,
         );
         // A cursor that was opened after the table's last entry needs a further one.
-        if self.is_page_log_full.get()
+        if self.page_log_error.borrow().is_some()
             && rows.has_write(&(table, None), self.last_tracked_position.get())
         {
             return;
         } else if rows.get_size() >= MIN_RESERVED_SIZE
-            && account.check_growth(rows.get_size()).is_err()
+            && let Err(error) = account.check_growth(rows.get_size())
         {
-            self.is_page_log_full.set(true);
+            self.page_log_error.replace(Some(error));
         }
-        rows.push((table, key.filter(|_| !self.is_page_log_full.get()).cloned()));
+        rows.push((
+            table,
+            key.filter(|_| self.page_log_error.borrow().is_none())
+                .cloned(),
+        ));
     }
 
     /// Locks `row` at the key to which later commits have moved it.
@@ -733,11 +737,13 @@ impl TreeAccess for StatementAccess<'_> {
         table: TreeId,
         key: &Key,
     ) -> Result<bool, SqlError> {
-        position.has_later_write(
-            (&self.buffer.borrow(), &self.outcome.borrow().page_rows),
-            table,
-            key,
-        )
+        position
+            .has_later_write(
+                (&self.buffer.borrow(), &self.outcome.borrow().page_rows),
+                table,
+                key,
+            )
+            .map_err(|error| self.page_log_error.borrow().clone().unwrap_or(error))
     }
 
     fn locate_row(&self, table: &TreeSchema, key: &Key) -> RowLocation {

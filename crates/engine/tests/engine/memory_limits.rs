@@ -139,3 +139,24 @@ fn format_view_query(index: usize) -> String {
     let (filter_index, order_index) = (index / 20, index % 20);
     format!("SELECT * FROM v WHERE c{filter_index} = 1 ORDER BY c{order_index}")
 }
+
+#[tokio::test]
+async fn locking_cursor_reports_the_limit_that_stopped_the_log_of_its_table() {
+    static MEMORY: NodeMemory = NodeMemory::new(16 << 20, usize::MAX);
+    let setup = "CREATE TABLE job(id int PRIMARY KEY, state int);; INSERT INTO job SELECT i, 0 FROM generate_series(1, 2000) i";
+    let [mut client] = create_fixture(&MEMORY, setup).await.connect();
+    let sql = "DO $$ DECLARE jobs CURSOR FOR SELECT id FROM job WHERE id = 1 FOR UPDATE; item record; BEGIN
+        CREATE TABLE extra(x int);
+        OPEN jobs;
+        FOR i IN 1..100 LOOP UPDATE job SET state = i WHERE id > 1; END LOOP;
+        FETCH jobs INTO item;
+    END $$";
+    let error = client.expect_error(sql, SqlState::OUT_OF_MEMORY).await;
+    assert!(
+        error
+            .context
+            .as_deref()
+            .is_some_and(|it| it.ends_with("at FETCH")),
+        "{error:?}"
+    );
+}
