@@ -210,6 +210,11 @@ pub enum FetchPosition {
     Absolute(Sql),
     Relative(Sql),
     Next,
+    /// `MOVE FORWARD` or `BACKWARD` over `count` rows, or without it over all.
+    Rows {
+        count: Option<Sql>,
+        is_backward: bool,
+    },
 }
 
 pub struct Raise {

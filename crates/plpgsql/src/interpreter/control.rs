@@ -91,9 +91,8 @@ impl<H: Host> Frame<'_, H> {
                 position,
                 targets,
             } => {
-                let is_found = self.fetch_row(*slot, position, targets)?;
-                self.row_count = is_found.into();
-                self.set_found(is_found);
+                self.row_count = self.fetch_row(*slot, position, targets)?;
+                self.set_found(self.row_count > 0);
             }
             StatementKind::Close(slot) => self.close_cursor(*slot)?,
             StatementKind::EndTransaction => {
@@ -187,7 +186,7 @@ impl<H: Host> Frame<'_, H> {
                 self.open_cursor(opening)?;
                 let targets = std::slice::from_ref(target);
                 let flow = self.repeat_body(definition, &mut |frame| {
-                    frame.fetch_row(opening.slot, &FetchPosition::Next, targets)
+                    Ok(frame.fetch_row(opening.slot, &FetchPosition::Next, targets)? > 0)
                 })?;
                 self.close_cursor(opening.slot).map(|()| flow)
             }

@@ -150,16 +150,25 @@ impl<H: Host> Frame<'_, H> {
         )
     }
 
-    /// Returns whether the cursor has a row at `position`.
+    /// Returns how many rows the cursor has passed or reached.
     pub(super) fn fetch_row(
         &mut self,
         slot: usize,
         position: &FetchPosition,
         targets: &[Target],
-    ) -> Result<bool> {
+    ) -> Result<u64> {
+        const SUBJECT: &str = "relative or absolute cursor position";
+        const ALL_ROWS_COUNT: i64 = i64::MAX / 2;
         let number = match position {
             FetchPosition::Absolute(sql) | FetchPosition::Relative(sql) => {
-                self.evaluate_integer(sql, "relative or absolute cursor position")?
+                self.evaluate_integer(sql, SUBJECT)?
+            }
+            FetchPosition::Rows { count, is_backward } => {
+                let count = match count {
+                    Some(sql) => self.evaluate_integer(sql, SUBJECT)?,
+                    None => ALL_ROWS_COUNT,
+                };
+                if *is_backward { -count } else { count }
             }
             FetchPosition::Next => 1,
         };
@@ -185,8 +194,15 @@ impl<H: Host> Frame<'_, H> {
             .ok()
             .and_then(|it| cursor.result.rows.get(cursor.result.find_index(it)?))
             .cloned();
-        let (shape, is_found) = (cursor.result.shape.clone(), row.is_some());
-        self.assign_row(targets, &shape, row).map(|()| is_found)
+        let row_count = match position {
+            // The positions 0 and `end` have no row.
+            FetchPosition::Rows { .. } if cursor.position != origin => {
+                cursor.position.abs_diff(origin) - u64::from(row.is_none())
+            }
+            _ => row.is_some().into(),
+        };
+        let shape = cursor.result.shape.clone();
+        self.assign_row(targets, &shape, row).map(|()| row_count)
     }
 
     pub(super) fn close_cursor(&mut self, slot: usize) -> Result<()> {

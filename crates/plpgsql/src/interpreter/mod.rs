@@ -39,6 +39,8 @@ struct Frame<'a, H: Host> {
     compiled: &'a CompiledProgram<H::Plan>,
     definition: &'a RoutineDefinition,
     slots: Vec<Slot>,
+    /// That of the host when the call began.
+    initial_schema_version: u64,
     /// Counts the values of `slots`.
     memory: MemoryMeter,
     cursors: Vec<OpenCursor<H>>,
@@ -154,6 +156,7 @@ fn load_program<H: Host>(host: &mut H, oid: u32) -> Result<Rc<CompiledProgram<H:
 impl<'a, H: Host> Frame<'a, H> {
     fn new(host: &'a mut H, compiled: &'a CompiledProgram<H::Plan>) -> Self {
         let mut frame = Self {
+            initial_schema_version: host.get_schema_version(),
             environment: host.get_environment(),
             host,
             compiled,

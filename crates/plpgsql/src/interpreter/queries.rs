@@ -166,7 +166,11 @@ impl<H: Host> Frame<'_, H> {
             SmallVec::<[Value<'_>; 8]>::new(),
         );
         for parameter in parameters {
-            values.push(parameter.read_value(&slots[parameter.slot].datum, self.environment)?);
+            let datum = &slots[parameter.slot].datum;
+            if self.host.get_schema_version() != self.initial_schema_version {
+                datum.check_nested_rows(self.environment)?;
+            }
+            values.push(parameter.read_value(datum, self.environment)?);
         }
         let options = RunOptions {
             max_row_count: match demand {

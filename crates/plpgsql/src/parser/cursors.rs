@@ -1,9 +1,12 @@
 //! Cursor declarations, `OPEN`, `FETCH` and `MOVE`.
 
 use tenure_protocol::{SqlError, SqlState};
+use tenure_sql::procedural::create_unsupported_error;
 
 use super::{Parser, Result, fail};
-use crate::program::{CursorDefinition, CursorOpening, Declaration, FetchPosition, StatementKind};
+use crate::program::{
+    CursorDefinition, CursorOpening, Declaration, FetchPosition, Sql, StatementKind,
+};
 
 impl Parser<'_> {
     /// Follows `CURSOR`, and returns the declarations of the cursor's parameters.
@@ -55,10 +58,21 @@ impl Parser<'_> {
         })
     }
 
+    fn take_cursor_argument(&mut self) -> Result<Sql> {
+        let start = self.position;
+        if self.take_name().is_ok() && self.is_at(":=") {
+            return Err(create_unsupported_error(
+                "a named argument of a cursor",
+                "Pass the arguments in the order of the parameters.",
+            ));
+        }
+        self.position = start;
+        self.take_expression(&[",", ")"])
+    }
+
     /// Consumes the arguments of the bound cursor at `slot`.
     pub(super) fn parse_bound_opening(&mut self, slot: usize) -> Result<CursorOpening> {
-        let arguments =
-            self.take_parenthesized_list(|parser| parser.take_expression(&[",", ")"]))?;
+        let arguments = self.take_parenthesized_list(Self::take_cursor_argument)?;
         let variable = &self.program.variables[slot];
         match variable
             .cursor
@@ -100,19 +114,45 @@ impl Parser<'_> {
         ))
     }
 
+    /// Consumes `[FORWARD | BACKWARD] [count | ALL]`.
+    fn parse_counted_direction(&mut self) -> Result<FetchPosition> {
+        let is_backward = !self.accept("FORWARD") && self.accept("BACKWARD");
+        let start = self.position;
+        let has_count =
+            self.take_text_until(&["FROM", "IN", "INTO"]).is_ok() && !self.is_at("INTO");
+        self.position = start;
+        let count = if self.accept("ALL") {
+            None
+        } else if has_count {
+            Some(self.take_expression(&["FROM", "IN"])?)
+        } else if is_backward {
+            return self
+                .create_sql("SELECT -1".to_owned())
+                .map(FetchPosition::Relative);
+        } else {
+            return Ok(FetchPosition::Next);
+        };
+        Ok(FetchPosition::Rows { count, is_backward })
+    }
+
     pub(super) fn parse_fetch(&mut self, has_targets: bool) -> Result<StatementKind> {
         let position = if let Ok(number) = self.take_choice(&[("FIRST", 1), ("LAST", -1)]) {
             FetchPosition::Absolute(self.create_sql(format!("SELECT {number}"))?)
-        } else if self.accept("PRIOR") || self.accept("BACKWARD") {
+        } else if self.accept("PRIOR") {
             FetchPosition::Relative(self.create_sql("SELECT -1".to_owned())?)
         } else if let Some(number) = self.take_clause("ABSOLUTE", &["FROM", "IN"])? {
             FetchPosition::Absolute(number)
         } else if let Some(distance) = self.take_clause("RELATIVE", &["FROM", "IN"])? {
             FetchPosition::Relative(distance)
-        } else {
-            let _ = self.accept("NEXT") || self.accept("FORWARD");
+        } else if self.accept("NEXT") {
             FetchPosition::Next
+        } else {
+            self.parse_counted_direction()?
         };
+        if has_targets && matches!(position, FetchPosition::Rows { .. }) {
+            let message = "FETCH statement cannot return multiple rows";
+            return Err(SqlError::new(SqlState::FEATURE_NOT_SUPPORTED, message));
+        }
         let _ = self.accept("FROM") || self.accept("IN");
         let (slot, mut targets) = (self.take_cursor()?, Vec::new());
         if has_targets {

@@ -10,7 +10,7 @@ mod tokens;
 use tenure_protocol::{SqlError, SqlState};
 use tenure_sql::procedural::{
     BodyToken, ConflictPolicy, Language, RoutineDefinition, RoutineResult, TokenKind,
-    check_nested_syntax, tokenize_body,
+    check_nested_syntax, create_unsupported_error, tokenize_body,
 };
 use tenure_sql::split_statements;
 
@@ -117,6 +117,12 @@ impl Parser<'_> {
         self.program.reads_trigger_details =
             self.tokens.iter().any(|it| it.value.starts_with("tg_"));
         while self.accept("#") {
+            if self.is_at("print_strict_params") {
+                return Err(create_unsupported_error(
+                    "#print_strict_params",
+                    "Omit the option.",
+                ));
+            }
             self.expect("variable_conflict")?;
             self.program.conflict_policy = self.take_choice(&[
                 ("error", ConflictPolicy::Error),

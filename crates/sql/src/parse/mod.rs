@@ -26,7 +26,7 @@ pub(crate) use self::tokens::VARIADIC_MARKER;
 use self::tokens::tokenize;
 pub(crate) use self::type_names::{get_cast_name, parse_custom_type, resolve_builtin_type};
 pub(crate) use self::upsert::{ConflictTarget, Upsert};
-use crate::errors::create_syntax_error;
+use crate::errors::{create_syntax_error, create_unsupported_error};
 use crate::identifier::Identifier;
 use crate::lexer::Lexer;
 
@@ -104,6 +104,12 @@ fn find_error_offset(error: &ParserError) -> Option<usize> {
 fn convert_error(sql: &str, error: &ParserError) -> SqlError {
     if *error == ParserError::RecursionLimitExceeded {
         return create_nesting_error();
+    }
+    let tokens = Vec::from_iter(Lexer::new(sql));
+    if tokens.array_windows().any(|[first, second, third]| {
+        first.matches_text("WHERE") && second.matches_text("CURRENT") && third.matches_text("OF")
+    }) {
+        return create_unsupported_error("WHERE CURRENT OF", "Select the row by its key.");
     }
     let rest = find_error_offset(error).and_then(|offset| sql.get(offset..));
     let token = rest.and_then(|rest| Lexer::new(rest).next());

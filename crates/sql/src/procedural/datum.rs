@@ -10,7 +10,7 @@ use crate::codec::array::{build_array, find_element, find_lower_bound, visit_ele
 use crate::codec::{FieldNames, Record, format_header, format_text};
 use crate::domain_checks::check_domain_value;
 use crate::environment::Environment;
-use crate::errors::create_unsupported_error;
+use crate::errors::{create_unsupported_error, is_transient};
 use crate::functions::{cast_value, set_element};
 use crate::routines::{CastContext, can_cast};
 use crate::schema::Column;
@@ -58,6 +58,47 @@ impl RowShape {
         let mut fields = self.fields.iter();
         (fields.clone().position(|it| it.name == name))
             .or_else(|| fields.position(|it| it.ignores_case && it.name.eq_ignore_ascii_case(name)))
+    }
+
+    /// Returns `row`, which has this shape, with the current fields of its named type, if the routine has changed them since.
+    fn adapt_to_altered_type(
+        &self,
+        row: &Row,
+        environment: &dyn Environment,
+    ) -> Result<Option<Datum>> {
+        let Type::Record(RecordType::Named(type_oid)) = self.data_type else {
+            return Ok(None);
+        };
+        let Some(user_type) = find_remaining_type(type_oid, environment)? else {
+            return Ok(None);
+        };
+        let fields = user_type.get_fields();
+        let has_same_type =
+            |old: &Field, new: &Field| old.data_type.get_oid() == new.data_type.get_oid();
+        // Fields may have been renamed, or added at the end.
+        let keeps_position = |(old, new): (&Field, &Field)| {
+            has_same_type(old, new)
+                && (old.name == new.name || fields.iter().all(|it| it.name != old.name))
+        };
+        let find_value = |new: &Field| {
+            let index = self.find_field_index(&new.name)?;
+            has_same_type(&self.fields[index], new).then(|| row[index].clone())
+        };
+        let new_row = if fields.len() < self.fields.len() {
+            fields.iter().map(find_value).collect()
+        } else if !self.fields.iter().zip(fields).all(keeps_position) {
+            None
+        } else if fields.len() == self.fields.len() {
+            return Ok(None);
+        } else {
+            let values = row.iter().cloned().chain(std::iter::repeat(Value::Null));
+            Some(values.take(fields.len()).collect())
+        };
+        let new_row = new_row.ok_or_else(|| create_altered_type_error(&user_type))?;
+        Ok(Some(Datum::Row(
+            Self::from_user_type(&user_type).into(),
+            Some(new_row),
+        )))
     }
 
     pub fn list_types(&self) -> Vec<Type> {
@@ -121,6 +162,62 @@ fn convert_value(
     }
 }
 
+fn create_altered_type_error(user_type: &UserType) -> SqlError {
+    create_unsupported_error(
+        &format!(
+            "a variable's value from before a change of the row type \"{}\"",
+            user_type.name
+        ),
+        "Change the type in a separate statement.",
+    )
+}
+
+/// Fails if `value` is or contains a row whose fields do not have the types of the first fields of its named type.
+fn check_encoded_rows(
+    value: &Value<'_>,
+    data_type: Type,
+    environment: &dyn Environment,
+) -> Result<()> {
+    match data_type {
+        _ if *value == Value::Null => Ok(()),
+        Type::Array(element) if let element @ Type::Record(_) = element.get_type() => {
+            visit_elements(value, element, environment, |it| {
+                check_encoded_rows(it, element, environment)
+            })
+        }
+        Type::Record(record_type) => {
+            let fields = Record::decode(value, environment)?.fields;
+            if let RecordType::Named(type_oid) = record_type
+                && let Some(user_type) = find_remaining_type(type_oid, environment)?
+            {
+                let mut current_fields = user_type.get_fields().iter();
+                if !fields.iter().all(|(_, old)| {
+                    current_fields
+                        .next()
+                        .is_some_and(|it| it.data_type.get_oid() == old.get_oid())
+                }) {
+                    return Err(create_altered_type_error(&user_type));
+                }
+            }
+            (fields.iter()).try_for_each(|(value, data_type)| {
+                check_encoded_rows(value, *data_type, environment)
+            })
+        }
+        _ => Ok(()),
+    }
+}
+
+/// A value can outlive its type.
+fn find_remaining_type(
+    type_oid: TypeOid,
+    environment: &dyn Environment,
+) -> Result<Option<Arc<UserType>>> {
+    match environment.get_user_type(type_oid) {
+        Err(error) if !is_transient(&error) => Ok(None),
+        result => result.map(Some),
+    }
+}
+
 fn create_mismatch_error(message: impl Into<String>) -> SqlError {
     SqlError::new(SqlState::DATATYPE_MISMATCH, message)
 }
@@ -144,12 +241,27 @@ impl Datum {
         }
     }
 
+    /// Fails if a schema change has altered the type of a row that is an element or a field of this value.
+    pub fn check_nested_rows(&self, environment: &dyn Environment) -> Result<()> {
+        match self {
+            Self::Value(data_type, value) => check_encoded_rows(value, *data_type, environment),
+            Self::Row(shape, row) => {
+                (row.iter().flatten().zip(&shape.fields)).try_for_each(|(value, field)| {
+                    check_encoded_rows(value, field.data_type, environment)
+                })
+            }
+        }
+    }
+
     pub(crate) fn to_value(&self, environment: &dyn Environment) -> Result<Value<'_>> {
         let (shape, row) = match self {
             Self::Value(_, value) => return Ok(value.as_borrowed()),
             Self::Row(_, None) => return Ok(Value::Null),
             Self::Row(shape, Some(row)) => (shape, row),
         };
+        if let Some(datum) = shape.adapt_to_altered_type(row, environment)? {
+            return datum.into_value(environment);
+        }
         let names = match shape.data_type {
             Type::Record(RecordType::Named(type_oid)) => FieldNames::Type(type_oid),
             _ => FieldNames::Listed(shape.fields.iter().map(|field| &*field.name).collect()),

@@ -1,0 +1,35 @@
+-- MOVE takes a count in either direction.
+CREATE FUNCTION move_cursor(first int, second int) RETURNS text LANGUAGE plpgsql AS $$ DECLARE c SCROLL CURSOR FOR SELECT generate_series(1, 4); a int; b int; f bool; n int; BEGIN OPEN c; MOVE FORWARD first FROM c; GET DIAGNOSTICS a = ROW_COUNT; MOVE BACKWARD second IN c; GET DIAGNOSTICS b = ROW_COUNT; f := FOUND; FETCH c INTO n; CLOSE c; RETURN concat_ws(' ', a, b, f, n); END $$;
+SELECT a, b, move_cursor(a, b) FROM generate_series(-1, 6) a, generate_series(-2, 6) b;
+SELECT move_cursor(NULL, 1);
+CREATE FUNCTION move_all() RETURNS SETOF int LANGUAGE plpgsql AS $$ DECLARE c SCROLL CURSOR FOR SELECT generate_series(1, 9); n int; BEGIN OPEN c; MOVE 1 + 1 FROM c; MOVE c; MOVE FORWARD FROM c; FETCH FORWARD FROM c INTO n; RETURN NEXT n; MOVE ALL IN c; GET DIAGNOSTICS n = ROW_COUNT; RETURN NEXT n; FETCH BACKWARD FROM c INTO n; RETURN NEXT n; MOVE BACKWARD ALL FROM c; GET DIAGNOSTICS n = ROW_COUNT; RETURN NEXT n; MOVE FORWARD ALL FROM c; FETCH PRIOR FROM c INTO n; RETURN NEXT n; END $$;
+SELECT array_agg(n) FROM move_all() n;
+CREATE TABLE t AS SELECT 1 AS n;
+-- refused
+DO $$ DECLARE c CURSOR FOR TABLE t; BEGIN FOR r IN c LOOP DELETE FROM t WHERE CURRENT OF c; END LOOP; ASSERT false; EXCEPTION WHEN syntax_error OR assert_failure THEN END $$;
+-- refused
+DO $$ #print_strict_params on BEGIN END $$;
+-- refused
+DO $$ DECLARE c CURSOR (a int, b int) FOR SELECT a - b; BEGIN OPEN c (b := 1, a := 2); END $$;
+DO $$ DECLARE c CURSOR FOR SELECT 1; n int; BEGIN OPEN c; FETCH FORWARD 2 FROM c INTO n; END $$;
+
+-- A variable follows a change of its row type, or is refused.
+CREATE TABLE t (a int, b text, c text);
+CREATE TYPE pair AS (a int, b bytea);
+CREATE TABLE log (entry text);
+DO $$ DECLARE r t := ROW(1, 'b', 'c'); BEGIN ALTER TABLE t DROP b; INSERT INTO t SELECT (r).*; INSERT INTO log VALUES (r::text), (r.c), (to_json(r)::text); END $$;
+DO $$ DECLARE r t := ROW(2, 'c'); BEGIN ALTER TABLE t RENAME c TO d; INSERT INTO t SELECT (r).*; END $$;
+DO $$ DECLARE r t := ROW(3, 'd'); BEGIN ALTER TABLE t ADD e int; INSERT INTO t SELECT (r).*; INSERT INTO log VALUES (r::text); END $$;
+TABLE t;
+TABLE log;
+-- may be refused
+DO $$ DECLARE r pair := ROW(1, '\x41'); BEGIN ALTER TYPE pair ALTER ATTRIBUTE b TYPE text; INSERT INTO log VALUES (r::text); END $$;
+TABLE log;
+CREATE TABLE u (a int, b text, c text);
+INSERT INTO u VALUES (1, 'b', 'c');
+DO $$ DECLARE rows u[] := ARRAY(SELECT u FROM u); BEGIN ALTER TABLE u ADD d int; ALTER TABLE u RENAME b TO e; INSERT INTO u SELECT * FROM unnest(rows); END $$;
+-- refused
+DO $$ DECLARE rows u[] := ARRAY(SELECT u FROM u); BEGIN ALTER TABLE u DROP e; INSERT INTO log VALUES ((rows[1]).c); RAISE SQLSTATE 'UNDO1'; EXCEPTION WHEN SQLSTATE 'UNDO1' THEN END $$;
+-- refused
+DO $$ DECLARE r record; BEGIN SELECT u AS v INTO r FROM u; ALTER TABLE u DROP e; INSERT INTO log VALUES ((r.v).c); RAISE SQLSTATE 'UNDO1'; EXCEPTION WHEN SQLSTATE 'UNDO1' THEN END $$;
+TABLE u;
