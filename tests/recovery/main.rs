@@ -37,6 +37,7 @@ mod replaced_acceptors;
 mod restore_clocks;
 mod restore_in_place;
 mod restore_tests;
+mod rolled_back_definitions;
 mod skipped_branches;
 mod stopped_upgrades;
 mod store_copies;

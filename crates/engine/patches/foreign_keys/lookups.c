@@ -128,4 +128,15 @@ static void codeChangeTest(
   sqlite3VdbeAddOp4(pParse->pVdbe, OP_Ne, regOld, lblChanged, regOld+pTab->nCol+1,
       (char*)(pColl ? pColl : pParse->db->pDfltColl), P4_COLLSEQ);
   sqlite3VdbeChangeP5(pParse->pVdbe, SQLITE_NULLEQ);
+  if( iOffset==0 || pTab->aCol[sqlite3StorageColumnToTable(pTab, iOffset-1)].affinity!=SQLITE_AFF_REAL ) return;
+  /* 0 equals -0, but their records differ. The cast gives equal numbers one representation. */
+  Vdbe *v = pParse->pVdbe;
+  int regRecords = pParse->nMem + 1, regValue = regRecords + 2;
+  pParse->nMem += 3;
+  for(int i=0; i<2; i++){
+    sqlite3VdbeAddOp2(v, OP_Copy, regOld + i*(pTab->nCol+1), regValue);
+    sqlite3VdbeAddOp2(v, OP_Cast, regValue, SQLITE_AFF_REAL);
+    sqlite3VdbeAddOp3(v, OP_MakeRecord, regValue, 1, regRecords+i);
+  }
+  sqlite3VdbeAddOp3(v, OP_Ne, regRecords, lblChanged, regRecords+1);
 }

@@ -49,15 +49,17 @@ impl DeferredChecks {
         self.keys.values().any(|it| it.is_due_trigger(None))
     }
 
-    /// Fails if one of the `statements` of a schema change names a table that has events.
+    /// Fails if one of the `statements` of a schema change alters a table that has events, or drops their trigger.
     pub fn check_trigger_tables(&self, statements: &[String]) -> Result<(), SqlError> {
-        for name in self
-            .keys
-            .values()
-            .filter(|it| it.is_due_trigger(None))
-            .map(|it| &it.key.table_name)
-        {
-            if statements.iter().any(|sql| sql.contains(&**name)) {
+        for trigger in self.keys.values().filter(|it| it.is_due_trigger(None)) {
+            let name = &trigger.key.table_name;
+            let drops_trigger = |sql: &str| {
+                sql.starts_with("DROP") && sql.contains(&trigger.key.signature.replace('"', "\"\""))
+            };
+            if statements
+                .iter()
+                .any(|sql| tenure_sql::changes_table(sql, name) || drops_trigger(sql))
+            {
                 let message =
                     format!("cannot change table \"{name}\" because it has pending trigger events");
                 return Err(SqlError::new(SqlState::OBJECT_IN_USE, message));

@@ -91,3 +91,35 @@ async fn key_that_references_a_row_is_never_generated() {
         assert_eq!(client.query(sql).await, ["1|0"]);
     }
 }
+
+/// PostgreSQL has this clause from version 16 on.
+#[tokio::test]
+async fn storage_clause_is_no_part_of_a_type_name() {
+    let fixture = Fixture::create("CREATE TABLE t (code varchar(2) STORAGE EXTERNAL COMPRESSION lz4 DEFAULT 'ab', n int STORAGE DEFAULT)").await;
+    let [mut client] = fixture.connect();
+    assert_eq!(
+        client
+            .query("INSERT INTO t (n) VALUES (1) RETURNING code")
+            .await,
+        ["ab"]
+    );
+    let error = client
+        .try_query("INSERT INTO t VALUES ('abc')")
+        .await
+        .unwrap_err();
+    assert_eq!(error.state.to_string(), "22001");
+}
+
+#[tokio::test]
+async fn trigger_with_pending_events_cannot_be_dropped() {
+    let fixture = Fixture::create("CREATE TABLE t (n int);;
+        CREATE FUNCTION f() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN RETURN NULL; END';;
+        CREATE CONSTRAINT TRIGGER \"a\"\"b\" AFTER INSERT ON t INITIALLY DEFERRED FOR EACH ROW EXECUTE FUNCTION f()").await;
+    let [mut client] = fixture.connect();
+    for change in ["DROP TRIGGER \"a\"\"b\" ON t", "DROP FUNCTION f CASCADE"] {
+        client.query("BEGIN;; INSERT INTO t VALUES (1)").await;
+        let error = client.try_query(change).await.unwrap_err();
+        assert_eq!(error.state.to_string(), "55006", "{change}");
+        client.query("ROLLBACK").await;
+    }
+}

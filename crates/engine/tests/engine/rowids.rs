@@ -283,3 +283,73 @@ async fn returned_id_is_not_reissued_after_a_rollback() {
         "a returned id was issued again"
     );
 }
+
+#[tokio::test]
+async fn trigger_in_sqlite_syntax_follows_the_insert_function_of_its_target() {
+    const CREATION: &str =
+        "CREATE TRIGGER fill_id BEFORE INSERT ON lines FOR EACH ROW EXECUTE FUNCTION fill_id()";
+    let changes = [
+        ("SELECT 1", false),
+        (CREATION, true),
+        ("ALTER TABLE lines ADD note text", true),
+        ("ALTER TABLE lines ALTER order_id TYPE text", true),
+        ("ALTER TRIGGER fill_id ON lines RENAME TO fill_key", true),
+        ("ALTER TABLE lines RENAME TO items", true),
+        ("ALTER TABLE items RENAME TO lines", true),
+        ("ALTER TABLE lines DISABLE TRIGGER fill_key", false),
+        ("ALTER TABLE lines ENABLE TRIGGER USER", true),
+        ("DROP TRIGGER fill_key ON lines", false),
+        (CREATION, true),
+        ("DROP FUNCTION fill_id CASCADE", false),
+    ];
+    for (kind, key_type) in [
+        ("", "int"),
+        ("", "serial"),
+        ("TEMP", "int"),
+        ("TEMP", "serial"),
+    ] {
+        let fixture = Fixture::create(
+            "CREATE FUNCTION fill_id() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN NEW.id := coalesce(NEW.id, 50); RETURN NEW; END'",
+        )
+        .await;
+        let [mut client] = fixture.connect();
+        let setup = format!(
+            "CREATE {kind} TABLE orders (id int);; CREATE {kind} TABLE lines (id {key_type} PRIMARY KEY, order_id int);;
+             CREATE TRIGGER add_line AFTER INSERT ON orders BEGIN INSERT INTO lines (id) VALUES (NEW.id); END"
+        );
+        client.query(&setup).await;
+        for (change, fills_key) in changes {
+            client.query(change).await;
+            let table = if change.ends_with("items") {
+                "items"
+            } else {
+                "lines"
+            };
+            let sql =
+                format!("INSERT INTO orders VALUES (NULL);; DELETE FROM {table} RETURNING id");
+            let result = client
+                .try_query(&sql)
+                .await
+                .map_err(|it| it.state.to_string());
+            let expected = match fills_key {
+                true => Ok(vec!["50".to_owned()]),
+                false => Err("23502".to_owned()),
+            };
+            assert_eq!(result, expected, "{kind} {key_type}: {change}");
+        }
+    }
+}
+
+#[tokio::test]
+async fn update_of_an_autoincrement_key_to_null_violates_its_constraint() {
+    let fixture = Fixture::create(
+        "CREATE TABLE t (id INTEGER PRIMARY KEY AUTOINCREMENT);; INSERT INTO t VALUES (NULL)",
+    )
+    .await;
+    let [mut client] = fixture.connect();
+    let error = client
+        .try_query("UPDATE t SET id = NULL")
+        .await
+        .unwrap_err();
+    assert_eq!(error.state.to_string(), "23502");
+}

@@ -15,9 +15,12 @@ use crate::identifier::Identifier;
 use crate::lexer::Lexer;
 use crate::procedural::trigger::{STUB_PREFIX, TriggerStub, get_trigger_name};
 use crate::procedural::{FunctionTrigger, RoutineResult, TriggerOperation, TriggerTiming};
+use crate::quoting::quote_name;
 use crate::schema::definition::{Parser, QualifiedName};
 use crate::schema::stored_catalog::{EntryKey, EntryKind};
-use crate::schema::{Namespace, ObjectKind, Relation, RelationKind, Schema, StoredObject};
+use crate::schema::{
+    Column, Generation, Namespace, ObjectKind, Relation, RelationKind, Schema, StoredObject,
+};
 
 struct TriggerSyntax<'a> {
     trigger: FunctionTrigger,
@@ -195,7 +198,21 @@ pub(super) fn create_trigger(
         Some(old) => return Err(create_duplicate_error(&old)),
         None => {}
     }
-    script.add_statement(stub.render_creation(table.namespace, &table.name))
+    add_stub(script, &stub, table.namespace, &table.name)
+}
+
+fn add_stub(
+    script: &mut Script<'_>,
+    stub: &TriggerStub,
+    namespace: Namespace,
+    table_name: &str,
+) -> Result<(), SqlError> {
+    if stub.trigger.fires_before_inserted_row() {
+        script
+            .pending
+            .record_insert_function(namespace, table_name, true);
+    }
+    script.add_statement(stub.render_creation(namespace, table_name))
 }
 
 fn create_duplicate_error(trigger: &StoredObject) -> SqlError {
@@ -231,6 +248,12 @@ fn check_trigger(
         reads_row("\"old\""),
         reads_row("\"new\""),
     );
+    let reads_new_generated_column = tokens.array_windows().any(|[qualifier, dot, name]| {
+        let is_named = |column: &Column| {
+            column.generation == Generation::Computed && name.text == quote_name(&column.name)
+        };
+        (qualifier.text, dot.text) == ("\"new\"", ".") && table.columns.iter().any(is_named)
+    });
     let has_subquery = trigger
         .condition
         .as_ref()
@@ -278,6 +301,11 @@ fn check_trigger(
         (
             SqlState::INVALID_OBJECT_DEFINITION,
             "DELETE trigger's WHEN condition cannot reference NEW values",
+        )
+    } else if reads_new_generated_column && trigger.timing == TriggerTiming::Before {
+        (
+            SqlState::INVALID_OBJECT_DEFINITION,
+            "BEFORE trigger's WHEN condition cannot reference NEW generated columns",
         )
     } else {
         return Ok(());
@@ -376,7 +404,7 @@ fn change_trigger(
     })?;
     change(&mut stub.trigger);
     drop_object(script, object)?;
-    script.add_statement(stub.render_creation(object.namespace, &object.table_name))
+    add_stub(script, &stub, object.namespace, &object.table_name)
 }
 
 /// `parser` is after `ALTER TRIGGER`.

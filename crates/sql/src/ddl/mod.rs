@@ -45,7 +45,8 @@ pub(crate) use self::names::get_relation;
 pub(crate) use self::outline::Outline;
 use self::script::Script;
 pub use self::script::{
-    CATALOG_VERSION, assigns_oids, is_catalog_update, is_schema_edit, render_schema_version_change,
+    CATALOG_VERSION, assigns_oids, changes_table, is_catalog_update, is_schema_edit,
+    render_schema_version_change,
 };
 pub(crate) use self::script::{is_version_5_name, render_catalog_update};
 pub(crate) use self::trigger::check_temp_triggers;

@@ -7,6 +7,7 @@ use std::collections::{BTreeMap, HashMap, HashSet};
 
 use tenure_protocol::SqlError;
 
+use crate::procedural::trigger::is_before_insert_stub;
 use crate::schema::definition::{IndexDefinition, TableDefinition};
 use crate::schema::{Namespace, ObjectKind, Relation, Schema, StoredObject};
 
@@ -21,6 +22,8 @@ pub(super) struct PendingSchema<'a> {
     view_texts: HashMap<(Namespace, String), String>,
     /// With lowercase names.
     dropped_objects: HashSet<(Namespace, &'static str, String)>,
+    /// The tables whose `BEFORE INSERT` functions the script changes: each one's name, and whether it adds one.
+    insert_functions: BTreeMap<TableKey, (String, bool)>,
 }
 
 fn create_key(namespace: Namespace, table_name: &str) -> TableKey {
@@ -28,6 +31,13 @@ fn create_key(namespace: Namespace, table_name: &str) -> TableKey {
         namespace == Namespace::Temp,
         table_name.to_ascii_lowercase(),
     )
+}
+
+fn get_namespace((is_temp, _): &TableKey) -> Namespace {
+    match is_temp {
+        true => Namespace::Temp,
+        false => Namespace::Main,
+    }
 }
 
 impl<'a> PendingSchema<'a> {
@@ -38,6 +48,7 @@ impl<'a> PendingSchema<'a> {
             indexes: BTreeMap::new(),
             view_texts: HashMap::new(),
             dropped_objects: HashSet::new(),
+            insert_functions: BTreeMap::new(),
         }
     }
 
@@ -73,10 +84,68 @@ impl<'a> PendingSchema<'a> {
             object.kind.get_name(),
             object.name.to_ascii_lowercase(),
         );
+        if object.kind == ObjectKind::Trigger && is_before_insert_stub(object) {
+            self.record_insert_function(object.namespace, &object.table_name, false);
+        }
         match is_dropped {
             true => self.dropped_objects.insert(key),
             false => self.dropped_objects.remove(&key),
         };
+    }
+
+    pub fn record_insert_function(
+        &mut self,
+        namespace: Namespace,
+        table_name: &str,
+        is_added: bool,
+    ) {
+        let entry = self
+            .insert_functions
+            .entry(create_key(namespace, table_name));
+        entry.or_insert_with(|| (table_name.to_owned(), false)).1 |= is_added;
+    }
+
+    fn list_insert_stubs(
+        &self,
+        namespace: Namespace,
+        table_name: &str,
+    ) -> Result<Vec<StoredObject>, SqlError> {
+        let condition = "type = 'trigger' AND tbl_name = ?1 COLLATE NOCASE";
+        let mut triggers = self
+            .stored
+            .list_objects_in(namespace, condition, &[table_name])?;
+        triggers.retain(is_before_insert_stub);
+        Ok(triggers)
+    }
+
+    pub fn has_before_insert_function(
+        &self,
+        namespace: Namespace,
+        table_name: &str,
+    ) -> Result<bool, SqlError> {
+        let change = self
+            .insert_functions
+            .get(&create_key(namespace, table_name));
+        Ok(change.is_some_and(|(_, is_added)| *is_added)
+            || !self
+                .remove_dropped(self.list_insert_stubs(namespace, table_name)?)
+                .is_empty())
+    }
+
+    /// Returns the remaining, unedited tables that get their first `BEFORE INSERT` function or lose their last.
+    pub fn list_insert_function_changes(&self) -> Result<Vec<(Namespace, String)>, SqlError> {
+        let mut tables = Vec::new();
+        for (key, (name, _)) in &self.insert_functions {
+            let namespace = get_namespace(key);
+            if !self.tables.contains_key(key)
+                && !self.has_dropped(namespace, ObjectKind::Table, name)
+                && self.has_before_insert_function(namespace, name)?
+                    == self.list_insert_stubs(namespace, name)?.is_empty()
+            {
+                tables.push((namespace, name.clone()));
+            }
+        }
+        Ok(tables)
     }
 
     pub fn has_dropped(&self, namespace: Namespace, kind: ObjectKind, name: &str) -> bool {
@@ -141,12 +210,8 @@ impl<'a> PendingSchema<'a> {
 
     pub fn list_edited_relations(&self) -> Result<Vec<Relation>, SqlError> {
         let mut relations = Vec::new();
-        for ((is_temp, name), table) in &self.tables {
-            let namespace = if *is_temp {
-                Namespace::Temp
-            } else {
-                Namespace::Main
-            };
+        for (key, table) in &self.tables {
+            let (namespace, name) = (get_namespace(key), &key.1);
             if !self.has_dropped(namespace, ObjectKind::Table, name) {
                 relations.push(Relation::from_table(
                     namespace,

@@ -10,12 +10,13 @@ use tenure_protocol::{ClusterVersion, SqlError, SqlState};
 
 use super::names::qualify_name;
 use super::pending_schema::PendingSchema;
+use super::trigger::refresh_inserting_triggers;
 use super::verification::EditedTable;
 use crate::bound_names::{BOUND_NAME_PREFIX, iter_bound_names};
-use crate::errors::render_error;
+use crate::errors::{create_unsupported_error, render_error};
 
-use crate::functions::{COLLATIONS, is_version_5_function};
-use crate::lexer::Lexer;
+use crate::functions::{ASCII_PATTERN_PREFIX, COLLATIONS, is_version_5_function};
+use crate::lexer::{Lexer, Token};
 use crate::procedural::calls::iter_routine_ids;
 use crate::quoting::{quote_string, unquote_text};
 use crate::row_source::ROW_SOURCE_TABLE;
@@ -36,6 +37,18 @@ pub(super) const RELOAD_CONSTRAINT_NAME: &str = "tenure_reload";
 const CATALOG_UPDATE: &str = "CALL update_stored_catalog()";
 /// Adds the stored catalog, and the functions that [`is_version_5_name`] lists.
 pub const CATALOG_VERSION: ClusterVersion = ClusterVersion(5);
+/// The generated text that only writers of cluster version 6 understand, and what it stands for.
+const VERSION_6_FORMS: [(&str, &str); 3] = [
+    (
+        ASCII_PATTERN_PREFIX,
+        "initcap or a pattern's classes under COLLATE \"C\"",
+    ),
+    ("tenure_sequence_count(", "a query of a sequence"),
+    (
+        ", x'')",
+        "an explicit id for a table with a BEFORE INSERT function",
+    ),
+];
 const RELOAD_TABLE_NAME: &str = "tenure reload";
 /// Each action of an `ALTER TABLE` can repeat the table's whole definition.
 const MAX_SCRIPT_SIZE: usize = 64 << 20;
@@ -49,6 +62,28 @@ pub fn is_schema_edit(script_statement: &str) -> bool {
 /// Returns whether such an edit stands for a call of [`update_stored_catalog`](crate::schema::update_stored_catalog).
 pub fn is_catalog_update(script_statement: &str) -> bool {
     script_statement.strip_prefix(SCHEMA_EDIT_PREFIX) == Some(CATALOG_UPDATE)
+}
+
+/// Returns whether a statement of a script may change the definition or the existing rows of the table `table_name`.
+pub fn changes_table(script_statement: &str, table_name: &str) -> bool {
+    let tokens = Vec::from_iter(Lexer::for_stored(script_statement));
+    let is_match = |token: &Token<'_>| unquote_text(token.text).eq_ignore_ascii_case(table_name);
+    match &tokens[..] {
+        _ if is_schema_edit(script_statement) => {
+            tokens.array_windows().any(|[column, _, value]| {
+                column.matches_text("name") && value.is_string() && is_match(value)
+            })
+        }
+        [first, ..] if first.is_any(&["SELECT", "INSERT", "WITH"]) => false,
+        [first, kind, ..] if first.matches_text("CREATE") && kind.is_any(&["TABLE", "VIEW"]) => {
+            false
+        }
+        _ => tokens.array_windows().any(|[first, second, third]| {
+            first.is_any(&["TABLE", "ON", "FROM", "UPDATE"]) && is_match(second)
+                || second.is_any(&["ON", "FROM"]) && is_match(third)
+                || first.is_any(&["main", "temp"]) && second.matches_text(".") && is_match(third)
+        }),
+    }
 }
 
 pub(crate) fn render_catalog_update() -> String {
@@ -141,6 +176,7 @@ impl<'a> Script<'a> {
     }
 
     pub fn into_statements(mut self) -> Result<Vec<String>, SqlError> {
+        refresh_inserting_triggers(&mut self)?;
         if let Some(namespace) = self.stale_namespace {
             let table = qualify_name(namespace, RELOAD_TABLE_NAME);
             self.add_statement(format!(
@@ -157,6 +193,7 @@ impl<'a> Script<'a> {
             true => self.add_catalog_updates()?,
             false => self.check_older_writers()?,
         }
+        self.check_version_6_forms()?;
         self.verify_bound_names()?;
         self.statements.append(&mut self.final_statements);
         // The engine would send the client the columns of a validation that is the only statement.
@@ -231,6 +268,25 @@ impl<'a> Script<'a> {
             true => self.require_stored_catalog("a function or operator in this definition"),
             false => Ok(()),
         }
+    }
+
+    /// Fails if the script stores a definition that a writer of cluster version 5 would reject or misread.
+    fn check_version_6_forms(&self) -> Result<(), SqlError> {
+        if self.schema.get_source().get_cluster_version() >= ClusterVersion(6) {
+            return Ok(());
+        }
+        let stores_text = |sql: &&String| {
+            sql.starts_with("CREATE") || sql.starts_with("ALTER") || is_schema_edit(sql)
+        };
+        for sql in self.statements.iter().filter(stores_text) {
+            if let Some(feature) = find_version_6_feature(sql) {
+                return Err(create_unsupported_error(
+                    &format!("a definition with {feature} before cluster version 6"),
+                    "Finish the cluster's upgrade.",
+                ));
+            }
+        }
+        Ok(())
     }
 
     pub fn has_stored_catalog(&self) -> bool {
@@ -475,6 +531,12 @@ impl<'a> Script<'a> {
         let rows = (self.schema).query_rows(&format!("SELECT * FROM pragma_{name}()"), &[])?;
         Ok(rows != [[Value::Integer(0)]])
     }
+}
+
+/// Describes a part of the stored text in `sql` that needs cluster version 6. `sql` may have that text in a string literal.
+pub(crate) fn find_version_6_feature(sql: &str) -> Option<&'static str> {
+    let has_form = |form: &str| sql.contains(form) || sql.contains(&form.replace('\'', "''"));
+    (VERSION_6_FORMS.into_iter()).find_map(|(form, feature)| has_form(form).then_some(feature))
 }
 
 pub(crate) fn is_version_5_name(name: &str) -> bool {

@@ -7,6 +7,7 @@ use base64::prelude::BASE64_STANDARD;
 use sha2::Digest;
 use tenure_protocol::{SqlError, SqlState};
 
+use super::ASCII_PATTERN_PREFIX;
 use super::FunctionResult;
 use super::text::{to_lower_case, to_upper_case};
 use crate::codec::{decode_text, format_value, parse_text};
@@ -64,8 +65,9 @@ pub(super) fn call_string_function(
             let pairs = text.chars().zip(std::iter::once(' ').chain(text.chars()));
             pairs
                 .map(|(it, previous)| {
-                    // `second` is the collation.
-                    let has_class = |character: char| character.is_ascii() || second != "C";
+                    // `second` selects the collation.
+                    let has_class =
+                        |character: char| character.is_ascii() || second != ASCII_PATTERN_PREFIX;
                     if !has_class(it) {
                         it
                     } else if has_class(previous) && previous.is_alphanumeric() {

@@ -93,6 +93,13 @@ pub struct FunctionTrigger {
 }
 
 impl FunctionTrigger {
+    pub(crate) fn fires_before_inserted_row(&self) -> bool {
+        self.is_enabled()
+            && self.is_for_each_row
+            && self.timing == TriggerTiming::Before
+            && self.operations.contains(&TriggerOperation::Insert)
+    }
+
     /// Returns `pg_trigger.tgtype`.
     pub(crate) fn get_type_bits(&self) -> u32 {
         (self.operations.iter()).fold(
@@ -134,12 +141,7 @@ pub(crate) fn get_trigger_name(stored_name: &str) -> &str {
 
 /// Returns whether `object` is the stub of an enabled trigger `BEFORE INSERT ... FOR EACH ROW`.
 pub(crate) fn is_before_insert_stub(object: &StoredObject) -> bool {
-    TriggerStub::parse_stored(object).is_some_and(|TriggerStub { trigger, .. }| {
-        trigger.is_enabled()
-            && trigger.is_for_each_row
-            && trigger.timing == TriggerTiming::Before
-            && trigger.operations.contains(&TriggerOperation::Insert)
-    })
+    TriggerStub::parse_stored(object).is_some_and(|it| it.trigger.fires_before_inserted_row())
 }
 
 /// A trigger with the parts that SQLite keeps up to date.

@@ -32,7 +32,7 @@ impl Resolver<'_> {
         sources: &[ast::Assignment],
     ) -> Result<Vec<Assignment>> {
         self.set_clause(Clause::Scalar("UPDATE"));
-        let relation = self.sources[target].relation.clone();
+        let relation = disable_null_keys(&self.sources[target].relation);
         let (mut assignments, mut assigned_indexes) = (Vec::<Assignment>::new(), HashSet::new());
         let (mut sources, mut partly_assigned_indexes) =
             (sources.iter().peekable(), HashSet::new());
@@ -255,6 +255,19 @@ pub(super) fn create_default(relation: &Relation, column: &Column) -> Expression
         None if column.generation == Generation::None => refuse_null_rowid(null, relation, column),
         None => null,
     }
+}
+
+/// Returns `relation` as an `UPDATE` sees it: nothing replaces NULL in its rowid.
+fn disable_null_keys(relation: &Arc<Relation>) -> Arc<Relation> {
+    let mut relation = relation.clone();
+    if relation.has_before_insert_function
+        || relation.columns.iter().any(|it| it.is_generated_from_null)
+    {
+        let copy = Arc::make_mut(&mut relation);
+        copy.has_before_insert_function = false;
+        (copy.columns.iter_mut()).for_each(|it| it.is_generated_from_null = false);
+    }
+    relation
 }
 
 /// SQLite would replace NULL in an `INTEGER PRIMARY KEY` with the next rowid.

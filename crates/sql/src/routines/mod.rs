@@ -39,6 +39,7 @@ use self::refusals::create_operator_error;
 pub(crate) use self::refusals::{create_function_error, describe_call, is_postgres_function};
 use self::registered_functions::REGISTERED_FUNCTIONS;
 use self::sqlite_functions::SQLITE_FUNCTIONS;
+use crate::functions::ASCII_PATTERN_PREFIX;
 use crate::sequence_calls::{CURRENT_VALUE_FUNCTION, NEXT_VALUE_FUNCTION, SET_VALUE_FUNCTION};
 use crate::types::Type;
 
@@ -146,7 +147,10 @@ impl Routine {
     pub fn use_ascii_case(&mut self) {
         self.template = (self.template.replace("pg_lower(", "lower("))
             .replace("pg_upper(", "upper(")
-            .replace("'initcap', {0}, ''", "'initcap', {0}, 'C'");
+            .replace(
+                "'initcap', {0}, ''",
+                &format!("'initcap', {{0}}, '{ASCII_PATTERN_PREFIX}'"),
+            );
     }
 
     /// Returns SQLite's text for a call. Neither `arguments` nor the result need parentheses.

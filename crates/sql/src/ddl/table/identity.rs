@@ -71,6 +71,12 @@ impl TableEditor<'_, '_> {
                 .extend(sequence.start.map(|it| (column.name.clone(), it)));
         }
         (column.identity, column.sequence, column.default) = (Some(identity), Some(sequence), None);
+        // The statement has added the column without a default. Only later rows get generated values.
+        let name = column.name.clone();
+        if self.column_values.get(&name).is_some_and(|it| it == "NULL") {
+            let message = self.describe_null_violation(&name);
+            self.validate_rows("true", SqlState::NOT_NULL_VIOLATION, &message);
+        }
         if self.build_relation().get_primary_key().is_none() && self.can_generate_rowids(index)? {
             let kind = create_primary_key(vec![IndexKey::for_column(
                 &self.current.table.columns[index].name,

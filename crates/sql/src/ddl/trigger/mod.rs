@@ -9,7 +9,7 @@ mod temp;
 use tenure_protocol::{SqlError, SqlState};
 
 pub(super) use self::conditions::{edit_condition_source, rename_condition_calls, replace_stub};
-pub(super) use self::refresh::{refresh_triggers, store_action};
+pub(super) use self::refresh::{refresh_inserting_triggers, refresh_triggers, store_action};
 pub(super) use self::rename::{record_rename, replace_conflicting_aliases};
 pub(super) use self::source::{find_source_error, translate_stored_source};
 

@@ -63,6 +63,28 @@ pub(in crate::ddl) fn refresh_triggers(
     Ok(())
 }
 
+/// Follows a change in whether a table has a `BEFORE INSERT` function. Only without one does an `INSERT` check the key at once.
+pub(in crate::ddl) fn refresh_inserting_triggers(script: &mut Script<'_>) -> Result<(), SqlError> {
+    for (namespace, name) in script.pending.list_insert_function_changes()? {
+        let Some(old) = script.schema.find_relation(Some(namespace), &name)? else {
+            continue;
+        };
+        let new = Relation {
+            has_before_insert_function: !old.has_before_insert_function,
+            ..Relation::clone(&old)
+        };
+        let table = StoredObject {
+            namespace,
+            kind: ObjectKind::Table,
+            name: name.clone(),
+            table_name: name,
+            sql: String::new(),
+        };
+        refresh_triggers(script, &table, None, &new)?;
+    }
+    Ok(())
+}
+
 /// Stores the translation that the source of `new` has once the schema has `relation`. Returns `false`
 /// if it has none, or if its literals would get other values than they have in `old`.
 pub(super) fn retranslate_trigger(
@@ -74,6 +96,11 @@ pub(super) fn retranslate_trigger(
 ) -> Result<bool, SqlError> {
     let mut relations = script.pending.list_edited_relations()?;
     relations.push(relation.clone());
+    for relation in &mut relations {
+        // A table's definition does not show its triggers.
+        relation.has_before_insert_function |=
+            (script.pending).has_before_insert_function(relation.namespace, &relation.name)?;
+    }
     let Some((action, renames)) =
         translate_stored_source(script.schema, trigger, old, &new, &relations)?
     else {

@@ -9,11 +9,12 @@ use super::missing_value::{MISSING_VALUE_NAME, MissingValue};
 use super::sequence::get_maximum;
 use super::type_name::{COLUMN_CLAUSE_KEYWORDS, decode_type, encode_type};
 use super::{ColumnDomain, Constraint, Expression, Marker, Parser, Sequence, TypeName};
+use crate::errors::{create_argument_error, create_unsupported_error};
 use crate::identifier::Identifier;
 use crate::lexer::{Kind, Token};
 use crate::parse::parse_expression;
 use crate::quoting::{quote_name, quote_string, unquote_text};
-use crate::types::Type;
+use crate::types::{Type, get_type_size};
 
 /// Names the `CHECK` that admits only the stored form of a column's type.
 const TYPE_CHECK_NAME: &str = "tenure_type";
@@ -191,6 +192,7 @@ impl Parser<'_> {
         };
         let is_serial = !self.is_stored && type_name.find_serial_type().is_some();
         if !self.is_stored {
+            self.skip_storage_clauses(data_type)?;
             type_name.adjust_affinity(data_type);
         }
         let is_legacy = self.is_stored && marker.type_name.is_none();
@@ -204,6 +206,28 @@ impl Parser<'_> {
             identity: marker.identity.or(is_serial.then_some(Identity::Serial)),
             ..ColumnDefinition::new(name, type_name, data_type)
         })
+    }
+
+    /// Consumes the `STORAGE` and `COMPRESSION` clauses of a column of `data_type`, which change no result.
+    fn skip_storage_clauses(&mut self, data_type: Type) -> Result<(), SqlError> {
+        if self.accept("STORAGE") {
+            self.take_phrase(&["PLAIN", "EXTERNAL", "EXTENDED", "MAIN", "DEFAULT"])?;
+        }
+        if !self.accept("COMPRESSION") || self.accept("DEFAULT") {
+            return Ok(());
+        }
+        let method = self.take_name()?.text;
+        if matches!(data_type, Type::Enum(_)) || get_type_size(data_type.get_oid()) > 0 {
+            return Err(create_unsupported_error(
+                &format!("compression of type {data_type}"),
+                "Omit the COMPRESSION clause.",
+            ));
+        } else if !["pglz", "lz4"].contains(&&*method) {
+            return Err(create_argument_error(format!(
+                "invalid compression method \"{method}\""
+            )));
+        }
+        Ok(())
     }
 
     fn accept_column_clause(&mut self, column: &mut ColumnDefinition) -> Result<bool, SqlError> {

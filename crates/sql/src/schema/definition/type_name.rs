@@ -28,6 +28,9 @@ pub(super) const COLUMN_CLAUSE_KEYWORDS: [&str; 12] = [
     "UNIQUE",
 ];
 
+/// These can follow a type in a client's statement. SQLite and earlier releases read them as words of its name.
+const TRAILING_KEYWORDS: [&str; 4] = ["CASCADE", "COMPRESSION", "RESTRICT", "STORAGE"];
+
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub(crate) struct TypeName {
     /// With their case and quotes. Empty for a column without a type.
@@ -288,6 +291,9 @@ impl Parser<'_> {
                 let take_modifier =
                     |parser: &mut Self| Ok(parser.take_until(&[",", ")"])?.to_owned());
                 name.modifiers = self.take_parenthesized_list(take_modifier)?;
+            } else if !self.is_stored && !name.words.is_empty() && token.is_any(&TRAILING_KEYWORDS)
+            {
+                break;
             } else if is_word(&token) {
                 name.words.push(token.text.to_owned());
                 self.advance();

@@ -1,0 +1,88 @@
+-- NULL in an updated key violates its constraint, whatever an INSERT would make of it.
+CREATE FUNCTION keep_row() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN RETURN NEW; END';
+CREATE TABLE a (id serial PRIMARY KEY, n int);
+CREATE TABLE b (id int PRIMARY KEY, n int);
+CREATE TRIGGER keep_row BEFORE INSERT ON a FOR EACH ROW EXECUTE FUNCTION keep_row();
+CREATE TRIGGER keep_row BEFORE INSERT ON b FOR EACH ROW EXECUTE FUNCTION keep_row();
+INSERT INTO a DEFAULT VALUES;
+INSERT INTO b VALUES (1);
+UPDATE a SET id = NULL;
+UPDATE b SET id = n;
+UPDATE b SET id = DEFAULT;
+UPDATE b SET (id, n) = (SELECT n, 1);
+INSERT INTO a VALUES (1) ON CONFLICT (id) DO UPDATE SET id = excluded.n;
+UPDATE a SET id = id + 1 RETURNING id;
+
+-- A change in the sign of a zero key runs the key's action, and no other update does.
+CREATE TABLE parent (id float8 PRIMARY KEY, n int);
+CREATE TABLE follower (id float8 REFERENCES parent ON UPDATE CASCADE);
+CREATE TABLE orphan (id float8 REFERENCES parent ON UPDATE SET NULL);
+INSERT INTO parent VALUES ('-0'), (2), (2.5);
+INSERT INTO follower SELECT id FROM parent;
+INSERT INTO orphan SELECT id FROM parent;
+UPDATE parent SET id = id * 1, n = 1;
+UPDATE parent SET id = 2 WHERE id = 2;
+SELECT id::text FROM orphan;
+UPDATE parent SET id = abs(id);
+SELECT id::text FROM follower;
+SELECT id::text FROM orphan;
+UPDATE parent SET id = -id WHERE id = 0;
+SELECT id::text FROM follower;
+
+-- Pending trigger events keep only their own table from changing.
+CREATE TABLE item (id int PRIMARY KEY, n int);
+CREATE TABLE log (id int);
+CREATE FUNCTION log_item() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN INSERT INTO log VALUES (NEW.id); RETURN NULL; END';
+CREATE CONSTRAINT TRIGGER audit AFTER INSERT ON item DEFERRABLE INITIALLY DEFERRED FOR EACH ROW EXECUTE FUNCTION log_item();
+BEGIN;
+INSERT INTO item VALUES (1);
+CREATE TABLE item_archive (item int, label text DEFAULT 'item');
+CREATE INDEX item_order ON item_archive (item);
+ALTER TABLE item_archive ADD CHECK (label <> 'item'), ALTER item TYPE bigint;
+ALTER TABLE item_archive RENAME item TO item_id;
+CREATE TABLE item_copy AS TABLE item;
+CREATE VIEW item_view AS TABLE item;
+COMMENT ON TABLE item IS 'item';
+TRUNCATE item_archive;
+DROP TABLE item_archive;
+DROP VIEW item_view;
+SAVEPOINT s;
+ALTER TABLE item ADD m int;
+ROLLBACK TO s;
+SAVEPOINT s;
+ALTER TABLE item DROP n;
+ROLLBACK TO s;
+SAVEPOINT s;
+ALTER TABLE item ALTER n TYPE text;
+ROLLBACK TO s;
+SAVEPOINT s;
+ALTER TABLE item ALTER n SET DEFAULT 1;
+ROLLBACK TO s;
+SAVEPOINT s;
+ALTER TABLE item ADD CHECK (n > 0);
+ROLLBACK TO s;
+SAVEPOINT s;
+ALTER TABLE item DISABLE TRIGGER audit;
+ROLLBACK TO s;
+SAVEPOINT s;
+CREATE INDEX ON item (n);
+ROLLBACK TO s;
+SAVEPOINT s;
+TRUNCATE item;
+ROLLBACK TO s;
+SAVEPOINT s;
+DROP TABLE item;
+ROLLBACK TO s;
+COMMIT;
+TABLE log;
+
+-- An identity that a later action adds gives the existing rows no values.
+CREATE TABLE t (n int);
+ALTER TABLE t ADD a int NOT NULL, ALTER a ADD GENERATED ALWAYS AS IDENTITY;
+INSERT INTO t (n) VALUES (1), (2);
+ALTER TABLE t ADD b int NOT NULL, ALTER b ADD GENERATED ALWAYS AS IDENTITY;
+ALTER TABLE t ADD c int GENERATED ALWAYS AS IDENTITY, ADD d serial;
+TABLE t;
+CREATE TABLE u AS SELECT 1 AS n;
+ALTER TABLE u ADD a int NOT NULL, ALTER a ADD GENERATED ALWAYS AS IDENTITY;
+TABLE u;
