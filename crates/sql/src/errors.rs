@@ -57,6 +57,11 @@ const MESSAGE_PATTERNS: &[(&str, SqlState)] = &[
     ),
     ("integer overflow*", SqlState::NUMERIC_VALUE_OUT_OF_RANGE),
     ("malformed JSON*", SqlState::INVALID_TEXT_REPRESENTATION),
+    ("invalid Unicode escape", SqlState::SYNTAX_ERROR),
+    (
+        "invalid Unicode code point",
+        SqlState::INVALID_PARAMETER_VALUE,
+    ),
     ("* JSON path*", SqlState::INVALID_PARAMETER_VALUE),
     ("foreign key mismatch*", SqlState::FOREIGN_KEY_VIOLATION),
     ("not authorized*", SqlState::INSUFFICIENT_PRIVILEGE),

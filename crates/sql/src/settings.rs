@@ -7,6 +7,7 @@ use smol_str::{SmolStr, format_smolstr};
 use tenure_protocol::{ErrorOrigin, IsolationName, SessionIsolation, SqlError, SqlState};
 
 pub use crate::environment::SESSION_AUTHORIZATION;
+use crate::errors::create_unsupported_error;
 use crate::search_path::{SEARCH_PATH_PARAMETER, SearchPath};
 
 pub const APPLICATION_NAME: &str = "application_name";
@@ -196,6 +197,12 @@ pub fn normalize_value(name: &str, value: &str) -> Result<SmolStr, SqlError> {
             "a parameter's name is limited to {MAX_NAME_SIZE} bytes, and its value to {MAX_VALUE_SIZE}"
         );
         return Err(SqlError::new(SqlState::PROGRAM_LIMIT_EXCEEDED, message));
+    }
+    if name.eq_ignore_ascii_case("plpgsql.extra_errors") && !is_any_of(value, &["none", ""]) {
+        return Err(create_unsupported_error(
+            "plpgsql.extra_errors",
+            "Use INTO STRICT, or set plpgsql.extra_warnings, which has no effect.",
+        ));
     }
     let Some(definition) = find_definition(name) else {
         let is_custom = name.contains('.');

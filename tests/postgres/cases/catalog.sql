@@ -74,3 +74,11 @@ SELECT conname, obj_description(oid, 'pg_constraint'), obj_description(conindid,
 ALTER TABLE t DROP CONSTRAINT uq, ADD CONSTRAINT uq UNIQUE (a);
 COMMENT ON CONSTRAINT uq ON t IS 'new';
 SELECT conname, obj_description(oid, 'pg_constraint') FROM pg_constraint WHERE conrelid = 't'::regclass;
+
+-- An index's columns have distinct names, and a domain's default of NULL is none.
+CREATE TABLE t (a int, a1 int, b text);
+CREATE INDEX repeated ON t (a, a1, a DESC, lower(b), lower(b || 'x'), (a + 1), (a + 2));
+SELECT attnum, attname FROM pg_attribute WHERE attrelid = 'repeated'::regclass;
+SELECT pg_get_indexdef('repeated'::regclass), pg_get_indexdef('repeated'::regclass, 3, true);
+CREATE DOMAIN optional AS int DEFAULT NULL;
+SELECT typdefault, pg_get_expr(typdefaultbin, 0) FROM pg_type WHERE typname = 'optional';

@@ -185,3 +185,30 @@ SELECT count(*) FROM (SELECT nextval('t_id_seq') UNION ALL SELECT nextval('t_id_
 SELECT nextval('t_id_seq');
 SELECT count(*) FROM (SELECT * FROM (SELECT nextval('t_id_seq')) x) y;
 SELECT nextval('t_id_seq');
+
+-- lastval has no value while its sequence is dropped.
+CREATE TABLE t (id serial PRIMARY KEY, n int);
+CREATE SEQUENCE s;
+SELECT nextval('s');
+ALTER SEQUENCE s RENAME TO r;
+ALTER SEQUENCE r RESTART 5;
+SELECT lastval();
+BEGIN;
+DROP SEQUENCE r;
+SELECT lastval();
+ROLLBACK;
+SELECT lastval();
+DROP SEQUENCE r;
+CREATE SEQUENCE r;
+SELECT lastval();
+INSERT INTO t DEFAULT VALUES;
+ALTER TABLE t ALTER id TYPE bigint, ALTER n TYPE text;
+ALTER TABLE t RENAME TO u;
+TRUNCATE u RESTART IDENTITY;
+SELECT lastval();
+CREATE TEMP TABLE v (id serial PRIMARY KEY);
+INSERT INTO v DEFAULT VALUES;
+DROP TABLE u;
+SELECT lastval();
+DROP TABLE v;
+SELECT lastval();

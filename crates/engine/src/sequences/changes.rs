@@ -94,6 +94,14 @@ impl SequenceChanges {
         }
     }
 
+    /// Returns whether the sequence `counter_id` has been used, and still exists for the transaction.
+    pub(super) fn has_counter_id(&self, counters: &Counters, counter_id: u64) -> bool {
+        (counters.iter_tables().chain(self.bindings.keys())).any(|table| {
+            self.find_counter(counters, table)
+                .is_some_and(|it| it.id == counter_id)
+        })
+    }
+
     /// `stored_value` is the row of `table` in the transaction's `sqlite_sequence`.
     pub(super) fn load_counter(
         &self,

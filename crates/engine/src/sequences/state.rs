@@ -19,6 +19,15 @@ pub(super) struct SequenceId {
     pub counter_id: u64,
 }
 
+impl SequenceId {
+    pub fn get_namespace(self) -> Namespace {
+        match self.is_temp {
+            true => Namespace::Temp,
+            false => Namespace::Main,
+        }
+    }
+}
+
 /// What `currval` and `lastval` return.
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub(super) struct CurrentValues {

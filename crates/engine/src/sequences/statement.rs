@@ -252,7 +252,9 @@ impl StatementSequences {
             .iter()
             .find(|it| it.id == id)
             .and_then(|it| it.current_value);
-        own_value.or_else(|| earlier?.values.get(&id).copied())
+        let value = own_value.or_else(|| earlier?.values.get(&id).copied());
+        let (changes, counters) = sequences.get_changes(self.session, id.get_namespace());
+        value.filter(|_| row.is_some() || changes.has_counter_id(counters, id.counter_id))
     }
 
     pub fn undo_attempt(&mut self) {
@@ -269,12 +271,7 @@ impl StatementSequences {
     /// unless another statement has taken later ones.
     pub fn release_values(self, sequences: &mut Sequences) {
         for SequenceUse { id, usage, .. } in self.uses {
-            let namespace = if id.is_temp {
-                Namespace::Temp
-            } else {
-                Namespace::Main
-            };
-            let (changes, counters) = sequences.get_changes(self.session, namespace);
+            let (changes, counters) = sequences.get_changes(self.session, id.get_namespace());
             if let Some(counter) = changes.find_version(counters, usage.counter_version) {
                 counter.value = usage
                     .find_previous_value(counter.value)

@@ -130,9 +130,14 @@ impl Names<'_> {
         let Some(KeyOperand::Expression(expression)) =
             index.definition.keys.get(position).map(|key| &key.operand)
         else {
-            let column = self.catalog.relations[index.relation_index]
-                .columns
-                .get(position);
+            let column = match index.column_numbers.get(position) {
+                Some(number @ 1..) => self.catalog.relations[index.table_index]
+                    .columns
+                    .get(number - 1),
+                _ => self.catalog.relations[index.relation_index]
+                    .columns
+                    .get(position),
+            };
             return Ok(column.map(|it| format_name(&it.name)));
         };
         let table = &self.catalog.relations[index.table_index];

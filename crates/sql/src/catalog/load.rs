@@ -3,7 +3,7 @@
 mod literal_dependencies;
 mod user_types;
 
-use std::collections::{BTreeSet, HashMap};
+use std::collections::{BTreeSet, HashMap, HashSet};
 
 use tenure_protocol::SqlError;
 
@@ -709,9 +709,10 @@ impl Loader<'_> {
             .iter()
             .map(|key| key.operand.clone())
             .chain(included_columns);
-        let (column_numbers, columns): (Vec<_>, _) = operands
+        let (column_numbers, mut columns): (Vec<_>, Vec<_>) = operands
             .map(|operand| describe_index_column(&operand, &table.columns))
             .unzip();
+        number_repeated_names(&mut columns);
         let relation_index = self.add_relation(oid, schema_oid, &definition.name, "i");
         let relation = &mut self.catalog.relations[relation_index];
         (relation.ignores_case, relation.columns) = (definition.ignores_case, columns);
@@ -840,5 +841,18 @@ fn describe_default(column: &ColumnDefinition, sequence_oid: Option<u32>) -> Opt
             from_source(quote_string(&format!("{text}+00")))
         }
         _ => Some(expression.clone()),
+    }
+}
+
+/// Appends to each repeated name in the `columns` of an index the lowest number that makes it unique.
+fn number_repeated_names(columns: &mut [ColumnEntry]) {
+    let (mut names, mut last_numbers) = (HashSet::new(), HashMap::<_, usize>::new());
+    for column in columns {
+        let original_name = column.name.clone();
+        while !names.insert(column.name.clone()) {
+            let number = last_numbers.entry(original_name.clone()).or_default();
+            *number += 1;
+            column.name = format!("{original_name}{number}");
+        }
     }
 }

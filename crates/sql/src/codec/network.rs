@@ -139,7 +139,13 @@ pub(crate) fn create_network_key(text: &str) -> Vec<u8> {
 }
 
 pub(super) fn parse_mac_address(text: &str) -> Option<Vec<u8>> {
-    let groups = Vec::from_iter(text.trim_ascii().split([':', '-', '.']));
+    let separator = text.chars().find(|it| ":-.".contains(*it)).unwrap_or(':');
+    let groups = Vec::from_iter(text.trim_ascii().split(separator));
+    matches!(
+        (separator, groups.len()),
+        (':' | '-', 1 | 2 | 6) | ('.' | '-', 3)
+    )
+    .then_some(())?;
     let width = 12 / groups.len();
     let is_valid = |group: &&str| group.len() == width || (width, group.len()) == (2, 1);
     let digits = groups

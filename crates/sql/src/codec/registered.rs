@@ -7,7 +7,7 @@ use super::array::{self, ArrayBuilder};
 use super::network::{Network, format_mac_address, parse_mac_address};
 use super::{decode, format_value};
 use crate::environment::Environment;
-use crate::errors::{create_input_error, create_unsupported_error};
+use crate::errors::{abbreviate_text, create_input_error, create_unsupported_error};
 use crate::types::{RegisteredType, Representation, Type};
 use crate::value::Value;
 
@@ -46,6 +46,18 @@ pub(super) fn parse_text<'a>(
                 )?)?;
             }
             Ok(vector.finish())
+        }
+        // These compare as text, which is right only for the equality of canonical numbers.
+        Representation::Opaque
+            if data_type == Type::LSN
+                || data_type == Type::XID
+                    && !text.parse::<u32>().is_ok_and(|it| it.to_string() == text) =>
+        {
+            let feature = format!(
+                "the value \"{}\" of type {data_type}",
+                abbreviate_text(text)
+            );
+            Err(create_unsupported_error(&feature, "Use text or bigint."))
         }
         Representation::Opaque | Representation::Caseless => Ok(text.into()),
         Representation::Network => Ok(Network::parse(text, data_type)?

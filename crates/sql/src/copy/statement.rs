@@ -1,10 +1,13 @@
 //! The syntax of `COPY`, with both the parenthesized options and the older bare ones.
 
+use std::collections::HashSet;
+
 use tenure_protocol::statement::Format;
 use tenure_protocol::{SqlError, SqlState};
 
 use crate::codec::parse_bool;
 use crate::cursor::Cursor;
+use crate::errors::abbreviate_text;
 use crate::errors::create_unsupported_error;
 
 /// Bounds how much a row grows when it is encoded.
@@ -166,6 +169,14 @@ impl<'a> CopyStatement<'a> {
         let mut list = cursor.take_optional_list(parse_option)?;
         while cursor.peek().is_some() {
             list.push(parse_bare_option(cursor)?);
+        }
+        let mut names = HashSet::new();
+        if let Some((name, _)) = list.iter().find(|it| !names.insert(&it.0)) {
+            let message = format!(
+                "conflicting or redundant options: {}",
+                abbreviate_text(name)
+            );
+            return Err(SqlError::new(SqlState::SYNTAX_ERROR, message));
         }
         Ok(Self {
             source,

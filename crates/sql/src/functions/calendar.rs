@@ -135,6 +135,12 @@ pub(super) fn find_bin(arguments: &[Value<'_>], _: &dyn Environment) -> Function
             "the stride must be positive, and the origin finite",
         ));
     }
+    if i64::try_from(stride).is_err() {
+        return Err(SqlError::new(
+            SqlState::DATETIME_FIELD_OVERFLOW,
+            "interval out of range",
+        ));
+    }
     let start = i128::from(time) - (i128::from(time) - i128::from(origin)).rem_euclid(stride);
     datetime::create_value(
         Type::TIMESTAMP,

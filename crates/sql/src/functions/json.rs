@@ -117,6 +117,9 @@ pub(super) fn build_object(
     let format_member = |pair: &[Value<'_>]| match &Vec::from_iter(pair.iter().map(format_value))[..]
     {
         [key, _] if key == "null" => Err(create_argument_error("an object's key cannot be null")),
+        [key, _] if key.starts_with(['[', '{']) => Err(create_argument_error(
+            "an object's key cannot be an array or a composite value",
+        )),
         [key, value] if key.starts_with('"') => Ok(format!("{key} : {value}")),
         [key, value] => Ok(format!("\"{key}\" : {value}")),
         _ => Err(create_argument_error(

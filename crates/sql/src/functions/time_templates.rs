@@ -207,11 +207,8 @@ pub(super) fn parse_time(arguments: &[Value<'_>], environment: &dyn Environment)
             ),
         };
         // A number has any length, unless another follows it directly.
-        let max_length = if matches!(take_part(&mut { rest })?, Some(Part::Field(..))) {
-            width
-        } else {
-            9
-        };
+        let has_fixed_width = matches!(take_part(&mut { rest })?, Some(Part::Field(..)));
+        let max_length = if has_fixed_width { width } else { 9 };
         let digits;
         (digits, input) = input.split_at(
             input
@@ -224,6 +221,7 @@ pub(super) fn parse_time(arguments: &[Value<'_>], environment: &dyn Environment)
             .parse::<i64>()
             .ok()
             .filter(|_| unit != 0 || digits.len() <= width)
+            .filter(|_| !has_fixed_width || digits.len() == width)
             .ok_or_else(|| {
                 SqlError::new(
                     SqlState::INVALID_DATETIME_FORMAT,
@@ -236,6 +234,14 @@ pub(super) fn parse_time(arguments: &[Value<'_>], environment: &dyn Environment)
             (5, 0) => fields[5] + number * 10_i64.pow(6 - digits.len() as u32),
             _ => number * unit,
         };
+    }
+    // Unlike `make_timestamp`, these functions accept neither the hour 24 nor the second 60.
+    if fields[3] >= 24 || fields[5] >= 60 * MICROS_PER_SECOND {
+        let message = format!(
+            "date/time field value out of range: \"{}\"",
+            abbreviate_text(&text)
+        );
+        return Err(SqlError::new(SqlState::DATETIME_FIELD_OVERFLOW, message));
     }
     let micros = combine_fields(fields, data_type)?;
     create_value(

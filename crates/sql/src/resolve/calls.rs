@@ -128,6 +128,7 @@ impl Resolver<'_> {
                 routine
             }
             Ok(routine) if routine.kind == RoutineKind::Set && !has_clauses => {
+                self.refuse_populated_domain(&name, &arguments)?;
                 self.restrict_pattern_to_ascii(&name, &mut arguments)?;
                 return self.add_set_call(routine, arguments);
             }
@@ -384,6 +385,11 @@ impl Resolver<'_> {
                 if argument.data_type == Type::Unknown && argument.as_constant().is_none() =>
             {
                 arguments = self.coerce_each(arguments, Type::TIMESTAMPTZ)?;
+            }
+            _ if let Some(domain) = self.find_populated_domain(name, &arguments)? => {
+                arguments[0].domain_oid = None;
+                let record = self.call_function(name, arguments)?;
+                return self.check_domain(record, &domain);
             }
             ("coalesce" | "ifnull" | "nullif", _) => arguments = self.adapt_flags(arguments)?,
             _ => {}

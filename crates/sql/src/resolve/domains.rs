@@ -1,5 +1,7 @@
 //! Casts to a domain, and the expressions that keep one.
 
+use std::sync::Arc;
+
 use tenure_protocol::statement::TypeOid;
 
 use super::{NODE_WORK, Resolver, Result, refuse};
@@ -52,6 +54,35 @@ impl Resolver<'_> {
             Lexer::for_stored(&default.sql).any(|it| is_routine_function(it.text));
         let kind = ExpressionKind::Stored(default.sql.as_str().into());
         Ok(Some(Expression::new(kind, Vec::new(), column.data_type)))
+    }
+
+    /// Returns the domain with constraints that the result of the built-in function `name` must satisfy.
+    pub(super) fn find_populated_domain(
+        &self,
+        name: &str,
+        arguments: &[Expression],
+    ) -> Result<Option<Arc<UserType>>> {
+        let domain_oid = (arguments.first().and_then(|it| it.domain_oid))
+            .filter(|_| name.starts_with("json") && name.contains("_populate_record"));
+        let user_type = domain_oid
+            .map(|it| self.schema.get_user_type(it))
+            .transpose()?;
+        Ok(user_type.filter(|it| it.as_domain().is_some_and(|it| !it.checks.is_empty())))
+    }
+
+    /// Fails if the set-returning function `name` would have to check the domain of its rows.
+    pub(super) fn refuse_populated_domain(
+        &self,
+        name: &str,
+        arguments: &[Expression],
+    ) -> Result<()> {
+        match self.find_populated_domain(name, arguments)? {
+            Some(_) => refuse(
+                &format!("{name} of a domain with a check"),
+                "Pass the base type, and cast each row to the domain.",
+            ),
+            None => Ok(()),
+        }
     }
 
     /// Makes `value`, which has the base type, fail if it violates a constraint of `user_type`, if that is a domain.

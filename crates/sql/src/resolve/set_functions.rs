@@ -125,6 +125,7 @@ impl Resolver<'_> {
                 .select_routine(&mut arguments, |types| resolve_function(name, types))?
             {
                 routine if routine.kind == RoutineKind::Set => {
+                    self.refuse_populated_domain(name, &arguments)?;
                     self.restrict_pattern_to_ascii(name, &mut arguments)?;
                     self.create_call(routine, arguments)?
                 }
@@ -191,6 +192,7 @@ impl Resolver<'_> {
         name: &str,
         alias: Option<&TableAlias>,
     ) -> Result<FromItem> {
+        refuse_column_types(alias)?;
         let item = self.add_derived_item(origin, columns, Some(name.to_owned().into()), alias)?;
         if let FromItem::Source(source, _) = &item {
             self.record_sources.push((*source, type_oid));
@@ -349,5 +351,16 @@ impl Resolver<'_> {
                 .fold(item, |right, left| create_cross_join(left, right)),
         );
         Ok(())
+    }
+}
+
+/// Fails if `alias`, which follows a function whose result has a declared type, declares types too.
+pub(super) fn refuse_column_types(alias: Option<&TableAlias>) -> Result<()> {
+    match alias.is_some_and(|it| it.columns.iter().any(|it| it.data_type.is_some())) {
+        true => fail(
+            SqlState::SYNTAX_ERROR,
+            "a column definition list is redundant for a function that does not return \"record\"",
+        ),
+        false => Ok(()),
     }
 }

@@ -142,6 +142,7 @@ impl Resolver<'_> {
         has_ordinality: bool,
         alias: Option<&TableAlias>,
     ) -> Result<FromItem> {
+        super::set_functions::refuse_column_types(alias)?;
         let (definition, shape) = (
             &call.routine.definition,
             self.load_result_shape(&call.routine)?,

@@ -26,9 +26,12 @@ impl Resolver<'_> {
                     self.resolve_window_definition(source)?
                 }
             };
-            self.get_scope()
-                .windows
-                .push((fold_alias(name).text, window));
+            let name = fold_alias(name).text;
+            if self.get_scope().windows.iter().any(|it| it.0 == name) {
+                let message = format!("window \"{name}\" is already defined");
+                return fail(SqlState::WINDOWING_ERROR, message);
+            }
+            self.get_scope().windows.push((name, window));
         }
         Ok(())
     }

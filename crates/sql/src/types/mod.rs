@@ -198,6 +198,9 @@ impl Type {
         Self::Registered(RegisteredType::new(VOID.0, Representation::Opaque));
     pub(crate) const NODE_TREE: Self =
         Self::Registered(RegisteredType::new(194, Representation::Opaque));
+    pub(crate) const LSN: Self =
+        Self::Registered(RegisteredType::new(3220, Representation::Opaque));
+    pub(crate) const XID: Self = Self::Registered(RegisteredType::new(28, Representation::Opaque));
     pub(crate) const INET: Self =
         Self::Registered(RegisteredType::new(869, Representation::Network));
     pub(crate) const CIDR: Self =

@@ -14,6 +14,9 @@ use crate::schema::stored_catalog::FIRST_USER_OID;
 use crate::types::Type;
 use crate::value::Value;
 
+/// PostgreSQL numbers them from -1 downwards.
+const SYSTEM_COLUMN_COUNT: i64 = 6;
+
 /// The privileges that each function knows.
 #[rustfmt::skip]
 const PRIVILEGES: [(&str, &[&str]); 9] = [
@@ -126,7 +129,9 @@ fn find_object(
                 ));
             }
             (Some(relation), Some(Value::Integer(number)))
-                if *number == 0 || *number > relation.columns.len() as i64 =>
+                if *number == 0
+                    || *number < -SYSTEM_COLUMN_COUNT
+                    || *number > relation.columns.len() as i64 =>
             {
                 None
             }

@@ -11,7 +11,6 @@ use crate::catalog::deparse::deparse_expression;
 use crate::catalog::names::Names;
 use crate::catalog::objects::{Catalog, TypeEntry, TypeKind};
 use crate::environment::Environment;
-use crate::schema::definition::Expression;
 use crate::types::{RECORD, Type, find_element_type, find_type_definition};
 use crate::value::Value;
 
@@ -42,7 +41,7 @@ pub(super) fn read_type<'a>(
         ("typdefault", Declared { index }) => {
             let domain = catalog.declared_types[index].as_domain()?;
             let (default, target) = (
-                Expression::from_source(domain.default.clone()?),
+                super::user_types::find_shown_default(domain)?,
                 Some(domain.base_type),
             );
             let text = deparse_expression(&default, &[], target, false, environment).text;

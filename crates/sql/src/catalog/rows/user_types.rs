@@ -6,7 +6,7 @@ use crate::catalog::definitions::encode_node_tree;
 use crate::catalog::objects::{Catalog, FIRST_TYPE_MEMBER_OID};
 use crate::environment::NoEnvironment;
 use crate::schema::definition::Expression;
-use crate::types::{Type, UserType};
+use crate::types::{Domain, Type, UserType};
 use crate::value::Value;
 
 /// `enum_in`, `enum_out`, `enum_recv` and `enum_send`.
@@ -42,9 +42,9 @@ pub(super) fn read_declared_type<'a>(
         "typndims" => matches!(domain.base_type, Type::Array(_)).into(),
         "typcollation" => get_collation_oid(domain.base_type, false).into(),
         "typdefaultbin" => encode_node_tree(
-            &domain.default.clone().map(|source| Expression {
+            &find_shown_default(domain).map(|default| Expression {
                 sql: domain.default_sql.clone().unwrap_or_default(),
-                source: Some(source),
+                ..default
             }),
             Some(domain.base_type),
             false,
@@ -105,4 +105,11 @@ pub(super) fn read_member<'a>(catalog: &'a Catalog, index: usize, name: &str) ->
         "confupdtype" | "confdeltype" | "confmatchtype" => " ".into(),
         _ => return None,
     })
+}
+
+/// PostgreSQL stores no default of NULL, unless a type modifier adds a conversion to it.
+pub(super) fn find_shown_default(domain: &Domain) -> Option<Expression> {
+    (domain.default.clone())
+        .filter(|it| domain.base_type.get_modifier() >= 0 || !it.eq_ignore_ascii_case("NULL"))
+        .map(Expression::from_source)
 }

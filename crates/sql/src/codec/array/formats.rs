@@ -100,7 +100,8 @@ fn parse_braces(text: &str, mut visit: impl FnMut(Option<&str>)) -> Option<Vec<i
             lengths = vec![None; counts.len()];
         }
         let count = (counts.len() == lengths.len()).then_some(counts.last_mut()?)?;
-        if *count > 0 || !rest.starts_with('}') {
+        // Only the outermost braces can be empty.
+        if *count > 0 || lengths.len() > 1 || !rest.starts_with('}') {
             let is_null = take_element(&mut rest, &mut element)?;
             visit((!is_null).then_some(&element));
             *count += 1;
