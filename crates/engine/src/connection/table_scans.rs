@@ -202,6 +202,10 @@ impl SchemaSource for Connection {
         self.view.get_cluster_version()
     }
 
+    fn record_work(&self, cost: usize) -> Result<(), SqlError> {
+        self.handle.record_work(cost)
+    }
+
     fn get_environment(&self) -> &dyn tenure_sql::Environment {
         self.handle.get_environment()
     }

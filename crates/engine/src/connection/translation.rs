@@ -87,6 +87,14 @@ impl SchemaSource for RemoteSource {
         self.cluster_version
     }
 
+    /// Ends the translation of a statement that no longer waits for it.
+    fn record_work(&self, _cost: usize) -> Result<(), SqlError> {
+        match self.lookups.is_closed() {
+            true => Err(create_thread_error("the statement has ended")),
+            false => Ok(()),
+        }
+    }
+
     fn has_temp_database(&self) -> bool {
         self.has_temp_database
     }

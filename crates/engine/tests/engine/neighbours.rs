@@ -310,3 +310,50 @@ async fn sort_yields_between_its_comparisons() {
     }
     assert!(poll_counts[1] > poll_counts[0] + 40, "{poll_counts:?}");
 }
+
+/// Each statement fails at the check of `last`, so its polls are those of its translation.
+#[tokio::test]
+async fn translation_of_alter_table_yields_after_each_action() {
+    let config = DatabaseConfig {
+        time_slice: Duration::from_nanos(1),
+        ..DatabaseConfig::default()
+    };
+    let format_list = |count, template: &str| {
+        Vec::from_iter((0..count).map(|index: usize| template.replace('#', &index.to_string())))
+            .join(", ")
+    };
+    let columns = format_list(150, "c# int CHECK (c# > 0)");
+    let setup = format!("CREATE TABLE t ({columns}, last int CHECK (last > 0))");
+    let fixture = Fixture::create_with_config(config, &setup).await;
+    let [mut client] = fixture.connect();
+    let invalid_action = "ALTER last TYPE text";
+    let [type_changes, other_changes] =
+        ["ALTER c# TYPE int8", "ALTER c# DROP NOT NULL"].map(|it| format_list(120, it));
+    // All types change before the first check is translated again.
+    for (short_list, actions) in [
+        (format!("{invalid_action}, {type_changes}"), &type_changes),
+        (invalid_action.to_owned(), &other_changes),
+    ] {
+        for (prefix, suffix) in [("", ""), ("DO $$ BEGIN ", "; END $$")] {
+            let mut poll_counts = Vec::new();
+            // The first run loads the schema.
+            for list in [
+                &short_list,
+                &short_list,
+                &format!("{actions}, {invalid_action}"),
+            ] {
+                let sql = format!("{prefix}ALTER TABLE t {list}{suffix}");
+                let mut query = pin!(client.expect_error(&sql, SqlState::UNDEFINED_FUNCTION));
+                let mut poll_count = 0;
+                while futures::poll!(&mut query).is_pending() {
+                    poll_count += 1;
+                }
+                poll_counts.push(poll_count);
+            }
+            assert!(
+                poll_counts[2] >= poll_counts[1] + 120,
+                "{prefix}{actions:.25}: {poll_counts:?}"
+            );
+        }
+    }
+}

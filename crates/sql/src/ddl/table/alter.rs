@@ -152,11 +152,14 @@ pub(in crate::ddl) fn alter_table(
     while let Some(pass) = actions.first().map(Action::get_pass) {
         let mut deferred = DeferredChanges::default();
         for action in actions.extract_if(.., |action| action.get_pass() == pass) {
+            editor.record_definition_visit()?;
             editor.apply_action(action, &mut deferred)?;
         }
         editor.change_types(deferred.types)?;
-        (deferred.column_constraints.into_iter())
-            .try_for_each(|constraints| editor.add_constraints(constraints))?;
+        for constraints in deferred.column_constraints {
+            editor.record_definition_visit()?;
+            editor.add_constraints(constraints)?;
+        }
     }
     editor.finish()
 }

@@ -262,6 +262,14 @@ impl<'a, 'schema> TableEditor<'a, 'schema> {
         qualify_name(self.get_namespace(), &self.object.name)
     }
 
+    /// Precedes each part of a statement that may visit the whole definition, so that many of them can yield.
+    fn record_definition_visit(&self) -> Result<(), SqlError> {
+        const ENTRY_COST: usize = 1024;
+        let (table, indexes) = (&self.current.table, &self.current.indexes);
+        let entry_count = table.columns.len() + table.constraints.len() + indexes.len();
+        (self.script.schema.get_source()).record_work(ENTRY_COST * entry_count)
+    }
+
     fn build_relation(&self) -> Relation {
         Relation::from_table(
             self.get_namespace(),

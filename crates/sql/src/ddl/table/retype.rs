@@ -45,10 +45,12 @@ impl TableEditor<'_, '_> {
                 self.convert_linked_forms(index, &names)?;
             }
         }
-        let changes = changes
-            .into_iter()
-            .map(|change| self.change_type(change, &old_relation));
+        let changes = changes.into_iter().map(|change| {
+            self.record_definition_visit()?;
+            self.change_type(change, &old_relation)
+        });
         for index in changes.collect::<Result<Vec<_>, _>>()? {
+            self.record_definition_visit()?;
             self.translate_dependents(index, &old_relation)?;
             self.check_foreign_key_types(&self.current.table.columns[index].name)?;
             self.renew_foreign_keys(index)?;
