@@ -1,15 +1,17 @@
-# A large `COPY` had several statement times
+# A large `COPY` was several statements
 
 **Found by** an independent tester of clients (a model).
 
-**Symptom.** A default of `statement_timestamp()` had another value for each 256 KiB of rows.
+**Symptom.** A default of `statement_timestamp()` had another value for each 256 KiB of rows, and a `STABLE` function saw the earlier parts. Under `concurrency_control = optimistic`, an autocommit `COPY` whose trigger read a row got `40001` when that row changed.
 
-**Cause.** Each part is a step, and each step reads the clock.
+**Cause.** Each part is a step of an ordinary transaction, with its own time and snapshot. Nobody keeps the rows to run it again.
 
-**Fix.** The transaction keeps the time of the first part for the others. From cluster version 6 on, it moves with a handoff.
+**Fix.** The transaction keeps the first part's time and the length of its write buffer for the others. From cluster version 6 on, they move with a handoff. A `COPY` locks its reads in every mode, as an autocommit statement does.
 
-**Cost.** One more field in a moved transaction.
+**Rejected.** Taking the write lock at the start would stop all writers for as long as a client takes to send its data.
 
-**Not fixed.** Under `concurrency_control = optimistic`, an autocommit `COPY` of several parts can get `40001`, because nobody keeps its rows to run it again. Taking the write lock at its start would instead stop all writers for as long as a client takes to send its data.
+**Cost.** One more field in a moved transaction. Under `optimistic`, a write to what a `COPY`'s triggers have read waits for its transaction.
 
-**Tests.** `copy_has_one_statement_time` and `large_copy_has_one_statement_time`.
+**Not fixed.** A [`STABLE` function](../nested-statements/stable-function-in-trigger.md) still sees the earlier parts once the `COPY` writes pages. A `COPY` can still get `40001` where any transaction can under `hybrid`, as in a deadlock on its reads.
+
+**Tests.** `copy_has_one_statement_time`, `large_copy_has_one_statement_time`, and `copy_parts.rs` in the suite `engine`.

@@ -1,6 +1,7 @@
 //! The `AFTER` row events of a `COPY`, which wait for its last row and so outlast many requests. [`DeferredChecks`]
 //! keeps each trigger's like those of a deferred one that no `SET CONSTRAINTS` affects.
 
+use serde::{Deserialize, Serialize};
 use tenure_protocol::SqlError;
 use tenure_sql::Value;
 use tenure_sql::procedural::{TriggerCall, TriggerOperation};
@@ -13,6 +14,14 @@ impl KeyChanges {
     fn has_copy_events(&self) -> bool {
         self.key.index == TRIGGER_INDEX && !self.key.is_deferrable
     }
+}
+
+/// What all executions of the transaction's last `COPY` share with its first.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct CopyStart {
+    pub time_us: u64,
+    /// The length of the write buffer, if the transaction had one.
+    pub buffer_length: Option<usize>,
 }
 
 impl DeferredChecks {

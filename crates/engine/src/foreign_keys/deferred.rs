@@ -10,6 +10,7 @@ use tenure_protocol::version::FieldSince;
 use tenure_protocol::{SqlError, SqlState};
 use tenure_sql::schema::ConstraintMode;
 
+use super::copy_events::CopyStart;
 use super::deferred_triggers::TRIGGER_INDEX;
 use super::event_list::append_encoded;
 use super::memory_charge::MemoryCharge;
@@ -127,9 +128,8 @@ pub struct DeferredChecks {
     /// The table into which a part of a `COPY` is inserting. A later part can supply a row's missing parent.
     #[serde(skip)]
     pub copy_table: Option<String>,
-    /// The statement time of the last `COPY`'s first execution, which its others share.
     #[serde(default, with = "FieldSince::<6>")]
-    pub copy_time_us: Option<u64>,
+    pub copy_start: Option<CopyStart>,
     #[serde(skip)]
     charge: MemoryCharge,
     /// Orders the events of different triggers. `None` until it is derived from the stored ones.

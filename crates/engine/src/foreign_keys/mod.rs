@@ -18,6 +18,7 @@ mod event_list;
 mod memory_charge;
 mod queue;
 
+pub use self::copy_events::CopyStart;
 pub use self::deferred::{DeferredChecks, DeferredPosition, KeyChecker, KeyDescription};
 pub use self::deferred_triggers::TRIGGER_INDEX;
 pub use self::memory_charge::MemoryCharge;

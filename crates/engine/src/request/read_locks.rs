@@ -2,6 +2,7 @@
 
 use tenure_protocol::statement::Execution;
 use tenure_protocol::{ConcurrencyControl, SqlError};
+use tenure_sql::CopyRow;
 use tenure_sql::LockingClause;
 use tenure_transaction::ReadSet;
 
@@ -143,7 +144,9 @@ fn request_read_locks(
             }
             true => ReadContext::OnlyInserts,
         },
+        // An autocommit `COPY` looks like a transaction, and cannot run again after a conflict.
         mode: match scope.transaction.is_autocommit
+            || CopyRow::find_parameter(execution).is_some()
             || matches!(kind, StatementKind::LockingClause { .. })
         {
             true => ConcurrencyControl::Hybrid,

@@ -14,6 +14,7 @@ mod connection_reuse;
 mod connection_state;
 mod contention;
 mod copy;
+mod copy_parts;
 mod cursor_snapshots;
 mod definition_names;
 mod definitions;

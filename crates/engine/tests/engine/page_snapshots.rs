@@ -2,7 +2,6 @@
 
 use tenure_engine::Limits;
 use tenure_protocol::SqlState;
-use tenure_protocol::statement::{Execution, Step};
 
 use crate::support::*;
 
@@ -211,32 +210,6 @@ async fn a_stable_function_has_the_snapshot_of_a_statement_in_a_trigger() {
         assert_eq!(actual, ["1|60|20", "2|60|20"], "after {preamble}");
         client.query("ROLLBACK").await;
     }
-}
-
-#[tokio::test]
-#[should_panic(expected = "the batches are 2")]
-async fn known_issue_stable_function_has_one_snapshot_for_all_parts_of_a_copy() {
-    let fixture = Fixture::create(
-        "CREATE TABLE t (id int, batch int);;
-         CREATE FUNCTION get_batch() RETURNS int STABLE LANGUAGE sql AS 'SELECT coalesce(max(batch), 0) + 1 FROM t';;
-         ALTER TABLE t ALTER batch SET DEFAULT get_batch()",
-    )
-    .await;
-    let [mut client] = fixture.connect();
-    // The gateway sends a start, a part for each 256 KiB, and an end.
-    let create_marker = |parameter| {
-        Step::Execute(Execution {
-            parameters: vec![parameter],
-            ..create_execution("COPY t(id) FROM STDIN")
-        })
-    };
-    let mut steps =
-        parse_steps("BEGIN;; COPY t(id) FROM STDIN 1 2;; COPY t(id) FROM STDIN 3 4;; COMMIT");
-    steps.insert(3, create_marker(Some(Default::default())));
-    steps.insert(1, create_marker(None));
-    assert_eq!(client.send_steps(steps).await.reply.error, None);
-    let actual = client.query("SELECT count(DISTINCT batch) FROM t").await;
-    assert_eq!(actual, ["1"], "the batches are {}", actual[0]);
 }
 
 #[tokio::test]

@@ -9,7 +9,7 @@ use rustc_hash::FxBuildHasher;
 use tenure_protocol::messages::activity::StatementTotals;
 use tenure_protocol::statement::{Output, Request, Step};
 use tenure_protocol::{DatabaseId, SqlError};
-use tenure_sql::{CommandTag, redact_names, redact_statement};
+use tenure_sql::{CommandTag, CopyRow, redact_names, redact_statement};
 
 /// For one database. When it is reached, the half with the least total time is dropped.
 const MAX_STATEMENT_COUNT: usize = 256;
@@ -171,14 +171,7 @@ impl StepCounter {
     fn new(counter: Counter, step: &Step, next_step: Option<&Step>) -> Self {
         let (row_limit, copy_rows) = match step {
             Step::Fetch(limit) => (Some(*limit), None),
-            Step::Execute(execution) => {
-                let is_copy =
-                    (execution.sql.get(..4)).is_some_and(|it| it.eq_ignore_ascii_case(b"COPY"));
-                (
-                    execution.row_limit,
-                    execution.parameters.first().filter(|_| is_copy),
-                )
-            }
+            Step::Execute(execution) => (execution.row_limit, CopyRow::find_parameter(execution)),
             _ => (None, None),
         };
         // The query of a portal runs again at its first fetch.

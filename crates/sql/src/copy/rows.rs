@@ -1,6 +1,7 @@
 //! The rows of `COPY FROM`, on their way from the gateway to the engine.
 
 use bytes::{Buf, BufMut, Bytes};
+use tenure_protocol::statement::Execution;
 use tenure_protocol::statement::Format;
 use tenure_protocol::{SqlError, SqlState};
 
@@ -35,6 +36,12 @@ pub struct CopyRow<'a> {
 }
 
 impl<'a> CopyRow<'a> {
+    /// Returns the parameter of `execution` if that is a part of a `COPY FROM`. A `COPY TO` has none.
+    pub fn find_parameter(execution: &Execution) -> Option<&Option<Bytes>> {
+        let is_copy = (execution.sql.get(..4)).is_some_and(|it| it.eq_ignore_ascii_case(b"COPY"));
+        execution.parameters.first().filter(|_| is_copy)
+    }
+
     /// Consumes the first of `rows`.
     pub fn take(rows: &mut &'a [u8], column_count: usize) -> Result<Self, SqlError> {
         let (line_number, fields) = (rows.try_get_u64(), *rows);

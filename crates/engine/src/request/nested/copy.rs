@@ -12,7 +12,8 @@ use tenure_sql::schema::SchemaSource;
 
 use super::{NestedRunner, Result};
 use crate::connection::Plan;
-use crate::foreign_keys::DeferredChecks;
+use crate::foreign_keys::{CopyStart, DeferredChecks};
+use crate::sqlite::StatementSnapshot;
 
 /// PostgreSQL checks foreign keys in triggers whose names start with this, and fires a row's triggers by name.
 const KEY_TRIGGER_PREFIX: &str = "RI_Constraint";
@@ -27,14 +28,19 @@ impl NestedRunner<'_> {
         let handle = self.connection.handle.clone();
         self.replace_settings(execution.settings.clone());
         let environment = &self.context.task.environment;
-        handle.use_deferred_checks(|checks| {
-            match (&execution.parameters[..], checks.copy_time_us) {
-                ([None], _) => checks.copy_time_us = Some(environment.get_step_time_us()),
-                (_, Some(time_us)) => environment.inputs.borrow_mut().time_us = Some(time_us),
-                // An older gateway or writer has started the statement.
-                (_, None) => {}
+        let current = CopyStart {
+            time_us: environment.get_step_time_us(),
+            buffer_length: handle.find_buffer_length(),
+        };
+        let stored_start = handle.use_deferred_checks(|checks| {
+            if matches!(execution.parameters[..], [None]) {
+                checks.copy_start = Some(current);
             }
+            checks.copy_start
         });
+        // An older gateway or writer stores none.
+        let start = stored_start.flatten().unwrap_or(current);
+        environment.inputs.borrow_mut().time_us = Some(start.time_us);
         match &execution.parameters[..] {
             [None] => {
                 handle.use_deferred_checks(DeferredChecks::clear_copy_events);
@@ -53,11 +59,34 @@ impl NestedRunner<'_> {
             .map(|(_, name)| name);
         handle.use_deferred_checks(|checks| checks.copy_table = table);
         let result = match plan.needs_snapshot() {
-            true => self.run_at_new_snapshot(plan, &[], insert_rows),
+            true => self.run_at_copy_snapshot(plan, start, insert_rows),
             false => self.run_compound(plan, &[], Default::default(), insert_rows),
         };
         handle.use_deferred_checks(|checks| checks.copy_table = None);
         result
+    }
+
+    /// Hides the earlier parts while they are in the write buffer. A snapshot of the pages ends with its execution.
+    fn run_at_copy_snapshot<T>(
+        &mut self,
+        plan: &Rc<Plan>,
+        start: CopyStart,
+        insert_rows: impl FnOnce() -> Result<T>,
+    ) -> Result<T> {
+        let handle = self.connection.handle.clone();
+        let buffer_length =
+            (handle.find_buffer_length()).map(|it| it.min(start.buffer_length.unwrap_or(it)));
+        let run = |page_snapshot_id| {
+            let snapshot = StatementSnapshot {
+                buffer_length,
+                page_snapshot_id,
+            };
+            self.run_compound(plan, &[], snapshot, insert_rows)
+        };
+        match plan.needs_page_snapshot() {
+            true => handle.with_page_snapshot(run),
+            false => run(0),
+        }
     }
 
     fn run_row_events(&mut self) -> Result<()> {
