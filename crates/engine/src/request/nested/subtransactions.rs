@@ -54,7 +54,7 @@ impl Subtransaction {
             .get_session_schema()
             .insert_type_names(cause);
         let is_transaction_lost = self.had_sqlite_transaction && handle.is_autocommit();
-        let (mut rollback_result, schema_version) = (Ok(()), runner.get_schema_version());
+        let mut rollback_result = Ok(());
         if let (Some(positions), false) = (self.positions, is_transaction_lost) {
             // After a failure, the limits on memory and space let a rollback finish.
             task.failure.report_error(error.clone());
@@ -70,11 +70,7 @@ impl Subtransaction {
         match is_transaction_lost || task.has_deferred_miss() || handle.must_repeat_at_head(&error)
         {
             true => Err(error.with_origin(ErrorOrigin::Tenure)),
-            false if schema_version == runner.get_schema_version() => Ok(error),
-            // The rollback has unloaded the schema, in which the running statements look up the tables that they lock.
-            false => (handle.execute_trusted("SELECT 1 FROM main.sqlite_schema LIMIT 0"))
-                .map(|()| error)
-                .map_err(|it| it.with_origin(ErrorOrigin::Tenure)),
+            false => Ok(error),
         }
     }
 }
