@@ -21,6 +21,9 @@ The writer must therefore wait in the first too.
 **Rejected.** The candidate could await the writer's or the catalog's confirmation before its first append. That adds a round trip to every freeze, and
 only moves the window: the candidate can die while the confirmation is in transit, and its sender cannot know whether it arrived.
 
+With the catalog as the judge, that doubt would end: a recorded candidate is the writer, and any other has committed nothing. A second developer (a model) rejected it too.
+The database would still wait whenever the candidate died after its record, so only milliseconds of a triple fault are gained. Every freeze would include a commit of the catalog, and last through a change of its leader.
+
 **Tests.** In `crates/consensus/tests/writer_protocol/acceptor_restarts.rs`: `writer_renews_past_the_term_of_a_lost_candidate_after_a_thaw`,
 `known_issue_writer_renews_past_a_candidate_that_is_lost_with_the_final_lsn` for the first history, and
 `writer_waits_for_the_only_acceptor_with_a_lost_candidates_commit`, which builds both and compares A and B.

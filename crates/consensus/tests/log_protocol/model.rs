@@ -329,6 +329,46 @@ fn seals() {
         .check_invariants();
 }
 
+/// The first writer may have committed on A and C before A restarts, and a second one may follow it.
+#[test]
+fn wake_with_a_member_that_restarts_after_it() {
+    Scenario::new(|cluster| {
+        has_commit_in_term(cluster, 3)
+            && cluster.acceptors[C].disk.metadata.promised_term == Term(1)
+    })
+    .run_setup(|cluster| {
+        cluster.replicate_records(0, 1, &[A, B, C]);
+        cluster.run_actions([Stop(0), Crash(0), SaveBackup(A), StartWriter]);
+    })
+    .allow_actions([1, 1], [Restart(A, Backup), Restart(A, Empty)])
+    .allow_actions([1, 2], [Reelect(1), StartWriter])
+    .allow_actions([1, 1], [Append(1)])
+    .check_invariants();
+}
+
+/// Only the renewal of the first writer can win, since C is away and A has restarted after the wake.
+#[test]
+fn renewal_before_the_first_election_of_a_wake() {
+    Scenario::new(|cluster| {
+        cluster.writers.len() == 2 && cluster.get_proposer(1).get_commit_lsn() == Lsn(2)
+    })
+    .run_setup(|cluster| {
+        cluster.replicate_records(0, 1, &[A, B, C]);
+        cluster.run_actions([
+            Stop(0),
+            Crash(0),
+            StartWriter,
+            DropRequest(1, C),
+            Disconnect(1, C),
+        ]);
+        cluster.run_actions([DropRequest(1, A), Restart(A, Empty)]);
+    })
+    .allow_actions([1, 2], [Reelect(1)])
+    .allow_actions([1, 1], [StartWriter])
+    .allow_actions([1, 1], [Append(1)])
+    .check_invariants();
+}
+
 #[test]
 fn member_that_missed_the_wake() {
     Scenario::new(|cluster| {

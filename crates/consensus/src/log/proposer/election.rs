@@ -134,17 +134,20 @@ impl Proposer {
     pub(super) fn has_renewal_quorum(&self) -> bool {
         let has_voted = |link: &Link| self.get_vote(link).is_some();
         // Another term's log may end at the commit position too, with other records.
-        let has_commits = |(lineage, donor): (&Lineage, &Vote)| {
-            lineage.won_terms.contains(&donor.log.get_position().term)
-                && lineage.can_continue(&donor.log, &self.tail)
+        let has_commits = |donor: &Vote| {
+            let position = donor.log.get_position();
+            let is_seal = (self.grant.consumed_seal).is_some_and(|it| position == it.seal.into());
+            match &self.lineage {
+                None => is_seal,
+                Some(lineage) => {
+                    (is_seal || lineage.won_terms.contains(&position.term))
+                        && lineage.can_continue(&donor.log, &self.tail)
+                }
+            }
         };
         self.exclusive_terms.is_sole_writer_through(self.grant.term)
             && iter_sets(&self.links).all(|set| has_majority(set, has_voted))
-            && self
-                .lineage
-                .as_ref()
-                .zip(self.find_donor())
-                .is_some_and(has_commits)
+            && self.find_donor().is_some_and(has_commits)
     }
 
     /// Returns whether a sole writer's majority includes an acceptor that restarted after the term was

@@ -7,7 +7,7 @@ use tenure_protocol::Term;
 /// A term is *exclusive* if no other writer has won it, or ever will.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
 pub(super) struct ExclusiveTerms {
-    /// The newest term whose start this writer has committed.
+    /// The newest term whose start this writer has committed, or that of the seal which it directly follows.
     committed_term: Option<Term>,
     /// The exclusive terms above it.
     later_terms: BTreeSet<Term>,

@@ -114,6 +114,14 @@ impl Proposer {
     }
 
     pub fn with_limits(grant: TermGrant, mode: ElectionMode, limits: ProposerLimits) -> Self {
+        // The first writer after a seal knows every commit, as if it had written the seal itself.
+        let mut exclusive_terms = ExclusiveTerms::default();
+        if let Some(consumed) = grant.consumed_seal
+            && consumed.seal.term.next() == grant.term
+        {
+            exclusive_terms.record_commit(consumed.seal.term);
+            exclusive_terms.insert(grant.term);
+        }
         Self {
             limits,
             links: build_links(&grant, &[]),
@@ -132,7 +140,7 @@ impl Proposer {
             confirmed_round: Round::default(),
             events: VecDeque::new(),
             is_start_committed: false,
-            exclusive_terms: ExclusiveTerms::default(),
+            exclusive_terms,
             has_reported_refusal: false,
             has_reported_members: false,
             ticks_since_poll: 0,
