@@ -2,14 +2,15 @@
 //!
 //! The records of a staged run get layers of their own, so that they can be uploaded and trimmed before
 //! their outcome is known. A commit leaves those layers as they are, and any other record drops them.
+//! Records that are already known to be discarded are not written.
 
 use tenure_protocol::Lsn;
 use tenure_protocol::record::Record;
 
 use crate::StorageError;
 use crate::index::Index;
-use crate::layer::Layer;
 use crate::layer::history::write_history_layer;
+use crate::layer::{Commit, Layer, LayerKind};
 use crate::storage::{ObjectId, ObjectWriter};
 
 /// Blocks until the new layers are durable. Returns the objects that `index` no longer refers to.
@@ -18,21 +19,32 @@ pub fn add_records<'a>(
     records: impl Iterator<Item = &'a [u8]>,
     create_writer: impl Fn() -> ObjectWriter,
 ) -> Result<Vec<ObjectId>, StorageError> {
-    let mut records = (index.get_end_lsn().next().0..)
-        .map(Lsn)
-        .zip(records)
-        .peekable();
+    let records = Vec::from_iter((index.get_end_lsn().next().0..).map(Lsn).zip(records));
+    let mut groups = (records
+        .chunk_by(|left, right| find_run_lsn(left.0, left.1) == find_run_lsn(right.0, right.1)))
+    .peekable();
     let mut garbage = Vec::new();
-    while let Some(&(lsn, record)) = records.peek() {
-        let first_lsn = Record::decode(record)?.kind.get_first_lsn(lsn);
+    while let Some(group) = groups.next() {
+        let ((lsn, record), (end_lsn, last_record)) = (group[0], group[group.len() - 1]);
+        let kind = Record::decode(record)?.kind;
+        let first_lsn = kind.get_first_lsn(lsn);
         if first_lsn == lsn {
-            garbage.extend(discard_pending_layers(index, &create_writer)?);
+            if let Some(last_layer) = index.get_pending_layers().last() {
+                let end = (last_layer.end_lsn, last_layer.end_commit);
+                garbage.extend(discard_run(index, end, create_writer())?);
+            }
         } else if first_lsn != index.get_visible_lsn().next() {
             return Err(create_run_error(lsn));
         }
-        let run_lsn = find_run_lsn(lsn, record);
-        let is_in_layer = |(lsn, record): &(Lsn, &[u8])| find_run_lsn(*lsn, record) == run_lsn;
-        let layer_records = std::iter::from_fn(|| Some(records.next_if(is_in_layer)?.1));
+        if let Some(&&[(next_lsn, next_record), ..]) = groups.peek()
+            && kind.is_staged()
+            && Record::decode(next_record)?.kind.get_first_lsn(next_lsn) == next_lsn
+        {
+            let end = (end_lsn, Commit::from(&Record::decode(last_record)?));
+            garbage.extend(discard_run(index, end, create_writer())?);
+            continue;
+        }
+        let layer_records = group.iter().map(|(_, record)| *record);
         let (layer, hot_pages) =
             write_history_layer(create_writer(), index.get_end_lsn(), layer_records)?;
         let get_pages = |layer: &Layer| layer.page_tree.and(layer.get_staged_pages());
@@ -52,17 +64,25 @@ fn find_run_lsn(lsn: Lsn, record: &[u8]) -> Option<Lsn> {
     kind.is_staged().then(|| kind.get_first_lsn(lsn))
 }
 
-fn discard_pending_layers(
+/// Replaces the pending layers by one without pages, which ends with the run's last record.
+fn discard_run(
     index: &mut Index,
-    create_writer: impl Fn() -> ObjectWriter,
+    (end_lsn, end_commit): (Lsn, Commit),
+    writer: ObjectWriter,
 ) -> Result<Vec<ObjectId>, StorageError> {
-    let pending_layers @ [.., last_layer] = index.get_pending_layers() else {
-        return Ok(Vec::new());
-    };
-    let garbage = pending_layers.iter().map(|layer| layer.object).collect();
+    let garbage = index
+        .get_pending_layers()
+        .iter()
+        .map(|layer| layer.object)
+        .collect();
     let replacement = Layer {
-        object: create_writer().finish()?,
-        ..last_layer.to_discarded(index.get_visible_lsn())
+        object: writer.finish()?,
+        start_lsn: index.get_visible_lsn(),
+        end_lsn,
+        end_commit,
+        net_size: 0,
+        page_tree: None,
+        kind: LayerKind::Discarded,
     };
     let layers = index.layers.as_slice().iter().copied();
     let visible_layers = layers.filter(|layer| layer.end_lsn <= replacement.start_lsn);

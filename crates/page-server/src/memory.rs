@@ -199,8 +199,36 @@ impl MemoryLayer {
     }
 
     /// Returns the oldest records, up to the first segment that reaches `max_size` bytes in total.
-    pub fn seal_prefix(&mut self, max_size: usize) -> Self {
+    /// A discarded run needs no space in the store, so the result ends with the record that discards it.
+    pub fn seal_prefix(&mut self, max_size: usize, has_pending_layers: bool) -> Self {
         self.seal_last_segment();
+        let prefix = self.clone_prefix(|prefix| prefix.size >= max_size);
+        let discarding_lsn = match has_pending_layers {
+            true => self.find_discarding_lsn(self.start_lsn),
+            false => None,
+        };
+        let run_end = || {
+            (self.staged_runs.find_uncommitted_end(prefix.end_lsn)).filter(|it| *it <= self.end_lsn)
+        };
+        match discarding_lsn.or_else(run_end) {
+            Some(end_lsn) => Self {
+                end_lsn,
+                ..self.clone_prefix(|prefix| prefix.end_lsn >= end_lsn)
+            },
+            None => prefix,
+        }
+    }
+
+    /// Returns the LSN of the record that discards the run which has reached `staged_lsn`, if it is here.
+    pub fn find_discarding_lsn(&self, staged_lsn: Lsn) -> Option<Lsn> {
+        let lsn = staged_lsn.next();
+        if self.find_record(lsn)?.kind.get_first_lsn(lsn) == lsn {
+            return Some(lsn);
+        }
+        (self.staged_runs.find_uncommitted_end(lsn)).filter(|it| *it <= self.end_lsn)
+    }
+
+    fn clone_prefix(&self, is_complete: impl Fn(&Self) -> bool) -> Self {
         let mut prefix = Self {
             start_lsn: self.start_lsn,
             end_lsn: self.start_lsn,
@@ -211,7 +239,7 @@ impl MemoryLayer {
             prefix.segments.push_back(Arc::clone(segment));
             prefix.end_lsn = segment.end_lsn;
             prefix.size += segment.size;
-            if prefix.size >= max_size {
+            if is_complete(&prefix) {
                 break;
             }
         }
@@ -224,7 +252,7 @@ impl MemoryLayer {
             .iter()
             .flat_map(|segment| segment.iter_records());
         records
-            .filter(|(lsn, _)| *lsn > self.start_lsn)
+            .filter(|(lsn, _)| *lsn > self.start_lsn && *lsn <= self.end_lsn)
             .map(|(_, record)| record)
     }
 
@@ -269,12 +297,16 @@ impl MemoryLayer {
     }
 
     pub fn find_commit(&self, lsn: Lsn) -> Option<Commit> {
+        self.find_record(lsn).as_ref().map(Commit::from)
+    }
+
+    fn find_record(&self, lsn: Lsn) -> Option<Record<'_>> {
         let index = self
             .segments
             .partition_point(|segment| segment.end_lsn < lsn);
         let mut records = self.segments.get(index)?.iter_records();
         let (_, record) = records.find(|(record_lsn, _)| *record_lsn == lsn)?;
-        Record::decode(record).ok().as_ref().map(Commit::from)
+        Record::decode(record).ok()
     }
 
     fn start_segment(&mut self, now: Instant) {

@@ -79,6 +79,12 @@ impl StagedRuns {
         (self.find_run(staged_lsn)).is_some_and(|run| run.is_committed && run.lsns.end <= read_lsn)
     }
 
+    /// Returns the LSN after the run of the record at `staged_lsn`, unless that run has committed.
+    pub fn find_uncommitted_end(&self, staged_lsn: Lsn) -> Option<Lsn> {
+        let run = self.find_run(staged_lsn).filter(|run| !run.is_committed)?;
+        Some(run.lsns.end)
+    }
+
     fn find_run(&self, lsn: Lsn) -> Option<&Run> {
         let index = self.0.partition_point(|run| run.lsns.end <= lsn);
         self.0.get(index).filter(|run| run.lsns.contains(&lsn))

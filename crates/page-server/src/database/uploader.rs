@@ -64,6 +64,8 @@ struct Draft {
     collection: Option<CollectionRequest>,
     has_records: bool,
     has_summary: bool,
+    /// Whether `index` has, or had, layers of a discarded run. Publishing it then leads to their deletion.
+    has_discarded_run: bool,
     is_collected: bool,
     is_written: bool,
     is_retry: bool,
@@ -209,12 +211,13 @@ impl Uploader {
             (draft.is_written, draft.may_be_foreign) = (true, !draft.has_records);
         }
         if !draft.is_written {
-            let storage = &match draft.collection {
-                Some(_) => storage.with_reserve(),
-                None => Arc::clone(storage),
+            draft.has_discarded_run |= self.ends_with_discarded_run(&draft.index);
+            let storage = &match draft.collection.is_some() || draft.has_discarded_run {
+                true => storage.with_reserve(),
+                false => Arc::clone(storage),
             };
             // The store may be full, and then only the collection can make space for the records.
-            if draft.is_retry && draft.collection.is_some() {
+            if draft.is_retry && draft.collection.is_some() && !draft.has_discarded_run {
                 records = None;
             }
             if let Some(records) = records.filter(|it| !draft.has_records && it.get_size() > 0) {
@@ -234,6 +237,15 @@ impl Uploader {
             draft.is_written = true;
         }
         self.find_old_indexes(draft).await
+    }
+
+    fn ends_with_discarded_run(&self, index: &Index) -> bool {
+        let state = self.database.state.lock();
+        !index.get_pending_layers().is_empty()
+            && state
+                .memory
+                .find_discarding_lsn(index.get_end_lsn())
+                .is_some()
     }
 
     /// Fails if a second process with the same generation has passed the version of `draft` and
@@ -337,7 +349,8 @@ impl Uploader {
             || (attachment.is_trim_due && !self.has_published);
         let is_due = is_flush_due || (is_upload_due && !attachment.is_ending);
         let max_size = self.context.config.upload_size * MAX_LAYER_SIZE_FACTOR;
-        Ok(is_due.then(|| state.memory.seal_prefix(max_size)))
+        let has_pending_layers = !self.index.get_pending_layers().is_empty();
+        Ok(is_due.then(|| state.memory.seal_prefix(max_size, has_pending_layers)))
     }
 
     async fn upload_records(
@@ -346,7 +359,11 @@ impl Uploader {
         draft: &mut Draft,
     ) -> Result<(), StorageError> {
         let _permit = self.context.permits.uploads.acquire().await;
-        let (storage, id) = (Arc::clone(&self.context.storage), self.database.id);
+        let storage = match draft.has_discarded_run {
+            true => self.context.storage.with_reserve(),
+            false => Arc::clone(&self.context.storage),
+        };
+        let id = self.database.id;
         let (mut index, version) = (draft.index.clone(), draft.index.version);
         let is_flushed = self.database.is_flushed_through(records.get_end_lsn());
         let log_size: usize = records.iter_records().map(<[u8]>::len).sum();

@@ -122,8 +122,27 @@ async fn read_from_acceptors_shows_only_committed_runs() {
 }
 
 #[tokio::test]
+async fn discarded_run_needs_no_space_in_the_store() {
+    flush_discarded_run(create_config(), false).await;
+}
+
+#[tokio::test]
+async fn run_that_has_filled_the_store_is_deleted_once_it_is_discarded() {
+    flush_discarded_run(create_config(), true).await;
+}
+
+/// Ingest pauses before it reaches the record that discards the run.
+#[tokio::test]
 #[should_panic(expected = "the discarded records do not fit into the store")]
-async fn known_issue_discarded_run_needs_no_space_in_the_store() {
+async fn known_issue_discarded_run_above_the_memory_limit_frees_the_store() {
+    let config = Config {
+        memory_limit: 8 * PAGE_SIZE,
+        ..create_config()
+    };
+    flush_discarded_run(config, true).await;
+}
+
+async fn flush_discarded_run(config: Config, is_store_filled_first: bool) {
     const STAGED_COUNT: u32 = 64;
     // Only a directory can be filled, so this replaces an S3 store.
     let mut cluster = Cluster::start().await;
@@ -135,7 +154,7 @@ async fn known_issue_discarded_run_needs_no_space_in_the_store() {
         .start_server(Config {
             upload_size: PAGE_SIZE,
             wait_timeout: Duration::from_secs(5),
-            ..create_config()
+            ..config
         })
         .await;
     // The store has room for a few records and indexes.
@@ -147,15 +166,29 @@ async fn known_issue_discarded_run_needs_no_space_in_the_store() {
     for preceding_count in 0..STAGED_COUNT {
         let kind = RecordKind::Staged { preceding_count };
         let mut builder = RecordBuilder::with_kind(0, PAGE_COUNT, kind, PageBitmap::default());
-        builder.add_page(1, None, &std::array::from_fn(|_| rand::random()));
+        builder.add_page(
+            preceding_count + 1,
+            None,
+            &std::array::from_fn(|_| rand::random()),
+        );
         records.push(builder.finish());
     }
-    records.push(build_record(RecordKind::Complete, [], 0));
     cluster.commit_records(DATABASE, &records);
-    let (generation, lsn) = (
+    let (generation, staged_lsn) = (
         cluster.controller.issue_generation(),
         Lsn(records.len() as u64),
     );
+    if is_store_filled_first {
+        assert!(server.flush_database(generation, staged_lsn).await.is_err());
+        server.store.wait_for_fault().await;
+    }
+    // The later commit fits only if the run has left no layer.
+    let later_records = [
+        build_record(RecordKind::Complete, [], 0),
+        build_record(RecordKind::Complete, 1..=4, 2),
+    ];
+    cluster.commit_records(DATABASE, &later_records);
+    let lsn = Lsn(staged_lsn.0 + 2);
     if let Err(error) = server.flush_database(generation, lsn).await {
         server.store.wait_for_fault().await;
         panic!("the discarded records do not fit into the store: {error:?}");
