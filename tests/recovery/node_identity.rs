@@ -94,8 +94,7 @@ async fn superseded_acceptor_stops_counting_and_does_not_take_its_id_back() {
 
 /// The test sends the probes that a former leader does when it resumes from a pause.
 #[tokio::test]
-#[should_panic(expected = "the superseded process has taken its id back")]
-async fn known_issue_superseded_acceptor_ignores_the_probes_of_a_former_leader() {
+async fn superseded_acceptor_ignores_the_probes_of_a_former_leader() {
     let (cluster, id) = (start_cluster(&[]).await, "acceptor-2");
     let endpoint = Endpoint::new(get_flag(&cluster, id, "--listen"), 0);
     let client = Client::<ProbeService>::new(endpoint, read_secret(&cluster));
@@ -513,8 +512,7 @@ async fn unlabeled_directory_survives_a_peers_id_and_address() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "the wake waits for the third acceptor")]
-async fn known_issue_wake_during_an_acceptors_restart_needs_only_a_majority() {
+async fn wake_during_an_acceptors_restart_needs_only_a_majority() {
     let cluster = start_cluster(&[]).await;
     let ledger = Ledger::create(&cluster, "ledger").await;
     ledger.stop(&cluster).await;

@@ -45,6 +45,8 @@ struct Shared {
     peer: Peer,
     secret: ClusterSecret,
     incarnation: watch::Sender<Option<Revision>>,
+    /// Unlike `incarnation`, it outlasts a refusal.
+    last_incarnation: Mutex<Revision>,
     /// The catalog that recorded the latest registration.
     catalog_id: Arc<Mutex<Option<CatalogId>>>,
     live_gateways: watch::Sender<LiveGateways>,
@@ -125,6 +127,7 @@ impl Node {
             leader_path: Arc::default(),
             secret,
             incarnation: watch::Sender::default(),
+            last_incarnation: Mutex::default(),
             catalog_id: Arc::default(),
             live_gateways: watch::Sender::default(),
             probed_incarnation: watch::Sender::default(),
@@ -258,6 +261,9 @@ impl Node {
     }
 
     fn set_incarnation(&self, incarnation: Option<Revision>) {
+        if let Some(incarnation) = incarnation {
+            *self.shared.last_incarnation.lock() = incarnation;
+        }
         self.shared
             .secret
             .set_incarnation(incarnation.unwrap_or_default());

@@ -74,18 +74,19 @@ impl Node {
         &self,
         mut registration: Registration,
     ) -> Result<(CatalogId, Revision), NodeError> {
-        // Two processes would otherwise take the id from each other without end. A probe shows that
-        // the successor's address leads here.
+        // Two processes would otherwise take the id from each other without end. A probe for a later
+        // incarnation shows that the successor's address leads here. A former leader probes for this one.
         if self.has_successor() {
             // A restored catalog probes the backup's address, and would count outdated logs.
             let required_epoch = (*self.shared.catalog_id.lock())
                 .filter(|_| self.shared.role == Role::Acceptor)
                 .map(|catalog| catalog.epoch);
+            let superseded = *self.shared.last_incarnation.lock();
+            let is_for_successor = |probed: Revision| {
+                probed > superseded && required_epoch.is_none_or(|it| probed.get_epoch() == it)
+            };
             let mut probed = self.shared.probed_incarnation.subscribe();
-            while probed.changed().await.is_ok()
-                && required_epoch.is_some_and(|epoch| probed.borrow().get_epoch() != epoch)
-            {
-            }
+            while probed.changed().await.is_ok() && !is_for_successor(*probed.borrow()) {}
         }
         let client = self.create_controller_client();
         let reason = loop {
