@@ -64,6 +64,11 @@ async fn restore_keeps_the_logins_settings_and_earlier_states() {
     assert!(session.batch_execute("SELECT 1").await.is_err());
     let after = cluster.get_database("shop").await;
     assert_eq!(after["max_sessions"], 7);
+    assert_ne!(after["id"], before["id"]);
+    assert_eq!(
+        [&before["first_id"], &after["first_id"]],
+        [&before["id"]; 2]
+    );
     for field in ["term", "awake_time_ms", "cpu_time_us"] {
         assert!(after[field].as_u64() >= before[field].as_u64(), "{field}");
     }

@@ -41,6 +41,7 @@ pub(super) enum DatabaseState {
 #[derive(Serialize)]
 pub(super) struct DatabaseView {
     id: DatabaseId,
+    first_id: DatabaseId,
     pub name: String,
     user: String,
     pub uri: Option<String>,
@@ -203,6 +204,7 @@ fn build_database_view(
     let handoff = database.handoffs.last();
     DatabaseView {
         id: database.id,
+        first_id: database.get_first_id(),
         name: database.name.clone(),
         user: database.name.clone(),
         uri: build_uri(catalog, &database.name, &database.name, None),
