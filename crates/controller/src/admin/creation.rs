@@ -151,7 +151,11 @@ async fn flush_log(controller: &Controller, id: DatabaseId, lsn: Lsn) -> ApiResu
                 lsn,
                 is_log_end: false,
             };
-            (nodes[&uploader.node].get_peer(), request)
+            (
+                nodes[&uploader.node].get_peer(),
+                request,
+                uploader.generation,
+            )
         }))
     });
     match call {
@@ -160,10 +164,18 @@ async fn flush_log(controller: &Controller, id: DatabaseId, lsn: Lsn) -> ApiResu
         Some(None) => Err(ApiError::unavailable(
             "no page server of the ancestor is up",
         )),
-        Some(Some((peer, request))) => {
-            call_live_page_server(controller, &peer, &request, FLUSH_TIMEOUT)
-                .await
-                .map(drop)
+        Some(Some((peer, request, generation))) => {
+            let deadline = tokio::time::Instant::now() + FLUSH_TIMEOUT;
+            let wait_for_other_uploader =
+                controller.wait_until(id, deadline, "the upload", |_, database| {
+                    (database.uploader.as_ref())
+                        .filter(|it| it.generation != generation)
+                        .map(drop)
+                });
+            tokio::select! {
+                result = call_live_page_server(controller, &peer, &request, FLUSH_TIMEOUT) => result.map(drop),
+                Ok(()) = wait_for_other_uploader => Err(ApiError::unavailable(format!("the uploads have left page server {}", peer.id))),
+            }
         }
     }
 }

@@ -225,8 +225,7 @@ async fn new_leader_keeps_the_writer_and_removes_a_stale_one() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "page server pages-1 does not answer")]
-async fn known_issue_branch_follows_the_uploads_to_another_page_server() {
+async fn branch_follows_the_uploads_to_another_page_server() {
     let mut cluster = Cluster::start().await;
     let database = cluster.create_database("main").await;
     cluster.get_route(database, None).await;
