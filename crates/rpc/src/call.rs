@@ -12,8 +12,7 @@ use tenure_protocol::Service;
 use tokio::sync::oneshot;
 
 use crate::channel::{Receiver, Sender, open_channel};
-use crate::handshake::connect_socket;
-use crate::relay::connect_through_relay;
+use crate::handshake::connect_channel;
 use crate::socket::Socket;
 use crate::{ClusterSecret, Endpoint, RpcError};
 
@@ -128,14 +127,8 @@ impl<S: Service> Client<S> {
 
     async fn connect(&self) -> Result<Connection<S>, RpcError> {
         let (endpoint, secret) = (&self.shared.endpoint, &self.shared.secret);
-        let use_flag = secret.used_peers.record_attempt(endpoint, S::KIND);
-        let socket = match &self.shared.relay {
-            Some(relay) => {
-                Box::pin(connect_through_relay(relay, endpoint, S::KIND, secret)).await?
-            }
-            None => connect_socket(endpoint, S::KIND, secret).await?,
-        };
-        let (sender, receiver) = open_channel(socket, secret, use_flag);
+        let relay = self.shared.relay.as_ref();
+        let (sender, receiver) = connect_channel(endpoint, relay, S::KIND, secret).await?;
         let pending_calls = Arc::new(PendingCalls(Mutex::new(Some(FxHashMap::default()))));
         tokio::spawn(dispatch_responses::<S>(
             receiver,

@@ -19,16 +19,19 @@ use std::time::Duration;
 
 use hmac::{Hmac, Mac};
 use sha2::Sha256;
+use smol_str::SmolStr;
 use tenure_protocol::{Revision, Service, ServiceKind, VersionRange};
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
 
 use crate::channel::{Receiver, Sender, open_channel};
+use crate::relay::connect_through_relay;
 use crate::resolver::resolve_address;
 use crate::socket::Socket;
 use crate::{CallerId, ClusterSecret, Endpoint, ProcessIdentity, RpcError};
 
 pub(crate) const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(2);
+const SLOW_HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(5);
 const MAGIC: [u8; 4] = *b"TNUR";
 
 /// One byte that is nonzero if the sender requires TLS, and a nonce.
@@ -155,8 +158,29 @@ pub async fn connect<S: Service>(
     endpoint: &Endpoint,
     secret: &ClusterSecret,
 ) -> Result<(Sender<S::Request>, Receiver<S::Response>), RpcError> {
-    let use_flag = secret.used_peers.record_attempt(endpoint, S::KIND);
-    let socket = connect_socket(endpoint, S::KIND, secret).await?;
+    connect_with_relay::<S>(endpoint, None, secret).await
+}
+
+/// Like [`connect`], but through the node at address `relay`, if there is one.
+pub async fn connect_with_relay<S: Service>(
+    endpoint: &Endpoint,
+    relay: Option<&SmolStr>,
+    secret: &ClusterSecret,
+) -> Result<(Sender<S::Request>, Receiver<S::Response>), RpcError> {
+    connect_channel(endpoint, relay, S::KIND, secret).await
+}
+
+pub(crate) async fn connect_channel<Out, In>(
+    endpoint: &Endpoint,
+    relay: Option<&SmolStr>,
+    service: ServiceKind,
+    secret: &ClusterSecret,
+) -> Result<(Sender<Out>, Receiver<In>), RpcError> {
+    let use_flag = secret.used_peers.record_attempt(endpoint, service);
+    let socket = match relay {
+        Some(relay) => Box::pin(connect_through_relay(relay, endpoint, service, secret)).await?,
+        None => connect_socket(endpoint, service, secret).await?,
+    };
     Ok(open_channel(socket, secret, use_flag))
 }
 
@@ -208,7 +232,15 @@ pub(crate) async fn connect_socket(
         socket.write_half.write_all(&proof).await?;
         Ok(socket)
     };
-    tokio::time::timeout(HANDSHAKE_TIMEOUT, handshake).await?
+    tokio::time::timeout(get_handshake_timeout(service), handshake).await?
+}
+
+/// A handshake takes up to three round trips. No failover avoids a slow link between all controllers.
+fn get_handshake_timeout(service: ServiceKind) -> Duration {
+    match service {
+        ServiceKind::Raft | ServiceKind::Ping => SLOW_HANDSHAKE_TIMEOUT,
+        _ => HANDSHAKE_TIMEOUT,
+    }
 }
 
 /// Runs the server's side of the handshake, after the preamble.
@@ -245,7 +277,7 @@ pub(crate) async fn authenticate_client(
         };
         Box::pin(accept_tls).await
     };
-    tokio::time::timeout(HANDSHAKE_TIMEOUT, handshake).await?
+    tokio::time::timeout(get_handshake_timeout(preamble.service), handshake).await?
 }
 
 async fn verify_proof(

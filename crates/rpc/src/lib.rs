@@ -34,7 +34,7 @@ pub use channel::{MAX_MESSAGE_SIZE, Receiver, Sender};
 pub use endpoint::{Endpoint, ProcessIdentity};
 pub use error::RpcError;
 pub use fair_sender::FairSender;
-pub use handshake::{Preamble, connect};
+pub use handshake::{Preamble, connect, connect_with_relay};
 pub use listener::{Incoming, Listener};
 pub use pool::ClientPool;
 pub use secret::{ClusterSecret, TlsPolicy};

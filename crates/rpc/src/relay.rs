@@ -77,6 +77,8 @@ pub(crate) async fn serve_relay(
         node: target.node,
         min_incarnation: target.min_incarnation,
     };
+    // The link is then monitored, so the leader chooses another relay if it is cut too.
+    secret.used_peers.record_attempt(&endpoint, target.service);
     let secret = &secret.clone().with_versions(caller.versions);
     let mut target = match connect_socket(&endpoint, target.service, secret).await {
         Err(RpcError::Refused) => {

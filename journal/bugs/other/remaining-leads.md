@@ -21,6 +21,8 @@ These were only read:
 | After a restore, an advisory lock waited 59 s for a gateway that only the backup had | It fits the 60 s after which a silent gateway's leases are revoked |
 | One stale catalog read | It fits a [forwarded call that ran after its 503](late-admin-call.md). The run did not record enough to confirm that |
 | A paged listing; writes that are reported as failed | [Both](../store-and-disk-identity/paged-index-listing.md) were [fixed](../store-and-disk-identity/misreported-index-writes.md) |
+| With hung syncs on two acceptors, `08007` took 20 s | It is the sum of two documented waits. The writer gives up after 10 s, and the gateway waits 10 s for a successor's election, which needs a sync too. Without the second wait, the commit could take effect after its error more often |
+| An interrupted import's objects can stay for ever | An abandoned import gets a tombstone, and a sweep deletes its late objects. One that a catalog restore has forgotten gets none. Objects without an index look the same as those of a damaged database, so nothing deletes them unasked. This costs only space |
 | A link passes pings but lacks bandwidth | No writer moves, which is a [documented limit](../../../docs/failures.md#limits). Replies still wait for a majority, so it costs only time |
 
 These were seen late, and have neither a confirmed cause nor a test:
@@ -50,13 +52,11 @@ The [runs of mass failovers](../../decisions/control-plane/mass-failovers.md) le
 | The controllers' memory grew by 7 MiB a minute at the end of [a soak](../../measurements/fleet-targets.md#soak) | No heap profile was taken |
 | Page servers log thousands of "another process published a newer index" after mass failovers | Probably the queued uploads of replaced uploaders. No history had a wrong answer |
 | After a wake has ended a stop, its late `Flush` logs that the acceptors' log lacks a committed LSN | Nothing is lost |
-| A branch gets 503 after 5 s if its ancestor's uploader is cut off | It does not try the other page server |
 
 Testers of the operator's commands, of worker threads and of handoffs found these, which have no test:
 
 | Finding | Note |
 | --- | --- |
 | A sorting query that stays on the writer's thread took 3.5-5 s beside a busy neighbour, and 140 ms on a worker | Probably the stall budget |
-| A branch gets 503 after 5 s while its uploader is cut off | It does not follow the upload to the other page server |
 | Test clusters had no leader, without a fault, at a load average of about 150 | Not traced |
 | After a wake overtakes a stop, the controller can warn that the log ends before a committed LSN | The stop's flush arrives late. Nothing is lost |

@@ -10,10 +10,12 @@ use axum::http::{Method, StatusCode, header};
 use axum::middleware::Next;
 use axum::response::{IntoResponse, Response};
 use bytes::Bytes;
+use smol_str::SmolStr;
 use tenure_node::wait_at_failpoint;
 use tenure_protocol::messages::controller::{
     ControllerError, ControllerRequest, ControllerResponse, LeaderTime,
 };
+use tenure_protocol::messages::links::NetworkPath;
 use tenure_rpc::Endpoint;
 use tokio::time::{Instant, sleep_until};
 use tower::ServiceExt;
@@ -31,6 +33,12 @@ const MIN_START_TIMEOUT: Duration = Duration::from_secs(1);
 /// Covers the drift between two clocks, and the time from a call's admission to its proposal.
 const DEADLINE_MARGIN: Duration = Duration::from_millis(100);
 
+struct LeaderPath {
+    path: NetworkPath,
+    /// The leader that Raft knew when `path` was chosen.
+    raft_address: Option<String>,
+}
+
 pub(super) async fn forward_call(
     State(controller): State<Arc<Controller>>,
     request: Request,
@@ -41,7 +49,15 @@ pub(super) async fn forward_call(
         return Ok(next.run(request).await);
     }
     let no_leader = || ApiError::unavailable("the controllers have no leader");
-    let leader_address = current.leader_address.ok_or_else(no_leader)?;
+    // Raft may not know a leader whose link to this controller is cut, but its relayed probes arrive.
+    let relayed_path =
+        (controller.node.get_links().get_leader_path()).filter(|it| it.relay.is_some());
+    let direct_path =
+        (current.leader_address.as_ref()).map(|it| NetworkPath::from(SmolStr::from(it)));
+    let leader = LeaderPath {
+        path: relayed_path.or(direct_path).ok_or_else(no_leader)?,
+        raft_address: current.leader_address,
+    };
     let (parts, body) = request.into_parts();
     let max_size = get_max_body_size(&parts.method, &parts.uri);
     let body = to_bytes(body, max_size).await;
@@ -55,8 +71,8 @@ pub(super) async fn forward_call(
     // Only the pages of an import are sent with PUT. They name its id, and may take long to arrive.
     let is_harmless = parts.method.is_safe() || parts.method == Method::PUT;
     let result = match is_harmless {
-        true => call_leader(&controller, &leader_address, build_request(None)).await,
-        false => forward_change(&controller, &leader_address, build_request).await,
+        true => call_leader(&controller, &leader, build_request(None)).await,
+        false => forward_change(&controller, &leader, build_request).await,
     };
     let Some(Ok(ControllerResponse::AdminResult {
         status,
@@ -65,7 +81,8 @@ pub(super) async fn forward_call(
     })) = result
     else {
         return Err(ApiError::unavailable(format!(
-            "the leader at {leader_address} did not answer; the call may have taken effect"
+            "the leader at {} did not answer; the call may have taken effect",
+            leader.path.address
         )));
     };
     let status = StatusCode::from_u16(status).map_err(ApiError::unavailable)?;
@@ -76,19 +93,19 @@ pub(super) async fn forward_call(
 /// Returns `None` only once the call can no longer begin to act.
 async fn forward_change(
     controller: &Controller,
-    leader_address: &str,
+    leader: &LeaderPath,
     build_request: impl Fn(Option<LeaderTime>) -> ControllerRequest,
 ) -> Option<Result<ControllerResponse, ControllerError>> {
     let mut start_timeout = MIN_START_TIMEOUT;
     while start_timeout < STOP_TIMEOUT {
         let request = ControllerRequest::GetLeaderTime(());
-        let response = call_leader(controller, leader_address, request).await?;
+        let response = call_leader(controller, leader, request).await?;
         let Ok(ControllerResponse::LeaderTime(mut deadline)) = response else {
             return None;
         };
         deadline.uptime += start_timeout;
         let local_deadline = Instant::now() + start_timeout + DEADLINE_MARGIN;
-        match call_leader(controller, leader_address, build_request(Some(deadline))).await {
+        match call_leader(controller, leader, build_request(Some(deadline))).await {
             Some(Err(ControllerError::Unavailable(_))) => start_timeout *= 2,
             Some(result) => return Some(result),
             None => {
@@ -100,22 +117,30 @@ async fn forward_change(
     None
 }
 
-/// Returns `None` if the call fails, or the controller at `leader_address` stops leading.
+/// Returns `None` if the call fails, or Raft learns of another leader.
 async fn call_leader(
     controller: &Controller,
-    leader_address: &str,
+    leader: &LeaderPath,
     request: ControllerRequest,
 ) -> Option<Result<ControllerResponse, ControllerError>> {
-    let (endpoint, request) = (Endpoint::new(leader_address, 0), (None, request));
-    let clients = &controller.clients.controllers;
+    let (endpoint, request) = (
+        Endpoint::new(leader.path.address.clone(), 0),
+        (None, request),
+    );
+    let (clients, relay) = (
+        &controller.clients.controllers.pool,
+        leader.path.relay.clone(),
+    );
     let wait_for_other_leader = async {
-        let has_changed =
-            |current: &Leadership| current.leader_address.as_deref() != Some(leader_address);
+        let has_changed = |current: &Leadership| {
+            current.leader_address != leader.raft_address
+                && current.leader_address.as_deref() != Some(&leader.path.address)
+        };
         let mut leadership = controller.replica.watch_leadership();
         drop(leadership.wait_for(has_changed).await);
     };
     tokio::select! {
-        result = clients.call(endpoint, &request, FORWARD_TIMEOUT) => result.ok(),
+        result = clients.call(endpoint, relay, &request, FORWARD_TIMEOUT) => result.ok(),
         () = wait_for_other_leader => None,
     }
 }

@@ -4,7 +4,7 @@
 //! from the moment a candidate has a term, it is forgotten only on evidence that it cannot serve.
 
 use tenure_protocol::messages::handoff::PhaseDurations;
-use tenure_protocol::{HandoffId, NodeId, Size, Term, WriterId};
+use tenure_protocol::{ClusterVersion, HandoffId, NodeId, Size, Term, WriterId};
 
 use super::editor::{EditResult, Editor};
 use super::{
@@ -14,6 +14,13 @@ use super::{
 
 const MAX_HISTORY_LENGTH: usize = 16;
 const MAX_CANDIDATE_COUNT: usize = 3;
+
+impl HandoffRequest {
+    /// Returns whether the request only moves the writer to the size that `database` has already.
+    pub fn restores_size(&self, database: &Database) -> bool {
+        self.size == Some(database.size) && self.node.is_none()
+    }
+}
 
 impl Handoff {
     /// Returns the handoff that `request` starts, without its id and time.
@@ -85,8 +92,10 @@ impl Editor<'_> {
             return Err(CatalogError::HandoffInProgress(active.id));
         }
         let assignment = self.database.get_assignment();
+        let may_autoscale = self.database.is_autoscaled
+            || (self.version >= ClusterVersion(6) && request.restores_size(&self.database));
         if assignment.is_some_and(|assignment| assignment.stop.is_some())
-            || (request.requester == HandoffRequester::Autoscaler && !self.database.is_autoscaled)
+            || (request.requester == HandoffRequester::Autoscaler && !may_autoscale)
         {
             return Err(CatalogError::Stale);
         }

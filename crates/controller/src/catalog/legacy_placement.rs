@@ -27,7 +27,7 @@ impl Nodes {
         self.iter_role(Role::Compute)
             .filter(|node| node.is_up())
             .min_by_key(|node| {
-                let connectivity = self.get_connectivity(&node.link_faults, database);
+                let connectivity = self.get_commit_connectivity(&node.link_faults, database);
                 (
                     connectivity.count_cuts(),
                     node.is_draining,
@@ -50,7 +50,7 @@ impl Nodes {
         writer_node: &NodeId,
     ) -> Option<&NodeEntry> {
         let get_connectivity =
-            |node: &NodeEntry| self.get_connectivity(&node.link_faults, database);
+            |node: &NodeEntry| self.get_commit_connectivity(&node.link_faults, database);
         let current = get_connectivity(&self[writer_node]);
         self.iter_role(Role::Compute)
             .filter(|node| node.is_eligible() && node.get_id() != writer_node)

@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 use std::fmt;
 
 use tenure_protocol::messages::links::OBJECT_STORE_PEER;
-use tenure_protocol::{NodeId, Role};
+use tenure_protocol::{ClusterVersion, NodeId, Role};
 
 use super::{Database, NodeEntry, Nodes};
 
@@ -114,8 +114,27 @@ impl NodeEntry {
 }
 
 impl Nodes {
-    /// Evaluates a compute node that has `faults`.
+    /// Evaluates a compute node that has `faults`. A membership change needs every joining acceptor,
+    /// but no commit does, so a cut link to one is a reason for a handoff and not for a failover.
     pub fn get_connectivity(&self, faults: &LinkFaults, database: &Database) -> Connectivity {
+        let mut connectivity = self.get_commit_connectivity(faults, database);
+        let is_cut_joiner = |id: &NodeId| {
+            !database.acceptors.contains(id)
+                && self[id].is_up()
+                && faults.get(id) == Some(&LinkFault::Cut)
+        };
+        if database.next_acceptors.iter().flatten().any(is_cut_joiner) {
+            connectivity.acceptors = connectivity.acceptors.max(Some(LinkFault::Slow));
+        }
+        connectivity
+    }
+
+    /// The rules of cluster versions before 5 depend on this result.
+    pub(super) fn get_commit_connectivity(
+        &self,
+        faults: &LinkFaults,
+        database: &Database,
+    ) -> Connectivity {
         let grade_link = |peer| self.grade_link(faults, peer);
         let sets = std::iter::once(&database.acceptors).chain(&database.next_acceptors);
         let set_grades = sets.map(|set| grade_majority(set.iter().map(grade_link)));
@@ -145,9 +164,33 @@ impl Nodes {
         })
     }
 
+    /// Returns a compute node through which `gateway` can avoid its cut link to `node`.
+    pub fn find_session_relay(&self, gateway: &NodeEntry, node: &NodeEntry) -> Option<&NodeEntry> {
+        let get_fault = |first: &NodeEntry, second: &NodeEntry| {
+            (first.get_link_fault(second.get_id())).max(second.get_link_fault(first.get_id()))
+        };
+        let can_use_relay = gateway.registration.build.versions.newest >= ClusterVersion(6);
+        if !can_use_relay || get_fault(gateway, node) != Some(LinkFault::Cut) {
+            return None;
+        }
+        let grade_path = |relay| get_fault(gateway, relay).max(get_fault(relay, node));
+        self.iter_role(Role::Compute)
+            .filter(|relay| relay.is_up() && grade_path(relay) != Some(LinkFault::Cut))
+            .min_by_key(|relay| (grade_path(relay), relay.is_draining))
+    }
+
     /// Returns the grade of the best link on which `page_server` can follow the log of `database`, or
-    /// that of its link to the object store if it is worse.
-    pub(super) fn grade_log_feed(&self, page_server: &NodeEntry, database: &Database) -> Grade {
+    /// that of its link to the object store if it is worse. An upload also needs a controller.
+    pub(super) fn grade_log_feed(
+        &self,
+        page_server: &NodeEntry,
+        database: &Database,
+        version: ClusterVersion,
+    ) -> Grade {
+        let links = self.get_commit_connectivity(&page_server.link_faults, database);
+        if version >= ClusterVersion(6) && links.controllers == Some(LinkFault::Cut) {
+            return links.controllers;
+        }
         let grade_link = |peer| self.grade_link(&page_server.link_faults, peer);
         let feed_grade = database.acceptors.iter().map(grade_link).min().flatten();
         feed_grade.max(page_server.get_link_fault(&OBJECT_STORE_PEER.into()))

@@ -198,8 +198,8 @@ impl Editor<'_> {
 
     /// Each page server process that uploads gets its own generation, even after a restart.
     pub(super) fn repair_uploader(&mut self) {
-        let (nodes, database) = (self.nodes, &mut self.database);
-        let grade_feed = |node| nodes.grade_log_feed(node, database);
+        let (nodes, version, database) = (self.nodes, self.version, &mut self.database);
+        let grade_feed = |node| nodes.grade_log_feed(node, database, version);
         let page_servers = database.page_servers.iter().map(|id| &nodes[id]);
         let best = page_servers
             .filter(|node| node.is_up())

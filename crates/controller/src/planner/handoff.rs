@@ -137,7 +137,10 @@ impl Pass<'_> {
                 HandoffRequester::Drain => {
                     (!node.is_draining || active.request.policy != policy) && !has_moved
                 }
-                HandoffRequester::LinkFault => !has_link_fault && !has_moved,
+                HandoffRequester::LinkFault => {
+                    let lacks_drain_policy = policy.is_some() && active.request.policy != policy;
+                    (!has_link_fault || lacks_drain_policy) && !has_moved
+                }
             };
             if is_obsolete {
                 self.propose_command(DatabaseCommand::CancelHandoff(active.id));

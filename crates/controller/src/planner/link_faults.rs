@@ -1,12 +1,12 @@
 //! Moves a writer off a node whose links are worse than another node's.
 //!
 //! A handoff costs clients no error, so it is always tried. A failover follows only if a link is cut
-//! and work is stuck behind it. It would lose the state of the sessions that the writer still serves,
-//! so a handoff that migrates their state precedes it.
+//! and work is stuck behind it, which no other node can relay. It would lose the state of the sessions that
+//! the writer still serves, so a handoff that migrates their state precedes it.
 
 use std::time::Duration;
 
-use tenure_protocol::Role;
+use tenure_protocol::{NodeId, Role};
 
 use super::pass::{Pass, Timer};
 use crate::catalog::{Assignment, Connectivity, DatabaseCommand, Instance, LinkFault, NodeEntry};
@@ -78,7 +78,14 @@ impl Pass<'_> {
         assignment.stop.is_none()
             && connectivity.gateways == CUT
             && connectivity.count_cuts() == 1
-            && gateways.any(|it| it.is_up() && node.get_link_fault(it.get_id()) != CUT)
+            && gateways.any(|it| it.is_up() && self.has_session_path(it.get_id(), node))
+    }
+
+    /// Returns whether `gateway` reaches `node`, directly or through a relay.
+    fn has_session_path(&self, gateway: &NodeId, node: &NodeEntry) -> bool {
+        let find_relay = |gateway| self.nodes.find_session_relay(gateway, node);
+        node.get_link_fault(gateway) != CUT
+            || self.nodes.get(gateway).and_then(find_relay).is_some()
     }
 
     fn is_stuck(&mut self, assignment: &Assignment) -> bool {
@@ -107,7 +114,8 @@ impl Pass<'_> {
         }
         // A gateway with a working link also suspects a writer that runs a long statement.
         let mut gateways = self.planner.suspicions.keys();
-        let is_stuck_behind_cut = gateways.any(|id| lacks_pages || node.get_link_fault(id) == CUT);
+        let is_stuck_behind_cut =
+            gateways.any(|id| lacks_pages || !self.has_session_path(id, node));
         (lacks_pages || connectivity.gateways == CUT)
             && self.has_elapsed(Timer::CutOff(location.id), HANDOFF_TIMEOUT)
             && is_stuck_behind_cut

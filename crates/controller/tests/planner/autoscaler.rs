@@ -203,9 +203,8 @@ fn silent_shard_is_not_taken_for_a_quiet_one() {
     }
 }
 
-#[test]
-#[should_panic(expected = "the writer stays on large-1")]
-fn known_issue_writer_with_a_fixed_size_returns_to_it() {
+/// Returns a `small` database without autoscaling on `large-1`, after `small-1` has returned.
+fn create_displaced_writer() -> Scaler {
     let mut scaler = Scaler::new();
     scaler.edit_database(DatabaseCommand::UpdateSettings(SettingsPatch {
         is_autoscaled: Some(false),
@@ -217,6 +216,34 @@ fn known_issue_writer_with_a_fixed_size_returns_to_it() {
     scaler.script.start_writer();
     scaler.script.register_node("small-1");
     scaler.autoscaler.watch_database(scaler.script.get_entry());
+    scaler
+}
+
+#[test]
+fn return_to_a_fixed_size_waits_for_a_stable_node_and_is_withdrawn_while_pinned() {
+    let mut scaler = create_displaced_writer();
+    for _ in 0..3 {
+        scaler.run_load(59, BUSY);
+        scaler.script.set_draining("small-1", true);
+        scaler.run_load(1, BUSY);
+        scaler.script.set_draining("small-1", false);
+    }
+    assert!(scaler.script.get_entry().handoffs.is_empty());
+    scaler.is_pinned = true;
+    scaler.run_load(100, BUSY);
+    assert_eq!(scaler.script.get_handoff().state, HandoffState::Cancelled);
+    scaler.is_pinned = false;
+    scaler.run_load(1000, BUSY);
+    let (script, entry) = (&scaler.script, scaler.script.get_entry());
+    assert_eq!(
+        (script.get_writer_node(), entry.size, entry.handoffs.len()),
+        ("small-1", Size::Small, 2)
+    );
+}
+
+#[test]
+fn writer_with_a_fixed_size_returns_to_it() {
+    let mut scaler = create_displaced_writer();
     scaler.run_load(3600, IDLE);
     scaler.script.advance_time(3_600_000);
     let node = scaler.script.get_writer_node();

@@ -63,7 +63,7 @@ impl Leader {
         }
     }
 
-    fn answer_probe(&mut self, name: &str, elapsed: Duration) {
+    pub fn answer_probe(&mut self, name: &str, elapsed: Duration) {
         let incarnation = self.get_incarnation(name);
         let links = self.abnormal_links.iter().filter(|link| link.0 == name);
         let response = ProbeResponse {

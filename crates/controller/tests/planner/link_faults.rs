@@ -147,6 +147,8 @@ fn retransmissions_on_a_lossy_link_are_not_a_cut() {
 fn cut_off_writer_fails_over_only_once_a_request_is_stuck() {
     let mut leader = Leader::create_running();
     leader.report_links(&["gateway-1", "gateway-2"], &["small-1"], CUT);
+    // No node can relay the gateways.
+    leader.report_links(&COMPUTE_NODES[1..], &["small-1"], CUT);
     leader.report_stuck_request();
     leader.script.advance_time(60_000);
     assert_eq!(
@@ -156,6 +158,29 @@ fn cut_off_writer_fails_over_only_once_a_request_is_stuck() {
     );
     leader.report_stuck_request();
     assert_eq!(leader.script.get_writer_node(), "small-2");
+}
+
+#[test]
+fn pinned_writer_stays_while_any_node_can_relay_its_gateway() {
+    for relay_cut_count in 0..COMPUTE_NODES.len() {
+        let mut leader = Leader::create_running();
+        leader.report_links(&["gateway-1"], &["small-1"], CUT);
+        leader.report_links(&COMPUTE_NODES[1..=relay_cut_count], &["small-1"], CUT);
+        let nodes = leader.script.catalog.get_nodes();
+        let relay =
+            nodes.find_session_relay(&nodes[&"gateway-1".into()], &nodes[&"small-1".into()]);
+        let has_relay = relay
+            .is_some_and(|it| COMPUTE_NODES[relay_cut_count + 1..].contains(&it.get_id().as_str()));
+        assert_eq!(has_relay, relay_cut_count < 3);
+        for _ in 0..3 {
+            leader.script.advance_time(60_000);
+            leader.report_stuck_request();
+        }
+        let mut handoffs = leader.script.get_entry().handoffs.iter();
+        let is_pin_kept = handoffs.all(|it| it.request.policy.is_none());
+        assert_eq!(is_pin_kept, has_relay);
+        assert_eq!(leader.script.get_writer_node() == "small-1", has_relay);
+    }
 }
 
 #[test]
@@ -269,8 +294,7 @@ fn cut_link(script: &mut Script, node: &str, peer: &str) {
 }
 
 #[test]
-#[should_panic(expected = "the writer cannot reach the joining acceptor")]
-fn known_issue_replacement_of_an_acceptor_avoids_a_cut_link() {
+fn replacement_of_an_acceptor_avoids_a_cut_link() {
     let mut script = Script::create_running();
     script.register_node("acceptor-4");
     script.register_node("acceptor-5");
@@ -286,8 +310,7 @@ fn known_issue_replacement_of_an_acceptor_avoids_a_cut_link() {
 }
 
 #[test]
-#[should_panic(expected = "the uploader is pages-1")]
-fn known_issue_page_server_that_cannot_call_a_controller_stops_being_the_uploader() {
+fn page_server_that_cannot_call_a_controller_stops_being_the_uploader() {
     let mut script = Script::create_running();
     let mut registration = build_registration("controller-1", 0);
     registration.role = Role::Controller;
@@ -301,8 +324,7 @@ fn known_issue_page_server_that_cannot_call_a_controller_stops_being_the_uploade
 }
 
 #[test]
-#[should_panic(expected = "the handoff's policy is None")]
-fn known_issue_drain_applies_its_policy_to_the_handoff_of_a_slow_link() {
+fn drain_applies_its_policy_to_the_handoff_of_a_slow_link() {
     let mut leader = Leader::create_running();
     leader.report_links(&["small-1"], &ACCEPTORS, SLOW);
     assert_eq!(leader.count_handoffs(), 1);
@@ -316,4 +338,82 @@ fn known_issue_drain_applies_its_policy_to_the_handoff_of_a_slow_link() {
     leader.script.acknowledge_all();
     let actual = leader.script.get_handoff().request.policy;
     assert_eq!(actual, policy, "the handoff's policy is {actual:?}");
+}
+
+#[test]
+fn joining_acceptor_whose_link_is_cut_is_replaced_or_else_the_writer_moves() {
+    for has_other_spare in [true, false] {
+        let mut script = Script::create_running();
+        script.register_node("acceptor-4");
+        script.set_health("acceptor-3", Health::Expired);
+        if has_other_spare {
+            script.register_node("acceptor-5");
+        }
+        script.acknowledge_all();
+        cut_link(&mut script, "small-1", "acceptor-4");
+        script.advance_time(60_000);
+        let entry = script.get_entry();
+        let next_names = list_names(entry.next_acceptors.as_ref().unwrap());
+        assert_eq!(next_names.contains(&"acceptor-4"), !has_other_spare);
+        assert_eq!(entry.get_active_handoff().is_some(), !has_other_spare);
+        assert_eq!(script.get_writer_node(), "small-1");
+    }
+}
+
+#[test]
+fn uploader_stays_while_it_can_call_one_controller() {
+    let mut script = Script::create_running();
+    for name in ["controller-1", "controller-2"] {
+        let mut registration = build_registration(name, 0);
+        registration.role = Role::Controller;
+        script
+            .apply_command(Command::Register(registration))
+            .unwrap();
+    }
+    cut_link(&mut script, "pages-1", "controller-1");
+    script.advance_time(60_000);
+    assert_eq!(
+        script.get_entry().uploader.as_ref().unwrap().node.as_str(),
+        "pages-1"
+    );
+}
+
+#[test]
+fn leadership_does_not_pass_to_a_follower_whose_links_are_turning_as_slow() {
+    const FOLLOWERS: [&str; 2] = ["controller-2", "controller-3"];
+    for is_every_link_slow in [false, true] {
+        let mut script = Script::create_stopped();
+        for name in ["controller-1", "controller-2", "controller-3"] {
+            let mut registration = build_registration(name, 0);
+            registration.role = Role::Controller;
+            script
+                .apply_command(Command::Register(registration))
+                .unwrap();
+        }
+        let mut leader = Leader::new(script);
+        let first_sample = LinkStatus {
+            slow_time: Duration::from_millis(100),
+            ..SLOW
+        };
+        leader
+            .abnormal_links
+            .extend(FOLLOWERS.map(|name| (name, "controller-1", SLOW)));
+        if is_every_link_slow {
+            leader
+                .abnormal_links
+                .push((FOLLOWERS[0], FOLLOWERS[1], first_sample));
+        }
+        for _ in 0..3 {
+            leader
+                .detector
+                .begin_round(leader.script.catalog.get_nodes(), true);
+            for name in ["controller-1", "controller-2", "controller-3"] {
+                leader.answer_probe(name, Duration::ZERO);
+            }
+        }
+        let successor = leader
+            .detector
+            .poll_successor(leader.script.catalog.get_nodes());
+        assert_eq!(successor.is_none(), is_every_link_slow);
+    }
 }

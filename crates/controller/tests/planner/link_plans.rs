@@ -146,8 +146,7 @@ fn probe_lists_the_nodes_only_until_its_recipient_has_the_latest_list() {
 
 /// Without a relay, a follower whose link to the leader is cut cannot forward an admin call.
 #[test]
-#[should_panic(expected = "controller-2 has no relay")]
-fn known_issue_follower_gets_another_follower_as_its_relay() {
+fn follower_gets_another_follower_as_its_relay() {
     let mut fleet = Fleet::new(ClusterVersion::NEWEST);
     for name in ["controller-1", "controller-2", "controller-3"] {
         let mut registration = build_registration(name, 0);

@@ -264,8 +264,7 @@ fn stopping_writer_is_asked_to_leave_an_abandoned_joint_membership() {
 }
 
 #[test]
-#[should_panic(expected = "the page servers are [\"pages-2\"]")]
-fn known_issue_draining_page_server_serves_a_wake_if_no_other_is_up() {
+fn draining_page_server_serves_a_wake_if_no_other_is_up() {
     let mut script = Script::create_stopped();
     script.set_draining("pages-1", true);
     script.acknowledge_all();
@@ -273,4 +272,8 @@ fn known_issue_draining_page_server_serves_a_wake_if_no_other_is_up() {
     script.edit_database(DatabaseCommand::Wake).unwrap();
     let names = list_names(&script.get_entry().page_servers);
     assert!(names.contains(&"pages-1"), "the page servers are {names:?}");
+    script.acknowledge_all();
+    assert!(list_names(&script.get_entry().page_servers).contains(&"pages-1"));
+    script.register_node("pages-2");
+    assert_eq!(list_names(&script.get_entry().page_servers), ["pages-2"]);
 }

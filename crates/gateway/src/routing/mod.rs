@@ -188,6 +188,13 @@ impl Router {
             && !self.is_lookup_in_flight
     }
 
+    /// Returns whether the loss of a connection would fail no request, transaction or handoff.
+    pub fn can_reconnect(&self) -> bool {
+        let is_idle =
+            |session: &Session| session.command.is_none() && session.transaction.is_none();
+        self.successor.is_none() && self.sessions.values().all(is_idle)
+    }
+
     /// Returns whether a message from `writer` can still matter.
     pub fn is_listening_to(&self, writer: WriterId) -> bool {
         let mut recipients = self.sessions.values().filter_map(Session::get_recipient);

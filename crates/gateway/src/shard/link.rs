@@ -2,14 +2,18 @@
 
 use std::convert::Infallible;
 use std::rc::Rc;
+use std::time::Duration;
 
 use rustc_hash::FxHashSet;
+use tenure_protocol::messages::links::NetworkPath;
 use tenure_protocol::messages::session::{GatewayMessage, SessionService};
 use tenure_protocol::{DatabaseId, WriterId};
-use tenure_rpc::{Endpoint, FairSender, RpcError};
+use tenure_rpc::{Endpoint, FairSender, RpcError, connect_with_relay};
 
 use super::Shard;
 use crate::routing::Envelope;
+
+const RELAY_CHECK_INTERVAL: Duration = Duration::from_millis(100);
 
 pub(super) struct Link {
     /// `None` while connecting.
@@ -39,7 +43,12 @@ impl Link {
 }
 
 async fn run_link(shard: Rc<Shard>, endpoint: Endpoint) {
-    let Err(error) = dispatch_messages(&shard, &endpoint).await;
+    let path = shard.node.get_links().get_path(&endpoint.address);
+    let error = tokio::select! {
+        biased;
+        Err(error) = dispatch_messages(&shard, &endpoint, &path) => error,
+        () = wait_until_relay_is_unneeded(&shard, &endpoint), if path.relay.is_some() => RpcError::Closed,
+    };
     tracing::debug!(?endpoint, %error, "no connection to a compute shard");
     // There is no await from here on, so every router learns of the loss before it sends again.
     let link = shard.state.borrow_mut().links.remove(&endpoint);
@@ -50,11 +59,33 @@ async fn run_link(shard: Rc<Shard>, endpoint: Endpoint) {
     }
 }
 
-async fn dispatch_messages(shard: &Rc<Shard>, endpoint: &Endpoint) -> Result<Infallible, RpcError> {
-    let connection = tenure_rpc::connect::<SessionService>(endpoint, shard.node.get_secret());
-    let (sender, mut receiver) = connection.await?;
-    let (links, address) = (shard.node.get_links(), endpoint.address.clone());
-    let _closer = links.close_when_cut_off(sender.clone(), move |peer| peer.address == address);
+/// Returns once the direct link works again, and no client would notice a new connection.
+async fn wait_until_relay_is_unneeded(shard: &Shard, endpoint: &Endpoint) {
+    loop {
+        tokio::time::sleep(RELAY_CHECK_INTERVAL).await;
+        let (links, state) = (shard.node.get_links(), shard.state.borrow());
+        let link = state.links.get(endpoint).into_iter();
+        let mut databases =
+            (link.flat_map(|it| &it.databases)).filter_map(|id| state.databases.get(id));
+        if links.has_direct_path(&endpoint.address) && databases.all(|it| it.router.can_reconnect())
+        {
+            return;
+        }
+    }
+}
+
+async fn dispatch_messages(
+    shard: &Rc<Shard>,
+    endpoint: &Endpoint,
+    path: &NetworkPath,
+) -> Result<Infallible, RpcError> {
+    let (links, secret) = (shard.node.get_links(), shard.node.get_secret());
+    let (sender, mut receiver) = tokio::select! {
+        result = connect_with_relay::<SessionService>(endpoint, path.relay.as_ref(), secret) => result?,
+        () = links.wait_for_other_path(path) => return Err(RpcError::Closed),
+    };
+    let first_hop = path.relay.as_ref().unwrap_or(&path.address).clone();
+    let _closer = links.close_when_cut_off(sender.clone(), move |peer| peer.address == first_hop);
     let sender = FairSender::new(sender);
     if let Some(link) = shard.state.borrow_mut().links.get_mut(endpoint) {
         for envelope in std::mem::take(&mut link.backlog) {

@@ -71,6 +71,13 @@ impl Links {
         self.plan.borrow().get_path(address)
     }
 
+    /// Returns whether the leader neither relays the link to `address` nor finds it cut.
+    pub fn has_direct_path(&self, address: &SmolStr) -> bool {
+        let plan = self.plan.borrow();
+        plan.get_path(address).relay.is_none()
+            && plan.cut_off_peers.iter().all(|it| it.address != *address)
+    }
+
     pub async fn wait_for_other_path(&self, path: &NetworkPath) {
         self.wait_for_plan(|plan| plan.get_path(&path.address) != *path)
             .await;
@@ -106,7 +113,8 @@ impl Links {
         !plan.peers.is_empty() && plan.peers.iter().all(|it| plan.cut_off_peers.contains(it))
     }
 
-    pub(crate) fn get_leader_path(&self) -> Option<NetworkPath> {
+    /// Returns a path to the leader that works, if one is known.
+    pub fn get_leader_path(&self) -> Option<NetworkPath> {
         self.monitor.lock().get_leader_path()
     }
 

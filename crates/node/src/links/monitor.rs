@@ -193,7 +193,8 @@ impl LinkMonitor {
     }
 
     fn update_links(&mut self) {
-        let followers = self.plan.followers.iter().filter(|_| self.needs_relay);
+        let followers = (self.plan.followers.iter())
+            .filter(|it| self.needs_relay && !self.plan.peers.contains(it));
         let is_used = |peer: &&Peer| {
             self.use_rounds.contains_key(&peer.id)
                 && self.plan.peers.iter().all(|it| it.id != peer.id)

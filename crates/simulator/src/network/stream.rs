@@ -18,6 +18,7 @@ const MAX_SILENT_INTERVAL_COUNT: u32 = 5;
 
 pub(super) struct Connection {
     ends: [End; 2],
+    relay: Cell<Option<NodeIndex>>,
     /// Whether the protocol stays safe under loss, duplication and reordering.
     is_tolerant: bool,
     /// Whether it has suffered any of those. Progress then needs a new connection.
@@ -74,6 +75,7 @@ pub fn create_stream<Out, In>(
             silent_interval_count: Cell::new(0),
             waker: Cell::new(None),
         }),
+        relay: Cell::new(None),
         is_tolerant,
         is_damaged: Cell::new(false),
     });
@@ -104,6 +106,24 @@ impl Connection {
         (&self.ends[index], &self.ends[1 - index])
     }
 
+    /// Returns the links on the way from `from` to `to`.
+    fn iter_links(&self, from: &End, to: &End) -> impl Iterator<Item = (NodeIndex, NodeIndex)> {
+        let relay = self.relay.get();
+        let first = (from.node, relay.unwrap_or(to.node));
+        std::iter::once(first).chain(relay.map(|relay| (relay, to.node)))
+    }
+
+    fn is_blocked(&self, from: &End, to: &End) -> bool {
+        (self.iter_links(from, to)).any(|(from, to)| get_cluster().network.is_blocked(from, to))
+    }
+
+    fn draw_delay(&self, from: &End, to: &End) -> Duration {
+        let links = self.iter_links(from, to);
+        links
+            .map(|(from, to)| get_cluster().network.draw_link_delay(from, to))
+            .sum()
+    }
+
     fn close_end(&self, index: usize) {
         let (local, remote) = self.get_ends(index);
         if local.is_closed.replace(true) {
@@ -111,10 +131,7 @@ impl Connection {
         }
         local.wake_at(get_time());
         if local.node.get_state() != ProcessState::PoweredOff {
-            let arrival_time = get_time()
-                + get_cluster()
-                    .network
-                    .draw_link_delay(local.node, remote.node);
+            let arrival_time = get_time() + self.draw_delay(local, remote);
             remote.end_of_stream_at.set(Some(arrival_time));
             remote.wake_at(arrival_time);
         }
@@ -129,7 +146,7 @@ impl<M: Clone> Sender<M> {
             return;
         }
         let mut queue = self.queue.borrow_mut();
-        let mut arrival_time = get_time() + network.draw_link_delay(local.node, remote.node);
+        let mut arrival_time = get_time() + self.connection.draw_delay(local, remote);
         if self.connection.is_tolerant && draw_bool(network.stream_fault_percent.get()) {
             self.connection.is_damaged.set(true);
             for _ in 0..choose(&[0, 1, 2]) {
@@ -145,6 +162,11 @@ impl<M: Clone> Sender<M> {
             queue.insert(index, (arrival_time, message));
         }
         remote.wake_at(arrival_time);
+    }
+
+    /// Makes both directions of the connection pass through `relay`.
+    pub fn set_relay(&self, relay: Option<NodeIndex>) {
+        self.connection.relay.set(relay);
     }
 
     pub fn close(&self) {
@@ -171,7 +193,7 @@ impl<M: Debug> Receiver<M> {
         let next_time = (queue.front().map(|(time, _)| *time)).or(local.end_of_stream_at.get());
         if local.is_closed.get() {
             return Poll::Ready(None);
-        } else if network.is_blocked(remote.node, local.node) {
+        } else if self.0.connection.is_blocked(remote, local) {
             network.unblocked.register(context.waker());
         } else if let Some(time) = next_time {
             if time <= get_time() {
@@ -214,7 +236,7 @@ pub fn close_session_streams(node: NodeIndex, peer: NodeIndex) {
     for connection in list_connections() {
         for index in 0..2 {
             let (local, remote) = connection.get_ends(index);
-            if (local.node, remote.node) == (node, peer) {
+            if connection.iter_links(local, remote).next() == Some((node, peer)) {
                 connection.close_end(index);
             }
         }
@@ -223,7 +245,6 @@ pub fn close_session_streams(node: NodeIndex, peer: NodeIndex) {
 
 /// Closes each end that has heard nothing for too long, and each damaged connection.
 pub async fn run_keepalive() {
-    let network = &get_cluster().network;
     loop {
         sleep(KEEPALIVE_INTERVAL).await;
         for connection in list_connections() {
@@ -231,7 +252,8 @@ pub async fn run_keepalive() {
                 let (local, remote) = connection.get_ends(index);
                 let is_silent = remote.is_closed.get()
                     || !remote.node.is_running()
-                    || network.is_blocked(remote.node, local.node);
+                    || connection.relay.get().is_some_and(|it| !it.is_running())
+                    || connection.is_blocked(remote, local);
                 if local.node.is_running() {
                     let count = &local.silent_interval_count;
                     count.set(if is_silent { count.get() + 1 } else { 0 });

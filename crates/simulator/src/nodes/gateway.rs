@@ -3,11 +3,13 @@
 
 use std::cell::{Cell, RefCell};
 use std::collections::{BTreeMap, BTreeSet};
+use std::pin::pin;
 use std::rc::Rc;
 use std::time::Duration;
 
 use futures::StreamExt;
 use futures::channel::mpsc;
+use futures::future::{Either, select};
 use tenure_gateway::routing::{Action, Delivery, Envelope, HOLD_TIMEOUT, Router};
 use tenure_protocol::messages::controller::{
     ControllerError, ControllerRequest, ControllerResponse, Credentials,
@@ -22,9 +24,10 @@ use tenure_rpc::Endpoint;
 
 use super::compute::OpenSessionStream;
 use super::controller::call_controller;
+use super::links::Links;
 use crate::cluster::get_cluster;
 use crate::coverage::{Event, record_event};
-use crate::network::{CONNECT_TIMEOUT, Call, Sender, Stream, call_node};
+use crate::network::{CONNECT_TIMEOUT, Call, Sender, Stream, call_path};
 use crate::runtime::{
     NodeIndex, Signal, get_current_node, get_local_time, run_with_timeout, spawn, trace,
 };
@@ -191,9 +194,24 @@ impl Gateway {
     }
 
     async fn run_link(self: Rc<Self>, endpoint: Endpoint) {
-        let node = NodeIndex::find(&endpoint.address);
-        if let Some(Stream(sender, mut receiver)) =
-            call_node(node, OpenSessionStream, CONNECT_TIMEOUT).await
+        let links = Links::get(get_current_node());
+        let get_path = || {
+            links
+                .monitor
+                .borrow()
+                .get_plan()
+                .get_path(&endpoint.address)
+        };
+        let path = get_path();
+        let relay = path.relay.as_ref().map(|it| NodeIndex::find_by_address(it));
+        let connection = pin!(call_path(
+            &path,
+            OpenSessionStream { relay },
+            CONNECT_TIMEOUT
+        ));
+        let path_change = pin!(links.plan_changed.wait_until(|| get_path() != path));
+        if let Either::Left((Some(Stream(sender, mut receiver)), _)) =
+            select(connection, path_change).await
         {
             if let Some(link) = self.links.borrow_mut().get_mut(&endpoint) {
                 (link.backlog.drain(..)).for_each(|envelope| sender.send((*envelope).clone()));

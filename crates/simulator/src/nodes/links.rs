@@ -11,13 +11,14 @@ use tenure_protocol::messages::links::{LINK_CHECK_TIMEOUT, LinkPlan, NetworkPath
 
 use crate::network::{Call, close_session_streams, ping_on_new_connection, send_ping, start_ping};
 use crate::runtime::random::draw_integer;
-use crate::runtime::{NodeIndex, get_time, run_with_timeout, sleep, spawn, spawn_on};
+use crate::runtime::{NodeIndex, Signal, get_time, run_with_timeout, sleep, spawn, spawn_on};
 
 #[derive(Default)]
 pub struct Links {
     pub monitor: RefCell<LinkMonitor>,
     /// The path of the latest attempt to call the leader.
     pub latest_leader_path: RefCell<Option<NetworkPath>>,
+    pub plan_changed: Signal,
     started_at: Duration,
 }
 
@@ -43,6 +44,9 @@ impl Links {
             if !monitor.get_plan().cut_off_peers.contains(peer) {
                 close_session_streams(node, (&peer.id).into());
             }
+        }
+        if *monitor.get_plan() != plan {
+            self.plan_changed.notify_all();
         }
         monitor.set_plan(plan);
     }

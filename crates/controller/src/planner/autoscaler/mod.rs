@@ -5,6 +5,9 @@
 //! database up one size, and a quiet period of low demand moves it down one. A move down that has
 //! to be undone doubles the next quiet period, so a periodic load settles on the larger size.
 //!
+//! A writer of a fixed size that an outage or a drain has displaced returns once a node of that size
+//! has been available for a quiet period.
+//!
 //! All of this state is advisory. A new leader starts without it, which only delays its decisions.
 
 mod balancer;
@@ -22,6 +25,7 @@ use self::demand::{Demand, ShardSample};
 use self::locality::Locality;
 use crate::catalog::{
     Catalog, Database, DatabaseCommand, Handoff, HandoffRequest, HandoffRequester, HandoffState,
+    NodeEntry,
 };
 
 pub const SAMPLE_INTERVAL: Duration = Duration::from_secs(1);
@@ -32,6 +36,8 @@ const RETRY_DELAY: Duration = Duration::from_secs(10);
 /// The number of quiet periods for which an operator's choice stands, and a move down is remembered.
 const HOLD_FACTOR: u32 = 10;
 const MAX_QUIET_FACTOR: u32 = 64;
+/// At most this many writers of a fixed size start their return to it in one round.
+const MAX_RETURN_COUNT: usize = 32;
 
 /// The load of each compute shard that answered in one round.
 pub type LoadReports = BTreeMap<(NodeId, u16), ShardLoad>;
@@ -56,6 +62,8 @@ struct History {
     high_time: Duration,
     low_time: Duration,
     non_high_time: Duration,
+    /// How long a displaced writer of a fixed size has had a node to return to.
+    returnable_time: Duration,
     /// The quiet period is doubled this often.
     backoff_count: u32,
     /// A move up before this time undoes a move down.
@@ -104,7 +112,7 @@ impl Autoscaler {
             self.settled_revision = revision;
         }
         let demands = self.classify_writers(catalog, reports);
-        let mut commands = Vec::new();
+        let (mut commands, mut return_count) = (Vec::new(), 0);
         self.histories.retain(|id, history| {
             let Some(database) = catalog.get_database(*id) else {
                 return false;
@@ -126,6 +134,7 @@ impl Autoscaler {
                 size,
                 quiet_period: self.quiet_period,
                 settled_revision: self.settled_revision,
+                return_count: &mut return_count,
                 now,
             };
             commands.extend(decision.choose_command().map(|command| (*id, command)));
@@ -229,6 +238,8 @@ struct Decision<'a> {
     size: Size,
     quiet_period: Duration,
     settled_revision: Revision,
+    /// The returns to a fixed size that this round has requested.
+    return_count: &'a mut usize,
     now: Duration,
 }
 
@@ -239,7 +250,10 @@ impl Decision<'_> {
             Some(handoff) => self.record_ended_handoff(handoff),
             None => {}
         }
-        if !self.database.is_autoscaled || self.now < self.history.paused_until || self.is_held() {
+        if !self.database.is_autoscaled {
+            return self.plan_return();
+        }
+        if self.now < self.history.paused_until || self.is_held() {
             return None;
         }
         let current_size = self.size;
@@ -260,6 +274,38 @@ impl Decision<'_> {
         let command = self.request_size(find_smaller_size(self.catalog, self.size)?)?;
         self.history.flap_window_end = self.now + self.get_quiet_period() * HOLD_FACTOR;
         Some(command)
+    }
+
+    /// Moves a writer without autoscaling back to the database's size.
+    fn plan_return(&mut self) -> Option<DatabaseCommand> {
+        let (nodes, database) = (self.catalog.get_nodes(), self.database);
+        let source = &nodes[&database.get_assignment()?.writer.location.node.id];
+        // A link that is still recovering counts, or the writer would follow each of its faults.
+        let grade_links = |node: &NodeEntry| {
+            nodes
+                .get_connectivity(&node.link_faults, database)
+                .sort_grades()
+        };
+        let is_target = |node: &NodeEntry| {
+            node.registration.size == Some(database.size)
+                && node.is_eligible()
+                && node.has_writer_capacity()
+                && grade_links(node) <= grade_links(source)
+        };
+        let history = &mut *self.history;
+        match self.size != database.size && nodes.iter().any(is_target) {
+            true => history.returnable_time += SAMPLE_INTERVAL,
+            false => history.returnable_time = Duration::ZERO,
+        }
+        if history.returnable_time < self.quiet_period.max(SAMPLE_INTERVAL)
+            || self.now < history.paused_until
+            || *self.return_count >= MAX_RETURN_COUNT
+        {
+            return None;
+        }
+        history.returnable_time = Duration::ZERO;
+        *self.return_count += 1;
+        self.request_size(database.size)
     }
 
     fn get_quiet_period(&self) -> Duration {
@@ -295,6 +341,10 @@ impl Decision<'_> {
         }
         if handoff.request.requester != HandoffRequester::Autoscaler {
             return None;
+        }
+        if !self.database.is_autoscaled && handoff.request.restores_size(self.database) {
+            history.is_withdrawing |= self.now >= history.requested_at + WITHDRAW_AFTER;
+            return (history.is_withdrawing).then_some(DatabaseCommand::CancelHandoff(handoff.id));
         }
         let is_move_up = handoff.size > self.size;
         let is_move_down = !is_move_up && !is_balancing_move(handoff);
@@ -337,7 +387,11 @@ impl Decision<'_> {
         let is_pending = self.size > Size::Small
             || !history.high_time.is_zero()
             || self.now < history.paused_until.max(history.flap_window_end);
-        (is_pending && self.database.is_autoscaled) || self.database.get_active_handoff().is_some()
+        let is_due = match self.database.is_autoscaled {
+            true => is_pending,
+            false => self.size != self.database.size,
+        };
+        is_due || self.database.get_active_handoff().is_some()
     }
 }
 

@@ -78,13 +78,13 @@ impl LinkPlanner<'_> {
             .filter(|peer| peer.id != self.leader.id)
             .cloned();
         if node.registration.role == Role::Controller {
-            plan.peers.extend(followers);
-        } else {
-            let reaches_leader = |peer: &Peer| {
-                grade_current(self.nodes[&peer.id].get_link_fault(&self.leader.id)).is_none()
-            };
-            plan.followers.extend(followers.filter(reaches_leader));
+            plan.peers.extend(followers.clone());
         }
+        let can_relay = |peer: &Peer| {
+            peer.id != *node.get_id()
+                && grade_current(self.nodes[&peer.id].get_link_fault(&self.leader.id)).is_none()
+        };
+        plan.followers.extend(followers.filter(can_relay));
         plan.peers.extend(self.list_pinged_peers(node));
         plan.peers.retain(|peer| peer.id != *node.get_id());
         self.add_fault_reactions(node, &mut plan);
@@ -114,14 +114,17 @@ impl LinkPlanner<'_> {
     fn add_fault_reactions(&self, node: &NodeEntry, plan: &mut LinkPlan) {
         let nodes = self.nodes;
         for peer in self.iter_up_nodes(self.suspects.peers.get(node.get_id())) {
-            match (node.registration.role, peer.registration.role) {
-                (Role::Compute, Role::PageServer) => {
-                    let relay = nodes.find_relay(node, peer.get_id());
-                    plan.relayed_paths.extend(relay.map(|relay| NetworkPath {
-                        address: peer.get_peer().address,
-                        relay: Some(relay.get_peer().address),
-                    }));
-                }
+            let roles = (node.registration.role, peer.registration.role);
+            let relay = match roles {
+                (Role::Compute, Role::PageServer) => nodes.find_relay(node, peer.get_id()),
+                (Role::Gateway, Role::Compute) => nodes.find_session_relay(node, peer),
+                _ => None,
+            };
+            plan.relayed_paths.extend(relay.map(|relay| NetworkPath {
+                address: peer.get_peer().address,
+                relay: Some(relay.get_peer().address),
+            }));
+            match roles {
                 (Role::Compute, Role::Gateway) if must_disconnect(nodes, peer, node) => {
                     plan.cut_off_peers.push(peer.get_peer());
                 }

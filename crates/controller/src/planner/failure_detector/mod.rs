@@ -357,13 +357,19 @@ impl FailureDetector {
     /// A link counts in both directions, since a leader that accepts no connection serves no request.
     pub fn poll_successor(&mut self, nodes: &Nodes) -> Option<Peer> {
         let controllers = || nodes.iter_role(Role::Controller);
+        let grade_link = |id: &NodeId, peer: &NodeId| {
+            let fault = self.links.get_fault(id, peer);
+            // A fault of all links reaches the leader's verdicts first, so the others count at their first sign.
+            let is_followers_link = ![id, peer].contains(&&self.leader.id);
+            let seen = self.observations.get(id).filter(|_| is_followers_link);
+            let report = seen.and_then(|seen| seen.reports.iter().find(|(other, _)| other == peer));
+            let delay = report.map(|(_, it)| it.status.round_trip.max(it.status.silence));
+            fault.max(delay.and_then(grade_round_trip))
+        };
         let grade_quorum = |id: &NodeId| {
-            grade_majority(controllers().map(|peer| {
-                match peer.is_up() {
-                    true => (self.links.get_fault(id, peer.get_id()))
-                        .max(self.links.get_fault(peer.get_id(), id)),
-                    false => Some(LinkFault::Cut),
-                }
+            grade_majority(controllers().map(|peer| match peer.is_up() {
+                true => grade_link(id, peer.get_id()).max(grade_link(peer.get_id(), id)),
+                false => Some(LinkFault::Cut),
             }))
         };
         let current_grade = grade_current(grade_quorum(&self.leader.id));

@@ -12,7 +12,8 @@ use tenure_protocol::Role;
 use super::loads::Fleet;
 use super::replicas::{build_change, has_node};
 use crate::catalog::{
-    CatalogError, Database, Health, NodeEntry, ReplicaChange, RestoredDatabase, RestoredLog,
+    CatalogError, Database, Health, LinkFault, NodeEntry, ReplicaChange, RestoredDatabase,
+    RestoredLog,
 };
 use crate::planner::zones::{count_in_zone, count_max_in_zone, find_zone_limit, resolve_entries};
 
@@ -45,7 +46,7 @@ impl<'a> Fleet<'a> {
     /// No acceptor has the log of a branch or import yet, so its members change without a joint term.
     pub(super) fn choose_first_acceptors(self, database: &Database) -> ReplicaChange {
         let mut members = resolve_entries(self.nodes, &database.acceptors);
-        self.replace_members(&mut members);
+        self.replace_members(&mut members, |_| false);
         self.spread_replicas(Role::Acceptor, &mut members);
         build_change(&database.acceptors, &members)
     }
@@ -82,11 +83,16 @@ impl<'a> Fleet<'a> {
     /// Replaces the members that need it, and abandons a change that cannot or must not complete.
     pub(super) fn repair_acceptors(self, database: &Database) -> Option<ReplicaChange> {
         let mut members = resolve_entries(self.nodes, &database.acceptors);
+        let writer_node =
+            (database.get_assignment()).map(|it| &self.nodes[&it.writer.location.node.id]);
+        let is_cut_off = |node: &NodeEntry| {
+            writer_node.and_then(|it| it.get_link_fault(node.get_id())) == Some(LinkFault::Cut)
+        };
         if let Some(next_ids) = &database.next_acceptors {
             // A restore has deferred a member, and abandoning that change would shrink the log.
             if next_ids.len() > members.len() {
                 let mut next_members = resolve_entries(self.nodes, next_ids);
-                self.replace_members(&mut next_members);
+                self.replace_members(&mut next_members, is_cut_off);
                 return Some(build_change(&database.acceptors, &next_members))
                     .filter(|change| change.next != database.get_target_acceptors());
             }
@@ -94,13 +100,25 @@ impl<'a> Fleet<'a> {
             let is_failed_joiner =
                 |node: &&NodeEntry| node.needs_replacement() && !has_node(&members, node);
             let zone_limit = (self.get_zone_limit(members.len())).max(count_max_in_zone(&members));
-            if !next_members.iter().any(is_failed_joiner)
+            let has_cut_off_joiner = |next: &[&NodeEntry]| {
+                next.iter()
+                    .any(|node| is_cut_off(node) && !has_node(&members, node))
+            };
+            let has_better_joiners = || {
+                let mut alternative = members.clone();
+                self.replace_members(&mut alternative, is_cut_off);
+                !has_cut_off_joiner(&alternative)
+                    && alternative.iter().any(|it| !has_node(&members, it))
+            };
+            let is_blocked = has_cut_off_joiner(&next_members) && has_better_joiners();
+            if !is_blocked
+                && !next_members.iter().any(is_failed_joiner)
                 && count_max_in_zone(&next_members) <= zone_limit
             {
                 return None;
             }
         }
-        self.replace_members(&mut members);
+        self.replace_members(&mut members, is_cut_off);
         Some(build_change(&database.acceptors, &members))
             .filter(|change| change.next != database.get_target_acceptors())
     }
@@ -135,15 +153,25 @@ impl<'a> Fleet<'a> {
         Ok(members)
     }
 
-    /// The least healthy member gets the first spare.
-    fn replace_members(self, members: &mut Vec<&'a NodeEntry>) {
+    /// The least healthy member gets the first spare. One that `is_cut_off` from the writer is the last choice.
+    fn replace_members(
+        self,
+        members: &mut Vec<&'a NodeEntry>,
+        is_cut_off: impl Fn(&NodeEntry) -> bool,
+    ) {
         let mut indexes =
             Vec::from_iter((0..members.len()).filter(|it| members[*it].needs_replacement()));
         indexes.sort_by_key(|index| Reverse(members[*index].health));
         for index in indexes {
             let zone_limit = self.get_zone_limit(members.len());
             let replaced = members.remove(index);
-            let spare = (self.choose_member(members, zone_limit)).filter(|node| node.is_eligible());
+            let spare = [false, true].into_iter().find_map(|allows_cut| {
+                self.choose_replica(Role::Acceptor, members, |node| {
+                    node.is_eligible()
+                        && count_in_zone(members, node) < zone_limit
+                        && (allows_cut || !is_cut_off(node))
+                })
+            });
             members.insert(index, spare.unwrap_or(replaced));
         }
     }

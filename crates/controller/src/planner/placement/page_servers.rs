@@ -41,6 +41,9 @@ impl<'a> Fleet<'a> {
         let (replaced, mut chosen): (Vec<_>, Vec<_>) =
             (current.into_iter()).partition(|node| is_urgent || node.needs_replacement());
         self.add_page_servers(&mut chosen, NodeEntry::is_eligible);
+        if is_urgent && chosen.is_empty() {
+            chosen.extend(self.choose_replica(Role::PageServer, &[], NodeEntry::is_up));
+        }
         // Without a spare, a failed page server stays because it may return, and a draining one
         // stays only if no other is up.
         let is_served = chosen.iter().any(|node| node.is_up());

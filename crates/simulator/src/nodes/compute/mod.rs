@@ -215,7 +215,9 @@ impl Call for ComputeRequest {
 }
 
 #[derive(Clone, Debug)]
-pub struct OpenSessionStream;
+pub struct OpenSessionStream {
+    pub relay: Option<NodeIndex>,
+}
 
 impl Call for OpenSessionStream {
     type Server = Compute;
@@ -223,6 +225,7 @@ impl Call for OpenSessionStream {
 
     async fn handle(self, compute: Rc<Compute>, caller: NodeIndex) -> Self::Response {
         let (Stream(sender, mut receiver), remote) = create_stream(caller, false);
+        sender.set_relay(self.relay);
         compute.gateway_link_count.update(|count| count + 1);
         let link = LinkId(compute.gateway_link_count.get());
         (compute.gateway_links.borrow_mut()).insert(link, sender.clone());
