@@ -201,3 +201,35 @@ async fn controllers_with_slow_disks_elect_a_leader() {
         quiet.wait_for_state("stopped").await;
     }
 }
+
+/// Each commit then needs the slow disk, and so does the registration of a node.
+#[tokio::test]
+async fn controller_with_a_slow_disk_completes_a_majority() {
+    let cluster = FaultCluster::start(&[]).await;
+    let quiet = QuietDatabase::create(&cluster, "quiet").await;
+    let leader = cluster.find_leader().await;
+    let controllers = cluster.list_node_ids("controller");
+    let slow_index = controllers.iter().position(|id| *id != leader).unwrap();
+    let _slow_syncs = cluster.arm_failpoint(&format!("slow-raft-sync-of-member-{slow_index}"));
+    // Its log is then behind, so only the other follower can win.
+    for name in ["first", "second", "third"] {
+        cluster.create_database(name, serde_json::json!({})).await;
+    }
+    cluster.kill_node(&leader).await;
+    let client = wait_for_value("the database wakes", async || {
+        cluster.try_connect(&quiet.database, 0).await.ok()
+    });
+    quiet.check_and_insert(&client.await).await;
+
+    let count_registrations = || {
+        cluster
+            .read_log("gateway-2")
+            .matches("registered incarnation")
+            .count()
+    };
+    let initial_count = count_registrations();
+    cluster.kill_node("gateway-2").await;
+    cluster.start_node("gateway-2");
+    let has_registered = async || (count_registrations() > initial_count).then_some(());
+    wait_for_value("the gateway has registered again", has_registered).await;
+}

@@ -97,6 +97,8 @@ async fn pinned_writer_that_is_cut_off_from_the_gateways_is_replaced() {
         .await
         .unwrap();
     let old_node = cluster.get_writer_node("quiet").await;
+    // No other compute node can relay the gateways.
+    proxies.impair_links(&list_other_nodes(&cluster, &old_node), &[&old_node], Cut);
     proxies.impair_links(&cluster.list_node_ids("gateway"), &[&old_node], Cut);
     let result = query_integer(&client, "EXECUTE marker").await;
     assert!(
@@ -104,6 +106,7 @@ async fn pinned_writer_that_is_cut_off_from_the_gateways_is_replaced() {
         "{result:?}"
     );
     assert_eq!(query_integer(&client, "EXECUTE marker").await.unwrap(), 1);
+    assert_ne!(cluster.get_writer_node("quiet").await, old_node);
     cluster
         .wait_for_notice(&format!("the link from gateway-1 to {old_node} is cut"))
         .await;
@@ -260,8 +263,7 @@ async fn pinned_session_keeps_its_state_when_another_gateway_is_cut_off() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "the pinned writer has moved")]
-async fn known_issue_pinned_writer_serves_a_gateway_that_is_cut_off() {
+async fn pinned_writer_serves_a_gateway_that_is_cut_off() {
     let (cluster, proxies) = FaultCluster::start_behind_proxies().await;
     let database = cluster.create_database("pinned", json!({})).await;
     let pinned = cluster.connect(&database).await;
@@ -274,6 +276,48 @@ async fn known_issue_pinned_writer_serves_a_gateway_that_is_cut_off() {
     wait_until("the gateway that is cut off is served", is_served).await;
     let node = cluster.get_writer_node("pinned").await;
     assert_eq!(node, old_node, "the pinned writer has moved");
+
+    // The relayed connection outlasts the cut while a transaction needs it.
+    let script = "CREATE TABLE items (n INTEGER); CREATE TEMP TABLE own (n INTEGER); SELECT pg_advisory_lock(1)";
+    cut_off.batch_execute(script).await.unwrap();
+    cut_off
+        .batch_execute("BEGIN; INSERT INTO items VALUES (1)")
+        .await
+        .unwrap();
+    proxies.heal_links();
+    for script in ["COMMIT", "SELECT n FROM own"] {
+        tokio::time::sleep(Duration::from_secs(2)).await;
+        cut_off.batch_execute(script).await.unwrap();
+    }
+    // The idle connection has returned to the direct link, so the relay's loss goes unnoticed.
+    cut_off
+        .batch_execute("BEGIN; INSERT INTO items VALUES (2)")
+        .await
+        .unwrap();
+    proxies.impair_links(&["gateway-2"], &list_other_nodes(&cluster, &old_node), Cut);
+    cut_off.batch_execute("COMMIT").await.unwrap();
+    let row = pinned
+        .query_one("SELECT pg_try_advisory_lock(1)", &[])
+        .await;
+    assert!(!row.unwrap().get::<_, bool>(0), "the advisory lock is lost");
+    let count = "SELECT count(*) FROM items";
+    assert_eq!(query_integer(&pinned, count).await.unwrap(), 2);
+}
+
+/// Such a gateway moves no writer, as after a second cut between zones within ten minutes.
+#[tokio::test]
+async fn gateway_that_is_cut_off_from_most_compute_nodes_is_relayed() {
+    let (cluster, proxies) = FaultCluster::start_behind_proxies().await;
+    let quiet = QuietDatabase::create(&cluster, "quiet").await;
+    let client = quiet.connect().await;
+    let node = cluster.get_writer_node("quiet").await;
+    let mut cut_nodes = list_other_nodes(&cluster, &node);
+    cut_nodes[0].clone_from(&node);
+    proxies.impair_links(&["gateway-1"], &cut_nodes, Cut);
+    let is_served = async || query_integer(&client, "PRAGMA user_version").await.is_ok();
+    wait_until("the gateway that is cut off is served", is_served).await;
+    quiet.check_and_insert(&client).await;
+    assert_eq!(cluster.get_writer_node("quiet").await, node);
 }
 
 /// A request that waits for a lock is not stuck behind the cut, whose gateway has no session here.
@@ -358,13 +402,38 @@ async fn leader_that_is_far_from_its_majority_fails_a_silent_writer_over() {
     quiet.check_and_insert(&client.await).await;
 }
 
-/// A read barrier takes up to two round trips, and both it and the request have fixed timeouts.
 #[tokio::test]
-#[should_panic(expected = "E57P03")]
-async fn known_issue_leader_that_is_far_from_its_majority_wakes_a_database() {
+async fn leader_that_is_far_from_its_majority_wakes_a_database() {
     let (cluster, proxies) = FaultCluster::start_behind_proxies().await;
     let quiet = QuietDatabase::create(&cluster, "quiet").await;
     let ids = cluster.list_node_ids("controller");
     proxies.impair_links(&ids, &ids, Delay(Duration::from_millis(1100)));
     quiet.wake_and_stop().await;
+}
+
+#[tokio::test]
+async fn follower_that_is_cut_off_from_the_leader_forwards_admin_calls_through_the_other() {
+    let (cluster, proxies) = FaultCluster::start_behind_proxies().await;
+    let leader = cluster.find_leader().await;
+    let mut ids = cluster.list_node_ids("controller");
+    ids.retain(|id| *id != leader);
+    proxies.impair_links(&[&leader], &ids[..1], Cut);
+    proxies.impair_links(&ids[..1], &[&leader], Cut);
+    let url = {
+        let index = cluster
+            .list_node_ids("controller")
+            .iter()
+            .position(|id| *id == ids[0]);
+        format!(
+            "{}/v1/databases",
+            cluster.manifest.admin_urls[index.unwrap()]
+        )
+    };
+    let http = reqwest::Client::builder().no_proxy().build().unwrap();
+    wait_until("the follower has created a database", async || {
+        let request = http.post(&url).bearer_auth(&cluster.manifest.admin_token);
+        let response = request.json(&json!({ "name": "relayed" })).send().await;
+        response.unwrap().status() == 201
+    })
+    .await;
 }

@@ -10,7 +10,6 @@ use crate::raft::Replica;
 
 pub async fn supervise_rejoin(node: &Node, replica: &Replica<Catalog>) -> Infallible {
     let (id, operator) = (&node.get_peer().id, node.get_operator_channel());
-    let has_torn_tail = replica.has_torn_tail();
     let describe_wait = || match replica.list_unreachable_peers().join(" and ") {
         _ if replica.has_origin_conflict() => {
             "the controllers' disks have different catalogs; restart each one that has the wrong \
@@ -18,7 +17,7 @@ pub async fn supervise_rejoin(node: &Node, replica: &Replica<Catalog>) -> Infall
                 .to_owned()
         }
         peers if peers.is_empty() => "waiting for a leader to send the catalog".to_owned(),
-        peers if has_torn_tail && replica.has_log() => format!(
+        peers if replica.has_torn_tail() && replica.has_log() => format!(
             "waiting for the controller at {peers}, because this disk has not caught up since it \
              was empty, or its last write is torn or damaged"
         ),
@@ -29,9 +28,10 @@ pub async fn supervise_rejoin(node: &Node, replica: &Replica<Catalog>) -> Infall
         peers => format!("waiting for the controller at {peers}, because this disk is empty"),
     };
     let accept_trust = async {
-        if replica.has_log() && !has_torn_tail {
-            operator.wait_for_trust().await;
-            replica.trust_disk();
+        tokio::select! {
+            biased;
+            () = replica.wait_until_disk_is_incomplete() => {}
+            () = operator.wait_for_trust() => replica.trust_disk(),
         }
         pending().await
     };

@@ -163,3 +163,13 @@ fn peer_that_has_not_started_raft_may_be_unknown_to_the_other() {
     restart.record_probe(2, (create_state(1, 5), view), 0);
     assert!(restart.plan_start(create_state(1, 5)).is_some());
 }
+
+#[test]
+fn trust_ends_with_the_discarded_log() {
+    let mut restart = Restart::new(0, 3);
+    restart.trust_disk(create_state(1, 5));
+    restart.record_peer_state(1, create_state(2, 9));
+    restart.record_failed_probe(2);
+    restart.record_discarded_log();
+    assert_eq!(restart.plan_start(EMPTY), None);
+}

@@ -10,20 +10,25 @@ use tenure_protocol::CatalogId;
 use tenure_protocol::messages::controller::{
     ControllerError, ControllerRequest, ControllerResponse, ControllerService,
 };
-use tenure_protocol::messages::links::NetworkPath;
+use tenure_protocol::messages::links::{NetworkPath, PingService};
 use tenure_rpc::{Backoff, ClientPool, ClusterSecret, Endpoint, RpcError};
 
 use crate::links::{LeaderSearch, Links};
 
-/// How long one replica may take to answer. A controller that waits on behalf of a caller, as for
-/// `GetRoute`, answers `Unavailable` before this.
+/// How long one replica may be silent. A controller that waits on behalf of a caller, as for
+/// `GetRoute`, answers `Unavailable` before this, unless its majority is slow.
 pub const ATTEMPT_TIMEOUT: Duration = Duration::from_millis(1500);
+/// Above the longest time that a leader with a slow majority takes for a request.
+const MAX_ATTEMPT_TIMEOUT: Duration = Duration::from_secs(6);
+/// The last part of [`ATTEMPT_TIMEOUT`], in which an answer to a ping extends the attempt.
+const PING_TIMEOUT: Duration = Duration::from_millis(400);
 
 /// Clones share their connections, which run on the runtime of the first call.
 #[derive(Clone, Debug)]
 pub struct ControllerClient {
     addresses: Arc<[SmolStr]>,
     clients: Arc<ClientPool<ControllerService>>,
+    ping_clients: Arc<ClientPool<PingService>>,
     /// The path of the latest attempt of any call.
     pub(crate) latest_path: Arc<Mutex<Option<NetworkPath>>>,
     pub(crate) links: Option<Arc<Links>>,
@@ -42,6 +47,7 @@ impl ControllerClient {
         Self {
             addresses: addresses.iter().map(SmolStr::from).collect(),
             clients: Arc::new(ClientPool::new(secret)),
+            ping_clients: Arc::new(ClientPool::new(secret)),
             latest_path: Arc::default(),
             links: None,
             catalog_id: Arc::default(),
@@ -66,8 +72,25 @@ impl ControllerClient {
         let successor = (self.links.as_ref()).map(|it| it.wait_for_other_leader(&path.address));
         tokio::select! {
             biased;
-            result = self.clients.call(endpoint, relay, &call, ATTEMPT_TIMEOUT) => result,
+            result = self.clients.call(endpoint, relay, &call, MAX_ATTEMPT_TIMEOUT) => result,
+            error = self.wait_for_silence(path) => Err(error),
             Some(()) = OptionFuture::from(successor) => Err(RpcError::Closed),
+        }
+    }
+
+    async fn wait_for_silence(&self, path: &NetworkPath) -> RpcError {
+        loop {
+            tokio::time::sleep(ATTEMPT_TIMEOUT - PING_TIMEOUT).await;
+            let deadline = tokio::time::Instant::now() + PING_TIMEOUT;
+            let (endpoint, relay) = (Endpoint::new(path.address.clone(), 0), path.relay.clone());
+            if let Err(error) = self
+                .ping_clients
+                .call(endpoint, relay, &(), PING_TIMEOUT)
+                .await
+            {
+                tokio::time::sleep_until(deadline).await;
+                return error;
+            }
         }
     }
 

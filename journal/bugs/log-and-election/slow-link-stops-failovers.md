@@ -8,9 +8,7 @@
 
 **Fix.** The limit is three times the shorter of the last two round trips, between 0.5 and 5 s. That repairs the failover.
 
-**Still open.** Logins and wakes fail from a round trip of about 450 ms. The read barrier gives up after Raft's lease of 450 ms, and each retry needs a new round trip.
-Giving it the same adaptive limit let logins pass at 500 ms, but no wake finished in 14 s, so that was undone. Probably a barrier of two round trips exceeds the
-1 s in which the leader must answer a node. `known_issue_leader_that_is_far_from_its_majority_wakes_a_database` shows it.
+Logins and wakes had [a further cause](slow-link-stops-wakes.md).
 
 **Cost.** On a slow link, a leader notices later that it is cut off. Its commands and reads still need a majority.
 

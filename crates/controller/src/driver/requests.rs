@@ -126,6 +126,10 @@ impl requests::Leader for Arc<Controller> {
         Controller::confirm_leadership(self).await
     }
 
+    fn get_quorum_timeout(&self) -> Duration {
+        self.replica.get_quorum_timeout()
+    }
+
     async fn commit_command(&self, command: Command) -> Result<Effect, RequestError> {
         Ok(self.propose_command(command).await?.1)
     }

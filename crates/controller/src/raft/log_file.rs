@@ -177,6 +177,10 @@ impl LogWriter {
             self.allocated_size = end_offset + GROWTH_SIZE as u64;
         }
         tenure_node::delay_at_failpoint("slow-raft-sync", std::time::Duration::from_millis(1200));
+        if cfg!(debug_assertions) {
+            let name = format!("slow-raft-sync-of-member-{}", self.identity.index);
+            tenure_node::delay_at_failpoint(&name, std::time::Duration::from_millis(2200));
+        }
         self.file.sync_data()
     }
 }

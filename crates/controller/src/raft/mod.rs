@@ -7,6 +7,7 @@
 //! Plain Raft assumes that a disk never forgets. Tenure lets one controller's disk come back empty,
 //! outdated or corrupt, so every start goes through the rules in [`restart`].
 
+mod clock;
 mod compaction;
 mod file_format;
 mod log_file;

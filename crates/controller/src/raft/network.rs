@@ -23,8 +23,11 @@ use super::restart::{MemberState, MemberView};
 use super::types::{LogId, Snapshot, SnapshotData, SnapshotMeta, Types, Vote};
 
 /// Far above a heartbeat interval on purpose: a slow response is still progress, and elections are
-/// driven by the followers' timers, not by this one.
-const CALL_TIMEOUT: Duration = Duration::from_secs(2);
+/// driven by the followers' timers, not by this one. It covers several slow syncs in a row. A
+/// connection whose peer is silent closes sooner.
+const CALL_TIMEOUT: Duration = Duration::from_secs(15);
+/// A probe waits for no sync.
+const PROBE_TIMEOUT: Duration = Duration::from_secs(2);
 /// Covers decoding and syncing a whole snapshot, which the last chunk triggers.
 const SNAPSHOT_CHUNK_TIMEOUT: Duration = Duration::from_secs(60);
 const SNAPSHOT_CHUNK_BYTES: usize = 1 << 20;
@@ -170,7 +173,7 @@ pub struct PeerClient {
 
 impl PeerClient {
     pub async fn probe_peer(&mut self) -> Result<(MemberState, MemberView), CallError> {
-        match self.call_peer(Request::Probe, CALL_TIMEOUT).await? {
+        match self.call_peer(Request::Probe, PROBE_TIMEOUT).await? {
             Response::BoundProbe(response) => Ok(response),
             _ => Err(CallError::MismatchedResponse),
         }

@@ -7,6 +7,7 @@ use std::time::{Duration, Instant};
 
 use openraft::async_runtime::WatchReceiver;
 use openraft::errors::{ClientWriteError, LinearizableReadError, RaftError};
+use openraft::raft::linearizable_read::LinearizerOption;
 use openraft::{Instant as _, ReadPolicy};
 use tenure_node::SyncTimer;
 use tenure_protocol::Revision;
@@ -24,7 +25,7 @@ use super::state_store::{self, AppliedState, StateStore};
 use super::storage::{self, OpenError, Storage};
 use super::timeouts::QuorumLatency;
 use super::types::{EncodedCommand, Types};
-use super::{Payload, StateMachine, service, supervisor};
+use super::{Payload, StateMachine, clock, service, supervisor};
 use crate::batcher::Batcher;
 
 const QUORUM_TIMEOUT: Duration = Duration::from_secs(5);
@@ -73,6 +74,8 @@ pub(super) struct Shared<S: StateMachine> {
     pub raft: OnceLock<Raft<S>>,
     pub leadership: watch::Sender<Leadership>,
     pub quorum_latency: parking_lot::Mutex<QuorumLatency>,
+    /// Unlike a heartbeat, a commit waits for the disks.
+    commit_latency: parking_lot::Mutex<QuorumLatency>,
     pub directory: PathBuf,
     sync_timer: SyncTimer,
     pub applied: Arc<AppliedState<S>>,
@@ -138,6 +141,7 @@ impl<S: StateMachine> Replica<S> {
             raft: OnceLock::new(),
             leadership: watch::Sender::default(),
             quorum_latency: Default::default(),
+            commit_latency: Default::default(),
             applied: Arc::default(),
             confirmations: Arc::default(),
             shutdown_request: Notify::new(),
@@ -194,8 +198,10 @@ impl<S: StateMachine> Replica<S> {
         } else {
             QUORUM_TIMEOUT
         };
+        let proposed_at = Instant::now();
         match timeout(max_duration, write).await {
             Ok(Ok(response)) => {
+                (self.0.commit_latency.lock()).record_round_trip(proposed_at.elapsed());
                 let outcome = response
                     .data
                     .value
@@ -238,7 +244,10 @@ impl<S: StateMachine> Replica<S> {
         let raft = self.get_raft()?;
         let confirm = async {
             loop {
-                match raft.ensure_linearizable(ReadPolicy::ReadIndex).await {
+                // By default it gives up after one lease, and a retry needs another round trip.
+                let option =
+                    LinearizerOption::from(ReadPolicy::ReadIndex).with_wait_timeout(QUORUM_TIMEOUT);
+                match raft.ensure_linearizable(option).await {
                     Ok(_) => return Ok(()),
                     Err(RaftError::APIError(LinearizableReadError::QuorumNotEnough(_))) => {
                         sleep(BARRIER_RETRY_INTERVAL).await;
@@ -279,12 +288,18 @@ impl<S: StateMachine> Replica<S> {
         }
         metrics
             .last_quorum_acked
-            .and_then(|time| Instant::now().checked_sub(time.elapsed()))
+            .and_then(|time| Instant::now().checked_sub(clock::convert_to_real(time.elapsed())))
     }
 
-    /// Returns whether this replica leads, and a majority has answered as recently as its links permit.
-    pub fn has_quorum(&self) -> bool {
+    /// Returns how long a barrier or commit may take with the current links and disks.
+    pub fn get_quorum_timeout(&self) -> Duration {
         let timeout = self.0.quorum_latency.lock().get_timeout();
+        timeout.max(self.0.commit_latency.lock().get_timeout())
+    }
+
+    /// Returns whether this replica leads, and a majority has answered as recently as its links and disks permit.
+    pub fn has_quorum(&self) -> bool {
+        let timeout = self.get_quorum_timeout();
         (self.get_quorum_confirmation_time()).is_some_and(|time| time.elapsed() < timeout)
     }
 
@@ -328,9 +343,23 @@ impl<S: StateMachine> Replica<S> {
         storage::has_torn_tail(&self.0.directory)
     }
 
+    /// Returns whether [`Self::trust_disk`] applies. That ends if a restore has replaced the log.
+    pub fn can_trust_disk(&self) -> bool {
+        self.has_log() && !self.has_torn_tail()
+    }
+
+    /// Waits until [`Self::can_trust_disk`] is false.
+    pub async fn wait_until_disk_is_incomplete(&self) {
+        let mut changes = self.0.restart.subscribe();
+        while self.can_trust_disk() && changes.changed().await.is_ok() {}
+    }
+
     /// Rejoins without the unreachable peers. Committed commands can be lost if the disk is in fact
     /// outdated. See `journal/decisions/control-plane/catalog-replication.md`.
     pub fn trust_disk(&self) {
+        if !self.can_trust_disk() {
+            return;
+        }
         let local = self.0.log_reader.get_member_state();
         self.0.restart.send_modify(|restart| {
             if let Some(restart) = restart {

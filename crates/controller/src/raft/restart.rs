@@ -100,6 +100,11 @@ impl Restart {
         self.local_origin = origin;
     }
 
+    /// The operator's trust was for the discarded log, and not for the empty one.
+    pub fn record_discarded_log(&mut self) {
+        (self.local_origin, self.is_disk_trusted) = (None, false);
+    }
+
     /// Read it before sending a probe, and pass it to [`Self::record_probe`].
     pub fn get_acceptance_count(&self) -> usize {
         self.acceptance_count

@@ -8,11 +8,12 @@ use std::time::Duration;
 use openraft::async_runtime::WatchReceiver;
 use openraft::storage::RaftLogStorage;
 use openraft::{Config, Instant as _, RaftMetrics, SnapshotPolicy};
-use tenure_rpc::RpcError;
+use parking_lot::Mutex;
+use tenure_protocol::messages::links::PingService;
+use tenure_rpc::{ClientPool, Endpoint, RpcError};
 use tokio::sync::watch;
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::{Instant, sleep, sleep_until, timeout};
 
-use super::StateMachine;
 use super::compaction::compact_log;
 use super::log_store::LogStore;
 use super::members::Members;
@@ -22,16 +23,19 @@ use super::restart::{LogOrigin, Restart, StartPlan};
 use super::snapshot::SnapshotFile;
 use super::state_store::StateStore;
 use super::storage::{clear_torn_tail, replace_directory};
-use super::timeouts::VoteWrite;
+use super::timeouts::{QuorumLatency, VoteWrite, compute_slowdown};
 use super::types::Types;
+use super::{StateMachine, clock};
 
 const PROBE_INTERVAL: Duration = Duration::from_millis(50);
+const PING_INTERVAL: Duration = Duration::from_millis(250);
+const PING_TIMEOUT: Duration = Duration::from_secs(5);
 const WARNING_INTERVAL: Duration = Duration::from_secs(5);
 
 type Failure = Box<dyn std::error::Error + Send + Sync>;
 
 /// A follower campaigns after `election_timeout_max` plus a random timeout without a heartbeat:
-/// 700 to 900 ms. Pre-vote keeps one slow follower from deposing a leader that the other hears.
+/// 700 to 900 ms of its [`clock`]. Pre-vote keeps one slow follower from deposing a leader that the other hears.
 fn create_raft_config() -> Config {
     Config {
         cluster_name: "tenure".into(),
@@ -81,7 +85,31 @@ pub async fn supervise_replica<S: StateMachine>(
         )?;
         Ok(failure)
     };
-    tokio::try_join!(async { Ok(probes.await) }, run_raft).map(|(_, failure)| failure)
+    let run_background = async { Ok(tokio::join!(probes, adapt_clock(shared))) };
+    tokio::try_join!(run_background, run_raft).map(|(_, failure)| failure)
+}
+
+/// Scales Raft's clock to the round trips of the links. A ping waits for no disk.
+async fn adapt_clock<S: StateMachine>(shared: &Shared<S>) {
+    let (network, identity) = (&shared.network, shared.identity);
+    let clients = ClientPool::<PingService>::new(&network.secret);
+    let latencies = Mutex::new(vec![QuorumLatency::default(); identity.count - 1]);
+    let measure_link = async |(latency_index, peer_index): (usize, usize)| loop {
+        let endpoint = Endpoint::new(network.members.get_member(peer_index).address, 0);
+        let sent_at = Instant::now();
+        let result = clients.call(endpoint, None, &(), PING_TIMEOUT).await;
+        {
+            let mut latencies = latencies.lock();
+            match result {
+                Ok(_) => latencies[latency_index].record_round_trip(sent_at.elapsed()),
+                Err(_) => latencies[latency_index] = QuorumLatency::default(),
+            }
+            clock::set_slowdown(compute_slowdown(&latencies));
+        }
+        sleep_until(sent_at + PING_INTERVAL).await;
+    };
+    let peers = (0..identity.count).filter(|&index| index != identity.index);
+    futures::future::join_all(peers.enumerate().map(measure_link)).await;
 }
 
 /// Keeps the state of one peer current until the local log has reached the floor, and until that
@@ -201,7 +229,7 @@ async fn discard_log<S: StateMachine>(
     tokio::task::spawn_blocking(move || origin_file.ensure_file()).await??;
     log_store.clear().await?;
     shared.restore_epoch.clear();
-    (shared.restart).send_modify(|it| it.iter_mut().for_each(|it| it.set_local_origin(None)));
+    (shared.restart).send_modify(|it| it.iter_mut().for_each(Restart::record_discarded_log));
     Ok(())
 }
 
@@ -269,7 +297,8 @@ async fn publish_leadership<S: StateMachine>(
         if std::mem::replace(&mut last_confirmation, confirmation) != confirmation
             && let Some(sent_at) = confirmation
         {
-            (shared.quorum_latency.lock()).record_round_trip(sent_at.elapsed());
+            (shared.quorum_latency.lock())
+                .record_round_trip(clock::convert_to_real(sent_at.elapsed()));
         }
         let leadership = get_leadership(&metrics.borrow_watched(), &shared.network.members)?;
         if *shared.leadership.borrow() != leadership {

@@ -11,6 +11,9 @@ const MAX_CAMPAIGN_DELAY: Duration = Duration::from_secs(10);
 const MIN_QUORUM_TIMEOUT: Duration = Duration::from_millis(500);
 const MAX_QUORUM_TIMEOUT: Duration = Duration::from_secs(5);
 
+/// Two such round trips fit into the leader's lease of 450 ms.
+const MAX_UNSCALED_ROUND_TRIP: Duration = Duration::from_millis(200);
+
 /// The latest write of this member's vote.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct VoteWrite {
@@ -31,13 +34,28 @@ impl VoteWrite {
     }
 }
 
-/// How long a majority took to acknowledge each of the leader's last two messages.
+/// Returns how much slower Raft's [clock](super::clock) must run for the peers that complete a majority.
+pub fn compute_slowdown(peers: &[QuorumLatency]) -> f64 {
+    let mut round_trips = Vec::from_iter(peers.iter().filter_map(|it| it.find_round_trip()));
+    round_trips.sort();
+    let round_trip = round_trips.get(peers.len().div_ceil(2).saturating_sub(1));
+    round_trip.map_or(1.0, |it| {
+        it.div_duration_f64(MAX_UNSCALED_ROUND_TRIP).max(1.0)
+    })
+}
+
+/// The last two round trips to a majority, or to one of its members.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct QuorumLatency([Duration; 2]);
 
 impl QuorumLatency {
     pub fn record_round_trip(&mut self, round_trip: Duration) {
         self.0 = [self.0[1], round_trip];
+    }
+
+    /// Returns `None` until two round trips are recorded.
+    fn find_round_trip(self) -> Option<Duration> {
+        Some(self.0[0].min(self.0[1])).filter(|it| !it.is_zero())
     }
 
     /// One heartbeat is in flight at a time, so the last acknowledged one is up to two round trips old.
@@ -66,6 +84,22 @@ mod tests {
             };
             let expected = Duration::from_millis(expected_ms);
             assert_eq!(write.get_campaign_delay(), Some(expected));
+        }
+    }
+
+    #[test]
+    fn clock_slows_down_only_if_every_majority_is_far() {
+        for (round_trips_ms, expected) in [
+            (&[][..], 1.0),
+            (&[0, 0], 1.0),
+            (&[1, 1000], 1.0),
+            (&[0, 1000], 5.0),
+            (&[1000, 400], 2.0),
+            (&[1, 600, 1000, 0], 3.0),
+        ] {
+            let create_latency = |ms: &u64| QuorumLatency([Duration::from_millis(*ms); 2]);
+            let peers = Vec::from_iter(round_trips_ms.iter().map(create_latency));
+            assert_eq!(compute_slowdown(&peers), expected, "{round_trips_ms:?}");
         }
     }
 

@@ -15,6 +15,7 @@ openraft::declare_raft_types!(
         D = EncodedCommand,
         R = LocalOutcome,
         Node = openraft::impls::EmptyNode,
+        AsyncRuntime = super::clock::RaftRuntime,
 );
 
 pub type Entry = alias::EntryOf<Types>;

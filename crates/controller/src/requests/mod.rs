@@ -34,7 +34,7 @@ pub(crate) use writers::{call_all_gateways, list_sessions};
 use crate::catalog::{Catalog, CatalogError, Command, Database, Effect};
 use crate::planner::{Call, Reply};
 
-/// Below `tenure_node::ATTEMPT_TIMEOUT`, after which a caller takes this controller for dead.
+/// Below `tenure_node::ATTEMPT_TIMEOUT`, after which a caller checks whether this controller is alive.
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(1);
 const MAX_LOGS_PER_RESPONSE: usize = 8192;
 
@@ -52,6 +52,11 @@ pub trait Leader: Sized {
 
     /// Returns once later reads see every command that had committed before this call.
     fn confirm_leadership(&self) -> impl Future<Output = Decision<()>>;
+
+    /// Returns how long a confirmation or a commit may currently take.
+    fn get_quorum_timeout(&self) -> Duration {
+        Duration::ZERO
+    }
 
     /// Commits `command`, and notifies the watchers of the entries that it may have changed.
     fn commit_command(&self, command: Command) -> impl Future<Output = Decision<Effect>>;
@@ -112,7 +117,7 @@ pub async fn answer_request(
     leader: &impl Leader,
     request: ControllerRequest,
 ) -> Result<ControllerResponse, ControllerError> {
-    let timeout = leader.sleep(REQUEST_TIMEOUT);
+    let timeout = leader.sleep(REQUEST_TIMEOUT.max(leader.get_quorum_timeout()));
     let decision = run_until(timeout, decide_request(leader, request)).await;
     Ok(decision.ok_or(RequestError::Timeout(
         "the catalog or the database's writer",

@@ -25,6 +25,9 @@ async fn log_of_an_earlier_group_never_joins_and_is_replaced_after_a_restore() {
     assert!(cluster.get_replica(2).read(|list| list.0.is_empty()).1);
     assert!(!directory.with_extension("replaced-1").exists());
 
+    assert!(cluster.get_replica(2).can_trust_disk());
+    let replica = cluster.get_replica(2).clone();
+    let trust_end = tokio::spawn(async move { replica.wait_until_disk_is_incomplete().await });
     let mut is_restored = false;
     while !is_restored {
         let leader = cluster.get_replica(cluster.wait_for_leader().await[0]);
@@ -32,6 +35,10 @@ async fn log_of_an_earlier_group_never_joins_and_is_replaced_after_a_restore() {
     }
     cluster.assert_convergence().await;
     assert!(directory.with_extension("replaced-1").join("log").exists());
+    timeout(Duration::from_secs(30), trust_end)
+        .await
+        .unwrap()
+        .unwrap();
     cluster.stop_all().await;
     cluster.start_all().await;
     cluster.assert_convergence().await;
