@@ -6,7 +6,7 @@
 
 **Cause.** Whether the log had a torn tail was read once at the start, and discarding it reset only its origin.
 
-**Fix.** The replica checks the disk when it is trusted, stops waiting for trust when the log is discarded, and forgets an earlier trust then.
+**Fix.** The controller stops waiting for trust when the log is discarded, and forgets an earlier trust then.
 
 **Cost.** Such a controller waits for both peers, like any other with an empty disk.
 

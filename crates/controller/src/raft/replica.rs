@@ -343,7 +343,7 @@ impl<S: StateMachine> Replica<S> {
         storage::has_torn_tail(&self.0.directory)
     }
 
-    /// Returns whether [`Self::trust_disk`] applies. That ends if a restore has replaced the log.
+    /// Returns whether the operator may be offered [`Self::trust_disk`]. That ends if a restore has replaced the log.
     pub fn can_trust_disk(&self) -> bool {
         self.has_log() && !self.has_torn_tail()
     }
@@ -357,9 +357,6 @@ impl<S: StateMachine> Replica<S> {
     /// Rejoins without the unreachable peers. Committed commands can be lost if the disk is in fact
     /// outdated. See `journal/decisions/control-plane/catalog-replication.md`.
     pub fn trust_disk(&self) {
-        if !self.can_trust_disk() {
-            return;
-        }
         let local = self.0.log_reader.get_member_state();
         self.0.restart.send_modify(|restart| {
             if let Some(restart) = restart {
