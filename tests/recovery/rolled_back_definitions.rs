@@ -20,7 +20,7 @@ const SETUP: &str = "
 
 /// A definition, a statement that uses it, and whether it must be accepted.
 #[rustfmt::skip]
-const DEFINITIONS: [(&str, &str, bool); 9] = [
+const DEFINITIONS: [(&str, &str, bool); 10] = [
     (r#"CREATE TABLE checked (word text COLLATE "C" CHECK (word ~ '^\S+$'))"#, "INSERT INTO checked VALUES ('é')", false),
     (r"ALTER TABLE words ADD CHECK (word ~ '\S')", "INSERT INTO words VALUES ('é')", false),
     (r"CREATE INDEX ON words (regexp_replace(word, '\w', ''))", "DELETE FROM words", false),
@@ -29,6 +29,7 @@ const DEFINITIONS: [(&str, &str, bool); 9] = [
     ("CREATE VIEW position AS SELECT is_called FROM counter", "TABLE position", false),
     ("CREATE TRIGGER add_line AFTER INSERT ON orders BEGIN INSERT INTO lines VALUES (NEW.id); END", "INSERT INTO orders VALUES (NULL)", false),
     (r"CREATE INDEX ON words (initcap(plain), regexp_replace(plain, '\w', ''))", "PRAGMA integrity_check", true),
+    ("CREATE VIEW bytes AS SELECT coalesce(plain::bytea, ''::bytea) FROM words", "TABLE bytes", true),
     ("CREATE INDEX ON words (upper(word), regexp_replace(word, '[a-z]', ''))", "PRAGMA integrity_check", true),
 ];
 

@@ -78,6 +78,8 @@ async fn import_of_a_file_that_needs_version_6_is_refused() {
         "REVOKE CONNECT ON DATABASE shop2 FROM PUBLIC",
         "CREATE FUNCTION g(amount) RETURNS int LANGUAGE sql AS 'SELECT 1'",
         "CREATE FUNCTION g() RETURNS amount LANGUAGE sql AS 'SELECT 1'",
+        r#"CREATE TABLE t (word text COLLATE "C" CHECK (word ~ '\S'))"#,
+        r#"CREATE DOMAIN word AS text CHECK (initcap(VALUE COLLATE "C") = VALUE)"#,
     ]
     .into_iter()
     .enumerate()

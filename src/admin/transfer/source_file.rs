@@ -15,7 +15,9 @@ use rusqlite::{Connection, OpenFlags, ffi};
 use serde_json::json;
 use tenure_engine::{keeps_stored_forms, write_form_record};
 use tenure_protocol::page::PAGE_SIZE;
-use tenure_sql::portable::{CATALOG_VERSION_QUERY, needs_version_5};
+use tenure_sql::portable::{
+    CATALOG_VERSION_QUERY, TYPE_DEFINITION_QUERY, needs_version_5, needs_version_6,
+};
 use tenure_sql::schema::{FormRecord, STORED_FORMS_STAMP};
 
 use super::imported_indexes::list_routine_tables;
@@ -114,13 +116,27 @@ impl SourceFile {
 
     /// Returns the cluster version that the file needs, and describes an object that an earlier one would misread.
     pub fn find_required_version(&self) -> anyhow::Result<Option<(u16, String)>> {
+        let objects = list_objects(&self.connection)?;
+        if let Some(object) =
+            (objects.iter()).find(|it| it.sql.contains("/*tenure") && needs_version_6(&it.sql))
+        {
+            return Ok(Some((6, object.to_string())));
+        }
+        if let Ok(mut statement) = self.connection.prepare(TYPE_DEFINITION_QUERY) {
+            for row in statement.query_map([], |row| <(String, String)>::try_from(row))? {
+                let (name, definition) = row?;
+                if needs_version_6(&definition) {
+                    return Ok(Some((6, format!("type \"{name}\""))));
+                }
+            }
+        }
         if let Ok(mut statement) = self.connection.prepare(CATALOG_VERSION_QUERY)
             && let Some(row) = statement.query([])?.next()?
         {
             return Ok(Some(row.try_into()?));
         }
-        let mut objects = list_objects(&self.connection)?.into_iter();
         Ok(objects
+            .iter()
             .find(|it| needs_version_5(&it.name, &it.sql))
             .map(|it| (5, it.to_string())))
     }

@@ -48,7 +48,7 @@ pub use self::script::{
     CATALOG_VERSION, assigns_oids, changes_table, is_catalog_update, is_schema_edit,
     render_schema_version_change,
 };
-pub(crate) use self::script::{is_version_5_name, render_catalog_update};
+pub(crate) use self::script::{find_version_6_feature, is_version_5_name, render_catalog_update};
 pub(crate) use self::trigger::check_temp_triggers;
 pub(crate) use self::types::{create_value_relation, translate_domain_default};
 use crate::directives::check_grammar;

@@ -45,7 +45,7 @@ const VERSION_6_FORMS: [(&str, &str); 3] = [
     ),
     ("tenure_sequence_count(", "a query of a sequence"),
     (
-        ", x'')",
+        ", +X'')",
         "an explicit id for a table with a BEFORE INSERT function",
     ),
 ];

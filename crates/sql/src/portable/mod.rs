@@ -20,4 +20,6 @@ pub use self::import::{
 };
 pub use self::missing_values::{MissingValueUpdate, plan_missing_value_update};
 pub use self::user_types::FileTypes;
-pub use self::versions::{CATALOG_VERSION_QUERY, needs_version_5};
+pub use self::versions::{
+    CATALOG_VERSION_QUERY, TYPE_DEFINITION_QUERY, needs_version_5, needs_version_6,
+};

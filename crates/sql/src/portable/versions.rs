@@ -1,6 +1,6 @@
 //! Finds the definitions of an imported file that a writer of an earlier cluster version would misread.
 
-use crate::ddl::is_version_5_name;
+use crate::ddl::{find_version_6_feature, is_version_5_name};
 use crate::lexer::Lexer;
 use crate::schema::definition::{ColumnDefinition, TableDefinition};
 use crate::schema::split_stored_name;
@@ -16,6 +16,15 @@ pub const CATALOG_VERSION_QUERY: &str = r#"SELECT CASE
         WHEN kind IN ('type', 'routine', 'extension') THEN 5 END AS version,
         iif(kind = 'builtin', 'REVOKE CONNECT', format('%s "%s"', kind, name))
     FROM sqlite_tenure_catalog WHERE version > 0 ORDER BY version DESC LIMIT 1"#;
+
+/// Selects the name and the definition of each type, which holds the generated text of a domain's checks and default.
+pub const TYPE_DEFINITION_QUERY: &str =
+    "SELECT name, definition FROM sqlite_tenure_catalog WHERE kind = 'type' AND definition NOTNULL";
+
+/// `definition` is that of a type, or of a row of `sqlite_schema` with a marker.
+pub fn needs_version_6(definition: &str) -> bool {
+    find_version_6_feature(definition).is_some()
+}
 
 /// `name` and `sql` are those of a row of `sqlite_schema`.
 pub fn needs_version_5(name: &str, sql: &str) -> bool {
