@@ -1,9 +1,12 @@
 //! Keeps a `REPEATABLE READ` transaction from writing by definitions that have been replaced since its snapshot.
 //!
 //! In PostgreSQL, definitions have no snapshot. Here a statement has those of its pages, which is consistent for a
-//! transaction that only reads. One that writes, with or after such a statement, gets `40001`.
+//! transaction that only reads. One that writes, with or after such a statement, gets `40001`. At any level, so
+//! does the description of a write whose parameters have other types by now.
 
-use tenure_protocol::statement::Execution;
+use std::rc::Rc;
+
+use tenure_protocol::statement::{Execution, Settings, TypeOid};
 use tenure_protocol::{IsolationLevel, SqlError, SqlState};
 use tenure_sql::SearchPath;
 use tenure_sql::schema::{DefinitionSet, DefinitionUse};
@@ -22,7 +25,13 @@ pub fn has_outdated_schema(scope: &TransactionScope<'_>) -> bool {
     let transaction = &*scope.transaction;
     transaction.isolation == IsolationLevel::RepeatableRead
         && !transaction.is_autocommit
-        && !transaction.is_read_only
+        && precedes_schema_change(scope)
+}
+
+/// Returns whether the transaction may write, and another has changed the schema since its snapshot.
+pub fn precedes_schema_change(scope: &TransactionScope<'_>) -> bool {
+    let transaction = &*scope.transaction;
+    !transaction.is_read_only
         && transaction.page_writes.is_none()
         && (transaction.snapshot.as_ref()).is_some_and(|it| {
             it.get_version().schema_lsn != scope.context.shared.store.get_head().schema_lsn
@@ -56,13 +65,42 @@ pub async fn check_definitions(
         is_outdated = old.has_relevant_change(&new, &statement);
     }
     if is_outdated && may_write {
-        let message = "could not serialize access due to a concurrent schema change";
-        return Err(SqlError::new(SqlState::SERIALIZATION_FAILURE, message)
-            .with_hint("Retry the transaction."));
+        return Err(create_schema_change_error());
     } else if is_outdated {
         (scope.transaction.read_set).add_range(OUTDATED_DEFINITION_TREE, KeyRange::all());
     }
     Ok(())
+}
+
+/// Fails if the parameters of the write `sql` have other types at the head than `described_types`. A driver keeps
+/// those for its retry and beyond, and converts its values to them.
+pub async fn check_parameter_types(
+    scope: &mut TransactionScope<'_>,
+    (sql, declared_types, settings): (&[u8], &[TypeOid], &Settings),
+    described_types: &[TypeOid],
+) -> Result<(), SqlError> {
+    // No other connection has the session's temp objects.
+    if scope.get_connection().has_private_state() {
+        return Ok(());
+    }
+    let context = scope.context;
+    let (mut connection, _head) = open_head_connection(scope).await?;
+    let plan = connection
+        .prepare_plan(&context.task, sql, declared_types, settings)
+        .await;
+    let head_types = plan.map(|it| it.translation.describe_parameters());
+    context.shared.return_connection(connection);
+    match head_types {
+        Ok(types) if types != described_types => Err(create_schema_change_error()),
+        Ok(_) => Ok(()),
+        // The execution reports what else has changed.
+        Err(_) => context.task.check_interrupt(),
+    }
+}
+
+fn create_schema_change_error() -> SqlError {
+    let message = "could not serialize access due to a concurrent schema change";
+    SqlError::new(SqlState::SERIALIZATION_FAILURE, message).with_hint("Retry the transaction.")
 }
 
 /// Returns those of the transaction's snapshot, at which the session's connection is open, and those of the head.
@@ -75,14 +113,23 @@ async fn load_definitions(
         DefinitionSet::load(connection.get_session_schema())
     };
     let old = scope.get_connection().run(&context.task, load).await?;
-    // A wait for a second connection could exhaust the pool.
-    scope.release_connection();
-    let head = Snapshot::open_at_head(&context.shared.store);
-    let mut connection = context
-        .take_connection(head.get_version().schema_lsn)
-        .await?;
-    connection.view.open_transaction_snapshot(&head, false);
+    let (mut connection, _head) = open_head_connection(scope).await?;
     let new = connection.run(&context.task, load).await;
     context.shared.return_connection(connection);
     Ok([old, new?])
+}
+
+/// The caller returns the connection to the pool before it drops the snapshot.
+async fn open_head_connection(
+    scope: &mut TransactionScope<'_>,
+) -> Result<(Box<Connection>, Rc<Snapshot>), SqlError> {
+    // A wait for a second connection could exhaust the pool.
+    scope.release_connection();
+    let head = Snapshot::open_at_head(&scope.context.shared.store);
+    let connection = scope
+        .context
+        .take_connection(head.get_version().schema_lsn)
+        .await?;
+    connection.view.open_transaction_snapshot(&head, false);
+    Ok((connection, head))
 }

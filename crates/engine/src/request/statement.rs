@@ -17,7 +17,9 @@ use super::head_attempts::{
 };
 use super::nested::{NestedRunner, WritePermission, serve_query_calls};
 use super::observation::observe_statement;
-use super::outdated_definitions::{check_definitions, has_outdated_schema};
+use super::outdated_definitions::{
+    check_definitions, check_parameter_types, has_outdated_schema, precedes_schema_change,
+};
 use super::output::describe_plan;
 use super::pending_rows::{
     RowSelection, check_pending_plan, encode_pending_rows, is_declaration, must_postpone_start,
@@ -31,7 +33,7 @@ use super::portal_locks::{append_locks, write_locked_rows};
 use super::read_locks::{StatementKind, can_lock_reads, lock_attempt_reads, read_ahead};
 use super::scope::TransactionScope;
 use super::sequences::{Redefinition, enable_sequences, find_sequence_restart};
-use super::snapshots::{advance_snapshot, choose_snapshot};
+use super::snapshots::{advance_snapshot, choose_snapshot, try_advance_reader};
 use super::table_locks::{lock_changed_tables, lock_clause_tables, lock_tables};
 use super::write::run_write;
 use crate::connection::{Connection, Plan, Progress, RunningPlan};
@@ -71,11 +73,20 @@ pub async fn describe_statement(
         false => sql,
     };
     let had_snapshot = scope.transaction.snapshot.is_some();
+    if precedes_schema_change(scope) {
+        try_advance_reader(scope);
+    }
     let plan = prepare_plan(scope, sql, parameter_types, settings).await?;
+    let description = describe_plan(&plan, &plan.columns);
+    if had_snapshot && precedes_schema_change(scope) && plan.is_row_change() {
+        let described_types = plan.translation.describe_parameters();
+        drop(plan);
+        check_parameter_types(scope, (sql, parameter_types, settings), &described_types).await?;
+    }
     if !had_snapshot {
         scope.transaction.discard_first_snapshot();
     }
-    Ok(describe_plan(&plan, &plan.columns))
+    Ok(description)
 }
 
 /// Chooses the statement's snapshot, and gives the session a connection at it.

@@ -5,6 +5,7 @@ use std::pin::pin;
 use tenure_protocol::ConcurrencyControl;
 use tenure_protocol::statement::{Execution, Step};
 
+use crate::moves::hand_off;
 use crate::support::*;
 
 const BATCH_SCHEMA: &str = "CREATE TABLE t (id int, batch int);;
@@ -60,6 +61,24 @@ async fn assert_one_snapshot_for_each_copy(begin_sql: &str) {
 #[tokio::test]
 async fn stable_function_has_one_snapshot_for_all_parts_of_a_copy() {
     assert_one_snapshot_for_each_copy("BEGIN").await;
+}
+
+#[tokio::test]
+async fn copy_keeps_its_snapshot_and_its_time_through_handoffs() {
+    let schema = format!(
+        "{BATCH_SCHEMA};; ALTER TABLE t ADD at timestamptz;; ALTER TABLE t ALTER at SET DEFAULT statement_timestamp()"
+    );
+    let fixture = Fixture::create(&schema).await;
+    let [mut client] = fixture.connect();
+    client
+        .query("BEGIN;; INSERT INTO t VALUES (0, 7, NULL);; UPDATE t SET batch = 8")
+        .await;
+    for step in create_copy_steps() {
+        run_steps(&mut client, &[step]).await;
+        hand_off(&fixture, [&mut client]);
+    }
+    let sql = "COMMIT;; SELECT batch, count(*), count(DISTINCT at) FROM t GROUP BY 1 ORDER BY 1";
+    assert_eq!(client.query(sql).await, ["8|1|0", "9|4|1"]);
 }
 
 /// A `COPY` of over 8 MiB also writes pages.

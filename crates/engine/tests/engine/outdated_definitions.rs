@@ -1,5 +1,9 @@
 //! A transaction with an older snapshot writes nothing by a definition that has been replaced.
 
+use tenure_protocol::statement::Output;
+use tenure_protocol::{IsolationLevel, SqlState};
+use tenure_sql::oid;
+
 use crate::support::*;
 
 const SETUP: &str = "CREATE TABLE unrelated (n int);; CREATE TABLE log (n int);;
@@ -157,5 +161,49 @@ async fn routine_conflicts_with_a_change_that_it_reaches_indirectly() {
         other.query(CASES[0].1).await;
         let outcome = client.query_outcome(&format!("DO $$ BEGIN {statement}; END $$")).await;
         assert_eq!(outcome, "40001", "{setup}");
+    }
+}
+
+/// A driver keeps these types after the transaction, and rounds its values to them.
+#[tokio::test]
+async fn write_is_described_with_no_replaced_parameter_type() {
+    use IsolationLevel::{ReadCommitted, RepeatableRead, Serializable};
+    let (old, new, conflict) = (
+        Ok(oid::FLOAT4),
+        Ok(oid::NUMERIC),
+        Err(SqlState::SERIALIZATION_FAILURE),
+    );
+    let (insert, query) = ("INSERT INTO t VALUES ($1)", "SELECT 1 FROM t WHERE x = $1");
+    let (retype, other_change) = (
+        "ALTER TABLE t ALTER x TYPE numeric",
+        "ALTER TABLE t ADD y int",
+    );
+    let retype_and_write = &*format!("{retype};; INSERT INTO log VALUES (1)");
+    for (level, change, sql, expected) in [
+        (ReadCommitted, retype_and_write, insert, new),
+        (Serializable, retype, insert, new),
+        (Serializable, retype, query, new),
+        (Serializable, retype_and_write, insert, conflict),
+        (Serializable, retype_and_write, query, old),
+        (RepeatableRead, retype, insert, conflict),
+        (RepeatableRead, retype, query, old),
+        (RepeatableRead, other_change, insert, old),
+        (RepeatableRead, "DROP TABLE t", insert, old),
+    ] {
+        let fixture = Fixture::create("CREATE TABLE t (x real);; CREATE TABLE log (n int)").await;
+        let [mut client, mut other] = fixture.connect();
+        client.state.isolation.database = level;
+        client.query("BEGIN;; SELECT * FROM log").await;
+        other.query(change).await;
+        let reply = client
+            .send_steps(vec![create_describe_step(sql)])
+            .await
+            .reply;
+        let actual = match (reply.error, reply.outputs.first()) {
+            (Some(error), _) => Err(error.state),
+            (None, Some(Output::Description(description))) => Ok(description.parameter_types[0]),
+            (None, output) => panic!("{output:?}"),
+        };
+        assert_eq!(actual, expected, "{level:?}: {change}; {sql}");
     }
 }
