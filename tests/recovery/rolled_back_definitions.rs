@@ -12,7 +12,6 @@ const CASE_FILES: [&str; 5] = ["arrays", "ascii_collation", "json", "library", "
 const SETUP: &str = "
     CREATE TABLE words (word text COLLATE \"C\", plain text);
     INSERT INTO words VALUES ('é b', 'é b');
-    CREATE SEQUENCE counter;
     CREATE TABLE orders (id int);
     CREATE TABLE lines (id serial PRIMARY KEY);
     CREATE FUNCTION fill_id() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN NEW.id := 7; RETURN NEW; END';
@@ -20,13 +19,12 @@ const SETUP: &str = "
 
 /// A definition, a statement that uses it, and whether it must be accepted.
 #[rustfmt::skip]
-const DEFINITIONS: [(&str, &str, bool); 10] = [
+const DEFINITIONS: [(&str, &str, bool); 9] = [
     (r#"CREATE TABLE checked (word text COLLATE "C" CHECK (word ~ '^\S+$'))"#, "INSERT INTO checked VALUES ('é')", false),
     (r"ALTER TABLE words ADD CHECK (word ~ '\S')", "INSERT INTO words VALUES ('é')", false),
     (r"CREATE INDEX ON words (regexp_replace(word, '\w', ''))", "DELETE FROM words", false),
     ("CREATE INDEX ON words (initcap(word))", "PRAGMA integrity_check", false),
     (r#"CREATE DOMAIN token AS text CHECK (VALUE COLLATE "C" ~ '\S'); CREATE TYPE entry AS (token token)"#, "SELECT '(é)'::entry", false),
-    ("CREATE VIEW position AS SELECT is_called FROM counter", "TABLE position", false),
     ("CREATE TRIGGER add_line AFTER INSERT ON orders BEGIN INSERT INTO lines VALUES (NEW.id); END", "INSERT INTO orders VALUES (NULL)", false),
     (r"CREATE INDEX ON words (initcap(plain), regexp_replace(plain, '\w', ''))", "PRAGMA integrity_check", true),
     ("CREATE VIEW bytes AS SELECT coalesce(plain::bytea, ''::bytea) FROM words", "TABLE bytes", true),

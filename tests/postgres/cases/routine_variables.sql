@@ -33,3 +33,28 @@ DO $$ DECLARE rows u[] := ARRAY(SELECT u FROM u); BEGIN ALTER TABLE u DROP e; IN
 -- refused
 DO $$ DECLARE r record; BEGIN SELECT u AS v INTO r FROM u; ALTER TABLE u DROP e; INSERT INTO log VALUES ((r.v).c); RAISE SQLSTATE 'UNDO1'; EXCEPTION WHEN SQLSTATE 'UNDO1' THEN END $$;
 TABLE u;
+
+-- A composite result satisfies its domain, and is a row of its type in FROM.
+CREATE TYPE span AS (low int, high int);
+CREATE DOMAIN valid_span AS span CHECK ((VALUE).low <= (VALUE).high);
+CREATE DOMAIN given_span AS span NOT NULL;
+CREATE FUNCTION in_sql(int) RETURNS valid_span LANGUAGE sql AS 'SELECT ROW($1, 2)';
+CREATE FUNCTION in_plpgsql(int) RETURNS valid_span LANGUAGE plpgsql AS 'BEGIN RETURN ROW($1, 2); END';
+CREATE FUNCTION as_output(int, OUT s valid_span) LANGUAGE sql AS 'SELECT ROW($1, 2)::span';
+CREATE FUNCTION as_set(int) RETURNS SETOF valid_span LANGUAGE sql AS 'SELECT ROW($1, 2)';
+CREATE FUNCTION as_unchecked_set(int) RETURNS SETOF valid_span LANGUAGE plpgsql AS 'BEGIN RETURN QUERY SELECT $1, 2; END';
+CREATE FUNCTION as_null() RETURNS given_span LANGUAGE plpgsql AS 'BEGIN RETURN NULL; END';
+SELECT in_sql(1)::text, in_plpgsql(1)::text, as_output(1)::text, as_set(1)::text, as_unchecked_set(3)::text, in_sql(NULL)::text;
+SELECT in_sql(3)::text;
+SELECT * FROM in_plpgsql(3);
+SELECT as_output(3)::text;
+SELECT * FROM as_set(3);
+SELECT as_null() IS NULL;
+CREATE TABLE t (a int, b text);
+INSERT INTO t VALUES (1, 'x'), (2, NULL);
+CREATE FUNCTION list_rows() RETURNS SETOF t LANGUAGE sql AS 'TABLE t';
+CREATE FUNCTION get_span() RETURNS span LANGUAGE sql AS 'SELECT 1, 2';
+SELECT s::text, pg_typeof(s)::text, to_json(s)::text, x, s = get_span() FROM get_span() s (x, y);
+SELECT r::text, pg_typeof(r)::text, r IS NULL, (r).b FROM t JOIN list_rows() r ON r.a = t.a + 1;
+SELECT to_json(r)::text FROM list_rows() WITH ORDINALITY r;
+SELECT json_agg(r ORDER BY a)::text, array_agg(r ORDER BY a)::text FROM list_rows() r;

@@ -30,10 +30,7 @@ impl<'a, H: Host> Frame<'a, H> {
         let environment = self.environment;
         self.check_output_domains(&datum)?;
         let row = match self.get_result_shape()? {
-            Some(shape) => match self
-                .host
-                .run_conversion(|| datum.into_fields_of(shape, environment))?
-            {
+            Some(shape) => match self.convert_composite_result(datum, shape)? {
                 fields if self.expands_result => fields.unwrap_or_default(),
                 // `RETURN NEXT` makes a row of NULLs of a NULL.
                 None if self.definition.returns_set
@@ -51,6 +48,23 @@ impl<'a, H: Host> Frame<'a, H> {
             }
         };
         self.result.push_row(row, environment)
+    }
+
+    /// Returns the fields of `datum` as a result with `shape`. As in PostgreSQL, a set of PL/pgSQL skips the domain's check.
+    fn convert_composite_result(
+        &mut self,
+        datum: Datum,
+        shape: &Arc<RowShape>,
+    ) -> Result<Option<Row>> {
+        let (environment, definition) = (self.environment, self.definition);
+        let fields = (self.host).run_conversion(|| datum.into_fields_of(shape, environment))?;
+        if definition.result_domain_oid.is_some()
+            && (!definition.returns_set || definition.language == Language::Sql)
+        {
+            let value = Datum::Row(shape.clone(), fields.clone()).into_value(environment)?;
+            self.check_domain(&value, definition.result_domain_oid)?;
+        }
+        Ok(fields)
     }
 
     /// `datum` has a field for each of several output parameters. As in PostgreSQL, PL/pgSQL may leave one NULL.

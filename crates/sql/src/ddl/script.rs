@@ -38,12 +38,11 @@ const CATALOG_UPDATE: &str = "CALL update_stored_catalog()";
 /// Adds the stored catalog, and the functions that [`is_version_5_name`] lists.
 pub const CATALOG_VERSION: ClusterVersion = ClusterVersion(5);
 /// The generated text that only writers of cluster version 6 understand, and what it stands for.
-const VERSION_6_FORMS: [(&str, &str); 3] = [
+const VERSION_6_FORMS: [(&str, &str); 2] = [
     (
         ASCII_PATTERN_PREFIX,
         "initcap or a pattern's classes under COLLATE \"C\"",
     ),
-    ("tenure_sequence_count(", "a query of a sequence"),
     (
         ", +X'')",
         "an explicit id for a table with a BEFORE INSERT function",

@@ -15,7 +15,7 @@ use crate::procedural::{RowShape, StoredRoutine};
 use crate::routines::{Routine, RoutineKind, Volatility};
 use crate::schema::Column;
 use crate::tree::{Expression, FromItem, Origin, Query, QueryBody, Select};
-use crate::types::Type;
+use crate::types::{RecordType, Type};
 use crate::value::Value;
 
 /// How a call delivers its result.
@@ -183,6 +183,14 @@ impl Resolver<'_> {
             );
         }
         match shape {
+            // A stored definition must not depend on the fields that the type has now.
+            Some(shape)
+                if let Type::Record(RecordType::Named(type_oid)) = shape.data_type
+                    && !has_ordinality
+                    && self.stored_in.is_none() =>
+            {
+                self.add_record_source(origin, type_oid, columns, &definition.name, alias)
+            }
             Some(_) => {
                 self.add_derived_item(origin, columns, Some(definition.name.clone().into()), alias)
             }
