@@ -241,6 +241,10 @@ impl Writer {
             self.handoff.as_ref().is_none_or(Handoff::allows_append),
             "a frozen engine committed"
         );
+        // The request of a closed session can outlast the stop, whose final LSN may be sealed.
+        if self.phase == Phase::Stopped {
+            return;
+        }
         if let Some(proposer) = &mut self.proposer {
             let lsn = proposer.append_record(record);
             self.first_unsent_lsn.get_or_insert(lsn);

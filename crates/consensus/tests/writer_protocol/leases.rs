@@ -63,6 +63,18 @@ fn writer_stopped_by_an_abandoned_stop_does_not_stay_assigned() {
     assert_eq!(cluster.run_command(OLD, command), ComputeResponse::Unknown);
 }
 
+/// The request of a closed session can outlast the stop, and then discards its staged records.
+#[test]
+fn record_after_a_stop_does_not_extend_the_log() {
+    let mut cluster = Cluster::start();
+    cluster.send_message(OLD, GatewayMessage::Detach);
+    let expected = ComputeResponse::Stopped { final_lsn: Lsn(0) };
+    assert_eq!(cluster.run_command(OLD, STOP), expected);
+    cluster.hosts[OLD].writer.append_record("discard".into());
+    cluster.run_until_idle();
+    assert_eq!(cluster.run_command(OLD, STOP), expected);
+}
+
 /// A stop waits for an upload, and in a full store the upload waits for a collection.
 #[test]
 fn stopped_writer_permits_a_collection_without_its_engine() {
