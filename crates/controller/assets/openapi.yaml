@@ -555,6 +555,7 @@ components:
       allOf: [*settings]
       properties:
         id: { type: integer, description: Never reused }
+        first_id: { type: integer, description: "The id at its creation, which a restore in place or an undeletion keeps" }
         name: *string
         user: *string
         uri: *optional_string
