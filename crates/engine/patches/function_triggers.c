@@ -10,8 +10,13 @@ enum { TG_ROW = 1, TG_BEFORE = 2, TG_INSERT = 4, TG_DELETE = 8, TG_UPDATE = 16, 
 /* `TriggerOutcome::Unchanged` in Rust. A skipped row is 0. */
 #define TRIGGER_ROW_UNCHANGED 1
 
+/* An imported trigger, or one of an earlier release, can have such a name too. Only a stub starts with
+** `SELECT RAISE(IGNORE), function`. */
 static int isStub(Trigger *p){
-  return p->zName && strncmp(p->zName, STUB_PREFIX, sizeof(STUB_PREFIX)-1)==0 && strlen(p->zName)>STUB_NAME_OFFSET;
+  if( !p->zName || strncmp(p->zName, STUB_PREFIX, sizeof(STUB_PREFIX)-1)!=0 || strlen(p->zName)<=STUB_NAME_OFFSET ) return 0;
+  if( !p->step_list || p->step_list->op!=TK_SELECT ) return 0;
+  ExprList *pResults = p->step_list->pSelect->pEList;
+  return pResults->nExpr==2 && pResults->a[0].pExpr->op==TK_RAISE;
 }
 
 /* Returns whether the list at p has a BEFORE trigger in SQLite's syntax. */

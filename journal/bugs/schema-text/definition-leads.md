@@ -9,4 +9,3 @@
 | A legacy deferred `SET DEFAULT` key fails at once | Not reproduced on tables of 0.1.0, deaca46 or 48f26e56 |
 | An exported index on a virtual `nullif(numeric)` column fails SQLite's integrity check | Not reproduced: the export warns that the table keeps Tenure's functions |
 | At cluster version 4, `currval` gets `55000` after an insert | Reproduced. It is an error and no wrong value. No fix was tried |
-| An earlier trigger named like `tenure trigger 019 ...` stops firing | Confirmed by reading: SQLite recognizes a stub by that prefix alone. No fix was tried |

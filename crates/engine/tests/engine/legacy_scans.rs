@@ -183,3 +183,28 @@ async fn commit_of_an_earlier_release_voids_the_results_and_the_stamp() {
         assert_eq!(search_after_wake(&fixture).await, ("1".into(), true));
     }
 }
+
+#[tokio::test]
+async fn legacy_trigger_with_the_name_of_a_stub_fires() {
+    for name in [
+        "tenure trigger 019 of the audit log",
+        "tenure trigger 005 000000001 audit",
+    ] {
+        let sql = format!(
+            r#"CREATE TABLE task (id int); CREATE TABLE log (id int);
+            CREATE TRIGGER "{name}" AFTER INSERT ON task BEGIN INSERT INTO log VALUES (NEW.id); END"#
+        );
+        let [mut client] = open_file(&edit_file(&[], &sql)).connect();
+        let sql = "INSERT INTO task VALUES (1);; UPDATE task SET id = 2;; TABLE log";
+        assert_eq!(client.query_outcome(sql).await, "1", "{name}");
+        let shown_name = client.query_outcome("SELECT tgname FROM pg_trigger").await;
+        assert_eq!(
+            shown_name,
+            name.trim_start_matches("tenure trigger 005 000000001 ")
+        );
+        let sql = format!(
+            r#"DROP TRIGGER "{shown_name}" ON task;; INSERT INTO task VALUES (3);; TABLE log"#
+        );
+        assert_eq!(client.query_outcome(&sql).await, "1", "{name}");
+    }
+}

@@ -133,10 +133,14 @@ impl FunctionTrigger {
 
 /// Returns the name that a client has given the trigger with `stored_name`.
 pub(crate) fn get_trigger_name(stored_name: &str) -> &str {
-    stored_name
-        .get(OWN_NAME_OFFSET..)
-        .filter(|_| stored_name.starts_with(STUB_PREFIX))
-        .unwrap_or(stored_name)
+    let is_stub_header = |header: &str| {
+        (header.strip_prefix(STUB_PREFIX))
+            .is_some_and(|it| it.bytes().all(|it| it == b' ' || it.is_ascii_digit()))
+    };
+    match stored_name.split_at_checked(OWN_NAME_OFFSET) {
+        Some((header, name)) if is_stub_header(header) => name,
+        _ => stored_name,
+    }
 }
 
 /// Returns whether `object` is the stub of an enabled trigger `BEFORE INSERT ... FOR EACH ROW`.
