@@ -19,3 +19,4 @@ has waited for a row a new one, and a connection has only one. A cursor that wor
 
 **Still open.** In a transaction, the first fetch makes all calls if one is in a filter, a subquery or a set operation, is beside a `STABLE` one in one expression, or the query has `OFFSET` or `DISTINCT`
 (`known_issue_cursor_calls_a_function_in_its_filter_only_for_fetched_rows`).
+A routine's own cursor makes all calls at its `OPEN` (`known_issue_cursor_of_a_routine_makes_calls_only_for_fetched_rows`).

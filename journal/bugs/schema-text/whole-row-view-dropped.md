@@ -12,3 +12,5 @@
 **Cost.** The view is still a dependent if it reads a field by position or calls a set-returning function.
 
 **Test.** `view_of_a_whole_row_survives_a_dropped_column`, `whole_row_follows_each_action_of_a_statement` and `tests/postgres/cases/rare_writes.sql`.
+
+**Still open.** `known_issue_view_with_a_field_of_a_whole_row_survives_a_dropped_column`.

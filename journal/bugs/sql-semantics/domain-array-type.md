@@ -11,3 +11,5 @@
 **Cost.** `pg_typeof` of a subscript or an array function gets `0A000` in a statement that builds such an array. A view's column and `unnest` still have the base type.
 
 **Test.** `tests/postgres/cases/rare_writes.sql`.
+
+**Still open.** `known_issue_view_and_unnest_keep_the_domain_of_an_array`.

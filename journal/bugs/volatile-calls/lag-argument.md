@@ -13,3 +13,5 @@
 **Cost.** One more window function for each operand. A call under `CASE`, `coalesce` or a subquery, or with a volatile window or offset, still runs once for each row, as it does in a view of an earlier release.
 
 **Test.** `tests/postgres/cases/rare_writes.sql`.
+
+**Still open.** `known_issue_lag_makes_a_conditional_call_only_for_an_existing_row`.

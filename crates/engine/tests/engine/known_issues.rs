@@ -61,3 +61,35 @@ async fn known_issue_function_drops_a_table_for_each_row_of_a_query() {
         CREATE FUNCTION drop_table(name text) RETURNS int LANGUAGE plpgsql AS $$ BEGIN EXECUTE 'DROP TABLE ' || name; RETURN 1; END $$";
     assert_result(setup, "SELECT drop_table(name) FROM names", "1").await;
 }
+
+#[tokio::test]
+#[should_panic(expected = "the result is 4.")]
+async fn known_issue_lag_makes_a_conditional_call_only_for_an_existing_row() {
+    let query = "SELECT lag(coalesce(nextval('s'), 0)) OVER (ORDER BY n) FROM generate_series(1, 3) n;; SELECT nextval('s')";
+    assert_result("CREATE SEQUENCE s", query, "3").await;
+}
+
+#[tokio::test]
+#[should_panic(expected = "the result is integer[]|integer.")]
+async fn known_issue_view_and_unnest_keep_the_domain_of_an_array() {
+    let setup =
+        "CREATE DOMAIN amount AS int;; CREATE VIEW lists AS SELECT ARRAY[1::amount] AS list";
+    let query = "SELECT pg_typeof(list)::text, pg_typeof(item)::text FROM lists, unnest(list) item";
+    assert_result(setup, query, "amount[]|amount").await;
+}
+
+#[tokio::test]
+#[should_panic(expected = "2BP01")]
+async fn known_issue_view_with_a_field_of_a_whole_row_survives_a_dropped_column() {
+    let setup = "CREATE TABLE task AS SELECT 1 AS id, 2 AS cost;; CREATE VIEW ids AS SELECT (task).id FROM task";
+    assert_result(setup, "ALTER TABLE task DROP cost;; TABLE ids", "1").await;
+}
+
+#[tokio::test]
+#[should_panic(expected = "the result is 4.")]
+async fn known_issue_cursor_of_a_routine_makes_calls_only_for_fetched_rows() {
+    let query =
+        "DO $$ DECLARE id bigint; ids CURSOR FOR SELECT nextval('s') FROM generate_series(1, 3);
+        BEGIN OPEN ids; FETCH ids INTO id; END $$;; SELECT nextval('s')";
+    assert_result("CREATE SEQUENCE s", query, "2").await;
+}
