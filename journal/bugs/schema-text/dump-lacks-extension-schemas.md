@@ -12,4 +12,4 @@ A dump's `GROUP BY` also lists the columns that the key determines. `pg_collatio
 
 **Tests.** `dumped_expression_has_the_schemas_of_extensions_and_functions`, `catalog_shows_the_nocase_collation_of_a_column`, `generated_dumps.rs`.
 
-**Cost.** `BETWEEN` and `ESCAPE` on `citext` fail a restore. `IS DISTINCT FROM`, `nullif`, `CASE` and `USING` have no syntax for an operator's schema, and stay wrong in a PostgreSQL copy.
+**Cost.** `BETWEEN` and `ESCAPE` on `citext` fail a restore. The constructs without a syntax for an operator's schema have [their own entry](dump-compares-citext-by-case.md).

@@ -9,7 +9,6 @@
 **Fix.** The catalog shows a sequence for each legacy `AUTOINCREMENT` key. A sequence without a counter reads as unused, and `ALTER SEQUENCE` with any option gives it one.
 
 **Left.** `nextval` of the second still gets `0A000` until then, as it did in 48f26e56: the engine finds counters in definitions, and a query cannot change one.
-A legacy `INTEGER PRIMARY KEY` without `AUTOINCREMENT` has no sequence, because ORMs would call `setval` on it. Its copy generates no ids.
 
 **Tests.** `catalog_has_the_sequence_of_a_legacy_autoincrement_key`, `unowned_sequence_of_a_release_is_readable_after_the_upgrade`.
 

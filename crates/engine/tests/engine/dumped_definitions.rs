@@ -202,13 +202,75 @@ async fn view_is_shown_as_it_was_written_while_that_has_its_meaning() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "got <f>")]
-async fn known_issue_catalog_has_a_sequence_for_a_legacy_key_without_autoincrement() {
-    let file = edit_file(&[], "CREATE TABLE task (id INTEGER PRIMARY KEY)");
-    let [mut client] = open_file(&file).connect();
-    let sql =
-        "SELECT count(*) = 1 FROM pg_depend WHERE refobjid = 'task'::regclass AND deptype = 'i'";
-    assert_outcomes_equal(&client.query(sql).await, &["t"]);
+async fn catalog_has_a_sequence_for_a_legacy_key_without_autoincrement() {
+    let sql = "CREATE TABLE task (id INTEGER PRIMARY KEY); CREATE TABLE detail (id INTEGER PRIMARY KEY REFERENCES task)";
+    let [mut client] = open_file(&edit_file(&[], sql)).connect();
+    #[rustfmt::skip]
+    let cases = [
+        ("SELECT objid::regclass FROM pg_depend WHERE refobjid = 'task'::regclass AND deptype = 'i'", "task_id_seq"),
+        ("CREATE TABLE other (id INTEGER PRIMARY KEY);; SELECT relname FROM pg_class WHERE relkind = 'S'", "task_id_seq"),
+        ("SELECT last_value, is_called FROM task_id_seq", "1|f"),
+        ("INSERT INTO task VALUES (7);; SELECT last_value, is_called FROM public.task_id_seq", "7|t"),
+        // An ORM runs this after it has loaded rows.
+        ("SELECT setval(pg_get_serial_sequence('task', 'id'), 7) IS NULL", "t"),
+        ("SELECT nextval('task_id_seq')", "0A000"),
+        ("INSERT INTO task DEFAULT VALUES RETURNING id", "8"),
+        ("CREATE SEQUENCE task_id_seq;; SELECT nextval('task_id_seq'), last_value FROM task_id_seq1", "1|8"),
+    ];
+    for (sql, expected) in cases {
+        assert_eq!(client.query_outcome(sql).await, expected, "{sql}");
+    }
+}
+
+/// A legacy definition compares the stored text, which is in UTC.
+#[tokio::test]
+async fn legacy_view_is_restored_with_its_times_or_rejected() {
+    #[rustfmt::skip]
+    let cases = [
+        ("at >= '2020-01-01 05:00:00'", "3"),
+        ("at < '2020-01-01'", "1"),
+        ("at >= '2020-01-01' AND note <> '2020-01-02'", "2,3"),
+        ("note = '2020-01-01'", "1"),
+        ("at > '2020-01-01'", "42601"),
+        ("at >= '2020-01-01' AND note <> '2020-01-01'", "42601"),
+    ];
+    for (condition, expected) in cases {
+        let sql = format!(
+            "CREATE TABLE task (id int, at timestamptz, note text); CREATE VIEW v AS SELECT id FROM task WHERE {condition};
+            INSERT INTO task VALUES (1, '2019-12-31 20:00:00', '2020-01-01'), (2, '2020-01-01 00:00:00', ''), (3, '2020-01-01 06:00:00', '')"
+        );
+        let [mut client] = open_file(&edit_file(&[], &sql)).connect();
+        client.query(RESTORE_VIEW).await;
+        client.state.time_zone = find_zone("Asia/Tokyo");
+        let sql = "CALL restore_view('v');; TABLE restored_v";
+        assert_eq!(client.query_outcome(sql).await, expected, "{condition}");
+    }
+}
+
+#[tokio::test]
+async fn legacy_check_and_default_are_restored_with_their_times() {
+    let sql = "CREATE TABLE event (at timestamptz DEFAULT '1999-01-01' CHECK (at < '2000-01-01'))";
+    let [mut client] = open_file(&edit_file(&[], sql)).connect();
+    client.state.time_zone = find_zone("Asia/Tokyo");
+    let sql = "DO $$ BEGIN EXECUTE format('CREATE TABLE restored (at timestamptz DEFAULT %s %s)',
+        (SELECT pg_get_expr(adbin, adrelid) FROM pg_attrdef), (SELECT pg_get_constraintdef(oid) FROM pg_constraint)); END $$;;
+        INSERT INTO restored VALUES (DEFAULT), ('1999-12-31 20:00Z') RETURNING at = '1999-01-01 00:00Z'";
+    assert_eq!(client.query_outcome(sql).await, "t,f");
+}
+
+/// A full join with `USING` has no form that names the schema of its operator.
+#[tokio::test]
+async fn dump_rejects_a_citext_comparison_that_postgresql_would_make_by_case() {
+    let setup = "CREATE EXTENSION citext;; CREATE TABLE person (email citext, name text);;
+        CREATE VIEW merged AS SELECT email FROM person a FULL JOIN person b USING (email);;
+        CREATE VIEW mixed AS SELECT CASE email WHEN name THEN 1 WHEN 'a' THEN 2 END AS n FROM person;;
+        CREATE VIEW plain AS SELECT email IS DISTINCT FROM name AS a, (email = 'a') IS DISTINCT FROM true AS b FROM person";
+    let [mut client] = Fixture::create(setup).await.connect();
+    let sql = "SELECT viewname FROM pg_views WHERE definition LIKE ' NOT RESTORABLE%' ORDER BY 1";
+    assert_outcomes_equal(&client.query(sql).await, &[]);
+    let settings = Settings::from_iter([("search_path", "")]);
+    let names = client.query_with_settings(sql, &settings).await;
+    assert_outcomes_equal(&names, &["merged", "mixed"]);
 }
 
 /// 48f26e56 has stored a sequence that is no column's default in this way.
@@ -264,10 +326,9 @@ async fn refused_source_is_shown_unless_its_star_has_gained_a_column() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "got <42601>")]
-async fn known_issue_dumped_view_with_all_fields_of_a_whole_row_follows_a_rename() {
+async fn dumped_view_with_all_fields_of_a_whole_row_follows_a_rename() {
     let setup = &format!(
-        "{RESTORE_VIEW};; CREATE TABLE task AS SELECT 1 AS id;;
+        "{RESTORE_VIEW};; CREATE TABLE task AS SELECT 2 AS n, 1 AS id;;
         CREATE VIEW fields AS SELECT (task).* FROM task;; ALTER TABLE task RENAME id TO key"
     );
     assert_outcomes(

@@ -3,8 +3,10 @@
 //! Under an empty `search_path`, PostgreSQL silently replaces the operators and functions of `citext` by those of `text`.
 //! And a dump creates its views before the primary keys on which their `GROUP BY` can rely.
 
+use std::ops::Range;
+
 use super::edits::{Edit, SourceTokens, apply_edits, format_column};
-use crate::resolve::NameUse;
+use crate::resolve::{EqualitySyntax, NameUse, OperandStart};
 
 #[rustfmt::skip]
 const OPERAND_TERMINATORS: [&str; 24] = [
@@ -27,6 +29,7 @@ pub(super) fn adapt_for_dump(source: &str, uses: &[NameUse]) -> Option<String> {
             NameUse::CaselessOperator { right_offset } => {
                 edits.push(qualify_operator(&tokens, *right_offset)?)
             }
+            _ if is_caseless_join(name_use) => return None,
             NameUse::DeterminedColumn { key_offset, column } => {
                 let earlier = &tokens.tokens[..tokens.find_index(*key_offset)];
                 let offset = earlier
@@ -41,6 +44,75 @@ pub(super) fn adapt_for_dump(source: &str, uses: &[NameUse]) -> Option<String> {
         }
     }
     Some(apply_edits(source, &edits))
+}
+
+/// Returns whether `name_use` is a `NATURAL` join, or one with `USING`, that compares `citext`.
+pub(super) fn is_caseless_join(name_use: &NameUse) -> bool {
+    matches!(
+        name_use,
+        NameUse::Join {
+            is_caseless: true,
+            ..
+        }
+    )
+}
+
+/// Returns the edits for the innermost of the [`NameUse::CaselessEquality`] in `uses`, or `None` if one has no edit.
+pub(super) fn list_equality_edits(source: &str, uses: &[NameUse]) -> Option<Vec<Edit>> {
+    let (tokens, mut edits) = (SourceTokens::new(source), Vec::new());
+    let mut edited_ranges = Vec::<Range<usize>>::new();
+    for name_use in uses {
+        if let NameUse::CaselessEquality { syntax, operands } = name_use {
+            let edit = wrap_operands(&tokens, *syntax, operands)?;
+            let offsets = edit.0.iter().map(|it| it.0.start);
+            let range = offsets.clone().min()?..offsets.max()?;
+            if (edited_ranges.iter()).all(|it| it.end < range.start || range.end < it.start) {
+                edited_ranges.push(range);
+                edits.push(edit);
+            }
+        }
+    }
+    Some(edits)
+}
+
+/// The equality of arrays and records uses that of their elements' type under any `search_path`. Unlike `=`, it takes
+/// two NULL elements as equal.
+fn wrap_operands(
+    source: &SourceTokens<'_>,
+    syntax: EqualitySyntax,
+    operands: &[OperandStart],
+) -> Option<Edit> {
+    let (mut insertions, mut indexes) = (Vec::new(), Vec::new());
+    for operand in operands {
+        let start = (source.find_index(operand.offset)).checked_sub(operand.prefix_token_count)?;
+        indexes.push(start..source.find_end(start, &OPERAND_TERMINATORS));
+    }
+    let mut wrap_tokens = |indexes: Range<usize>, prefix: &str, suffix: &str| {
+        let first = source.tokens.get(indexes.start)?.start;
+        let last = source
+            .tokens
+            .get(indexes.end.checked_sub(1)?)?
+            .get_end_offset();
+        insertions.extend([
+            (first..first, prefix.to_owned()),
+            (last..last, suffix.to_owned()),
+        ]);
+        Some(())
+    };
+    for (position, range) in indexes.iter().cloned().enumerate() {
+        match (syntax, position) {
+            (EqualitySyntax::DistinctRows, _) => wrap_tokens(range, "ROW(", ")"),
+            (EqualitySyntax::Case, 0) => {
+                wrap_tokens(range, "nullif(ARRAY[", "]::public.citext[], '{NULL}')")
+            }
+            _ => wrap_tokens(range, "ARRAY[", "]::public.citext[]"),
+        }?;
+    }
+    if syntax == EqualitySyntax::Nullif {
+        let call = indexes.first()?.start.checked_sub(2)?..indexes.last()?.end + 1;
+        wrap_tokens(call, "(", ")[1]")?;
+    }
+    Some(Edit(insertions))
 }
 
 fn qualify_operator(source: &SourceTokens<'_>, right_offset: usize) -> Option<Edit> {

@@ -201,6 +201,7 @@ impl<'a> SourceTokens<'a> {
                 right_offset,
                 is_natural: true,
                 pairs,
+                ..
             } => {
                 let condition =
                     match join_items(pairs.iter().map(|[left, _]| format_name(&left.name))) {
@@ -208,6 +209,14 @@ impl<'a> SourceTokens<'a> {
                         names => format!("USING ({names})"),
                     };
                 self.replace_join_condition(*right_offset, true, &condition)?
+            }
+            NameUse::AllFields {
+                range,
+                record,
+                names,
+            } => {
+                let names = Vec::from_iter(names.iter().map(|it| format_name(it)));
+                Edit::replace_range(range.clone(), names.join(&format!(", {record}.")))
             }
             NameUse::GroupKey { range, index } => {
                 Edit::replace_range(range.clone(), (index + 1).to_string())
@@ -222,6 +231,7 @@ impl<'a> SourceTokens<'a> {
             right_offset,
             is_natural,
             pairs,
+            ..
         } = name_use
         else {
             return None;

@@ -8,6 +8,7 @@
 mod conditions;
 mod dumps;
 mod edits;
+mod legacy_times;
 mod literals;
 mod renames;
 mod routine_bodies;
@@ -20,6 +21,7 @@ use tenure_protocol::{SqlError, SqlState};
 
 pub(crate) use self::conditions::find_current_condition;
 use self::edits::{Edit, SourceTokens, apply_edits};
+pub(crate) use self::legacy_times::add_utc_offsets;
 use self::literals::{ConstantFilter, has_time_pattern, list_constants, match_placeholders};
 pub(crate) use self::renames::RelationRename;
 pub(crate) use self::routine_bodies::spell_out_statement;
@@ -47,6 +49,8 @@ use crate::value::Value;
 
 /// Each needs a translation, if they do not all keep the meaning.
 const MAX_PROBED_EDIT_COUNT: usize = 512;
+/// Each level of nested comparisons of `citext` needs a translation.
+const MAX_EQUALITY_DEPTH: usize = 16;
 
 /// What a source is.
 #[derive(Clone, Copy)]
@@ -393,16 +397,36 @@ impl<'a> BoundSource<'a> {
             Detail::Joins,
         ] {
             if let Some((text, resolution)) = self.find_equivalent_text(detail, schema)? {
-                return Ok(
-                    match schema
-                        .search_path
-                        .iter_schemas()
-                        .any(|it| it == PUBLIC_SCHEMA)
-                    {
-                        true => Some(text),
-                        false => dumps::adapt_for_dump(&text, &resolution.log.uses),
-                    },
-                );
+                if (schema.search_path.iter_schemas()).any(|it| it == PUBLIC_SCHEMA) {
+                    return Ok(Some(text));
+                } else if detail == Detail::Joins
+                    || !resolution.log.uses.iter().any(dumps::is_caseless_join)
+                {
+                    return self.format_dumped_text(text, resolution, schema);
+                }
+            }
+        }
+        Ok(None)
+    }
+
+    /// `resolution` is that of `text`. Each round edits one level of nested comparisons.
+    fn format_dumped_text(
+        &self,
+        mut text: String,
+        mut resolution: Resolution,
+        schema: Schema<'_>,
+    ) -> Result<Option<String>, SqlError> {
+        for _ in 0..MAX_EQUALITY_DEPTH {
+            let Some(edits) = dumps::list_equality_edits(&text, &resolution.log.uses) else {
+                break;
+            };
+            if edits.is_empty() {
+                return Ok(dumps::adapt_for_dump(&text, &resolution.log.uses));
+            }
+            text = apply_edits(&text, &edits);
+            match resolve_plainly(self.form, &text, schema)? {
+                Some(next) => resolution = next,
+                None => break,
             }
         }
         Ok(None)

@@ -147,6 +147,10 @@ impl StoredNames {
         }
     }
 
+    pub fn iter_relations(&self) -> impl Iterator<Item = &Relation> {
+        self.relations.iter().map(|it| &*it.relation)
+    }
+
     /// Returns the relation that `path` denoted, unless it has a schema.
     pub fn find_relation(&self, path: &[Identifier]) -> Option<Arc<Relation>> {
         let [name] = path else { return None };

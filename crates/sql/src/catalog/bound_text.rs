@@ -9,7 +9,8 @@ use super::names::Names;
 use super::objects::{RelationEntry, RoutineEntry};
 use super::view_text::ViewText;
 use crate::bound_source::{
-    BindingFailure, BoundSource, Form, find_current_condition, may_depend_on_session,
+    BindingFailure, BoundSource, Form, add_utc_offsets, find_current_condition,
+    may_depend_on_session,
 };
 use crate::ddl::create_value_relation;
 use crate::environment::Environment;
@@ -115,7 +116,18 @@ impl Names<'_> {
             Some(_) => {
                 self.run_with_schema(|it| format_query(view, *namespace, stored_name, it))?
             }
-            None => None,
+            None => {
+                let (form, mut view) = (Form::Query(*namespace), ViewDefinition::clone(view));
+                Some(
+                    match self.run_with_schema(|it| add_utc_offsets(form, &view.query.sql, it))? {
+                        Some(sql) => {
+                            view.query.sql = sql;
+                            self.qualify_view_text(&ViewText::new(&view, relation), *namespace)
+                        }
+                        None => mark_unrestorable(view.query.get_display_text()),
+                    },
+                )
+            }
         };
         let query = query
             .unwrap_or_else(|| self.qualify_view_text(&ViewText::new(view, relation), *namespace));
@@ -130,12 +142,13 @@ impl Names<'_> {
         target: Option<Type>,
     ) -> Result<Expression, SqlError> {
         let (sql, depends_on_session) = (&expression.sql, may_depend_on_session(&expression.sql));
-        let Some(source) = (expression.source.as_ref()).filter(|_| {
-            !sql.is_empty() && (depends_on_session || !self.is_public_schema_searched())
-        }) else {
+        if sql.is_empty()
+            || !depends_on_session
+                && (expression.source.is_none() || self.is_public_schema_searched())
+        {
             return Ok(expression.clone());
-        };
-        let source = self.run_with_schema(|schema| {
+        }
+        self.run_with_schema(|schema| {
             let table = match scope {
                 ExpressionScope::Table(RelationEntry {
                     storage: Some((namespace, name)),
@@ -146,18 +159,19 @@ impl Names<'_> {
             };
             let table = table.as_deref();
             let own_schema = table.and_then(|it| split_stored_name(&it.name).0);
-            match BoundSource::new(
-                Form::Expression { table, target },
-                source,
-                sql,
-                own_schema,
-                schema,
-            )? {
-                Err(_) if !depends_on_session => Ok(source.clone()),
-                result => format_result(result, source, schema),
-            }
-        })?;
-        Ok(Expression::from_source(source))
+            let form = Form::Expression { table, target };
+            let Some(source) = &expression.source else {
+                return Ok(match add_utc_offsets(form, sql, schema)? {
+                    Some(sql) => Expression { sql, source: None },
+                    None => Expression::from_source(mark_unrestorable(sql)),
+                });
+            };
+            let source = match BoundSource::new(form, source, sql, own_schema, schema)? {
+                Err(_) if !depends_on_session => source.clone(),
+                result => format_result(result, source, schema)?,
+            };
+            Ok(Expression::from_source(source))
+        })
     }
 
     /// Like [`Self::bind_expression`], for the condition of a trigger on `table`.

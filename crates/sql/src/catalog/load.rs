@@ -522,11 +522,14 @@ impl Loader<'_> {
                     .is_none()
             };
             if let Some((index, column, sequences)) = list_implicit_sequences(&table)
+                && relation.columns[index].identity.is_some()
                 && let Some(sequence) = sequences.iter().find(is_available)
             {
                 let (oid, table_oid) = (relation.columns[index].oid, relation.oid);
                 self.insert_sequence(oid, &object, sequence, Some(&column));
-                self.catalog.relations[table_index].columns[index].sequence_oid = Some(oid);
+                // An ORM calls `setval` on the result of `pg_get_serial_sequence`, which needs a counter.
+                self.catalog.relations[table_index].columns[index].sequence_oid =
+                    table.is_autoincrement().then_some(oid);
                 self.add_dependency(("pg_class", oid), ("pg_class", table_oid), index + 1, "i");
             }
         }

@@ -57,6 +57,7 @@ impl Resolver<'_> {
             matches!(strip_parentheses(other), Expr::Value(it) if it.value == ast::Value::Null)
                 && list_row_fields(source).is_ok_and(|it| !std::ptr::eq(it[0], source))
         };
+        let (sources, is_distinct_test) = ([left, right], operator.starts_with("IS"));
         if [(left, right), (right, left)]
             .into_iter()
             .any(|(it, other)| is_composite(it, other) || is_row_beside_null(it, other))
@@ -65,6 +66,9 @@ impl Resolver<'_> {
                 self.resolve_expression(left)?,
                 self.resolve_expression(right)?,
             );
+            if is_distinct_test && sources.into_iter().all(is_whole_row_constructor) {
+                self.log_distinct_fields(sources, [&left.operands, &right.operands]);
+            }
             return self.compare_values(left, operator, right);
         }
         let (left_source, mut left) = (left, self.resolve_row(left)?);
@@ -79,6 +83,9 @@ impl Resolver<'_> {
             ));
         }
         let right = self.resolve_row(right)?;
+        if is_distinct_test {
+            self.log_distinct_fields(sources, [&left, &right]);
+        }
         if matches!(operator, "=" | "<>") && right.len() == 1 && is_json_scalar(left_source, &left)
         {
             let test = self.search_json_scalar(left.remove(0), right)?;

@@ -334,6 +334,7 @@ impl Resolver<'_> {
         branches: &[ast::CaseWhen],
         default: Option<&Expr>,
     ) -> Result<Expression> {
+        let (subject_source, mut caseless_count) = (subject, 0);
         let subject = subject
             .map(|subject| self.resolve_expression(subject))
             .transpose()?;
@@ -349,6 +350,7 @@ impl Resolver<'_> {
                     let subject = self.copy_expression(subject)?;
                     let candidate = self.resolve_expression(&branch.condition)?;
                     let [subject, candidate] = self.make_comparable(subject, candidate)?;
+                    caseless_count += usize::from(subject.data_type == Type::CITEXT);
                     self.compare_values(subject, "=", candidate)?
                 }
                 None => self.resolve_condition(&branch.condition, "CASE/WHEN")?,
@@ -357,6 +359,12 @@ impl Resolver<'_> {
         }
         if let Some(default) = default {
             results[0] = self.resolve_expression(default)?;
+        }
+        if caseless_count > 0 {
+            let operands =
+                (subject_source.into_iter()).chain(branches.iter().map(|it| &it.condition));
+            let operands = operands.filter(|_| caseless_count == branches.len());
+            self.log_caseless_equality(super::EqualitySyntax::Case, operands);
         }
         self.record_foldable_branches(&conditions, &results);
         let (mut results, data_type) = self.unify_types("CASE", results)?;

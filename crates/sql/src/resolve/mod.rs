@@ -69,7 +69,8 @@ use tenure_protocol::{SqlError, SqlState};
 pub(crate) use self::bindings::{Binding, RoutineScope, list_routine_oids};
 use self::common_tables::CommonTableEntry;
 pub(crate) use self::name_log::{
-    ColumnUse, LiteralKey, NameLog, NameUse, Placeholders, format_placeholder,
+    ColumnUse, EqualitySyntax, LiteralKey, NameLog, NameUse, OperandStart, Placeholders,
+    format_placeholder,
 };
 pub(crate) use self::records::MAX_FIELD_COUNT;
 use self::scope::{Clause, Scope};

@@ -10,6 +10,8 @@ use std::sync::Arc;
 use sqlparser::ast::{self, Expr, Spanned};
 use sqlparser::tokenizer::Span;
 
+use super::calls::list_plain_arguments;
+use super::comparisons::{is_whole_row_constructor, list_row_fields};
 use super::scope::{Output, ScopeColumn};
 use super::{Resolver, Result};
 use crate::bound_source::StoredNames;
@@ -85,6 +87,14 @@ pub(crate) enum NameUse {
         right_offset: usize,
         is_natural: bool,
         pairs: Vec<[ColumnUse; 2]>,
+        /// One of the pairs has the type `citext`.
+        is_caseless: bool,
+    },
+    /// `range` is that of the `*` in `(table).*`, and `record` the text before its dot.
+    AllFields {
+        range: Range<usize>,
+        record: String,
+        names: Vec<String>,
     },
     /// An item of a select list, which takes `name` from its expression.
     UnnamedItem {
@@ -114,6 +124,29 @@ pub(crate) enum NameUse {
     CaselessCall { offset: usize },
     /// An operator of `citext`, which is the last one before `right_offset`.
     CaselessOperator { right_offset: usize },
+    /// An implicit `=` of `citext`. It has no `operands` if no edit of them keeps its meaning.
+    CaselessEquality {
+        syntax: EqualitySyntax,
+        operands: Vec<OperandStart>,
+    },
+}
+
+/// A construct that finds the operator `=` through the `search_path`.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum EqualitySyntax {
+    /// `IS [NOT] DISTINCT FROM`.
+    Distinct,
+    /// The same between two `ROW(table.*)`.
+    DistinctRows,
+    Nullif,
+    /// The first operand is the subject.
+    Case,
+}
+
+/// An operand starts `prefix_token_count` tokens before `offset`.
+pub(crate) struct OperandStart {
+    pub offset: usize,
+    pub prefix_token_count: usize,
 }
 
 pub(crate) struct ColumnUse {
@@ -139,6 +172,30 @@ impl NameLog {
         let locate = |column: u64| Some(self.part_offset? + (column as usize).checked_sub(1)?);
         Some(locate(span.start.column)?..locate(span.end.column)?)
     }
+
+    /// A span omits the parentheses and the `CAST` that start its expression.
+    fn locate_operand(&self, mut operand: &Expr) -> Option<OperandStart> {
+        let mut prefix_token_count = 0;
+        loop {
+            let (inner, token_count) = match operand {
+                Expr::Nested(inner) => (inner, 1),
+                Expr::Cast {
+                    kind: ast::CastKind::Cast,
+                    expr,
+                    ..
+                } => (expr, 2),
+                Expr::Cast { expr, .. } | Expr::Collate { expr, .. } => (expr, 0),
+                Expr::CompoundFieldAccess { root, .. } => (root, 0),
+                _ => break,
+            };
+            (operand, prefix_token_count) = (inner, prefix_token_count + token_count);
+        }
+        Some(OperandStart {
+            offset: self.locate_span(operand.span())?.start,
+            prefix_token_count: prefix_token_count
+                + usize::from(matches!(operand, Expr::Subquery(_))),
+        })
+    }
 }
 
 /// Returns what stands for the literal at `index` in [`NameLog::literals`].
@@ -157,6 +214,12 @@ fn is_caseless_test(value: &Expression) -> bool {
     };
     let mut operands = value.operands.iter();
     operands.any(|it| is_caseless(it) || it.data_type == Type::Bool && is_caseless_test(it))
+}
+
+fn is_caseless_pair(left: &Expression, right: &Expression) -> bool {
+    let types = [left.data_type, right.data_type];
+    types.contains(&Type::CITEXT)
+        && (types.iter()).all(|it| [Type::CITEXT, Type::Unknown].contains(it))
 }
 
 impl Resolver<'_> {
@@ -293,6 +356,15 @@ impl Resolver<'_> {
         }
     }
 
+    /// `outputs` are the fields that the `*` at `span` selects from the whole row of `table`.
+    pub(super) fn log_all_fields(&mut self, table: &ast::Ident, span: Span, outputs: &[Output]) {
+        self.log_use(span, |_, range| NameUse::AllFields {
+            range,
+            record: format!("({table})"),
+            names: Vec::from_iter(outputs.iter().map(|it| it.column.name.clone())),
+        });
+    }
+
     pub(super) fn log_parameter(&mut self, path: &[ast::Ident], output: &Output) {
         if let ([name], ExpressionKind::Parameter(index)) = (path, &output.value.kind) {
             self.log_use(name.span, |it, range| NameUse::Parameter {
@@ -330,6 +402,8 @@ impl Resolver<'_> {
             self.log_use(join.relation.span(), |it, range| NameUse::Join {
                 right_offset: range.start,
                 is_natural,
+                is_caseless: (pairs.iter())
+                    .any(|[left, right]| is_caseless_pair(&left.value, &right.value)),
                 pairs: Vec::from_iter(
                     (pairs.iter()).map(|pair| pair.each_ref().map(|side| it.describe_column(side))),
                 ),
@@ -381,6 +455,44 @@ impl Resolver<'_> {
         });
     }
 
+    pub(super) fn log_caseless_equality<'e>(
+        &mut self,
+        syntax: EqualitySyntax,
+        operands: impl IntoIterator<Item = &'e Expr>,
+    ) {
+        if let Some(log) = self.name_log.as_mut().filter(|it| it.part_offset.is_some()) {
+            let starts = operands.into_iter().map(|it| log.locate_operand(it));
+            let operands = starts.collect::<Option<_>>().unwrap_or_default();
+            log.uses
+                .push(NameUse::CaselessEquality { syntax, operands });
+        }
+    }
+
+    /// `rows` are the resolved fields of `sources`, which are the sides of `IS [NOT] DISTINCT FROM`.
+    pub(super) fn log_distinct_fields(&mut self, sources: [&Expr; 2], rows: [&[Expression]; 2]) {
+        if self.name_log.is_none() {
+            return;
+        }
+        let field_count = rows[0].len().min(rows[1].len());
+        let indexes = Vec::from_iter(
+            (0..field_count).filter(|it| is_caseless_pair(&rows[0][*it], &rows[1][*it])),
+        );
+        let have_same_types =
+            (rows[0].iter().map(|it| it.data_type)).eq(rows[1].iter().map(|it| it.data_type));
+        match sources.map(|it| list_row_fields(it).unwrap_or_default()) {
+            _ if indexes.is_empty() => {}
+            _ if have_same_types && sources.into_iter().all(is_whole_row_constructor) => {
+                self.log_caseless_equality(EqualitySyntax::DistinctRows, sources)
+            }
+            fields if fields.iter().all(|it| it.len() == field_count) => {
+                let operands =
+                    (fields.iter()).flat_map(|it| indexes.iter().map(|index| it[*index]));
+                self.log_caseless_equality(EqualitySyntax::Distinct, operands)
+            }
+            _ => self.log_caseless_equality(EqualitySyntax::Distinct, []),
+        }
+    }
+
     /// `value` is the resolved form of `source`.
     pub(super) fn log_caseless_use(&mut self, source: &Expr, value: &Expression) {
         use ast::BinaryOperator::{And, Is, IsNot, Or};
@@ -404,6 +516,11 @@ impl Resolver<'_> {
                     self.log_use(call.name.span(), |_, range| NameUse::CaselessCall {
                         offset: range.start,
                     });
+                } else if value.data_type == Type::CITEXT
+                    && call.name.to_string().eq_ignore_ascii_case("nullif")
+                {
+                    let arguments = list_plain_arguments(call).unwrap_or_default();
+                    self.log_caseless_equality(EqualitySyntax::Nullif, arguments);
                 }
                 return;
             }

@@ -298,7 +298,11 @@ impl Resolver<'_> {
                     && name.value == ALL_FIELDS_MARKER =>
             {
                 let record = self.descend(|it| it.resolve_subscripts(source, root, accesses))?;
-                self.expand_record(&record).map(Some)
+                let outputs = self.expand_record(&record)?;
+                if let (Expr::Identifier(table), []) = (strip_parentheses(root), accesses) {
+                    self.log_all_fields(table, name.span, &outputs);
+                }
+                Ok(Some(outputs))
             }
             _ => Ok(None),
         }

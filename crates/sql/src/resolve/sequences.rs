@@ -7,8 +7,9 @@ use crate::identifier::Identifier;
 use crate::parse::strip_parentheses;
 use crate::quoting::{quote_name, quote_string};
 use crate::routines::{Routine, Volatility};
-use crate::schema::Namespace;
-use crate::schema::definition::Parser;
+use crate::schema::definition::{Identity, Parser};
+use crate::schema::{Namespace, split_stored_name};
+use crate::search_path::PUBLIC_SCHEMA;
 use crate::sequence_calls::DEFAULT_VALUE_FUNCTION;
 use crate::tree::{Expression, Query};
 use crate::types::Type;
@@ -68,6 +69,20 @@ impl Resolver<'_> {
         };
         if self.stored_in.is_some() || stored.object.namespace != Namespace::Main {
             return refuse("reading this sequence here", "Select the largest id.");
+        }
+        // SQLite continues such a key above its largest id.
+        if let Some(key) = &stored.column
+            && key.identity == Some(Identity::Rowid)
+            && key.sequence.is_none()
+        {
+            let (schema, table) = split_stored_name(&stored.object.name);
+            let [schema, table, key] =
+                [schema.unwrap_or(PUBLIC_SCHEMA), table, &key.name].map(quote_name);
+            let sql = format!(
+                "SELECT greatest(id, 1)::bigint AS last_value, 0::bigint AS log_cnt, coalesce(id > 0, false) AS is_called \
+                 FROM (SELECT max({key}) AS id FROM {schema}.{table}) AS largest"
+            );
+            return self.resolve_view_query(&sql, self.schema).map(Some);
         }
         let Some(target) = stored.find_target() else {
             // It is from before cluster version 5, and has no counter because nothing has used it.

@@ -72,19 +72,19 @@ pub(crate) fn find_sequence_target(
     })
 }
 
-/// The key of a legacy table with `AUTOINCREMENT` has a counter, but no sequence in its definition. The catalog shows one,
-/// so that a dump has its position. Returns the key's index, and that sequence under each name that it can have.
+/// The integer key of a legacy table generates ids, but has no sequence in its definition. The catalog shows one,
+/// so that a dump has its position. Only with `AUTOINCREMENT` does it have a counter. Returns the key's index, and that sequence under each name that it can have.
 pub(crate) fn list_implicit_sequences(
     table: &TableDefinition,
 ) -> Option<(usize, ColumnDefinition, Vec<Sequence>)> {
     let index = table
         .find_key_column()
-        .filter(|_| table.is_autoincrement())?;
+        .filter(|it| table.is_autoincrement() || table.columns[*it].is_legacy)?;
     let mut column = table.columns[index].clone();
-    column
-        .identity
-        .replace(Identity::ByDefault)
-        .filter(|it| *it == Identity::Rowid && column.sequence.is_none())?;
+    (column.identity).filter(|it| *it == Identity::Rowid && column.sequence.is_none())?;
+    if table.is_autoincrement() {
+        column.identity = Some(Identity::ByDefault);
+    }
     let sequences = generate_names(&table.name, &[column.name.clone()], "seq")
         .take(3)
         .map(|name| {
@@ -101,7 +101,7 @@ impl Schema<'_> {
         &self,
         name: &QualifiedName,
     ) -> Result<Option<StoredSequence>, SqlError> {
-        let condition = "type = 'table' AND instr(lower(sql), 'autoincrement') AND instr(?1, substr(name, 1, 20)) = 1";
+        let condition = "type = 'table' AND instr(?1, substr(name, 1, 20)) = 1";
         if !name.name.contains("_seq") || name.namespace == Some(Namespace::Temp) {
             return Ok(None);
         }
