@@ -372,3 +372,25 @@ async fn restore_counts_an_original_disk_that_has_not_caught_up() {
     restore_backup(&cluster, ACCEPTORS).await;
     ledger.assert_complete(&cluster).await;
 }
+
+#[tokio::test]
+async fn restore_accepts_a_newer_branch_after_the_loss_of_one_zone() {
+    let cluster = start_cluster(&["--zones", "3", "--acceptors", "6"]).await;
+    let mut ledger = Ledger::create(&cluster, "ledger").await;
+    create_backup(&cluster).await;
+    let request = json!({"ancestor": {"name": "ledger"}});
+    cluster.create_database("branch", request).await;
+    let zone_ids = ["acceptor-2", "acceptor-5"];
+    let zones = zone_ids.map(|id| get_flag(&cluster, id, "--failure-domain"));
+    assert_eq!(zones[0], zones[1]);
+    kill_all_nodes(&cluster).await;
+    for node in &cluster.manifest.nodes {
+        if node.role == "controller" || zone_ids.contains(&node.id.as_str()) {
+            cluster.wipe_node(&node.id);
+        }
+        cluster.start_node(&node.id);
+    }
+    cluster.get("/v1/nodes").await.expect_status(200);
+    restore_backup(&cluster, &cluster.list_node_ids("acceptor").join(",")).await;
+    ledger.assert_complete(&cluster).await;
+}

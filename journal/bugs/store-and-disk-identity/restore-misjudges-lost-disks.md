@@ -10,6 +10,8 @@
 
 **Fix.** A disk is lost if it is absent, or has not caught up and has another id than the backup records. A log on a minority is evidence only if it holds records.
 
-**Test.** `restore_accepts_an_unstarted_branch_after_a_restart_of_one_acceptor`, `restore_counts_an_original_disk_that_has_not_caught_up` and `restore_refuses_a_database_whose_acceptors_have_all_started_empty`.
+**Failed attempt.** For a database that the backup lacks, the first version counted the lost disks of the whole cluster. Another tester showed that this refused a restore after the loss of one zone with two acceptors. One zone of three now counts as a minority.
+
+**Test.** `restore_accepts_a_newer_branch_after_the_loss_of_one_zone`, `restore_accepts_an_unstarted_branch_after_a_restart_of_one_acceptor`, `restore_counts_an_original_disk_that_has_not_caught_up` and `restore_refuses_a_database_whose_acceptors_have_all_started_empty`.
 
 **Cost.** None.

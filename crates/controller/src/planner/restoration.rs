@@ -15,7 +15,7 @@ use tenure_protocol::messages::page_server::{
     AcceptorRecord, AccessRecord, BorrowedObject, StoredDatabase, StoredIndex,
 };
 use tenure_protocol::messages::usage::DataSize;
-use tenure_protocol::{DatabaseId, Epoch, Lsn, NodeId, Revision, Role, Term};
+use tenure_protocol::{ClusterVersion, DatabaseId, Epoch, Lsn, NodeId, Revision, Role, Term};
 
 use super::restored_lineages::RestoredLineages;
 use crate::catalog::{
@@ -127,21 +127,32 @@ impl Inventory {
         if database.log.is_deleted() || logs.len() >= acceptor_count.div_ceil(2) {
             return false;
         }
-        let mut lost_ids = BTreeSet::from_iter(
-            (backup.get_nodes().iter_role(Role::Acceptor)).map(NodeEntry::get_id),
-        );
-        lost_ids.retain(|id| self.has_lost_disk(backup, id));
-        // A later term shows that the log may have moved since the backup.
         let has_later_term =
             |log: &FencedLog| log.position.term > get_log_epoch(log).get_first_term();
-        if let Some(entry) = backup.get_database(database.id)
-            && !logs.iter().any(|(_, log)| has_later_term(log))
-        {
-            lost_ids.retain(|id| entry.iter_acceptors().any(|it| it == *id));
-        }
         // Only the acceptors that have restarted know a seal that has had no writer, so it needs no majority.
-        let has_records = |log: &FencedLog| has_later_term(log) && log.trim_lsn < log.position.lsn;
-        lost_ids.len() > acceptor_count / 2 || logs.iter().any(|(_, log)| has_records(log))
+        if (logs.iter()).any(|(_, log)| has_later_term(log) && log.trim_lsn < log.position.lsn) {
+            return true;
+        }
+        let acceptors = Vec::from_iter(backup.get_nodes().iter_role(Role::Acceptor));
+        let mut lost_nodes = acceptors.clone();
+        lost_nodes.retain(|node| self.has_lost_disk(backup, node.get_id()));
+        let count_zones =
+            |nodes: &[&NodeEntry]| BTreeSet::from_iter(nodes.iter().map(|it| it.get_zone())).len();
+        match backup.get_database(database.id) {
+            // A later term shows that the log may have moved since the backup.
+            Some(entry) if !logs.iter().any(|(_, log)| has_later_term(log)) => {
+                lost_nodes.retain(|node| entry.iter_acceptors().any(|id| id == node.get_id()));
+            }
+            // Wherever the log is, each commit is in two of three zones.
+            _ if count_zones(&acceptors) >= 3
+                && count_zones(&lost_nodes) == 1
+                && backup.get_version() >= ClusterVersion(5) =>
+            {
+                return false;
+            }
+            _ => {}
+        }
+        lost_nodes.len() > acceptor_count / 2
     }
 
     /// Returns whether `acceptor` is absent, or has not caught up on another disk than `backup` has.
