@@ -8,6 +8,8 @@
 
 **Fix.** A lower id wins if its data is newer than the other's creation and it was also deleted later. The time alone would depend on the leader's clock.
 
+**Failed attempt.** At first the predecessor of a restore in place could win too, if the leader's clock had been ahead, and the undeletion got 404. Another tester found that. A database with a successor now never wins.
+
 **Cost.** None.
 
-**Test.** `undeletion_finds_the_database_that_was_deleted_last`.
+**Test.** `undeletion_finds_the_database_that_was_deleted_last` and `undeletion_ignores_a_predecessor_that_was_replaced_under_a_fast_clock`.

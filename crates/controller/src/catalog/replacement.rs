@@ -107,6 +107,7 @@ impl Catalog {
                 .history
                 .advanced_at
                 .is_some_and(|it| it.0 > second.id.0)
+                && first.get_lineage().successor.is_none()
                 && first.history.deleted_at_us > second.history.deleted_at_us
         };
         let entries = self.iter_entries().filter(is_match);

@@ -101,3 +101,18 @@ fn successor_has_the_revocations_from_during_the_restore() {
     let successor = script.catalog.get_entry(id).unwrap();
     assert!(successor.logins.is_empty() && successor.is_suspended);
 }
+
+#[test]
+fn undeletion_ignores_a_predecessor_that_was_replaced_under_a_fast_clock() {
+    let script = &mut Script::create_running();
+    script.catalog.set_time(600_000_000, None);
+    let id = begin_replacement(script);
+    script.stop_writer(Lsn(9));
+    script.acknowledge_all();
+    finish_replacement(script, id, 10).unwrap();
+    script.catalog.set_time(1_000_000, None);
+    let command = Command::Database(id, DatabaseCommand::MarkDeleted(None));
+    script.apply_command(command).unwrap();
+    let found = script.catalog.find_deleted_database("main");
+    assert_eq!(found.map(|it| it.id), Some(id));
+}

@@ -132,3 +132,13 @@ async fn field_of_a_quoted_column_keeps_its_letter_case() {
         .expect_error(block, tenure_protocol::SqlState::UNDEFINED_COLUMN)
         .await;
 }
+
+#[tokio::test]
+async fn new_trigger_fires_if_a_value_in_another_form_changes() {
+    let (type_name, form, _) = VALUES[0];
+    let [mut client] = open_file(&create_file(type_name, form)).connect();
+    let script = "CREATE FUNCTION mark_row() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN NEW.n := 1; RETURN NEW; END';;
+        CREATE TRIGGER g BEFORE UPDATE ON t FOR EACH ROW WHEN (OLD.v IS DISTINCT FROM NEW.v) EXECUTE FUNCTION mark_row();;
+        UPDATE t SET v = '2032-01-01' RETURNING n";
+    assert_eq!(client.query(script).await, ["1"]);
+}
