@@ -110,6 +110,9 @@ fn undeletion_ignores_a_predecessor_that_was_replaced_under_a_fast_clock() {
     script.stop_writer(Lsn(9));
     script.acknowledge_all();
     finish_replacement(script, id, 10).unwrap();
+    let cleanups = script.catalog.get_entry(id).unwrap().cleanups.to_vec();
+    let command = Command::Database(id, DatabaseCommand::FinishCleanups(cleanups));
+    script.apply_command(command).unwrap();
     script.catalog.set_time(1_000_000, None);
     let command = Command::Database(id, DatabaseCommand::MarkDeleted(None));
     script.apply_command(command).unwrap();
