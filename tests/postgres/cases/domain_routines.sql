@@ -20,3 +20,12 @@ SELECT format_currency(code) FROM (VALUES ('dollar'::text)) codes (code);
 CREATE OR REPLACE FUNCTION split_total(total numeric) RETURNS amount LANGUAGE sql AS 'SELECT total / 6';
 SELECT split_total(100)::text;
 DROP FUNCTION multiply(amount, amount), format_currency(currency);
+
+-- One statement drops the functions of a domain's check and of its column's default.
+CREATE FUNCTION is_positive(int) RETURNS bool IMMUTABLE RETURN $1 > 0;
+CREATE FUNCTION get_seven() RETURNS int RETURN 7;
+CREATE DOMAIN quantity AS int DEFAULT 2 CHECK (is_positive(VALUE)) CHECK (VALUE < 9);
+CREATE TABLE stock (n quantity DEFAULT get_seven());
+DROP FUNCTION is_positive, get_seven CASCADE;
+INSERT INTO stock VALUES (-1), (DEFAULT) RETURNING n::int;
+INSERT INTO stock VALUES (9);

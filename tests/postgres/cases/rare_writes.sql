@@ -97,3 +97,16 @@ SELECT current_setting('datestyle'), '2024-01-02'::date;
 SET DateStyle = YMD;
 SHOW DateStyle;
 SET DateStyle = 'ISO, MDY';
+
+-- A volatile condition guards the computed columns of its source, and its own subqueries.
+CREATE TABLE inputs (entry text);
+INSERT INTO inputs VALUES ('4'), ('none'), ('9');
+CREATE VIEW amounts AS SELECT entry, entry::int AS amount FROM inputs;
+CREATE FUNCTION has_digits(entry text) RETURNS bool LANGUAGE plpgsql AS $$ BEGIN RETURN entry < 'a'; END $$;
+CREATE FUNCTION negate(n int) RETURNS int LANGUAGE plpgsql AS 'BEGIN RETURN -n; END';
+SELECT negate(amount) FROM amounts WHERE has_digits(entry);
+SELECT negate(amount) FROM (SELECT entry, entry::int AS amount FROM inputs) s WHERE has_digits(entry);
+SELECT negate(amount) FROM (SELECT * FROM amounts) s WHERE has_digits(entry);
+WITH s AS (SELECT entry, entry::int AS amount FROM inputs) SELECT negate(amount) FROM s WHERE has_digits(entry);
+SELECT negate(1), (entry::int, 1) < (5, 1) FROM inputs WHERE has_digits(entry);
+SELECT negate(1), entry FROM inputs WHERE NOT has_digits(entry) OR EXISTS (SELECT FROM generate_series(1, 5) n WHERE n = entry::int);

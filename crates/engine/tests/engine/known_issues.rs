@@ -93,3 +93,18 @@ async fn known_issue_cursor_of_a_routine_makes_calls_only_for_fetched_rows() {
         BEGIN OPEN ids; FETCH ids INTO id; END $$;; SELECT nextval('s')";
     assert_result("CREATE SEQUENCE s", query, "2").await;
 }
+
+#[tokio::test]
+#[should_panic(expected = "the condition missed the inserted rows")]
+async fn known_issue_filter_of_an_insert_from_a_view_sees_its_earlier_rows() {
+    let fixture = Fixture::create("CREATE TABLE t (n bigint);; CREATE VIEW numbers AS SELECT generate_series AS s FROM generate_series(1, 5);;
+        CREATE FUNCTION count_rows() RETURNS bigint LANGUAGE plpgsql AS 'BEGIN RETURN (SELECT count(*) FROM t); END'").await;
+    let [mut client] = fixture.connect();
+    let sql =
+        "INSERT INTO t SELECT count_rows() FROM numbers WHERE count_rows() + 0 * s < 2 RETURNING n";
+    assert_eq!(
+        client.query(sql).await,
+        ["0", "1"],
+        "the condition missed the inserted rows"
+    );
+}

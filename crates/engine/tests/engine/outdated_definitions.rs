@@ -207,3 +207,10 @@ async fn write_is_described_with_no_replaced_parameter_type() {
         assert_eq!(actual, expected, "{level:?}: {change}; {sql}");
     }
 }
+
+#[tokio::test]
+async fn dynamic_sql_conflicts_with_an_added_table_whose_name_it_computes() {
+    let sql = "DO $$ BEGIN EXECUTE 'INSERT INTO part_' || 7 || ' VALUES (1)'; EXCEPTION WHEN undefined_table THEN INSERT INTO log VALUES (1); END $$";
+    let result = run_after_change("CREATE TABLE part_7 (n int)", sql).await;
+    assert_eq!(result, Err("40001".to_owned()));
+}

@@ -8,10 +8,10 @@ use super::filter_pushdown::{join_conjuncts, list_source_ids, reads_any_source};
 use super::window_arguments::WINDOW_VALUE;
 use super::{Resolver, Result};
 use crate::routines::Volatility;
-use crate::schema::Column;
+use crate::schema::{Column, RelationKind};
 use crate::tree::{
     CommonTable, Expression, ExpressionKind, FromItem, Origin, Query, QueryBody, Select, SortKey,
-    SourceId,
+    Source, SourceId,
 };
 use crate::types::Type;
 use crate::value::Value;
@@ -196,7 +196,7 @@ impl Resolver<'_> {
         let is_single_pass =
             query.order.is_empty() && query.limit.is_none() && query.offset.is_none();
         let mut filter = (is_single_pass && self.requested_locks.clauses.is_empty())
-            .then(|| take_late_conditions(select))
+            .then(|| take_late_conditions(select, &self.sources))
             .flatten();
         let mut outputs = Vec::new();
         for index in 0..select.outputs.len() {
@@ -301,8 +301,32 @@ impl Resolver<'_> {
     }
 }
 
+/// Returns whether reading a column of `from` may evaluate an expression, which can fail or take long.
+fn has_computed_column(from: &FromItem, sources: &[Source]) -> bool {
+    from.list_sources()
+        .into_iter()
+        .any(|(source, origin)| match origin {
+            Origin::Relation { .. } => {
+                matches!(sources[source].relation.kind, RelationKind::View { .. })
+            }
+            Origin::CommonTable(_) => true,
+            Origin::Subquery(query) => match &query.body {
+                QueryBody::Select(select) => {
+                    select.outputs.iter().any(|it| it.as_column().is_none())
+                        || select
+                            .from
+                            .iter()
+                            .any(|it| has_computed_column(it, sources))
+                }
+                QueryBody::Values(_) => false,
+                QueryBody::SetOperation(..) => true,
+            },
+            Origin::Rows(_) | Origin::Elements(_) | Origin::Series(..) => false,
+        })
+}
+
 /// Removes the conditions with a side effect from `select`, if they are the last step before its outputs.
-fn take_late_conditions(select: &mut Select) -> Option<Expression> {
+fn take_late_conditions(select: &mut Select, sources: &[Source]) -> Option<Expression> {
     let is_aggregate = |part: &Expression| matches!(part.kind, ExpressionKind::Aggregate(_));
     // PostgreSQL tests the cheaper conditions first, and the others in their order.
     let is_costly = |value: &Expression| {
@@ -327,7 +351,23 @@ fn take_late_conditions(select: &mut Select) -> Option<Expression> {
         }
         from => from.is_some(),
     };
+    // The inner query would compute these for every row, also where a late condition guards them.
+    let has_inner_expression = |value: &Expression| {
+        value.contains(|it| {
+            matches!(it.kind, ExpressionKind::Subquery(_) | ExpressionKind::Row)
+                && !it.contains(is_volatile_call)
+        })
+    };
     if !is_last_test
+        || select
+            .from
+            .iter()
+            .any(|it| has_computed_column(it, sources))
+        || (conjuncts
+            .clone()
+            .filter(|it| it.has_side_effect())
+            .chain(&select.outputs))
+        .any(has_inner_expression)
         || select.group_keys.is_some()
         || (select.outputs.iter()).any(|it| it.contains(is_aggregate) || reads_tables(it))
         || (conjuncts.skip_while(|it| !it.has_side_effect()))

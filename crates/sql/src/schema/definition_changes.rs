@@ -148,7 +148,7 @@ impl DefinitionSet {
     }
 
     /// Returns whether `newer` adds, changes or lacks a definition that `statement` may use.
-    /// A routine with dynamic SQL may use any existing one, and an added one whose name the existing ones have or mention.
+    /// Dynamic SQL may use any. A temp object may use any existing one, and an added one whose name those have or mention.
     pub fn has_relevant_change(&self, newer: &Self, statement: &DefinitionUse<'_>) -> bool {
         let is_nested = |it: &&Definition| {
             let mut names = statement.nested_names.iter();
@@ -185,13 +185,11 @@ impl DefinitionSet {
             iter_words(split_stored_name(&it.name).1)
                 .all(|word| known_words.contains(&word) || words.contains(&word))
         };
-        let reachable_words = LazyCell::new(|| match statement.has_temp_objects {
-            true => None,
-            false => self.collect_reachable_words(words.clone()),
-        });
+        let reachable_words = LazyCell::new(|| self.collect_reachable_words(words.clone()));
         let is_reachable = |it: &Definition| match &*reachable_words {
+            None => true,
+            Some(_) if statement.has_temp_objects => self.0.contains(it) || has_known_name(it),
             Some(words) => it.is_mentioned(words),
-            None => self.0.contains(it) || has_known_name(it),
         };
         self.0.symmetric_difference(&newer.0).any(|it| {
             calls_routine && is_reachable(it)

@@ -141,9 +141,14 @@ impl TableEditor<'_, '_> {
     /// Replaces the column's own default with that of its domain.
     pub(in crate::ddl) fn restore_domain_default(&mut self, index: usize) -> Result<(), SqlError> {
         let validation_count = self.validations.len();
+        let old_domain = self.current.table.columns[index].domain.clone();
         self.set_default(index, None)?;
-        // The checks are unchanged, and may call a routine that the script drops.
+        // The stored domain may have checks that call a routine which the script drops.
         self.validations.truncate(validation_count);
+        if let (Some(new), Some(old)) = (&mut self.current.table.columns[index].domain, old_domain)
+        {
+            new.check = old.check;
+        }
         Ok(())
     }
 
