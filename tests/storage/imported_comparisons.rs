@@ -45,7 +45,11 @@ const DEPENDENT_QUERIES: [&str; 17] = [
 ];
 
 /// Like [`DEPENDENT_QUERIES`], for one type.
-const TYPED_DEPENDENT_QUERIES: [(usize, &str); 12] = [
+const TYPED_DEPENDENT_QUERIES: [(usize, &str); 13] = [
+    (
+        1,
+        "SELECT count(*) FROM parent WHERE value >= '2031-03-04 12:00'",
+    ),
     (
         0,
         "SELECT count(*) FROM parent p, copy c, json_each(json_array(c.text)) e WHERE e.value = p.value",

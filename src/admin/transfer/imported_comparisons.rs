@@ -248,10 +248,12 @@ impl Judge<'_> {
             (Ok(Some(Value::Text(stored))), Some(text))
                 if target.column.data_type.is_temporal() && stored.starts_with(text) =>
             {
-                self.changes_result(
-                    target,
-                    &format!("length({COLUMN_PARAMETER}) > {}", text.len()),
-                )?
+                const DATE_LENGTH: usize = "YYYY-MM-DD".len();
+                let length = text.len();
+                self.changes_result(target, &format!("length({COLUMN_PARAMETER}) > {length}"))?
+                    // A part of a time also meets the separator and the hour.
+                    || length > DATE_LENGTH
+                        && self.changes_result(target, &format!("substr({COLUMN_PARAMETER}, 1, {length})"))?
             }
             (stored, _) => matches!(stored, Ok(Some(_))),
         })
