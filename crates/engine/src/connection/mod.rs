@@ -126,6 +126,7 @@ impl Connection {
         coroutine::run(task, || {
             (self.handle).set_last_insert_rowid(task.environment.state.get().last_insert_rowid);
             task.environment.handle.replace(Rc::downgrade(&self.handle));
+            task.environment.view_lsn.set(self.view.get_lsn());
             let result = function(self);
             self.is_shareable &= !task.environment.has_changed_table_option.take();
             result

@@ -1,6 +1,6 @@
 //! The plans of the statements that run inside another one.
 
-use std::cell::RefCell;
+use std::cell::{OnceCell, RefCell};
 use std::collections::HashMap;
 use std::rc::Rc;
 
@@ -27,6 +27,16 @@ pub struct LoadedRoutines {
 /// A recursive routine needs one copy of a plan for each level at which that is running.
 pub struct NestedPlan {
     copies: RefCell<Vec<Rc<Plan>>>,
+}
+
+fn get_or_compile(
+    cell: &OnceCell<Rc<Plan>>,
+    compile: impl FnOnce() -> Result<Plan, SqlError>,
+) -> Result<Rc<Plan>, SqlError> {
+    match cell.get() {
+        Some(plan) => Ok(plan.clone()),
+        None => compile().map(|plan| cell.get_or_init(|| plan.into()).clone()),
+    }
 }
 
 impl Connection {
@@ -64,21 +74,26 @@ impl Connection {
         Plan::compile(self, translation.clone(), Some(sql))
     }
 
-    /// Returns the plans of the input and the output of `calls`, which belongs to `plan`.
-    pub fn prepare_fetch_plans(
+    /// Returns the plan of the input of `calls`, which belongs to `plan`.
+    pub fn prepare_input_plan(
         &self,
         plan: &Plan,
         calls: &FetchedCalls,
-    ) -> Result<[Rc<Plan>; 2], SqlError> {
-        if let Some(plans) = plan.fetch_plans.get() {
-            return Ok(plans.clone());
-        }
-        let translation = &plan.translation;
-        let plans = [
-            self.compile_translation(translation.create_input_translation(calls).into())?,
-            self.compile_own_statement(translation, &calls.output_sql)?,
-        ];
-        Ok(plan.fetch_plans.get_or_init(|| plans.map(Rc::new)).clone())
+    ) -> Result<Rc<Plan>, SqlError> {
+        get_or_compile(&plan.fetch_plans[0], || {
+            self.compile_translation(plan.translation.create_input_translation(calls).into())
+        })
+    }
+
+    /// Returns the plan of the output of `calls`, which belongs to `plan`.
+    pub fn prepare_output_plan(
+        &self,
+        plan: &Plan,
+        calls: &FetchedCalls,
+    ) -> Result<Rc<Plan>, SqlError> {
+        get_or_compile(&plan.fetch_plans[1], || {
+            self.compile_own_statement(&plan.translation, &calls.output_sql)
+        })
     }
 
     /// Returns a copy of `plan` that is not running.

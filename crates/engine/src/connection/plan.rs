@@ -46,7 +46,7 @@ pub struct Plan {
     /// One for each of [`Translation::get_steps`].
     pub steps: Vec<Rc<Plan>>,
     /// Those of [`Translation::fetched_calls`], from its first cursor on.
-    pub(super) fetch_plans: OnceCell<[Rc<Plan>; 2]>,
+    pub(super) fetch_plans: [OnceCell<Rc<Plan>>; 2],
     /// The bytes of `statement` after its compilation.
     program_charge: Option<ProgramCharge>,
     /// A column of unknown type is described as text, which can represent any value.
@@ -162,7 +162,7 @@ impl Plan {
             }),
             statement: statement.map(RefCell::new),
             steps,
-            fetch_plans: OnceCell::new(),
+            fetch_plans: Default::default(),
             name_checksum: checksum_names(&columns),
             columns: columns.into(),
             untyped_column_indexes,

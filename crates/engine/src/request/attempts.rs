@@ -17,7 +17,7 @@ use super::snapshots::{refresh_stale_snapshot, try_advance_reader};
 use crate::foreign_keys::DeferredPosition;
 use crate::pages::PageMiss;
 use crate::sequences::SequencePosition;
-use crate::transaction::{PendingRows, Restart};
+use crate::transaction::{PendingRows, Restart, TableReads};
 
 /// A statement waits for any further page on its connection, so a scan does not keep starting again.
 const MAX_DEFERRED_MISS_COUNT: usize = 4;
@@ -45,7 +45,7 @@ pub struct Attempts {
     channel_action_count: usize,
     deferred_position: DeferredPosition,
     sequence_position: SequencePosition,
-    lock_position: LockPosition,
+    pub lock_position: LockPosition,
     pub had_snapshot: bool,
     had_page_writes: bool,
     miss_count: usize,
@@ -112,6 +112,7 @@ impl Attempts {
         self.undo_writes(scope);
         if scope.transaction.is_autocommit {
             scope.transaction.read_set = ReadSet::default();
+            scope.transaction.read_tables = TableReads::default();
             scope.transaction.skipping_scans = None;
         }
         if !matches!(stop, Stop::Error(_)) {

@@ -8,7 +8,7 @@ use std::pin::pin;
 use std::time::Duration;
 
 use tenure_protocol::{ConcurrencyControl, SqlError, SqlState};
-use tenure_transaction::{LockMode, LockPosition, LockRequest, TableMode};
+use tenure_transaction::{LockMode, LockPosition, LockRequest, LockTarget, TableMode};
 use tokio::time::timeout;
 
 use super::portal::finish_private_queries;
@@ -69,6 +69,37 @@ pub async fn become_exclusive(
 /// Returns whether `mode` makes a write with `plan` exclusive. An autocommit one needs that only for the order of its ids.
 pub fn locks_database(mode: ConcurrencyControl, is_autocommit: bool, plan: &Plan) -> bool {
     mode == ConcurrencyControl::Lock && (!is_autocommit || plan.may_generate_ids())
+}
+
+pub fn holds_advisory_lock(context: &RequestContext<'_>) -> bool {
+    (context.get_locks().get_table())
+        .iter_transaction_locks(context.session)
+        .any(|(target, _)| matches!(target, LockTarget::Advisory(_)))
+}
+
+/// Precedes the wait of an undone statement for `request`, an advisory lock whose holder may go on to write. An
+/// autocommit statement that has the database only for the order of its ids releases its locks after `position`.
+pub fn release_database_before_wait(
+    scope: &TransactionScope<'_>,
+    request: &LockRequest,
+    position: LockPosition,
+) {
+    let (context, transaction) = (scope.context, &*scope.transaction);
+    let (locks, session) = (context.get_locks(), context.session);
+    if transaction.is_autocommit
+        && transaction.mode == ConcurrencyControl::Lock
+        && transaction.page_writes.is_none()
+        && locks.holds_database_lock(session, true)
+        && !locks.is_available(session, request)
+        // Releasing an earlier advisory lock would invert the order of the two.
+        && !holds_advisory_lock(context)
+    {
+        locks.release_all_after(session, position);
+        let environment = &context.task.environment;
+        (environment.sequences.borrow_mut().iter_mut())
+            .for_each(|it| it.has_value_under_lock = true);
+        environment.record_lock_loss();
+    }
 }
 
 /// Takes the exclusive lock. After `overtake_delay`, it no longer waits for the transactions that were open.

@@ -22,6 +22,30 @@ pub struct OidAssignment {
     pub has_changed_schema: bool,
 }
 
+/// Precedes a definition in the main database. Returns whether it has changed the schema.
+pub fn skip_unused_oids(
+    connection: &mut Connection,
+    context: &TaskContext,
+) -> Result<bool, SqlError> {
+    let edits = render_skip(connection, context)?;
+    run_edits(connection, &edits).map(|()| !edits.is_empty())
+}
+
+/// Returns whether [`OidAssignment::start`] would call [`skip_unused_oids`].
+pub fn assigns_main_oids(connection: &Connection, translation: &Translation) -> bool {
+    let cache = SchemaCache::default();
+    translation.is_definition
+        && assigns_oids(
+            Schema::new(connection, &cache),
+            translation,
+            Namespace::Main,
+        )
+}
+
+pub fn has_unused_oids(connection: &Connection, context: &TaskContext) -> Result<bool, SqlError> {
+    render_skip(connection, context).map(|edits| !edits.is_empty())
+}
+
 impl OidAssignment {
     pub fn start(
         connection: &mut Connection,
@@ -43,10 +67,8 @@ impl OidAssignment {
         }
         if assigns_oids(schema, translation, Namespace::Main) {
             connection.handle.require_page_writes()?;
-            let edits = render_skip(connection, context)?;
             assignment.is_in_main_database = true;
-            assignment.has_changed_schema = !edits.is_empty();
-            run_edits(connection, &edits)?;
+            assignment.has_changed_schema = skip_unused_oids(connection, context)?;
         }
         Ok(assignment)
     }

@@ -5,14 +5,18 @@
 use std::rc::Rc;
 
 use tenure_protocol::statement::{CursorId, Execution, RowLimit, Step};
-use tenure_protocol::{SqlError, SqlState};
+use tenure_protocol::{ConcurrencyControl, SqlError, SqlState};
 use tenure_sql::procedural::{RowSet, create_unsupported_error};
+use tenure_transaction::ReadSet;
 
 use super::output::describe_plan;
 use super::portal::{continue_query, create_row_limit_error, get_max_row_count, open_stream};
+use super::read_locks::lock_fetched_reads;
 use super::scope::TransactionScope;
-use super::statement::StartedStatement;
-use crate::connection::{Plan, Progress, RunningPlan};
+use super::snapshots::choose_snapshot;
+use super::statement::{StartedStatement, prepare_execution, prepare_plan};
+use crate::connection::{Connection, Plan, Progress, RunningPlan};
+use crate::sqlite::{SCHEMA_TREE, VIEW_AND_TRIGGER_TREE};
 use crate::transaction::{PendingRows, Portal, PortalQuery, Stream};
 
 /// Which rows of its result a write computes.
@@ -69,6 +73,50 @@ impl<'a> RowSelection<'a> {
             Self::All
         }
     }
+}
+
+/// Returns the plan for a fetch from `pending_rows`. Its names keep their meaning after a schema change has committed.
+pub async fn prepare_fetch(
+    scope: &mut TransactionScope<'_>,
+    execution: &Execution,
+    pending_rows: &PendingRows,
+) -> Result<Rc<Plan>, SqlError> {
+    choose_snapshot(scope)?;
+    if let Some((translation, schema_lsn)) = &pending_rows.translation
+        && let Some(calls) = &translation.fetched_calls
+        && *schema_lsn != scope.get_snapshot().get_version().schema_lsn
+        // A gateway changes the text to bind its names under an earlier `search_path`.
+        && (pending_rows.execution.as_ref()).is_some_and(|it| it.sql == execution.sql)
+    {
+        prepare_plan(scope, b"", &[], &execution.settings).await?;
+        let compile = |connection: &mut Connection| {
+            connection.synchronize_schema()?;
+            connection.compile_own_statement(translation, &calls.output_sql)
+        };
+        let task = &scope.context.task;
+        return scope.get_connection().run(task, compile).await.map(Rc::new);
+    }
+    prepare_execution(scope, execution).await
+}
+
+/// Follows a fetch that has made calls. Once the transaction has written, it locks what it had read for their input.
+pub fn lock_input_reads(
+    scope: &TransactionScope<'_>,
+    execution: &Execution,
+    pending_rows: &PendingRows,
+) {
+    if pending_rows.has_locked_reads
+        || scope.transaction.mode != ConcurrencyControl::Hybrid
+        || !scope.context.has_started_locking()
+    {
+        return;
+    }
+    // A change of any earlier read would fail the commit, so they need not be told apart.
+    let mut reads = ReadSet::default();
+    (scope.transaction.read_set.iter())
+        .filter(|read| ![SCHEMA_TREE, VIEW_AND_TRIGGER_TREE].contains(&read.tree))
+        .for_each(|read| reads.add_read(read.clone()));
+    lock_fetched_reads(scope, execution, &reads);
 }
 
 /// Fails unless `plan` can make its calls for `pending_rows`, which an earlier plan of its statement has read.

@@ -17,7 +17,7 @@ use crate::pages::Snapshot;
 use crate::sequences::{SequencePosition, Sequences};
 use crate::shared::Shared;
 use crate::sqlite::SCHEMA_TREE;
-use crate::task::{Interrupt, Task, create_stop_error};
+use crate::task::{Interrupt, Task, is_stop_error};
 use crate::transaction::{
     AccessOptions, AccessOutcome, Portal, Restart, StatementAccess, Transaction, WriteTarget,
 };
@@ -280,7 +280,7 @@ impl TransactionScope<'_> {
     /// Even an error shows data, unless it is an interrupt, a restart or that of a lock.
     pub fn shows_data<T>(&self, result: &Result<T, SqlError>) -> bool {
         result.as_ref().err().is_none_or(|error| {
-            *error != create_stop_error()
+            !is_stop_error(error)
                 && ![SqlState::LOCK_NOT_AVAILABLE, SqlState::DEADLOCK_DETECTED]
                     .contains(&error.state)
                 && self.context.task.check_interrupt().is_ok()

@@ -22,7 +22,8 @@ use super::outdated_definitions::{
 };
 use super::output::describe_plan;
 use super::pending_rows::{
-    RowSelection, check_pending_plan, encode_pending_rows, is_declaration, must_postpone_start,
+    RowSelection, check_pending_plan, encode_pending_rows, is_declaration, lock_input_reads,
+    must_postpone_start, prepare_fetch,
 };
 use super::placement::{QueryThread, choose_thread, is_streamed, start_on_worker};
 use super::portal::{
@@ -167,7 +168,10 @@ async fn run_attempt(
     if has_outdated_schema(scope) {
         Box::pin(check_definitions(scope, execution)).await?;
     }
-    let plan = prepare_execution(scope, execution).await?;
+    let plan = match &attempts.pending_rows {
+        Some(rows) => Box::pin(prepare_fetch(scope, execution, rows)).await?,
+        None => prepare_execution(scope, execution).await?,
+    };
     let definition_tree = plan.find_definition_tree();
     let result = run_plan(scope, attempts, plan, execution, first_part_size).await;
     let is_shown = match &result {
@@ -714,7 +718,13 @@ impl Attempt<'_> {
         {
             scope.forbid_recovery();
         }
-        let result = end_write(scope, result)?;
+        let mut result = end_write(scope, result)?;
+        if let Some(rows) = pending_rows {
+            lock_input_reads(scope, self.execution, rows);
+        }
+        if let Some(rows) = result.as_mut().ok().and_then(|it| it.pending_rows.as_mut()) {
+            rows.has_locked_reads = scope.context.has_started_locking();
+        }
         Ok(StartedStatement {
             description: result
                 .as_ref()

@@ -3,7 +3,7 @@
 
 use tenure_protocol::{IsolationLevel, SqlError, SqlState};
 use tenure_sql::{TableLocks, Translation};
-use tenure_transaction::{LockRequest, TableMode, TreeId};
+use tenure_transaction::{KeyRange, LockRequest, TableMode, TreeId};
 
 use super::attempts::Stop;
 use super::scope::RequestContext;
@@ -24,12 +24,29 @@ pub async fn lock_tables(
     // could stop all writers meanwhile.
     let has_fixed_snapshot = had_snapshot
         && scope.transaction.is_read_only
-        && scope.transaction.isolation == IsolationLevel::RepeatableRead;
+        && scope.transaction.isolation != IsolationLevel::ReadCommitted;
     if scope.transaction.is_autocommit {
         let message = "LOCK TABLE can only be used in transaction blocks";
         return Err(SqlError::new(SqlState::NO_ACTIVE_SQL_TRANSACTION, message).into());
     }
     if tables.mode == TableMode::AccessShare && has_fixed_snapshot {
+        // A serializable snapshot advances only while its reads are unchanged.
+        let find_trees = |connection: &mut Connection| {
+            connection.synchronize_schema()?;
+            let names = tables.names.iter();
+            Ok(Vec::from_iter(names.filter_map(|name| {
+                connection.handle.find_table_tree(name)
+            })))
+        };
+        if scope.transaction.is_serializable() {
+            for tree in scope
+                .get_connection()
+                .run(&context.task, find_trees)
+                .await?
+            {
+                scope.transaction.read_set.add_range(tree, KeyRange::all());
+            }
+        }
         return Ok(());
     }
     let acquire_locks = |connection: &mut Connection| {

@@ -94,17 +94,24 @@ fn run_fetch(
     (max_size, max_row_count): (usize, u64),
 ) -> Result<ReturnedRows, SqlError> {
     let calls = (plan.translation.fetched_calls.as_ref()).expect("the selection needs them");
-    let [input_plan, output_plan] = runner.connection.prepare_fetch_plans(plan, calls)?;
+    let output_plan = runner.connection.prepare_output_plan(plan, calls)?;
+    let schema_lsn = runner.connection.view.get_schema_lsn();
     let mut pending_rows = match pending_rows {
         Some(rows) => rows.clone(),
-        None => PendingRows {
-            has_locks: !plan.translation.locks.clauses.is_empty(),
-            ..PendingRows::new(
-                runner.read_input_rows(&input_plan, execution)?,
-                Some(calls.input_types[..].into()),
-            )
-        },
+        None => {
+            let input_plan = runner.connection.prepare_input_plan(plan, calls)?;
+            PendingRows {
+                has_locks: !plan.translation.locks.clauses.is_empty(),
+                ..PendingRows::new(
+                    runner.read_input_rows(&input_plan, execution)?,
+                    Some(calls.input_types[..].into()),
+                )
+            }
+        }
     };
+    if !(pending_rows.translation.as_ref()).is_some_and(|it| Rc::ptr_eq(&it.0, &plan.translation)) {
+        pending_rows.translation = Some((plan.translation.clone(), schema_lsn));
+    }
     let mut fetched_rows = RowSet::default();
     let remaining_rows = pending_rows.rows[pending_rows.next_index..].iter();
     for row in remaining_rows.take(max_row_count.try_into().unwrap_or(usize::MAX)) {

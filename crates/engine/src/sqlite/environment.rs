@@ -220,6 +220,10 @@ impl Environment for SystemEnvironment {
         let _ = require_writer_thread();
         with_current_task(|task| {
             let sequences = task.context.sequences.borrow();
+            // The name may have another counter by now. The snapshot's mark is at least its last value.
+            if !is_temp && task.environment.view_lsn.get() < sequences.removal_lsn {
+                return None;
+            }
             sequences.find_last_count(task.environment.session.get(), is_temp, table)
         })?
     }

@@ -5,8 +5,8 @@ use std::rc::Weak;
 use std::sync::Arc;
 use std::time::SystemTime;
 
-use tenure_protocol::SessionId;
 use tenure_protocol::statement::{Execution, SessionState, Settings, Step};
+use tenure_protocol::{Lsn, SessionId};
 use tenure_sql::SystemCatalog;
 use tenure_sql::schema::CatalogCache;
 use tenure_sql::settings::TRANSACTION_AGE_ENTRY;
@@ -31,6 +31,8 @@ pub struct StatementEnvironment {
     pub settings: RefCell<Settings>,
     /// The connection from which SQL functions read the catalog.
     pub handle: RefCell<Weak<Handle>>,
+    /// That of the view of `handle` when its coroutine started.
+    pub view_lsn: Cell<Lsn>,
     /// A SQL function is loading the catalog, whose reads then count as those of `sqlite_schema`.
     pub is_loading_catalog: Cell<bool>,
     /// A cached catalog needs no cursor, so this stands for its read until the statement's access ends.

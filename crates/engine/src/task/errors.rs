@@ -16,6 +16,12 @@ pub fn create_stop_error() -> SqlError {
     SqlError::new(SqlState::QUERY_CANCELED, "the statement must run again")
 }
 
+/// Ignores the context that a routine has added to `error`.
+pub fn is_stop_error(error: &SqlError) -> bool {
+    let stop = create_stop_error();
+    error.state == stop.state && error.message == stop.message
+}
+
 /// Ignores what was added to the error on its way up, such as the line of a `COPY`.
 pub fn is_suspension_error(error: &SqlError) -> bool {
     let suspension = create_suspension_error();

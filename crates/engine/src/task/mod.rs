@@ -26,7 +26,9 @@ pub use self::control::Interrupt;
 use self::control::TaskControl;
 use self::environment::StatementEnvironment;
 pub use self::environment::get_unix_time_us;
-pub use self::errors::{create_stop_error, create_suspension_error, is_suspension_error};
+pub use self::errors::{
+    create_stop_error, create_suspension_error, is_stop_error, is_suspension_error,
+};
 use self::failure::CallbackFailure;
 use self::misses::MissDeferral;
 pub use self::placement::Placement;

@@ -21,6 +21,8 @@ pub struct NestedRecord {
     pub keeps_snapshot: bool,
     /// A routine changes the schema, after which the query that calls it could open no table.
     pub reads_input_first: bool,
+    /// A routine assigns OIDs. Skipping the unused ones expires all running statements, so that precedes the outermost.
+    pub skips_oids_first: bool,
     /// The current attempt has called `pg_sleep`, or has waited in a loop on the clock.
     pub has_slept: bool,
 }

@@ -7,8 +7,8 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tenure_protocol::Lsn;
 use tenure_protocol::statement::{CursorId, Execution, SessionState};
-use tenure_sql::Type;
 use tenure_sql::procedural::RowSet;
+use tenure_sql::{Translation, Type};
 
 use crate::clause_state::LockedRow;
 use crate::connection::{Connection, RunningPlan};
@@ -40,6 +40,10 @@ pub struct PendingRows {
     pub next_index: usize,
     /// Present if `rows` are the input of the statement's calls, and not its result.
     pub input_types: Option<Rc<[Type]>>,
+    /// Present with `input_types`: the translation of those calls, and the `schema_lsn` at which it was made.
+    pub translation: Option<(Rc<Translation>, Lsn)>,
+    /// The transaction had started locking by the last fetch, so the reads of `rows` need no further locks.
+    pub has_locked_reads: bool,
     /// That of the first fetch.
     pub execution: Option<Execution>,
     /// A locking clause has produced `rows`.

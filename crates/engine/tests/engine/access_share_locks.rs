@@ -84,17 +84,35 @@ async fn access_share_lock_and_other_changes_do_not_wait_for_each_other() {
 
 #[tokio::test(start_paused = true)]
 async fn dump_keeps_its_snapshot_and_delays_no_change() {
-    for change in CHANGES {
-        let fixture =
-            Fixture::create(&format!("{SCHEMA};; INSERT INTO dumped VALUES (1, 2)")).await;
-        let [mut dump, mut other] = fixture.connect();
-        dump.state.isolation.database = IsolationLevel::RepeatableRead;
-        other.timeouts.lock_ms = 10_000;
-        dump.query(&format!("BEGIN READ ONLY;; TABLE other;; {LOCK}"))
-            .await;
-        assert_eq!(other.query_outcome(change).await, "ok", "{change}");
-        assert_eq!(dump.query("SELECT n FROM dumped").await, ["2"], "{change}");
+    for level in [IsolationLevel::RepeatableRead, IsolationLevel::Serializable] {
+        for change in CHANGES {
+            let fixture =
+                Fixture::create(&format!("{SCHEMA};; INSERT INTO dumped VALUES (1, 2)")).await;
+            let [mut dump, mut other] = fixture.connect();
+            dump.state.isolation.database = level;
+            other.timeouts.lock_ms = 10_000;
+            dump.query(&format!("BEGIN READ ONLY;; SELECT 1;; {LOCK}"))
+                .await;
+            assert_eq!(
+                other.query_outcome(change).await,
+                "ok",
+                "{level:?}: {change}"
+            );
+            let rows = dump.query("SELECT n FROM dumped").await;
+            assert_eq!(rows, ["2"], "{level:?}: {change}");
+        }
     }
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "left: \"waits\"")]
+async fn known_issue_migration_that_waits_for_access_share_delays_no_other_write() {
+    let script = format!(
+        "a: BEGIN;; {LOCK}
+        b: BEGIN;; CREATE TABLE extra (n int);; ALTER TABLE dumped ADD note text;; COMMIT -> waits
+        c: INSERT INTO other VALUES ('x')"
+    );
+    run_schedule(SCHEMA, &script).await;
 }
 
 #[tokio::test(start_paused = true)]

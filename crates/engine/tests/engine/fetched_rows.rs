@@ -2,8 +2,8 @@
 
 use std::pin::pin;
 
-use tenure_protocol::IsolationLevel;
 use tenure_protocol::statement::{CursorId, Step};
+use tenure_protocol::{ConcurrencyControl, IsolationLevel};
 
 use crate::cursor_snapshots::{create_opening, declare_cursor, run_steps};
 use crate::locking_cursors::{fetch_rows, run_step};
@@ -241,4 +241,98 @@ async fn single_row_with_a_limit_evaluates_only_its_chosen_branch() {
     client.query("BEGIN").await;
     let sql = "SELECT CASE WHEN log_call(1) = 1 THEN 7 ELSE (SELECT id FROM job) END";
     assert_eq!(run_step(&mut client, create_opening(1, sql, 1)).await, "7");
+}
+
+#[tokio::test]
+async fn fetch_keeps_the_names_of_its_declaration() {
+    const LOGGED_IDS: &str = "SELECT log_call(id) FROM job";
+    const TICKETS: &str = "SELECT nextval('ticket') FROM job";
+    let cases = [
+        (
+            "SELECT *, log_call(id) FROM job",
+            "ALTER TABLE job ADD note text",
+        ),
+        (LOGGED_IDS, "ALTER TABLE job RENAME id TO number"),
+        (LOGGED_IDS, "ALTER TABLE job RENAME TO task"),
+        (
+            LOGGED_IDS,
+            "ALTER FUNCTION log_call RENAME TO log_old_call;; CREATE FUNCTION log_call(n int) RETURNS int RETURN -n",
+        ),
+        (TICKETS, "ALTER TABLE job RENAME TO task"),
+    ];
+    for (sql, change) in cases {
+        for first_row_count in [0, 1] {
+            let mut results = Vec::new();
+            for change in ["SELECT 1", change] {
+                let (_fixture, [mut client, mut other]) = connect_clients().await;
+                client.query("BEGIN").await;
+                declare_cursor(&mut client, 1, sql).await.unwrap();
+                let mut rows = Vec::new();
+                for index in 0..3 {
+                    if index == first_row_count {
+                        other.query(change).await;
+                    }
+                    rows.push(match index {
+                        0 => run_step(&mut client, create_opening(1, sql, 1)).await,
+                        _ => fetch_rows(&mut client, 1).await,
+                    });
+                }
+                results.push(rows);
+            }
+            assert_eq!(
+                results[1], results[0],
+                "{change}, after {first_row_count} rows"
+            );
+        }
+    }
+}
+
+#[tokio::test]
+#[should_panic(expected = "left: \"100\"")]
+async fn known_issue_fetch_keeps_its_sequence_after_a_rename() {
+    let (_fixture, [mut client, mut other]) = connect_clients().await;
+    let opening = create_opening(1, "SELECT nextval('ticket') FROM job", 1);
+    client.query("BEGIN").await;
+    assert_eq!(run_step(&mut client, opening).await, "1");
+    let change = "ALTER SEQUENCE ticket RENAME TO old_ticket;; CREATE SEQUENCE ticket START 100";
+    other.query(change).await;
+    assert_eq!(fetch_rows(&mut client, 1).await, "2");
+}
+
+#[tokio::test]
+async fn fetch_uses_the_new_options_of_its_sequence() {
+    let (_fixture, [mut client, mut other]) = connect_clients().await;
+    let opening = create_opening(1, "SELECT nextval('ticket') FROM job", 2);
+    client.query("BEGIN").await;
+    assert_eq!(run_step(&mut client, opening).await, "1 2");
+    other.query("ALTER SEQUENCE ticket INCREMENT 10").await;
+    assert_eq!(fetch_rows(&mut client, 2).await, "12 22");
+}
+
+#[tokio::test(start_paused = true)]
+async fn fetch_that_writes_locks_the_reads_of_its_declaration() {
+    let sql = "SELECT log_call(id) FROM job";
+    for (mode, expected) in [
+        (ConcurrencyControl::Hybrid, ["55P03", "ok"]),
+        (ConcurrencyControl::Optimistic, ["ok", "40001"]),
+    ] {
+        for earlier_sql in ["SELECT 1", "INSERT INTO log VALUES (0)"] {
+            let fixture = Fixture::create(SCHEMA).await;
+            fixture.database.set_concurrency_control(mode);
+            let [mut client, mut other] = fixture.connect();
+            other.timeouts.lock_ms = 1000;
+            client.query("BEGIN").await;
+            declare_cursor(&mut client, 1, sql).await.unwrap();
+            client.query(earlier_sql).await;
+            assert_eq!(
+                run_step(&mut client, create_opening(1, sql, 2)).await,
+                "1 2"
+            );
+            let outcomes = [
+                other.query_outcome("INSERT INTO job VALUES (6, 0)").await,
+                client.query_outcome("COMMIT").await,
+            ];
+            assert_eq!(outcomes, expected, "{mode:?}: {earlier_sql}");
+        }
+    }
 }

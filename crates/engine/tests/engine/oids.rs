@@ -146,3 +146,33 @@ async fn committed_transaction_leaves_no_floor() {
     client.query("COMMIT").await;
     assert!(fixture.storage.build_file()[24] < 0x80);
 }
+
+#[tokio::test]
+async fn query_opens_a_table_after_its_function_has_skipped_unused_oids() {
+    let setup = "CREATE TABLE tenant AS SELECT 1 AS id;;
+        CREATE FUNCTION create_pair() RETURNS int LANGUAGE plpgsql AS 'BEGIN CREATE TABLE pair (n int); RETURN 1; END'";
+    for query in [
+        "DO 'BEGIN PERFORM create_pair(), (SELECT id FROM tenant); END'",
+        "SELECT create_pair() UNION ALL SELECT id FROM tenant",
+        "SELECT create_pair(), (SELECT id FROM tenant FOR UPDATE)",
+    ] {
+        for (start, rollback) in [
+            ("BEGIN", "ROLLBACK"),
+            ("BEGIN", "ROLLBACK;; BEGIN"),
+            (
+                "BEGIN;; CREATE INDEX ON tenant (id);; SAVEPOINT s",
+                "ROLLBACK TO s",
+            ),
+        ] {
+            let [mut client] = Fixture::create(setup).await.connect();
+            let creation = format!("{start};; CREATE TABLE pair (a int);; {OID_QUERY}");
+            let old_oid = client.query(&creation).await;
+            client.query(&format!("{rollback};; {query}")).await;
+            assert_ne!(
+                client.query(OID_QUERY).await,
+                old_oid,
+                "{rollback}: {query}"
+            );
+        }
+    }
+}

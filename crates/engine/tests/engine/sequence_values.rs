@@ -1,8 +1,9 @@
 //! The values of sequences and generated ids, compared with PostgreSQL's and with the order of commits.
 
 use std::cell::Cell;
+use std::time::Duration;
 
-use tenure_protocol::ConcurrencyControl;
+use tenure_protocol::{ConcurrencyControl, IsolationLevel};
 use tokio::task::yield_now;
 
 use crate::support::*;
@@ -173,4 +174,62 @@ async fn narrower_bound_is_checked_for_each_kind_of_sequence() {
         ("ALTER TABLE job ALTER shard SET MAXVALUE 3", "ok"),
     ];
     assert_outcomes(setup, &cases).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn lock_mode_insert_does_not_deadlock_on_an_advisory_lock() {
+    const LOCK: &str = "pg_advisory_xact_lock(1)";
+    const INSERT: &str = "INSERT INTO event (source) VALUES";
+    for (body, expected) in [
+        (
+            format!("PERFORM {LOCK}; {INSERT} ('routine')"),
+            "holder,routine,block",
+        ),
+        (
+            format!("{INSERT} ('routine'); PERFORM {LOCK}"),
+            "holder,block,routine",
+        ),
+    ] {
+        let fixture =
+            Fixture::create("CREATE TABLE event (id serial PRIMARY KEY, source text)").await;
+        (fixture.database).set_concurrency_control(ConcurrencyControl::Lock);
+        let [mut holder, mut caller, mut other] = fixture.connect();
+        holder.query(&format!("BEGIN;; {INSERT} ('holder')")).await;
+        let run_after = async |delay_s, client: &mut Client, sql: String| {
+            tokio::time::sleep(Duration::from_secs(delay_s)).await;
+            client.query_outcome(&sql).await
+        };
+        let block = format!("BEGIN;; SELECT {LOCK};; {INSERT} ('block');; COMMIT");
+        let outcomes: [String; 3] = tokio::join!(
+            run_after(1, &mut caller, format!("DO $$ BEGIN {body}; END $$")),
+            run_after(2, &mut other, block),
+            run_after(3, &mut holder, "COMMIT".to_owned()),
+        )
+        .into();
+        assert_eq!(outcomes, ["ok", "", "ok"], "{body}");
+        let sources = holder.query("SELECT source FROM event ORDER BY id").await;
+        assert_eq!(sources.join(","), expected, "{body}");
+    }
+}
+
+#[tokio::test]
+async fn last_value_is_not_below_the_ids_of_its_snapshot() {
+    const TABLE: &str = "CREATE TABLE event (id serial PRIMARY KEY, n serial)";
+    for change in [
+        "TRUNCATE event RESTART IDENTITY",
+        &format!("DROP TABLE event;; {TABLE}"),
+    ] {
+        let setup = format!("{TABLE};; INSERT INTO event VALUES (DEFAULT), (DEFAULT), (DEFAULT)");
+        let [mut dump, mut other] = Fixture::create(&setup).await.connect();
+        dump.state.isolation.database = IsolationLevel::RepeatableRead;
+        dump.query("BEGIN READ ONLY;; TABLE event").await;
+        let sql = format!("{change};; INSERT INTO event DEFAULT VALUES");
+        other.query(&sql).await;
+        for source in ["event_id_seq", "event_n_seq", "pg_sequences"] {
+            let sql = format!("SELECT min(last_value) >= 3 FROM {source}");
+            assert_eq!(dump.query(&sql).await, ["t"], "{change}: {source}");
+            let sql = format!("SELECT max(last_value) FROM {source}");
+            assert_eq!(other.query(&sql).await, ["1"], "{change}: {source}");
+        }
+    }
 }

@@ -166,3 +166,10 @@ async fn known_issue_worker_cannot_close_a_cycle_through_a_third_transaction() {
     let observer = "INSERT INTO log SELECT count(*) FROM job, queue WHERE is_open";
     assert_worker_outcome(0, &format!("{ADD_JOB};; {observer}"), CLOSE_QUEUE, "40001").await;
 }
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "left: \"ok\"")]
+async fn known_issue_worker_cannot_close_a_queue_whose_row_the_producer_has_updated() {
+    let producer = format!("BEGIN;; {COUNT_JOB} WHERE is_open;; {ADD_JOB};; COMMIT");
+    assert_worker_outcome(1, &producer, CLOSE_QUEUE, "40001").await;
+}

@@ -252,3 +252,31 @@ async fn routine_runs_again_instead_of_overwriting_an_exclusive_change() {
         }
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn routine_that_has_waited_for_an_exclusive_change_gets_no_conflict() {
+    for (change, lock) in [
+        (
+            "ALTER TABLE item ADD note text;; UPDATE item SET price = 100",
+            "",
+        ),
+        ("TRUNCATE item;; INSERT INTO item VALUES (1, 100)", ""),
+        ("LOCK item;; UPDATE item SET price = 100", "LOCK item;"),
+    ] {
+        let routine = format!(
+            "DO $$ BEGIN PERFORM count(*) FROM item; {lock} UPDATE item SET price = price + 1; END $$"
+        );
+        for sql in [&routine, &format!("BEGIN;; {routine};; COMMIT")] {
+            let [mut caller, mut migrator] = Fixture::create(SCHEMA).await.connect();
+            caller.state.isolation.database = IsolationLevel::ReadCommitted;
+            migrator.query(&format!("BEGIN;; {change}")).await;
+            let commit_change = async {
+                tokio::time::sleep(Duration::from_secs(5)).await;
+                migrator.query("COMMIT").await;
+            };
+            let (outcome, ()) = tokio::join!(caller.query_outcome(sql), commit_change);
+            assert_eq!(outcome, "ok", "{change}; {sql}");
+            assert_eq!(caller.query("SELECT price FROM item").await, ["101"]);
+        }
+    }
+}

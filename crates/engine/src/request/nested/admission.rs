@@ -2,9 +2,9 @@
 
 use tenure_protocol::ConcurrencyControl;
 use tenure_protocol::{Lsn, SqlError};
-use tenure_sql::AdvisoryCall;
 use tenure_sql::procedural::create_unsupported_error;
 use tenure_sql::schema::Namespace;
+use tenure_sql::{AdvisoryAction, AdvisoryCall};
 use tenure_transaction::{LockKind, LockPosition, LockRequest};
 
 use super::{NestedRunner, Result};
@@ -13,7 +13,9 @@ use crate::locks::AdvisoryLock;
 use crate::request::advisory::apply_call;
 use crate::request::attempts::Attempts;
 use crate::request::attempts::Stop;
-use crate::request::exclusive::{create_read_only_error, locks_database};
+use crate::request::exclusive::{
+    create_read_only_error, holds_advisory_lock, locks_database, release_database_before_wait,
+};
 use crate::request::scope::TransactionScope;
 use crate::request::table_locks::{acquire_table_locks, lock_clause_tables, lock_truncated_tables};
 use crate::task::create_stop_error;
@@ -66,6 +68,10 @@ impl Prerequisite {
             Self::AdvisoryLock(call, key) => (call, key),
         };
         attempts.undo_writes(scope);
+        if matches!(call.action, AdvisoryAction::Lock { waits: true, .. }) {
+            let request = AdvisoryLock::from_call(call, key).to_request(LockKind::Transaction);
+            release_database_before_wait(scope, &request, attempts.lock_position);
+        }
         apply_call(scope, call, key)
             .await
             .map_or_else(Stop::Error, |is_granted| {
@@ -132,6 +138,15 @@ impl NestedRunner<'_> {
                 .holds_database_lock(context.session, is_exclusive)
         {
             let request = LockRequest::for_database(is_exclusive);
+            // `Restart::Exclusive` would release the advisory lock, and so invert the order of the two.
+            if is_exclusive
+                && permission.is_autocommit
+                && permission.mode == ConcurrencyControl::Lock
+                && holds_advisory_lock(context)
+                && !context.get_locks().try_acquire(context.session, &request)
+            {
+                return Err(self.stop_for(Prerequisite::Restart(Restart::Wait(request))));
+            }
             // The holder of the whole database checks no row, so it must start at the head.
             if is_exclusive || !context.get_locks().try_acquire(context.session, &request) {
                 return Err(self.stop_for(Prerequisite::Restart(if is_exclusive {

@@ -4,13 +4,13 @@ use std::rc::Rc;
 
 use tenure_plpgsql::{RunOptions, StatementResult};
 use tenure_protocol::SqlError;
-use tenure_sql::Value;
 use tenure_sql::procedural::create_unsupported_error;
+use tenure_sql::{Translation, Value};
 
 use super::admission::Prerequisite;
 use super::{NestedRunner, Result};
 use crate::connection::Plan;
-use crate::request::oids::OidAssignment;
+use crate::request::oids::{OidAssignment, assigns_main_oids, has_unused_oids, skip_unused_oids};
 use crate::request::sequences::Redefinition;
 use crate::request::table_locks::lock_truncated_tables;
 use crate::transaction::Restart;
@@ -43,8 +43,10 @@ impl NestedRunner<'_> {
         {
             return Err(self.stop_for(Prerequisite::Restart(Restart::Wait(request))));
         }
+        let has_skipped_oids = self.skip_oids_before_callers(translation)?;
         let oid_assignment = OidAssignment::start(self.connection, context, translation)?;
-        let output = match plan.is_script() || oid_assignment.has_changed_schema {
+        let is_outdated = has_skipped_oids || oid_assignment.has_changed_schema;
+        let output = match plan.is_script() || is_outdated {
             false => self.track_schema_change(plan, run_statement)?,
             true => (0..translation.statements.len()).try_fold(T::default(), |_, index| {
                 let plan = self
@@ -55,6 +57,25 @@ impl NestedRunner<'_> {
         };
         oid_assignment.finish(self.connection, context)?;
         self.run_postponed_scripts().map(|()| output)
+    }
+
+    /// Skips the unused OIDs for a routine's definitions while no statement is running, for which the attempt may have to
+    /// start again. Returns whether it has changed the schema.
+    fn skip_oids_before_callers(&mut self, translation: &Translation) -> Result<bool> {
+        let task = &self.context.task;
+        let skips_first = task.environment.nested.borrow().skips_oids_first;
+        if self.callers.is_empty() {
+            return Ok(skips_first
+                && self.connection.handle.find_buffer_length().is_none()
+                && skip_unused_oids(self.connection, &task.context)?);
+        } else if !skips_first && assigns_main_oids(self.connection, translation) {
+            task.environment.nested.borrow_mut().skips_oids_first = true;
+            self.connection.handle.require_page_writes()?;
+            if has_unused_oids(self.connection, &task.context)? {
+                return Err(self.stop_for(Prerequisite::Restart(Restart::Repeat)));
+            }
+        }
+        Ok(false)
     }
 
     /// Returns whether a statement that a new schema would invalidate has yet to finish.
