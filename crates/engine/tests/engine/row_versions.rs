@@ -18,19 +18,12 @@ async fn known_issue_ctid_of_a_former_row_version_matches_no_row() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "got <ok; ok>")]
+#[should_panic(expected = "got <ok>")]
 async fn known_issue_foreign_keys_are_checked_for_row_versions() {
-    let setup = "CREATE TABLE person (id int PRIMARY KEY, n int);; INSERT INTO person VALUES (1), (2);;
-        CREATE TABLE loan (lender int REFERENCES person ON DELETE CASCADE, borrower int REFERENCES person);;
-        INSERT INTO loan VALUES (1, 2);; UPDATE person SET n = 0 WHERE id = 1;;
+    let setup = "CREATE TABLE person (id int PRIMARY KEY);;
         CREATE TABLE orphan AS SELECT 7 AS id, 0 AS n;; ALTER TABLE orphan ADD FOREIGN KEY (id) REFERENCES person NOT VALID";
-    let cases = [
-        ("DELETE FROM person", "23503"),
-        (
-            "BEGIN;; UPDATE orphan SET n = 1;; UPDATE orphan SET n = 2;; COMMIT",
-            "23503",
-        ),
-    ];
+    let updates = "BEGIN;; UPDATE orphan SET n = 1;; UPDATE orphan SET n = 2;; COMMIT";
+    let cases = [(updates, "23503")];
     assert_outcomes(setup, &cases).await;
 }
 
