@@ -78,6 +78,9 @@ const DEFINITIONS: &[&str] = &[
     "CREATE TRIGGER g# AFTER INSERT ON watched FOR EACH ROW WHEN (NEW.email IS DISTINCT FROM 'BO@X') EXECUTE FUNCTION log_row()",
     "CREATE TABLE t# (id int, at timestamptz, a citext DEFAULT 'x' CHECK (a IS NOT DISTINCT FROM 'X'), b citext DEFAULT 'y');
         CREATE UNIQUE INDEX ON t# (nullif(b, 'Y'))",
+    "CREATE VIEW v# AS SELECT (email, id) IN (('aNN@x', 1), (NULL, 2)) AS a, (id, email) = (1, 'aNN@x') AS b,
+        email LIKE 'a' || '%' c, email IS DISTINCT FROM 'aNN@x' d FROM owner",
+    "CREATE TABLE t# (id int, at timestamptz, a citext DEFAULT 'NEW' CHECK (a IN ('new', 'done')), b bool GENERATED ALWAYS AS (a <> ALL ('{new}')) STORED)",
     "CREATE FUNCTION f#(cost int) RETURNS text RETURN (SELECT count(*)::text FROM owner WHERE id = cost)",
     "CREATE FUNCTION f#(note int) RETURNS text BEGIN ATOMIC SELECT s::text FROM (SELECT *, note FROM owner) s ORDER BY id; END",
     "CREATE FUNCTION f#(int) RETURNS text RETURN (SELECT name FROM (SELECT * FROM owner, app.task t (k) ORDER BY 4 DESC, 1 LIMIT 1) s)",

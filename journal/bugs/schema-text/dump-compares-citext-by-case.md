@@ -12,4 +12,4 @@
 
 **Tests.** `generated_dumps.rs`, `dump_rejects_a_citext_comparison_that_postgresql_would_make_by_case`.
 
-**Cost.** A restored index on such an expression serves only queries with its new spelling. `FULL JOIN ... USING`, a `CASE` with both `text` and `citext` candidates, and an operand that an alias without `AS` follows now fail a restore, into Tenure too.
+**Cost.** A restored index on such an expression serves only queries with its new spelling. `FULL JOIN ... USING` and a `CASE` with both `text` and `citext` candidates now fail a restore, into Tenure too.

@@ -340,3 +340,84 @@ async fn dumped_view_with_all_fields_of_a_whole_row_follows_a_rename() {
     )
     .await;
 }
+
+#[tokio::test]
+async fn dumped_trigger_with_a_whole_row_keeps_its_columns() {
+    let setup = &format!("{AUDIT};; ALTER TABLE task ADD is_admin bool, ADD is_active bool;;
+        INSERT INTO task VALUES (1, NULL, false, true), (2, NULL, true, false);;
+        CREATE TRIGGER audit AFTER UPDATE ON task FOR EACH ROW WHEN (OLD.* IS DISTINCT FROM NEW.* AND NEW.is_active) EXECUTE FUNCTION log_task();;
+        ALTER TABLE task RENAME stage TO phase;; ALTER TABLE task ADD extra int;; ALTER TABLE task RENAME is_active TO is_enabled;;
+        {RESTORE_TRIGGER}");
+    assert_outcomes(setup, &[("UPDATE task SET extra = 1;; TABLE log", "1")]).await;
+}
+
+#[tokio::test]
+async fn dumped_definition_keeps_each_of_several_namesakes() {
+    let setup = &format!("{RESTORE_VIEW};; CREATE SCHEMA app;;
+        CREATE FUNCTION lower(text) RETURNS text RETURN 'stored';;
+        CREATE FUNCTION get_name(int) RETURNS text RETURN 'public';; CREATE FUNCTION app.get_name(int) RETURNS text RETURN 'app';;
+        CREATE FUNCTION uuid_generate_v4() RETURNS uuid RETURN '00000000-0000-4000-8000-000000000001'::uuid;;
+        CREATE TABLE task AS SELECT 1 AS id;; CREATE TABLE app.task AS SELECT 2 AS id");
+    #[rustfmt::skip]
+    let cases = [
+        ("public, pg_catalog", "lower('A')", "stored"),
+        ("public, pg_catalog", "pg_catalog.lower('A') || lower('A')", "astored"),
+        ("public", "lower('A') || public.lower('A')", "astored"),
+        ("app, public", "get_name(1) || public.get_name(1)", "apppublic"),
+        ("public, app", "get_name(1) || app.get_name(1)", "publicapp"),
+        ("app, public, pg_catalog", "public.get_name(1) || get_name(1) || lower('A')", "publicappstored"),
+        ("public", "right(uuid_generate_v4()::text, 12)", "000000000001"),
+        ("app, public", "(SELECT id FROM task) || '/' || (SELECT id FROM public.task) || (SELECT app.task + app.task FROM (SELECT 2 AS task) app)", "2/14"),
+    ];
+    for (path, value, expected) in cases {
+        let [mut client] = Fixture::create(setup).await.connect();
+        let settings = Settings::from_iter([("search_path", path)]);
+        let sql = format!("CREATE VIEW public.v AS SELECT {value} AS value");
+        client.query_with_settings(&sql, &settings).await;
+        let outcome = client
+            .query_outcome("CALL restore_view('v');; TABLE restored_v")
+            .await;
+        assert_eq!(outcome, expected, "view of {value} under {path}");
+        if !value.contains("SELECT") {
+            let sql = format!("CREATE TABLE public.t (value text DEFAULT {value})");
+            client.query_with_settings(&sql, &settings).await;
+            let settings = Settings::from_iter([("search_path", "")]);
+            let sql = "SELECT pg_get_expr(adbin, adrelid) FROM pg_attrdef";
+            let text = client.query_with_settings(sql, &settings).await.remove(0);
+            let values = client
+                .query_with_settings(&format!("SELECT {text}"), &settings)
+                .await;
+            assert_eq!(values, [expected], "default {text}");
+        }
+    }
+}
+
+#[tokio::test]
+#[should_panic(expected = "got <42601>")]
+async fn known_issue_dumped_trigger_with_a_field_of_a_whole_row_follows_its_rename() {
+    let setup = &format!("{AUDIT};;
+        CREATE TRIGGER audit AFTER INSERT ON task FOR EACH ROW WHEN ((NEW).stage = 'done') EXECUTE FUNCTION log_task();;
+        ALTER TABLE task RENAME stage TO phase");
+    let sql = format!("{RESTORE_TRIGGER};; INSERT INTO task VALUES (1, 'done');; TABLE log");
+    assert_outcomes(setup, &[(&sql, "1")]).await;
+}
+
+#[tokio::test]
+#[should_panic(expected = "got <t>")]
+async fn known_issue_dump_keeps_an_alias_with_the_name_of_an_extensions_function() {
+    let setup = "CREATE EXTENSION pgcrypto;; CREATE VIEW v AS SELECT a FROM (VALUES (1)) digest(a)";
+    let [mut client] = Fixture::create(setup).await.connect();
+    let sql = "SELECT pg_get_viewdef('public.v') LIKE '%public.digest%'";
+    let settings = Settings::from_iter([("search_path", "")]);
+    assert_outcomes_equal(&client.query_with_settings(sql, &settings).await, &["f"]);
+}
+
+/// SQLite's names match in any letter case.
+#[tokio::test]
+#[should_panic(expected = "got <f>")]
+async fn known_issue_dumped_legacy_view_quotes_a_name_with_capitals() {
+    let sql = "CREATE TABLE Task (id int); CREATE VIEW v AS SELECT id FROM Task";
+    let [mut client] = open_file(&edit_file(&[], sql)).connect();
+    let sql = r#"SELECT pg_get_viewdef('v') LIKE '%"Task"%'"#;
+    assert_outcomes_equal(&client.query(sql).await, &["t"]);
+}

@@ -6,17 +6,31 @@ use tenure_protocol::SqlError;
 
 use super::edits::{Edit, SourceTokens, apply_edits};
 use super::{BindingFailure, BoundSource, Form, qualify_routine};
-use crate::lexer::Lexer;
+use crate::cursor::Cursor;
+use crate::functions::WHOLE_ROW_FUNCTION;
+use crate::lexer::{Lexer, Token};
 use crate::procedural::calls::iter_routine_ids;
 use crate::procedural::trigger::TriggerStub;
 use crate::quoting::{quote_name, unquote_text};
 use crate::schema::{Relation, Schema, split_stored_name};
 
+/// A whole row gains and loses columns, which the original translation of a condition does not always follow.
+fn list_tokens_outside_rows(sql: &str) -> Option<Vec<Token<'_>>> {
+    let (mut cursor, mut tokens) = (Cursor::for_stored(sql), Vec::new());
+    while let Some(token) = cursor.advance() {
+        if token.text == WHOLE_ROW_FUNCTION && cursor.accept("(") {
+            cursor.take_until(&[")"]).ok()?;
+        }
+        tokens.push(token);
+    }
+    Some(tokens)
+}
+
 /// Returns the client's text of the condition, with the names that SQLite has since given its columns.
 pub(crate) fn find_current_condition(stub: &TriggerStub) -> Option<String> {
     let (source, original_sql) = stub.trigger.condition.as_ref()?;
-    let token_pairs =
-        Lexer::for_stored(original_sql).zip(Lexer::for_stored(stub.condition_sql.as_ref()?));
+    let token_pairs = (list_tokens_outside_rows(original_sql)?.into_iter())
+        .zip(list_tokens_outside_rows(stub.condition_sql.as_ref()?)?);
     let renames = Vec::from_iter(
         token_pairs
             .map(|(old, new)| (unquote_text(old.text), unquote_text(new.text)))

@@ -85,7 +85,7 @@ fn wrap_operands(
     let (mut insertions, mut indexes) = (Vec::new(), Vec::new());
     for operand in operands {
         let start = (source.find_index(operand.offset)).checked_sub(operand.prefix_token_count)?;
-        indexes.push(start..source.find_end(start, &OPERAND_TERMINATORS));
+        indexes.push(start..find_operand_end(source, start));
     }
     let mut wrap_tokens = |indexes: Range<usize>, prefix: &str, suffix: &str| {
         let first = source.tokens.get(indexes.start)?.start;
@@ -102,7 +102,7 @@ fn wrap_operands(
     for (position, range) in indexes.iter().cloned().enumerate() {
         match (syntax, position) {
             (EqualitySyntax::DistinctRows, _) => wrap_tokens(range, "ROW(", ")"),
-            (EqualitySyntax::Case, 0) => {
+            (EqualitySyntax::Case, 0) | (EqualitySyntax::RowComparison, _) => {
                 wrap_tokens(range, "nullif(ARRAY[", "]::public.citext[], '{NULL}')")
             }
             _ => wrap_tokens(range, "ARRAY[", "]::public.citext[]"),
@@ -113,6 +113,18 @@ fn wrap_operands(
         wrap_tokens(call, "(", ")[1]")?;
     }
     Some(Edit(insertions))
+}
+
+/// Returns the index after the string or row operand at `start`, and before any alias without `AS`.
+fn find_operand_end(source: &SourceTokens<'_>, start: usize) -> usize {
+    let end = source.find_end(start, &OPERAND_TERMINATORS);
+    let has_alias = matches!(source.tokens.get(start..end), Some([.., previous, last])
+        if last.is_name()
+            && !last.text.starts_with('[')
+            && !last.is_any(&["END", "varying"])
+            && !previous.matches_text("COLLATE")
+            && (previous.is_name() || previous.is_string() || previous.is_any(&[")", "]"])));
+    end - usize::from(has_alias)
 }
 
 fn qualify_operator(source: &SourceTokens<'_>, right_offset: usize) -> Option<Edit> {
@@ -157,7 +169,7 @@ fn qualify_operator(source: &SourceTokens<'_>, right_offset: usize) -> Option<Ed
     };
     let mut edit = Edit::replace_range(range, format_operator(symbol));
     // This form of an operator binds as tightly as `||`.
-    let end = source.find_end(index + 1, &OPERAND_TERMINATORS);
+    let end = find_operand_end(source, index + 1);
     if source.is_at(end, &["ESCAPE"]) {
         return None;
     } else if !source.is_at(index + 1, &["ANY", "SOME", "ALL"])

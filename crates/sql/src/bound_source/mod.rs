@@ -10,6 +10,7 @@ mod dumps;
 mod edits;
 mod legacy_times;
 mod literals;
+mod namesakes;
 mod renames;
 mod routine_bodies;
 mod stored_names;
@@ -96,6 +97,7 @@ pub(crate) struct BoundSource<'a> {
     resolution: Resolution,
 }
 
+#[derive(Clone)]
 struct StoredContext {
     names: Rc<StoredNames>,
     search_path: SearchPath,
@@ -120,17 +122,16 @@ pub(crate) fn may_depend_on_session(sql: &str) -> bool {
 
 /// Returns the name of `routine` with its schema.
 pub(crate) fn qualify_routine(routine: &StoredRoutine) -> String {
-    let schema_name = match routine.get_namespace() {
-        Namespace::Temp => "pg_temp",
-        Namespace::Main => routine
-            .definition
-            .schema
-            .as_deref()
-            .unwrap_or(PUBLIC_SCHEMA),
-    };
-    [schema_name, &routine.definition.name]
+    [get_routine_schema(routine), &routine.definition.name]
         .map(format_name)
         .join(".")
+}
+
+fn get_routine_schema(routine: &StoredRoutine) -> &str {
+    match routine.get_namespace() {
+        Namespace::Temp => "pg_temp",
+        Namespace::Main => (routine.definition.schema.as_deref()).unwrap_or(PUBLIC_SCHEMA),
+    }
 }
 
 /// The inner error is one of `text`, and the outer one a failure of the running statement.
@@ -268,6 +269,9 @@ impl<'a> BoundSource<'a> {
             Err(error) if is_source_error(&error) => source.to_owned(),
             result => result?,
         };
+        if !context.resolve_namesakes(form, &source, sql, creation_schema)? {
+            return Ok(Err(BindingFailure::Outdated));
+        }
         let resolve = |context: &StoredContext, placeholders| {
             context.resolve_text(form, &source, creation_schema, placeholders)
         };
@@ -421,7 +425,12 @@ impl<'a> BoundSource<'a> {
                 break;
             };
             if edits.is_empty() {
-                return Ok(dumps::adapt_for_dump(&text, &resolution.log.uses));
+                return Ok(match dumps::adapt_for_dump(&text, &resolution.log.uses) {
+                    Some(new_text) if new_text != text => {
+                        resolve_plainly(self.form, &new_text, schema)?.map(|_| new_text)
+                    }
+                    result => result,
+                });
             }
             text = apply_edits(&text, &edits);
             match resolve_plainly(self.form, &text, schema)? {

@@ -28,8 +28,8 @@ pub(crate) struct StoredNames {
 #[derive(Clone)]
 struct UsedRelation {
     relation: Arc<Relation>,
-    /// How many of its uses have no schema in the source.
-    unqualified_count: isize,
+    /// Of the relations with one name, the highest has it. It starts as the number of uses without a schema in the source.
+    precedence: isize,
     /// Whether the text reads each column. A `*` has read all columns of its time. So any other column did not exist
     /// when the definition was created, or did not matter, and may have got its name later.
     are_columns_read: Vec<bool>,
@@ -120,10 +120,10 @@ impl StoredNames {
             self.relations.push(UsedRelation {
                 are_columns_read: vec![false; relation.columns.len()],
                 relation,
-                unqualified_count: 0,
+                precedence: 0,
             });
         }
-        self.relations[index].unqualified_count += 1;
+        self.relations[index].precedence += 1;
         index
     }
 
@@ -138,7 +138,7 @@ impl StoredNames {
                 && let Ok(name) = Cursor::new(name.text).take_identifier()
             {
                 for used in &mut self.relations {
-                    used.unqualified_count -= isize::from(
+                    used.precedence -= isize::from(
                         get_schema_name(&used.relation) == schema.text
                             && has_own_name(&used.relation, &name),
                     );
@@ -155,7 +155,7 @@ impl StoredNames {
     pub fn find_relation(&self, path: &[Identifier]) -> Option<Arc<Relation>> {
         let [name] = path else { return None };
         let candidates = (self.relations.iter()).filter(|it| has_own_name(&it.relation, name));
-        let used = candidates.max_by_key(|it| it.unqualified_count)?;
+        let used = candidates.max_by_key(|it| it.precedence)?;
         Some(used.relation.clone())
     }
 
@@ -181,6 +181,16 @@ impl StoredNames {
     pub fn with_all_columns(&self) -> Self {
         let mut names = self.clone();
         (names.relations.iter_mut()).for_each(|it| it.are_columns_read.fill(true));
+        names
+    }
+
+    /// Returns the same names, except that `path` decides between relations with one name.
+    pub fn with_search_path(&self, path: &SearchPath) -> Self {
+        let mut names = self.clone();
+        for used in &mut names.relations {
+            let index = (path.iter_schemas()).position(|it| it == get_schema_name(&used.relation));
+            used.precedence = index.map_or(isize::MIN, |it| -(it as isize));
+        }
         names
     }
 

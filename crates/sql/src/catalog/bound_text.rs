@@ -170,7 +170,10 @@ impl Names<'_> {
                 Err(_) if !depends_on_session => source.clone(),
                 result => format_result(result, source, schema)?,
             };
-            Ok(Expression::from_source(source))
+            Ok(Expression {
+                sql: sql.clone(),
+                source: Some(source),
+            })
         })
     }
 
@@ -198,7 +201,10 @@ impl Names<'_> {
                     None => Ok(mark_unrestorable(&source)),
                 },
             )?;
-        Ok(Some(Expression::from_source(source)))
+        Ok(Some(Expression {
+            sql: sql.clone(),
+            source: Some(source),
+        }))
     }
 
     /// Computes what [`RoutineEntry::get_displayed_definition`] returns.

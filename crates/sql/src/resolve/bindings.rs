@@ -128,6 +128,23 @@ impl Resolver<'_> {
             .collect::<Result<_>>()?;
         if let [name] = path {
             routines.retain(|it| it.definition.name == truncate_name(name));
+            if self.get_stored_names().is_some() {
+                // An earlier schema of the path hides a routine with the same inputs.
+                let get_key = |routine: &StoredRoutine| {
+                    let schema = get_schema_name(routine);
+                    let index =
+                        (self.schema.search_path.iter_schemas()).position(|it| it == schema);
+                    (
+                        routine.definition.list_input_oids(),
+                        index.unwrap_or(usize::MAX),
+                    )
+                };
+                let keys = Vec::from_iter(routines.iter().map(|it| get_key(it)));
+                routines.retain(|routine| {
+                    let (inputs, index) = get_key(routine);
+                    keys.iter().all(|it| it.0 != inputs || it.1 >= index)
+                });
+            }
         } else {
             let overloads = self.schema.list_visible_routines(path)?;
             routines.retain(|it| overloads.iter().any(|other| other.oid == it.oid));

@@ -139,6 +139,8 @@ pub(crate) enum EqualitySyntax {
     /// The same between two `ROW(table.*)`.
     DistinctRows,
     Nullif,
+    /// Any other comparison of rows. The operands are fields.
+    RowComparison,
     /// The first operand is the subject.
     Case,
 }
@@ -493,6 +495,43 @@ impl Resolver<'_> {
         }
     }
 
+    /// Returns `None` unless `source` compares a row with others, all of which list their fields.
+    fn log_row_comparison(&mut self, source: &Expr) -> Option<()> {
+        let sources = match source {
+            Expr::BinaryOp { left, right, .. } => vec![&**left, right],
+            Expr::In {
+                expr,
+                target: ast::InTarget::List(list),
+                ..
+            } => Vec::from_iter([&**expr].into_iter().chain(list)),
+            _ => return None,
+        };
+        let mut rows = Vec::new();
+        for source in sources {
+            let fields = list_row_fields(source).ok().filter(|it| it.len() > 1)?;
+            let values = self.run_without_log(|it| it.resolve_row(source)).ok()?;
+            (values.len() == fields.len()).then(|| rows.push((fields, values)))?;
+        }
+        let (mut operands, mut is_uniform) = (Vec::new(), true);
+        for (index, left) in rows[0].1.iter().enumerate() {
+            let is_caseless = |row: &&(_, Vec<_>)| {
+                row.1
+                    .get(index)
+                    .is_some_and(|it| is_caseless_pair(left, it))
+            };
+            let caseless_count = rows[1..].iter().filter(is_caseless).count();
+            if caseless_count > 0 {
+                is_uniform &= caseless_count == rows.len() - 1;
+                operands.extend(rows.iter().filter_map(|it| it.0.get(index).copied()));
+            }
+        }
+        if !operands.is_empty() {
+            let operands = operands.into_iter().filter(|_| is_uniform);
+            self.log_caseless_equality(EqualitySyntax::RowComparison, operands);
+        }
+        Some(())
+    }
+
     /// `value` is the resolved form of `source`.
     pub(super) fn log_caseless_use(&mut self, source: &Expr, value: &Expression) {
         use ast::BinaryOperator::{And, Is, IsNot, Or};
@@ -529,6 +568,7 @@ impl Resolver<'_> {
                 ..
             } => return,
             _ if value.data_type != Type::Bool || !is_caseless_test(value) => return,
+            _ if self.log_row_comparison(source).is_some() => return,
             Expr::BinaryOp { right, .. }
             | Expr::AnyOp { right, .. }
             | Expr::AllOp { right, .. }

@@ -10,12 +10,15 @@ mod term;
 use sqlparser::ast::{self, Expr, UnaryOperator};
 
 use self::term::{Context, Shape, Term};
+use super::extension_names::is_extension_function;
 use super::objects::ColumnEntry;
 use crate::environment::{Environment, NoEnvironment};
+use crate::lexer::Lexer;
 use crate::parse::{
     fold_identifier, parse_custom_type, parse_expression, resolve_builtin_type, strip_parentheses,
 };
-use crate::quoting::format_name;
+use crate::procedural::calls::iter_routine_ids;
+use crate::quoting::{format_name, unquote_text};
 use crate::routines::parse_number_literal;
 use crate::schema::definition::{Expression, KeyOperand};
 use crate::types::{Type, parse_bound_qualifier};
@@ -103,9 +106,24 @@ fn describe_index_expression(expression: &Expression, columns: &[ColumnEntry]) -
     }
 }
 
+/// Returns whether `source` needs a `public.` that the deparser would omit: that of an operator, or that of a stored
+/// routine with the name of an extension's function. `sql` is its translation.
+fn has_essential_schema(source: &str, sql: &str) -> bool {
+    let calls_routine = iter_routine_ids(sql).next().is_some();
+    (Vec::from_iter(Lexer::new(source)).array_windows()).any(|[schema, dot, name]| {
+        schema.matches_text("public")
+            && dot.text == "."
+            && (!name.is_name()
+                || calls_routine
+                    && is_extension_function(&unquote_text(name.text).to_ascii_lowercase()))
+    })
+}
+
 impl Deparser<'_> {
     fn deparse_source(&self, expression: &Expression, target: Option<Type>) -> Option<Term> {
-        let term = self.deparse_term(&parse_expression(expression.source.as_ref()?).ok()?)?;
+        let source =
+            (expression.source.as_ref()).filter(|it| !has_essential_schema(it, &expression.sql))?;
+        let term = self.deparse_term(&parse_expression(source).ok()?)?;
         match term.data_type {
             Type::Unknown => {
                 self.coerce_term(term, target.map_or(Type::Text, Type::without_modifier))
