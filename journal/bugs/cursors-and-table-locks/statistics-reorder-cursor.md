@@ -10,4 +10,4 @@
 
 **Test.** `cursor_keeps_its_order_after_a_change_of_statistics`.
 
-**Cost.** Such a write makes its transaction exclusive. One in a trigger in SQLite's syntax is not noticed.
+**Cost.** Such a write makes its transaction exclusive. One in a trigger in SQLite's syntax is not noticed (`known_issue_cursor_keeps_its_order_after_a_trigger_changes_statistics`).

@@ -75,6 +75,16 @@ async fn cursor_keeps_its_order_after_a_change_of_statistics() {
     }
 }
 
+#[tokio::test]
+#[should_panic(expected = "distinct rows after")]
+async fn known_issue_cursor_keeps_its_order_after_a_trigger_changes_statistics() {
+    check_rows_after_change(
+        "CREATE TRIGGER clear AFTER UPDATE ON item BEGIN DELETE FROM sqlite_stat1; END;;
+        SELECT id FROM item WHERE kind = 1 AND body = 'x';; UPDATE item SET body = 'x' WHERE id = 1",
+    )
+    .await;
+}
+
 async fn check_rows_after_change(change: &str) {
     let fixture = Fixture::create(
         "CREATE TABLE item(id int PRIMARY KEY, kind int, rank int, body text);; CREATE INDEX ON item(kind, rank);;
