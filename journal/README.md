@@ -166,6 +166,7 @@ The [docs](../docs) describe the present. The bugs' causes are model-labelled. `
 - [Runs that are newer than the published figures](measurements/latest-runs.md)
 - [Fuzzing and reading of the code since 48f26e56](measurements/new-code-check.md)
 - [Speed against the baseline, and the peak on many machines](measurements/peak.md)
+- [PostgreSQL's regression tests](measurements/postgres-regression-tests.md)
 - [Auditing the promises](measurements/promise-audit.md)
 - [What separates each speed target from its roofline](measurements/roofline.md)
 - [23ea805 against 765b528](measurements/round-comparison.md)
@@ -182,7 +183,9 @@ The [docs](../docs) describe the present. The bugs' causes are model-labelled. `
 
 - [A branch at a time had the wrong commits after a clock step](bugs/clocks/branch-time-search.md)
 - [A leader's clock ended a deletion's grace period](bugs/clocks/deletion-grace-clock.md)
+- [An operator login outlived its 15 minutes](bugs/clocks/operator-login-from-a-fast-clock.md)
 - [After an outage, a branch by time refused a retained state](bugs/clocks/outage-expires-branch-time.md)
+- [A wrong clock during a restore in place made later times select the wrong state](bugs/clocks/restore-with-wrong-leader-clock.md)
 - [One wrong clock deleted retained history](bugs/clocks/retention-clock.md)
 - [A clock step that all nodes shared deleted retained history](bugs/clocks/shared-clock-step.md)
 - [Clock steps of up to 30 s shortened the retention and grace periods](bugs/clocks/small-clock-steps.md)
@@ -195,19 +198,50 @@ The [docs](../docs) describe the present. The bugs' causes are model-labelled. `
 
 ## bugs/cursors-and-table-locks
 
+- [`ACCESS SHARE` did not protect its table, and made `pg_dump` block writers](bugs/cursors-and-table-locks/access-share-permits-drop.md)
+- [A holder of ACCESS SHARE and a migration stopped all writers](bugs/cursors-and-table-locks/access-share-stops-writers.md)
+- [A function wrote for rows that were never fetched](bugs/cursors-and-table-locks/calls-for-unfetched-rows.md)
+- [A cursor accepted a write inside WITH](bugs/cursors-and-table-locks/cursor-accepts-write.md)
+- [A cursor skipped rows in a rolling upgrade](bugs/cursors-and-table-locks/cursor-moves-between-releases.md)
 - [A locking cursor returned rows that its transaction had deleted](bugs/cursors-and-table-locks/cursor-returns-own-deleted-row.md)
 - [A cursor returned the results of calls that were undone](bugs/cursors-and-table-locks/cursor-returns-undone-results.md)
 - [A locking cursor returned unlocked rows after `ROLLBACK TO`](bugs/cursors-and-table-locks/cursor-returns-unlocked-rows.md)
 - [A cursor on the clock or on other sessions skipped and repeated rows](bugs/cursors-and-table-locks/cursor-skips-and-repeats-rows.md)
+- [A cursor read as of its first fetch](bugs/cursors-and-table-locks/cursor-starts-at-fetch.md)
+- [A `DELETE` with `ON DELETE SET NULL` failed above the size limit](bugs/cursors-and-table-locks/delete-refused-above-size-limit.md)
+- [FETCH ignores the row limit of its execution (open)](bugs/cursors-and-table-locks/fetch-ignores-row-limit.md)
+- [A fetch resolved the names of its query again](bugs/cursors-and-table-locks/fetch-resolves-names-again.md)
+- [A held cursor failed, and its writes committed](bugs/cursors-and-table-locks/held-cursor-commits-after-error.md)
+- [The last round of `CREATE INDEX` held all writers for seconds](bugs/cursors-and-table-locks/index-last-round-blocks-writers.md)
+- [A reader's `INSERT` got `40001` after a change under `LOCK TABLE`](bugs/cursors-and-table-locks/insert-fails-after-exclusive-change.md)
+- [A locking loop got 0A000 when memory was short](bugs/cursors-and-table-locks/locking-loop-hides-memory-limit.md)
+- [A moved reader overwrote a change that was made under `LOCK TABLE`](bugs/cursors-and-table-locks/moved-reader-overwrites-exclusive-change.md)
+- [`REPEATABLE READ` referred to a parent that was newer than its snapshot](bugs/cursors-and-table-locks/newer-parent-after-key-reuse.md)
 - [A reader overwrote a change that was made under `LOCK TABLE`](bugs/cursors-and-table-locks/reader-overwrites-exclusive-change.md)
+- [A routine got 40001 after it had waited for a migration](bugs/cursors-and-table-locks/restarted-routine-gets-conflict.md)
+- [A locking cursor omitted a row that a rollback had restored](bugs/cursors-and-table-locks/rollback-leaves-row-omitted.md)
 - [A routine's cursor locked all its rows when it opened](bugs/cursors-and-table-locks/routine-cursor-locks-unfetched-rows.md)
+- [A `REPEATABLE READ` routine failed after a change of a definition that it did not use](bugs/cursors-and-table-locks/routine-fails-after-unused-change.md)
+- [A routine missed the commit of a lock's previous holder](bugs/cursors-and-table-locks/routine-misses-previous-lock-holder.md)
+- [A routine overwrote a change that was made under `LOCK TABLE`](bugs/cursors-and-table-locks/routine-overwrites-exclusive-change.md)
+- [Results that depend on PostgreSQL's row versions](bugs/cursors-and-table-locks/row-versions.md)
+- [`SERIALIZABLE` committed a write skew through `SKIP LOCKED`](bugs/cursors-and-table-locks/skip-locked-commits-write-skew.md)
+- [A write skew through SKIP LOCKED and a row that both transactions write](bugs/cursors-and-table-locks/skip-locked-shared-row.md)
+- [A cursor repeated rows after the statistics were cleared](bugs/cursors-and-table-locks/statistics-reorder-cursor.md)
+- [A locking loop over a temp table returns deleted rows (open)](bugs/cursors-and-table-locks/temp-loop-returns-deleted-rows.md)
 - [An undone foreign key check was not validated](bugs/cursors-and-table-locks/undone-key-check-commits-write-skew.md)
+- [A write beside an unfetched locking cursor got XX000](bugs/cursors-and-table-locks/unstarted-stream-fails-write.md)
 - [A statement that found no row passed `LOCK TABLE`](bugs/cursors-and-table-locks/write-passes-table-lock.md)
+- [A write repeated the error of a failed fetch](bugs/cursors-and-table-locks/write-repeats-fetch-error.md)
+- [A cursor whose function writes did not lock its reads](bugs/cursors-and-table-locks/writing-cursor-locks-no-reads.md)
 
 ## bugs/earlier-releases
 
+- [An earlier view kept column aliases as a row's keys](bugs/earlier-releases/aliased-whole-row.md)
 - [A new foreign key cascaded another form past a view](bugs/earlier-releases/cascaded-legacy-form.md)
 - [`tenure cluster update` failed until the controllers were upgraded](bugs/earlier-releases/cluster-update-sends-new-fields.md)
+- [A definition with `current_schema()` was refused during a rolling upgrade](bugs/earlier-releases/current-schema-at-version-4.md)
+- [A new definition failed on fdb380dc before `cluster upgrade`](bugs/earlier-releases/definition-fails-after-rollback.md)
 - [A definition of deaca46 took a legacy boolean stored as text for false](bugs/earlier-releases/earlier-boolean-condition.md)
 - [An earlier release's export was refused for a value without a stored form](bugs/earlier-releases/earlier-export-refused.md)
 - [`ON CONFLICT` did not find an index of deaca46 on `lower(s COLLATE "C")`](bugs/earlier-releases/earlier-index-conflict-target.md)
@@ -217,9 +251,11 @@ The [docs](../docs) describe the present. The bugs' causes are model-labelled. `
 - [An index of the last release missed times before 1970](bugs/earlier-releases/earlier-zone-index.md)
 - [A correct history trigger of deaca46 failed every update after the upgrade](bugs/earlier-releases/explicit-list-refused.md)
 - [An import failed or lost values for rows from before `ADD COLUMN`](bugs/earlier-releases/import-added-column-default.md)
+- [An import stored objects of cluster version 5 before the upgrade was committed](bugs/earlier-releases/import-before-version-5.md)
 - [A write gave every row of a legacy column the same random value](bugs/earlier-releases/legacy-check-repeats-value.md)
 - [Converting a legacy column changed its expressions and its rowids](bugs/earlier-releases/legacy-column-conversion.md)
 - [A write stored a float in a legacy JSON or integer column](bugs/earlier-releases/legacy-column-writes.md)
+- [A routine could not name a legacy column with upper-case letters](bugs/earlier-releases/legacy-field-letter-case.md)
 - [The conversion of legacy forms misjudged definitions, and changed keys that it copied](bugs/earlier-releases/legacy-form-regressions.md)
 - [`IN` over an indexed legacy column copied the whole table](bugs/earlier-releases/legacy-in-copies-table.md)
 - [A legacy `numeric(10, 2)` column stored 1.239](bugs/earlier-releases/legacy-numeric-scale.md)
@@ -231,12 +267,14 @@ The [docs](../docs) describe the present. The bugs' causes are model-labelled. `
 - [A long savepoint name was not found after a gateway's upgrade](bugs/earlier-releases/long-savepoint-name-in-upgrade.md)
 - [A moved transaction missed a legacy value that a later commit had removed](bugs/earlier-releases/moved-snapshot-legacy-form.md)
 - [A new unique key accepted one legacy value in two forms](bugs/earlier-releases/new-key-legacy-duplicates.md)
+- [A new trigger blocked every update of a legacy table](bugs/earlier-releases/new-trigger-taken-for-outdated.md)
 - [Stored views and triggers kept the translator's bugs](bugs/earlier-releases/outdated-stored-definitions.md)
 - [A temp trigger moved to another table after another session's rename](bugs/earlier-releases/outdated-temp-trigger.md)
 - [A legacy check accepted equal values](bugs/earlier-releases/parent-form-defeats-check.md)
 - [A reused name went to the earlier of two recovered databases](bugs/earlier-releases/reused-name-before-version-4.md)
 - [After a rollback, deaca46 could add a form that this release then missed](bugs/earlier-releases/rollback-adds-legacy-form.md)
 - [Routines compared a legacy column's text instead of its value](bugs/earlier-releases/routine-reads-legacy-form.md)
+- [Functions and the catalog ignored a session's settings before `cluster upgrade`](bugs/earlier-releases/settings-at-version-4.md)
 - [A trigger kept an old key or default, or mistook a renamed table for an alias](bugs/earlier-releases/stale-trigger-text.md)
 - [`OLD` and `NEW` held a legacy column's text instead of its value](bugs/earlier-releases/trigger-reads-legacy-form.md)
 - [A trigger's `*` stopped following added columns](bugs/earlier-releases/trigger-star-stale.md)
@@ -257,6 +295,21 @@ The [docs](../docs) describe the present. The bugs' causes are model-labelled. `
 - [A caught error made the calling statement use a released page](bugs/exception-handlers/rollback-releases-callers-pages.md)
 - [A locking cursor skipped a row whose deletion a handler had undone](bugs/exception-handlers/undone-removal-hides-row.md)
 
+## bugs/fleet
+
+- [Billing by id counted the totals again after a restore in place](bugs/fleet/billing-after-a-restore.md)
+- [A branch waited for an uploader that had been replaced](bugs/fleet/branch-waits-for-replaced-uploader.md)
+- [A gateway that was cut off moved a pinned writer](bugs/fleet/cut-gateway-moves-pinned-writer.md)
+- [A cut link to a spare blocked an acceptor's replacement](bugs/fleet/cut-link-blocks-acceptor-replacement.md)
+- [A follower that was cut off from the leader refused admin calls](bugs/fleet/cut-off-follower-refuses-admin-calls.md)
+- [A canceled large commit kept the object store full (partly open)](bugs/fleet/discarded-run-keeps-store-full.md)
+- [No database woke while its only live page server was draining](bugs/fleet/draining-page-server-is-never-used.md)
+- [A writer without autoscaling never returned to its size](bugs/fleet/fixed-size-is-not-restored.md)
+- [A former leader's probe gave a replaced acceptor its id back](bugs/fleet/former-leader-revives-replaced-node.md)
+- [A slow link kept a drain from migrating sessions](bugs/fleet/slow-link-blocks-migrating-drain.md)
+- [`trust-disk` applied to a controller's log after it was discarded](bugs/fleet/trust-outlives-discarded-log.md)
+- [An uploader that could call no controller blocked stops and branches](bugs/fleet/uploader-without-controllers.md)
+
 ## bugs/foreign-keys
 
 - [The order of two foreign key actions decided whether a row was deleted](bugs/foreign-keys/action-order.md) (superseded)
@@ -266,16 +319,21 @@ The [docs](../docs) describe the present. The bugs' causes are model-labelled. `
 - [REPEATABLE READ committed an orphan under a deferred key](bugs/foreign-keys/deferred-check-after-head-attempt.md)
 - [A `DELETE` removed a row whose key differed only in case](bugs/foreign-keys/deletion-by-looser-collation.md)
 - [A child whose primary key changed escaped its check](bugs/foreign-keys/moved-child.md)
+- [Pending trigger events blocked changes of other tables](bugs/foreign-keys/pending-trigger-blocks-other-table.md)
 - [`SET CONSTRAINTS` failed with `25006` in a read-only transaction](bugs/foreign-keys/read-only-set-constraints.md)
 - [A cascade removed the row that `ON DELETE RESTRICT` should have protected](bugs/foreign-keys/restrict-after-cascade.md) (superseded)
 - [`RESTRICT` failed a deletion whose trigger moves the child](bugs/foreign-keys/restrict-before-trigger-update.md) (superseded)
 - [`RESTRICT` failed deletions that also remove the child](bugs/foreign-keys/restrict-false-errors.md) (superseded)
 - [`SET NULL` committed an orphan if a trigger replaced the NULL](bugs/foreign-keys/set-null-trigger.md)
+- [A key's change from -0 to 0 ran no action](bugs/foreign-keys/sign-of-zero-key.md)
 - [`TRUNCATE ... CASCADE` took cubic time](bugs/foreign-keys/truncate-cascade-time.md)
 
 ## bugs/gateway
 
+- [A bound write was refused after a change of search_path](bugs/gateway/bound-write-refused.md)
 - [A failover closed a session without state](bugs/gateway/commit-closed-stateless-session.md)
+- [A large `COPY` was several statements](bugs/gateway/copy-has-several-statement-times.md)
+- [An interrupted `COPY` gave later queries the previous one's rows](bugs/gateway/copy-has-two-ready-messages.md)
 - [postgres.js got the previous query's rows after a cursor's commit failed](bugs/gateway/cursor-commit-with-changed-settings.md)
 - [A custom parameter was NULL after its scope](bugs/gateway/custom-parameter-after-scope.md)
 - [A binary `COPY` dropped all data after its trailer](bugs/gateway/data-after-binary-trailer.md)
@@ -284,6 +342,7 @@ The [docs](../docs) describe the present. The bugs' causes are model-labelled. `
 - [An idle listener got nothing after psycopg's `executemany`](bugs/gateway/flush-after-sync.md)
 - [A timeout during a handoff rolled back a transaction at `ROLLBACK TO`](bugs/gateway/held-savepoint-step.md)
 - [A failed HTTP query committed rows at cluster version 4](bugs/gateway/http-write-at-version-4.md)
+- [The request that restarts the idle timeout ignored interrupts](bugs/gateway/idle-request-ignores-interrupts.md)
 - [An active transaction got the idle timeout](bugs/gateway/idle-timeout-of-active-client.md)
 - [A pooler's next client got the previous one's temp table and lock](bugs/gateway/interrupted-discard.md)
 - [A failed replacement left sessions without their leases](bugs/gateway/lease-after-failed-replacement.md)
@@ -291,6 +350,7 @@ The [docs](../docs) describe the present. The bugs' causes are model-labelled. `
 - [pgJDBC's ping postponed every handoff](bugs/gateway/named-ping.md)
 - [A notification arrived after its channel's `UNLISTEN`](bugs/gateway/notification-after-unlisten.md)
 - [A busy listener got no notification](bugs/gateway/notifications-withheld-by-text.md)
+- [The next writer reused the OID of a type that was rolled back](bugs/gateway/oid-reused-by-next-writer.md)
 - [A cursor read another schema's table](bugs/gateway/portal-with-later-search-path.md)
 - [`pg_catalog.pg_notify` was delivered in spite of `40001`](bugs/gateway/qualified-notify.md)
 - [A write after an error committed before the `Sync`](bugs/gateway/query-after-failed-execute.md)
@@ -298,9 +358,25 @@ The [docs](../docs) describe the present. The bugs' causes are model-labelled. `
 - [asyncpg swapped the fields of a type that had an earlier type's OID](bugs/gateway/reused-type-oid.md)
 - [`REVOKE ... FROM PUBLIC` silently did nothing](bugs/gateway/revoke-without-effect.md)
 - [A routine behind a cursor had the path of the `DECLARE`](bugs/gateway/routine-with-path-of-declare.md)
+- [`set_config` changed the names and literals of its own statement](bugs/gateway/set-config-changes-its-statement.md)
+- [Statement totals omitted or miscounted statements, and could show values](bugs/gateway/statement-totals-miscount.md)
 - [A postponed handoff closed a session at its advisory unlock](bugs/gateway/timeout-of-request-held-by-writer.md)
 - [A session without a lease had the wrong `statement_timeout`](bugs/gateway/timeouts-of-released-session.md)
 - [A cancel over TLS was reported as failed](bugs/gateway/tls-cancel.md)
+
+## bugs/import-and-export
+
+- [A table with a stored function and an added column could not be exported](bugs/import-and-export/added-column-beside-routine.md)
+- [An import converted a column, but not what its definitions compare it with](bugs/import-and-export/compared-column-conversion.md)
+- [An import accepted a value that violates its column's domain](bugs/import-and-export/domain-check-substitute.md)
+- [An export left its raw pages after SIGHUP](bugs/import-and-export/hangup-leaves-pages.md)
+- [A written export with an array, enum or composite value could not be imported](bugs/import-and-export/internal-forms-refused.md)
+- [An import changed a view that compares a time with a literal of minutes](bugs/import-and-export/minute-literal-taken-for-date.md)
+- [An export did not warn about two kinds of table that SQLite cannot use](bugs/import-and-export/missing-export-warnings.md)
+- [An import kept SQLite's values of stored generated columns](bugs/import-and-export/substitute-generated-values.md)
+- [A database with an application's own collation or function could not be exported](bugs/import-and-export/unknown-collation.md)
+- [An export with a stored function in a virtual column could not be imported](bugs/import-and-export/virtual-routine-column.md)
+- [An import dropped the offset of a time that SQLite wrote into an export](bugs/import-and-export/written-time-offsets.md)
 
 ## bugs/interruptions
 
@@ -314,6 +390,7 @@ The [docs](../docs) describe the present. The bugs' causes are model-labelled. `
 - [A refused rollback made temp tables unusable](bugs/interruptions/refused-rollback-blocks-temp-tables.md)
 - [A size limit ended a transaction in spite of its savepoint](bugs/interruptions/size-limit-ends-transaction.md)
 - [A timeout ended a slow reader's transaction in spite of its savepoint](bugs/interruptions/slow-reader-loses-savepoints.md)
+- [A stalled reader with a savepoint kept all its locks after its timeout](bugs/interruptions/stalled-reader-keeps-locks.md)
 - [A failed page read discarded earlier temp writes](bugs/interruptions/storage-error-discards-temp-writes.md)
 - [A suspended `COMMIT` lost the locks of its deferred work](bugs/interruptions/suspended-commit-loses-locks.md)
 - [A suspended `COMMIT` lost effects of its deferred triggers](bugs/interruptions/suspended-commit-loses-trigger-effects.md)
@@ -333,21 +410,28 @@ The [docs](../docs) describe the present. The bugs' causes are model-labelled. `
 - [A late read redirected a page server to former acceptors](bugs/log-and-election/late-read-acceptors.md)
 - [A collection after a stop ignored a former writer's read](bugs/log-and-election/late-read-after-stop.md)
 - [A notification failed another session's large commit](bugs/log-and-election/notification-in-a-staged-commit.md)
+- [One slow controller disk left the cluster without a leader](bugs/log-and-election/one-slow-disk-prevents-election.md)
 - [Reading pages at a future LSN gave 503](bugs/log-and-election/pages-at-future-lsn.md)
+- [A stopped writer appended a record beyond its seal](bugs/log-and-election/record-after-a-stop.md)
 - [A restore without one zone left open logs in `starting`](bugs/log-and-election/restore-without-a-zone.md)
 - [Returning controllers failed healthy writers over](bugs/log-and-election/returning-controllers-fail-over.md)
 - [A large commit on a slow link ended its writer](bugs/log-and-election/slow-commit-ends-writer.md)
 - [Controllers with slow disks elected no leader](bugs/log-and-election/slow-disks-prevent-election.md)
 - [A slow link between controllers stopped failovers and logins](bugs/log-and-election/slow-link-stops-failovers.md)
+- [A slow link between controllers stopped logins and wakes](bugs/log-and-election/slow-link-stops-wakes.md)
 - [A large commit waited without limit for two absent acceptors](bugs/log-and-election/staged-commit-hides-stall.md)
 - [A cancelled handoff's term blocked an acceptor's recovery](bugs/log-and-election/unused-term.md)
+- [A wake during an acceptor's restart waited for the third acceptor](bugs/log-and-election/wake-during-acceptor-restart.md)
 - [A zone's outage left a majority of each log in one zone](bugs/log-and-election/zone-majority.md)
 
 ## bugs/nested-statements
 
 - [`ANALYZE` in a function made the calling write run twice](bugs/nested-statements/analyze-repeats-calling-write.md)
 - [The function of a `CHECK` corrupted the table that it wrote](bugs/nested-statements/check-function-writes-table.md)
+- [A function's schema change failed under a query](bugs/nested-statements/definition-under-a-query.md)
+- [After a routine's schema change, `FOR UPDATE` locked nothing](bugs/nested-statements/discarded-schema-disables-locks.md)
 - [A write inside `WITH` missed the rows that an earlier part's function had changed](bugs/nested-statements/later-part-misses-changed-row.md)
+- [A function's CREATE TABLE failed its query after a rollback](bugs/nested-statements/oid-skip-expires-caller.md)
 - [A function in the end of an index range left the cursor without its page](bugs/nested-statements/range-end-moves-cursor.md)
 - [`UPDATE OR REPLACE` corrupted an index if the replaced row was its parent](bugs/nested-statements/replace-action-changes-updated-row.md)
 - [A `STABLE` function in a trigger had the wrong snapshot](bugs/nested-statements/stable-function-in-trigger.md)
@@ -381,10 +465,13 @@ The [docs](../docs) describe the present. The bugs' causes are model-labelled. `
 - [A complete restore was reported as failed](bugs/other/restore-reported-as-failed.md)
 - [A slow resolver prevented every connection](bugs/other/slow-resolver.md)
 - [Transfers that made progress were timed out](bugs/other/slow-transfers.md)
+- [A state that expired during its restore gave 400 or 503](bugs/other/state-expires-during-restore.md)
 - [Statement totals showed literals in square brackets](bugs/other/statement-totals-brackets.md)
 - [Statement totals showed the values after an unescaped apostrophe](bugs/other/statement-totals-misplaced-quote.md)
+- [The status page hid four failures](bugs/other/status-page-hides-failures.md)
 - [The status page misreported five states](bugs/other/status-page-misreports.md)
 - [A database whose writer could not start could not be stopped](bugs/other/stop-needs-startup-image.md)
+- [An undeletion returned an earlier database of that name](bugs/other/undeletion-order.md)
 - [A transaction read sizes and sequence values of commits that were not durable](bugs/other/undurable-sizes-and-sequences.md)
 - [A leader that accepted no connection stayed leader](bugs/other/unreachable-leader.md)
 - [A sequence call in an unused column did not run](bugs/other/unused-volatile-column.md)
@@ -397,6 +484,7 @@ The [docs](../docs) describe the present. The bugs' causes are model-labelled. `
 - [The first advisory lock call after a failover needed the controllers](bugs/replay-and-locks/advisory-lock-needs-controllers.md)
 - [An advisory lock ended the validation of earlier reads](bugs/replay-and-locks/advisory-lock-skips-validation.md)
 - [An advisory lock's holder missed the previous holder's commit](bugs/replay-and-locks/advisory-lock-stale-snapshot.md)
+- [A locking loop skipped rows in a procedure that could not commit](bugs/replay-and-locks/atomic-procedure-skips-rows.md)
 - [An autocommit FOR SHARE SKIP LOCKED skipped a shared row](bugs/replay-and-locks/autocommit-share-skips-shared-row.md)
 - [A `BEFORE` trigger decided on a row that was not locked](bugs/replay-and-locks/before-trigger-lock.md)
 - [`TRUNCATE` and `REINDEX` ran beside other writers](bugs/replay-and-locks/buffered-truncate-and-reindex.md)
@@ -407,6 +495,7 @@ The [docs](../docs) describe the present. The bugs' causes are model-labelled. `
 - [A locking cursor lost a row whose primary key changed](bugs/replay-and-locks/cursor-lost-a-moved-row.md)
 - [A cursor saw commits after its DECLARE](bugs/replay-and-locks/cursor-snapshot.md)
 - [A portal with a fetch size of 1 returned a later commit](bugs/replay-and-locks/cursor-unhashed-rows.md)
+- [Dynamic SQL missed a table that is newer than its snapshot](bugs/replay-and-locks/dynamic-sql-misses-added-table.md)
 - [An acceptor whose logs were removed blocked every restore](bugs/replay-and-locks/emptied-acceptor-blocks-restore.md)
 - [An exemption from a read lock outlived its transaction](bugs/replay-and-locks/exemption-outlives-transaction.md)
 - [Two small differences in locks](bugs/replay-and-locks/failed-block-keeps-locks.md)
@@ -472,15 +561,24 @@ The [docs](../docs) describe the present. The bugs' causes are model-labelled. `
 
 ## bugs/routines
 
+- [`CASCADE` put a dropped check of a domain back](bugs/routines/cascade-restores-domain-check.md)
+- [A composite result skipped the check of its domain](bugs/routines/composite-result-skips-domain.md)
 - [PG_CONTEXT named only the current routine](bugs/routines/context-lacks-callers.md)
 - [COPY fired another table's DELETE trigger as an INSERT](bugs/routines/copy-fires-other-events-as-inserts.md)
 - [A second COPY made deferred triggers fire out of order](bugs/routines/copy-reorders-deferred-triggers.md)
+- [`CREATE TABLE AS` did not see a routine's variables](bugs/routines/create-table-as-ignores-variables.md)
 - [A deferred trigger ran with the settings of a function that had returned](bugs/routines/deferred-trigger-settings.md)
 - [A routine ignored the scale or length of a domain](bugs/routines/domain-modifier-in-signature.md)
+- [`DROP FUNCTION ... CASCADE` ignored domains](bugs/routines/dropped-function-of-a-domain.md)
+- [`plpgsql.extra_errors` was ignored](bugs/routines/extra-errors-ignored.md)
 - [A function in an INSERT did not see the statement's earlier rows](bugs/routines/insert-calls-miss-earlier-rows.md)
+- [PL/pgSQL's `MOVE FORWARD n` was a syntax error](bugs/routines/move-with-count.md)
 - [A write with a trigger ran again for locks on other rows](bugs/routines/repetition-for-unrelated-row-lock.md)
+- [A routine's signature forgot its domains](bugs/routines/signature-without-domains.md)
 - [A routine missed the commit whose lock its UPDATE had taken over](bugs/routines/snapshot-after-write-lock.md)
 - [Each statement with a routine closed its SQLite connection](bugs/routines/snapshot-closes-connection.md)
+- [An update of another column corrupted the index of a stored generated column](bugs/routines/update-recomputes-generated-column.md)
+- [A variable kept the fields that its row type had lost](bugs/routines/variable-of-altered-type.md)
 
 ## bugs/schema-text
 
@@ -490,8 +588,23 @@ The [docs](../docs) describe the present. The bugs' causes are model-labelled. `
 - [ActiveRecord stored the opposite boolean](bugs/schema-text/catalog-default-spelling.md)
 - [The catalog differed from PostgreSQL's where ORMs read it](bugs/schema-text/catalog-differences.md)
 - [The catalog omits an index's order of NULLs](bugs/schema-text/catalog-omissions.md)
+- [A column's `COMPRESSION` clause was read as part of its type](bugs/schema-text/clause-read-as-type-name.md)
 - [A binary `COPY` with a column list stored other values after a concurrent type change](bugs/schema-text/copy-type-change.md)
+- [Leads on definitions that led to no fix](bugs/schema-text/definition-leads.md)
+- [The deparser dropped two schemas that a dump needs](bugs/schema-text/deparser-drops-schemas.md)
+- [A write was described with a replaced parameter type](bugs/schema-text/described-with-replaced-type.md)
 - [An import kept acceptors that had been retired](bugs/schema-text/drain-ignores-import.md)
+- [A dump had invalid text for some comparisons of `citext`](bugs/schema-text/dump-breaks-citext-rows.md)
+- [A PostgreSQL copy compared `citext` by case](bugs/schema-text/dump-compares-citext-by-case.md)
+- [A dump confused objects with one name](bugs/schema-text/dump-confuses-namesakes.md)
+- [A dump lacked schemas, dependencies and collations](bugs/schema-text/dump-lacks-extension-schemas.md)
+- [Loading a dump removed U+FEFF from a table's first value](bugs/schema-text/dump-loses-byte-order-mark.md)
+- [A dump lost a sequence of 0.1.0, and failed on one of 48f26e56](bugs/schema-text/dump-of-earlier-sequences.md)
+- [The copy of a legacy key without `AUTOINCREMENT` generated no ids](bugs/schema-text/dump-omits-legacy-key-sequence.md)
+- [The times of a legacy definition took the zone of the restore](bugs/schema-text/dump-shifts-legacy-times.md)
+- [A dumped trigger with a whole row tested another column](bugs/schema-text/dump-shifts-trigger-columns.md)
+- [A dump restored without an error, but as another database](bugs/schema-text/dump-shows-stale-source.md)
+- [A restored `BEGIN ATOMIC` body read a later column instead of its parameter](bugs/schema-text/dumped-body-binds-later-column.md)
 - [A dumped `BEGIN ATOMIC` procedure emptied another schema's table](bugs/schema-text/dumped-body-lacks-schemas.md)
 - [An empty `search_path` meant `public`](bugs/schema-text/empty-search-path.md)
 - [SQLite 3.44 could not open an export, or computed other values from it](bugs/schema-text/export-in-old-sqlite.md)
@@ -505,24 +618,33 @@ The [docs](../docs) describe the present. The bugs' causes are model-labelled. `
 - [An import lost a column of a live file, or created a database that could not be opened](bugs/schema-text/import-snapshot-and-limits.md)
 - [A change of type in place corrupted tables and indexes](bugs/schema-text/in-place-type-change.md)
 - [A Django migration dropped a unique index with `INCLUDE`](bugs/schema-text/included-columns.md)
+- [A new `BEFORE INSERT` trigger outdated a trigger in SQLite's syntax](bugs/schema-text/insert-function-outdates-trigger.md)
 - [An interrupted export left an empty hidden file](bugs/schema-text/interrupted-export-file.md)
+- [A missing table with a long name in a schema gave `54001`](bugs/schema-text/long-missing-name-recurses.md)
 - [A `Parse` of DDL failed against the schema of that moment](bugs/schema-text/parse-of-definition.md)
 - [psql's `\d` failed for a table outside `public`](bugs/schema-text/regclass-of-oid.md)
+- [A rename failed under a trigger whose common table reads the written table](bugs/schema-text/rename-in-triggers-common-table.md)
+- [A view with `(table).*` could not be restored after a rename](bugs/schema-text/rename-loses-view-with-all-fields.md)
 - [`RENAME COLUMN` also renamed a field in a check](bugs/schema-text/rename-replaces-field.md)
 - [A check moved to another column after an export's columns were renamed in SQLite](bugs/schema-text/renamed-export-source.md)
 - [After a function was replaced, updates changed generated values and skipped checks](bugs/schema-text/replaced-function-changes-rows.md)
 - [Replacing a function left an index on a virtual column with old entries](bugs/schema-text/replaced-function-corrupts-index.md)
 - [A connection kept a schema that had been rolled back](bugs/schema-text/rolled-back-schema.md)
 - [A `BEGIN ATOMIC` body silently used other columns, tables and functions](bugs/schema-text/routine-body-binds-again.md)
+- [Three answers of the catalog differed](bugs/schema-text/small-catalog-differences.md)
 - [`DROP SCHEMA ... CASCADE` moved a table's values to other columns](bugs/schema-text/stale-definition-in-one-statement.md)
 - [A suspended schema change kept its first edit](bugs/schema-text/suspended-schema-edit.md)
 - [A table named like a PRAGMA function blocked schema changes](bugs/schema-text/table-hides-pragma-function.md)
 - [Another session's change gave a temp view other rows, and a temp default wrong ids](bugs/schema-text/temp-object-after-foreign-change.md)
+- [A temp view read a column that another session had dropped and added](bugs/schema-text/temp-view-reads-added-column.md)
 - [`ADD COLUMN` gave a trigger in SQLite's syntax other labels and functions](bugs/schema-text/trigger-binds-again.md)
+- [Only a trigger's first statement was bound to its types](bugs/schema-text/trigger-binds-first-statement.md)
 - [An added column captured a name in a trigger](bugs/schema-text/trigger-name-capture.md)
+- [A trigger named like a stub did not fire](bugs/schema-text/trigger-with-name-of-stub.md)
 - [`TYPE any` made lookups miss stored rows](bugs/schema-text/type-any-loses-matches.md)
 - [An unknown type name changed stored values](bugs/schema-text/unknown-type-name.md)
 - [`USING` called the function of `public`](bugs/schema-text/using-ignores-search-path.md)
+- [`DROP COLUMN ... CASCADE` dropped a view of the whole row](bugs/schema-text/whole-row-view-dropped.md)
 - [A whole row in a view kept its former columns](bugs/schema-text/whole-rows-in-views.md)
 
 ## bugs/sequences
@@ -530,17 +652,26 @@ The [docs](../docs) describe the present. The bugs' causes are model-labelled. `
 - [An ActiveRecord transaction returned normally and stored nothing](bugs/sequences/active-record-sequence-reset.md)
 - [A `BEFORE INSERT` trigger made a table skip every second id](bugs/sequences/before-trigger-skipped-ids.md)
 - [A sequence accepted a bound that excluded its value](bugs/sequences/bound-excludes-current-value.md)
+- [ALTER TABLE ignored options of a column with a sequence](bugs/sequences/column-options-ignored.md)
 - [A default did not find a sequence outside the first schema](bugs/sequences/default-outside-first-schema.md)
+- [An explicit id moved a serial key's sequence](bugs/sequences/explicit-id-moves-serial.md)
 - [A trigger never saw an explicit NULL in a serial key](bugs/sequences/explicit-null-before-trigger.md)
 - [A failed INSERT moved a sequence past its explicit id](bugs/sequences/failed-insert-moves-sequence.md)
 - [An omitted key was attached to an arbitrary parent](bugs/sequences/generated-key-references-a-row.md)
 - [Floors outlived a rolled-back migration, and setval freed ids](bugs/sequences/id-floor-regressions.md) (superseded)
 - [`ADD GENERATED` dropped the sequence that its column owned](bugs/sequences/identity-drops-owned-sequence.md)
+- [A later action's identity numbered the existing rows](bugs/sequences/identity-fills-added-column.md)
 - [`START WITH` was ignored when one statement turned a serial column into an identity](bugs/sequences/identity-start.md)
 - [A new increment gave another next value than PostgreSQL](bugs/sequences/increment-change.md)
 - [Moving a primary key reset two sequences](bugs/sequences/key-moves-to-earlier-column.md)
 - [Another session's open insert changed what an INSERT stored](bugs/sequences/last-insert-rowid-in-insert.md)
+- [A dump's sequence was below its rows](bugs/sequences/last-value-after-snapshot.md)
+- [`last_value` was above the last id](bugs/sequences/last-value-too-high.md)
+- [`lastval` returned a value of a dropped sequence](bugs/sequences/lastval-of-dropped-sequence.md)
+- [Ids committed out of order under `lock`](bugs/sequences/lock-mode-id-order.md)
+- [An autocommit routine deadlocked on an advisory lock under `lock`](bugs/sequences/lock-mode-insert-deadlocks.md)
 - [A rolled-back move to bigint exhausted the old sequence](bugs/sequences/migration-keeps-id-floor.md) (superseded)
+- [A handoff to or from 48f26e56 moved a sequence back](bugs/sequences/mixed-handoff-resets-sequence.md)
 - [`nextval` conflicted with a change of another table](bugs/sequences/nextval-conflicts-with-schema-change.md)
 - [Reading a table with a `nextval` default counted as a write](bugs/sequences/reads-counted-as-writes.md)
 - [A restarted statement committed ids out of order](bugs/sequences/restart-reuses-ids-without-lock.md)
@@ -566,6 +697,7 @@ The [docs](../docs) describe the present. The bugs' causes are model-labelled. `
 - [Declaring a cursor ran a table creation, and failed other queries](bugs/session-state/cursor-declaration-regressions.md)
 - [psycopg raised `42P01` in place of a cursor's error](bugs/session-state/cursor-lookup-hides-error.md)
 - [One gateway's cut link closed another gateway's pinned session](bugs/session-state/cut-gateway-ends-pinned-session.md)
+- [`SET DateStyle = 'ISO, DMY'` was forgotten](bugs/session-state/date-style-order.md)
 - [`ROLLBACK` did not undo a first `DISCARD TEMP`](bugs/session-state/discard-temp-rollback.md)
 - [`DISCARD TEMP` kept a temp table of its own transaction](bugs/session-state/discard-temp-skipped.md)
 - [A disconnect was missed behind a pipeline, and a half-close was taken for one](bugs/session-state/disconnect-detection.md)
@@ -584,11 +716,13 @@ The [docs](../docs) describe the present. The bugs' causes are model-labelled. `
 - [The simulator reported a collection past the commit position](bugs/session-state/simulator-commit-oracle.md)
 - [Session state that a partial result had confirmed was lost silently](bugs/session-state/state-in-partial-result.md)
 - [A statement's tag was sent although its commit failed](bugs/session-state/tag-before-commit.md)
+- [`now()` dated from the first statement after `BEGIN`](bugs/session-state/transaction-time-of-begin.md)
 - [A deposed leader could serve a replaced password](bugs/session-state/unconfirmed-credentials.md)
 - [A portal that was not executed at once differed from PostgreSQL](bugs/session-state/unexecuted-portal.md)
 
 ## bugs/shared-resources
 
+- [An `ALTER TABLE` with hundreds of actions stalled other databases](bugs/shared-resources/alter-table-with-many-actions.md)
 - [A bulk transaction stalled or ended its compute node](bugs/shared-resources/bulk-transaction-stall.md)
 - [Each session with a temp table kept its own catalog](bugs/shared-resources/catalog-copies.md)
 - [The default memory limit missed a service's control group](bugs/shared-resources/control-group-limit.md)
@@ -607,6 +741,7 @@ The [docs](../docs) describe the present. The bugs' causes are model-labelled. `
 - [A statement had no memory limit after its first refused allocation](bugs/shared-resources/memory-limit-after-refusal.md)
 - [A small portal could keep a large input buffer](bugs/shared-resources/message-keeps-input-buffer.md)
 - [Huge documents and statements stalled a node or outlasted their timeout](bugs/shared-resources/more-loops-without-yield.md)
+- [A burst of notifications stalled other databases](bugs/shared-resources/notification-burst.md)
 - [A short composite literal took gigabytes](bugs/shared-resources/padded-composite-fields.md)
 - [A pending login used an outdated password and failure budget](bugs/shared-resources/pending-logins.md)
 - [A huge FTS5 document still delayed other databases](bugs/shared-resources/pending-terms-freed-without-yield.md)
@@ -616,6 +751,7 @@ The [docs](../docs) describe the present. The bugs' causes are model-labelled. `
 - [Parsed routines did not count](bugs/shared-resources/routine-programs.md)
 - [Values outside variables did not count in routines](bugs/shared-resources/routine-values.md)
 - [One database's regular expressions delayed another's for minutes](bugs/shared-resources/slow-function-queue.md)
+- [A sort of small rows slept for a light neighbour](bugs/shared-resources/sort-sleeps-for-neighbour.md)
 - [One call of SQLite stalled or ended a compute node](bugs/shared-resources/sqlite-calls-without-yield.md)
 - [A bulk insert or a cast overflowed a compute node's stack](bugs/shared-resources/statement-stack-overflow.md)
 - [A silent acceptor made every writer tick](bugs/shared-resources/ticks-for-silent-acceptor.md)
@@ -635,27 +771,38 @@ The [docs](../docs) describe the present. The bugs' causes are model-labelled. `
 - [A built-in function hid a stored one](bugs/sql-semantics/built-in-hides-stored-function.md)
 - [`'\101'::"char"` was a backslash](bugs/sql-semantics/char-octal-escape.md)
 - [A collation hid a subquery from SQLite's planner](bugs/sql-semantics/collate-hides-subquery.md)
+- [`COLLATE NOCASE` was lost in a `WITH` that has a write](bugs/sql-semantics/collation-beside-write.md)
 - [Column aliases renamed the fields of a whole row](bugs/sql-semantics/column-aliases-rename-fields.md)
+- [SQLite's conflict clauses decided in another order](bugs/sql-semantics/conflict-clause-order.md)
 - [Statistics made a comparison with a constant fail](bugs/sql-semantics/constant-call-after-analyze.md)
+- [Statements that PostgreSQL rejects had arbitrary results](bugs/sql-semantics/contradictory-statements-accepted.md)
 - [`COPY FROM` counted the rows that a trigger skipped](bugs/sql-semantics/copy-counts-skipped-rows.md)
 - [`COPY` stored values in other columns after a concurrent migration](bugs/sql-semantics/copy-during-migration.md)
 - [`COPY` fired triggers and checked keys before its last row](bugs/sql-semantics/copy-events-before-last-row.md)
 - [`COPY` stored other values than PostgreSQL around line endings](bugs/sql-semantics/copy-line-endings.md)
+- [`COPY` into a view counted too few rows](bugs/sql-semantics/copy-view-count.md)
 - [A correct view was refused as translated incorrectly](bugs/sql-semantics/correct-view-refused.md)
 - [Routines, triggers and keys differed from PostgreSQL without an error](bugs/sql-semantics/definitions-follow-the-caller.md)
+- [`DELETE ... USING` fired a view's trigger once for several matches](bugs/sql-semantics/delete-using-view.md)
+- [`pg_typeof` named the base type for an array of a domain](bugs/sql-semantics/domain-array-type.md)
+- [`information_schema.check_constraints` omitted domains](bugs/sql-semantics/domain-check-constraints.md)
 - [A parameter that is cast to a domain was truncated](bugs/sql-semantics/domain-parameter-truncated.md)
 - [An argument of `EXECUTE` could name a column](bugs/sql-semantics/execute-argument-scope.md)
 - [Five rare forms had other results](bugs/sql-semantics/five-rare-results.md)
 - [A handoff revealed an error that a handler catches](bugs/sql-semantics/interrupt-reveals-handled-error.md)
 - [The interval `1_` was refused](bugs/sql-semantics/interval-punctuation.md)
+- [Functions and casts accepted input that PostgreSQL rejects](bugs/sql-semantics/invalid-input-accepted.md)
 - [`doc ->> 'k' = 'true'` matched the number 1 in an untyped column](bugs/sql-semantics/json-number-matched-boolean.md)
 - [`now()` was the time of its first evaluation](bugs/sql-semantics/late-statement-time.md)
+- [`pg_lsn` and `xid` were unchecked text](bugs/sql-semantics/log-position-sorts-as-text.md)
 - [A comparison omitted a day in the first second after midnight](bugs/sql-semantics/midnight-comparison.md)
 - [`cot` and the trigonometric functions in degrees were missing](bugs/sql-semantics/missing-trigonometry.md)
 - [An added column's default of -0 read as 0](bugs/sql-semantics/missing-value-loses-sign.md)
 - [`greatest` of a `char(n)` and a `name` kept the padding](bugs/sql-semantics/name-common-type.md)
+- [`f = 0 AND f::text = '-0'` missed its row](bugs/sql-semantics/negative-zero-propagation.md)
 - [Statistics changed where NULL sorts](bugs/sql-semantics/null-order-after-analyze.md)
 - [A subquery that starts with a parenthesis was refused, and `interval(0) '...'` ignored its precision](bugs/sql-semantics/parser-gaps.md)
+- [`json_populate_record` skipped the check of a domain](bugs/sql-semantics/populated-record-skips-domain.md)
 - [`position` in a `bytea` counted characters after the first row](bugs/sql-semantics/position-in-bytea.md)
 - [A user's query was taken for one of psql's](bugs/sql-semantics/queries-recognized-by-their-text.md)
 - [A random value was drawn too rarely or too often](bugs/sql-semantics/random-evaluation-count.md)
@@ -663,19 +810,25 @@ The [docs](../docs) describe the present. The bugs' causes are model-labelled. `
 - [Regular expression groups, and six smaller wrong answers](bugs/sql-semantics/regexp-groups-and-records.md)
 - [A rename and an import failed without need](bugs/sql-semantics/rename-and-import-refusals.md)
 - [A routine's statements shared one snapshot](bugs/sql-semantics/routine-shares-snapshot.md)
+- [`ROW(NULL) IS DISTINCT FROM NULL` was false](bugs/sql-semantics/row-beside-null.md)
 - [A catalog query with OR returned no rows](bugs/sql-semantics/row-source-arguments-tested-again.md)
 - [`ROW(t.*)` compared NULLs as equal](bugs/sql-semantics/row-star-comparison.md)
+- [`ON CONFLICT (id, tenant)` got `42P10`](bugs/sql-semantics/rowid-in-conflict-target.md)
 - [A grouped query confused two subqueries](bugs/sql-semantics/similar-subqueries-confused.md)
 - [A sorted subquery was read in another order](bugs/sql-semantics/sorted-subquery-loses-order.md)
 - [postgres.js reordered two writes after an outdated literal](bugs/sql-semantics/stale-literal-retry.md)
 - [`SELECT j [n]` returned all of `j`](bugs/sql-semantics/subscript-as-alias.md)
 - [A statement overwrote the change of its trigger](bugs/sql-semantics/trigger-changes-target-row.md)
 - [A full-text table kept a rank that was rolled back](bugs/sql-semantics/undone-rank-stays.md)
+- [Differences in SQL that stay, and leads that did not show](bugs/sql-semantics/unfixed-differences.md)
 - [In a view, `unnest` did not expand composite values](bugs/sql-semantics/unnest-of-composites-in-view.md)
+- [`UPDATE ... SET id = NULL` got `42804`](bugs/sql-semantics/updated-key-set-to-null.md)
 - [A view locked nothing beside a row of its table](bugs/sql-semantics/view-beside-its-table.md)
 - [An insert into a view ignored a domain's default](bugs/sql-semantics/view-ignores-domain-default.md)
 - [A write to a view reported no rows](bugs/sql-semantics/view-row-count.md)
 - [A write to a view was acknowledged and stored nothing](bugs/sql-semantics/view-write-stores-nothing.md)
+- [Some violations had no schema, table or constraint](bugs/sql-semantics/violation-fields.md)
+- [A row with several violations named another constraint](bugs/sql-semantics/violation-order.md)
 - [A `void` parameter shifted the arguments of a call](bugs/sql-semantics/void-parameter-shifts-arguments.md)
 - [Volatile calls ran for other rows, and in another order, than in PostgreSQL](bugs/sql-semantics/volatile-call-count-and-order.md)
 - [A volatile function missed its statement's earlier writes](bugs/sql-semantics/volatile-call-misses-earlier-writes.md)
@@ -719,6 +872,7 @@ The [docs](../docs) describe the present. The bugs' causes are model-labelled. `
 - [A large record on a full acceptor blocked the trims that free it](bugs/store-and-disk-identity/oversized-entry-on-full-disk.md)
 - [A power loss could corrupt the owner that a restore had just replaced](bugs/store-and-disk-identity/owner-rename-power-loss.md)
 - [A paged listing could miss the current index](bugs/store-and-disk-identity/paged-index-listing.md)
+- [A catalog restore reported an interrupted import as a damaged database](bugs/store-and-disk-identity/partial-import-object.md)
 - [The earlier states of a deleted database outlasted its grace period](bugs/store-and-disk-identity/predecessor-outlasts-deletion.md)
 - [The store from before a move was accepted again](bugs/store-and-disk-identity/previous-store-accepted.md)
 - [A waiting `COPY FROM` was sent `ParameterStatus`](bugs/store-and-disk-identity/probe-during-copy.md)
@@ -744,6 +898,7 @@ The [docs](../docs) describe the present. The bugs' causes are model-labelled. `
 - [A restore counted a replaced acceptor that had restarted](bugs/store-and-disk-identity/restore-counts-restarted-replaced-acceptor.md)
 - [A restore appended records that were never committed](bugs/store-and-disk-identity/restore-discarded-records.md)
 - [A restore from a minority of acceptors reported nothing](bugs/store-and-disk-identity/restore-from-minority.md)
+- [The restore's check for a majority refused intact disks and accepted empty ones](bugs/store-and-disk-identity/restore-misjudges-lost-disks.md)
 - [A restore left out running acceptors](bugs/store-and-disk-identity/restore-omits-acceptors.md)
 - [A restore failed on a full directory store](bugs/store-and-disk-identity/restore-on-full-store.md)
 - [One repeated write failed a whole restore](bugs/store-and-disk-identity/restore-repeated-write.md)
@@ -791,8 +946,13 @@ The [docs](../docs) describe the present. The bugs' causes are model-labelled. `
 
 - [`AND` and `OR` made the call that they guard](bugs/volatile-calls/and-or-ignore-their-guard.md)
 - [A check called its function twice](bugs/volatile-calls/check-calls-twice.md)
+- [A volatile condition ran for all rows before the first output](bugs/volatile-calls/condition-before-late-calls.md)
 - [Several translations copied a volatile operand](bugs/volatile-calls/copied-operands.md)
+- [A joined common table made calls beyond the limit](bugs/volatile-calls/joined-common-table.md)
+- [`lag` evaluated its argument for every row](bugs/volatile-calls/lag-argument.md)
+- [A view's column was computed for a row that a volatile condition rejects](bugs/volatile-calls/late-condition-computes-rejected-row.md)
 - [`DISTINCT` omitted the calls of a left join](bugs/volatile-calls/omitted-left-join.md)
 - [Equal volatile expressions shared one result](bugs/volatile-calls/shared-volatile-results.md)
+- [Each function of a window computed a key with a subquery](bugs/volatile-calls/shared-window-key.md)
 - [`to_json` called its argument twice](bugs/volatile-calls/to-json-repeats-its-argument.md)
 - [An upsert computed the default of its key three times](bugs/volatile-calls/upsert-repeats-default.md)
