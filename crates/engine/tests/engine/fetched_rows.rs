@@ -336,3 +336,21 @@ async fn fetch_that_writes_locks_the_reads_of_its_declaration() {
         }
     }
 }
+
+#[tokio::test]
+async fn cursor_evaluates_a_subquery_only_in_its_chosen_branch() {
+    for sql in [
+        "SELECT coalesce(nextval('ticket'), (SELECT id FROM job)) FROM job",
+        "SELECT nextval('ticket') + CASE state WHEN 1 THEN 1 + (SELECT id FROM job) ELSE 0 END FROM job",
+        "SELECT coalesce(log_call(1), (SELECT id FROM job))",
+    ] {
+        let (_fixture, [mut client, _]) = connect_clients().await;
+        client.query("BEGIN").await;
+        assert_eq!(declare_cursor(&mut client, 1, sql).await, Ok(()), "{sql}");
+        assert_eq!(
+            run_step(&mut client, create_opening(1, sql, 1)).await,
+            "1",
+            "{sql}"
+        );
+    }
+}

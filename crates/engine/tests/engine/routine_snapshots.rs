@@ -335,3 +335,42 @@ async fn statement_repeats_only_for_a_lock_on_a_row_that_it_writes() {
         assert_eq!(count_rows_beside_lock(&lock).await, ["101"], "{lock}");
     }
 }
+
+/// The commit to `t` pins the snapshot of a statement that uses that table.
+#[tokio::test(start_paused = true)]
+async fn routine_and_trigger_see_the_rows_of_the_previous_lock_holder() {
+    let functions = "CREATE FUNCTION count_after_update() RETURNS bigint LANGUAGE plpgsql AS $$ BEGIN
+            UPDATE other SET result = 'closed' WHERE id = 1; RETURN (SELECT count(*) FROM t);
+        END $$;;
+        CREATE FUNCTION store_count() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN
+            UPDATE other SET result = (SELECT count(*) FROM t) WHERE id = 2; RETURN NULL;
+        END $$;;
+        CREATE TRIGGER store_count AFTER UPDATE ON other FOR EACH ROW WHEN (NEW.result = 'trigger') EXECUTE FUNCTION store_count()";
+    for lock in [
+        "SELECT 1 FROM other WHERE id = 1 FOR SHARE",
+        "SELECT 1 FROM other WHERE id = 1 FOR UPDATE",
+        "LOCK other IN SHARE MODE",
+    ] {
+        for sql in [
+            "SELECT count_after_update() FROM (SELECT pg_sleep(10) FROM t WHERE id = 1) AS sleeps",
+            "UPDATE other SET result = 'trigger' WHERE id = 1 AND (SELECT pg_sleep(10)::text FROM t WHERE id = 1) = '';; SELECT result FROM other WHERE id = 2",
+        ] {
+            let (_fixture, [mut client, mut holder]) =
+                connect_at(IsolationLevel::ReadCommitted).await;
+            client.query(functions).await;
+            let insert_rows = async {
+                tokio::time::sleep(Duration::from_secs(5)).await;
+                holder
+                    .query(&format!("BEGIN;; {lock};; {INSERT_ROWS};; COMMIT"))
+                    .await;
+            };
+            // An `UPDATE` has its table from its start, so that lock waits for it.
+            let is_holder_later = lock.starts_with("LOCK") && sql.starts_with("UPDATE");
+            assert_eq!(
+                tokio::join!(client.query(sql), insert_rows).0,
+                [if is_holder_later { "1" } else { "101" }],
+                "{lock}: {sql}"
+            );
+        }
+    }
+}

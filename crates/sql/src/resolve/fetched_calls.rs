@@ -7,7 +7,7 @@ use super::{Resolver, Result};
 use crate::generate::Naming;
 use crate::procedural::FetchedCalls;
 use crate::routines::Volatility;
-use crate::tree::{Expression, FromItem, Origin, Query, QueryBody};
+use crate::tree::{Expression, ExpressionKind, FromItem, Origin, Query, QueryBody};
 
 /// Returns whether `query` has one row for each row of its only common table, and reads no other table.
 fn is_projection(query: &Query) -> bool {
@@ -27,6 +27,15 @@ fn is_projection(query: &Query) -> bool {
         && !select.outputs.iter().any(reads_tables)
 }
 
+/// Returns whether `output` has a side effect, and a subquery that only some of its branches may evaluate.
+fn has_conditional_subquery(output: &Expression) -> bool {
+    let is_conditional = |part: &Expression| match &part.kind {
+        ExpressionKind::Call(routine) => routine.is_call_of("coalesce"),
+        kind => matches!(kind, ExpressionKind::Case { .. }),
+    };
+    output.has_side_effect() && output.contains(|part| is_conditional(part) && part.has_subquery())
+}
+
 impl Resolver<'_> {
     /// Returns `None` unless the select list of `query` has all of its side effects.
     pub fn split_fetched_calls(&mut self, query: &Query) -> Result<Option<FetchedCalls>> {
@@ -43,7 +52,10 @@ impl Resolver<'_> {
             matches!(&query.body, QueryBody::Select(select) if select.from.is_none());
         let mut query = query.clone();
         if find_late_input(&mut query).is_none() {
-            if !query.order.is_empty() || !self.requested_locks.clauses.is_empty() {
+            // The input would evaluate such a subquery for every row, and could fail.
+            let has_branch = matches!(&query.body, QueryBody::Select(select)
+                if select.outputs.iter().any(has_conditional_subquery));
+            if has_branch || !query.order.is_empty() || !self.requested_locks.clauses.is_empty() {
                 return Ok(None);
             }
             let Some(outputs) = self.move_late_outputs(&mut query, false)? else {
