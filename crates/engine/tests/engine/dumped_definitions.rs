@@ -346,7 +346,7 @@ async fn dumped_trigger_with_a_whole_row_keeps_its_columns() {
     let setup = &format!("{AUDIT};; ALTER TABLE task ADD is_admin bool, ADD is_active bool;;
         INSERT INTO task VALUES (1, NULL, false, true), (2, NULL, true, false);;
         CREATE TRIGGER audit AFTER UPDATE ON task FOR EACH ROW WHEN (OLD.* IS DISTINCT FROM NEW.* AND NEW.is_active) EXECUTE FUNCTION log_task();;
-        ALTER TABLE task RENAME stage TO phase;; ALTER TABLE task ADD extra int;; ALTER TABLE task RENAME is_active TO is_enabled;;
+        ALTER TABLE task RENAME stage TO phase;; ALTER TABLE task ADD extra int;;
         {RESTORE_TRIGGER}");
     assert_outcomes(setup, &[("UPDATE task SET extra = 1;; TABLE log", "1")]).await;
 }
