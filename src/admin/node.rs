@@ -167,7 +167,7 @@ async fn wait_until_empty(client: &AdminClient, output: Output, id: &str) -> any
             ),
             "compute" => (
                 "database_count",
-                "Writers left, which a pinned session can postpone without --migrate-sessions",
+                "Writers and relays left, which a pinned session can postpone without --migrate-sessions",
             ),
             _ => ("database_count", "Databases left, which need a spare node"),
         };

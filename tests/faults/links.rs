@@ -1,9 +1,12 @@
 //! Nodes that run, but reach only some of the others, or reach them slowly.
 
+use std::cell::Cell;
 use std::time::Duration;
 
 use serde_json::json;
 use tenure_bench::Impairment::{Cut, Delay};
+use tenure_bench::Proxies;
+use tokio_postgres::Client;
 
 use crate::cluster::{Fault, FaultCluster};
 use crate::promises::Faults;
@@ -302,6 +305,95 @@ async fn pinned_writer_serves_a_gateway_that_is_cut_off() {
     assert!(!row.unwrap().get::<_, bool>(0), "the advisory lock is lost");
     let count = "SELECT count(*) FROM items";
     assert_eq!(query_integer(&pinned, count).await.unwrap(), 2);
+}
+
+/// Returns a cluster whose second gateway is relayed to the writer of `relayed`, a session that
+/// pins the writer, and two relayed sessions.
+async fn start_relayed_sessions() -> (FaultCluster, Proxies, Client, [Client; 2]) {
+    let (cluster, proxies) = FaultCluster::start_behind_proxies().await;
+    let settings = json!({ "autoscale": false });
+    let database = cluster.create_database("relayed", settings).await;
+    let first = cluster.try_connect(&database, 1).await.unwrap();
+    let pinned = cluster.connect(&database).await;
+    let script = "CREATE TABLE items (n INTEGER); CREATE TEMP TABLE scratch (n INTEGER)";
+    pinned.batch_execute(script).await.unwrap();
+    let node = cluster.get_writer_node("relayed").await;
+    proxies.impair_links(&["gateway-2"], &[&node], Cut);
+    let is_served = async || query_integer(&first, "PRAGMA user_version").await.is_ok();
+    wait_until("the gateway that is cut off is served", is_served).await;
+    let second = cluster.try_connect(&database, 1).await.unwrap();
+    assert_eq!(cluster.get_writer_node("relayed").await, node);
+    (cluster, proxies, pinned, [first, second])
+}
+
+/// Drains `node_ids`, and returns the sum of their `database_count`.
+async fn drain_nodes(cluster: &FaultCluster, node_ids: &[String]) -> u64 {
+    let mut database_count = 0;
+    for id in node_ids {
+        let path = format!("/v1/nodes/{id}/drain");
+        let node = cluster.post(&path, json!({})).await.expect_status(202);
+        database_count += node["database_count"].as_u64().unwrap();
+    }
+    database_count
+}
+
+#[tokio::test]
+async fn busy_gateway_leaves_its_relay_before_the_drain_ends() {
+    let (cluster, proxies, _pinned, [mut open, mut idle]) = start_relayed_sessions().await;
+    let others = list_other_nodes(&cluster, &cluster.get_writer_node("relayed").await);
+    let begin = "BEGIN; INSERT INTO items VALUES (1)";
+    open.batch_execute(begin).await.unwrap();
+    proxies.heal_links();
+    drain_nodes(&cluster, &others).await;
+    // The candidate of the postponed handoff would count too.
+    let has_no_handoff = async || {
+        let database = cluster.get("/v1/databases/relayed").await;
+        let handoff = &database.expect_status(200)["handoff"];
+        handoff.is_null() || !handoff["ended_at_us"].is_null()
+    };
+    wait_until("no handoff is active", has_no_handoff).await;
+    let database_count = drain_nodes(&cluster, &others).await;
+    assert_ne!(database_count, 0, "the relay of a transaction is drained");
+
+    // Each transaction begins before the previous one commits, unless the gateway holds it.
+    let is_stopped = Cell::new(false);
+    let run_transactions = async {
+        let mut commit_count = 0;
+        while !is_stopped.get() {
+            let commit = async {
+                tokio::time::sleep(Duration::from_millis(100)).await;
+                open.batch_execute("COMMIT").await
+            };
+            tokio::try_join!(idle.batch_execute(begin), commit).unwrap();
+            std::mem::swap(&mut open, &mut idle);
+            commit_count += 1;
+        }
+        open.batch_execute("COMMIT").await.unwrap();
+        commit_count + 1
+    };
+    let cut_relays = async {
+        let is_drained = async || drain_nodes(&cluster, &others).await == 0;
+        wait_until("the relay is drained", is_drained).await;
+        proxies.impair_links(&["gateway-2"], &others, Cut);
+        is_stopped.set(true);
+    };
+    let (commit_count, ()) = tokio::join!(run_transactions, cut_relays);
+    let row_count = query_integer(&idle, "SELECT count(*) FROM items").await;
+    assert_eq!(row_count.unwrap(), commit_count);
+}
+
+#[tokio::test]
+async fn gateway_replaces_a_draining_relay_during_the_cut() {
+    let (cluster, proxies, _pinned, [client, _]) = start_relayed_sessions().await;
+    let others = list_other_nodes(&cluster, &cluster.get_writer_node("relayed").await);
+    // The first of equal nodes is the relay.
+    let relay = &others[..1];
+    let is_drained = async || drain_nodes(&cluster, relay).await == 0;
+    wait_until("the relay is drained", is_drained).await;
+    let script = "BEGIN; INSERT INTO items VALUES (1)";
+    client.batch_execute(script).await.unwrap();
+    proxies.impair_links(&["gateway-2"], relay, Cut);
+    client.batch_execute("COMMIT").await.unwrap();
 }
 
 /// Such a gateway moves no writer, as after a second cut between zones within ten minutes.

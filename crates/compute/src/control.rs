@@ -60,11 +60,10 @@ fn handle_request(shard: &Shard, request: ComputeRequest) -> ComputeResponse {
         }
         ComputeRequest::CountLateReaders => {
             let writers = shard.context.directory.list_writers().into_iter();
-            ComputeResponse::LateReaderCount(
-                writers
-                    .filter(|it| it.get_machine().has_late_reads())
-                    .count() as u32,
-            )
+            let late_readers = writers.filter(|it| it.get_machine().has_late_reads());
+            // A stop of this node would also fail the sessions that it relays.
+            let is_relaying = shard.context.node.get_secret().is_relaying_sessions();
+            ComputeResponse::LateReaderCount(late_readers.count() as u32 + u32::from(is_relaying))
         }
         ComputeRequest::GetOldestSnapshot(id) => (shard.context.directory.get_writer(id))
             .and_then(|writer| writer.update_oldest_snapshot())

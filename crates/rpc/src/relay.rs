@@ -9,6 +9,7 @@
 //! from a process without the cluster secret.
 
 use std::io;
+use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::BytesMut;
@@ -79,6 +80,8 @@ pub(crate) async fn serve_relay(
     };
     // The link is then monitored, so the leader chooses another relay if it is cut too.
     secret.used_peers.record_attempt(&endpoint, target.service);
+    let _session_relay_guard = (target.service == ServiceKind::Session)
+        .then(|| Arc::downgrade(&secret.session_relay_token));
     let secret = &secret.clone().with_versions(caller.versions);
     let mut target = match connect_socket(&endpoint, target.service, secret).await {
         Err(RpcError::Refused) => {

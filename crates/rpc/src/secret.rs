@@ -37,6 +37,8 @@ pub struct ClusterSecret {
     pub(crate) versions: VersionRange,
     pub(crate) known_versions: Arc<KnownVersions>,
     pub(crate) used_peers: Arc<UsedPeers>,
+    /// Each session connection that this node relays holds a weak reference. Clones share it.
+    pub(crate) session_relay_token: Arc<()>,
 }
 
 impl ClusterSecret {
@@ -48,6 +50,7 @@ impl ClusterSecret {
             versions: VersionRange::SUPPORTED,
             known_versions: Arc::new(KnownVersions::new()),
             used_peers: Arc::default(),
+            session_relay_token: Arc::default(),
             key: secret.as_ref().into(),
             tls_identity: TlsIdentity::derive(&seed.into_bytes().into()),
             tls_policy: TlsPolicy::default(),
@@ -106,6 +109,11 @@ impl ClusterSecret {
     /// Closes every open connection at its next keepalive.
     pub fn close_connections(&self) {
         self.connection_generation.fetch_add(1, Ordering::Relaxed);
+    }
+
+    /// Returns whether this node relays a gateway's connection to another node.
+    pub fn is_relaying_sessions(&self) -> bool {
+        Arc::weak_count(&self.session_relay_token) > 0
     }
 
     pub(crate) fn get_connection_generation(&self) -> u64 {

@@ -11,7 +11,7 @@ compute nodes, as after a second cut between zones within ten minutes, refused i
 a failover or a migrating handoff. The relay pings its target, so a second cut is found too. After the fault, the connection returns to the direct link at a moment without a
 request or transaction. The simulator relays these streams too.
 
-**Cost.** One more hop during the cut, and afterwards until the connection is idle once. If the relay is lost meanwhile, its requests and transactions fail as on any broken connection.
+**Cost.** One more hop during the cut, and afterwards until [the gateway reconnects](busy-gateway-stays-on-relay.md). If the relay is lost meanwhile, its requests and transactions fail as on any broken connection.
 A writer still moves despite a pin if no node can relay, or if the gateway runs an earlier build.
 
 **Test.** `pinned_writer_serves_a_gateway_that_is_cut_off`, `gateway_that_is_cut_off_from_most_compute_nodes_is_relayed`, `pinned_writer_stays_while_any_node_can_relay_its_gateway`, and the simulator's link matrix.

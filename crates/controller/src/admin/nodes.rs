@@ -229,7 +229,7 @@ fn find_node(controller: &Controller, id: &NodeId) -> Result<NodeEntry, CatalogE
     node.ok_or_else(|| CatalogError::UnknownNode(id.clone()))
 }
 
-/// A draining compute node is not empty while it finishes the long reads of moved databases. A
+/// A draining compute node is not empty while it relays a gateway or finishes long reads. A
 /// shard that does not answer counts as one.
 async fn count_databases(controller: &Controller, node: &NodeEntry) -> u32 {
     let is_emptied = node.is_up() && node.is_draining && node.database_count == 0;

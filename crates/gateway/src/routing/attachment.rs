@@ -90,6 +90,9 @@ impl Router {
         let is_lost = self
             .get_attached_recipient()
             .is_some_and(|it| it.endpoint == *endpoint);
+        if is_lost {
+            self.reconnection_deadline = Duration::ZERO;
+        }
         if is_lost && self.get_phase() == Phase::Serving && !self.has_commands() {
             self.idle_lookup_at = now + IDLE_LOOKUP_DELAY;
         }

@@ -428,7 +428,9 @@ impl Router {
     fn dispatch_command(&mut self, id: SessionId, now: Duration) {
         let (phase, recipient) = (self.get_phase(), self.get_attached_recipient());
         let has_lost_transactions = self.has_lost_transactions();
-        let is_admitted = phase == Phase::Serving && !self.check_quiescence_hold(id, now);
+        let is_admitted = phase == Phase::Serving
+            && !self.check_quiescence_hold(id, now)
+            && !self.check_reconnection_hold(id, now);
         let Some(session) = self.sessions.get_mut(&id) else {
             return;
         };

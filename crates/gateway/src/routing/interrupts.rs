@@ -38,7 +38,7 @@ impl Interrupt {
         })
     }
 
-    fn get_time(self) -> Duration {
+    pub(super) fn get_time(self) -> Duration {
         let (Self::Cancel { requested_at: time } | Self::StatementTimeout { expires_at: time }) =
             self;
         time

@@ -24,6 +24,7 @@ mod interrupts;
 mod notifications;
 mod partial_results;
 mod quiescence;
+mod reconnection;
 mod resumption;
 mod termination;
 mod timeouts;
@@ -99,6 +100,8 @@ pub struct Router {
     /// The handoff candidate being watched.
     successor: Option<WriterLocation>,
     quiescence: Option<Quiescence>,
+    /// Until then, commands outside a transaction wait for a planned reconnection.
+    reconnection_deadline: Duration,
     /// As the current writer, or else its predecessor, last stated them.
     settings: GatewaySettings,
     is_lookup_in_flight: bool,
@@ -127,6 +130,7 @@ impl Router {
             unanswered_since: None,
             successor: None,
             quiescence: None,
+            reconnection_deadline: Duration::ZERO,
             settings: GatewaySettings::default(),
             is_lookup_in_flight: false,
             lookup_backoff: Backoff::LOOKUP,
@@ -186,13 +190,6 @@ impl Router {
             && self.released_sessions.is_empty()
             && self.attachment.is_none()
             && !self.is_lookup_in_flight
-    }
-
-    /// Returns whether the loss of a connection would fail no request, transaction or handoff.
-    pub fn can_reconnect(&self) -> bool {
-        let is_idle =
-            |session: &Session| session.command.is_none() && session.transaction.is_none();
-        self.successor.is_none() && self.sessions.values().all(is_idle)
     }
 
     /// Returns whether a message from `writer` can still matter.

@@ -14,6 +14,11 @@ use super::Shard;
 use crate::routing::Envelope;
 
 const RELAY_CHECK_INTERVAL: Duration = Duration::from_millis(100);
+const IDLE_CHECK_INTERVAL: Duration = Duration::from_millis(5);
+/// It is below the time after which a router reports a command as stalled.
+const MAX_HOLD_TIME: Duration = Duration::from_millis(500);
+const MIN_HOLD_INTERVAL: Duration = Duration::from_secs(2);
+const MAX_HOLD_INTERVAL: Duration = Duration::from_secs(30);
 
 pub(super) struct Link {
     /// `None` while connecting.
@@ -47,7 +52,7 @@ async fn run_link(shard: Rc<Shard>, endpoint: Endpoint) {
     let error = tokio::select! {
         biased;
         Err(error) = dispatch_messages(&shard, &endpoint, &path) => error,
-        () = wait_until_relay_is_unneeded(&shard, &endpoint), if path.relay.is_some() => RpcError::Closed,
+        () = wait_until_relay_is_unneeded(&shard, &endpoint, &path), if path.relay.is_some() => RpcError::Closed,
     };
     tracing::debug!(?endpoint, %error, "no connection to a compute shard");
     // There is no await from here on, so every router learns of the loss before it sends again.
@@ -59,16 +64,42 @@ async fn run_link(shard: Rc<Shard>, endpoint: Endpoint) {
     }
 }
 
-/// Returns once the direct link works again, and no client would notice a new connection.
-async fn wait_until_relay_is_unneeded(shard: &Shard, endpoint: &Endpoint) {
+/// Returns once another path replaces the relayed `path`, and a new connection would fail no session.
+///
+/// A busy connection is never idle by itself, so its new work is held at growing intervals.
+async fn wait_until_relay_is_unneeded(shard: &Shard, endpoint: &Endpoint, path: &NetworkPath) {
+    let links = shard.node.get_links();
+    let (mut hold_deadline, mut next_hold_at) = (Duration::ZERO, Duration::ZERO);
+    let mut hold_interval = MIN_HOLD_INTERVAL;
     loop {
-        tokio::time::sleep(RELAY_CHECK_INTERVAL).await;
-        let (links, state) = (shard.node.get_links(), shard.state.borrow());
-        let link = state.links.get(endpoint).into_iter();
-        let mut databases =
-            (link.flat_map(|it| &it.databases)).filter_map(|id| state.databases.get(id));
-        if links.has_direct_path(&endpoint.address) && databases.all(|it| it.router.can_reconnect())
-        {
+        let is_holding = shard.started_at.elapsed() < hold_deadline;
+        tokio::time::sleep(match is_holding {
+            true => IDLE_CHECK_INTERVAL,
+            false => RELAY_CHECK_INTERVAL,
+        })
+        .await;
+        let has_other_path = match links.get_path(&endpoint.address).relay {
+            Some(relay) => Some(relay) != path.relay,
+            None => links.has_direct_path(&endpoint.address),
+        };
+        if !has_other_path {
+            continue;
+        }
+        let now = shard.started_at.elapsed();
+        if now >= next_hold_at {
+            hold_deadline = now + MAX_HOLD_TIME;
+            next_hold_at = hold_deadline + hold_interval;
+            hold_interval = (hold_interval * 2).min(MAX_HOLD_INTERVAL);
+        }
+        let state = &mut *shard.state.borrow_mut();
+        let mut can_reconnect = true;
+        for id in (state.links.get(endpoint).into_iter()).flat_map(|it| &it.databases) {
+            if let Some(database) = state.databases.get_mut(id) {
+                (database.router).prepare_reconnection(endpoint, hold_deadline);
+                can_reconnect &= database.router.can_reconnect(endpoint);
+            }
+        }
+        if can_reconnect {
             return;
         }
     }
