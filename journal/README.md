@@ -202,6 +202,7 @@ The [docs](../docs) describe the present. The bugs' causes are model-labelled. `
 - [A holder of ACCESS SHARE and a migration stopped all writers](bugs/cursors-and-table-locks/access-share-stops-writers.md)
 - [A function wrote for rows that were never fetched](bugs/cursors-and-table-locks/calls-for-unfetched-rows.md)
 - [A cursor accepted a write inside WITH](bugs/cursors-and-table-locks/cursor-accepts-write.md)
+- [A cursor evaluated a subquery in a branch that it did not take](bugs/cursors-and-table-locks/cursor-evaluates-unchosen-subquery.md)
 - [A cursor skipped rows in a rolling upgrade](bugs/cursors-and-table-locks/cursor-moves-between-releases.md)
 - [A locking cursor returned rows that its transaction had deleted](bugs/cursors-and-table-locks/cursor-returns-own-deleted-row.md)
 - [A cursor returned the results of calls that were undone](bugs/cursors-and-table-locks/cursor-returns-undone-results.md)
@@ -299,6 +300,7 @@ The [docs](../docs) describe the present. The bugs' causes are model-labelled. `
 
 - [Billing by id counted the totals again after a restore in place](bugs/fleet/billing-after-a-restore.md)
 - [A branch waited for an uploader that had been replaced](bugs/fleet/branch-waits-for-replaced-uploader.md)
+- [A busy gateway stayed on its relay, and a drain ignored it](bugs/fleet/busy-gateway-stays-on-relay.md)
 - [A gateway that was cut off moved a pinned writer](bugs/fleet/cut-gateway-moves-pinned-writer.md)
 - [A cut link to a spare blocked an acceptor's replacement](bugs/fleet/cut-link-blocks-acceptor-replacement.md)
 - [A follower that was cut off from the leader refused admin calls](bugs/fleet/cut-off-follower-refuses-admin-calls.md)
@@ -306,6 +308,7 @@ The [docs](../docs) describe the present. The bugs' causes are model-labelled. `
 - [No database woke while its only live page server was draining](bugs/fleet/draining-page-server-is-never-used.md)
 - [A writer without autoscaling never returned to its size](bugs/fleet/fixed-size-is-not-restored.md)
 - [A former leader's probe gave a replaced acceptor its id back](bugs/fleet/former-leader-revives-replaced-node.md)
+- [A lost writer's large commit keeps the object store full (open)](bugs/fleet/lost-writer-keeps-store-full.md)
 - [A slow link kept a drain from migrating sessions](bugs/fleet/slow-link-blocks-migrating-drain.md)
 - [`trust-disk` applied to a controller's log after it was discarded](bugs/fleet/trust-outlives-discarded-log.md)
 - [An uploader that could call no controller blocked stops and branches](bugs/fleet/uploader-without-controllers.md)

@@ -31,5 +31,25 @@ from the machine, against 1 to 2 in the others. So those loads ran again on anot
 
 The difference did not repeat. The first series' cause is unknown.
 
+A third series has 3fcf7592, with cluster version 6, on another such machine:
+
+| Load | fdb380dc | 3fcf7592 |
+| --- | --- | --- |
+| Handoff, probes' median wait in ms | 8.3, 8.6, 8.3 | 6.1, 11.6, 7.8 |
+| Handoff, all statements' median longest wait in ms | 64, 54, 47 | 46, 139, 52 |
+| The same without a handoff | 49, 47, 36 | 40, 96, 37 |
+| Application at 3,000 commits/s, p99 in ms | 4.9, 7.2, 7.3 | 4.4, 8.5, 6.6 |
+| Application on `small`, peak commits/s | 7,060, 5,801, 6,773 | 7,150, 6,130, 6,013 |
+| Application on `large` | 7,680, 6,624, 7,581 | 6,684, 6,141, 7,394 |
+| The same, skewed | 4,170, 3,849, 4,013 | 4,278, 4,104, 4,319 |
+| The same at `READ COMMITTED` | 7,745, 7,609, 7,488 | 8,145, 6,581, 7,206 |
+| Order transactions/s | 8,696, 7,967, 8,871 | 8,623, 7,241, 8,051 |
+| Point reads/s | 137,453, 121,794, 136,069 | 140,286, 133,934, 147,627 |
+| Autocommit writes/s | 89,427, 83,084, 78,768 | 81,425, 78,510, 90,393 |
+| 100 databases, commits/s | 163,349, 124,277, 144,897 | 144,006, 133,912, 147,471 |
+
+The two builds' ranges overlap in every row. The peak on `large` and the order transactions were lower in each pair, by 1-13%, and the skewed peak higher by 3-8%.
+No load uses `concurrency_control = lock`, whose autocommit inserts are now exclusive, or a serializable `SKIP LOCKED`, which a tester found about 20% slower on a busy machine.
+
 No load here calls a routine. An independent tester (a model) found that such statements took ten times the CPU at both commits. That is fixed since:
 an update with a trigger takes 0.18 ms of CPU, against 0.22 ms on fdb380dc, in single runs on a busy machine.
