@@ -14,6 +14,7 @@ use crate::layer::{Commit, Layer, LayerKind};
 use crate::storage::{ObjectId, ObjectWriter};
 
 /// Blocks until the new layers are durable. Returns the objects that `index` no longer refers to.
+/// After an error, `index` is valid and has the layers that were written.
 pub fn add_records<'a>(
     index: &mut Index,
     records: impl Iterator<Item = &'a [u8]>,
@@ -65,7 +66,7 @@ fn find_run_lsn(lsn: Lsn, record: &[u8]) -> Option<Lsn> {
 }
 
 /// Replaces the pending layers by one without pages, which ends with the run's last record.
-fn discard_run(
+pub fn discard_run(
     index: &mut Index,
     (end_lsn, end_commit): (Lsn, Commit),
     writer: ObjectWriter,
@@ -87,6 +88,7 @@ fn discard_run(
     let layers = index.layers.as_slice().iter().copied();
     let visible_layers = layers.filter(|layer| layer.end_lsn <= replacement.start_lsn);
     index.layers = visible_layers.chain([replacement]).collect();
+    index.startup_pages.clear();
     Ok(garbage)
 }
 

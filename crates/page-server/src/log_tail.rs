@@ -41,13 +41,7 @@ pub struct LogTail {
 impl LogTail {
     pub fn new(context: &Context, source: &LogSource, start_lsn: Lsn) -> Self {
         Self {
-            reader: Arc::new(LogReader {
-                source: source.clone(),
-                epoch: context.owner.catalog.epoch,
-                secret: context.node.get_secret().clone(),
-                storage: Arc::clone(&context.storage),
-                acceptor_index: AtomicUsize::new(rand::random::<u16>().into()),
-            }),
+            reader: Arc::new(LogReader::new(context, source)),
             start_lsn,
             end_lsn: start_lsn,
             end_commit: Commit::default(),
@@ -139,7 +133,7 @@ impl LogTail {
 }
 
 #[derive(Debug)]
-struct LogReader {
+pub struct LogReader {
     source: LogSource,
     epoch: Epoch,
     secret: ClusterSecret,
@@ -149,6 +143,32 @@ struct LogReader {
 }
 
 impl LogReader {
+    pub fn new(context: &Context, source: &LogSource) -> Self {
+        Self {
+            source: source.clone(),
+            epoch: context.owner.catalog.epoch,
+            secret: context.node.get_secret().clone(),
+            storage: Arc::clone(&context.storage),
+            acceptor_index: AtomicUsize::new(rand::random::<u16>().into()),
+        }
+    }
+
+    /// Visits the records from `first_lsn` on, until `visit` returns false.
+    pub async fn visit_while(
+        &self,
+        first_lsn: Lsn,
+        mut visit: impl FnMut(Record<'_>) -> bool,
+    ) -> Result<(), StorageError> {
+        let visit = |_, record: Record<'_>| match visit(record) {
+            true => Ok(()),
+            false => Err(StorageError::Cancelled),
+        };
+        match self.visit_records(first_lsn..=Lsn(u64::MAX), visit).await {
+            Err(StorageError::Cancelled) => Ok(()),
+            result => result,
+        }
+    }
+
     async fn visit_records(
         &self,
         mut lsns: RangeInclusive<Lsn>,

@@ -200,32 +200,16 @@ impl MemoryLayer {
 
     /// Returns the oldest records, up to the first segment that reaches `max_size` bytes in total.
     /// A discarded run needs no space in the store, so the result ends with the record that discards it.
-    pub fn seal_prefix(&mut self, max_size: usize, has_pending_layers: bool) -> Self {
+    pub fn seal_prefix(&mut self, max_size: usize) -> Self {
         self.seal_last_segment();
         let prefix = self.clone_prefix(|prefix| prefix.size >= max_size);
-        let discarding_lsn = match has_pending_layers {
-            true => self.find_discarding_lsn(self.start_lsn),
-            false => None,
-        };
-        let run_end = || {
-            (self.staged_runs.find_uncommitted_end(prefix.end_lsn)).filter(|it| *it <= self.end_lsn)
-        };
-        match discarding_lsn.or_else(run_end) {
-            Some(end_lsn) => Self {
+        match self.staged_runs.find_uncommitted_end(prefix.end_lsn) {
+            Some(end_lsn) if end_lsn <= self.end_lsn => Self {
                 end_lsn,
                 ..self.clone_prefix(|prefix| prefix.end_lsn >= end_lsn)
             },
-            None => prefix,
+            _ => prefix,
         }
-    }
-
-    /// Returns the LSN of the record that discards the run which has reached `staged_lsn`, if it is here.
-    pub fn find_discarding_lsn(&self, staged_lsn: Lsn) -> Option<Lsn> {
-        let lsn = staged_lsn.next();
-        if self.find_record(lsn)?.kind.get_first_lsn(lsn) == lsn {
-            return Some(lsn);
-        }
-        (self.staged_runs.find_uncommitted_end(lsn)).filter(|it| *it <= self.end_lsn)
     }
 
     fn clone_prefix(&self, is_complete: impl Fn(&Self) -> bool) -> Self {
@@ -300,7 +284,7 @@ impl MemoryLayer {
         self.find_record(lsn).as_ref().map(Commit::from)
     }
 
-    fn find_record(&self, lsn: Lsn) -> Option<Record<'_>> {
+    pub fn find_record(&self, lsn: Lsn) -> Option<Record<'_>> {
         let index = self
             .segments
             .partition_point(|segment| segment.end_lsn < lsn);

@@ -126,7 +126,7 @@ impl Maintenance {
         while !self.database.state.lock().is_unloaded {
             let step = Box::pin(self.run_upload_step(&mut uploader, &mut merges));
             match self.queue_upload_step(step).await {
-                Ok(true) => {}
+                Ok(true) => backoff.reset(),
                 Ok(false) => {
                     self.record_idleness(&mut uploader);
                     failures.record_success();
@@ -141,7 +141,13 @@ impl Maintenance {
                     if matches!(error, StorageError::ObjectStore(_)) {
                         self.fence_stale_generation().await;
                     }
-                    backoff.wait().await;
+                    match &mut uploader {
+                        Some(uploader) => tokio::select! {
+                            () = backoff.wait() => {}
+                            () = uploader.wait_for_discarded_run() => backoff.reset(),
+                        },
+                        None => backoff.wait().await,
+                    }
                 }
             }
         }

@@ -5,6 +5,7 @@
 
 mod compactor;
 mod maintenance;
+mod pending_run;
 mod releaser;
 mod state;
 mod subscription;

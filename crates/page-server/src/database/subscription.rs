@@ -64,6 +64,13 @@ impl Subscription {
         }
     }
 
+    pub fn get_source(&self) -> LogSource {
+        LogSource {
+            database: self.database,
+            acceptors: self.acceptors.clone(),
+        }
+    }
+
     pub fn set_acceptors(&mut self, acceptors: &[Peer]) {
         if self.acceptors != acceptors {
             self.acceptors = acceptors.to_vec();

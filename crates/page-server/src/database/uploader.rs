@@ -9,17 +9,19 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use tenure_protocol::Revision;
+use tenure_protocol::{Lsn, Revision};
 
 use super::Database;
 use super::compactor::Compactor;
+use super::pending_run::PendingRun;
 use super::releaser::{Publication, Releaser};
 use super::state::CollectionRequest;
 use crate::StorageError;
 use crate::commit_times::fetch_latest_commit_time_us;
 use crate::context::Context;
 use crate::index::{Archive, Index, IndexVersion, find_stack};
-use crate::index_extension::add_records;
+use crate::index_extension::{add_records, discard_run};
+use crate::layer::Commit;
 use crate::memory::MemoryLayer;
 use crate::policy::{Cutoff, find_oldest_lsn, plan_collection};
 use crate::startup_image::read_startup_pages;
@@ -45,6 +47,7 @@ pub struct Uploader {
     may_have_orphans: bool,
     /// What the last step achieved, if it failed.
     draft: Option<Draft>,
+    pending_run: Option<PendingRun>,
     compactor: Compactor,
     releaser: Releaser,
 }
@@ -64,7 +67,7 @@ struct Draft {
     collection: Option<CollectionRequest>,
     has_records: bool,
     has_summary: bool,
-    /// Whether `index` has, or had, layers of a discarded run. Publishing it then leads to their deletion.
+    /// Whether `index` has dropped the layers of a discarded run. Publishing it then leads to their deletion.
     has_discarded_run: bool,
     is_collected: bool,
     is_written: bool,
@@ -89,6 +92,7 @@ impl Uploader {
             is_index_unique: false,
             may_have_orphans: true,
             draft: None,
+            pending_run: None,
             compactor: Compactor::new(context, database),
             releaser: Releaser::start(context, database),
         }
@@ -134,6 +138,21 @@ impl Uploader {
                 Err(error)
             }
         }
+    }
+
+    /// Returns once a run turns out to be discarded, which the failed step did not know. That frees space.
+    pub async fn wait_for_discarded_run(&mut self) {
+        let index = self.draft.as_ref().map_or(&*self.index, |it| &it.index);
+        self.pending_run = PendingRun::from_index(index, self.pending_run.take());
+        if let Some(run) = &mut self.pending_run
+            && run.get_discarded_end().is_none()
+        {
+            run.wait_for_outcome(&self.context, &self.database).await;
+            if run.get_discarded_end().is_some() {
+                return;
+            }
+        }
+        std::future::pending().await
     }
 
     /// Returns the draft with all that is waiting for an index, or `None` if nothing is.
@@ -192,10 +211,11 @@ impl Uploader {
 
     /// Makes `draft` the newest index of the store, and returns the versions of the older ones.
     async fn write_draft(
-        &self,
+        &mut self,
         draft: &mut Draft,
         mut records: Option<MemoryLayer>,
     ) -> Result<Vec<IndexVersion>, StorageError> {
+        let discarded_end = self.find_discarded_end(&draft.index);
         let (storage, id) = (&self.context.storage, self.database.id);
         // A failed write may have taken effect, and a missing object may mean a newer index.
         if draft.is_retry
@@ -211,18 +231,19 @@ impl Uploader {
             (draft.is_written, draft.may_be_foreign) = (true, !draft.has_records);
         }
         if !draft.is_written {
-            draft.has_discarded_run |= self.ends_with_discarded_run(&draft.index);
+            if let Some(end) = discarded_end {
+                self.discard_pending_layers(draft, end).await?;
+            }
             let storage = &match draft.collection.is_some() || draft.has_discarded_run {
                 true => storage.with_reserve(),
                 false => Arc::clone(storage),
             };
             // The store may be full, and then only the collection can make space for the records.
-            if draft.is_retry && draft.collection.is_some() && !draft.has_discarded_run {
+            if draft.is_retry && draft.collection.is_some() {
                 records = None;
             }
             if let Some(records) = records.filter(|it| !draft.has_records && it.get_size() > 0) {
                 self.upload_records(records, draft).await?;
-                draft.has_records = true;
             }
             if !draft.is_collected {
                 let cutoff = draft.collection.as_ref().map(|request| request.cutoff);
@@ -232,20 +253,37 @@ impl Uploader {
                     .extend(self.collect_garbage(storage, &mut index, cutoff).await?);
                 (draft.index, draft.is_collected) = (index, true);
             }
-            self.add_startup_pages(&mut draft.index).await;
+            if !draft.has_discarded_run {
+                self.add_startup_pages(&mut draft.index).await;
+            }
             storage.write_index(id, &draft.index).await?;
             draft.is_written = true;
         }
         self.find_old_indexes(draft).await
     }
 
-    fn ends_with_discarded_run(&self, index: &Index) -> bool {
-        let state = self.database.state.lock();
-        !index.get_pending_layers().is_empty()
-            && state
-                .memory
-                .find_discarding_lsn(index.get_end_lsn())
-                .is_some()
+    /// Returns the last record of the run at the end of `index`, if that is known to be discarded.
+    fn find_discarded_end(&mut self, index: &Index) -> Option<(Lsn, Commit)> {
+        self.pending_run = PendingRun::from_index(index, self.pending_run.take());
+        let run = self.pending_run.as_mut()?;
+        run.scan_memory(&self.database);
+        run.get_discarded_end()
+    }
+
+    /// The later records get the next index, since they may fit only after the deletion.
+    async fn discard_pending_layers(
+        &self,
+        draft: &mut Draft,
+        end: (Lsn, Commit),
+    ) -> Result<(), StorageError> {
+        let mut index = draft.index.clone();
+        let storage = self.context.storage.with_reserve();
+        let writer = storage.create_writer(self.database.id, index.version);
+        let write_layer = move || discard_run(&mut index, end, writer).map(|it| (index, it));
+        let (index, garbage) = tokio::task::spawn_blocking(write_layer).await??;
+        draft.garbage.extend(garbage);
+        (draft.index, draft.has_records, draft.has_discarded_run) = (index, true, true);
+        Ok(())
     }
 
     /// Fails if a second process with the same generation has passed the version of `draft` and
@@ -349,8 +387,7 @@ impl Uploader {
             || (attachment.is_trim_due && !self.has_published);
         let is_due = is_flush_due || (is_upload_due && !attachment.is_ending);
         let max_size = self.context.config.upload_size * MAX_LAYER_SIZE_FACTOR;
-        let has_pending_layers = !self.index.get_pending_layers().is_empty();
-        Ok(is_due.then(|| state.memory.seal_prefix(max_size, has_pending_layers)))
+        Ok(is_due.then(|| state.memory.seal_prefix(max_size)))
     }
 
     async fn upload_records(
@@ -359,23 +396,21 @@ impl Uploader {
         draft: &mut Draft,
     ) -> Result<(), StorageError> {
         let _permit = self.context.permits.uploads.acquire().await;
-        let storage = match draft.has_discarded_run {
-            true => self.context.storage.with_reserve(),
-            false => Arc::clone(&self.context.storage),
-        };
-        let id = self.database.id;
+        let (storage, id) = (Arc::clone(&self.context.storage), self.database.id);
         let (mut index, version) = (draft.index.clone(), draft.index.version);
         let is_flushed = self.database.is_flushed_through(records.get_end_lsn());
         let log_size: usize = records.iter_records().map(<[u8]>::len).sum();
         let write_layers = move || {
             let create_writer = || storage.create_writer(id, version).with_caching(is_flushed);
-            add_records(&mut index, records.iter_records(), create_writer)
-                .map(|garbage| (index, garbage))
+            let garbage = add_records(&mut index, records.iter_records(), create_writer);
+            (index, garbage)
         };
-        let (index, garbage) = tokio::task::spawn_blocking(write_layers).await??;
-        self.context.storage.client.usage.lock().log_size += log_size as u64;
+        let (index, garbage) = tokio::task::spawn_blocking(write_layers).await?;
+        // Each retry would otherwise leave another copy of the layers that precede a failure.
+        draft.has_records = garbage.is_ok() || index.get_end_lsn() > draft.index.get_end_lsn();
         draft.index = index;
-        draft.garbage.extend(garbage);
+        draft.garbage.extend(garbage?);
+        self.context.storage.client.usage.lock().log_size += log_size as u64;
         if let Some(hints) = &self.database.state.lock().writer_hints {
             draft.index.writer_hints = hints.clone();
         }

@@ -87,6 +87,10 @@ impl FaultyStore {
         *self.capacity.lock() = Some((root, size));
     }
 
+    pub fn remove_capacity_limit(&self) {
+        self.capacity.lock().take();
+    }
+
     pub fn get_counters(&self) -> Counters {
         *self.counters.lock()
     }
