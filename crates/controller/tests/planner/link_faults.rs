@@ -5,12 +5,12 @@ use std::time::Duration;
 use tenure_controller::catalog::{
     Command, DatabaseCommand, HandoffRequester, HandoffState, Health, LinkFault,
 };
+use tenure_protocol::SessionStatePolicy;
 use tenure_protocol::messages::compute_control::ComputeResponse;
 use tenure_protocol::messages::links::{LinkStatus, OBJECT_STORE_PEER};
-use tenure_protocol::{Role, SessionStatePolicy};
 
 use crate::failure_detector::Leader;
-use crate::script::{Script, build_registration, list_names};
+use crate::script::{Script, list_names};
 
 const ACCEPTORS: [&str; 3] = ["acceptor-1", "acceptor-2", "acceptor-3"];
 const COMPUTE_NODES: [&str; 4] = ["small-1", "small-2", "large-1", "large-2"];
@@ -312,11 +312,7 @@ fn replacement_of_an_acceptor_avoids_a_cut_link() {
 #[test]
 fn page_server_that_cannot_call_a_controller_stops_being_the_uploader() {
     let mut script = Script::create_running();
-    let mut registration = build_registration("controller-1", 0);
-    registration.role = Role::Controller;
-    script
-        .apply_command(Command::Register(registration))
-        .unwrap();
+    script.register_node("controller-1");
     cut_link(&mut script, "pages-1", "controller-1");
     script.advance_time(60_000);
     let node = &script.get_entry().uploader.as_ref().unwrap().node;
@@ -364,11 +360,7 @@ fn joining_acceptor_whose_link_is_cut_is_replaced_or_else_the_writer_moves() {
 fn uploader_stays_while_it_can_call_one_controller() {
     let mut script = Script::create_running();
     for name in ["controller-1", "controller-2"] {
-        let mut registration = build_registration(name, 0);
-        registration.role = Role::Controller;
-        script
-            .apply_command(Command::Register(registration))
-            .unwrap();
+        script.register_node(name);
     }
     cut_link(&mut script, "pages-1", "controller-1");
     script.advance_time(60_000);
@@ -384,11 +376,7 @@ fn leadership_does_not_pass_to_a_follower_whose_links_are_turning_as_slow() {
     for is_every_link_slow in [false, true] {
         let mut script = Script::create_stopped();
         for name in ["controller-1", "controller-2", "controller-3"] {
-            let mut registration = build_registration(name, 0);
-            registration.role = Role::Controller;
-            script
-                .apply_command(Command::Register(registration))
-                .unwrap();
+            script.register_node(name);
         }
         let mut leader = Leader::new(script);
         let first_sample = LinkStatus {

@@ -51,6 +51,7 @@ pub fn build_registration(name: &str, nonce: u64) -> Registration {
         },
         role: match prefix {
             "acceptor" => Role::Acceptor,
+            "controller" => Role::Controller,
             "gateway" => Role::Gateway,
             "pages" => Role::PageServer,
             _ => Role::Compute,

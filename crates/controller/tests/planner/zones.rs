@@ -74,9 +74,6 @@ impl Fleet {
     fn register_node(&mut self, id: &NodeId, zone: &str) {
         let mut registration = build_registration(id.as_str(), self.catalog.get_revision().0);
         registration.failure_domain = (zone != "x").then(|| zone.to_owned());
-        if id.as_str().starts_with("controller") {
-            registration.role = Role::Controller;
-        }
         self.apply_command(Command::Register(registration));
     }
 
