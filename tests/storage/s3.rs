@@ -23,7 +23,7 @@ pub struct SeaweedServer {
     process: Child,
     filer_url: String,
     pub s3_url: String,
-    _ports: PortRange,
+    _ports: (PortRange, File),
     _directory: tempfile::TempDir,
 }
 
@@ -34,11 +34,27 @@ impl Drop for SeaweedServer {
     }
 }
 
+/// The services of SeaweedFS call each other through sockets in `/tmp` that are named after their ports.
+/// So the range also needs a lock there, against a test run in another network namespace.
+fn reserve_ports() -> (PortRange, File) {
+    let mut locked_ranges = Vec::new();
+    loop {
+        let ports = PortRange::reserve();
+        let path = format!("/tmp/tenure-seaweedfs-{}.lock", ports.base_port);
+        // The file of another user is only readable.
+        let file = File::open(&path).or_else(|_| File::create(&path)).unwrap();
+        match file.try_lock() {
+            Ok(()) => return (ports, file),
+            Err(_) => locked_ranges.push(ports),
+        }
+    }
+}
+
 impl SeaweedServer {
     pub async fn start(http: &reqwest::Client) -> Self {
         let directory = tempfile::tempdir_in(env!("CARGO_TARGET_TMPDIR")).unwrap();
-        let ports = PortRange::reserve();
-        let get_port = |offset| ports.base_port + offset;
+        let ports = reserve_ports();
+        let get_port = |offset| ports.0.base_port + offset;
         let executable =
             Path::new(env!("CARGO_MANIFEST_DIR")).join("target/test-clients/seaweedfs/bin/weed");
         let mut command = Command::new(if executable.exists() {
