@@ -137,6 +137,39 @@ async fn killed_writer_leaves_all_or_nothing() {
     }
 }
 
+/// Until a record follows the run, a stop must upload all of it, and its layers stay.
+#[tokio::test]
+async fn next_writer_discards_the_staged_records_of_a_lost_one() {
+    for is_uploaded in [false, true] {
+        let (cluster, shop) = start_filled_shop().await;
+        let failpoint = cluster.arm_failpoint(STAGING_FAILPOINT);
+        let commit = start_update(&cluster, &shop).await;
+        failpoint.wait_until_reached().await;
+        assert_eq!(read_version(&cluster, &shop).await, 0);
+        let mut staged_lsn = 0;
+        wait_until("all acceptors have the staged records", async || {
+            let lsns = list_flush_lsns(&cluster).await;
+            staged_lsn = lsns[0];
+            lsns == [staged_lsn; 3]
+        })
+        .await;
+        if is_uploaded {
+            create_branch(&cluster, "head", json!({"name": "shop"})).await;
+        }
+        let node = cluster.get_writer_node("shop").await;
+        cluster.restart_node(&node).await;
+        drop(failpoint);
+        assert!(!commit.await.unwrap());
+        assert_eq!(read_version(&cluster, &shop).await, 0);
+        wait_until("a record follows the run", async || {
+            list_flush_lsns(&cluster).await.into_iter().max() > Some(staged_lsn)
+        })
+        .await;
+        cluster.stop_writer("shop").await;
+        assert_eq!(read_version(&cluster, &shop).await, 0);
+    }
+}
+
 #[tokio::test]
 async fn killed_acceptor_only_delays_the_commit() {
     let (cluster, shop) = start_filled_shop().await;

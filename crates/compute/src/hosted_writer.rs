@@ -164,7 +164,7 @@ impl HostedWriter {
             Action::ReleaseAdvisoryLocks(session) => {
                 self.with_engine(|engine| engine.release_advisory_locks(session))
             }
-            Action::AppendThawRecord => self.with_engine(|engine| {
+            Action::AppendThawRecord | Action::DiscardStagedRecords => self.with_engine(|engine| {
                 engine.append_empty_record();
             }),
             Action::CloseEngine => {
@@ -306,6 +306,9 @@ impl HostedWriter {
                 }
             }
         };
+        if image.is_lsn_staged {
+            (self.handle).update(|machine, _| machine.handle_staged_log_end());
+        }
         match self.storage.open_engine(image) {
             Ok(()) => self
                 .handle

@@ -1,5 +1,6 @@
 //! Rebuilds pages from an index and the records that follow it.
 
+use std::cmp::Ordering;
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -45,6 +46,16 @@ impl Snapshot {
         let tail_runs = self.get_tail(read_lsn).map(LogTail::get_staged_runs);
         (tail_runs.into_iter().chain([self.memory.get_staged_runs()]))
             .any(|runs| runs.is_committed(staged_lsn, read_lsn))
+    }
+
+    /// Returns whether the record at `lsn` is staged. Before the end of the index, it is always false.
+    pub fn is_staged(&self, lsn: Lsn) -> bool {
+        match (lsn.cmp(&self.index.get_end_lsn()), self.get_tail(lsn)) {
+            (Ordering::Less, _) => false,
+            (Ordering::Equal, _) => !self.index.get_pending_layers().is_empty(),
+            (Ordering::Greater, None) => self.memory.get_staged_runs().is_staged(lsn),
+            (Ordering::Greater, Some(tail)) => tail.get_staged_runs().is_staged(lsn),
+        }
     }
 
     pub async fn read_commit(&self, storage: &Storage, lsn: Lsn) -> Result<Commit, StorageError> {

@@ -55,6 +55,7 @@ pub async fn build_startup_image(
         pages,
         hot_page_numbers,
         writer_hints: snapshot.index.writer_hints.clone(),
+        is_lsn_staged: snapshot.is_staged(lsn),
     })
 }
 

@@ -42,6 +42,8 @@ pub enum Action {
     ReleaseAdvisoryLocks(SessionId),
     /// Commit a record that changes no page, and report it like any other.
     AppendThawRecord,
+    /// Commit such a record too. Page servers then delete the layers of the run before it.
+    DiscardStagedRecords,
     /// Interrupt all requests. The engine must commit nothing from now on.
     CloseEngine,
 

@@ -97,6 +97,8 @@ pub struct Writer {
     is_engine_open: bool,
     /// Set from a failover's election until the host has compared the log's end with the page servers.
     is_log_end_unverified: bool,
+    /// The log ends in the staged records of a lost writer.
+    is_log_end_staged: bool,
     /// For a candidate: when it received the final LSN, and the handoff's phases until then.
     inherited_freeze: Option<(Timestamp, PhaseDurations)>,
     sessions: Sessions,
@@ -144,6 +146,7 @@ impl Writer {
             engine_lsn: None,
             is_engine_open: false,
             is_log_end_unverified: false,
+            is_log_end_staged: false,
             inherited_freeze: None,
             sessions: Sessions::default(),
             quiescence: Quiescence::default(),
@@ -254,6 +257,12 @@ impl Writer {
     /// No reachable page server has a record after the LSN of [`Action::OpenEngine`].
     pub fn handle_log_end_verified(&mut self) {
         self.is_log_end_unverified = false;
+    }
+
+    /// The record at the LSN of [`Action::OpenEngine`] is staged. This precedes
+    /// [`Self::handle_engine_opened`].
+    pub fn handle_staged_log_end(&mut self) {
+        self.is_log_end_staged = true;
     }
 
     /// The host has performed [`Action::OpenEngine`].
@@ -425,6 +434,9 @@ impl Writer {
             return;
         };
         self.phase = Phase::Serving;
+        if self.is_log_end_staged {
+            self.actions.push_back(Action::DiscardStagedRecords);
+        }
         self.sessions.start_idle_timer(now);
         self.sessions.lock_timers.resume_all(now);
         let phases = self

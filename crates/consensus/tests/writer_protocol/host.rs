@@ -603,7 +603,7 @@ impl Cluster {
             Action::FreezeEngine => host.freeze_engine(self.now),
             Action::InstallTransaction(session, _) => host.installed_sessions.push(session),
             Action::CloseEngine => host.is_engine_closed = true,
-            Action::AppendThawRecord => host.append_record(),
+            Action::AppendThawRecord | Action::DiscardStagedRecords => host.append_record(),
             Action::SendFinalState(state) => host.final_state = Some(*state),
             Action::ReleasePredecessor(route) => {
                 self.hosts[OLD].writer.handle_candidate_serving(route)

@@ -332,26 +332,6 @@ async fn closed_database_appends_nothing_after_its_staged_records() {
     );
 }
 
-/// Until a record follows the run, a stop must upload all of it.
-#[tokio::test]
-#[should_panic(expected = "the log still ends in the lost writer's run")]
-async fn known_issue_next_writer_discards_the_staged_records_of_a_lost_one() {
-    let fixture = create_fixture().await;
-    let [mut client] = fixture.connect();
-    let mut request = pin!(client.try_query(UPDATE));
-    stage_records(&fixture, request.as_mut(), 20).await;
-    fixture.database.close();
-    request.await.unwrap_err();
-    fixture.storage.max_staging_lsn.set(None);
-    let fixture = fixture.reopen(1000);
-    assert_sum(&fixture, 0).await;
-    assert_eq!(
-        get_last_kind(&fixture),
-        RecordKind::Complete,
-        "the log still ends in the lost writer's run"
-    );
-}
-
 #[tokio::test]
 async fn failed_spill_rolls_back_to_the_savepoint_and_frees_its_space() {
     let storage = create_fixture().await.storage;

@@ -496,7 +496,7 @@ impl State {
             Action::OpenEngine(_) => host.writer.handle_engine_opened(host.now),
             Action::ListBlockers => host.writer.handle_blockers(Vec::new(), host.now),
             Action::FreezeEngine => host.writer.handle_freeze_result(Ok(Vec::new()), host.now),
-            Action::AppendThawRecord => host.append_record(),
+            Action::AppendThawRecord | Action::DiscardStagedRecords => host.append_record(),
             Action::SendFinalState(state) => host.final_state = Some(*state),
             Action::ReleasePredecessor(route) => host.serving_route = Some(route),
             Action::Execute(session, request) => self.execute_request(host, session, request),

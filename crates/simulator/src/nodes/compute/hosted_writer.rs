@@ -193,7 +193,9 @@ impl HostedWriter {
                 unreachable!("no simulated client takes an advisory lock")
             }
             Action::CloseSession(session) => interrupt(session, Interrupt::Close),
-            Action::AppendThawRecord => self.update_engine(|it| it.commit_writes(Vec::new())),
+            Action::AppendThawRecord | Action::DiscardStagedRecords => {
+                self.update_engine(|it| it.commit_writes(Vec::new()))
+            }
             Action::CloseEngine => {
                 self.is_engine_closed.set(true);
                 self.update_engine(Engine::close_all_sessions);
