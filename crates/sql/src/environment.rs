@@ -50,6 +50,11 @@ pub trait Environment {
         None
     }
 
+    /// Returns whether every writer reads a `ctid` that has a checksum.
+    fn has_row_checksums(&self) -> Result<bool, SqlError> {
+        Ok(true)
+    }
+
     fn get_process_id(&self) -> i32 {
         0
     }

@@ -46,10 +46,14 @@ fn run_catalog_load<T>(load: impl FnOnce() -> T) -> T {
     result
 }
 
+fn find_storage() -> Result<Option<Rc<dyn Storage>>, SqlError> {
+    require_writer_thread()?;
+    Ok(with_current_task(|task| task.context.storage.as_ref()?.upgrade()).flatten())
+}
+
 /// Returns the host that can ask the gateways about sessions.
 fn get_session_source() -> Result<Rc<dyn Storage>, SqlError> {
-    require_writer_thread()?;
-    let storage = with_current_task(|task| task.context.storage.as_ref()?.upgrade()).flatten();
+    let storage = find_storage()?;
     let message = "listing or interrupting sessions needs cluster version 5";
     (storage.filter(|it| it.get_cluster_version() >= ClusterVersion(5)))
         .ok_or_else(|| SqlError::new(SqlState::FEATURE_NOT_SUPPORTED, message))
@@ -100,6 +104,10 @@ impl Environment for SystemEnvironment {
 
     fn get_settings(&self) -> Settings {
         with_current_task(|task| task.environment.settings.borrow().clone()).unwrap_or_default()
+    }
+
+    fn has_row_checksums(&self) -> Result<bool, SqlError> {
+        Ok(find_storage()?.is_none_or(|it| it.get_cluster_version() >= ClusterVersion(6)))
     }
 
     fn record_setting_read(&self) {

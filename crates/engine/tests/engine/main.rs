@@ -76,6 +76,7 @@ mod restrictions;
 mod routine_cursors;
 mod routine_snapshots;
 mod routines;
+mod row_addresses;
 mod row_versions;
 mod rowids;
 mod sequence_values;

@@ -5,19 +5,6 @@ use tenure_protocol::IsolationLevel;
 use crate::support::*;
 
 #[tokio::test]
-#[should_panic(expected = "got <updated,inserted>")]
-async fn known_issue_ctid_of_a_former_row_version_matches_no_row() {
-    let setup = "CREATE TABLE job (name text);; INSERT INTO job VALUES ('updated'), ('deleted');;
-        CREATE TABLE address AS SELECT ctid::text AS value FROM job;;
-        DELETE FROM job WHERE name = 'deleted';; INSERT INTO job VALUES ('inserted');; UPDATE job SET name = name WHERE name = 'updated'";
-    let cases = [(
-        "DELETE FROM job WHERE ctid::text IN (SELECT value FROM address) RETURNING name",
-        "ok",
-    )];
-    assert_outcomes(setup, &cases).await;
-}
-
-#[tokio::test]
 #[should_panic(expected = "got <ok>")]
 async fn known_issue_foreign_keys_are_checked_for_row_versions() {
     let setup = "CREATE TABLE person (id int PRIMARY KEY);;

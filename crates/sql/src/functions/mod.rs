@@ -26,6 +26,7 @@ mod records;
 mod regexp;
 mod regexp_groups;
 mod regexp_matches;
+mod row_address;
 mod sets;
 mod settings;
 mod sort_keys;
@@ -49,6 +50,7 @@ pub(crate) use self::array_shapes::set_element;
 pub(crate) use self::casts::cast_value;
 pub(crate) use self::legacy::*;
 pub(crate) use self::regexp::ASCII_PATTERN_PREFIX;
+pub(crate) use self::row_address::{ADDRESS_FUNCTION, CHECKSUM_FUNCTION, ROWID_FUNCTION};
 pub(crate) use self::sets::{Rows, SET_FUNCTIONS};
 use self::sort_keys::{create_array_key, create_record_key};
 pub(crate) use self::stored_form::{CLASSIFY_FORM_FUNCTION, Forms, classify_form};
@@ -174,6 +176,7 @@ pub static FUNCTIONS: LazyLock<Vec<&Function>> = LazyLock::new(|| {
         .iter()
         .chain(TYPED_FUNCTIONS)
         .chain(VERSION_5_FUNCTIONS)
+        .chain(row_address::ADDRESS_FUNCTIONS)
         .chain(crate::procedural::calls::ROUTINE_FUNCTIONS)
         .collect()
 });

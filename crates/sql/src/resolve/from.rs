@@ -217,6 +217,7 @@ impl Resolver<'_> {
         if let Some(alias) = alias {
             self.record_renamed_columns(&columns, alias);
         }
+        self.record_source_addresses(&origin, &columns);
         let columns = rename_columns(columns, alias)?;
         let source = self.add_derived_source(name.as_deref().unwrap_or("subquery"), columns)?;
         self.expose_source(source, name, true)?;

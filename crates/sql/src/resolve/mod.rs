@@ -43,6 +43,7 @@ mod origins;
 mod partial_assignments;
 mod queries;
 mod records;
+mod row_addresses;
 mod scope;
 mod select;
 mod sequences;
@@ -126,6 +127,10 @@ pub(crate) struct Resolver<'a> {
     pub advisory_call: Option<AdvisoryCall>,
     allows_advisory_call: bool,
     inserted_row: Option<system_columns::InsertedRow>,
+    /// The statement reads a `ctid` that has a checksum.
+    has_row_address: bool,
+    /// A function in `FROM` or an earlier step gives the statement a `tid`.
+    has_external_address: bool,
     /// The expression is a default.
     pub is_default: bool,
     /// The text is a part of a routine whose names PostgreSQL binds at its creation.
@@ -187,6 +192,8 @@ impl<'a> Resolver<'a> {
             advisory_call: None,
             allows_advisory_call: false,
             inserted_row: None,
+            has_row_address: false,
+            has_external_address: false,
             is_default: false,
             binds_object_names: schema.binds_object_names,
             bindings: None,

@@ -17,11 +17,7 @@ impl Resolver<'_> {
     /// `xmax` exists only for the row that an `INSERT` returns. It is 1 if an upsert has updated that, and otherwise 0.
     pub(super) fn find_system_column(&mut self, source: SourceId, name: &str) -> Option<Output> {
         let value = match name {
-            "ctid" if self.stored_in.is_none() => Expression::from_syntax(
-                &["(", ")"],
-                [self.create_rowid_reference(source)?],
-                Type::TID,
-            ),
+            "ctid" if self.stored_in.is_none() => self.create_row_address(source)?,
             "xmax" => {
                 let rowid = self.create_rowid_reference(source)?;
                 self.inserted_row

@@ -323,6 +323,7 @@ fn resolve_command(sql: &str, resolver: &mut Resolver<'_>) -> Result<Statement, 
         Statement::Change(change) => &mut change.common_tables,
     };
     common_tables.splice(..0, resolver.take_read_step_tables());
+    resolver.search_addresses_by_rowid(&mut statement);
     Ok(statement)
 }
 

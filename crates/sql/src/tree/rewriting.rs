@@ -1,6 +1,6 @@
 //! Visits the parts of a tree in order to change them.
 
-use super::{Expression, ExpressionKind, FromItem, Origin, Query, QueryBody};
+use super::{Action, Expression, ExpressionKind, FromItem, Origin, Query, QueryBody, Statement};
 
 /// Returns whether to visit the parts of its argument too.
 type Rewriter<'r> = &'r mut dyn FnMut(&mut Expression) -> bool;
@@ -81,6 +81,39 @@ impl Query {
                     .for_each(|it| it.rewrite_table_queries(rewriter));
             }
         }
+    }
+}
+
+impl Statement {
+    pub fn rewrite(&mut self, rewriter: Rewriter<'_>) {
+        let change = match self {
+            Self::Query(query) => return query.rewrite(rewriter),
+            Self::Change(change) => change,
+        };
+        let common_tables = change.common_tables.iter_mut().map(|it| &mut it.query);
+        for query in common_tables.chain(change.target.candidates.as_deref_mut()) {
+            query.rewrite(rewriter);
+        }
+        match &mut change.action {
+            Action::Insert { rows, upserts, .. } => {
+                rows.rewrite(rewriter);
+                for upsert in upserts {
+                    let values = upsert.assignments.iter_mut().map(|it| &mut it.value);
+                    rewrite_all(values.chain(&mut upsert.filter), rewriter);
+                }
+            }
+            Action::Update {
+                assignments,
+                from,
+                filter,
+            } => {
+                from.iter_mut().for_each(|it| it.rewrite(rewriter));
+                let values = assignments.iter_mut().map(|it| &mut it.value);
+                rewrite_all(values.chain(filter), rewriter);
+            }
+            Action::Delete { filter } => rewrite_all(filter, rewriter),
+        }
+        rewrite_all(&mut change.returning, rewriter);
     }
 }
 
