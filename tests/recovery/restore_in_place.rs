@@ -503,3 +503,23 @@ async fn restored_database_that_the_backup_lacks_is_reported_as_recovered() {
     assert_eq!(report["recovered_databases"], json!([expected]));
     assert_eq!(report["database_count"], 1);
 }
+
+#[tokio::test]
+async fn predecessor_of_a_recovered_database_hides_no_deleted_namesake() {
+    let cluster = start_cluster(&[]).await;
+    let mut deleted = Ledger::create(&cluster, "shop").await;
+    expect_success(&cluster, &["db", "delete", "shop", "--yes"]).await;
+    create_backup(&cluster).await;
+    let (_, lsn, _) = create_history(&cluster).await;
+    let id = &cluster.get_database("shop").await["id"];
+    let tombstone_path = get_store_path(&cluster).join(format!("deleted/{id}"));
+    restore_position(&cluster, json!({ "lsn": lsn })).await;
+    wait_until("the predecessor has a tombstone", async || {
+        tombstone_path.exists()
+    })
+    .await;
+    wipe_nodes(&cluster, "controller").await;
+    restore_backup(&cluster, ACCEPTORS).await;
+    expect_success(&cluster, &["db", "undelete", "shop"]).await;
+    deleted.assert_complete(&cluster).await;
+}

@@ -10,6 +10,8 @@
 
 **Failed attempt.** At first the predecessor of a restore in place could win too, if the leader's clock had been ahead, and the undeletion got 404. Another tester found that. A database with a successor now never wins.
 
+A tester of the fleet found that such a predecessor could also hide a deleted database: after a catalog restore its successor can have the name `recovered-<id>`. The search now omits every replaced database.
+
 **Cost.** None.
 
-**Test.** `undeletion_finds_the_database_that_was_deleted_last` and `undeletion_ignores_a_predecessor_that_was_replaced_under_a_fast_clock`.
+**Test.** `undeletion_finds_the_database_that_was_deleted_last`, `undeletion_ignores_a_predecessor_that_was_replaced_under_a_fast_clock` and `predecessor_of_a_recovered_database_hides_no_deleted_namesake`.

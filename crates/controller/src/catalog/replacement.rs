@@ -98,9 +98,13 @@ impl Catalog {
         successors(self.get_successor(database), |it| self.get_successor(it)).last()
     }
 
-    /// Returns the last database that had `name`, if it can be undeleted. It visits every entry.
+    /// Returns the last database that had `name` and can be undeleted. It visits every entry.
     pub fn find_deleted_database(&self, name: &str) -> Option<&Database> {
-        let is_match = |it: &&Database| it.is_in_grace_period() && it.name == name;
+        let is_match = |it: &&Database| {
+            it.is_in_grace_period()
+                && it.name == name
+                && (it.get_lineage().successor).is_none_or(|id| self.creations.contains_key(&id))
+        };
         // An import has its id from its start, and its name only from its end, which `advanced_at` bounds.
         let had_name_later = |first: &Database, second: &Database| {
             first
@@ -111,15 +115,13 @@ impl Catalog {
                 && first.history.deleted_at_us > second.history.deleted_at_us
         };
         let entries = self.iter_entries().filter(is_match);
-        let database = entries.reduce(|first, second| {
+        entries.reduce(|first, second| {
             if had_name_later(first, second) {
                 first
             } else {
                 second
             }
-        })?;
-        let successor = database.get_lineage().successor;
-        (successor.is_none_or(|id| self.creations.contains_key(&id))).then_some(database)
+        })
     }
 
     pub(super) fn begin_replacement(
