@@ -7,12 +7,14 @@ typedef struct ProgramUse {
   _Bool callsVolatileRoutine;
   _Bool hasVolatileCheck;
   _Bool callsSetRoutine;  /* Its call does not show its volatility */
+  _Bool hasSort;
 } ProgramUse;
 
 static void findInstructionUses(const VdbeOp *aOp, int nOp, ProgramUse *pUse){
   int hasRoutineId = 0, hasVirtualTable = 0, hasRowsName = 0;
   for(const VdbeOp *pOp=aOp; pOp<aOp+nOp; pOp++){
     hasVirtualTable |= pOp->opcode==OP_VOpen;
+    pUse->hasSort |= pOp->opcode==OP_Sort || pOp->opcode==OP_SorterSort;
     pUse->opensReadCursor |= pOp->opcode==OP_OpenRead || pOp->opcode==OP_ReopenIdx || pOp->opcode==OP_VOpen;
     if( pOp->p4type==P4_FUNCCTX ){
       const char *zName = pOp->p4.pCtx->pFunc->zName;

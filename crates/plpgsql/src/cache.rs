@@ -10,6 +10,7 @@ use tenure_protocol::statement::TypeOid;
 use tenure_sql::procedural::{MemoryReservation, NestedStatement, RowShape, StoredRoutine};
 use tenure_sql::{Environment, SearchPath, Type};
 
+use crate::DividedQuery;
 use crate::program::Program;
 
 /// The limit on the expressions and statements of all cached routines.
@@ -20,6 +21,8 @@ const MAX_CACHED_SIZE: usize = 4 << 20;
 pub struct PreparedSql<P> {
     /// `None` if the statement has no effect in Tenure.
     pub plan: Option<P>,
+    /// Only the query of a cursor or a loop can have this.
+    pub divided: Option<Box<DividedQuery<P>>>,
     pub statement: NestedStatement,
     pub text: Rc<str>,
     pub schema_version: u64,

@@ -1,8 +1,10 @@
 //! What the interpreter needs from the engine.
 
+use std::rc::Rc;
+
 use tenure_protocol::SqlError;
-use tenure_protocol::statement::{NoticeLevel, Settings};
-use tenure_sql::procedural::RowSet;
+use tenure_protocol::statement::{CursorId, NoticeLevel, Settings};
+use tenure_sql::procedural::{FetchedCalls, RowSet};
 use tenure_sql::schema::Schema;
 use tenure_sql::{Environment, SearchPath, Translation, Value};
 
@@ -12,6 +14,8 @@ use crate::{CallingRoutine, RoutineCache};
 pub struct RunOptions {
     /// A query stops after this many rows. A write always runs to its end.
     pub max_row_count: u64,
+    /// A query also stops once the rows that it keeps exceed this many bytes.
+    pub max_size: usize,
     pub keeps_rows: bool,
     /// The routine is not volatile, so the statement sees only what its caller's statement does.
     pub uses_outer_snapshot: bool,
@@ -24,6 +28,15 @@ pub struct StatementResult {
     pub rows: RowSet,
     /// The rows that a write has changed, or that a query has produced.
     pub row_count: u64,
+    /// With [`RunOptions::opens_cursor`], how many rows PostgreSQL would have fetched by the last write of the query.
+    pub required_count: u64,
+}
+
+/// The plans with which a cursor makes the calls of its query at each fetch.
+pub struct DividedQuery<P> {
+    pub calls: FetchedCalls,
+    pub input: P,
+    pub output: Rc<P>,
 }
 
 pub struct FailedStatement {
@@ -71,10 +84,19 @@ pub trait Host {
 
     fn prepare_plan(&mut self, translation: Translation) -> Result<Self::Plan, SqlError>;
 
+    fn divide_plan(
+        &mut self,
+        plan: &Self::Plan,
+    ) -> Result<Option<DividedQuery<Self::Plan>>, SqlError>;
+
+    /// Compiles a [`DividedQuery::output`] again, after a schema change.
+    fn recompile_plan(&mut self, plan: &Self::Plan) -> Result<Self::Plan, SqlError>;
+
+    /// `inputs` are the parameters, and the rows for [`DividedQuery::output`].
     fn run_plan(
         &mut self,
         plan: &Self::Plan,
-        parameters: &[Value<'_>],
+        inputs: (&[Value<'_>], Option<RowSet>),
         options: RunOptions,
     ) -> Result<StatementResult, FailedStatement>;
 
@@ -87,6 +109,11 @@ pub trait Host {
         locks: &Self::CursorLocks,
         index: usize,
     ) -> Result<bool, SqlError>;
+
+    /// Makes the client's statement fail unless the returned cursor requests [`StatementResult::required_count`] rows.
+    fn add_unfetched_writes(&mut self, required_count: u64) -> CursorId;
+
+    fn record_fetch(&mut self, cursor: CursorId, requested_count: u64);
 
     fn begin_subtransaction(&mut self) -> Result<Self::Subtransaction, SqlError>;
 

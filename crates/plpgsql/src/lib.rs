@@ -12,7 +12,7 @@ mod parser;
 mod program;
 
 pub use cache::RoutineCache;
-pub use host::{FailedStatement, Host, RunOptions, StatementResult};
+pub use host::{DividedQuery, FailedStatement, Host, RunOptions, StatementResult};
 pub use interpreter::{
     CallingRoutine, TriggerEvent, call_routine, call_trigger, check_routine, run_block,
 };

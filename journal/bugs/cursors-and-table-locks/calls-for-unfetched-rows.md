@@ -17,6 +17,24 @@ has waited for a row a new one, and a connection has only one. A cursor that wor
 
 **Cost.** A second translation of such a query, and one write for each fetch. Its cursor postpones a handoff until its last row or its end.
 
-**Still open.** In a transaction, the first fetch makes all calls if one is in a filter, a subquery or a set operation, is beside a `STABLE` one in one expression, or the query has `OFFSET` or `DISTINCT`
-(`known_issue_cursor_calls_a_function_in_its_filter_only_for_fetched_rows`).
-A routine's own cursor makes all calls at its `OPEN` (`known_issue_cursor_of_a_routine_makes_calls_only_for_fetched_rows`).
+## Other clauses, and the cursors of routines
+
+The first fix covered only the select list of a client's query. A call in a filter, a subquery or a set operation, one under `OFFSET`, and any in a routine's cursor or loop still wrote for all rows.
+
+**Fix.** The second statement can now be a chain of projections and filters, and a `UNION ALL` of those. Each row of its input still gives at most one row, so a fetch passes it
+as many rows as it lacks, until it has enough. A routine's cursor uses the same two statements (`interpreter/cursor_calls.rs`).
+
+Any other query runs to its end, and records the last row for which a call wrote or notified (`transaction/unfetched_writes.rs`). The commit, or the statement of the routine, gets `0A000` unless the fetches
+have requested that row. So a forgotten shape fails closed, and a cursor that is fetched to its end or writes nothing is never refused. Where SQLite completes a table that PostgreSQL computes on demand, all rows count.
+
+**Wrong guesses.** `DISTINCT`, `UNION` and `EXCEPT` were listed as wrong, but PostgreSQL 15 also makes all their calls before the first row. An aggregate seemed to be such a case, but above a sort PostgreSQL
+makes its calls one group at a time.
+
+**Rejected.** Dividing a filter under a `LIMIT`: the input would read the whole table for `LIMIT 1`, and never end for an unbounded recursion. Refusing at `CLOSE`: a `ROLLBACK TO` could then keep the writes.
+
+**Tests.** `unfetched_writes`, whose expected calls come from PostgreSQL 15. They failed or were known issues before.
+
+**Cost.** A routine's loop with a volatile call has a second translation, and holds up to 16 MiB of input. With a call in the filter and an `ORDER BY` that an index serves, the calls follow that index,
+although PostgreSQL sorts a small table and then makes them all. Unfetched writes postpone a handoff.
+
+**Still open.** The refusal (`known_issue_cursor_with_a_call_under_a_limit_commits_its_fetched_rows`).

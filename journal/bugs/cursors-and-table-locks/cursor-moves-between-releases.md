@@ -13,3 +13,6 @@
 **Test.** `cursor_from_another_release_fails_only_if_its_order_may_differ`.
 
 **Cost.** That error, also if an `ORDER BY` would have kept the order. The next release must list its own changes of order in `check_released_row_order`.
+
+**A missed case.** An independent tester of the fleet (a model) moved a cursor over a stored set-returning function, whose own query had such a plan. The check read only the outer plan, and now
+also refuses any call of such a function. A filter that fdb380dc evaluated wrongly still continues at the same row number: the old rows were wrong already, and nothing identifies them.

@@ -12,4 +12,14 @@
 
 **Cost.** One compilation for each fetch after a schema change.
 
-**Still open.** The kept translation did not fix `nextval('name')`, since a query resolves that literal when it runs (`known_issue_fetch_keeps_its_sequence_after_a_rename`).
+## Three more cases
+
+An independent tester of the engine (a model) found the last two. All three were regressions of the same change.
+
+| Symptom | Cause | Fix |
+| --- | --- | --- |
+| After a rename, `nextval('name')` used another sequence | A query resolves that literal when it runs | The input of the calls has the OID of each `regclass` literal |
+| After the transaction's own rename, the fetch called another function | Only a committed change kept the translation | So do page writes and temp objects |
+| After `DROP COLUMN`, `(f(id)).b` returned another field, and a whole row reached its function with shifted values | The kept text addresses fields by position | The fetch gets `0A000` if a row type of its calls has changed, except by an added field |
+
+**Tests.** `fetch_keeps_its_sequence_after_a_rename`, `fetch_keeps_the_names_of_its_declaration`, `fetch_returns_no_other_field_after_a_change_of_its_row_type`.

@@ -4,7 +4,7 @@ use std::cell::{OnceCell, RefCell};
 use std::collections::HashMap;
 use std::rc::Rc;
 
-use tenure_plpgsql::{RoutineCache, RunOptions, StatementResult};
+use tenure_plpgsql::{DividedQuery, RoutineCache, RunOptions, StatementResult};
 use tenure_protocol::SqlError;
 use tenure_protocol::statement::{Execution, Settings};
 use tenure_sql::procedural::{FetchedCalls, LoadedTrigger, MemoryMeter, RowSet};
@@ -15,6 +15,7 @@ use tenure_transaction::TreeId;
 use super::{Connection, Plan};
 use crate::coroutine::with_current_task;
 use crate::sqlite::{Statement, StatementSnapshot, StepResult, SystemEnvironment};
+use crate::transaction::WriteTracker;
 
 /// What a connection has loaded for routines since its schema last changed.
 #[derive(Default)]
@@ -63,6 +64,32 @@ impl Connection {
         Ok(NestedPlan {
             copies: RefCell::new(vec![self.compile_translation(translation.into())?.into()]),
         })
+    }
+
+    /// Compiles both statements of the [`FetchedCalls`] of `plan`.
+    pub fn divide_nested_plan(
+        &self,
+        plan: &NestedPlan,
+    ) -> Result<Option<DividedQuery<NestedPlan>>, SqlError> {
+        let plan = plan.copies.borrow()[0].clone();
+        let divide_query = |calls: &FetchedCalls| {
+            Ok(DividedQuery {
+                input: self
+                    .prepare_nested_plan(plan.translation.create_input_translation(calls))?,
+                output: self
+                    .prepare_nested_plan(plan.translation.create_output_translation(calls))?
+                    .into(),
+                calls: calls.clone(),
+            })
+        };
+        plan.find_fetched_calls().map(divide_query).transpose()
+    }
+
+    pub fn recompile_nested_plan(&self, plan: &NestedPlan) -> Result<NestedPlan, SqlError> {
+        let translation = Translation::clone(&plan.copies.borrow()[0].translation);
+        (translation.fetched_calls.iter())
+            .try_for_each(|it| it.check_schema(self.get_session_schema()))?;
+        self.prepare_nested_plan(translation)
     }
 
     /// Compiles `sql`, which is in SQLite's dialect and accompanies `translation`.
@@ -139,9 +166,19 @@ impl Plan {
             .is_some_and(|it| it.has_volatile_call || !it.steps.is_empty())
     }
 
+    pub fn calls_set_routine(&self) -> bool {
+        self.program_use.calls_set_routine
+    }
+
+    /// Returns how a cursor can make its calls at each fetch.
+    pub fn find_fetched_calls(&self) -> Option<&FetchedCalls> {
+        (self.translation.fetched_calls.as_deref())
+            .filter(|it| !(it.requires_scan_order && self.program_use.has_sort))
+    }
+
     /// Returns whether a subquery can follow a call in its only row, which its [`FetchedCalls`] would avoid.
     pub fn can_read_after_call(&self) -> bool {
-        (self.translation.fetched_calls.as_ref()).is_some_and(|it| it.is_single_row)
+        (self.find_fetched_calls()).is_some_and(|it| it.is_single_row && it.is_projection)
             && self.program_use.opens_read_cursor
             && self.effects.reads_main_database
     }
@@ -243,6 +280,8 @@ impl Plan {
             u64::MAX
         };
         let mut result = StatementResult::default();
+        let mut tracker = (options.opens_cursor && self.is_read_only && self.steps.is_empty())
+            .then(WriteTracker::start);
         let mut run_statement = |statement: &mut Statement| {
             for (index, value) in parameters
                 .iter()
@@ -251,7 +290,12 @@ impl Plan {
             {
                 statement.bind_parameter(index, value)?;
             }
-            while result.row_count < max_row_count && statement.step()? == StepResult::Row {
+            while result.row_count < max_row_count && result.rows.get_size() <= options.max_size {
+                let step = statement.step()?;
+                (tracker.iter_mut()).for_each(|it| it.record_step(result.row_count + 1));
+                if step == StepResult::Done {
+                    break;
+                }
                 result.row_count += 1;
                 if options.opens_cursor && !self.translation.locks.clauses.is_empty() {
                     with_current_task(|task| {
@@ -280,6 +324,9 @@ impl Plan {
         if outcome.is_err() && self.is_running.get() {
             self.rows_before_error.set(std::mem::take(&mut result.rows));
         }
+        let timing = self.translation.call_timing;
+        result.required_count =
+            tracker.map_or(0, |it| it.get_required_count(timing, result.row_count));
         outcome.map(|()| result)
     }
 

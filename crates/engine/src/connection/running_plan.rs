@@ -186,6 +186,11 @@ impl RunningPlan {
         running_plan.choose_types(execution).map(|()| running_plan)
     }
 
+    /// Returns whether it has computed more than its next row, to choose the types of its columns.
+    pub fn has_read_ahead(&self) -> bool {
+        self.sample.len() > 1
+    }
+
     /// Returns the remaining rows, unless they exceed `max_size` bytes.
     pub fn read_values(&mut self, max_size: usize) -> Result<Option<RowSet>, SqlError> {
         let (mut rows, mut is_done) = (RowSet::default(), false);

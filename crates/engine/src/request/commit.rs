@@ -40,6 +40,7 @@ pub enum CommitOutcome {
 pub async fn run_deferred_work(scope: &mut TransactionScope<'_>) -> Result<(), SqlError> {
     let context = scope.context;
     scope.forbid_recovery();
+    scope.transaction.unfetched_writes.check_empty()?;
     (scope.transaction.portals.drain(..)).for_each(|portal| context.shared.close_portal(portal));
     if scope.transaction.deferred_checks.has_trigger_event() {
         Box::pin(fire_deferred_triggers(scope)).await?;

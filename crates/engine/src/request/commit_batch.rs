@@ -96,6 +96,7 @@ fn find_changes(
         && transaction.page_writes.is_none()
         && transaction.has_snapshot_for_reads()
         && transaction.deferred_checks.is_empty()
+        && transaction.unfetched_writes.is_empty()
         && transaction.channel_actions.is_empty()
         && (1..=MAX_BATCH_BUFFER_SIZE).contains(&size)
         && !locks.has_suspended_step(*id)

@@ -27,6 +27,10 @@ pub enum RowSelection<'a> {
     First(u64),
     /// This many of the rows that its first attempt reads, or that an earlier fetch has left.
     Next(u64, Option<&'a PendingRows>),
+    /// None, for a `DECLARE`. It only reads the input of the calls.
+    Input,
+    /// All, although the client has requested fewer.
+    Ahead,
 }
 
 /// A gateway declares a cursor in this way, because only the first fetch has the formats of its result.
@@ -38,7 +42,7 @@ pub fn is_declaration(limit: Option<RowLimit>, later_steps: &[Step]) -> bool {
 
 /// Returns whether starting `plan` for a `DECLARE` would have an effect that belongs to its first fetch.
 pub fn must_postpone_start(scope: &TransactionScope<'_>, plan: &Plan) -> bool {
-    let can_read_input = plan.translation.fetched_calls.is_some()
+    let can_read_input = plan.find_fetched_calls().is_some()
         && !plan.needs_write_lock
         && !(scope.transaction.is_read_only && plan.effects.changes_sequence);
     plan.translation.advisory_call.is_some() || !plan.is_streamable_query() && !can_read_input
@@ -53,7 +57,7 @@ impl<'a> RowSelection<'a> {
         let max_row_count = get_max_row_count(execution.row_limit);
         // PostgreSQL too runs an `INSERT`, `UPDATE` or `DELETE` to its end at the first fetch.
         let is_query = plan.is_read_only && plan.steps.is_empty() && !plan.is_script();
-        let calls = plan.translation.fetched_calls.as_ref();
+        let calls = plan.find_fetched_calls();
         let reads_input_first = scope
             .context
             .task
@@ -67,30 +71,35 @@ impl<'a> RowSelection<'a> {
             Self::All
         } else if scope.transaction.is_autocommit {
             Self::First(max_row_count)
+        } else if calls.is_some() && is_declaration(execution.row_limit, scope.later_steps) {
+            Self::Input
         } else if calls.is_some_and(|it| !it.is_single_row || max_row_count == 0) {
             Self::Next(max_row_count, None)
         } else {
-            Self::All
+            Self::Ahead
         }
     }
 }
 
-/// Returns the plan for a fetch from `pending_rows`. Its names keep their meaning after a schema change has committed.
+/// Returns the plan for a fetch from `pending_rows`. Its names keep their meaning after a schema change.
 pub async fn prepare_fetch(
     scope: &mut TransactionScope<'_>,
     execution: &Execution,
     pending_rows: &PendingRows,
 ) -> Result<Rc<Plan>, SqlError> {
     choose_snapshot(scope)?;
+    let may_have_own_change = scope.transaction.page_writes.is_some()
+        || (scope.connection.as_ref()).is_some_and(|it| it.has_private_state());
     if let Some((translation, schema_lsn)) = &pending_rows.translation
         && let Some(calls) = &translation.fetched_calls
-        && *schema_lsn != scope.get_snapshot().get_version().schema_lsn
+        && (may_have_own_change || *schema_lsn != scope.get_snapshot().get_version().schema_lsn)
         // A gateway changes the text to bind its names under an earlier `search_path`.
         && (pending_rows.execution.as_ref()).is_some_and(|it| it.sql == execution.sql)
     {
         prepare_plan(scope, b"", &[], &execution.settings).await?;
         let compile = |connection: &mut Connection| {
             connection.synchronize_schema()?;
+            calls.check_schema(connection.get_session_schema())?;
             connection.compile_own_statement(translation, &calls.output_sql)
         };
         let task = &scope.context.task;

@@ -89,7 +89,9 @@ pub async fn send_rows(
             }
             None => split_rows(&mut portal.rows, max_size, &mut row_count, max_row_count),
         });
-        if portal.rows.is_empty() && is_query_done {
+        // Only a further fetch requests the calls that follow the last row.
+        let may_have_later_write = portal.has_written_ahead && row_count == max_row_count;
+        if portal.rows.is_empty() && is_query_done && !may_have_later_write {
             let row_count = portal.change_count.unwrap_or(row_count);
             outputs.push(Output::Done { row_count });
             return Ok(false);
@@ -227,6 +229,10 @@ pub async fn fetch_rows(
                 .for_each(|it| it.truncate(settled_count));
             scope.context.shared.close_stream(query.stream.take());
         }
+    }
+    if result.is_ok() && portal.has_written_ahead {
+        let requested_count = get_max_row_count(Some(limit));
+        (scope.transaction.unfetched_writes).record_fetch(limit.cursor, requested_count);
     }
     match is_suspended || result == Ok(true) {
         true => scope.transaction.portals.push(portal),

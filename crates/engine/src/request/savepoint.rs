@@ -36,6 +36,7 @@ pub fn create_savepoint(scope: &mut TransactionScope<'_>, name: &str) -> Result<
         check_read_count: transaction.check_reads.len(),
         page_row_position: transaction.page_rows.get_position(),
         sequence_position,
+        unfetched_writes: transaction.unfetched_writes.clone(),
         has_later_write: false,
     });
     Ok(())
@@ -100,6 +101,7 @@ pub fn roll_back_to_savepoint(
     let transaction = &mut *scope.transaction;
     transaction.truncate_buffer(savepoint.buffer_length);
     transaction.page_rows.truncate(savepoint.page_row_position);
+    (transaction.unfetched_writes).roll_back_to(&savepoint.unfetched_writes);
     for portal in &mut transaction.portals {
         (portal.locks.iter_mut()).for_each(|it| it.may_be_released = true);
         if portal.origin == RowOrigin::AfterSavepoint(index) {

@@ -658,6 +658,7 @@ impl Attempt<'_> {
             if is_autocommit && result.is_ok() && checks.has_trigger_event() {
                 result = runner.fire_commit_triggers(checks).and(result);
             }
+            result = result.and_then(|it| runner.unfetched_writes.check_empty().map(|()| it));
             newest_snapshot = runner.take_newest_snapshot();
             prerequisite = runner.prerequisite;
             if prerequisite.is_some() {
@@ -725,6 +726,12 @@ impl Attempt<'_> {
         if let Some(rows) = result.as_mut().ok().and_then(|it| it.pending_rows.as_mut()) {
             rows.has_locked_reads = scope.context.has_started_locking();
         }
+        let required_count = result.as_ref().map_or(0, |it| it.required_count);
+        let unfetched_count =
+            required_count.saturating_sub(get_max_row_count(self.execution.row_limit));
+        if let (Some(limit), 1..) = (self.execution.row_limit, unfetched_count) {
+            (scope.transaction.unfetched_writes).add_cursor(limit.cursor, unfetched_count);
+        }
         Ok(StartedStatement {
             description: result
                 .as_ref()
@@ -735,6 +742,7 @@ impl Attempt<'_> {
                     .is_row_change
                     .then(|| task.environment.state.get().change_count);
                 Portal {
+                    has_written_ahead: unfetched_count > 0,
                     pending_rows: returned.pending_rows,
                     ..Portal::with_rows(scope.context.reserve_rows(returned.rows), change_count)
                 }

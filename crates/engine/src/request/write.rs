@@ -5,7 +5,7 @@ use std::rc::Rc;
 use tenure_protocol::SqlError;
 use tenure_protocol::statement::{Column, Execution};
 use tenure_sql::ParameterSource;
-use tenure_sql::procedural::RowSet;
+use tenure_sql::procedural::{CallTiming, FetchedCalls};
 
 use super::nested::NestedRunner;
 use super::pending_rows::RowSelection;
@@ -14,13 +14,16 @@ use crate::connection::{Plan, Progress, RunningPlan};
 use crate::foreign_keys::DeferredChecks;
 use crate::sqlite::{Handle, SystemEnvironment};
 use crate::task::Task;
-use crate::transaction::PendingRows;
+use crate::transaction::{PendingRows, WriteTracker};
 
 /// The result of a write.
 #[derive(Default)]
 pub struct ReturnedRows {
     pub columns: Rc<[Column]>,
     pub rows: Vec<u8>,
+    pub row_count: u64,
+    /// See [`WriteTracker::get_required_count`]. Only a query under a row limit has it.
+    pub required_count: u64,
     /// The session's `change_count` is the number to report, instead of that of `rows`.
     pub is_row_change: bool,
     /// The write has stopped, because `rows` exceeds its limit.
@@ -44,16 +47,28 @@ pub fn run_write(
         max_size
     };
     let run_statement = |runner: &mut NestedRunner<'_>, plan: &Rc<Plan>| {
-        let max_row_count = match selection {
-            RowSelection::All => u64::MAX,
-            RowSelection::First(row_count) => row_count,
-            RowSelection::Next(row_count, pending_rows) => {
-                let limits = (max_size, row_count);
-                return run_fetch(runner, task, (plan, execution), pending_rows, limits);
-            }
+        let fetch = match selection {
+            RowSelection::Next(row_count, pending_rows) => Some((row_count, pending_rows.cloned())),
+            RowSelection::Input => Some((0, None)),
+            _ => None,
         };
+        if let Some((row_count, pending_rows)) = fetch {
+            let pending_rows = match pending_rows {
+                None => read_input(runner, plan, execution)?,
+                rows => rows,
+            };
+            if let Some(rows) = pending_rows {
+                return run_fetch(runner, task, (plan, execution), rows, (max_size, row_count));
+            } else if matches!(selection, RowSelection::Input) {
+                // The first fetch starts the query.
+                return Ok(ReturnedRows {
+                    columns: plan.columns.clone(),
+                    ..ReturnedRows::default()
+                });
+            }
+        }
         runner.run_outermost(plan, execution, || {
-            let run = || run_plan(&handle, task, plan, execution, (max_size, max_row_count));
+            let run = || run_plan(&handle, task, plan, execution, (selection, max_size));
             match plan.effects.alters_table {
                 // It checks constraints with other cursors.
                 true => handle.with_blind_page_writes(run),
@@ -85,49 +100,72 @@ pub fn run_write(
     })
 }
 
-/// Makes the calls of `plan` for the next `max_row_count` of `pending_rows`. The first fetch reads those.
+/// Returns `None` if the input of the calls of `plan` is too large.
+fn read_input(
+    runner: &mut NestedRunner<'_>,
+    plan: &Plan,
+    execution: &Execution,
+) -> Result<Option<PendingRows>, SqlError> {
+    let calls = (plan.translation.fetched_calls.as_ref()).expect("the selection needs them");
+    let max_size = match calls.is_projection {
+        true => usize::MAX,
+        false => FetchedCalls::MAX_INPUT_SIZE,
+    };
+    let input_plan = runner.connection.prepare_input_plan(plan, calls)?;
+    let rows = runner.read_input_rows(&input_plan, execution, max_size)?;
+    Ok((rows.get_size() <= max_size).then(|| PendingRows {
+        has_locks: !plan.translation.locks.clauses.is_empty(),
+        position: calls.get_initial_position(&rows),
+        ..PendingRows::new(rows, Some(calls.input_types[..].into()))
+    }))
+}
+
+/// Makes the calls of `plan` for `pending_rows`, until they have produced `max_row_count` rows.
 fn run_fetch(
     runner: &mut NestedRunner<'_>,
     task: &Task,
     (plan, execution): (&Rc<Plan>, &Execution),
-    pending_rows: Option<&PendingRows>,
+    mut pending_rows: PendingRows,
     (max_size, max_row_count): (usize, u64),
 ) -> Result<ReturnedRows, SqlError> {
     let calls = (plan.translation.fetched_calls.as_ref()).expect("the selection needs them");
-    let output_plan = runner.connection.prepare_output_plan(plan, calls)?;
     let schema_lsn = runner.connection.view.get_schema_lsn();
-    let mut pending_rows = match pending_rows {
-        Some(rows) => rows.clone(),
-        None => {
-            let input_plan = runner.connection.prepare_input_plan(plan, calls)?;
-            PendingRows {
-                has_locks: !plan.translation.locks.clauses.is_empty(),
-                ..PendingRows::new(
-                    runner.read_input_rows(&input_plan, execution)?,
-                    Some(calls.input_types[..].into()),
-                )
-            }
-        }
-    };
     if !(pending_rows.translation.as_ref()).is_some_and(|it| Rc::ptr_eq(&it.0, &plan.translation)) {
         pending_rows.translation = Some((plan.translation.clone(), schema_lsn));
     }
-    let mut fetched_rows = RowSet::default();
-    let remaining_rows = pending_rows.rows[pending_rows.next_index..].iter();
-    for row in remaining_rows.take(max_row_count.try_into().unwrap_or(usize::MAX)) {
-        fetched_rows.push_row(row.clone(), &SystemEnvironment)?;
-    }
-    pending_rows.next_index += fetched_rows.len();
-    let handle = runner.connection.handle.clone();
-    let returned = runner.run_fetched_calls(&output_plan, fetched_rows, || {
-        run_plan(&handle, task, &output_plan, execution, (max_size, u64::MAX))
-    })?;
-    // All fetches have the same types.
-    pending_rows.execution = Some(Execution {
-        result_types: Some(returned.columns.iter().map(|it| it.type_oid).collect()),
-        ..execution.clone()
-    });
-    let has_more = max_row_count == 0 || pending_rows.next_index < pending_rows.rows.len();
+    let (handle, mut execution) = (runner.connection.handle.clone(), execution.clone());
+    let (input, position) = (&pending_rows.rows, &mut pending_rows.position);
+    let mut returned = ReturnedRows::default();
+    let output_plan = runner.connection.prepare_output_plan(plan, calls)?;
+    let has_more = loop {
+        let missing_count = max_row_count - returned.row_count;
+        let batch = position.take_rows(input, missing_count, &SystemEnvironment)?;
+        let limits = (
+            RowSelection::All,
+            max_size.saturating_sub(returned.rows.len()),
+        );
+        let mut part = runner.run_fetched_calls(&output_plan, batch, || {
+            run_plan(&handle, task, &output_plan, &execution, limits)
+        })?;
+        (returned.columns, returned.is_too_large) = (part.columns, part.is_too_large);
+        if position.accept_output(part.row_count) {
+            match returned.rows.is_empty() {
+                true => returned.rows = part.rows,
+                false => returned.rows.append(&mut part.rows),
+            }
+            returned.row_count += part.row_count;
+        }
+        let has_more = max_row_count == 0 || position.next_index < input.len();
+        let is_done = !has_more || returned.is_too_large || returned.row_count == max_row_count;
+        // All rows have the same types.
+        if is_done || returned.row_count > 0 {
+            execution.result_types = Some(returned.columns.iter().map(|it| it.type_oid).collect());
+        }
+        if is_done {
+            break has_more;
+        }
+    };
+    pending_rows.execution = Some(execution);
     Ok(ReturnedRows {
         pending_rows: has_more.then(|| pending_rows.into()),
         ..returned
@@ -139,15 +177,35 @@ fn run_plan(
     task: &Task,
     plan: &Rc<Plan>,
     execution: &Execution,
-    (max_size, max_row_count): (usize, u64),
+    (selection, max_size): (RowSelection<'_>, usize),
 ) -> Result<ReturnedRows, SqlError> {
+    let (max_row_count, mut tracker) = match selection {
+        RowSelection::All => (u64::MAX, None),
+        RowSelection::First(row_count) => (row_count, None),
+        _ => (u64::MAX, Some(WriteTracker::start())),
+    };
     count_changes(handle, task, plan.is_row_change(), || {
         let (mut running_plan, mut rows) =
             (RunningPlan::start(plan.clone(), execution)?, Vec::new());
         let mut row_count = 0;
-        let progress = match plan.translation.parameter_source {
-            ParameterSource::CopyRows => running_plan.copy_rows(execution, handle, &mut rows),
-            _ => running_plan.write_rows(&mut rows, max_size, &mut row_count, max_row_count),
+        let timing = match plan.translation.call_timing {
+            CallTiming::SameRow if running_plan.has_read_ahead() => CallTiming::LaterRow,
+            timing => timing,
+        };
+        let progress = match (plan.translation.parameter_source, &mut tracker) {
+            (ParameterSource::CopyRows, _) => running_plan.copy_rows(execution, handle, &mut rows),
+            (_, None) => {
+                running_plan.write_rows(&mut rows, max_size, &mut row_count, max_row_count)
+            }
+            (_, Some(tracker)) => loop {
+                let row_number = row_count + 1;
+                let progress =
+                    running_plan.write_rows(&mut rows, max_size, &mut row_count, row_number);
+                tracker.record_step(row_number);
+                if row_count < row_number {
+                    break progress;
+                }
+            },
         };
         if plan.is_row_change() && progress.is_ok() {
             check_read_order(task)?;
@@ -155,6 +213,8 @@ fn run_plan(
         Ok(ReturnedRows {
             columns: running_plan.get_columns(),
             rows,
+            row_count,
+            required_count: tracker.map_or(0, |it| it.get_required_count(timing, row_count)),
             is_row_change: plan.is_row_change(),
             is_too_large: progress? == Progress::Paused && row_count < max_row_count,
             pending_rows: (row_count == max_row_count).then(Box::default),

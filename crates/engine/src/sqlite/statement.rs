@@ -45,6 +45,7 @@ pub struct ProgramUse {
     pub has_volatile_check: bool,
     /// It calls a set-returning routine, of any volatility.
     pub calls_set_routine: bool,
+    pub has_sort: bool,
 }
 
 impl ProgramUse {

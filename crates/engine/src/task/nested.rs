@@ -13,6 +13,8 @@ pub struct NestedRecord {
     notices_size: usize,
     /// The advisory locks that earlier attempts have requested: each call, its key and whether it was granted.
     pub advisory_results: Vec<(AdvisoryCall, i64, bool)>,
+    /// Counts the statements of routines that have changed a row or the schema, unless an exception block has undone them.
+    pub write_count: u64,
     /// The attempts that were repeated only for a newer snapshot.
     pub refresh_count: usize,
     /// A routine's next snapshot must include this, because a write has taken over a lock from that commit.

@@ -11,6 +11,7 @@ mod page_row_log;
 mod page_writes;
 mod portal;
 mod table_reads;
+mod unfetched_writes;
 
 use std::collections::BTreeSet;
 use std::rc::Rc;
@@ -37,6 +38,7 @@ pub use self::portal::{
     RowOrigin, Stream,
 };
 pub use self::table_reads::TableReads;
+pub use self::unfetched_writes::{UnfetchedWrites, WriteTracker};
 use crate::foreign_keys::{DeferredChecks, DeferredPosition};
 use crate::memory::{MemoryAccount, Reservation, free_memory};
 use crate::pages::Snapshot;
@@ -59,6 +61,9 @@ pub struct Savepoint {
     /// A handoff empties [`Transaction::check_reads`].
     #[serde(skip)]
     pub check_read_count: usize,
+    /// A handoff is postponed unless this is empty.
+    #[serde(skip)]
+    pub unfetched_writes: UnfetchedWrites,
     /// A statement has written between this savepoint and the next.
     pub has_later_write: bool,
 }
@@ -73,6 +78,7 @@ pub struct Transaction {
     pub step_count: u32,
     /// Dropped before the session's connection, on which one may be running.
     pub portals: Vec<Portal>,
+    pub unfetched_writes: UnfetchedWrites,
     /// `None` before the first statement, and between those of `READ COMMITTED`.
     pub snapshot: Option<Rc<Snapshot>>,
     /// The transaction's own, while `snapshot` is that of a statement which runs at the head.
@@ -105,6 +111,7 @@ impl Transaction {
             is_autocommit: false,
             step_count: 0,
             portals: Vec::new(),
+            unfetched_writes: UnfetchedWrites::default(),
             snapshot: None,
             original_snapshot: None,
             key_reuse_index: None,
@@ -199,17 +206,22 @@ impl Transaction {
 
     /// Returns whether a portal depends on state that no handoff transfers.
     pub fn has_immovable_portal(&self) -> bool {
-        self.portals.iter().any(|portal| {
-            let has_page_rows = |query: &PortalQuery| {
-                query.locks_rows()
-                    && query.definition.page_row_position < self.page_rows.get_position()
-            };
-            portal.query.as_deref().is_some_and(|it| {
-                has_page_rows(it) || it.has_external_reads() || it.definition.is_from_other_release
-            }) || portal.pending_rows.is_some()
-                || !portal.rows.is_empty()
-                    && (portal.locks.is_some() || portal.origin != RowOrigin::Permanent)
-        })
+        let has_unfetched_writes = !self.unfetched_writes.is_empty()
+            || (self.savepoints.iter()).any(|it| !it.unfetched_writes.is_empty());
+        has_unfetched_writes
+            || self.portals.iter().any(|portal| {
+                let has_page_rows = |query: &PortalQuery| {
+                    query.locks_rows()
+                        && query.definition.page_row_position < self.page_rows.get_position()
+                };
+                portal.query.as_deref().is_some_and(|it| {
+                    has_page_rows(it)
+                        || it.has_external_reads()
+                        || it.definition.is_from_other_release
+                }) || portal.pending_rows.is_some()
+                    || !portal.rows.is_empty()
+                        && (portal.locks.is_some() || portal.origin != RowOrigin::Permanent)
+            })
     }
 
     pub fn remove_portal(&mut self, id: CursorId) -> Option<Portal> {

@@ -7,7 +7,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tenure_protocol::Lsn;
 use tenure_protocol::statement::{CursorId, Execution, SessionState};
-use tenure_sql::procedural::RowSet;
+use tenure_sql::procedural::{InputPosition, RowSet};
 use tenure_sql::{Translation, Type};
 
 use crate::clause_state::LockedRow;
@@ -29,6 +29,8 @@ pub struct Portal {
     /// Present if a locking clause has produced `rows` ahead of their fetch.
     pub locks: Option<BufferedLocks>,
     pub origin: RowOrigin,
+    /// Its query has written for rows after those of its first fetch, which count in [`super::UnfetchedWrites`].
+    pub has_written_ahead: bool,
     /// These follow `rows`.
     pub pending_rows: Option<Box<PendingRows>>,
 }
@@ -37,7 +39,7 @@ pub struct Portal {
 #[derive(Clone, Default)]
 pub struct PendingRows {
     pub rows: Rc<RowSet>,
-    pub next_index: usize,
+    pub position: InputPosition,
     /// Present if `rows` are the input of the statement's calls, and not its result.
     pub input_types: Option<Rc<[Type]>>,
     /// Present with `input_types`: the translation of those calls, and the `schema_lsn` at which it was made.
@@ -165,6 +167,7 @@ impl Portal {
             settings_checksum: None,
             locks: None,
             origin: RowOrigin::Permanent,
+            has_written_ahead: false,
             pending_rows: None,
         }
     }

@@ -88,6 +88,8 @@ impl TransactionImage {
             is_autocommit: _,
             step_count,
             ref portals,
+            // They postpone the handoff.
+            unfetched_writes: _,
             ref snapshot,
             original_snapshot: _,
             key_reuse_index,

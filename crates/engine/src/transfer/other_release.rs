@@ -38,21 +38,30 @@ impl Database {
     }
 }
 
-/// Fails if the last release gives the rows of `plan` in another order: `481-subquery-order.patch` changes that of a
-/// subquery with an automatic index or a set-returning function. Runs on a coroutine.
-pub fn check_released_row_order(connection: &Connection, plan: &Plan) -> Result<(), SqlError> {
+/// Returns whether `481-subquery-order.patch` can change the order of the rows of `plan`. It does that for a subquery with
+/// an automatic index or a set-returning function, which the statements of a routine can have too.
+fn may_have_new_order(connection: &Connection, plan: &Plan) -> Result<bool, SqlError> {
     let [sql] = &plan.translation.statements[..] else {
-        return Ok(());
+        return Ok(false);
     };
-    if plan.table_use.nested_names.is_empty() && !sql.contains("(SELECT") && !sql.contains("(WITH")
+    if plan.calls_set_routine() {
+        return Ok(true);
+    } else if plan.table_use.nested_names.is_empty()
+        && !sql.contains("(SELECT")
+        && !sql.contains("(WITH")
     {
-        return Ok(());
+        return Ok(false);
     }
     let steps = connection.handle.list_plan_steps(sql)?;
-    if !(steps.iter()).any(|it| it.contains(" USING AUTOMATIC ") || it.starts_with("SCAN rows")) {
+    Ok((steps.iter()).any(|it| it.contains(" USING AUTOMATIC ") || it.starts_with("SCAN rows")))
+}
+
+/// Fails if the last release may give the rows of `plan` in another order. Runs on a coroutine.
+pub fn check_released_row_order(connection: &Connection, plan: &Plan) -> Result<(), SqlError> {
+    if !may_have_new_order(connection, plan)? {
         return Ok(());
     }
-    let message = "this cursor has moved from a writer of another release, which gives its rows in another order";
+    let message = "this cursor has moved from a writer of another release, which may give its rows in another order";
     Err(SqlError::new(SqlState::SERIALIZATION_FAILURE, message)
         .with_hint("Run the transaction again."))
 }

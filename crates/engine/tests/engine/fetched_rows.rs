@@ -225,17 +225,6 @@ async fn write_after_a_failed_fetch_does_not_get_its_error() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "5 calls")]
-async fn known_issue_cursor_calls_a_function_in_its_filter_only_for_fetched_rows() {
-    let (_fixture, [mut client, _]) = connect_clients().await;
-    client.query("BEGIN").await;
-    let sql = "SELECT id FROM job WHERE log_call(id) > 0";
-    assert_eq!(run_step(&mut client, create_opening(1, sql, 1)).await, "1");
-    let call_count = client.query(COUNT_CALLS).await.remove(0);
-    assert_eq!(call_count, "1", "{call_count} calls");
-}
-
-#[tokio::test]
 async fn single_row_with_a_limit_evaluates_only_its_chosen_branch() {
     let (_fixture, [mut client, _]) = connect_clients().await;
     client.query("BEGIN").await;
@@ -263,14 +252,15 @@ async fn fetch_keeps_the_names_of_its_declaration() {
     for (sql, change) in cases {
         for first_row_count in [0, 1] {
             let mut results = Vec::new();
-            for change in ["SELECT 1", change] {
+            for (change, is_own) in [("SELECT 1", false), (change, false), (change, true)] {
                 let (_fixture, [mut client, mut other]) = connect_clients().await;
                 client.query("BEGIN").await;
                 declare_cursor(&mut client, 1, sql).await.unwrap();
                 let mut rows = Vec::new();
                 for index in 0..3 {
                     if index == first_row_count {
-                        other.query(change).await;
+                        let session = if is_own { &mut client } else { &mut other };
+                        session.query(change).await;
                     }
                     rows.push(match index {
                         0 => run_step(&mut client, create_opening(1, sql, 1)).await,
@@ -279,17 +269,15 @@ async fn fetch_keeps_the_names_of_its_declaration() {
                 }
                 results.push(rows);
             }
-            assert_eq!(
-                results[1], results[0],
-                "{change}, after {first_row_count} rows"
-            );
+            for rows in &results[1..] {
+                assert_eq!(*rows, results[0], "{change}, after {first_row_count} rows");
+            }
         }
     }
 }
 
 #[tokio::test]
-#[should_panic(expected = "left: \"100\"")]
-async fn known_issue_fetch_keeps_its_sequence_after_a_rename() {
+async fn fetch_keeps_its_sequence_after_a_rename() {
     let (_fixture, [mut client, mut other]) = connect_clients().await;
     let opening = create_opening(1, "SELECT nextval('ticket') FROM job", 1);
     client.query("BEGIN").await;
@@ -351,6 +339,33 @@ async fn cursor_evaluates_a_subquery_only_in_its_chosen_branch() {
             run_step(&mut client, create_opening(1, sql, 1)).await,
             "1",
             "{sql}"
+        );
+    }
+}
+
+#[tokio::test]
+async fn fetch_returns_no_other_field_after_a_change_of_its_row_type() {
+    const SETUP: &str = "CREATE TABLE result(a int, b int, c int);;
+        CREATE FUNCTION create_result(n int) RETURNS result LANGUAGE plpgsql AS
+        'DECLARE item result; BEGIN item.b = n; item.c = -n; RETURN item; END'";
+    let sql = "SELECT (create_result(id)).b FROM job";
+    for (change, expected) in [("ADD d int", "2"), ("DROP a", "0A000")] {
+        let change = format!("ALTER TABLE result {change}");
+        let (_fixture, [mut client, mut other]) = connect_clients().await;
+        client.query(&format!("{SETUP};; BEGIN")).await;
+        assert_eq!(run_step(&mut client, create_opening(1, sql, 1)).await, "1");
+        other.query(&change).await;
+        assert_eq!(fetch_rows(&mut client, 1).await, expected);
+
+        let (_fixture, [mut client, _]) = connect_clients().await;
+        let script = format!(
+            "{SETUP};; DO $$ DECLARE items CURSOR FOR {sql}; n int; BEGIN
+            OPEN items; FETCH items INTO n; {change}; FETCH items INTO n; INSERT INTO log VALUES (n); END $$;; TABLE log"
+        );
+        let result = client.try_query(&script).await;
+        assert_eq!(
+            result.map_or_else(|it| it.state.to_string(), |it| it.concat()),
+            expected
         );
     }
 }

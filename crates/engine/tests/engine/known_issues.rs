@@ -86,15 +86,6 @@ async fn known_issue_view_with_a_field_of_a_whole_row_survives_a_dropped_column(
 }
 
 #[tokio::test]
-#[should_panic(expected = "the result is 4.")]
-async fn known_issue_cursor_of_a_routine_makes_calls_only_for_fetched_rows() {
-    let query =
-        "DO $$ DECLARE id bigint; ids CURSOR FOR SELECT nextval('s') FROM generate_series(1, 3);
-        BEGIN OPEN ids; FETCH ids INTO id; END $$;; SELECT nextval('s')";
-    assert_result("CREATE SEQUENCE s", query, "2").await;
-}
-
-#[tokio::test]
 #[should_panic(expected = "the condition missed the inserted rows")]
 async fn known_issue_filter_of_an_insert_from_a_view_sees_its_earlier_rows() {
     let fixture = Fixture::create("CREATE TABLE t (n bigint);; CREATE VIEW numbers AS SELECT generate_series AS s FROM generate_series(1, 5);;

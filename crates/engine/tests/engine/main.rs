@@ -100,6 +100,7 @@ mod trigger_locks;
 mod trigger_rows;
 mod undone_checks;
 mod unfetched_cursors;
+mod unfetched_writes;
 mod values;
 mod view_writes;
 mod violation_reports;

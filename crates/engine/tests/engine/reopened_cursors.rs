@@ -108,8 +108,10 @@ async fn check_rows_after_change(change: &str) {
 async fn cursor_from_another_release_fails_only_if_its_order_may_differ() {
     let setup = "CREATE TABLE item(id int PRIMARY KEY, kind int, tags int[]);;
         INSERT INTO item SELECT i, i % 50, ARRAY[i] FROM generate_series(1, 200) AS i;;
-        CREATE VIEW newest AS SELECT * FROM item ORDER BY kind DESC, id";
+        CREATE VIEW newest AS SELECT * FROM item ORDER BY kind DESC, id;;
+        CREATE FUNCTION list_ids() RETURNS SETOF int STABLE LANGUAGE sql AS 'SELECT id FROM item'";
     for (sql, expected) in [
+        ("SELECT * FROM list_ids()", "40001"),
         ("SELECT id FROM item", "2"),
         ("SELECT id FROM newest", "99"),
         ("SELECT unnest(tags) FROM item", "2"),

@@ -175,7 +175,7 @@ impl<H: Host> Frame<'_, H> {
                 self.repeat_body(definition, &mut |frame| {
                     let index = frame.find_loop_row(&mut result, position)?;
                     if index.is_some() || position == 0 {
-                        let row = index.and_then(|it| result.rows.take_row(it));
+                        let row = index.and_then(|it| result.take_row(it));
                         frame.assign_row(targets, &result.shape, row)?;
                     }
                     position += 1;

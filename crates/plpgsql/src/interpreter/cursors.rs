@@ -1,17 +1,22 @@
-//! Cursors. `OPEN` reads all rows of the query, and a cursor ends with its call.
+//! Cursors. `OPEN` reads the tables of the query, and a cursor ends with its call.
 //!
 //! PostgreSQL computes a row only when it is fetched. So an error after the first row waits for the fetch that reaches it,
-//! and so does the lock on a row.
+//! and so do the lock on a row and the volatile calls for it.
 
 use std::sync::Arc;
 
+use tenure_protocol::statement::CursorId;
 use tenure_protocol::{ErrorOrigin, SqlError, SqlState};
-use tenure_sql::procedural::{RowSet, RowShape};
+use tenure_sql::Value;
+use tenure_sql::procedural::{FetchedCalls, RowSet, RowShape};
+use tenure_sql::schema::Row;
 
-use super::queries::RowDemand;
+use super::cursor_calls::CursorCalls;
+use super::queries::{RowDemand, check_columns, run_plan};
 use super::{Frame, Result, fail};
-use crate::Host;
+use crate::cache::PreparedSql;
 use crate::program::{CursorOpening, FetchPosition, Query, Target};
+use crate::{Host, RunOptions};
 
 /// In a function, PostgreSQL's `FOR` loop fetches this many rows first, and then that many at a time.
 const FIRST_BATCH_SIZE: usize = 10;
@@ -19,10 +24,14 @@ const LATER_BATCH_SIZE: usize = 50;
 
 pub(super) struct CursorRows<H: Host> {
     pub shape: Arc<RowShape>,
-    pub rows: RowSet,
+    /// The result, or else the input of `calls`.
+    rows: RowSet,
     /// Takes the place of the row after the last.
     error: Option<SqlError>,
     locks: Option<LockProgress<H>>,
+    calls: Option<Box<CursorCalls<H>>>,
+    /// Present if the query has written for `rows`: its id, and how many of those have been requested.
+    writes: Option<(CursorId, usize)>,
 }
 
 struct LockProgress<H: Host> {
@@ -32,28 +41,35 @@ struct LockProgress<H: Host> {
     locked_indexes: Vec<usize>,
 }
 
-impl<H: Host> CursorRows<H> {
-    /// Locks rows until it has `min_count` or no more, and returns how many it has.
-    fn lock_rows(&mut self, host: &mut H, min_count: usize) -> Result<usize> {
-        let Some(progress) = &mut self.locks else {
-            return Ok(self.rows.len());
-        };
-        while progress.locked_indexes.len() < min_count && progress.checked_count < self.rows.len()
-        {
-            if host.lock_cursor_row(&progress.locks, progress.checked_count)? {
-                progress.locked_indexes.push(progress.checked_count);
+impl<H: Host> LockProgress<H> {
+    /// Locks the cursor's `row_count` rows until it has `min_count` or no more, and returns how many it has.
+    fn lock_rows(&mut self, host: &mut H, min_count: usize, row_count: usize) -> Result<usize> {
+        while self.locked_indexes.len() < min_count && self.checked_count < row_count {
+            if host.lock_cursor_row(&self.locks, self.checked_count)? {
+                self.locked_indexes.push(self.checked_count);
             }
-            progress.checked_count += 1;
+            self.checked_count += 1;
         }
-        Ok(progress.locked_indexes.len())
+        Ok(self.locked_indexes.len())
+    }
+}
+
+impl<H: Host> CursorRows<H> {
+    /// Returns the index in the result of the cursor's row that follows `position` others.
+    fn find_index(&self, position: usize) -> Option<usize> {
+        match (&self.calls, &self.locks) {
+            (Some(calls), _) => (position < calls.result.len()).then_some(position),
+            (None, Some(progress)) => progress.locked_indexes.get(position).copied(),
+            (None, None) => (position < self.rows.len()).then_some(position),
+        }
     }
 
-    /// Returns the index in `rows` of the cursor's row that follows `position` others.
-    fn find_index(&self, position: usize) -> Option<usize> {
-        match &self.locks {
-            Some(progress) => progress.locked_indexes.get(position).copied(),
-            None => (position < self.rows.len()).then_some(position),
-        }
+    fn get_result(&mut self) -> &mut RowSet {
+        (self.calls.as_mut()).map_or(&mut self.rows, |it| &mut it.result)
+    }
+
+    pub fn take_row(&mut self, index: usize) -> Option<Row> {
+        self.get_result().take_row(index)
     }
 }
 
@@ -66,15 +82,53 @@ pub(super) struct OpenCursor<H: Host> {
 
 impl<H: Host> Frame<'_, H> {
     pub(super) fn read_rows(&mut self, query: &Query) -> Result<CursorRows<H>> {
-        let outcome = self.try_read_rows(query, RowDemand::Cursor);
+        let (prepared, arguments) = self.prepare_query(query, true)?;
+        let mut parameters = RowSet::default();
+        let values = self.read_parameters(&prepared.statement, &self.slots, arguments.as_ref())?;
+        let values = values.into_iter().map(Value::into_owned).collect();
+        parameters.push_row(values, self.environment)?;
+        if let Some(divided) = &prepared.divided {
+            let max_size = FetchedCalls::MAX_INPUT_SIZE;
+            let mut input =
+                self.run_cursor_plan(&prepared, Some(&divided.input), &parameters[0], max_size)?;
+            if input.rows.get_size() <= max_size {
+                input.calls =
+                    Some(CursorCalls::new(&prepared, divided, parameters, &input.rows).into());
+                return Ok(input);
+            }
+        }
+        self.run_cursor_plan(
+            &prepared,
+            prepared.plan.as_ref(),
+            &parameters[0],
+            usize::MAX,
+        )
+    }
+
+    /// Runs `plan`, which belongs to `prepared`, until its rows exceed `max_size` bytes.
+    fn run_cursor_plan(
+        &mut self,
+        prepared: &PreparedSql<H::Plan>,
+        plan: Option<&H::Plan>,
+        parameters: &[Value<'_>],
+        max_size: usize,
+    ) -> Result<CursorRows<H>> {
+        let caller = self.describe_caller(Some(prepared.text.clone()), false);
+        let options = RunOptions {
+            max_size,
+            opens_cursor: true,
+            ..self.create_run_options(RowDemand::All)
+        };
+        let result = plan.map_or(Ok(Default::default()), |plan| {
+            run_plan(self.host, caller, plan, (parameters, None), options)
+        });
         let locks = self.host.take_cursor_locks().map(|locks| LockProgress {
             locks,
             checked_count: 0,
             locked_indexes: Vec::new(),
         });
-        let (shape, result) = outcome?;
-        let (rows, error) = match result {
-            Ok(result) => (result.rows, None),
+        let (rows, error, required_count) = match result {
+            Ok(result) => (result.rows, None, result.required_count),
             Err(failure)
                 if failure.rows.is_empty()
                     || failure.may_have_written
@@ -82,14 +136,45 @@ impl<H: Host> Frame<'_, H> {
             {
                 return Err(failure.error);
             }
-            Err(failure) => (failure.rows, Some(failure.error)),
+            Err(failure) => (failure.rows, Some(failure.error), 0),
         };
+        check_columns(&prepared.statement)?;
         Ok(CursorRows {
-            shape,
+            shape: prepared.statement.result.clone(),
             rows,
             error,
             locks,
+            calls: None,
+            writes: (required_count > 0)
+                .then(|| (self.host.add_unfetched_writes(required_count), 0)),
         })
+    }
+
+    /// Computes and locks rows until `result` has `min_count` or no more, and returns how many it has.
+    fn request_rows(&mut self, result: &mut CursorRows<H>, min_count: usize) -> Result<usize> {
+        if let Some(calls) = &mut result.calls {
+            while let Some(batch) = calls.take_batch(&result.rows, min_count, self.environment)? {
+                if let Some(locks) = &mut result.locks {
+                    locks.lock_rows(self.host, calls.get_input_index(), result.rows.len())?;
+                }
+                self.make_cursor_calls(calls, batch)?;
+            }
+            return Ok(calls.result.len());
+        }
+        let row_count = match &mut result.locks {
+            Some(locks) => locks.lock_rows(self.host, min_count, result.rows.len())?,
+            None => result.rows.len(),
+        };
+        if let Some((cursor, requested_count)) = &mut result.writes {
+            let count = match &result.locks {
+                _ if row_count < min_count => usize::MAX,
+                Some(progress) => progress.checked_count,
+                None => min_count,
+            };
+            (self.host).record_fetch(*cursor, count.saturating_sub(*requested_count) as u64);
+            *requested_count = count.max(*requested_count);
+        }
+        Ok(row_count)
     }
 
     /// Returns the index of the row that a `FOR` loop gets after `position` others. An error discards the rest of its batch.
@@ -104,7 +189,7 @@ impl<H: Host> Frame<'_, H> {
             None => FIRST_BATCH_SIZE,
             Some(later_count) => position + LATER_BATCH_SIZE - later_count % LATER_BATCH_SIZE,
         };
-        let row_count = result.lock_rows(self.host, batch_end)?;
+        let row_count = self.request_rows(result, batch_end)?;
         match &result.error {
             Some(error) if row_count < batch_end => Err(error.clone()),
             _ => Ok(result.find_index(position)),
@@ -173,12 +258,15 @@ impl<H: Host> Frame<'_, H> {
             FetchPosition::Next => 1,
         };
         let index = self.find_cursor_index(slot)?;
-        let cursor = &mut self.cursors[index];
+        let mut cursor = self.cursors.swap_remove(index);
         let min_count = match position {
             FetchPosition::Absolute(_) => usize::try_from(number).unwrap_or(usize::MAX),
             _ => usize::try_from(cursor.position + number).unwrap_or(0),
         };
-        let end = cursor.result.lock_rows(self.host, min_count)? as i64 + 1;
+        let row_count = self.request_rows(&mut cursor.result, min_count);
+        self.cursors.push(cursor);
+        let end = row_count? as i64 + 1;
+        let cursor = self.cursors.last_mut().expect("it has just been added");
         let origin = match position {
             FetchPosition::Absolute(_) if number < 0 => end,
             FetchPosition::Absolute(_) => 0,
@@ -192,8 +280,8 @@ impl<H: Host> Frame<'_, H> {
         cursor.position = (origin + number).clamp(0, end);
         let row = usize::try_from(cursor.position - 1)
             .ok()
-            .and_then(|it| cursor.result.rows.get(cursor.result.find_index(it)?))
-            .cloned();
+            .and_then(|it| cursor.result.find_index(it))
+            .and_then(|it| cursor.result.get_result().get(it).cloned());
         let row_count = match position {
             // The positions 0 and `end` have no row.
             FetchPosition::Rows { .. } if cursor.position != origin => {

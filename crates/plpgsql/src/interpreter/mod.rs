@@ -2,6 +2,7 @@
 
 mod context;
 mod control;
+mod cursor_calls;
 mod cursors;
 mod errors;
 mod queries;
@@ -115,10 +116,10 @@ pub fn check_routine<H: Host>(host: &mut H, definition: RoutineDefinition) -> Re
                 StatementKind::Perform(Query::Static(sql))
                     if !tenure_sql::is_definition(&sql.text) =>
                 {
-                    frame.prepare_sql(sql).map(drop)
+                    frame.prepare_sql(sql, false).map(drop)
                 }
                 StatementKind::ReturnResult(Query::Static(sql)) => {
-                    let prepared = frame.prepare_sql(sql)?;
+                    let prepared = frame.prepare_sql(sql, false)?;
                     frame.check_final_query(&prepared.statement.result)
                 }
                 _ => Ok(()),

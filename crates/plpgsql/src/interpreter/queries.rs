@@ -7,7 +7,8 @@ use smallvec::SmallVec;
 use tenure_protocol::{ErrorOrigin, SqlError, SqlState};
 use tenure_sql::SearchPath;
 use tenure_sql::procedural::{
-    ConflictPolicy, Datum, MemoryMeter, NestedStatement, RowShape, Variables, translate_nested,
+    ConflictPolicy, Datum, MemoryMeter, NestedStatement, RowSet, RowShape, Variables,
+    translate_nested,
 };
 use tenure_sql::routines::Volatility;
 use tenure_sql::{CommandTag, Type, Value};
@@ -28,12 +29,11 @@ pub(super) enum RowDemand {
     None,
     First(u64),
     All,
-    /// Like `All`, but a locking clause applies to each row at its fetch.
-    Cursor,
     /// The statement is the `SELECT` of an expression.
     Value,
 }
 
+type RunResult = std::result::Result<StatementResult, FailedStatement>;
 type PreparedQuery<P> = (Rc<PreparedSql<P>>, Option<DynamicArguments>);
 
 struct ProgramVariables<'a> {
@@ -59,7 +59,7 @@ impl Variables for ProgramVariables<'_> {
 }
 
 /// The values after `USING`, which are `$1`, `$2` and so on.
-struct DynamicArguments {
+pub(super) struct DynamicArguments {
     slots: Vec<Slot>,
     /// Counts them and the statement's text.
     _memory: MemoryMeter,
@@ -84,11 +84,15 @@ fn prepare_text<H: Host>(
     host: &mut H,
     text: &str,
     variables: &dyn Variables,
+    opens_cursor: bool,
 ) -> Result<Rc<PreparedSql<H::Plan>>> {
     let (translation, statement) =
-        host.read_schema(|schema| translate_nested(text, variables, schema))?;
+        host.read_schema(|schema| translate_nested(text, variables, opens_cursor, schema))?;
+    let plan = translation.map(|it| host.prepare_plan(it)).transpose()?;
+    let divided = (plan.as_ref()).map_or(Ok(None), |it| host.divide_plan(it))?;
     Ok(Rc::new(PreparedSql {
-        plan: translation.map(|it| host.prepare_plan(it)).transpose()?,
+        plan,
+        divided: divided.map(Box::new),
         statement,
         text: text.into(),
         schema_version: host.get_schema_version(),
@@ -96,8 +100,35 @@ fn prepare_text<H: Host>(
     }))
 }
 
+/// Like [`Host::run_plan`], for a statement of `caller`.
+pub(super) fn run_plan<H: Host>(
+    host: &mut H,
+    caller: CallingRoutine,
+    plan: &H::Plan,
+    inputs: (&[Value<'_>], Option<RowSet>),
+    options: RunOptions,
+) -> RunResult {
+    host.get_calling_routines().push(caller);
+    let result = host.run_plan(plan, inputs, options);
+    host.get_calling_routines().pop();
+    result
+}
+
+/// Fails unless the statement of a cursor or a set has columns.
+pub(super) fn check_columns(statement: &NestedStatement) -> Result<()> {
+    if !statement.result.fields.is_empty() {
+        return Ok(());
+    }
+    let message = format!("cannot open {} query as cursor", statement.tag.0);
+    fail(SqlState::INVALID_CURSOR_DEFINITION, message)
+}
+
 impl<H: Host> Frame<'_, H> {
-    pub(super) fn prepare_sql(&mut self, sql: &Sql) -> Result<Rc<PreparedSql<H::Plan>>> {
+    pub(super) fn prepare_sql(
+        &mut self,
+        sql: &Sql,
+        opens_cursor: bool,
+    ) -> Result<Rc<PreparedSql<H::Plan>>> {
         let (plans, schema_version) = (
             &self.compiled.plans[sql.index],
             self.host.get_schema_version(),
@@ -121,7 +152,7 @@ impl<H: Host> Frame<'_, H> {
             creation_path: (self.definition.has_standard_body)
                 .then_some(&self.definition.creation_path),
         };
-        let prepared = prepare_text(self.host, &sql.text, &variables)?;
+        let prepared = prepare_text(self.host, &sql.text, &variables, opens_cursor)?;
         let mut plans = plans.borrow_mut();
         plans.retain(|it| it.schema_version == schema_version);
         if plans.len() == MAX_PLAN_COUNT_PER_TEXT {
@@ -136,61 +167,77 @@ impl<H: Host> Frame<'_, H> {
         Ok(prepared)
     }
 
-    /// The parameters are in `arguments`, or else in the frame's own slots.
-    fn run_prepared(
-        &mut self,
-        prepared: &PreparedSql<H::Plan>,
-        arguments: Option<&DynamicArguments>,
-        demand: RowDemand,
-    ) -> std::result::Result<StatementResult, FailedStatement> {
-        let NestedStatement {
-            parameters,
-            tag,
-            can_write,
-            ..
-        } = &prepared.statement;
-        let is_volatile = self.definition.volatility == Volatility::Volatile;
-        if *can_write && !is_volatile {
-            let message = format!("{} is not allowed in a non-volatile function", tag.0);
+    /// The parameters are in `arguments`, or else in `slots`, which are the frame's own.
+    pub(super) fn read_parameters<'s>(
+        &self,
+        statement: &NestedStatement,
+        slots: &'s [Slot],
+        arguments: Option<&'s DynamicArguments>,
+    ) -> Result<SmallVec<[Value<'s>; 8]>> {
+        if statement.can_write && self.definition.volatility != Volatility::Volatile {
+            let message = format!(
+                "{} is not allowed in a non-volatile function",
+                statement.tag.0
+            );
             return Err(SqlError::new(SqlState::FEATURE_NOT_SUPPORTED, message)
-                .with_origin(ErrorOrigin::Program)
-                .into());
+                .with_origin(ErrorOrigin::Program));
         }
-        let Some(plan) = &prepared.plan else {
-            return Ok(StatementResult::default());
-        };
-        let allows_commit =
-            arguments.is_none() && self.subtransaction_depth == 0 && self.could_commit();
-        let (slots, mut values) = (
-            arguments.map_or(&self.slots, |it| &it.slots),
-            SmallVec::<[Value<'_>; 8]>::new(),
-        );
-        for parameter in parameters {
+        let (slots, mut values) = (arguments.map_or(slots, |it| &it.slots), SmallVec::new());
+        for parameter in &statement.parameters {
             let datum = &slots[parameter.slot].datum;
             if self.host.get_schema_version() != self.initial_schema_version {
                 datum.check_nested_rows(self.environment)?;
             }
             values.push(parameter.read_value(datum, self.environment)?);
         }
-        let options = RunOptions {
+        Ok(values)
+    }
+
+    pub(super) fn create_run_options(&self, demand: RowDemand) -> RunOptions {
+        RunOptions {
             max_row_count: match demand {
                 RowDemand::First(count) => count,
                 RowDemand::Value => 2,
-                RowDemand::None | RowDemand::All | RowDemand::Cursor => u64::MAX,
+                RowDemand::None | RowDemand::All => u64::MAX,
             },
+            max_size: usize::MAX,
             keeps_rows: !matches!(demand, RowDemand::None),
-            uses_outer_snapshot: !is_volatile,
-            opens_cursor: matches!(demand, RowDemand::Cursor),
-        };
-        self.host.get_calling_routines().push(CallingRoutine {
+            uses_outer_snapshot: self.definition.volatility != Volatility::Volatile,
+            opens_cursor: false,
+        }
+    }
+
+    pub(super) fn describe_caller(
+        &self,
+        statement_text: Option<Rc<str>>,
+        allows_commit: bool,
+    ) -> CallingRoutine {
+        CallingRoutine {
             allows_commit,
             routine: self.compiled.routine.clone(),
             location: self.location,
-            statement_text: (!matches!(demand, RowDemand::Value)).then(|| prepared.text.clone()),
-        });
-        let result = self.host.run_plan(plan, &values, options);
-        self.host.get_calling_routines().pop();
-        result
+            statement_text,
+        }
+    }
+
+    fn run_prepared(
+        &mut self,
+        prepared: &PreparedSql<H::Plan>,
+        arguments: Option<&DynamicArguments>,
+        demand: RowDemand,
+    ) -> RunResult {
+        let allows_commit =
+            arguments.is_none() && self.subtransaction_depth == 0 && self.could_commit();
+        let values = self.read_parameters(&prepared.statement, &self.slots, arguments)?;
+        let Some(plan) = &prepared.plan else {
+            return Ok(StatementResult::default());
+        };
+        let text = (!matches!(demand, RowDemand::Value)).then(|| prepared.text.clone());
+        let (caller, options) = (
+            self.describe_caller(text, allows_commit),
+            self.create_run_options(demand),
+        );
+        run_plan(self.host, caller, plan, (&values, None), options)
     }
 
     pub(super) fn run_query(
@@ -198,15 +245,19 @@ impl<H: Host> Frame<'_, H> {
         query: &Query,
         demand: RowDemand,
     ) -> Result<(Rc<PreparedSql<H::Plan>>, StatementResult)> {
-        let (prepared, arguments) = self.prepare_query(query)?;
+        let (prepared, arguments) = self.prepare_query(query, false)?;
         let result = self.run_prepared(&prepared, arguments.as_ref(), demand);
         Ok((prepared, result.map_err(|it| it.error)?))
     }
 
     /// Runs all but the last statement of `query`. The arguments are those of `EXECUTE`.
-    fn prepare_query(&mut self, query: &Query) -> Result<PreparedQuery<H::Plan>> {
+    pub(super) fn prepare_query(
+        &mut self,
+        query: &Query,
+        opens_cursor: bool,
+    ) -> Result<PreparedQuery<H::Plan>> {
         Ok(match query {
-            Query::Static(sql) => (self.prepare_sql(sql)?, None),
+            Query::Static(sql) => (self.prepare_sql(sql, opens_cursor)?, None),
             Query::Dynamic { text, arguments } => {
                 let Some(text) = self.evaluate_text(text)? else {
                     return fail(
@@ -232,12 +283,12 @@ impl<H: Host> Frame<'_, H> {
                 let mut texts = Vec::from_iter(tenure_sql::split_statements(&text));
                 let last_text = texts.pop().unwrap_or_default();
                 for text in texts {
-                    let prepared = prepare_text(self.host, text, &arguments)?;
+                    let prepared = prepare_text(self.host, text, &arguments, false)?;
                     self.run_prepared(&prepared, Some(&arguments), RowDemand::None)
                         .map_err(|it| it.error)?;
                 }
                 (
-                    prepare_text(self.host, last_text, &arguments)?,
+                    prepare_text(self.host, last_text, &arguments, opens_cursor)?,
                     Some(arguments),
                 )
             }
@@ -245,23 +296,13 @@ impl<H: Host> Frame<'_, H> {
     }
 
     /// Returns all rows of `query`, which must have columns, or those that precede an error.
-    pub(super) fn try_read_rows(
-        &mut self,
-        query: &Query,
-        demand: RowDemand,
-    ) -> Result<(
-        Arc<RowShape>,
-        std::result::Result<StatementResult, FailedStatement>,
-    )> {
-        let (prepared, arguments) = self.prepare_query(query)?;
-        let result = self.run_prepared(&prepared, arguments.as_ref(), demand);
-        match prepared.statement.result.fields.is_empty() && result.is_ok() {
-            true => fail(
-                SqlState::INVALID_CURSOR_DEFINITION,
-                format!("cannot open {} query as cursor", prepared.statement.tag.0),
-            ),
-            false => Ok((prepared.statement.result.clone(), result)),
+    pub(super) fn try_read_rows(&mut self, query: &Query) -> Result<(Arc<RowShape>, RunResult)> {
+        let (prepared, arguments) = self.prepare_query(query, false)?;
+        let result = self.run_prepared(&prepared, arguments.as_ref(), RowDemand::All);
+        if result.is_ok() {
+            check_columns(&prepared.statement)?;
         }
+        Ok((prepared.statement.result.clone(), result))
     }
 
     pub(super) fn evaluate_expression(&mut self, sql: &Sql) -> Result<Datum> {
@@ -270,7 +311,7 @@ impl<H: Host> Frame<'_, H> {
                 .record_work(self.slots[slot].datum.get_size())?;
             return Ok(self.slots[slot].datum.clone());
         }
-        let prepared = self.prepare_sql(sql)?;
+        let prepared = self.prepare_sql(sql, false)?;
         let fields = &prepared.statement.result.fields;
         let [field] = &fields[..] else {
             return fail(

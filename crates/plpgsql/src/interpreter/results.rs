@@ -136,7 +136,7 @@ impl<'a, H: Host> Frame<'a, H> {
     }
 
     pub(super) fn return_query(&mut self, query: &Query) -> Result<()> {
-        let (shape, result) = self.try_read_rows(query, RowDemand::All)?;
+        let (shape, result) = self.try_read_rows(query)?;
         // A handler can catch the error, and the earlier rows then stay in the result.
         let (mut rows, outcome) = match result {
             Ok(result) => (result.rows, Ok(result.row_count)),

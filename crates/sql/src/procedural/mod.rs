@@ -8,6 +8,7 @@ pub(crate) mod calls;
 mod datum;
 pub(crate) mod definition;
 mod detection;
+mod fetches;
 pub(crate) mod lookup;
 pub(crate) mod nested;
 mod row_set;
@@ -22,12 +23,13 @@ pub use self::definition::{
     Language, Parameter, ParameterMode, RoutineDefinition, RoutineResult, StoredRoutine,
 };
 pub use self::detection::may_call_stored_routine;
+pub use self::fetches::{CallTiming, FetchedCalls, InputPosition};
 pub(crate) use self::nested::TableQueryScope;
 pub use self::nested::{
     ConflictPolicy, NestedStatement, VariableUse, Variables, check_nested_syntax, translate_nested,
 };
 pub use self::row_set::{MemoryMeter, MemoryReservation, RowSet, measure_retained_size};
-pub use self::steps::{EARLIER_CHANGE_FUNCTION, EarlierChange, FetchedCalls, NestedUse, Step};
+pub use self::steps::{EARLIER_CHANGE_FUNCTION, EarlierChange, NestedUse, Step};
 pub use self::tokens::{BodyToken, TokenKind, tokenize_body};
 pub use self::trigger::{FunctionTrigger, LoadedTrigger, TriggerOperation, TriggerTiming};
 pub use crate::errors::{create_syntax_error, create_unsupported_error};

@@ -134,6 +134,7 @@ pub fn check_nested_syntax(sql: &str) -> Result<(), SqlError> {
 pub fn translate_nested(
     sql: &str,
     variables: &dyn Variables,
+    opens_cursor: bool,
     schema: Schema<'_>,
 ) -> Result<(Option<Translation>, NestedStatement), SqlError> {
     check_text_size(sql)?;
@@ -175,6 +176,7 @@ pub fn translate_nested(
     let mut resolver = Resolver::new(schema, None, sql.len());
     resolver.binds_object_names = creation_path.is_some();
     resolver.nested.variables = Some(variables);
+    resolver.nested.opens_cursor = opens_cursor;
     let (translation, columns) = match command {
         None => (None, Vec::new()),
         Some(command)

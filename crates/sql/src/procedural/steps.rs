@@ -13,7 +13,6 @@ use crate::parse::parse_data_statement;
 use crate::resolve::Resolver;
 use crate::schema::Column;
 use crate::translate::{Translation, translate_single_statement};
-use crate::types::Type;
 
 /// `tenure_find_earlier_change(database_index, table, key, ...)` returns an [`EarlierChange`].
 pub const EARLIER_CHANGE_FUNCTION: &str = "tenure_find_earlier_change";
@@ -42,22 +41,6 @@ pub struct Step {
     pub index: usize,
     pub translation: Translation,
     pub follows_main_statement: bool,
-}
-
-/// Two statements that together give the result of a query with side effects in its select list.
-#[derive(Clone, Debug, PartialEq)]
-pub struct FetchedCalls {
-    /// Reads the tables, and has no side effect but locks.
-    pub input_sql: String,
-    pub input_types: Vec<Type>,
-    /// Has one row of the result for each row of the step [`Self::INPUT_STEP`].
-    pub output_sql: String,
-    /// The query has no `FROM`, so any fetch needs all of its calls.
-    pub is_single_row: bool,
-}
-
-impl FetchedCalls {
-    pub const INPUT_STEP: usize = 0;
 }
 
 struct CommonTableText<'a> {

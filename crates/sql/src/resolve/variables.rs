@@ -15,6 +15,8 @@ use crate::types::Type;
 pub(crate) struct NestedState<'a> {
     /// Present for a statement of a routine.
     pub variables: Option<&'a dyn Variables>,
+    /// That statement is the query of a cursor or a loop.
+    pub opens_cursor: bool,
     /// For each parameter.
     pub variable_uses: Vec<VariableUse>,
     /// See [`NestedStatement`](crate::procedural::NestedStatement).

@@ -24,7 +24,7 @@ use crate::parse::{parse_data_statement, parse_expression};
 use crate::pragma::find_pragma_column_type;
 use crate::procedural::nested::translate_block;
 use crate::procedural::steps::{WithStatement, check_data_syntax};
-use crate::procedural::{FetchedCalls, NestedUse, Step, may_call_stored_routine};
+use crate::procedural::{CallTiming, FetchedCalls, NestedUse, Step, may_call_stored_routine};
 use crate::resolve::{ParameterCast, Resolver};
 use crate::schema::{self, ConstraintMode, Namespace, Schema};
 use crate::search_path::SearchPath;
@@ -73,6 +73,7 @@ pub struct Translation {
     pub nested_use: Option<Box<NestedUse>>,
     /// Present if a cursor can make the query's calls at each fetch.
     pub fetched_calls: Option<Box<FetchedCalls>>,
+    pub call_timing: CallTiming,
     /// The target of an `INSERT`, `UPDATE` or `DELETE`.
     pub written_table: Option<(Namespace, String)>,
     /// The statement is DDL, even if it turns out to change nothing.
@@ -103,6 +104,16 @@ impl Translation {
             statements: vec![calls.input_sql.clone()],
             fetched_calls: None,
             result_shape: ResultShape::Untyped,
+            ..self.clone()
+        }
+    }
+
+    /// Like [`Self::create_input_translation`], for [`FetchedCalls::output_sql`].
+    pub fn create_output_translation(&self, calls: &FetchedCalls) -> Self {
+        Self {
+            statements: vec![calls.output_sql.clone()],
+            needs_write_lock: false,
+            locks: RequestedLocks::default(),
             ..self.clone()
         }
     }
@@ -346,11 +357,12 @@ pub(crate) fn translate_single_statement(
     let origins = resolver.list_column_origins(&statement)?;
     let sql = resolver.generate_sql(|generator| generator.render_statement(&statement))?;
     resolver.parameter_casts.sort_by_key(|cast| cast.index);
-    let mut fetched_calls = None;
+    let (mut fetched_calls, mut call_timing) = (None, CallTiming::FirstRow);
     let result_columns = match statement {
         Statement::Query(query) => {
             // A query that is too complex to divide still runs as a whole.
             fetched_calls = resolver.split_fetched_calls(&query).unwrap_or(None);
+            call_timing = CallTiming::for_query(&query);
             query.columns
         }
         Statement::Change(change) => {
@@ -380,6 +392,7 @@ pub(crate) fn translate_single_statement(
         statements: vec![sql],
         nested_use,
         fetched_calls: fetched_calls.map(Box::new),
+        call_timing,
         written_table,
         parameter_types: resolver
             .parameter_types

@@ -135,6 +135,7 @@ impl NestedRunner<'_> {
                 .compile_own_statement(&plan.translation, &sql)?;
             let options = RunOptions {
                 max_row_count: u64::MAX,
+                max_size: usize::MAX,
                 keeps_rows: false,
                 uses_outer_snapshot: false,
                 opens_cursor: false,

@@ -17,6 +17,7 @@ use crate::transaction::Restart;
 
 const SCRIPT_OPTIONS: RunOptions = RunOptions {
     max_row_count: u64::MAX,
+    max_size: usize::MAX,
     keeps_rows: false,
     uses_outer_snapshot: false,
     opens_cursor: false,

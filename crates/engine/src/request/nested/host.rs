@@ -1,10 +1,11 @@
 //! Serves the interpreter.
 
 use tenure_plpgsql::{
-    CallingRoutine, FailedStatement, Host, RoutineCache, RunOptions, StatementResult,
+    CallingRoutine, DividedQuery, FailedStatement, Host, RoutineCache, RunOptions, StatementResult,
 };
 use tenure_protocol::SqlError;
-use tenure_protocol::statement::{NoticeLevel, Settings};
+use tenure_protocol::statement::{CursorId, NoticeLevel, Settings};
+use tenure_sql::procedural::RowSet;
 use tenure_sql::schema::Schema;
 use tenure_sql::{Environment, SearchPath, Translation, Value};
 
@@ -56,17 +57,38 @@ impl Host for NestedRunner<'_> {
         self.connection.prepare_nested_plan(translation)
     }
 
+    fn divide_plan(&mut self, plan: &NestedPlan) -> Result<Option<DividedQuery<NestedPlan>>> {
+        self.connection.divide_nested_plan(plan)
+    }
+
+    fn recompile_plan(&mut self, plan: &NestedPlan) -> Result<NestedPlan> {
+        self.connection.recompile_nested_plan(plan)
+    }
+
     fn run_plan(
         &mut self,
         plan: &NestedPlan,
-        parameters: &[Value<'_>],
+        (parameters, input_rows): (&[Value<'_>], Option<RowSet>),
         options: RunOptions,
     ) -> std::result::Result<StatementResult, FailedStatement> {
         let plan = self.connection.choose_idle_copy(plan)?;
         let initial_write_count = self.write_count;
         self.write_count += u64::from(plan.can_write());
         self.read_only_depth += usize::from(options.uses_outer_snapshot);
+        let change_count = self.connection.handle.get_total_change_count();
+        self.fetched_rows = input_rows.map(Into::into);
         let result = plan.run_exclusively(|| self.run_nested(&plan, parameters, options));
+        self.fetched_rows = None;
+        if plan.translation.is_definition
+            || plan.can_write() && change_count != self.connection.handle.get_total_change_count()
+        {
+            self.context
+                .task
+                .environment
+                .nested
+                .borrow_mut()
+                .write_count += 1;
+        }
         self.read_only_depth -= usize::from(options.uses_outer_snapshot);
         // A callback's own error takes the place of SQLite's.
         let result = self.context.task.failure.take_error().map_or(result, Err);
@@ -83,6 +105,16 @@ impl Host for NestedRunner<'_> {
 
     fn lock_cursor_row(&mut self, locks: &CursorLocks, index: usize) -> Result<bool> {
         self.lock_fetched_row(locks, index)
+    }
+
+    fn add_unfetched_writes(&mut self, required_count: u64) -> CursorId {
+        self.cursor_count = self.cursor_count.wrapping_add(1) % CursorId::UNUSED.0;
+        (self.unfetched_writes).add_cursor(CursorId(self.cursor_count), required_count);
+        CursorId(self.cursor_count)
+    }
+
+    fn record_fetch(&mut self, cursor: CursorId, requested_count: u64) {
+        self.unfetched_writes.record_fetch(cursor, requested_count);
     }
 
     fn begin_subtransaction(&mut self) -> Result<Subtransaction> {

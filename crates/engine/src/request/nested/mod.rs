@@ -39,6 +39,7 @@ use super::scope::RequestContext;
 use super::sequences::check_read_order;
 use crate::connection::{Connection, Plan};
 use crate::sqlite::StatementSnapshot;
+use crate::transaction::UnfetchedWrites;
 
 type Result<T> = std::result::Result<T, SqlError>;
 
@@ -86,6 +87,10 @@ pub struct NestedRunner<'a> {
     cursor_locks: Option<CursorLocks>,
     /// The input of the statement that starts next.
     fetched_rows: Option<Rc<RowSet>>,
+    /// Those of the cursors of routines. The client's statement fails unless they are empty at its end.
+    pub unfetched_writes: UnfetchedWrites,
+    /// How many cursors have been added to those.
+    cursor_count: u32,
 }
 
 /// Runs `function`, which advances a query whose routines cannot write.
@@ -121,6 +126,8 @@ impl<'a> NestedRunner<'a> {
             postponed_scripts: Vec::new(),
             cursor_locks: None,
             fetched_rows: None,
+            unfetched_writes: UnfetchedWrites::default(),
+            cursor_count: 0,
         }
     }
 
@@ -153,12 +160,20 @@ impl<'a> NestedRunner<'a> {
         self.run_at_new_snapshot(plan, &parameters, run_main)
     }
 
-    /// Runs the first plan of a client's [`FetchedCalls`].
-    pub fn read_input_rows(&mut self, plan: &Rc<Plan>, execution: &Execution) -> Result<RowSet> {
+    /// Runs the first plan of a client's [`FetchedCalls`], until its rows exceed `max_size` bytes.
+    pub fn read_input_rows(
+        &mut self,
+        plan: &Rc<Plan>,
+        execution: &Execution,
+        max_size: usize,
+    ) -> Result<RowSet> {
         let (context, parameters) = (self.context, plan.list_parameter_values(execution)?);
         plan.start_execution(execution)?;
-        let collect_rows =
-            || steps::collect_locked_rows(context, plan, &parameters, steps::STEP_OPTIONS).0;
+        let options = RunOptions {
+            max_size,
+            ..steps::STEP_OPTIONS
+        };
+        let collect_rows = || steps::collect_locked_rows(context, plan, &parameters, options).0;
         (self.run_at_new_snapshot(plan, &[], collect_rows)).map(|result| result.rows)
     }
 
@@ -238,6 +253,7 @@ impl<'a> NestedRunner<'a> {
             && !plan.effects.uses_sequence
             && !plan.has_nested_statements()
             && !plan.columns.is_empty()
+            && self.fetched_rows.is_none()
         {
             plan.set_snapshot(match options.uses_outer_snapshot {
                 true => self.connection.handle.get_calling_snapshot(),

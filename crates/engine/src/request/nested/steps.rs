@@ -15,6 +15,7 @@ use crate::request::scope::RequestContext;
 
 pub(super) const STEP_OPTIONS: RunOptions = RunOptions {
     max_row_count: u64::MAX,
+    max_size: usize::MAX,
     keeps_rows: true,
     uses_outer_snapshot: true,
     opens_cursor: false,

@@ -7,6 +7,7 @@ use super::{NestedRunner, Result};
 use crate::foreign_keys::DeferredPosition;
 use crate::sequences::SequencePosition;
 use crate::sqlite::{PageLogPosition, RawSubtransaction};
+use crate::transaction::UnfetchedWrites;
 
 pub struct Subtransaction {
     had_sqlite_transaction: bool,
@@ -23,6 +24,8 @@ struct Positions {
     channel_action_count: usize,
     page_log_position: PageLogPosition,
     schema_version: u64,
+    write_count: u64,
+    unfetched_writes: UnfetchedWrites,
 }
 
 impl Subtransaction {
@@ -88,6 +91,8 @@ impl Positions {
             channel_action_count: channel_actions.borrow().as_ref().map_or(0, |it| it.len()),
             page_log_position: handle.get_page_log_position(),
             schema_version: runner.get_schema_version(),
+            write_count: context.task.environment.nested.borrow().write_count,
+            unfetched_writes: runner.unfetched_writes.clone(),
         })
     }
 
@@ -103,6 +108,8 @@ impl Positions {
             actions.truncate(self.channel_action_count);
         }
         handle.truncate_page_logs(self.page_log_position);
+        context.task.environment.nested.borrow_mut().write_count = self.write_count;
+        (runner.unfetched_writes).roll_back_to(&self.unfetched_writes);
         if has_schema_change {
             runner.connection.clear_plans();
         }
