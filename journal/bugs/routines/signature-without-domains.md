@@ -15,3 +15,7 @@ So a domain with constraints is no longer refused there. The catalog shows the d
 them apart: both names still find it, and `CREATE OR REPLACE` records its domains.
 
 **Tests.** `crates/engine/tests/engine/signature_domains.rs` and `tests/postgres/cases/signature_domains.sql`.
+
+**Later.** An independent tester of data and upgrades (a model) showed that `f(amount)` still replaced an earlier `f(int)` without an error. A replacement that brings a
+domain parameter must now repeat the body, as the upgrade step does; any other gets `0A000`. That also refuses a right migration until the step is done. The reverse, `f(int)` over an earlier `f(amount)`,
+looks like every ordinary replacement, so only the step protects against it. The test is `overload_for_a_domain_keeps_a_routine_of_version_5`.

@@ -22,6 +22,7 @@ mod dependent_definitions;
 mod differential;
 mod domain_uses;
 mod dumped_definitions;
+mod earlier_domains;
 mod exception_handlers;
 mod exclusion;
 mod fetched_rows;

@@ -109,3 +109,46 @@ async fn write_computes_a_stored_column_only_if_it_assigns_an_operand() {
         }
     }
 }
+
+#[tokio::test]
+async fn schema_change_keeps_the_values_of_a_stored_column() {
+    for suffix in ["", "WITHOUT ROWID"] {
+        for change in [
+            "ALTER TABLE t ALTER state TYPE text",
+            "ALTER TABLE t ALTER gross TYPE numeric",
+            "ALTER TABLE t DROP CONSTRAINT t_gross_key",
+            "ALTER TABLE t DROP state",
+            "ALTER TABLE t ADD token float8 DEFAULT random()",
+            "ALTER TABLE t ADD twice int GENERATED ALWAYS AS (net * 2) STORED",
+            "VACUUM",
+        ] {
+            let setup = format!(
+                "CREATE TABLE tax AS SELECT 19 AS rate;;
+                CREATE FUNCTION add_tax(int) RETURNS int LANGUAGE sql IMMUTABLE AS 'SELECT $1 + rate FROM tax';;
+                CREATE TABLE t (id int PRIMARY KEY, state int UNIQUE, net int, half int AS (net / 2),
+                    gross int GENERATED ALWAYS AS (add_tax(net)) STORED UNIQUE, note text) {suffix};;
+                CREATE INDEX ON t (gross, id);;
+                INSERT INTO t (id, net, note) VALUES (1, 100, 'a');; UPDATE tax SET rate = 25"
+            );
+            let [mut client] = Fixture::create(&setup).await.connect();
+            client.query(change).await;
+            let checks = "SELECT half, gross, note FROM t NOT INDEXED;; PRAGMA integrity_check;;
+                UPDATE t SET net = net RETURNING gross";
+            assert_eq!(
+                client.query(checks).await,
+                ["50|119|a", "ok", "125"],
+                "{suffix};; {change}"
+            );
+        }
+    }
+}
+
+#[tokio::test]
+async fn type_change_reaches_a_stored_column_through_a_virtual_one() {
+    let setup = "CREATE TABLE t (n int, v int AS (n + 1), s int AS (v * 2) STORED);; INSERT INTO t VALUES (1)";
+    let cases = [
+        ("ALTER TABLE t ALTER n TYPE int USING 5;; TABLE t", "5|6|12"),
+        ("ALTER TABLE t ALTER s TYPE int USING 0", "0A000"),
+    ];
+    assert_outcomes(setup, &cases).await;
+}

@@ -66,3 +66,25 @@ async fn routine_of_version_5_gets_its_domain_when_it_is_replaced() {
     let sql = "ALTER DOMAIN amount ADD CHECK (VALUE > 0);; SELECT copy_amount(-5)";
     assert_eq!(client.query_outcome(sql).await, "23514");
 }
+
+#[tokio::test]
+async fn overload_for_a_domain_keeps_a_routine_of_version_5() {
+    let fixture = Fixture::create("CREATE DOMAIN amount AS int").await;
+    fixture.storage.cluster_version.set(Some(ClusterVersion(5)));
+    let [mut client] = fixture.connect();
+    let define = |type_name: &str, result: &str| {
+        format!(
+            "CREATE OR REPLACE FUNCTION get_name({type_name}) RETURNS text LANGUAGE sql AS $$SELECT '{result}'$$;; SELECT get_name(1)"
+        )
+    };
+    client.query(&define("int", "old")).await;
+    fixture.storage.cluster_version.set(None);
+    for (sql, expected) in [
+        (define("amount", "new"), "0A000"),
+        ("SELECT get_name(1)".to_owned(), "old"),
+        (define("amount", "old"), "old"),
+        (define("amount", "new"), "new"),
+    ] {
+        assert_eq!(client.query_outcome(&sql).await, expected, "{sql}");
+    }
+}

@@ -82,6 +82,22 @@ fn a_change_to_any_keeps_the_values_and_their_matches() {
 }
 
 #[test]
+fn an_untyped_column_becomes_text_under_a_check_with_a_literal() {
+    check_steps(
+        "",
+        &[
+            (
+                "CREATE TABLE t (zip any CHECK (zip <> '')); CREATE INDEX ON t (zip) WHERE zip IN ('a', 'b'); INSERT INTO t VALUES ('a')",
+                "",
+            ),
+            ("ALTER TABLE t ALTER zip TYPE bytea USING 'x'", "0A000"),
+            ("ALTER TABLE t ALTER zip TYPE text; SELECT zip FROM t", "a"),
+            ("INSERT INTO t VALUES ('')", "23514"),
+        ],
+    );
+}
+
+#[test]
 fn a_converted_legacy_column_keeps_its_expressions_and_rowids() {
     let schema = r#"CREATE TABLE t (id bigint PRIMARY KEY, doc text, name text AS (doc ->> '$.name') STORED, n int DEFAULT (length(CAST(9.9 AS integer))));
         CREATE VIRTUAL TABLE search USING fts5(doc, content='t'); INSERT INTO t (id, doc) VALUES (2, '{"name": "Ada"}')"#;

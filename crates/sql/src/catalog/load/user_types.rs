@@ -1,17 +1,34 @@
 //! Adds the enums, composite types and domains to a catalog.
 
+use std::sync::Arc;
+
 use tenure_protocol::SqlError;
 
-use super::Loader;
+use super::{Loader, PARSING_COST};
 use crate::catalog::builtins::PUBLIC_SCHEMA_OID;
 use crate::catalog::objects::{ColumnEntry, TypeEntry, TypeKind};
 use crate::catalog::tables::get_class_oid;
-use crate::types::{ARRAY_TYPE_OFFSET, FIRST_USER_OID, ROW_TYPE_OFFSET, TypeBody};
+use crate::compile::compile_table_expression;
+use crate::errors::is_source_error;
+use crate::procedural::calls::iter_routine_ids;
+use crate::schema::Namespace;
+use crate::schema::definition::TableDefinition;
+use crate::types::{
+    ARRAY_TYPE_OFFSET, Domain, FIRST_USER_OID, ROW_TYPE_OFFSET, TypeBody, UserType,
+    format_bound_qualifier,
+};
 
 impl Loader<'_> {
     pub(super) fn add_declared_types(&mut self) -> Result<(), SqlError> {
-        let types = self.schema.list_declared_types()?;
-        self.catalog.declared_types = types.to_vec();
+        let mut types = self.schema.list_declared_types()?.to_vec();
+        for user_type in &mut types {
+            if let Some(default_sql) = self.recover_default_sql(user_type)?
+                && let TypeBody::Domain(domain) = &mut Arc::make_mut(user_type).body
+            {
+                domain.default_sql = Some(default_sql);
+            }
+        }
+        self.catalog.declared_types = types.clone();
         for (index, user_type) in types.iter().enumerate() {
             let (oid, relation_oid) = (user_type.oid.0, user_type.oid.0 - ROW_TYPE_OFFSET);
             let schema_oid = user_type
@@ -76,5 +93,51 @@ impl Loader<'_> {
             }
         }
         Ok(())
+    }
+
+    /// Returns the translation of a domain's default that an earlier release has stored only in columns. Each session
+    /// translated it anew, so a column whose copy differs from the first one is shown with a default of its own.
+    fn recover_default_sql(&mut self, user_type: &UserType) -> Result<Option<String>, SqlError> {
+        let Some(Domain {
+            default: Some(source),
+            default_sql: None,
+            base_type,
+            ..
+        }) = user_type.as_domain()
+        else {
+            return Ok(None);
+        };
+        let schema = self.schema.with_default_path().without_temp();
+        let translation = match compile_table_expression(source, None, Some(*base_type), schema) {
+            Err(error) if !is_source_error(&error) => return Err(error),
+            result => result.ok().filter(|it| !it.has_local_time_literal),
+        };
+        let new_sql = translation.map(|it| it.sql);
+        if (new_sql.as_ref()).is_some_and(|sql| iter_routine_ids(sql).next().is_none()) {
+            return Ok(new_sql);
+        }
+        let (qualifier, mut first_sql) = (format_bound_qualifier(user_type.oid), None);
+        let condition = "type = 'table' AND instr(sql, ?1)";
+        for object in schema.list_objects_in(Namespace::Main, condition, &[&qualifier])? {
+            (schema.get_source()).record_work(PARSING_COST * object.sql.len())?;
+            let key = (Namespace::Main, object.name.to_ascii_lowercase());
+            let (Some(table), Some(&index)) = (
+                TableDefinition::parse_stored(&object.sql)?,
+                self.stored_relations.get(&key),
+            ) else {
+                continue;
+            };
+            let entries = &mut self.catalog.relations[index].columns;
+            for (column, entry) in table.columns.iter().zip(entries) {
+                if let (Some(domain), Some(default)) = (&column.domain, &column.default)
+                    && domain.provides_default
+                    && domain.qualifier == qualifier
+                    && *first_sql.get_or_insert_with(|| default.sql.clone()) != default.sql
+                {
+                    entry.default = Some(default.clone());
+                }
+            }
+        }
+        Ok(first_sql.or(new_sql))
     }
 }

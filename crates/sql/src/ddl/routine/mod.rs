@@ -83,6 +83,7 @@ pub(super) fn create_routine(
             script.replaced_routine = Some(old.oid);
             definition.is_execute_revoked = old.definition.is_execute_revoked;
             check_same_domains(&old.definition, &definition)?;
+            check_unrecorded_domains(&old.definition, &definition)?;
             check_replacement(script.schema, &old, &definition)?;
             replace_routine(script, &old, definition)?;
         }
@@ -151,6 +152,26 @@ fn check_same_domains(old: &RoutineDefinition, new: &RoutineDefinition) -> Resul
                 new.name
             ),
             "Use another name, or drop the existing routine.",
+        )),
+    }
+}
+
+/// Before cluster version 6, `f(domain)` was stored like `f(base type)`. Only the same body shows that `new` is no overload.
+fn check_unrecorded_domains(
+    old: &RoutineDefinition,
+    new: &RoutineDefinition,
+) -> Result<(), SqlError> {
+    let has_new_domain = !old.records_domains
+        && new.records_domains
+        && new.iter_inputs().any(|it| it.domain_oid.is_some());
+    match has_new_domain && old.body.split_whitespace().ne(new.body.split_whitespace()) {
+        false => Ok(()),
+        true => Err(create_unsupported_error(
+            &format!(
+                "a new body with a domain parameter for \"{}\", whose domains an earlier release has not recorded,",
+                new.name
+            ),
+            "First repeat its CREATE OR REPLACE with the present body and the declared types.",
         )),
     }
 }

@@ -38,8 +38,10 @@ impl TableEditor<'_, '_> {
             let column = &mut self.current.table.columns[index];
             if column.uses_sequence() {
                 let sequence = column.sequence.get_or_insert_default();
+                // An existing table may have the counter of its former key.
+                let start = (sequence.start).or(self.stored.as_ref().map(|_| sequence.get_start()));
                 self.next_values
-                    .extend(sequence.start.map(|it| (column.name.clone(), it)));
+                    .extend(start.map(|it| (column.name.clone(), it)));
                 let name = std::mem::take(&mut sequence.name);
                 self.set_sequence_name(index, name)?;
             }

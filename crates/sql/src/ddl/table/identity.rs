@@ -56,6 +56,8 @@ impl TableEditor<'_, '_> {
         let is_autoincrement = self.current.table.is_autoincrement()
             && self.current.table.find_rowid_column() == Some(index);
         let is_not_null = self.build_relation().columns[index].is_not_null;
+        // Only the count of SQLite's `AUTOINCREMENT` passes to an identity.
+        let has_sqlite_count = is_autoincrement && !self.has_generated_rowids(index);
         let column = &mut self.current.table.columns[index];
         if !is_not_null {
             let message = format!(
@@ -66,6 +68,9 @@ impl TableEditor<'_, '_> {
                 SqlState::OBJECT_NOT_IN_PREREQUISITE_STATE,
                 message,
             ));
+        } else if identity != Identity::Serial && !has_sqlite_count {
+            self.next_values
+                .insert(column.name.clone(), sequence.get_start());
         } else if identity != Identity::Serial || !is_autoincrement && sequence.counter.is_none() {
             self.next_values
                 .extend(sequence.start.map(|it| (column.name.clone(), it)));

@@ -25,25 +25,24 @@ impl TableEditor<'_, '_> {
         copy.name = format!("{name}{REBUILT_TABLE_SUFFIX}");
         copy.constraints
             .retain(|constraint| constraint.get_foreign_key().is_none());
+        for index in self.list_copied_generated_columns(&stored.table) {
+            copy.columns[index].generated = None;
+        }
         self.script
             .add_statement(copy.render_statement(&get_qualifier(namespace)))?;
-        // The copied ids must not advance a sequence that the table already has.
+        // SQLite advances the copy's counter by every id. Only the ids that a new column generates may count.
         let keeps_sequence = (copy.find_rowid_sequence()).is_some_and(|(index, _)| {
-            let column_name = &copy.columns[index].name;
-            (stored.table.find_rowid_sequence())
-                .is_some_and(|(index, _)| stored.table.columns[index].name == *column_name)
-                && !self.next_values.contains_key(column_name)
+            (self.column_values.get(&copy.columns[index].name)).is_none_or(|value| value != "NULL")
         });
         if !keeps_sequence {
             self.rename_sequence(&name, &copy.name)?;
-        }
-        // A new identity column numbers the copied rows.
-        if let Some(next_id) = self.take_next_id()? {
-            let object = StoredObject {
-                name: copy.name.clone(),
-                ..self.object.clone()
-            };
-            self.script.restart_sequence(&object, next_id)?;
+            if let Some(next_id) = self.take_next_id()? {
+                let object = StoredObject {
+                    name: copy.name.clone(),
+                    ..self.object.clone()
+                };
+                self.script.restart_sequence(&object, next_id)?;
+            }
         }
         self.script
             .add_statement(self.render_row_copy(&stored.table, &copy)?)?;
@@ -84,6 +83,25 @@ impl TableEditor<'_, '_> {
         (self.script.pending.remove_dropped(triggers))
             .iter()
             .try_for_each(|trigger| self.script.restore_trigger(trigger))
+    }
+
+    /// Returns the indexes of the stored generated columns that keep their values, although their expressions
+    /// may have other results by now. SQLite stores such a column like an ordinary one.
+    fn list_copied_generated_columns(&self, stored: &TableDefinition) -> Vec<usize> {
+        let columns = &self.current.table.columns;
+        let converts_column = (columns.iter().take(stored.columns.len()))
+            .any(|it| self.column_values.contains_key(&it.name));
+        // A type change reaches a stored column only through a virtual one.
+        let may_have_new_operand = |sql: &str| {
+            converts_column
+                && (self.current.table.list_referenced_columns(sql).into_iter())
+                    .any(|index| columns[index].generated.is_some())
+        };
+        Vec::from_iter((0..stored.columns.len()).filter(|index| {
+            let column = &columns[*index];
+            column.is_stored
+                && (column.generated.as_ref()).is_some_and(|it| !may_have_new_operand(&it.sql))
+        }))
     }
 
     fn render_row_copy(

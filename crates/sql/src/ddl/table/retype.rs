@@ -98,6 +98,12 @@ impl TableEditor<'_, '_> {
                 "Its expression has SQLite's meaning. Drop the column and add it again.",
             ));
         }
+        if column.generated.is_some() && change.using.is_some() {
+            return Err(create_unsupported_error(
+                "USING for a generated column",
+                "Remove it, or drop the column and add it again.",
+            ));
+        }
         self.needs_rebuild |= change.using.is_some()
             || column.is_legacy
             || column.has_ascii_collation != change.has_ascii_collation
@@ -324,8 +330,14 @@ fn check_literals(
         _ if data_type.is_integer() => Type::Int8,
         _ => data_type.without_modifier(),
     };
-    let [old_types, new_types] = [&before, &after].map(|it| it.literal_types.iter().map(normalize));
-    if old_types.ne(new_types) || before.has_local_time_literal && !old.sql.contains(&before.sql) {
+    // A literal beside an untyped column has been text.
+    let old_types = before.literal_types.iter().map(|it| match it {
+        Type::Any => Type::Text,
+        _ => normalize(it),
+    });
+    let has_same_types = before.literal_types == after.literal_types
+        || old_types.eq(after.literal_types.iter().map(normalize));
+    if !has_same_types || before.has_local_time_literal && !old.sql.contains(&before.sql) {
         return Err(create_dependent_error(
             "a check or an index with a string literal",
         ));

@@ -196,7 +196,7 @@ impl TableEditor<'_, '_> {
     }
 
     /// Returns whether the stored table takes its rowids from the sequence of the column at `index`.
-    fn has_generated_rowids(&self, index: usize) -> bool {
+    pub(super) fn has_generated_rowids(&self, index: usize) -> bool {
         let name = &self.current.table.columns[index].name;
         self.stored.as_ref().is_some_and(|stored| {
             (stored.table.find_rowid_sequence())
