@@ -184,10 +184,16 @@ fn list_protected_reads(scope: &TransactionScope<'_>, position: LockPosition) ->
         });
     (table
         .iter_read_locks_after(session, position)
-        .filter(|_| locks_all_reads)
+        .filter(|read| locks_all_reads || is_read_of_row(read))
         .cloned()
         .chain(key_reads))
     .collect()
+}
+
+/// Returns whether `read` is of the form that a rollback to a later savepoint has left for an undone write.
+fn is_read_of_row(read: &Read) -> bool {
+    (read.range.get_prefix())
+        .is_some_and(|key| *read == Read::new(read.tree, KeyRange::with_prefix(key)))
 }
 
 /// After a failure, it is unknown which savepoints SQLite has.

@@ -423,6 +423,20 @@ async fn concurrent_increment_does_not_fail_an_undone_increment() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn undone_increment_stays_locked_after_a_rollback_to_an_outer_savepoint() {
+    let script = format!(
+        "
+        a: BEGIN;; UPDATE account SET value = 0 WHERE id = 3;; SAVEPOINT s;; SAVEPOINT t;; {INCREMENT};; ROLLBACK TO t
+        a: ROLLBACK TO s
+        b: {INCREMENT} -> ok / ok / waits
+        a: COMMIT
+        b: -> skip / skip / ok
+        b: SELECT value FROM account -> 11,20,0"
+    );
+    run_schedule(SCHEMA, &script).await;
+}
+
+#[tokio::test(start_paused = true)]
 async fn unique_violation_depends_only_on_the_key_of_the_duplicate() {
     for options in ["", "WITHOUT ROWID"] {
         let schema = format!(
