@@ -4,6 +4,7 @@
 typedef struct ProgramUse {
   _Bool opensReadCursor;
   _Bool callsNonVolatileRoutine;
+  _Bool callsStableRoutine;
   _Bool callsVolatileRoutine;
   _Bool hasVolatileCheck;
   _Bool callsSetRoutine;  /* Its call does not show its volatility */
@@ -19,7 +20,8 @@ static void findInstructionUses(const VdbeOp *aOp, int nOp, ProgramUse *pUse){
     if( pOp->p4type==P4_FUNCCTX ){
       const char *zName = pOp->p4.pCtx->pFunc->zName;
       pUse->callsVolatileRoutine |= strcmp(zName, VOLATILE_CALL_NAME)==0;
-      pUse->callsNonVolatileRoutine |= strcmp(zName, STABLE_CALL_NAME)==0 || strcmp(zName, "tenure_call_immutable")==0;
+      pUse->callsStableRoutine |= strcmp(zName, STABLE_CALL_NAME)==0;
+      pUse->callsNonVolatileRoutine |= pUse->callsStableRoutine || strcmp(zName, "tenure_call_immutable")==0;
     }else if( (pOp->opcode==OP_String8 || pOp->opcode==OP_String) && pOp->p4.z ){
       hasRoutineId |= strncmp(pOp->p4.z, "tenure:routine ", 15)==0;
       hasRowsName |= strcmp(pOp->p4.z, "routine")==0;

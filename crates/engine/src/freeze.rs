@@ -65,7 +65,9 @@ impl Transaction {
             || self.has_immovable_portal()
             || self.count_private_pages() > MAX_PRIVATE_PAGE_COUNT
             || (self.snapshot.as_ref()).is_some_and(|it| it.get_private_pages().is_spilled())
+            || self.deferred_checks.copy_parts.has_file()
             || self.deferred_checks.get_size()
+                + self.deferred_checks.copy_parts.get_resident_size()
                 + self.channel_actions.get_size()
                 + query_size
                 + self.get_skipping_scans_size()

@@ -8,10 +8,12 @@
 
 **Fix.** The transaction keeps the first part's time and the length of its write buffer for the others. From cluster version 6 on, they move with a handoff. A `COPY` locks its reads in every mode, as an autocommit statement does.
 
+That did not cover pages, so a `COPY` with a `STABLE` function now [runs in one step](../nested-statements/copy-snapshot.md).
+
 **Rejected.** Taking the write lock at the start would stop all writers for as long as a client takes to send its data.
 
 **Cost.** One more field in a moved transaction. Under `optimistic`, a write to what a `COPY`'s triggers have read waits for its transaction.
 
-**Not fixed.** A [`STABLE` function](../nested-statements/stable-function-in-trigger.md) still sees the earlier parts once the `COPY` writes pages. A `COPY` can still get `40001` where any transaction can under `hybrid`, as in a deadlock on its reads.
+**Not fixed.** A `COPY` can still get `40001` where any transaction can under `hybrid`, as in a deadlock on its reads.
 
 **Tests.** `copy_has_one_statement_time`, `large_copy_has_one_statement_time`, and `copy_parts.rs` in the suite `engine`.

@@ -11,10 +11,9 @@ snapshot. A trigger's function got none.
 **Fix.** Such a function now asks SQLite for the snapshot of the innermost executing statement. Each statement of a sub-program opens one of its own, if it can start such a function. Showing it all
 writes would have been simpler, but the function would then see the earlier rows of a cascade, unlike in PostgreSQL.
 
-**Not fixed.** Each 256 KiB of a `COPY` is an execution. The write buffer [hides the earlier parts](../gateway/copy-has-several-statement-times.md), but a `STABLE` default or trigger sees them beyond 8 MiB, in a temp table, and in an exclusive transaction. Under `READ COMMITTED` it also sees others' commits between two parts. A snapshot of the pages would have to outlive
-its execution, the switch from the buffer to pages, and a handoff. Collecting the parts first would make a large `COPY` with any `STABLE` default fail for lack of memory.
+A `COPY` had [the same mistake](copy-snapshot.md).
 
 **Cost.** Without a write buffer, such a statement of a sub-program copies the pages that it changes.
 
-**Tests.** `a_stable_function_has_the_snapshot_of_a_statement_in_a_trigger` and `known_issue_stable_function_has_one_snapshot_for_a_copy_that_writes_pages` in the suite `engine`, and
+**Tests.** `a_stable_function_has_the_snapshot_of_a_statement_in_a_trigger` in the suite `engine`, and
 `statement_snapshots.sql` in the suite `postgres`.

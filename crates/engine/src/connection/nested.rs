@@ -200,6 +200,10 @@ impl Plan {
             || self.program_use.may_call_volatile_routine()
     }
 
+    pub fn calls_stable_routine(&self) -> bool {
+        self.program_use.calls_stable_routine
+    }
+
     /// Returns whether a function that it calls may write to its own target.
     pub fn allows_nested_target_write(&self) -> bool {
         (self.translation.nested_use.as_ref()).is_some_and(|it| it.has_volatile_call)

@@ -231,20 +231,18 @@ impl RunningPlan {
         Ok(running_plan)
     }
 
-    /// Runs the `INSERT` of a `COPY FROM` for each of its rows. A failure leaves the earlier rows for
-    /// the transaction's rollback. If triggers skip any rows, `output` gets one row with their count, as a binary `int8`.
+    /// Runs the `INSERT` of a `COPY FROM` for each of `rows`, and returns how many of them triggers have skipped. A
+    /// failure leaves the earlier rows for the transaction's rollback.
     pub fn copy_rows(
         &mut self,
-        execution: &Execution,
+        mut rows: &[u8],
+        format: Format,
         handle: &Handle,
-        output: &mut Vec<u8>,
-    ) -> Result<Progress, SqlError> {
-        let (Some(statement), [Some(rows)]) = (&self.plan.statement, &execution.parameters[..])
-        else {
-            return Ok(Progress::Done);
+    ) -> Result<i64, SqlError> {
+        let Some(statement) = &self.plan.statement else {
+            return Ok(0);
         };
-        let (mut statement, mut rows) = (statement.borrow_mut(), &rows[..]);
-        let format = Format::select(&execution.parameter_formats, 0);
+        let mut statement = statement.borrow_mut();
         let types = &self.plan.translation.parameter_types[..statement.get_parameter_count()];
         let mut skipped_count = 0;
         while !rows.is_empty() {
@@ -270,13 +268,22 @@ impl RunningPlan {
             statement.reset();
             skipped_count += i64::from(handle.get_change_count() == 0);
         }
+        Ok(skipped_count)
+    }
+
+    /// Gives `output` one row with a positive `skipped_count` of [`Self::copy_rows`], as a binary `int8`.
+    pub fn write_skipped_count(
+        &self,
+        skipped_count: i64,
+        output: &mut Vec<u8>,
+    ) -> Result<(), SqlError> {
         if skipped_count > 0 && !self.plan.translation.copies_into_view() {
             let (value, column) = (Value::Integer(skipped_count), Column::new("", oid::INT8));
             let mut writer = RowWriter::begin(output, 1);
             writer.write_value(&value, &column, Format::Binary, &SystemEnvironment)?;
             writer.finish();
         }
-        Ok(Progress::Done)
+        Ok(())
     }
 
     /// Runs a query whose one value is an integer or NULL.

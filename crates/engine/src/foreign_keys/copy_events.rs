@@ -22,6 +22,8 @@ pub struct CopyStart {
     pub time_us: u64,
     /// The length of the write buffer, if the transaction had one.
     pub buffer_length: Option<usize>,
+    /// Its last execution inserts the rows of all parts.
+    pub postpones_rows: bool,
 }
 
 impl DeferredChecks {

@@ -14,6 +14,7 @@ use super::copy_events::CopyStart;
 use super::deferred_triggers::TRIGGER_INDEX;
 use super::event_list::append_encoded;
 use super::memory_charge::MemoryCharge;
+use super::postponed_copy::PostponedParts;
 use super::queue::{CheckKind, ChildWrite, Event, EventQueue};
 use crate::coroutine::record_instructions;
 
@@ -130,6 +131,8 @@ pub struct DeferredChecks {
     pub copy_table: Option<String>,
     #[serde(default, with = "FieldSince::<6>")]
     pub copy_start: Option<CopyStart>,
+    #[serde(default, with = "FieldSince::<6>")]
+    pub copy_parts: PostponedParts,
     #[serde(skip)]
     charge: MemoryCharge,
     /// Orders the events of different triggers. `None` until it is derived from the stored ones.
@@ -142,6 +145,9 @@ pub struct DeferredChecks {
 pub struct DeferredPosition {
     pending_ranges: Vec<Range<usize>>,
     mode_count: usize,
+    /// 0 at a client's savepoint, which is the only position that moves.
+    #[serde(skip)]
+    copy_part_count: usize,
 }
 
 /// The methods that take a [`KeyChecker`] run on a coroutine.
@@ -164,6 +170,7 @@ impl DeferredChecks {
         DeferredPosition {
             pending_ranges: ranges.collect(),
             mode_count: self.modes.len(),
+            copy_part_count: self.copy_parts.count_parts(),
         }
     }
 
@@ -175,6 +182,7 @@ impl DeferredChecks {
             key.checked_length = range.start.min(key.changes.len());
         }
         self.modes.truncate(position.mode_count);
+        self.copy_parts.truncate_parts(position.copy_part_count);
     }
 
     /// Precedes the commit.

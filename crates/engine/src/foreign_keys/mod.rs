@@ -16,6 +16,7 @@ mod deferred;
 mod deferred_triggers;
 mod event_list;
 mod memory_charge;
+mod postponed_copy;
 mod queue;
 
 pub use self::copy_events::CopyStart;

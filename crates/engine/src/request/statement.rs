@@ -15,7 +15,7 @@ use super::exclusive::{check_writable, locks_database};
 use super::head_attempts::{
     restore_original_snapshot, start_at_head_after_key_reuse, validate_head_attempt,
 };
-use super::nested::{NestedRunner, WritePermission, serve_query_calls};
+use super::nested::{NestedRunner, WritePermission, is_last_copy_execution, serve_query_calls};
 use super::observation::observe_statement;
 use super::outdated_definitions::{
     check_definitions, check_parameter_types, has_outdated_schema, precedes_schema_change,
@@ -720,6 +720,11 @@ impl Attempt<'_> {
             scope.forbid_recovery();
         }
         let mut result = end_write(scope, result)?;
+        if plan.translation.parameter_source == ParameterSource::CopyRows
+            && is_last_copy_execution(self.execution)
+        {
+            (scope.transaction.deferred_checks.copy_parts).truncate_parts(0);
+        }
         if let Some(rows) = pending_rows {
             lock_input_reads(scope, self.execution, rows);
         }

@@ -3,11 +3,11 @@
 use std::rc::Rc;
 
 use tenure_protocol::SqlError;
-use tenure_protocol::statement::{Column, Execution};
+use tenure_protocol::statement::{Column, Execution, Format};
 use tenure_sql::ParameterSource;
 use tenure_sql::procedural::{CallTiming, FetchedCalls};
 
-use super::nested::NestedRunner;
+use super::nested::{NestedRunner, insert_copy_parts};
 use super::pending_rows::RowSelection;
 use super::sequences::check_read_order;
 use crate::connection::{Plan, Progress, RunningPlan};
@@ -193,7 +193,14 @@ fn run_plan(
             timing => timing,
         };
         let progress = match (plan.translation.parameter_source, &mut tracker) {
-            (ParameterSource::CopyRows, _) => running_plan.copy_rows(execution, handle, &mut rows),
+            (ParameterSource::CopyRows, _) => {
+                let format = Format::select(&execution.parameter_formats, 0);
+                insert_copy_parts(handle, execution, |it| {
+                    running_plan.copy_rows(it, format, handle)
+                })
+                .and_then(|count| running_plan.write_skipped_count(count, &mut rows))
+                .map(|()| Progress::Done)
+            }
             (_, None) => {
                 running_plan.write_rows(&mut rows, max_size, &mut row_count, max_row_count)
             }

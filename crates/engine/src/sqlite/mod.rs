@@ -59,7 +59,7 @@ pub use row_source::{StaticEnvironment, register_row_source};
 pub use rows::read_rows;
 pub use statement::{ConflictAction, ProgramUse, Statement, StepResult};
 pub use temp_copy::{PageSet, TempCopy};
-pub use temp_file::TempSpace;
+pub use temp_file::{TempFile, TempSpace};
 pub use temp_types::{TempTypeRegistry, TempTypes};
 pub use trees::{
     ClauseOutcome, ClauseRow, KeyLookup, PageLogPosition, SCHEMA_TREE, TreeAccess,

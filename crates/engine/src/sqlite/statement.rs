@@ -40,6 +40,7 @@ pub enum ConflictAction {
 pub struct ProgramUse {
     pub opens_read_cursor: bool,
     pub calls_non_volatile_routine: bool,
+    pub calls_stable_routine: bool,
     pub calls_volatile_routine: bool,
     /// A constraint of its own target makes such a call.
     pub has_volatile_check: bool,

@@ -63,7 +63,7 @@ impl TempSpace {
     }
 }
 
-pub(super) struct TempFile {
+pub struct TempFile {
     /// The bytes past `resident_size` are zero.
     blocks: RefCell<Vec<Box<[u8]>>>,
     resident_size: Cell<usize>,

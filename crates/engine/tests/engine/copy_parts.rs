@@ -2,8 +2,8 @@
 
 use std::pin::pin;
 
-use tenure_protocol::ConcurrencyControl;
 use tenure_protocol::statement::{Execution, Step};
+use tenure_protocol::{ConcurrencyControl, IsolationLevel};
 
 use crate::moves::hand_off;
 use crate::support::*;
@@ -83,9 +83,55 @@ async fn copy_keeps_its_snapshot_and_its_time_through_handoffs() {
 
 /// A `COPY` of over 8 MiB also writes pages.
 #[tokio::test]
-#[should_panic(expected = "the function saw earlier parts")]
-async fn known_issue_stable_function_has_one_snapshot_for_a_copy_that_writes_pages() {
+async fn stable_function_has_one_snapshot_for_a_copy_that_writes_pages() {
     assert_one_snapshot_for_each_copy("BEGIN;; CREATE TABLE other (x int)").await;
+}
+
+#[tokio::test]
+async fn stable_function_sees_no_commit_between_the_parts_of_a_copy() {
+    let fixture = Fixture::create(BATCH_SCHEMA).await;
+    let ([mut client, mut other], steps) = (fixture.connect(), create_copy_steps());
+    client.state.isolation.database = IsolationLevel::ReadCommitted;
+    client.query("BEGIN").await;
+    run_steps(&mut client, &steps[..2]).await;
+    other.query("INSERT INTO t VALUES (9, 5)").await;
+    run_steps(&mut client, &steps[2..]).await;
+    let sql = "COMMIT;; SELECT count(*), count(DISTINCT batch) FROM t WHERE id < 9";
+    assert_eq!(client.query(sql).await, ["4|1"]);
+}
+
+#[tokio::test]
+async fn migration_waits_for_a_copy_that_postpones_its_rows() {
+    let fixture = Fixture::create(BATCH_SCHEMA).await;
+    let ([mut client, mut other], steps) = (fixture.connect(), create_copy_steps());
+    client.state.isolation.database = IsolationLevel::ReadCommitted;
+    client.query("BEGIN").await;
+    run_steps(&mut client, &steps[..2]).await;
+    let mut migration = pin!(other.query("ALTER TABLE t ALTER batch SET DEFAULT 7"));
+    assert_blocked(migration.as_mut()).await;
+    run_steps(&mut client, &steps[2..]).await;
+    client.query("COMMIT").await;
+    migration.await;
+    let sql = "SELECT batch, count(*) FROM t GROUP BY 1";
+    assert_eq!(client.query(sql).await, ["1|4"]);
+}
+
+#[tokio::test]
+async fn postponed_rows_are_inserted_once_after_a_lock_wait() {
+    let fixture = Fixture::create(&format!("{BATCH_SCHEMA};; CREATE UNIQUE INDEX ON t (id)")).await;
+    let ([mut client, mut other], steps) = (fixture.connect(), create_copy_steps());
+    other.query("BEGIN;; INSERT INTO t VALUES (4, 5)").await;
+    client.state.isolation.database = IsolationLevel::ReadCommitted;
+    client.query("BEGIN").await;
+    run_steps(&mut client, &steps[..3]).await;
+    {
+        let mut last_step = pin!(run_steps(&mut client, &steps[3..]));
+        assert_blocked(last_step.as_mut()).await;
+        other.query("ROLLBACK").await;
+        last_step.await;
+    }
+    let sql = "COMMIT;; SELECT batch, count(*) FROM t GROUP BY 1";
+    assert_eq!(client.query(sql).await, ["1|4"]);
 }
 
 #[tokio::test]

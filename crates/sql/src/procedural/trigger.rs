@@ -18,6 +18,7 @@ use crate::environment::{Environment, NoEnvironment};
 use crate::functions::{Forms, cast_value, classify_form};
 use crate::quoting::quote_name;
 use crate::quoting::quote_string;
+use crate::routines::Volatility;
 use crate::schema::definition::{Marker, Parser};
 use crate::schema::{Generation, Namespace, Schema, StoredObject, split_stored_name};
 use crate::search_path::PUBLIC_SCHEMA;
@@ -291,7 +292,47 @@ impl LoadedTrigger {
     }
 }
 
+/// Returns those of `stubs` that `operation` fires on a table.
+fn list_enabled_triggers(
+    stubs: &[StoredObject],
+    (namespace, table_name): (Namespace, &str),
+    operation: TriggerOperation,
+) -> Vec<FunctionTrigger> {
+    (stubs.iter())
+        .filter(|it| it.namespace == namespace && it.table_name.eq_ignore_ascii_case(table_name))
+        .filter_map(TriggerStub::parse_stored)
+        .map(|it| it.trigger)
+        .filter(|it| it.is_enabled() && it.operations.contains(&operation))
+        .collect()
+}
+
 impl Schema<'_> {
+    fn list_trigger_stubs(&self) -> Result<Vec<StoredObject>, SqlError> {
+        self.list_objects("type = 'trigger' AND instr(name, ?1) = 1", &[STUB_PREFIX])
+    }
+
+    /// Returns whether an `INSERT` into the table fires a trigger whose function is `STABLE`.
+    pub fn has_stable_insert_trigger(
+        &self,
+        namespace: Namespace,
+        table_name: &str,
+    ) -> Result<bool, SqlError> {
+        let stubs = self.list_trigger_stubs()?;
+        for trigger in
+            list_enabled_triggers(&stubs, (namespace, table_name), TriggerOperation::Insert)
+        {
+            if self
+                .get_routine(trigger.function_oid)?
+                .definition
+                .volatility
+                == Volatility::Stable
+            {
+                return Ok(true);
+            }
+        }
+        Ok(false)
+    }
+
     /// Returns a query that fires each matching statement trigger of `tables`, for a command that is not one SQLite statement.
     pub fn render_statement_trigger_calls<'t>(
         &self,
@@ -299,24 +340,11 @@ impl Schema<'_> {
         timing: TriggerTiming,
         operation: TriggerOperation,
     ) -> Result<Vec<String>, SqlError> {
-        let stubs =
-            self.list_objects("type = 'trigger' AND instr(name, ?1) = 1", &[STUB_PREFIX])?;
+        let stubs = self.list_trigger_stubs()?;
         let mut calls = Vec::new();
         for (namespace, table_name) in tables {
-            let own_stubs = stubs.iter().filter(|it| {
-                it.namespace == namespace && it.table_name.eq_ignore_ascii_case(table_name)
-            });
-            let mut triggers = Vec::from_iter(
-                own_stubs
-                    .filter_map(TriggerStub::parse_stored)
-                    .map(|it| it.trigger),
-            );
-            triggers.retain(|it| {
-                it.is_enabled()
-                    && !it.is_for_each_row
-                    && it.timing == timing
-                    && it.operations.contains(&operation)
-            });
+            let mut triggers = list_enabled_triggers(&stubs, (namespace, table_name), operation);
+            triggers.retain(|it| !it.is_for_each_row && it.timing == timing);
             triggers.sort_by(|left, right| left.name.cmp(&right.name));
             for trigger in triggers {
                 calls.push(format!(

@@ -32,6 +32,7 @@ use tenure_sql::schema::Row;
 use tenure_sql::{ParameterSource, Value};
 
 pub use self::admission::{Prerequisite, WritePermission};
+pub use self::copy::{insert_copy_parts, is_last_copy_execution};
 use self::cursors::CursorLocks;
 use self::snapshots::SnapshotState;
 use self::triggers::TriggerState;
@@ -91,6 +92,8 @@ pub struct NestedRunner<'a> {
     pub unfetched_writes: UnfetchedWrites,
     /// How many cursors have been added to those.
     cursor_count: u32,
+    /// That of the `COPY` whose `AFTER` row triggers are firing.
+    copy_snapshot: Option<StatementSnapshot>,
 }
 
 /// Runs `function`, which advances a query whose routines cannot write.
@@ -128,6 +131,7 @@ impl<'a> NestedRunner<'a> {
             fetched_rows: None,
             unfetched_writes: UnfetchedWrites::default(),
             cursor_count: 0,
+            copy_snapshot: None,
         }
     }
 
@@ -256,7 +260,7 @@ impl<'a> NestedRunner<'a> {
             && self.fetched_rows.is_none()
         {
             plan.set_snapshot(match options.uses_outer_snapshot {
-                true => self.connection.handle.get_calling_snapshot(),
+                true => self.get_calling_snapshot(),
                 false => StatementSnapshot::default(),
             });
             return self.serve_calls(|| plan.collect_rows(parameters, options));
@@ -294,7 +298,7 @@ impl<'a> NestedRunner<'a> {
             }
         };
         let result = match options.uses_outer_snapshot {
-            true => self.run_compound(plan, parameters, handle.get_calling_snapshot(), run_main),
+            true => self.run_compound(plan, parameters, self.get_calling_snapshot(), run_main),
             false => self.run_at_new_snapshot(plan, parameters, run_main),
         };
         let result = result.and_then(|it| self.run_postponed_scripts().map(|()| it));
