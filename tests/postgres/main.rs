@@ -8,6 +8,7 @@
 mod actions;
 mod bindings;
 mod call_counts;
+mod call_order;
 mod client;
 mod compound_changes;
 mod dumps;

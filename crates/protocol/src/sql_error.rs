@@ -245,6 +245,8 @@ pub struct Diagnostics {
     pub constraint: Option<String>,
     /// The number of a character in the statement's text, from 1.
     pub position: Option<u32>,
+    #[serde(default, with = "FieldSince::<6>")]
+    pub data_type: Option<String>,
 }
 
 impl SqlError {
@@ -305,11 +307,14 @@ impl SqlError {
             table,
             column,
             constraint,
+            data_type,
             ..
         } = &self.diagnostics;
-        let texts = [&self.hint, detail, schema, table, column, constraint]
-            .into_iter()
-            .flatten();
+        let texts = [
+            &self.hint, detail, schema, table, column, constraint, data_type,
+        ]
+        .into_iter()
+        .flatten();
         size_of::<ErrorFields>() + self.message.len() + texts.map(String::len).sum::<usize>()
     }
 

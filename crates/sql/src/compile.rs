@@ -34,6 +34,8 @@ pub(crate) struct CompiledQuery {
     pub ascii_columns: Vec<usize>,
     /// The domain of each column that has one, by index.
     pub domain_oids: BTreeMap<usize, TypeOid>,
+    /// The same for the elements of each array.
+    pub element_domain_oids: BTreeMap<usize, TypeOid>,
     /// The tables and views that it names, once for each use.
     pub relations: Vec<Arc<Relation>>,
     /// Only for a temp view.
@@ -139,6 +141,13 @@ pub(crate) fn compile_stored_query(
     if let Some(scope) = scope {
         scope.uses.replace(resolver.nested.variable_uses);
     }
+    let list_domains = |of_elements: bool| {
+        (query.columns.iter().enumerate())
+            .filter_map(|(index, it)| Some((index, split_user_oid(it.domain_oid?)?)))
+            .filter(|(_, (_, is_array))| *is_array == of_elements)
+            .map(|(index, (domain_oid, _))| (index, domain_oid))
+            .collect()
+    };
     Ok(CompiledQuery {
         sql,
         columns: (query
@@ -149,11 +158,8 @@ pub(crate) fn compile_stored_query(
         ascii_columns: (0..query.columns.len())
             .filter(|index| query.columns[*index].has_ascii_collation)
             .collect(),
-        domain_oids: (query.columns.iter().enumerate())
-            .filter_map(|(index, it)| Some((index, it.domain_oid?)))
-            // A stored column has the array of the base type.
-            .filter(|(_, oid)| matches!(split_user_oid(*oid), Some((_, false))))
-            .collect(),
+        domain_oids: list_domains(false),
+        element_domain_oids: list_domains(true),
         relations: resolver.read_relations,
         bindings: resolver.bindings.unwrap_or_default().into_inner(),
     })

@@ -9,8 +9,8 @@
 **Fix.** The column is removed from those lists if the view has no other use of it. The statement's later actions start from the edited text.
 `DROP a, ADD b` had also left `b` out of a whole row.
 
-**Cost.** The view is still a dependent if it reads a field by position or calls a set-returning function.
+A read of another field, as in `(task).id`, is renumbered. `DROP TYPE ... CASCADE` had the same mistake, because a whole row's header names the type of each column.
 
-**Test.** `view_of_a_whole_row_survives_a_dropped_column`, `whole_row_follows_each_action_of_a_statement` and `tests/postgres/cases/rare_writes.sql`.
+**Still open.** A view is a dependent if it also reads a field of a row that comes from a subquery or a function, since the text does not show that row's origin: `known_issue_view_with_a_field_of_a_row_from_a_subquery_survives_a_dropped_column`.
 
-**Still open.** `known_issue_view_with_a_field_of_a_whole_row_survives_a_dropped_column`.
+**Test.** `view_of_a_whole_row_survives_a_dropped_column`, `view_with_a_field_of_a_whole_row_survives_a_dropped_column`, `whole_row_follows_each_action_of_a_statement` and the last case of `tests/postgres/cases/whole_rows.sql`.

@@ -8,8 +8,8 @@
 
 **Fix.** `ARRAY` and `array_agg` pass on the domain's array type, also through subqueries.
 
-**Cost.** `pg_typeof` of a subscript or an array function gets `0A000` in a statement that builds such an array. A view's column and `unnest` still have the base type.
+Subscripts and `unnest` pass on the elements' domain, and a view records it in its marker.
 
-**Test.** `tests/postgres/cases/rare_writes.sql`.
+**Cost.** `pg_typeof` of another array function, and `CREATE TABLE AS` with an array, get `0A000` in a statement that has such an array. A view of an earlier release has the base type until it is replaced.
 
-**Still open.** `known_issue_view_and_unnest_keep_the_domain_of_an_array`.
+**Test.** `tests/postgres/cases/derived_domains.sql` and `view_and_unnest_keep_the_domain_of_an_array`.

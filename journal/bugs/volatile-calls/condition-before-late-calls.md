@@ -8,6 +8,12 @@
 
 **Fix.** The conditions with a side effect move too, with all outputs, so that no output is computed for a rejected row.
 
-**Cost.** The inner query also stores the rows that those conditions reject. The old order remains for a condition on the columns of a join, a sort, a limit, grouping, a window, a locking clause, an output that reads tables, a costly condition after the call, and [expressions that the inner query would compute](late-condition-computes-rejected-row.md).
+That left a condition over a view, on the columns of a join, or under a limit. Moving it was unnecessary: the statement's snapshot already hides its own writes. So an inner query with any side effect is now a coroutine, and is not completed first.
 
-**Test.** `tests/postgres/cases/rare_writes.sql`.
+The first fix also moved a condition past its query's locking clause, which then locked the rejected rows. It now stays.
+
+**Cost.** If the condition moves, the inner query also stores the rejected rows. Otherwise its tables are open during the calls, as in a query with only a volatile condition.
+
+**Still open.** SQLite computes `row_number()` one row behind its input, so the condition runs for that next row first: `known_issue_filter_under_a_window_sees_the_previous_row_of_its_insert`.
+
+**Test.** `tests/postgres/call_order.txt`, and `volatile_call_counts.rs` in the suite `engine`.

@@ -15,8 +15,10 @@
 | The same with `users JOIN claimed USING (id)` | 1 claim | 5 claims, as in Tenure |
 | `UPDATE task SET position = nextval('p') FROM (SELECT id FROM task ORDER BY -id) s WHERE s.id = task.id` | 3, 2, 1 | 1, 2, 3, as in Tenure |
 
+PostgreSQL 15 does the same for that `UPDATE`: on 10,000 tasks, its hash join numbers them from the highest id, and with only `enable_hashjoin` off its merge join from the lowest. Both make one call for each row.
+
 **Rejected.** Making the common table the outermost loop. It would claim every coupon if the user did not exist, and now claims none.
 
 **Cost.** None.
 
-**Test.** `cross_joined_common_table_stops_at_the_limit`.
+**Test.** `cross_joined_common_table_stops_at_the_limit` and `update_from_a_sorted_subquery_makes_one_call_for_each_row`.

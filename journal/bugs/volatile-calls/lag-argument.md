@@ -8,10 +8,12 @@
 
 **Fix.** `lag`, `lead`, `first_value`, `last_value` and `nth_value` look up the call's operands, and the call follows if the row exists.
 
-**Failed attempt.** At first the call moved behind the query's sort and limit, like any other output. PostgreSQL makes it with the window.
+Under `CASE`, `coalesce` or a subquery they look up only the columns, since a larger operand could fail in a row that skips it. A subquery gets them through `tenure_bind`.
 
-**Cost.** One more window function for each operand. A call under `CASE`, `coalesce` or a subquery, or with a volatile window or offset, still runs once for each row, as it does in a view of an earlier release.
+**Failed attempts.** At first the call moved behind the query's sort and limit, like any other output. PostgreSQL makes it with the window. A lookup of a column inside a group key failed the check of the grouping, so the rewrite now follows that check.
 
-**Test.** `tests/postgres/cases/rare_writes.sql`.
+**Cost.** One more window function for each operand.
 
-**Still open.** `known_issue_lag_makes_a_conditional_call_only_for_an_existing_row`.
+**Still open.** With a volatile offset, and for a correlated subquery in a view, the call runs once for each row: `known_issue_lag_with_a_volatile_offset_makes_a_call_only_for_an_existing_row`. SQLite would evaluate the offset for each lookup, and a stored text cannot call `tenure_bind`.
+
+**Test.** `tests/postgres/call_order.txt` and `lag_makes_a_conditional_call_only_for_an_existing_row`.

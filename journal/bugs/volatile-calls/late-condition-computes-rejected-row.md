@@ -9,6 +9,6 @@ A subquery behind an `OR` in such a condition failed likewise.
 
 **Fix.** The condition stays in the inner query if the source is a view, a common table or a subquery with a computed column, or if it or an output has a subquery or a row without a volatile call.
 
-**Cost.** In those queries the condition runs for all rows before the first output, as on fdb380dc. Moving a view's expressions outwards instead would need its query's tree, which a stored view lacks.
+**Cost.** In those queries the condition then ran for all rows before the first output, until the inner query was [streamed](condition-before-late-calls.md).
 
-**Test.** The last case of `tests/postgres/cases/rare_writes.sql`. `known_issue_filter_of_an_insert_from_a_view_sees_its_earlier_rows` shows the cost.
+**Test.** The last case of `tests/postgres/cases/rare_writes.sql`.

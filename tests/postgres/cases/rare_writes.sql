@@ -84,8 +84,9 @@ INSERT INTO t VALUES (1);
 SELECT pg_typeof(ARRAY[1::amount])::text, pg_typeof(ARRAY[ARRAY[n]])::text, pg_typeof(ARRAY(SELECT n FROM t))::text, pg_typeof(n + 1)::text FROM t;
 SELECT pg_typeof(list)::text, list::text, to_json(s)::text FROM (SELECT array_agg(n) AS list FROM t) s;
 SELECT pg_typeof(ARRAY[n, 1])::text FROM t;
--- refused
 SELECT pg_typeof((ARRAY[n])[1])::text FROM t;
+-- refused
+SELECT pg_typeof(ARRAY[n] || n)::text FROM t;
 CREATE VIEW v AS SELECT array_agg(n) AS list FROM t;
 SELECT list::text, list[1] + 1 FROM v;
 

@@ -21,9 +21,16 @@ async fn whole_row_follows_each_action_of_a_statement() {
         ("ALTER TABLE task DROP a, ADD e int DEFAULT 5, DROP b, ALTER c DROP NOT NULL;; TABLE document", r#"{"c":3,"d":4,"e":5}"#),
         ("ALTER TABLE task DROP e, ADD e text DEFAULT 'x';; TABLE document", r#"{"c":3,"d":4,"e":"x"}"#),
         ("ALTER TABLE task DROP c", "2BP01"),
-        ("CREATE VIEW field AS SELECT (t).e FROM task t;; ALTER TABLE task DROP d", "2BP01"),
+        ("CREATE VIEW field AS SELECT (t).e FROM task t;; ALTER TABLE task DROP e", "2BP01"),
+        ("ALTER TABLE task DROP d;; TABLE field", "x"),
     ];
     assert_outcomes(setup, &cases).await;
+}
+
+#[tokio::test]
+async fn view_with_a_field_of_a_whole_row_survives_a_dropped_column() {
+    let setup = "CREATE TABLE task AS SELECT 1 AS id, 2 AS cost;; CREATE VIEW ids AS SELECT (task).id FROM task";
+    assert_outcomes(setup, &[("ALTER TABLE task DROP cost;; TABLE ids", "1")]).await;
 }
 
 #[tokio::test]

@@ -60,3 +60,11 @@ async fn view_column_gets_the_current_default_of_its_domain_for_each_row() {
     ];
     assert_outcomes(setup, &cases).await;
 }
+
+#[tokio::test]
+async fn view_and_unnest_keep_the_domain_of_an_array() {
+    let setup =
+        "CREATE DOMAIN amount AS int;; CREATE VIEW lists AS SELECT ARRAY[1::amount] AS list";
+    let query = "SELECT pg_typeof(list)::text, pg_typeof(item)::text FROM lists, unnest(list) item";
+    assert_outcomes(setup, &[(query, "amount[]|amount")]).await;
+}

@@ -46,15 +46,6 @@ async fn function_adds_a_column_in_a_query_with_a_subquery() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "the result is 4.")]
-async fn known_issue_filter_under_a_limit_sees_the_earlier_rows_of_its_insert() {
-    let setup = "CREATE TABLE t (n bigint);;
-        CREATE FUNCTION count_rows() RETURNS bigint LANGUAGE plpgsql AS 'BEGIN RETURN (SELECT count(*) FROM t); END'";
-    let query = "INSERT INTO t SELECT count_rows() FROM generate_series(1, 4) s WHERE count_rows() + 0 * s < 2 LIMIT 9;; SELECT count(*) FROM t";
-    assert_result(setup, query, "2").await;
-}
-
-#[tokio::test]
 #[should_panic(expected = "55006")]
 async fn known_issue_function_drops_a_table_for_each_row_of_a_query() {
     let setup = "CREATE TABLE stale (id int);; CREATE TABLE names AS SELECT 'stale' AS name;;
@@ -63,39 +54,24 @@ async fn known_issue_function_drops_a_table_for_each_row_of_a_query() {
 }
 
 #[tokio::test]
+#[should_panic(expected = "the result is 3.")]
+async fn known_issue_filter_under_a_window_sees_the_previous_row_of_its_insert() {
+    let setup = "CREATE TABLE t (n bigint);;
+        CREATE FUNCTION count_rows() RETURNS bigint LANGUAGE plpgsql AS 'BEGIN RETURN (SELECT count(*) FROM t); END'";
+    let query = "INSERT INTO t SELECT count_rows() + row_number() OVER () FROM generate_series(1, 4) s WHERE count_rows() + 0 * s < 2;; SELECT count(*) FROM t";
+    assert_result(setup, query, "2").await;
+}
+
+#[tokio::test]
 #[should_panic(expected = "the result is 4.")]
-async fn known_issue_lag_makes_a_conditional_call_only_for_an_existing_row() {
-    let query = "SELECT lag(coalesce(nextval('s'), 0)) OVER (ORDER BY n) FROM generate_series(1, 3) n;; SELECT nextval('s')";
+async fn known_issue_lag_with_a_volatile_offset_makes_a_call_only_for_an_existing_row() {
+    let query = "SELECT lag(nextval('s'), ceil(random() / 2 + 0.1)::int) OVER (ORDER BY n) FROM generate_series(1, 3) n;; SELECT nextval('s')";
     assert_result("CREATE SEQUENCE s", query, "3").await;
 }
 
 #[tokio::test]
-#[should_panic(expected = "the result is integer[]|integer.")]
-async fn known_issue_view_and_unnest_keep_the_domain_of_an_array() {
-    let setup =
-        "CREATE DOMAIN amount AS int;; CREATE VIEW lists AS SELECT ARRAY[1::amount] AS list";
-    let query = "SELECT pg_typeof(list)::text, pg_typeof(item)::text FROM lists, unnest(list) item";
-    assert_result(setup, query, "amount[]|amount").await;
-}
-
-#[tokio::test]
 #[should_panic(expected = "2BP01")]
-async fn known_issue_view_with_a_field_of_a_whole_row_survives_a_dropped_column() {
-    let setup = "CREATE TABLE task AS SELECT 1 AS id, 2 AS cost;; CREATE VIEW ids AS SELECT (task).id FROM task";
+async fn known_issue_view_with_a_field_of_a_row_from_a_subquery_survives_a_dropped_column() {
+    let setup = "CREATE TABLE task AS SELECT 1 AS id, 2 AS cost;; CREATE VIEW ids AS SELECT (item).id FROM (SELECT task AS item FROM task) items";
     assert_result(setup, "ALTER TABLE task DROP cost;; TABLE ids", "1").await;
-}
-
-#[tokio::test]
-#[should_panic(expected = "the condition missed the inserted rows")]
-async fn known_issue_filter_of_an_insert_from_a_view_sees_its_earlier_rows() {
-    let fixture = Fixture::create("CREATE TABLE t (n bigint);; CREATE VIEW numbers AS SELECT generate_series AS s FROM generate_series(1, 5);;
-        CREATE FUNCTION count_rows() RETURNS bigint LANGUAGE plpgsql AS 'BEGIN RETURN (SELECT count(*) FROM t); END'").await;
-    let [mut client] = fixture.connect();
-    let sql =
-        "INSERT INTO t SELECT count_rows() FROM numbers WHERE count_rows() + 0 * s < 2 RETURNING n";
-    assert_eq!(
-        client.query(sql).await,
-        ["0", "1"],
-        "the condition missed the inserted rows"
-    );
 }

@@ -105,3 +105,22 @@ async fn changed_domain_or_type_reports_the_table() {
     .unzip();
     assert_outcomes_equal(&list_violations(setup, &statements).await, &expected);
 }
+
+#[tokio::test]
+async fn violation_of_a_domain_names_its_data_type() {
+    let setup =
+        "CREATE DOMAIN positive AS int NOT NULL CHECK (VALUE > 0);; CREATE TABLE t (n positive)";
+    let [mut client] = Fixture::create(setup).await.connect();
+    for sql in [
+        "INSERT INTO t VALUES (0)",
+        "INSERT INTO t VALUES (NULL)",
+        "SELECT 0::positive",
+    ] {
+        let error = client.try_query(sql).await.unwrap_err();
+        assert_eq!(
+            error.diagnostics.data_type.as_deref(),
+            Some("positive"),
+            "{sql}"
+        );
+    }
+}

@@ -165,6 +165,7 @@ fn format_error(error: &SqlError) -> String {
         "schema": diagnostics.schema,
         "table": diagnostics.table,
         "column": diagnostics.column,
+        "dataType": diagnostics.data_type,
         "constraint": diagnostics.constraint,
         "routine": error.routine,
     });

@@ -128,6 +128,7 @@ pub(crate) fn write_error(output: &mut Vec<u8>, severity: Severity, error: &SqlE
         (b's', diagnostics.schema.as_deref()),
         (b't', diagnostics.table.as_deref()),
         (b'c', diagnostics.column.as_deref()),
+        (b'd', diagnostics.data_type.as_deref()),
         (b'n', diagnostics.constraint.as_deref()),
         (b'R', error.routine.as_deref()),
     ];

@@ -206,9 +206,8 @@ fn find_optional_field(error: &mut SqlError, field: ErrorField) -> Option<&mut O
         ErrorField::Constraint => Some(&mut error.diagnostics.constraint),
         ErrorField::Table => Some(&mut error.diagnostics.table),
         ErrorField::Schema => Some(&mut error.diagnostics.schema),
-        ErrorField::State | ErrorField::Message | ErrorField::Context | ErrorField::DataType => {
-            None
-        }
+        ErrorField::DataType => Some(&mut error.diagnostics.data_type),
+        ErrorField::State | ErrorField::Message | ErrorField::Context => None,
     }
 }
 

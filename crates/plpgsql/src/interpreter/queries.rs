@@ -4,6 +4,7 @@ use std::rc::Rc;
 use std::sync::Arc;
 
 use smallvec::SmallVec;
+use tenure_protocol::statement::TypeOid;
 use tenure_protocol::{ErrorOrigin, SqlError, SqlState};
 use tenure_sql::SearchPath;
 use tenure_sql::procedural::{
@@ -51,6 +52,10 @@ impl Variables for ProgramVariables<'_> {
 
     fn get_conflict_policy(&self) -> ConflictPolicy {
         self.program.conflict_policy
+    }
+
+    fn find_domain_oid(&self, slot: usize) -> Option<TypeOid> {
+        self.slots[slot].domain_oid
     }
 
     fn find_creation_path(&self) -> Option<&SearchPath> {

@@ -32,7 +32,7 @@ use crate::schema::{
 };
 use crate::search_path::PUBLIC_SCHEMA;
 use crate::sequence_calls::COUNTER_NAME_PREFIX;
-use crate::types::{BUILTIN_TYPES, FIRST_USER_OID, Type};
+use crate::types::{BUILTIN_TYPES, FIRST_USER_OID, Type, get_array_domain};
 
 /// Parsing a byte costs about as much as scanning this many.
 const PARSING_COST: usize = 16;
@@ -374,7 +374,11 @@ impl Loader<'_> {
                         .zip(types)
                         .enumerate()
                         .map(|(index, (name, it))| ColumnEntry {
-                            domain_oid: view.domain_oids.get(&index).map(|it| it.0),
+                            domain_oid: (view.domain_oids.get(&index).copied())
+                                .or_else(|| {
+                                    get_array_domain(view.element_domain_oids.get(&index).copied())
+                                })
+                                .map(|it| it.0),
                             ..ColumnEntry::new(name, it)
                         })
                         .collect(),

@@ -80,6 +80,7 @@ pub(super) fn create_view(
         query.columns.iter().cloned(),
         &query.ascii_columns,
         &query.domain_oids,
+        &query.element_domain_oids,
     );
     let kind = RelationKind::View {
         query_sql: query.sql.clone(),
@@ -96,6 +97,7 @@ pub(super) fn create_view(
         column_types: Some(column_types),
         ascii_columns: query.ascii_columns,
         domain_oids: query.domain_oids,
+        element_domain_oids: query.element_domain_oids,
         used_columns: schema.list_used_columns(&query.bindings, &query.relations)?,
         revision: ViewDefinition::CURRENT_REVISION,
         query: Expression {

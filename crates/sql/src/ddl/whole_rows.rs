@@ -13,8 +13,11 @@ use crate::lexer::Lexer;
 use crate::procedural::trigger::TriggerStub;
 use crate::quoting::{quote_name, quote_string};
 use crate::resolve::MAX_FIELD_COUNT;
-use crate::row_source::ROW_SOURCE_TABLE;
 use crate::schema::{ObjectKind, Relation, StoredObject};
+
+const FIELD_FUNCTION: &str = "pg_array_element";
+/// The number of tokens in `(CASE WHEN (alias.key IS NOT NULL) THEN`.
+const OPTIONAL_ROW_OFFSET: usize = 12;
 
 /// `relation` is `object` after columns were renamed or appended.
 pub(super) fn update_whole_rows(
@@ -64,14 +67,98 @@ pub(super) fn reads_only_in_whole_rows(
     for (old_text, new_text) in list_replacements(view, object, &remaining, Some(index))? {
         edited.sql = edited.sql.replace(old_text, &new_text);
     }
-    // The generated text selects a field of a row by its position.
-    let positional_reads = ["pg_array_element(", "pg_record(", ROW_SOURCE_TABLE];
     Ok(!remaining.columns.is_empty()
-        && !positional_reads.iter().any(|it| view.sql.contains(it))
+        && list_field_reads(view, object)?
+            .is_some_and(|reads| reads.iter().all(|it| it.index != index))
         && find_column_use(&edited, &object.name, &column.name) == ColumnUse::None)
 }
 
-/// Returns the present and the new arguments of each whole row of `object` in `view`. See [`update_view_rows`].
+/// Returns `sql` without the header of each whole row, which names the types of all columns.
+pub(super) fn remove_row_headers(sql: &str) -> String {
+    let tokens = Vec::from_iter(Lexer::for_stored(sql));
+    (tokens.array_windows())
+        .filter(|[function, _, _]| function.text == WHOLE_ROW_FUNCTION)
+        .fold(sql.to_owned(), |sql, [_, _, header]| {
+            sql.replace(header.text, "''")
+        })
+}
+
+/// The generated text selects a field of a row by its position.
+struct FieldRead<'v> {
+    /// The call, up to and including the position.
+    text: &'v str,
+    row_sql: &'v str,
+    index: usize,
+}
+
+/// Returns the reads of a field of a whole row of `object`, or `None` if `view` reads one of a row of unknown origin.
+fn list_field_reads<'v>(
+    view: &'v StoredObject,
+    object: &StoredObject,
+) -> Result<Option<Vec<FieldRead<'v>>>, SqlError> {
+    let (outline, mut reads) = (Outline::parse(view), Vec::new());
+    let own_rows = list_whole_rows(&outline, object);
+    for (index, token) in outline.tokens.iter().enumerate() {
+        if token.text != FIELD_FUNCTION {
+            continue;
+        }
+        let mut cursor = Cursor::for_stored(&view.sql[token.get_end_offset()..]);
+        cursor.expect("(")?;
+        let row_sql = cursor.take_until(&[","])?;
+        cursor.expect(",")?;
+        let position = cursor.take_until(&[","])?.parse::<usize>().ok();
+        let row_tokens = &outline.tokens[index + 2..][..Lexer::for_stored(row_sql).count()];
+        // The whole row of an outer join is `(CASE WHEN (alias.key IS NOT NULL) THEN row END)`.
+        let row_offset = match row_tokens {
+            // Only a column of a subquery can hold a whole row.
+            [_, dot, name] if dot.text == "." && !name.text.contains("column") => continue,
+            [_, case, .., end, _] if case.text == "CASE" && end.text == "END" => {
+                OPTIONAL_ROW_OFFSET
+            }
+            _ => 0,
+        };
+        let is_whole_row = (row_tokens.get(row_offset))
+            .is_some_and(|it| it.text == WHOLE_ROW_FUNCTION)
+            && row_tokens
+                .iter()
+                .filter(|it| it.text == WHOLE_ROW_FUNCTION)
+                .count()
+                == 1;
+        let Some(position) = position.filter(|it| is_whole_row && *it > 0) else {
+            return Ok(None);
+        };
+        if own_rows.iter().any(|it| it.0 == index + 2 + row_offset) {
+            let start = token.get_end_offset() - token.text.len();
+            reads.push(FieldRead {
+                text: &view.sql[start..token.get_end_offset() + cursor.get_consumed_end() + 1],
+                row_sql,
+                index: position - 1,
+            });
+        }
+    }
+    Ok(Some(reads))
+}
+
+/// Returns the token index and the alias of each whole row of `object`.
+fn list_whole_rows<'v>(outline: &Outline<'v>, object: &StoredObject) -> Vec<(usize, &'v str)> {
+    let sources = outline.sources.iter().filter(|it| {
+        outline.is_relation(it, &object.name)
+            && it.namespace.is_none_or(|it| it == object.namespace)
+    });
+    // In a generated view, every table has an alias of its own.
+    let aliases = Vec::from_iter(sources.filter_map(|it| Some(outline.get_name(it.alias_index?))));
+    let find_alias = |index: usize| {
+        let alias_index = (index..outline.tokens.len()).find(|it| outline.is_at(it + 1, &["."]))?;
+        (aliases.contains(&outline.get_name(alias_index)))
+            .then_some((index, outline.tokens[alias_index].text))
+    };
+    (0..outline.tokens.len())
+        .filter(|index| outline.tokens[*index].text == WHOLE_ROW_FUNCTION)
+        .filter_map(find_alias)
+        .collect()
+}
+
+/// Returns the present and the new text of each whole row of `object` in `view`, and of each read of its fields. See [`update_view_rows`].
 fn list_replacements<'v>(
     view: &'v StoredObject,
     object: &StoredObject,
@@ -79,24 +166,22 @@ fn list_replacements<'v>(
     dropped_index: Option<usize>,
 ) -> Result<Vec<(&'v str, String)>, SqlError> {
     let (outline, mut replacements) = (Outline::parse(view), Vec::new());
-    let sources = outline.sources.iter().filter(|it| {
-        outline.is_relation(it, &object.name)
-            && it.namespace.is_none_or(|it| it == object.namespace)
-    });
-    // In a generated view, every table has an alias of its own.
-    let aliases = Vec::from_iter(sources.filter_map(|it| Some(outline.get_name(it.alias_index?))));
-    for (index, token) in outline.tokens.iter().enumerate() {
-        if token.text == WHOLE_ROW_FUNCTION
-            && let Some(alias_index) =
-                (index..outline.tokens.len()).find(|it| outline.is_at(it + 1, &["."]))
-            && aliases.contains(&outline.get_name(alias_index))
-        {
-            let (sql, alias) = (
-                &view.sql[token.get_end_offset()..],
-                outline.tokens[alias_index].text,
-            );
-            replacements.push(replace_arguments(sql, alias, relation, dropped_index)?);
-        }
+    if let Some(dropped_index) = dropped_index {
+        let mut reads = list_field_reads(view, object)?.unwrap_or_default();
+        // In this order, no replacement matches the result of an earlier one.
+        reads.retain(|it| it.index > dropped_index);
+        reads.sort_by_key(|it| (it.index, it.text));
+        reads.dedup_by_key(|it| it.text);
+        replacements.extend(reads.iter().map(|it| {
+            (
+                it.text,
+                format!("{FIELD_FUNCTION}({}, {},", it.row_sql, it.index),
+            )
+        }));
+    }
+    for (index, alias) in list_whole_rows(&outline, object) {
+        let sql = &view.sql[outline.tokens[index].get_end_offset()..];
+        replacements.push(replace_arguments(sql, alias, relation, dropped_index)?);
     }
     Ok(replacements)
 }

@@ -14,7 +14,7 @@ use crate::errors::{create_unsupported_error, is_transient};
 use crate::functions::{cast_value, set_element};
 use crate::routines::{CastContext, can_cast};
 use crate::schema::Column;
-use crate::types::{Field, RecordType, Type, UserType};
+use crate::types::{Field, RecordType, Type, UserType, split_user_oid};
 use crate::value::{Row, Value};
 
 type Result<T> = std::result::Result<T, SqlError>;
@@ -50,6 +50,8 @@ impl RowShape {
         let mut shape = Self::from_fields(columns.iter().map(|it| (it.name.clone(), it.data_type)));
         for (field, column) in shape.fields.iter_mut().zip(columns) {
             field.ignores_case = column.ignores_case;
+            field.domain_oid =
+                (column.domain_oid).filter(|it| split_user_oid(*it) == Some((*it, false)));
         }
         shape
     }

@@ -3,6 +3,7 @@
 use std::cell::RefCell;
 use std::sync::Arc;
 
+use tenure_protocol::statement::TypeOid;
 use tenure_protocol::{SqlError, SqlState};
 
 use super::calls::BLOCK_FUNCTION;
@@ -41,6 +42,11 @@ pub trait Variables {
     fn find_variable(&self, label: Option<&str>, name: &str) -> Option<(usize, &Datum)>;
 
     fn get_conflict_policy(&self) -> ConflictPolicy;
+
+    /// Returns the domain with which the variable in `_slot` is declared.
+    fn find_domain_oid(&self, _slot: usize) -> Option<TypeOid> {
+        None
+    }
 
     /// Returns the path that replaces the session's, if the statement belongs to a body without quotes.
     fn find_creation_path(&self) -> Option<&SearchPath> {

@@ -6,14 +6,14 @@ use sqlparser::ast::{self, Expr, Subscript};
 use tenure_protocol::SqlState;
 
 use super::coercion::choose_default_type;
-use super::domains::{find_common_domain, get_array_domain};
+use super::domains::{find_common_domain, get_element_domain};
 use super::records::create_native_call;
 use super::{Resolver, Result, fail, refuse};
 use crate::codec::array::{Dimension, check_dimensions};
 use crate::parse::strip_parentheses;
 use crate::routines::CastContext;
 use crate::tree::{Expression, ExpressionKind, Query};
-use crate::types::Type;
+use crate::types::{Type, get_array_domain};
 use crate::value::Value;
 
 /// Below SQLite's limit on the arguments of a call.
@@ -173,7 +173,12 @@ impl Resolver<'_> {
         subscripts: &[&Subscript],
     ) -> Result<Expression> {
         let (bounds, is_slice) = self.resolve_bounds(subscripts)?;
-        Ok(read_part(array, element_type, bounds, is_slice))
+        let element_oid = get_element_domain(&array);
+        let domain_oid = match is_slice {
+            true => get_array_domain(element_oid),
+            false => element_oid,
+        };
+        Ok(read_part(array, element_type, bounds, is_slice).with_domain(domain_oid))
     }
 
     /// Resolves `subject symbol ANY (collection)`, or `ALL` if `needs_all`.

@@ -130,7 +130,9 @@ impl Resolver<'_> {
             Ok(routine) if routine.kind == RoutineKind::Set && !has_clauses => {
                 self.refuse_populated_domain(&name, &arguments)?;
                 self.restrict_pattern_to_ascii(&name, &mut arguments)?;
-                return self.add_set_call(routine, arguments);
+                return Ok(self
+                    .add_set_call(routine, arguments)?
+                    .with_domain(domain_oid));
             }
             Err(error) if has_clauses => return Err(error),
             Ok(_) if has_clauses => {
@@ -194,9 +196,6 @@ impl Resolver<'_> {
             level: self.get_level(),
             routine,
         };
-        if let Some(value) = self.defer_window_arguments(&name, &aggregate, &arguments)? {
-            return Ok(value.with_domain(domain_oid));
-        }
         // The order is irrelevant to these, whose argument carries a collation.
         if matches!(&*name, "min" | "max") {
             aggregate.order.clear();

@@ -11,9 +11,7 @@ use crate::parse::parse_expression;
 use crate::procedural::is_routine_function;
 use crate::schema::{Column, Relation, RelationKind, definition};
 use crate::tree::{Expression, ExpressionKind};
-use crate::types::{
-    ARRAY_TYPE_OFFSET, FIRST_USER_OID, ROW_TYPE_OFFSET, Type, UserType, split_user_oid,
-};
+use crate::types::{FIRST_USER_OID, Type, UserType, get_array_domain, split_user_oid};
 
 impl Resolver<'_> {
     /// Lets the statement call the stored functions in the check of a domain, or of a row type's domains.
@@ -139,16 +137,17 @@ pub(super) fn find_common_domain(values: &[Expression]) -> Option<TypeOid> {
     domain_oid.filter(|_| values.iter().all(|it| it.domain_oid == domain_oid))
 }
 
-/// Returns what [`Expression::domain_oid`] is for an array of values that have `element_oid` as theirs.
-pub(super) fn get_array_domain(element_oid: Option<TypeOid>) -> Option<TypeOid> {
-    let (domain_oid, _) = split_user_oid(element_oid?)?;
-    Some(TypeOid(domain_oid.0 - ROW_TYPE_OFFSET + ARRAY_TYPE_OFFSET))
+/// The inverse of [`get_array_domain`].
+pub(super) fn get_element_domain(array: &Expression) -> Option<TypeOid> {
+    let (domain_oid, is_array) = split_user_oid(array.domain_oid?)?;
+    is_array.then_some(domain_oid)
 }
 
 /// Returns the domain that the built-in function `name` passes from its `arguments` to its result.
 pub(super) fn find_result_domain(name: &str, arguments: &[Expression]) -> Option<TypeOid> {
     match (name, arguments) {
         ("coalesce" | "greatest" | "least", _) => find_common_domain(arguments),
+        ("unnest", [array]) => get_element_domain(array),
         ("array_agg", [value]) => get_array_domain(value.domain_oid),
         ("lag" | "lead", [value, _, default]) if value.domain_oid != default.domain_oid => None,
         ("lag" | "lead" | "first_value" | "last_value" | "nth_value", [value, ..]) => {

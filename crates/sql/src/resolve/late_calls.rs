@@ -1,7 +1,7 @@
 //! Moves the calls of volatile stored functions from a select list to an outer query.
 //!
-//! PostgreSQL makes them after the sort and only up to the limit, and SQLite before. The inner query is also complete
-//! before the first call, so it sees none of their writes.
+//! PostgreSQL makes them after the sort and only up to the limit, and SQLite before. The inner query is complete before
+//! the first call, unless it has side effects of its own. Those alternate with the calls, row by row.
 
 use super::distinct_on::append_key_outputs;
 use super::filter_pushdown::{join_conjuncts, list_source_ids, reads_any_source};
@@ -73,16 +73,17 @@ impl OutputSplit {
     }
 
     /// Returns whether the inner query must compute all of `part`. A subquery or a row can be a part of its parent's syntax.
-    fn is_inner_value(&self, part: &Expression) -> bool {
+    fn is_inner_value(&self, part: &Expression, subqueries: LateSubqueries) -> bool {
         let is_syntax =
             |it: &Expression| matches!(it.kind, ExpressionKind::Subquery(_) | ExpressionKind::Row);
         let is_late = || {
-            let mut has_call = false;
-            part.visit(&mut |it| {
-                has_call |= is_volatile_call(it);
-                self.has_late_subqueries || !matches!(it.kind, ExpressionKind::Subquery(_))
-            });
-            has_call
+            has_direct_side_effect(part)
+                || match subqueries {
+                    LateSubqueries::None => false,
+                    LateSubqueries::Costly => part.contains(is_volatile_call),
+                    LateSubqueries::WithSideEffect => part.has_side_effect(),
+                    LateSubqueries::All => part.has_subquery(),
+                }
         };
         self.group_keys.contains(part)
             || self.window_keys.contains(part)
@@ -90,10 +91,10 @@ impl OutputSplit {
                 ExpressionKind::Column(_)
                 | ExpressionKind::Aggregate(_)
                 | ExpressionKind::Syntax(WINDOW_VALUE) => true,
-                ExpressionKind::Subquery(_) => !is_late(),
-                ExpressionKind::Call(_) => false,
                 ExpressionKind::Syntax([first, ..]) if first.contains("count(*)") => true,
-                _ => part.operands.iter().any(is_syntax) && !is_late(),
+                ExpressionKind::Subquery(_) => !is_late(),
+                ExpressionKind::Call(_) if !can_skip_operands(part) => false,
+                _ => (part.operands.iter().any(is_syntax) || part.has_subquery()) && !is_late(),
             }
     }
 
@@ -106,35 +107,88 @@ impl OutputSplit {
         }
     }
 
-    /// Replaces what `part` reads with columns of `source`, and appends their values to `inner_outputs`.
+    /// Replaces what `output` reads with columns of `source`, and appends their values to `inner_outputs`.
     pub(super) fn move_inner_values(
         &self,
-        part: &mut Expression,
+        output: &mut Expression,
         source: SourceId,
         inner_outputs: &mut Vec<Expression>,
     ) {
-        let mut move_value = |value: &mut Expression| {
+        let subqueries = match (has_direct_side_effect(output), self.has_late_subqueries) {
+            (true, _) => LateSubqueries::WithSideEffect,
+            (false, true) => LateSubqueries::Costly,
+            (false, false) => LateSubqueries::None,
+        };
+        self.move_parts(output, subqueries, &mut |value| {
             let column = create_column(source, inner_outputs.len(), value);
             inner_outputs.push(std::mem::replace(value, column));
-        };
-        if self.is_inner_value(part) {
+        });
+    }
+
+    fn move_parts(
+        &self,
+        part: &mut Expression,
+        subqueries: LateSubqueries,
+        move_value: &mut dyn FnMut(&mut Expression),
+    ) {
+        if self.is_inner_value(part, subqueries) {
             return move_value(part);
-        }
-        let is_subquery = |it: &Expression| matches!(it.kind, ExpressionKind::Subquery(_));
-        let is_call = matches!(part.kind, ExpressionKind::Call(_));
-        if is_subquery(part) || !is_call && part.operands.iter().any(is_subquery) {
-            part.rewrite(&mut |value| {
+        } else if matches!(part.kind, ExpressionKind::Subquery(_)) {
+            return part.rewrite(&mut |value| {
                 let is_correlated = self.is_correlated_value(value);
                 if is_correlated {
                     move_value(value);
                 }
                 !is_correlated
             });
-            return;
         }
-        for operand in &mut part.operands {
-            self.move_inner_values(operand, source, inner_outputs);
+        let (can_skip, is_call) = (
+            can_skip_operands(part),
+            matches!(part.kind, ExpressionKind::Call(_)),
+        );
+        for (index, operand) in part.operands.iter_mut().enumerate() {
+            let is_syntax = !is_call
+                && matches!(
+                    operand.kind,
+                    ExpressionKind::Subquery(_) | ExpressionKind::Row
+                );
+            let subqueries = match is_syntax || can_skip && index > 0 {
+                true => LateSubqueries::All,
+                false => subqueries,
+            };
+            self.move_parts(operand, subqueries, move_value);
         }
+    }
+}
+
+/// The subqueries in a part of an output that the outer query evaluates.
+#[derive(Clone, Copy)]
+enum LateSubqueries {
+    None,
+    /// Those that call a volatile stored function.
+    Costly,
+    /// PostgreSQL postpones the whole output, for its own calls.
+    WithSideEffect,
+    /// The part may not be evaluated for each row.
+    All,
+}
+
+/// Returns whether `value` has a side effect outside its subqueries and aggregates.
+fn has_direct_side_effect(value: &Expression) -> bool {
+    match &value.kind {
+        ExpressionKind::Call(routine) if routine.has_side_effect() => true,
+        ExpressionKind::Aggregate(_) | ExpressionKind::Syntax(WINDOW_VALUE) => false,
+        _ => value.operands.iter().any(has_direct_side_effect),
+    }
+}
+
+/// Returns false if `value` is known to evaluate all of its operands.
+fn can_skip_operands(value: &Expression) -> bool {
+    match &value.kind {
+        ExpressionKind::Call(routine) => {
+            (["coalesce", "ifnull", "iif"].iter()).any(|it| routine.is_call_of(it))
+        }
+        _ => true,
     }
 }
 
@@ -154,7 +208,11 @@ impl Resolver<'_> {
     }
 
     /// Leaves in `query` what its volatile calls read. [`Self::add_late_outputs`] must follow.
-    pub(super) fn split_late_outputs(&mut self, query: &mut Query) -> Result<Option<LateOutputs>> {
+    pub(super) fn split_late_outputs(
+        &mut self,
+        query: &mut Query,
+        has_locking_clause: bool,
+    ) -> Result<Option<LateOutputs>> {
         let (QueryBody::Select(select), true) = (&mut query.body, self.may_have_side_effect())
         else {
             return Ok(None);
@@ -174,7 +232,13 @@ impl Resolver<'_> {
         {
             return Ok(None);
         }
-        self.move_late_outputs(query, has_several_key_calls)
+        // Only a row that has passed all conditions may be locked.
+        let early_filter = select.filter.take_if(|_| has_locking_clause);
+        let outputs = self.move_late_outputs(query, has_several_key_calls);
+        if let (QueryBody::Select(select), Some(filter)) = (&mut query.body, early_filter) {
+            select.filter = Some(filter);
+        }
+        outputs
     }
 
     /// Like [`Self::split_late_outputs`], also if one query would make the calls in the right order.
@@ -272,8 +336,9 @@ impl Resolver<'_> {
         // inner query's order.
         inner.limit = inner.create_row_count();
         let offset = inner.offset.replace(create_zero_offset());
+        let is_streamed = inner.has_expression(Expression::has_side_effect);
         let Some(offset_source) = offset_source else {
-            let mut query = select_from_query(inner, source, outputs, columns);
+            let mut query = select_from_query((inner, is_streamed), source, outputs, columns);
             if let QueryBody::Select(select) = &mut query.body {
                 select.filter = filter;
             }
@@ -285,7 +350,7 @@ impl Resolver<'_> {
         };
         let copies = outputs.iter().enumerate().map(copy_output).collect();
         let calls = select_from_query(
-            inner,
+            (inner, is_streamed),
             source,
             outputs,
             self.sources[offset_source].relation.columns.clone(),
@@ -296,7 +361,7 @@ impl Resolver<'_> {
         };
         Ok(Query {
             offset,
-            ..select_from_query(calls, offset_source, copies, columns)
+            ..select_from_query((calls, true), offset_source, copies, columns)
         })
     }
 }
@@ -421,15 +486,15 @@ fn streams_late_rows(query: &mut Query) -> bool {
     false
 }
 
-/// `inner` is `source`, and reads its tables first.
+/// `inner` is `source`, and reads its tables first unless it `is_streamed`.
 fn select_from_query(
-    mut inner: Query,
+    (mut inner, is_streamed): (Query, bool),
     source: SourceId,
     outputs: Vec<Expression>,
     columns: Vec<Column>,
 ) -> Query {
     let name = format!("{INPUT_NAME_PREFIX}{source}");
-    let is_materialized = (!streams_late_rows(&mut inner)).then_some(true);
+    let is_materialized = (!is_streamed && !streams_late_rows(&mut inner)).then_some(true);
     let select = Select {
         outputs,
         from: Some(FromItem::Source(

@@ -172,7 +172,7 @@ impl Resolver<'_> {
         let late_outputs = if is_recursive {
             None
         } else {
-            self.split_late_outputs(&mut query)?
+            self.split_late_outputs(&mut query, !clauses.locks.is_empty())?
         };
         if clauses.locks.is_empty()
             && let Some(starts) = self.find_stage_starts(&query)

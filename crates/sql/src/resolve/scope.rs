@@ -7,6 +7,7 @@ use std::sync::Arc;
 use sqlparser::ast;
 use tenure_protocol::{SqlError, SqlState};
 
+use super::domains::get_element_domain;
 use super::set_functions::SetCalls;
 use super::{Binding, NODE_WORK, Resolver, Result, fail};
 use crate::errors::abbreviate_text;
@@ -16,7 +17,7 @@ use crate::schema::{Column, Namespace, Relation, RelationKind, matches_name, spl
 use crate::tree::{
     ColumnReference, Expression, ExpressionKind, ROWID_INDEX, ROWID_NAMES, Source, SourceId, Window,
 };
-use crate::types::Type;
+use crate::types::{Type, get_array_domain};
 
 /// A result column with its value.
 #[derive(Clone)]
@@ -236,8 +237,10 @@ impl Resolver<'_> {
         let reference = ColumnReference { source, index };
         let definition = self.find_definition(reference);
         let data_type = definition.map_or(Type::Int8, |it| it.data_type);
-        Expression::new(ExpressionKind::Column(reference), Vec::new(), data_type)
-            .with_domain(definition.and_then(|it| it.domain_oid))
+        Expression::new(ExpressionKind::Column(reference), Vec::new(), data_type).with_domain(
+            definition
+                .and_then(|it| (it.domain_oid).or_else(|| get_array_domain(it.element_domain_oid))),
+        )
     }
 
     pub(super) fn create_rowid_reference(&self, source: SourceId) -> Option<Expression> {
@@ -253,6 +256,7 @@ impl Resolver<'_> {
             }
             ScopeColumn::Merged(output) => self.copy_expression(&output.value)?,
         };
+        self.has_domain_array |= get_element_domain(&value).is_some();
         let definition = self.get_definition(column);
         let mut output = self.create_output(&definition.name, value);
         output.column.is_legacy = definition.is_legacy;

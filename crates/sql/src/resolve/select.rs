@@ -83,6 +83,7 @@ impl Resolver<'_> {
             &mut select,
             order.iter().chain(distinct_keys.iter().flatten()),
         )?;
+        self.defer_window_arguments(&mut select, &mut order)?;
         mark_filtered_keys(&select, &mut order);
         self.push_down_filters(select.from.as_mut(), &mut select.filter, None)?;
         let query = Query {

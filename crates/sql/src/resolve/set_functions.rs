@@ -7,6 +7,7 @@ use sqlparser::ast::TableAlias;
 use tenure_protocol::SqlState;
 use tenure_protocol::statement::TypeOid;
 
+use super::domains::get_element_domain;
 use super::joins::create_cross_join;
 use super::names::fold_alias;
 use super::{Resolver, Result, fail, refuse};
@@ -163,11 +164,16 @@ impl Resolver<'_> {
         self.add_function_source(create_origin(calls)?, columns, name, alias)
     }
 
-    /// Like [`list_columns`]. A result takes the collation of the arguments.
+    /// Like [`list_columns`]. A result takes the collation of the arguments, and an element its domain.
     fn list_collated_columns(&self, call: &Expression, name: &str) -> Vec<Column> {
         let has_ascii_collation = self.has_ascii_collation(call);
         let mut columns = list_columns(call, name);
         (columns.iter_mut()).for_each(|it| it.has_ascii_collation = has_ascii_collation);
+        if let (ExpressionKind::Call(routine), [array]) = (&call.kind, &call.operands[..])
+            && routine.is_unnest()
+        {
+            columns[0].domain_oid = get_element_domain(array);
+        }
         columns
     }
 

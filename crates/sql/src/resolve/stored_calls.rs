@@ -30,9 +30,13 @@ enum Delivery {
 
 impl Resolver<'_> {
     fn load_result_shape(&self, routine: &StoredRoutine) -> Result<Option<RowShape>> {
-        routine
-            .definition
-            .load_result_shape(|type_oid| self.schema.get_user_type(type_oid))
+        let definition = &routine.definition;
+        let mut shape = definition.load_result_shape(|it| self.schema.get_user_type(it))?;
+        if let Some(shape) = shape.as_mut().filter(|it| it.data_type == Type::RECORD) {
+            (shape.fields.iter_mut().zip(definition.iter_outputs()))
+                .for_each(|(field, output)| field.domain_oid = output.domain_oid);
+        }
+        Ok(shape)
     }
 
     fn create_stored_routine(
@@ -101,12 +105,16 @@ impl Resolver<'_> {
         else {
             return Ok(None);
         };
-        if routine.definition.returns_set {
+        let value = if routine.definition.returns_set {
             let routine = self.create_stored_routine(&routine, Delivery::Values)?;
-            return self.add_set_call(routine, arguments).map(Some);
-        }
-        let routine = self.create_stored_routine(&routine, Delivery::Value)?;
-        self.create_call(routine, arguments).map(Some)
+            self.add_set_call(routine, arguments)?
+        } else {
+            let routine = self.create_stored_routine(&routine, Delivery::Value)?;
+            self.create_call(routine, arguments)?
+        };
+        Ok(Some(
+            value.with_domain(routine.definition.result_domain_oid),
+        ))
     }
 
     /// Returns `None` unless `factor` calls a stored function.
@@ -160,10 +168,11 @@ impl Resolver<'_> {
                 let name = output_name
                     .or(alias.map(|it| fold_alias(&it.name).text))
                     .unwrap_or(definition.name.clone());
-                (
-                    Delivery::Values,
-                    vec![Column::new(name, definition.result.get_type())],
-                )
+                let column = Column {
+                    domain_oid: definition.result_domain_oid,
+                    ..Column::new(name, definition.result.get_type())
+                };
+                (Delivery::Values, vec![column])
             }
         };
         columns.extend(has_ordinality.then(|| Column::new("ordinality", Type::Int8)));

@@ -6,6 +6,7 @@ use sqlparser::ast::TableAlias;
 use tenure_protocol::SqlState;
 
 use super::coercion::list_types;
+use super::domains::get_element_domain;
 use super::names::fold_alias;
 use super::{Resolver, Result, fail, refuse};
 use crate::identifier::Identifier;
@@ -157,6 +158,7 @@ impl Resolver<'_> {
         let mut columns = Vec::from_iter((element_types.into_iter().zip(&arrays)).map(
             |(data_type, array)| Column {
                 has_ascii_collation: self.has_ascii_collation(array),
+                domain_oid: get_element_domain(array),
                 ..Column::new(&name, data_type)
             },
         ));

@@ -150,11 +150,12 @@ impl<'a> Resolver<'a> {
             });
             self.parameter_types.push(data_type);
         }
-        Ok(Expression::new(
-            ExpressionKind::Parameter(index),
-            Vec::new(),
-            data_type,
-        ))
+        let domain_oid = match (datum, field_index) {
+            (Datum::Row(shape, _), Some(index)) => shape.fields[index].domain_oid,
+            _ => (self.nested.variables).and_then(|it| it.find_domain_oid(slot)),
+        };
+        let kind = ExpressionKind::Parameter(index);
+        Ok(Expression::new(kind, Vec::new(), data_type).with_domain(domain_oid))
     }
 
     /// Returns the type that a value with `shape` has in this statement.
@@ -170,6 +171,9 @@ pub(super) fn list_shape_columns(shape: &RowShape) -> Vec<Column> {
     shape
         .fields
         .iter()
-        .map(|it| Column::new(&it.name, it.data_type))
+        .map(|it| Column {
+            domain_oid: it.domain_oid,
+            ..Column::new(&it.name, it.data_type)
+        })
         .collect()
 }

@@ -134,6 +134,10 @@ impl Routine {
             && (self.is_stored || sequence_functions.iter().any(|it| self.is_call_of(it)))
     }
 
+    pub(crate) fn is_unnest(&self) -> bool {
+        self.template.starts_with("'unnest', 1, {")
+    }
+
     /// Makes a call of `unnest` on records return a column for each of their `field_count` fields.
     pub(crate) fn expand_fields(&mut self, field_count: usize) {
         self.template = self.template.replacen(

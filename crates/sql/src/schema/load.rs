@@ -168,7 +168,12 @@ impl Schema<'_> {
             return Ok(relation);
         };
         let columns = view.column_names.into_iter().zip(types);
-        let columns = Column::list_for_view(columns, &view.ascii_columns, &view.domain_oids);
+        let columns = Column::list_for_view(
+            columns,
+            &view.ascii_columns,
+            &view.domain_oids,
+            &view.element_domain_oids,
+        );
         Ok(Relation {
             ignores_case: view.name.ignores_case,
             ..Relation::new(object.namespace, &object.name, kind, columns)

@@ -61,6 +61,8 @@ pub struct Column {
     pub data_type: Type,
     /// `data_type` is then the base type.
     pub domain_oid: Option<TypeOid>,
+    /// Only in a view: the domain of an array's elements. `data_type` is then the array of the base type.
+    pub element_domain_oid: Option<TypeOid>,
     /// A column that is added to a legacy table is not legacy itself.
     pub is_legacy: bool,
     /// `ADD COLUMN` added it, and the table has not been copied since or is legacy.
@@ -132,6 +134,7 @@ impl Column {
             stored_name: None,
             data_type,
             domain_oid: None,
+            element_domain_oid: None,
             is_legacy: false,
             ignores_case: false,
             is_added: false,
@@ -178,10 +181,12 @@ impl Column {
         columns: impl Iterator<Item = (Identifier, Type)>,
         ascii_columns: &[usize],
         domain_oids: &BTreeMap<usize, TypeOid>,
+        element_domain_oids: &BTreeMap<usize, TypeOid>,
     ) -> Vec<Self> {
         Vec::from_iter(columns.enumerate().map(|(index, (name, data_type))| Self {
             has_ascii_collation: ascii_columns.contains(&index),
             domain_oid: domain_oids.get(&index).copied(),
+            element_domain_oid: element_domain_oids.get(&index).copied(),
             ..Self::from_identifier(name, data_type)
         }))
     }

@@ -183,6 +183,12 @@ pub(crate) fn split_user_oid(type_oid: TypeOid) -> Option<(TypeOid, bool)> {
     Some((TypeOid(type_oid.0.wrapping_add(offset)), is_array))
 }
 
+/// Returns the array type of the domain `element_oid`. An array of such arrays has the same type.
+pub(crate) fn get_array_domain(element_oid: Option<TypeOid>) -> Option<TypeOid> {
+    let (domain_oid, _) = split_user_oid(element_oid?)?;
+    Some(TypeOid(domain_oid.0 - ROW_TYPE_OFFSET + ARRAY_TYPE_OFFSET))
+}
+
 impl Type {
     pub const NUMERIC: Self = Self::Numeric(None);
     pub const RECORD: Self = Self::Record(RecordType::Anonymous(0));

@@ -126,6 +126,7 @@ impl UserType {
         for (check, error) in &mut violations {
             error.diagnostics.schema =
                 Some(self.schema.as_deref().unwrap_or(PUBLIC_SCHEMA).to_owned());
+            error.diagnostics.data_type = Some(self.name.clone());
             error.diagnostics.constraint = check.map(|it| it.name.clone());
         }
         violations

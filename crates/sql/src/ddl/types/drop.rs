@@ -11,6 +11,7 @@ use crate::ddl::drop::{accept_cascade, add_dependent_views, drop_object};
 use crate::ddl::routine::drop_routines_where;
 use crate::ddl::script::Script;
 use crate::ddl::table::TableEditor;
+use crate::ddl::whole_rows::remove_row_headers;
 use crate::errors::{create_unsupported_error, render_error};
 use crate::schema::definition::{Parser, QualifiedName};
 use crate::schema::{Namespace, ObjectKind, Schema, StoredObject};
@@ -159,6 +160,8 @@ pub(in crate::ddl) fn drop_with_dependents(
             name: object.table_name.clone().into(),
         };
         match object.kind {
+            // Its whole rows lose the column when that is dropped.
+            ObjectKind::View if !dependents.has_type(&remove_row_headers(&object.sql)) => {}
             ObjectKind::View | ObjectKind::Trigger => queries.push(object.clone()),
             ObjectKind::Table | ObjectKind::Index => {
                 tables.extend((!tables.contains(&table)).then_some(table))

@@ -31,6 +31,9 @@ pub(crate) struct Marker {
     /// After a view's name: the index of each column that has a domain, and that domain's bound qualifier.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub domain_columns: Vec<(usize, String)>,
+    /// After a view's name: the same for each column that is an array of a domain.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub domain_array_columns: Vec<(usize, String)>,
     /// After a temp view's name.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub used_columns: Vec<UsedColumn>,

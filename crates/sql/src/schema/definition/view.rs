@@ -23,11 +23,25 @@ pub(crate) struct ViewDefinition {
     pub ascii_columns: Vec<usize>,
     /// The domain of each column that has one, by index.
     pub domain_oids: BTreeMap<usize, TypeOid>,
+    /// The same for the elements of each array.
+    pub element_domain_oids: BTreeMap<usize, TypeOid>,
     pub query: Expression,
     /// Only for a temp view.
     pub used_columns: Vec<UsedColumn>,
     /// Of the translator that generated `query`. The first one, which was 0, did not record it.
     pub revision: u8,
+}
+
+fn parse_domains(qualifiers: &[(usize, String)]) -> BTreeMap<usize, TypeOid> {
+    (qualifiers.iter())
+        .filter_map(|(index, it)| Some((*index, parse_bound_qualifier(it)?)))
+        .collect()
+}
+
+fn format_domains(domain_oids: &BTreeMap<usize, TypeOid>) -> Vec<(usize, String)> {
+    (domain_oids.iter())
+        .map(|(index, it)| (*index, format_bound_qualifier(*it)))
+        .collect()
 }
 
 impl ViewDefinition {
@@ -51,9 +65,8 @@ impl ViewDefinition {
             column_names,
             column_types: marker.type_names.map(decode_types).transpose()?,
             ascii_columns: marker.ascii_columns,
-            domain_oids: (marker.domain_columns.iter())
-                .filter_map(|(index, it)| Some((*index, parse_bound_qualifier(it)?)))
-                .collect(),
+            domain_oids: parse_domains(&marker.domain_columns),
+            element_domain_oids: parse_domains(&marker.domain_array_columns),
             used_columns: marker.used_columns,
             revision: marker.revision.unwrap_or_default(),
             query: parser.take_expression(&[";"])?,
@@ -69,9 +82,8 @@ impl ViewDefinition {
                 .filter(|index| self.column_names[*index].ignores_case)
                 .collect(),
             ascii_columns: self.ascii_columns.clone(),
-            domain_columns: (self.domain_oids.iter())
-                .map(|(index, it)| (*index, format_bound_qualifier(*it)))
-                .collect(),
+            domain_columns: format_domains(&self.domain_oids),
+            domain_array_columns: format_domains(&self.element_domain_oids),
             used_columns: self.used_columns.clone(),
             revision: Some(self.revision).filter(|revision| *revision > 0),
             type_names: self.column_types.as_ref().map(encode_types),

@@ -1,0 +1,13 @@
+# `CREATE TABLE AS` lost the domain of a function's result
+
+**Found by** a developer (a model).
+
+**Symptom.** The column had the base type, and accepted values that the domain forbids. `pg_typeof` of a result or of a routine's variable named the base type. A domain's violation also lacked the error field with the type's name, and `RAISE ... USING DATATYPE` had no effect.
+
+**Cause.** Only casts and columns gave an expression a domain. An error had no such field.
+
+**Fix.** Results, `OUT` parameters, variables and their fields pass on theirs. The field exists from cluster version 6 on.
+
+**Cost.** One more field in an error's message between nodes.
+
+**Test.** `tests/postgres/cases/derived_domains.sql` and `violation_of_a_domain_names_its_data_type`.

@@ -1,0 +1,13 @@
+# A subquery beside a volatile call ran in spite of its guard
+
+**Found by** a developer and an independent tester of the engine (models).
+
+**Symptom.** `CASE WHEN n > 0 THEN f((SELECT 10 / n)) END` failed with `22012`, which a handler could catch. A guarded subquery with a volatile call made that call for every row.
+
+**Cause.** The calls of a select list move to an outer query, and the inner one computed each subquery that was no direct operand of the `CASE`, `AND` or `OR`.
+
+**Fix.** A subquery moves inwards only together with all of its guards. Any node that is not known to evaluate all operands counts as a guard. The statement's snapshot hides the calls' writes from a subquery that stays.
+
+**Cost.** A cursor with such an output makes its calls at its first fetch.
+
+**Test.** `tests/postgres/call_order.txt`.

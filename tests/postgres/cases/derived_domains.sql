@@ -1,0 +1,36 @@
+CREATE DOMAIN amount AS int CHECK (VALUE > 0);
+CREATE TABLE prices (a amount, b int);
+INSERT INTO prices VALUES (1, 2);
+CREATE FUNCTION get_amount() RETURNS amount LANGUAGE sql AS 'SELECT 1';
+CREATE FUNCTION list_amounts() RETURNS SETOF amount LANGUAGE sql AS 'SELECT 1';
+CREATE FUNCTION get_pair(OUT a amount, OUT b int) LANGUAGE sql AS 'SELECT 1, 2';
+CREATE FUNCTION list_pairs() RETURNS TABLE (a amount, b int) LANGUAGE sql AS 'SELECT 1, 2';
+CREATE FUNCTION list_prices() RETURNS SETOF prices LANGUAGE sql AS 'SELECT * FROM prices';
+CREATE TABLE results AS SELECT get_amount() a, get_amount() + 1 b, list_amounts() c, (get_pair()).a d, coalesce(get_amount(), 1) e, get_amount()::int f;
+CREATE TABLE sources AS SELECT * FROM get_amount() x, list_amounts() y, get_pair() z, list_pairs() w(c, d), list_prices() r(e, f);
+INSERT INTO results (a) VALUES (-1);
+INSERT INTO results (c) VALUES (-1);
+INSERT INTO results (d) VALUES (-1);
+INSERT INTO results (b, e, f) VALUES (-1, -1, -1);
+SELECT pg_typeof(x)::text, pg_typeof(y)::text, pg_typeof(a)::text, pg_typeof(b)::text, pg_typeof(c)::text, pg_typeof(e)::text FROM sources;
+CREATE VIEW amounts AS SELECT get_amount() AS a;
+SELECT pg_typeof(a)::text FROM amounts;
+CREATE FUNCTION list_types(given amount) RETURNS text LANGUAGE plpgsql AS $$ DECLARE own amount := 1; price prices; item record; BEGIN SELECT * INTO item FROM prices; RETURN concat_ws(' ', pg_typeof(item.a), pg_typeof(given), pg_typeof(own), pg_typeof(price.a), pg_typeof(price.b)); END $$;
+SELECT list_types(1);
+
+CREATE DOMAIN amount AS int CHECK (VALUE > 0);
+CREATE VIEW lists AS SELECT ARRAY[1::amount] AS list, ARRAY[1] AS plain;
+SELECT pg_typeof(list)::text, pg_typeof(item)::text, pg_typeof(list[1])::text, pg_typeof(list[1:1])::text, pg_typeof(unnest(list))::text FROM lists, unnest(list) item;
+SELECT pg_typeof(plain)::text, to_json(plain)::text FROM lists;
+SELECT format_type(atttypid, atttypmod) FROM pg_attribute WHERE attrelid = 'lists'::regclass ORDER BY attnum;
+CREATE TABLE elements AS SELECT item, list[1] FROM lists, unnest(list) item;
+INSERT INTO elements VALUES (-1, 1);
+INSERT INTO elements VALUES (1, -1);
+-- refused
+CREATE TABLE copies AS TABLE lists;
+
+CREATE DOMAIN amount AS int CHECK (VALUE > 0);
+CREATE TABLE prices (a amount);
+CREATE FUNCTION get_error_type(statement text, OUT result text) LANGUAGE plpgsql AS $$ BEGIN EXECUTE statement; EXCEPTION WHEN OTHERS THEN GET STACKED DIAGNOSTICS result = PG_DATATYPE_NAME; END $$;
+CREATE FUNCTION raise_error() RETURNS int LANGUAGE plpgsql AS $$ BEGIN RAISE 'invalid' USING DATATYPE = 'code'; END $$;
+SELECT get_error_type('SELECT 0::amount'), get_error_type('INSERT INTO prices VALUES (0)'), get_error_type('SELECT raise_error()'), get_error_type('SELECT 1 / 0');
