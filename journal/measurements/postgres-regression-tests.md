@@ -48,15 +48,15 @@ These are the rows "Only PostgreSQL fails" and "Other rows". The groups of catal
 | A cursor's function missed a write before its first fetch | 1 | 0 | Fixed with the calls at each fetch |
 | A key's change from -0 to 0 | 1 | 0 | [Fixed](../bugs/foreign-keys/sign-of-zero-key.md) |
 | A variable of an altered row type | 1 | 0 | [Fixed or refused](../bugs/routines/variable-of-altered-type.md) |
-| `pg_lsn`, `xid` and `tid` as unchecked text | 4 | 1 | [Refused](../bugs/sql-semantics/log-position-sorts-as-text.md). A `tid` must hold any rowid, also a negative one |
-| `has_column_privilege` for the number of a dropped column | 2 | 2 | Columns are renumbered, so the next one has that number |
-| Details of the catalog | 12 | 11 | [Two rules were added](../bugs/schema-text/small-catalog-differences.md). `UNLOGGED` (3) and `NO INHERIT` (4) are not kept, an array type is not renamed after a collision (2), and two results differ only in their order by OID |
+| `pg_lsn`, `xid` and `tid` as unchecked text | 4 | 1 | [Refused](../bugs/sql-semantics/log-position-sorts-as-text.md). A `tid` must hold any rowid, also a negative one. That is a [known issue](../bugs/schema-text/small-catalog-differences.md) |
+| `has_column_privilege` for the number of a dropped column | 2 | 2 | Columns are renumbered, so the next one has that number. That is a [known issue](../bugs/schema-text/small-catalog-differences.md) |
+| Details of the catalog | 12 | 11 | [Two rules were added](../bugs/schema-text/small-catalog-differences.md). `UNLOGGED` (3), `NO INHERIT` (4) and the name of an array type after a collision (2) were fixed after this run, which was not repeated. Two results differ only in their order by OID, which is unspecified |
 | **Data that only PostgreSQL rejects** | | | |
 | Invalid input of functions and casts | 12 | 1 | [Fixed](../bugs/sql-semantics/invalid-input-accepted.md), but for the range of a `tid` |
 | `plpgsql.extra_errors` | 6 | 0 | [Refused](../bugs/routines/extra-errors-ignored.md) |
 | A populated record of a domain | 4 | 0 | [Fixed or refused](../bugs/sql-semantics/populated-record-skips-domain.md) |
 | An added identity, and `lastval` after a drop | 2 | 0 | Fixed: [identity](../bugs/sequences/identity-fills-added-column.md), [`lastval`](../bugs/sequences/lastval-of-dropped-sequence.md) |
-| A trigger changes a row that its `DELETE` visits in another order | 1 | 1 | Documented |
+| A trigger changes a row that its `DELETE` visits in another order | 1 | 1 | It depends on PostgreSQL's plan. With an updated first row that the second row's trigger changes, its sequential scan fails with `27000`, and its index scan deletes both rows |
 | **Documented, or internal** | | | |
 | Storage, statistics and built-in objects that the catalog lacks | 108 | 111 | |
 | Definitions that are shown in another spelling | 83 | 83 | |

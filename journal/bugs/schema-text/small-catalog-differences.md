@@ -1,13 +1,15 @@
-# Three answers of the catalog differed
+# Some answers of the catalog differed
 
 **Found by** an independent tester of clients (a model), with PostgreSQL's regression tests.
 
-**Symptom.** An index's repeated column kept its name in `pg_attribute`, a domain's `DEFAULT NULL` showed as a default, and `has_column_privilege` was true for any negative column number.
+**Symptom.** An index's repeated column kept its name in `pg_attribute`, a domain's `DEFAULT NULL` showed as a default, and `has_column_privilege` was true for any negative column number. `UNLOGGED` and `NO INHERIT` were not shown or dumped, and a type `_name` shared its name with the array type of `name`.
 
 **Cause.** These rules of PostgreSQL were missing.
 
-**Fix.** They are implemented.
+**Fix.** They are implemented. The markers of a table, a sequence and a check keep the two clauses, which still change no result.
 
-**Cost.** None.
+**Cost.** None. An object of an earlier release lacks the clauses.
 
-**Test.** The last case of `tests/postgres/cases/catalog.sql`, and `tests/postgres/cases/invalid_input.sql`.
+**Still open.** Columns are renumbered after a drop: `known_issue_dropped_column_keeps_its_number`. A `tid` accepts a block number beyond 32 bits, since a `ctid` has its rowid there: `known_issue_tid_refuses_a_block_number_of_over_32_bits`.
+
+**Test.** The last three cases of `tests/postgres/cases/catalog.sql`, and `tests/postgres/cases/invalid_input.sql`.

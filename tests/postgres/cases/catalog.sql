@@ -82,3 +82,23 @@ SELECT attnum, attname FROM pg_attribute WHERE attrelid = 'repeated'::regclass;
 SELECT pg_get_indexdef('repeated'::regclass), pg_get_indexdef('repeated'::regclass, 3, true);
 CREATE DOMAIN optional AS int DEFAULT NULL;
 SELECT typdefault, pg_get_expr(typdefaultbin, 0) FROM pg_type WHERE typname = 'optional';
+
+CREATE UNLOGGED TABLE drafts (id serial PRIMARY KEY, number int GENERATED ALWAYS AS IDENTITY, code text UNIQUE, size int CHECK (size > 0) NO INHERIT, CHECK (size < 9));
+CREATE INDEX ON drafts (size);
+CREATE UNLOGGED TABLE copies AS TABLE drafts;
+CREATE UNLOGGED SEQUENCE tickets;
+ALTER SEQUENCE tickets INCREMENT 2;
+ALTER TABLE drafts ADD CONSTRAINT even CHECK (size % 2 = 0) NO INHERIT NOT VALID, ADD version serial, ALTER size TYPE bigint;
+ALTER TABLE drafts RENAME TO sketches;
+SELECT relname, relpersistence FROM pg_class WHERE relnamespace = 2200;
+SELECT conname, connoinherit, convalidated, substring(pg_get_constraintdef(oid) FROM '[A-Z ]*$') FROM pg_constraint WHERE connamespace = 2200;
+ALTER TABLE sketches SET LOGGED, VALIDATE CONSTRAINT even;
+SELECT relname, relpersistence FROM pg_class WHERE relnamespace = 2200;
+SELECT conname, connoinherit, convalidated FROM pg_constraint WHERE connamespace = 2200;
+
+CREATE TYPE state AS ENUM ('new');
+CREATE TYPE _state AS ENUM ('old');
+CREATE TABLE note (id int);
+CREATE TABLE _note (id int);
+SELECT element.typname, list.typname FROM pg_type element JOIN pg_type list ON list.oid = element.typarray WHERE element.typnamespace = 2200;
+SELECT '_state'::regtype::text, 'state[]'::regtype::text, '_state[]'::regtype::text;

@@ -236,8 +236,13 @@ impl Names<'_> {
             ConstraintBody::PrimaryKey => format!("PRIMARY KEY ({columns}){}", format_included()),
             ConstraintBody::Unique => format!("UNIQUE ({columns}){}", format_included()),
             ConstraintBody::Check(condition) => format!(
-                "CHECK ({})",
-                self.format_condition(condition, table, is_pretty)?
+                "CHECK ({}){}",
+                self.format_condition(condition, table, is_pretty)?,
+                if constraint.is_no_inherit {
+                    " NO INHERIT"
+                } else {
+                    ""
+                }
             ),
             ConstraintBody::Foreign {
                 key,

@@ -68,6 +68,7 @@ pub(super) fn load_objects(schema: Schema<'_>) -> Result<Catalog, SqlError> {
     loader.oids = OidAllocator::new(Namespace::Temp, schema.list_temp_entries()?);
     loader.add_database(Namespace::Temp)?;
     loader.catalog.add_routines(schema)?;
+    loader.rename_colliding_array_types();
     loader.resolve_foreign_keys();
     loader.resolve_sequence_uses();
     loader.resolve_view_references();
@@ -191,6 +192,24 @@ impl Loader<'_> {
             .filter(|entry| entry.oid != 0)
         {
             self.catalog.types.insert(entry.oid, entry);
+        }
+    }
+
+    /// As in PostgreSQL, an array type gets further underscores until no other type of its schema has its name.
+    fn rename_colliding_array_types(&mut self) {
+        let (mut array_types, other_types): (Vec<_>, Vec<_>) = (self.catalog.types.iter_mut())
+            .filter(|it| it.oid >= FIRST_USER_OID)
+            .partition(|it| matches!(it.kind, TypeKind::Array { .. }));
+        let mut names = BTreeSet::from_iter(
+            other_types
+                .iter()
+                .map(|it| (it.schema_oid, it.name.clone())),
+        );
+        array_types.sort_by_key(|it| it.oid);
+        for entry in array_types {
+            while !names.insert((entry.schema_oid, entry.name.clone())) {
+                entry.name.insert(0, '_');
+            }
         }
     }
 
@@ -558,6 +577,7 @@ impl Loader<'_> {
                 ..ColumnEntry::new(name, data_type)
             })
             .into();
+        self.catalog.relations[index].is_unlogged = sequence.is_unlogged;
         let column_type = owner.map_or(Type::Int8, |column| column.data_type);
         let options = sequence.create_target(column_type);
         let entry = SequenceEntry {
@@ -609,6 +629,7 @@ impl Loader<'_> {
                 .filter_map(|(it, number)| Some((it.sequence_oid?, it.identity, number))),
         );
         let table_index = self.add_table_or_view(object, table.ignores_case, columns);
+        self.catalog.relations[table_index].is_unlogged = table.is_unlogged;
         let table_oid = self.catalog.relations[table_index].oid;
         if list_implicit_sequences(&table).is_some() {
             self.legacy_tables
@@ -634,6 +655,7 @@ impl Loader<'_> {
                 ConstraintKind::Check {
                     condition,
                     is_validated,
+                    ..
                 } => (ConstraintBody::Check(condition.clone()), *is_validated),
                 ConstraintKind::Foreign(key) => (
                     ConstraintBody::Foreign {
@@ -662,6 +684,13 @@ impl Loader<'_> {
                     column_numbers,
                     index_oid: 0,
                     is_validated,
+                    is_no_inherit: !matches!(
+                        constraint.kind,
+                        ConstraintKind::Check {
+                            is_no_inherit: false,
+                            ..
+                        }
+                    ),
                     body,
                 },
             );
@@ -705,7 +734,7 @@ impl Loader<'_> {
         let oid = self.register_member(object, EntryKind::Index, &definition.name, "pg_class");
         let table = &mut self.catalog.relations[table_index];
         table.index_oids.push(oid);
-        let (table_oid, schema_oid) = (table.oid, table.schema_oid);
+        let (table_oid, schema_oid, is_unlogged) = (table.oid, table.schema_oid, table.is_unlogged);
         let included_columns = definition
             .included_columns
             .iter()
@@ -723,6 +752,7 @@ impl Loader<'_> {
         let relation_index = self.add_relation(oid, schema_oid, &definition.name, "i");
         let relation = &mut self.catalog.relations[relation_index];
         (relation.ignores_case, relation.columns) = (definition.ignores_case, columns);
+        relation.is_unlogged = is_unlogged;
         relation.storage =
             (object.kind == ObjectKind::Index).then(|| (object.namespace, object.name.clone()));
         if let Some(kind) = definition.constraint {
@@ -733,6 +763,7 @@ impl Loader<'_> {
                 column_numbers: column_numbers[..definition.keys.len()].to_vec(),
                 index_oid: oid,
                 is_validated: true,
+                is_no_inherit: true,
                 body: if kind == KeyKind::Primary {
                     ConstraintBody::PrimaryKey
                 } else {

@@ -100,6 +100,7 @@ pub(super) struct RelationEntry {
     pub index_oids: Vec<u32>,
     /// As in PostgreSQL, a foreign key counts as a trigger on both of its tables.
     pub has_triggers: bool,
+    pub is_unlogged: bool,
     pub view: Option<Box<ViewDefinition>>,
 }
 
@@ -180,6 +181,7 @@ pub(super) struct ConstraintEntry {
     /// The index of a key, or the one that a foreign key references.
     pub index_oid: u32,
     pub is_validated: bool,
+    pub is_no_inherit: bool,
     pub body: ConstraintBody,
 }
 

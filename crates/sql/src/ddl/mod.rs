@@ -132,7 +132,7 @@ fn create_object(parser: &mut Parser<'_>, script: &mut Script<'_>) -> Result<(),
         script.keeps_objects = !is_replacement;
         return function_trigger::create_trigger(parser, script, is_replacement);
     }
-    parser.accept("UNLOGGED");
+    let is_unlogged = parser.accept("UNLOGGED");
     let is_temp = parser.accept_any(&["TEMP", "TEMPORARY"]);
     if is_replacement && !parser.is_at("VIEW") {
         return Err(parser.create_error());
@@ -147,11 +147,11 @@ fn create_object(parser: &mut Parser<'_>, script: &mut Script<'_>) -> Result<(),
         "INDEX",
         "UNIQUE INDEX",
     ])? {
-        "TABLE" => table::create_table(parser, script, is_temp),
+        "TABLE" => table::create_table(parser, script, is_temp, is_unlogged),
         "VIRTUAL TABLE" => table::create_virtual_table(parser, script, is_temp),
         "VIEW" => view::create_view(parser, script, is_temp, is_replacement),
         "TRIGGER" => trigger::create_trigger(parser, script, is_temp),
-        "SEQUENCE" => sequence::create_sequence(parser, script, is_temp),
+        "SEQUENCE" => sequence::create_sequence(parser, script, is_temp, is_unlogged),
         object => index::create_index(parser, script, object == "UNIQUE INDEX"),
     }
 }

@@ -462,6 +462,7 @@ impl<'a> Script<'a> {
                     kind: ConstraintKind::Check {
                         condition: Expression { sql, source },
                         is_validated: true,
+                        is_no_inherit: false,
                     },
                 });
             }

@@ -32,6 +32,7 @@ pub(super) fn create_sequence(
     parser: &mut Parser<'_>,
     script: &mut Script<'_>,
     is_temp: bool,
+    is_unlogged: bool,
 ) -> Result<(), SqlError> {
     let new_name = NewName::parse(parser, is_temp)?;
     let (options, owner) = take_options(parser, &new_name.name, false)?;
@@ -47,6 +48,7 @@ pub(super) fn create_sequence(
     let mut sequence = options.create_sequence(Type::Int8)?;
     sequence.name = split_stored_name(&new_name.name).1.to_owned();
     sequence.data_type.get_or_insert(Type::Int8);
+    sequence.is_unlogged = is_unlogged;
     if script.has_stored_catalog() || !sequence.is_plain() {
         let origin = sequence.choose_origin(Type::Int8, sequence.get_start());
         sequence.counter = Some(script.create_counter(Namespace::Main, origin)?);

@@ -27,7 +27,8 @@ pub(super) fn read_constraint<'a>(
         ("contype", Check(_)) => "c".into(),
         ("contype", Foreign { .. }) => "f".into(),
         ("convalidated", _) => constraint.is_validated.into(),
-        ("conislocal", _) | ("connoinherit", PrimaryKey | Unique | Foreign { .. }) => true.into(),
+        ("conislocal", _) => true.into(),
+        ("connoinherit", _) => constraint.is_no_inherit.into(),
         ("conkey", _) if !constraint.column_numbers.is_empty() => {
             create_array(1, constraint.column_numbers.iter().copied())
         }

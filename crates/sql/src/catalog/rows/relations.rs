@@ -39,6 +39,8 @@ pub(super) fn read_class<'a>(
         "relhasindex" => (!relation.index_oids.is_empty()).into(),
         "relpersistence" => if relation.schema_oid == TEMP_SCHEMA_OID {
             "t"
+        } else if relation.is_unlogged {
+            "u"
         } else {
             "p"
         }

@@ -59,6 +59,7 @@ enum Action {
     },
     ChangeColumn(Identifier, ColumnChange),
     ValidateConstraint(Identifier),
+    SetLogged,
     /// Sets an option of the table, or of this column, that affects no result.
     Tune(Option<Identifier>),
 }
@@ -89,7 +90,7 @@ impl Action {
             Self::AdoptIndex { .. } => 3,
             Self::AddConstraint { constraint, .. } if constraint.get_key().is_some() => 3,
             Self::AddConstraint { .. } | Self::ChangeColumn(..) => 4,
-            Self::ValidateConstraint(_) | Self::Tune(_) => 5,
+            Self::ValidateConstraint(_) | Self::SetLogged | Self::Tune(_) => 5,
         }
     }
 }
@@ -267,6 +268,12 @@ impl TableEditor<'_, '_> {
                     .map(|name| self.get_column_index(&name))
                     .transpose()?,
             ),
+            Action::SetLogged if std::mem::take(&mut self.current.table.is_unlogged) => {
+                let columns = self.current.table.columns.iter_mut();
+                (columns.filter_map(|it| it.sequence.as_mut()))
+                    .for_each(|it| it.is_unlogged = false);
+            }
+            Action::SetLogged => {}
             Action::ValidateConstraint(name) => {
                 let index = self
                     .find_constraint(&name)
@@ -359,12 +366,13 @@ fn take_action(parser: &mut Parser<'_>) -> Result<Action, SqlError> {
             "REPLICA IDENTITY FULL",
             "REPLICA IDENTITY NOTHING",
             "DISABLE ROW LEVEL SECURITY",
-            "SET LOGGED",
             "SET WITHOUT OIDS",
             "SET WITHOUT CLUSTER",
         ])
     {
         Ok(Action::Tune(None))
+    } else if parser.accept("SET LOGGED") {
+        Ok(Action::SetLogged)
     } else if parser.accept("VALIDATE CONSTRAINT") {
         parser.take_name().map(Action::ValidateConstraint)
     } else if !parser.is_at_phrase("ALTER CONSTRAINT")

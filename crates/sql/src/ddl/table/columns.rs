@@ -40,6 +40,7 @@ impl TableEditor<'_, '_> {
                 let sequence = column.sequence.get_or_insert_default();
                 // An existing table may have the counter of its former key.
                 let start = (sequence.start).or(self.stored.as_ref().map(|_| sequence.get_start()));
+                sequence.is_unlogged = self.current.table.is_unlogged;
                 self.next_values
                     .extend(start.map(|it| (column.name.clone(), it)));
                 let name = std::mem::take(&mut sequence.name);

@@ -107,6 +107,7 @@ impl TableEditor<'_, '_> {
             ConstraintKind::Check {
                 condition,
                 is_validated,
+                ..
             } => {
                 *is_validated = checks_rows;
                 let relation = self.build_relation();

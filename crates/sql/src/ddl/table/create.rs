@@ -32,6 +32,7 @@ pub(in crate::ddl) fn create_table(
     parser: &mut Parser<'_>,
     script: &mut Script<'_>,
     is_temp: bool,
+    is_unlogged: bool,
 ) -> Result<(), SqlError> {
     let new_name = NewName::parse(parser, is_temp)?;
     let body = take_change(parser, |parser| take_body(parser, &new_name.name))?;
@@ -40,8 +41,13 @@ pub(in crate::ddl) fn create_table(
     }
     check_row_type_name(script.schema, new_name.get_namespace(), &new_name.name)?;
     let mut table = match body? {
-        TableBody::Columns(table) => table,
-        TableBody::Query(query) => return create_table_from_query(script, new_name, &query),
+        TableBody::Columns(table) => TableDefinition {
+            is_unlogged,
+            ..table
+        },
+        TableBody::Query(query) => {
+            return create_table_from_query(script, new_name, &query, is_unlogged);
+        }
     };
     let (columns, constraints) = (
         mem::take(&mut table.columns),
@@ -105,6 +111,7 @@ fn create_table_from_query(
     script: &mut Script<'_>,
     new_name: NewName,
     source: &TableQuery,
+    is_unlogged: bool,
 ) -> Result<(), SqlError> {
     let query = translate_named_query(
         &source.sql,
@@ -112,7 +119,10 @@ fn create_table_from_query(
         None,
         script.session_schema,
     )?;
-    let mut table = TableDefinition::new(new_name.name.clone());
+    let mut table = TableDefinition {
+        is_unlogged,
+        ..TableDefinition::new(new_name.name.clone())
+    };
     let aliases = Vec::from_iter((0..query.columns.len()).map(|index| format!("value{index}")));
     let has_legacy_source = query
         .relations

@@ -32,6 +32,8 @@ pub(crate) enum ConstraintKind {
         condition: Expression,
         /// False after `NOT VALID`, although the rows were checked.
         is_validated: bool,
+        /// Only the catalog shows it.
+        is_no_inherit: bool,
     },
     Foreign(ForeignKey),
 }
@@ -149,9 +151,14 @@ impl fmt::Display for Constraint {
             ConstraintKind::Check {
                 condition,
                 is_validated,
+                is_no_inherit,
             } => {
-                if !is_validated {
-                    write!(formatter, "{} ", Marker::for_constraint(false))?;
+                if !is_validated || *is_no_inherit {
+                    let marker = Marker {
+                        is_no_inherit: *is_no_inherit,
+                        ..Marker::for_constraint(*is_validated)
+                    };
+                    write!(formatter, "{marker} ")?;
                 }
                 write!(formatter, "CHECK ({condition})")
             }
@@ -240,7 +247,7 @@ impl Parser<'_> {
         &mut self,
         column: Option<&mut ColumnDefinition>,
     ) -> Result<Option<ConstraintKind>, SqlError> {
-        let is_validated = self.peek_marker().and_then(|it| it.is_validated) != Some(false);
+        let marker = self.peek_marker().unwrap_or_default();
         Ok(Some(if self.accept("PRIMARY KEY") {
             ConstraintKind::Key(self.take_key(KeyKind::Primary, column)?)
         } else if self.accept("UNIQUE") {
@@ -248,10 +255,10 @@ impl Parser<'_> {
         } else if self.accept("CHECK") {
             let condition = self.take_parenthesized_expression()?;
             self.take_conflict_clause()?;
-            self.accept("NO INHERIT");
             ConstraintKind::Check {
                 condition,
-                is_validated,
+                is_validated: marker.is_validated != Some(false),
+                is_no_inherit: self.accept("NO INHERIT") || marker.is_no_inherit,
             }
         } else if column.is_none() && self.accept("FOREIGN KEY") {
             let creation_number = self.peek_marker().and_then(|it| it.creation_number);

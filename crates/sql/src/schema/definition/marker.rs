@@ -72,6 +72,12 @@ pub(crate) struct Marker {
     /// Before `REFERENCES` or `CHECK`: see [`super::ForeignKey::is_validated`].
     #[serde(rename = "validated", skip_serializing_if = "Option::is_none")]
     pub is_validated: Option<bool>,
+    /// Before `CHECK`: it has `NO INHERIT`.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_no_inherit: bool,
+    /// After a table's name.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_unlogged: bool,
     /// After `FOREIGN KEY`: see [`super::ForeignKey::creation_number`].
     #[serde(rename = "created", skip_serializing_if = "Option::is_none")]
     pub creation_number: Option<u32>,

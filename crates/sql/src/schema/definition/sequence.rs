@@ -35,6 +35,9 @@ pub(crate) struct Sequence {
     /// Only the catalog shows it.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub cache_size: Option<i64>,
+    /// Only the catalog shows it.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_unlogged: bool,
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     cycles: bool,
     #[serde(skip_serializing_if = "Option::is_none")]

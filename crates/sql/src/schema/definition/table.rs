@@ -28,6 +28,8 @@ pub(crate) struct TableDefinition {
     pub constraints: Vec<Constraint>,
     pub has_rowid: bool,
     pub is_strict: bool,
+    /// Only the catalog shows it.
+    pub is_unlogged: bool,
     /// The column that SQLite is about to drop, which no generated check may name.
     pub dropped_column: Option<String>,
 }
@@ -42,6 +44,7 @@ impl TableDefinition {
             constraints: Vec::new(),
             has_rowid: true,
             is_strict: false,
+            is_unlogged: false,
             dropped_column: None,
         }
     }
@@ -56,6 +59,7 @@ impl TableDefinition {
         let mut table = Self::new(parser.take_name()?);
         let marker = parser.peek_marker();
         table.is_legacy = marker.is_none();
+        table.is_unlogged = marker.as_ref().is_some_and(|it| it.is_unlogged);
         table.ignores_case = marker.is_none_or(|marker| marker.ignores_case);
         parser.take_table_body(&mut table)?;
         (table.constraints).retain(|constraint| !constraint.name.starts_with(RECHECK_PREFIX));
@@ -233,6 +237,7 @@ impl TableDefinition {
         );
         let marker = Marker {
             ignores_case: self.ignores_case,
+            is_unlogged: self.is_unlogged,
             ..Marker::default()
         };
         let marker = (!self.is_legacy).then(|| format!("{marker} "));
