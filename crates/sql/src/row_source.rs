@@ -2,7 +2,7 @@
 //!
 //! Its arguments are either a catalog table's name, or one or more calls: each a function's name, its number of
 //! columns and its arguments. Several calls are read side by side, as in `ROWS FROM`. The first column is the
-//! row's number, and the values follow it.
+//! row's number, and the values follow it. [`END_ROW_OPTION`] can precede the calls.
 
 use std::sync::Arc;
 
@@ -24,6 +24,8 @@ pub const ROW_SOURCE_COLUMN_COUNT: usize = 40;
 pub const ROW_SOURCE_ARGUMENT_COUNT: usize = 48;
 /// The name that the set-returning calls of a select list get in `FROM`.
 pub(crate) const SELECT_LIST_SOURCE: &str = "rows";
+/// Adds a last row, in which the values and the ordinality are NULL. No stored text has it.
+pub(crate) const END_ROW_OPTION: &str = "end_row";
 const ESTIMATED_FUNCTION_ROW_COUNT: usize = 10;
 
 const WIDE_COLUMN_COUNT: usize = 512;
@@ -91,6 +93,8 @@ pub struct RowCursor {
     /// Identifies the current row among those of the same arguments, whatever the key.
     row_number: i64,
     source: Source,
+    /// The row of [`END_ROW_OPTION`] is still to come.
+    has_end_row: bool,
 }
 
 enum Source {
@@ -110,6 +114,8 @@ impl RowCursor {
         key: Option<(usize, &Value<'_>)>,
         environment: &dyn Environment,
     ) -> Result<Self, SqlError> {
+        let has_end_row = matches!(arguments, [Value::Text(name), ..] if name == END_ROW_OPTION);
+        let arguments = &arguments[usize::from(has_end_row)..];
         let source = match arguments {
             [Value::Text(name)] if let Some(table) = find_system_table(name) => {
                 let catalog = environment.get_catalog()?;
@@ -128,6 +134,7 @@ impl RowCursor {
         Ok(Self {
             row_number: 0,
             source,
+            has_end_row,
         })
     }
 
@@ -141,15 +148,19 @@ impl RowCursor {
             Source::Calls(calls, values) => {
                 let mut has_row = false;
                 values.clear();
-                for (rows, column_count) in calls {
+                for (rows, column_count) in calls.iter_mut() {
                     let (row, end) = (rows.next(), values.len() + *column_count);
                     has_row |= row.is_some();
                     values.extend(row.into_iter().flatten());
                     values.resize(end, Value::Null);
                 }
                 self.row_number += 1;
+                if !has_row {
+                    calls.clear();
+                    return std::mem::take(&mut self.has_end_row);
+                }
                 values.push(self.row_number.into());
-                has_row
+                true
             }
         }
     }

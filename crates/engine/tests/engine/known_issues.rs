@@ -11,14 +11,6 @@ async fn assert_result(setup: &str, query: &str, expected: &str) {
 }
 
 #[tokio::test]
-#[should_panic(expected = "the result is 3.")]
-async fn known_issue_volatile_call_follows_the_end_of_a_set() {
-    let setup = "CREATE SEQUENCE s";
-    let query = "SELECT nextval('s'), generate_series(1, 2);; SELECT nextval('s')";
-    assert_result(setup, query, "4").await;
-}
-
-#[tokio::test]
 async fn cursor_with_a_volatile_call_fails_only_at_the_failing_row() {
     let setup =
         "CREATE FUNCTION divide(n int) RETURNS int LANGUAGE plpgsql AS 'BEGIN RETURN 6 / n; END';;
@@ -74,4 +66,25 @@ async fn known_issue_lag_with_a_volatile_offset_makes_a_call_only_for_an_existin
 async fn known_issue_view_with_a_field_of_a_row_from_a_subquery_survives_a_dropped_column() {
     let setup = "CREATE TABLE task AS SELECT 1 AS id, 2 AS cost;; CREATE VIEW ids AS SELECT (item).id FROM (SELECT task AS item FROM task) items";
     assert_result(setup, "ALTER TABLE task DROP cost;; TABLE ids", "1").await;
+}
+
+#[tokio::test]
+#[should_panic(expected = "the result is 1|t.")]
+async fn known_issue_dropped_column_keeps_its_number() {
+    let setup = "CREATE TABLE t (a int, b int);; ALTER TABLE t DROP a";
+    let query = "SELECT attnum, has_column_privilege('t', 1::int2, 'SELECT')::text::char FROM pg_attribute WHERE attrelid = 't'::regclass AND attname = 'b'";
+    assert_result(setup, query, "2|NULL").await;
+}
+
+#[tokio::test]
+#[should_panic(expected = "got <(4294967296,1)>")]
+async fn known_issue_tid_refuses_a_block_number_of_over_32_bits() {
+    assert_outcomes("", &[("SELECT '(4294967296,1)'::tid::text", "22P02")]).await;
+}
+
+#[tokio::test]
+#[should_panic(expected = "the result is 3.")]
+async fn known_issue_volatile_call_follows_the_end_of_a_set_under_distinct_on() {
+    let query = "SELECT DISTINCT ON (2) nextval('s'), generate_series(1, 2);; SELECT nextval('s')";
+    assert_result("CREATE SEQUENCE s", query, "4").await;
 }

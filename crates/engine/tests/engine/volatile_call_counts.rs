@@ -95,3 +95,9 @@ async fn update_from_a_sorted_subquery_makes_one_call_for_each_row() {
     ];
     assert_outcomes(setup, &cases).await;
 }
+
+#[tokio::test]
+async fn volatile_call_follows_the_end_of_a_set() {
+    let sql = "SELECT nextval('s'), generate_series(1, 2);; SELECT nextval('s')";
+    assert_outcomes("CREATE SEQUENCE s", &[(sql, "1|1,2|2,4")]).await;
+}

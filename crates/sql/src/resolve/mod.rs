@@ -19,6 +19,7 @@ mod comparisons;
 mod distinct_on;
 mod domains;
 mod earlier_parts;
+mod end_rows;
 mod expressions;
 mod fetched_calls;
 mod filter_pushdown;

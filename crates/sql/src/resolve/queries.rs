@@ -167,6 +167,7 @@ impl Resolver<'_> {
         if clauses.locks.is_empty() {
             self.omit_repeated_sort(&mut query, is_result_query);
         }
+        let outer_clauses = self.mark_end_rows(&mut query);
         // SQLite allows the recursive reference only in the outermost query of its term.
         let is_recursive = self.has_unfinished_recursion() && reads_common_table(&query);
         let late_outputs = if is_recursive {
@@ -182,11 +183,16 @@ impl Resolver<'_> {
         query.common_tables.extend(common_tables);
         self.common_tables.truncate(outer_count);
         self.inline_common_tables(&mut query)?;
-        let can_recheck =
-            is_result_query && late_outputs.is_none() && self.requested_locks.clauses.is_empty();
+        let can_recheck = is_result_query
+            && late_outputs.is_none()
+            && outer_clauses.is_none()
+            && self.requested_locks.clauses.is_empty();
         self.lock_result_rows(&mut query, row_keys, can_recheck)?;
-        match late_outputs {
-            Some(outputs) => self.add_late_outputs(query, outputs),
+        if let Some(outputs) = late_outputs {
+            query = self.add_late_outputs(query, outputs)?;
+        }
+        match outer_clauses {
+            Some(clauses) => self.remove_end_rows(query, clauses),
             None => Ok(query),
         }
     }

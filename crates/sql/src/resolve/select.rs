@@ -16,6 +16,7 @@ use super::ordered_scans::mark_filtered_keys;
 use super::scope::{Clause, Output};
 use super::{Resolver, Result, fail, refuse};
 use crate::errors::create_syntax_error;
+use crate::parse::strip_parentheses;
 use crate::schema::Column;
 use crate::tree::{Expression, ExpressionKind, FromItem, Origin, Query, Select, SortKey};
 use crate::types::Type;
@@ -78,7 +79,17 @@ impl Resolver<'_> {
         if let Some(keys) = &distinct_keys {
             set_calls.check_distinct_keys(keys, &order, &select)?;
         }
-        self.join_set_calls(&mut select, set_calls)?;
+        // The tree does not show whether an output is a field of a call's result.
+        let selects_field = source.projection.iter().any(|item| {
+            matches!(item, SelectItem::UnnamedExpr(expr) | SelectItem::ExprWithAlias { expr, .. }
+                if matches!(expr, Expr::CompoundFieldAccess { root, .. } if matches!(strip_parentheses(root), Expr::Function(_))))
+        });
+        let allows_end_rows = distinct_keys.is_none() && !selects_field;
+        self.join_set_calls(
+            &mut select,
+            set_calls,
+            allows_end_rows.then_some(&order[..]),
+        )?;
         self.finish_grouping(
             &mut select,
             order.iter().chain(distinct_keys.iter().flatten()),

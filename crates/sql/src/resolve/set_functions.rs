@@ -8,6 +8,7 @@ use tenure_protocol::SqlState;
 use tenure_protocol::statement::TypeOid;
 
 use super::domains::get_element_domain;
+use super::end_rows::{create_end_row_option, needs_end_rows};
 use super::joins::create_cross_join;
 use super::names::fold_alias;
 use super::{Resolver, Result, fail, refuse};
@@ -326,10 +327,12 @@ impl Resolver<'_> {
         }
     }
 
+    /// `order` is `None` if the calls get no [end rows](super::end_rows).
     pub(super) fn join_set_calls(
         &mut self,
         select: &mut Select,
         set_calls: SetCalls,
+        order: Option<&[SortKey]>,
     ) -> Result<()> {
         let Some(source) = set_calls.source else {
             return Ok(());
@@ -348,7 +351,15 @@ impl Resolver<'_> {
                 "Call it in FROM.",
             );
         }
-        let item = FromItem::Source(source, create_origin(set_calls.calls)?.into());
+        let mut calls = set_calls.calls;
+        // SQLite allows a recursive reference only in the outermost query of its term.
+        if self.stored_in.is_none()
+            && !self.has_unfinished_recursion()
+            && order.is_some_and(|it| needs_end_rows(select, it, source))
+        {
+            calls.insert(0, create_end_row_option());
+        }
+        let item = FromItem::Source(source, create_origin(calls)?.into());
         select.from = Some(
             select
                 .from

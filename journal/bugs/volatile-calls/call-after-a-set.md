@@ -1,0 +1,15 @@
+# A call beside a set-returning function ran once less for each set
+
+**Found by** a developer (a model), who had documented it as a difference.
+
+**Symptom.** After `SELECT nextval('s'), generate_series(1, 2)`, the next value was 3, and in PostgreSQL 4. A writing function did not run for a row whose set is empty.
+
+**Cause.** PostgreSQL learns of a set's end only by computing the select list once more. It does not if a set-returning call is inside a larger expression, or a sort key needs it.
+
+**Fix.** In those queries the row source adds a row of NULLs after each set. An outer query removes it, and has the `DISTINCT`, the limit and the offset.
+
+**Cost.** The same discarded calls as in PostgreSQL, and so the same gaps in a sequence.
+
+**Still open.** Views and `DISTINCT ON` lack the call: `known_issue_volatile_call_follows_the_end_of_a_set_under_distinct_on`. An earlier writer could not read such a view, and `DISTINCT ON` has chosen its rows before the end rows could be removed.
+
+**Test.** `volatile_call_follows_the_end_of_a_set` and `tests/postgres/call_order.txt`.
