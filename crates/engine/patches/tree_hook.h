@@ -48,6 +48,8 @@ int tenure_count_added_entries(void *pState, i64*);
 int tenure_prepare_page_write(void *pHook, Pgno);
 int tenure_check_new_entry(void *pHook, Pgno, i64, const void *pIndexRecord, BtCursor *pFound);
 int tenure_check_stored_entry(void *pHook, Pgno, BtCursor*, enum EntryUse);
+int tenure_lock_absent_keys(void *pHook);
+void tenure_record_page_read(void *pHook, Pgno);
 void tenure_set_new_key(void *pHook, const void *pRecord, int nRecord);
 int tenure_record_page_delete(void *pHook, Pgno, BtCursor*);
 void tenure_begin_statement(void *pHook, int iSavepoint);
@@ -193,9 +195,20 @@ static int checkStoredEntry(BtCursor *pCur, enum EntryUse eUse){
 }
 
 /* Follows a seek of a real cursor, and returns its result. */
-static SQLITE_INLINE int checkParent(BtCursor *pCur, int rc, const int *pRes){
+static SQLITE_INLINE int checkParent(BtCursor *pCur, int rc, int *pRes){
   if( (pCur->hints & BTREE_KEY_SHARE)==0 || rc || *pRes || !checksLocks(pCur) ) return rc;
-  return checkStoredEntry(pCur, ENTRY_PARENT);
+  rc = checkStoredEntry(pCur, ENTRY_PARENT);
+  /* The parent is newer than the transaction's snapshot. */
+  if( rc==SQLITE_NOTFOUND ) *pRes = -1;
+  return rc==SQLITE_NOTFOUND ? SQLITE_OK : rc;
+}
+
+/* Follows the opening of each cursor of a statement. */
+static void hookedCursorHintFlags(BtCursor *pCur, unsigned hints){
+  sqlite3BtreeCursorHintFlags(pCur, hints);
+  if( pCur->pBtree && checksLocks(pCur) && !(hints & BTREE_KEY_SHARE) && !(pCur->curFlags & BTCF_WriteFlag) ){
+    tenure_record_page_read(pCur->pBtree->pTreeHook, pCur->pgnoRoot);
+  }
 }
 
 static SQLITE_INLINE int hookedTableMoveto(BtCursor *pCur, i64 iRowid, int bias, int *pRes){
@@ -234,6 +247,11 @@ static int applyFilterHint(BtCursor *pCur, enum FilterHint eHint, int iOperand, 
 /* Follows a lookup for a uniqueness constraint that has found an entry. */
 static int checkDuplicate(BtCursor *pCur){
   return pCur->pMerged ? operateCursor(pCur, MERGE_CHECK_DUPLICATE) : SQLITE_OK;
+}
+
+/* Locks the keys that the uniqueness checks since the last write have not found. */
+static int lockAbsentKeys(Btree *p){
+  return isBuffered(p) ? tenure_lock_absent_keys(p->pTreeHook) : SQLITE_OK;
 }
 
 /* Precedes an update that changes a unique key of the cursor's row. */
@@ -525,6 +543,7 @@ static int hookedSavepoint(Btree *p, int op, int iSavepoint){
 #define sqlite3BtreeCount hookedCount
 #define sqlite3BtreeCreateTable hookedCreateTable
 #define sqlite3BtreeCursor hookedCursor
+#define sqlite3BtreeCursorHintFlags hookedCursorHintFlags
 #define sqlite3BtreeCursorRestore hookedCursorRestore
 #define sqlite3BtreeCursorSize hookedCursorSize
 #define sqlite3BtreeDelete hookedDelete

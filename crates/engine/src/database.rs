@@ -59,7 +59,7 @@ impl Database {
         let cache = PageCache::new(image.lsn, image.page_count, &config);
         let store = Rc::new(PageStore::new(cache, storage, &config.limits));
         let database = Self {
-            shared: Rc::new(Shared::new(config, store)),
+            shared: Shared::new(config, store),
             staged_transactions: Rc::default(),
             migrator: Rc::default(),
         };

@@ -1,7 +1,7 @@
 //! What the requests of one database share, and how a session gives its resources back.
 
 use std::cell::{Cell, RefCell, RefMut};
-use std::rc::Rc;
+use std::rc::{Rc, Weak};
 
 use rustc_hash::FxHashMap;
 use tenure_protocol::statement::{SchemaId, StateId};
@@ -51,15 +51,16 @@ pub struct Shared {
     pub notifications: RefCell<NotificationQueue>,
     notification_reservation: Cell<Option<Reservation>>,
     last_state_sequence: Cell<u64>,
+    reference: Weak<Self>,
 }
 
 impl Shared {
-    pub fn new(config: DatabaseConfig, store: Rc<PageStore>) -> Self {
+    pub fn new(config: DatabaseConfig, store: Rc<PageStore>) -> Rc<Self> {
         let task_context = TaskContext {
             storage: Rc::downgrade(&store.storage).into(),
             ..TaskContext::new(&config)
         };
-        Self {
+        Rc::new_cyclic(|reference| Self {
             config,
             sessions: RefCell::default(),
             paused_transactions: RefCell::default(),
@@ -81,7 +82,12 @@ impl Shared {
             notifications: RefCell::default(),
             notification_reservation: Cell::new(None),
             last_state_sequence: Cell::new(0),
-        }
+            reference: reference.clone(),
+        })
+    }
+
+    pub fn clone_reference(&self) -> Rc<Self> {
+        (self.reference.upgrade()).expect("the database exists while it is borrowed")
     }
 
     pub fn get_sequences(&self) -> RefMut<'_, Sequences> {
@@ -135,6 +141,8 @@ impl Shared {
         if let Some(lsn) = self.assign_commit_lsn(base, changes) {
             (self.get_locks().commits.borrow_mut().removals).record_removals(lsn, removed_rows);
             self.get_locks().record_commit(session, lsn, changes, reads);
+        } else {
+            self.log_reads(reads);
         }
     }
 
@@ -150,6 +158,16 @@ impl Shared {
             let mut commits = self.get_locks().commits.borrow_mut();
             commits.removals.record_removals(lsn, removed_rows);
             commits.record_commit_with_reads(lsn, changes, key_locks, reads);
+        } else {
+            self.log_reads(reads);
+        }
+    }
+
+    /// For `reads` at the head, whose transaction has changed nothing.
+    pub fn log_reads(&self, reads: Option<CommitReads>) {
+        if let Some(reads) = reads {
+            let mut log = self.get_locks().read_recorder.log.borrow_mut();
+            log.record_reads(self.store.get_head().lsn, reads);
         }
     }
 
@@ -182,6 +200,7 @@ impl Shared {
             .min();
         let lsn = (oldest_lsn.unwrap_or(base.lsn)).min(self.store.storage.get_durable_lsn());
         self.get_locks().commits.borrow_mut().remove_before(lsn);
+        (self.get_locks().read_recorder.log.borrow_mut()).remove_before(lsn);
     }
 
     /// Follows each change of `notifications`.
@@ -227,6 +246,10 @@ impl Shared {
     pub fn end_transaction(&self, session: &mut Session, id: SessionId) {
         if let Some(mut transaction) = session.transaction.take() {
             (transaction.portals.drain(..)).for_each(|portal| self.close_portal(portal));
+            // A client can rely on what it has read before a `ROLLBACK`.
+            if transaction.buffer.is_empty() {
+                transaction.log_reads(self.get_locks());
+            }
             transaction.discard_buffer();
         }
         self.reset_connection(session);

@@ -270,6 +270,11 @@ impl SqlError {
         self
     }
 
+    /// Returns whether it was given the origin `Program`, as by a routine's `RAISE`, and does not only default to that.
+    pub fn has_explicit_program_origin(&self) -> bool {
+        self.origin == Some(ErrorOrigin::Program)
+    }
+
     pub fn get_origin(&self) -> ErrorOrigin {
         (self.origin).unwrap_or_else(|| self.state.get_default_origin())
     }

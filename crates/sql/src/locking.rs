@@ -8,7 +8,7 @@ use std::sync::Arc;
 use tenure_protocol::SqlError;
 use tenure_transaction::TableMode;
 
-use crate::ddl::get_relation;
+use crate::ddl::{get_relation, list_view_sources};
 use crate::errors::create_unsupported_error;
 use crate::schema::definition::Parser;
 use crate::schema::{Namespace, RelationKind, Schema};
@@ -108,7 +108,7 @@ pub enum WaitPolicy {
 /// `LOCK TABLE`.
 #[derive(Clone, Debug, PartialEq)]
 pub struct TableLocks {
-    /// The stored names, without those of temp tables.
+    /// The stored names, without those of temp objects. Only `ACCESS SHARE` has those of views and virtual tables.
     pub names: Vec<String>,
     pub mode: TableMode,
     pub can_wait: bool,
@@ -140,7 +140,13 @@ impl TableLocks {
         for path in &paths {
             let relation = get_relation(schema, path)?;
             if relation.kind != RelationKind::Table && mode == TableMode::AccessShare {
-                // That is the mode of a query, which takes no lock here.
+                let sources =
+                    list_view_sources(schema, relation.namespace, &relation.name)?.into_iter();
+                names.extend(
+                    sources
+                        .filter(|it| it.namespace == Namespace::Main)
+                        .map(|it| it.name),
+                );
                 continue;
             } else if relation.kind != RelationKind::Table {
                 let hint = "Lock ordinary tables, or start the transaction with BEGIN IMMEDIATE.";

@@ -141,6 +141,12 @@ impl<'a> TreeWrites<'a> {
         self.iter_versions(*self.keys?.get(key)?).next()
     }
 
+    /// Returns whether a key that starts with `prefix` has a write.
+    pub fn has_prefix(self, prefix: &Key) -> bool {
+        (self.find_next_write(Bound::Included(prefix), Direction::Forward))
+            .is_some_and(|write| write.key.starts_with(prefix))
+    }
+
     /// Returns the last write of the first key from `start` on in `direction`.
     pub fn find_next_write(self, start: Bound<&Key>, direction: Direction) -> Option<&'a RowWrite> {
         let find_version = |(_, index): (_, &usize)| self.iter_versions(*index).next();

@@ -4,7 +4,7 @@
 //! a statement has locked is newer. Where it has dropped the details, it reports a change.
 
 use std::cell::Cell;
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::Bound;
 use std::sync::Arc;
 
@@ -40,7 +40,7 @@ struct Commit {
     /// The keys that its transaction held in [`LockMode::KeyShare`], and with [`LockMode::Delete`] the rows
     /// whose update counts as a change of their keys.
     key_locks: Vec<(TreeId, Key, LockMode)>,
-    /// See [`CommitIndex::needs_reads`].
+    /// Present if a transaction that has used `SKIP LOCKED` was open.
     #[serde(with = "FieldSince::<6>")]
     reads: Option<Box<CommitReads>>,
 }
@@ -61,8 +61,6 @@ pub struct CommitDelta {
     removals: RemovalDelta,
     floor_lsn: Lsn,
     tree_change_lsns: FxHashMap<TreeId, Lsn>,
-    #[serde(with = "FieldSince::<6>")]
-    needs_reads: bool,
 }
 
 #[derive(Default)]
@@ -88,8 +86,8 @@ pub struct CommitIndex {
     size: usize,
     /// A commit's removals are recorded before [`Self::record_commit`], which bounds them.
     pub removals: RemovalHistory,
-    /// Set from the first serializable query with `SKIP LOCKED` on. Only that needs the reads of commits.
-    pub needs_reads: bool,
+    /// That of the last commit with a [`CommitReads::serial_lsn`].
+    last_reordered_lsn: Lsn,
 }
 
 impl Commit {
@@ -183,6 +181,9 @@ impl CommitIndex {
         for (tree, key, uses) in commit.iter_keys() {
             (uses.iter()).for_each(|it| self.prefixes.record_use(tree, key, *it, lsn));
             self.key_count += 1;
+        }
+        if (commit.reads.as_ref()).is_some_and(|it| it.serial_lsn.is_some()) {
+            self.last_reordered_lsn = lsn;
         }
         self.size += size;
         self.entries.push_back(Entry {
@@ -287,13 +288,47 @@ impl CommitIndex {
                 || self.has_commit_after(since) && list_required_uses(mode).iter().any(has_use))
     }
 
-    /// Iterates over the writes and the reads of each commit after the snapshot `since`.
+    /// Iterates over the LSN, the writes and the reads of each commit after the snapshot `since`.
     pub(crate) fn iter_commits_since(
         &self,
         since: Lsn,
-    ) -> impl Iterator<Item = (&[RowWrite], Option<&CommitReads>)> {
+    ) -> impl Iterator<Item = (Lsn, &[RowWrite], Option<&CommitReads>)> {
         (self.entries.range(self.find_first_index(since)..))
-            .map(|entry| (&entry.commit.writes[..], entry.commit.reads.as_deref()))
+            .map(|Entry { commit, lsn, .. }| (*lsn, &commit.writes[..], commit.reads.as_deref()))
+    }
+
+    /// Iterates over the commits that the snapshot `lsn` lacks, although their serial LSN precedes it.
+    pub fn iter_commits_reordered_before(
+        &self,
+        lsn: Lsn,
+    ) -> impl Iterator<Item = (&[RowWrite], Option<&CommitReads>)> {
+        let commits = (self.last_reordered_lsn > lsn).then(|| self.iter_commits_since(lsn));
+        (commits.into_iter().flatten())
+            .filter(move |(.., reads)| {
+                reads
+                    .and_then(|it| it.serial_lsn)
+                    .is_some_and(|it| it < lsn)
+            })
+            .map(|(_, writes, reads)| (writes, reads))
+    }
+
+    /// Returns whether a commit after `serial_lsn` may have read one of `writes`. Those are sorted by tree and key,
+    /// and their transaction has claimed rows in `claimed_trees`.
+    pub fn has_read_since(
+        &self,
+        serial_lsn: Lsn,
+        writes: &[RowWrite],
+        claimed_trees: &BTreeSet<TreeId>,
+    ) -> bool {
+        // The reads of a commit that has written pages, or that has been evicted, are unknown.
+        self.floor_lsn.max(self.last_tree_change_lsn) > serial_lsn
+            || (self.iter_commits_since(serial_lsn))
+                .any(|(.., reads)| reads.is_none_or(|it| it.is_affected_by(writes, claimed_trees)))
+    }
+
+    /// Returns the LSN of the last commit that it has.
+    pub fn get_last_lsn(&self) -> Lsn {
+        self.entries.back().map_or(Lsn::ZERO, |entry| entry.lsn)
     }
 
     /// Returns whether a known commit after the snapshot `since` has inserted an entry that starts with `lock_key`.
@@ -301,7 +336,7 @@ impl CommitIndex {
         self.is_stale(tree, lock_key, LockMode::Write, since)
             && (self
                 .iter_commits_since(since)
-                .flat_map(|(writes, _)| writes))
+                .flat_map(|(_, writes, _)| writes))
             .any(|it| it.tree == tree && it.old_record.is_none() && it.key.starts_with(lock_key))
     }
 
@@ -436,7 +471,6 @@ impl CommitIndex {
             removals: (self.removals).export_range(start_lsn, *since, remaining_size),
             floor_lsn: self.floor_lsn,
             tree_change_lsns: self.tree_change_lsns.clone(),
-            needs_reads: self.needs_reads,
         }
     }
 
@@ -457,7 +491,6 @@ impl CommitIndex {
         for (tree, lsn) in delta.tree_change_lsns {
             self.record_tree_change(lsn, tree);
         }
-        self.needs_reads |= delta.needs_reads;
         self.remove_before(delta.floor_lsn);
         Ok(())
     }

@@ -15,6 +15,7 @@ mod merge;
 mod notifications;
 mod prefix_index;
 mod read_index;
+mod read_log;
 mod read_set;
 mod record;
 mod removals;
@@ -38,6 +39,7 @@ pub use locks::{
 pub use log_suffix::LogSuffix;
 pub use merge::{Direction, MergingCursor, Position, StoredCursor};
 pub use read_index::Read;
+pub use read_log::ReadLog;
 pub use read_set::ReadSet;
 pub use record::{KeyValue, RecordFields};
 pub use removals::{Removal, RemovalHistory, RemovedRow, RowLocation};

@@ -1,61 +1,53 @@
-//! Finds a write skew through `SKIP LOCKED`.
+//! Finds the position in the serial order of a transaction that has used `SKIP LOCKED`.
 //!
 //! The scans of such a query cannot be validated like other reads, or every new job would fail the workers of its
-//! queue. A transaction *misses* a commit that adds a row to one of its scans, and then precedes that commit in the
-//! serial order. So it fails only if it must also follow it:
-//!
-//! - It writes what the commit has read. If both write the row, as with a counter, it has seen the commit's version.
-//! - Its scan has returned no row, and it has since read what the commit wrote.
+//! queue. A transaction *misses* a commit that adds a row to one of its scans. It is then *reordered*: its
+//! *serial LSN* is the one before the first such commit. That is valid if no later commit has changed what it reads or
+//! writes, and no transaction at a later LSN has read what it writes.
 
 use std::collections::BTreeSet;
 
 use serde::{Deserialize, Serialize};
 use tenure_protocol::Lsn;
 
-use crate::{CommitIndex, KeyRange, Read, ReadSet, RowWrite, TreeId, measure_write};
+use crate::{CommitIndex, Read, ReadSet, RowWrite, TreeId};
 
 /// A commit keeps coarser ranges instead of more reads.
 const MAX_COMMIT_READS_SIZE: usize = 64 << 10;
-/// More missed writes count as a conflict.
-const MAX_MISSED_WRITES_SIZE: usize = 16 << 20;
+/// The scans of earlier statements are merged.
+const MAX_STATEMENT_COUNT: usize = 32;
 
-/// What a transaction has read, for those that miss its commit.
-#[derive(Default, Serialize, Deserialize)]
+/// What a transaction has read, for those that are reordered before it.
+#[derive(Clone, Default, Serialize, Deserialize)]
 pub struct CommitReads {
     reads: Vec<Read>,
-    empty_scans: Vec<Read>,
+    scans: Vec<Read>,
     /// The trees in which `SKIP LOCKED` has found rows.
     claimed_trees: BTreeSet<TreeId>,
+    /// Present if it was reordered itself.
+    pub serial_lsn: Option<Lsn>,
 }
 
-/// The keys that queries with `SKIP LOCKED` have passed.
-#[derive(Clone, Default, Serialize, Deserialize)]
+/// The keys that one statement has passed with `SKIP LOCKED`.
+#[derive(Clone, Serialize, Deserialize)]
 pub struct Scans {
-    /// Those of the queries that have returned a row.
-    claiming: ReadSet,
-    empty: ReadSet,
-    /// The rows that they have omitted for a lock, whose holders may change them.
-    skipped_keys: ReadSet,
-}
-
-/// The union of the commits that a transaction has missed.
-#[derive(Clone, Default, Serialize, Deserialize)]
-struct MissedCommits {
-    reads: ReadSet,
-    empty_scans: ReadSet,
-    written_keys: ReadSet,
-    /// Only of those that an empty scan has missed.
-    writes: Vec<RowWrite>,
-    writes_size: usize,
-    has_unknown_commit: bool,
+    pub reads: ReadSet,
+    /// No commit between their snapshot and this LSN has added a row to `reads`.
+    pub valid_lsn: Lsn,
+    pub has_claimed_row: bool,
+    /// Of its text and parameters. Absent for the later fetches of a cursor.
+    pub statement_hash: Option<u64>,
 }
 
 /// The state of one serializable transaction.
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub struct SkippingScans {
-    scans: Scans,
-    /// Those up to its snapshot.
-    missed: MissedCommits,
+    statements: Vec<Scans>,
+    claimed_trees: BTreeSet<TreeId>,
+    /// The rows that it has omitted for a lock, whose holders may change them.
+    skipped_keys: ReadSet,
+    /// The reads of its foreign key checks. Its locks do not keep them from depending on a missed commit.
+    check_reads: ReadSet,
 }
 
 fn list_bounded_reads(reads: &ReadSet) -> Vec<Read> {
@@ -67,198 +59,163 @@ fn list_bounded_reads(reads: &ReadSet) -> Vec<Read> {
     reads.iter().cloned().collect()
 }
 
-/// Returns whether `write` may add a row to the result of `scans`. A filter has only some of a query's conditions,
-/// so that includes an update of a row that passes it before and after, unless the writer `has_claimed` its rows.
-fn may_add_row(scans: &ReadSet, write: &RowWrite, has_claimed: bool) -> bool {
+/// Returns whether `write` may add a row to the result of a scan. A filter has only some of a query's conditions, so
+/// that includes an update of a row that passes it before and after, unless its tree is in the writer's `claimed_trees`.
+fn may_add_row(
+    is_scan_affected: impl Fn(&RowWrite) -> bool,
+    write: &RowWrite,
+    claimed_trees: &BTreeSet<TreeId>,
+) -> bool {
     let passes_filter = |record: &Option<_>| {
         record.is_some()
-            && scans.is_affected_by(&RowWrite {
+            && is_scan_affected(&RowWrite {
                 old_record: None,
                 new_record: record.clone(),
                 ..write.clone()
             })
     };
-    scans.is_affected_by(write)
+    is_scan_affected(write)
         && passes_filter(&write.new_record)
-        && !(has_claimed && passes_filter(&write.old_record))
+        && !(claimed_trees.contains(&write.tree) && passes_filter(&write.old_record))
+}
+
+/// `writes` are sorted by tree and key.
+fn iter_covered_writes<'a>(
+    writes: &'a [RowWrite],
+    read: &'a Read,
+) -> impl Iterator<Item = &'a RowWrite> {
+    let start = writes.partition_point(|it| (it.tree, &it.key) < (read.tree, &read.range.start));
+    (writes[start..].iter()).take_while(|it| it.tree == read.tree && read.range.contains(&it.key))
 }
 
 impl CommitReads {
     pub fn new(reads: &ReadSet, skipping_scans: Option<&SkippingScans>) -> Self {
-        let scans = skipping_scans.map(|it| &it.scans);
+        let mut scans = ReadSet::default();
+        for statement in skipping_scans.iter().flat_map(|it| &it.statements) {
+            scans.append(statement.reads.clone());
+        }
         Self {
             reads: list_bounded_reads(reads),
-            empty_scans: scans.map_or_else(Vec::new, |it| list_bounded_reads(&it.empty)),
-            claimed_trees: scans.map(Scans::list_claimed_trees).unwrap_or_default(),
+            scans: list_bounded_reads(&scans),
+            claimed_trees: (skipping_scans.map(|it| it.claimed_trees.clone())).unwrap_or_default(),
+            serial_lsn: None,
         }
+    }
+
+    pub(crate) fn iter_reads(&self) -> impl Iterator<Item = &Read> {
+        self.reads.iter().chain(&self.scans)
     }
 
     pub(crate) fn get_size(&self) -> usize {
-        (self
-            .reads
-            .iter()
-            .chain(&self.empty_scans)
-            .map(Read::get_size))
-        .sum()
-    }
-}
-
-impl Scans {
-    pub fn new(reads: ReadSet, skipped_keys: ReadSet, has_returned_row: bool) -> Self {
-        let mut scans = Self {
-            skipped_keys,
-            ..Self::default()
-        };
-        match has_returned_row {
-            true => scans.claiming = reads,
-            false => scans.empty = reads,
-        }
-        scans
+        size_of::<Self>() + self.iter_reads().map(Read::get_size).sum::<usize>()
     }
 
-    fn list_claimed_trees(&self) -> BTreeSet<TreeId> {
-        self.claiming.iter().map(|read| read.tree).collect()
-    }
-}
-
-impl MissedCommits {
-    /// Adds those that `scans` have missed at the snapshot `since`.
-    fn add_commits(&mut self, commits: &CommitIndex, scans: &Scans, since: Lsn) {
-        self.has_unknown_commit |= (scans.claiming.iter().chain(scans.empty.iter()))
-            .any(|read| commits.has_tree_changed(read.tree, since));
-        for (writes, reads) in commits.iter_commits_since(since) {
-            let is_missed_by = |ranges: &ReadSet| {
-                writes.iter().any(|write| {
-                    let has_claimed =
-                        reads.is_some_and(|it| it.claimed_trees.contains(&write.tree));
-                    may_add_row(ranges, write, has_claimed)
-                        && !scans.skipped_keys.is_affected_by(write)
-                })
-            };
-            let has_filled_empty_scan = is_missed_by(&scans.empty);
-            if has_filled_empty_scan {
-                self.writes_size += writes.iter().map(measure_write).sum::<usize>();
-                match self.writes_size <= MAX_MISSED_WRITES_SIZE {
-                    true => self.writes.extend_from_slice(writes),
-                    false => self.has_unknown_commit = true,
-                }
-            }
-            match reads {
-                Some(reads) if reads.reads.is_empty() && reads.empty_scans.is_empty() => {}
-                _ if !has_filled_empty_scan && !is_missed_by(&scans.claiming) => {}
-                Some(reads) => self.add_reads(reads, writes),
-                None => self.has_unknown_commit = true,
-            }
-        }
-    }
-
-    fn add_reads(&mut self, reads: &CommitReads, writes: &[RowWrite]) {
-        for read in &reads.reads {
-            self.reads.add_read(read.clone());
-        }
-        for scan in &reads.empty_scans {
-            self.empty_scans.add_read(scan.clone());
-        }
-        for write in writes {
-            (self.written_keys).add_range(write.tree, KeyRange::with_prefix(&write.key));
-        }
-    }
-
-    fn must_precede(
+    /// `writes` are sorted by tree and key, and their transaction has claimed rows in `claimed_trees`.
+    pub(crate) fn is_affected_by(
         &self,
-        scans: &Scans,
         writes: &[RowWrite],
-        page_trees: &BTreeSet<TreeId>,
+        claimed_trees: &BTreeSet<TreeId>,
     ) -> bool {
-        let claimed_trees = scans.list_claimed_trees();
-        let changes_read = |write: &RowWrite| {
-            self.reads.is_affected_by(write) && !self.written_keys.is_affected_by(write)
-                || may_add_row(
-                    &self.empty_scans,
-                    write,
-                    claimed_trees.contains(&write.tree),
-                )
+        let has_changed =
+            |read: &Read| iter_covered_writes(writes, read).any(|it| read.is_affected_by(it));
+        let has_new_row = |scan: &Read| {
+            iter_covered_writes(writes, scan)
+                .any(|write| may_add_row(|it| scan.is_affected_by(it), write, claimed_trees))
         };
-        self.has_unknown_commit
-            || writes.iter().any(changes_read)
-            || !page_trees.is_empty()
-                && (self.reads.iter().chain(self.empty_scans.iter()))
-                    .any(|read| page_trees.contains(&read.tree))
+        self.reads.iter().any(has_changed) || self.scans.iter().any(has_new_row)
     }
 }
 
 impl SkippingScans {
-    /// Adds `scans`, which have read the snapshot `scan_lsn`. The transaction's own is `snapshot_lsn`.
-    pub fn add_scans(
-        &mut self,
-        commits: &CommitIndex,
-        scans: Scans,
-        scan_lsn: Lsn,
-        snapshot_lsn: Lsn,
-    ) {
-        if scan_lsn < snapshot_lsn {
-            self.missed.add_commits(commits, &scans, scan_lsn);
+    /// The `scans` of a repeated statement replace its earlier ones, so a loop that polls misses only the commits
+    /// after its last iteration.
+    pub fn add_scans(&mut self, scans: Scans, skipped_keys: ReadSet) {
+        if scans.has_claimed_row {
+            (self.claimed_trees).extend(scans.reads.iter().map(|read| read.tree));
         }
-        // A transaction that polls until it gets a row concludes nothing from the earlier results.
-        let claimed_trees = scans.list_claimed_trees();
-        if (self.scans.empty.iter()).any(|read| claimed_trees.contains(&read.tree)) {
-            (self.missed.writes, self.missed.writes_size) = (Vec::new(), 0);
+        self.skipped_keys.append(skipped_keys);
+        (self.statements)
+            .retain(|it| it.statement_hash.is_none() || it.statement_hash != scans.statement_hash);
+        self.statements.push(scans);
+        if self.statements.len() > MAX_STATEMENT_COUNT {
+            let (second, first) = (self.statements.remove(1), &mut self.statements[0]);
+            first.reads.append(second.reads);
+            first.valid_lsn = first.valid_lsn.min(second.valid_lsn);
+            first.has_claimed_row |= second.has_claimed_row;
+            first.statement_hash = None;
         }
-        self.scans.claiming.append(scans.claiming);
-        self.scans.empty.append(scans.empty);
-        self.scans.skipped_keys.append(scans.skipped_keys);
     }
 
-    /// Must precede each advance of the transaction's snapshot from `snapshot_lsn`, after which `commits` drops them.
-    pub fn record_missed_commits(&mut self, commits: &CommitIndex, snapshot_lsn: Lsn) {
-        self.missed.add_commits(commits, &self.scans, snapshot_lsn);
+    pub fn add_check_reads(&mut self, reads: &[Read]) {
+        (reads.iter()).for_each(|read| self.check_reads.add_read(read.clone()));
     }
 
-    /// Returns whether the transaction, with its valid `reads`, may not commit `writes` and unknown writes to `page_trees`.
-    pub fn has_conflict(
-        &self,
-        commits: &CommitIndex,
-        snapshot_lsn: Lsn,
-        reads: &ReadSet,
-        (writes, page_trees): (&[RowWrite], &BTreeSet<TreeId>),
-    ) -> bool {
-        let mut recent = MissedCommits::default();
-        recent.add_commits(commits, &self.scans, snapshot_lsn);
-        [&self.missed, &recent]
-            .iter()
-            .any(|it| it.must_precede(&self.scans, writes, page_trees))
-            || self
-                .missed
-                .writes
-                .iter()
-                .any(|write| reads.is_affected_by(write))
+    fn is_missed(&self, scans: &Scans, writes: &[RowWrite], reads: Option<&CommitReads>) -> bool {
+        let no_trees = BTreeSet::new();
+        let claimed_trees = reads.map_or(&no_trees, |it| &it.claimed_trees);
+        writes.iter().any(|write| {
+            may_add_row(|it| scans.reads.is_affected_by(it), write, claimed_trees)
+                && !self.skipped_keys.is_affected_by(write)
+        })
+    }
+
+    /// Returns the LSN before the first commit that `scans` may have missed.
+    fn find_last_valid_lsn(&self, scans: &Scans, commits: &CommitIndex) -> Option<Lsn> {
+        if (scans.reads.iter()).any(|read| commits.has_tree_changed(read.tree, scans.valid_lsn)) {
+            return Some(scans.valid_lsn);
+        }
+        (commits.iter_commits_since(scans.valid_lsn))
+            .find(|(_, writes, reads)| self.is_missed(scans, writes, *reads))
+            .map(|(lsn, ..)| Lsn(lsn.0 - 1))
+    }
+
+    /// Returns `None` unless the transaction has missed a commit.
+    pub fn find_serial_lsn(&self, commits: &CommitIndex) -> Option<Lsn> {
+        (self.statements.iter())
+            .filter_map(|scans| self.find_last_valid_lsn(scans, commits))
+            .min()
+    }
+
+    /// Like [`Self::find_serial_lsn`]. If it returns `None`, later calls need no commit up to `head_lsn`.
+    pub fn update_serial_lsn(&mut self, commits: &CommitIndex, head_lsn: Lsn) -> Option<Lsn> {
+        let lsns = Vec::from_iter(
+            (self.statements.iter()).map(|scans| self.find_last_valid_lsn(scans, commits)),
+        );
+        for (scans, lsn) in self.statements.iter_mut().zip(&lsns) {
+            scans.valid_lsn = lsn.unwrap_or(head_lsn);
+        }
+        lsns.into_iter().flatten().min()
+    }
+
+    /// Returns whether it has missed a commit that was itself reordered to an LSN before `serial_lsn`.
+    pub fn has_missed_earlier_commit(&self, commits: &CommitIndex, serial_lsn: Lsn) -> bool {
+        (commits.iter_commits_reordered_before(serial_lsn)).any(|(writes, reads)| {
+            (self.statements.iter()).any(|scans| self.is_missed(scans, writes, reads))
+        })
     }
 
     pub fn may_miss_write(&self, write: &RowWrite) -> bool {
-        may_add_row(&self.scans.claiming, write, false)
-            || may_add_row(&self.scans.empty, write, false)
+        (self.statements.iter())
+            .any(|scans| may_add_row(|it| scans.reads.is_affected_by(it), write, &BTreeSet::new()))
     }
 
-    pub fn has_claimed_row(&self) -> bool {
-        !self.scans.claiming.is_empty()
+    pub fn get_claimed_trees(&self) -> &BTreeSet<TreeId> {
+        &self.claimed_trees
+    }
+
+    pub fn get_check_reads(&self) -> &ReadSet {
+        &self.check_reads
     }
 
     pub fn iter_empty_scans(&self) -> impl Iterator<Item = &Read> {
-        self.scans.empty.iter()
+        (self.statements.iter().filter(|it| !it.has_claimed_row)).flat_map(|it| it.reads.iter())
     }
 
     /// Estimates the bytes that it has allocated.
     pub fn get_size(&self) -> usize {
-        let (scans, missed) = (&self.scans, &self.missed);
-        let sets = [
-            &scans.claiming,
-            &scans.empty,
-            &scans.skipped_keys,
-            &missed.reads,
-            &missed.empty_scans,
-            &missed.written_keys,
-        ];
-        sets.map(ReadSet::get_size).iter().sum::<usize>()
-            + missed.writes_size.min(MAX_MISSED_WRITES_SIZE)
+        (self.statements.iter().map(|it| &it.reads))
+            .chain([&self.skipped_keys, &self.check_reads])
+            .map(ReadSet::get_size)
+            .sum()
     }
 }

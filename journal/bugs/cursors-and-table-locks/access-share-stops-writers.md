@@ -12,4 +12,20 @@
 
 **Cost.** Such a transaction gets `40001` if it takes an advisory lock after a locked table has changed, as after any other read.
 
-**Still open.** Any other holder has the same effect, and its own write then gets `40P01` (`known_issue_migration_that_waits_for_access_share_delays_no_other_write`). The migration cannot give up its pages. Letting it pass the holder was rejected: a `READ COMMITTED` holder would again see its table emptied or dropped, which is a wrong answer instead of a wait.
+## Other holders
+
+Any other holder had the same effect, and its own write then got `40P01`.
+
+**Fix.** Before a transaction becomes exclusive, it locks the tables that later statements of its request alter, if another session holds `ACCESS SHARE` on them. That wait delays nobody else.
+If it learns of the table only in a later request, it waits as before, but gets `55P03` once other writers have waited for 1 s.
+
+**Tests.** `migration_that_waits_for_access_share_delays_no_other_write` and `exclusive_migration_fails_instead_of_stalling_other_writers`.
+
+**Still open.** That `55P03`, where PostgreSQL waits (`known_issue_exclusive_migration_waits_for_access_share_beside_writers`). None of these options was built:
+
+| Option | Why not |
+| --- | --- |
+| Pass the holder | A `READ COMMITTED` holder would again see its table emptied or dropped |
+| Wait for all holders before any schema change in a block | It delays migrations of other tables, which [an earlier fix](access-share-permits-drop.md) kept free |
+| Run the earlier statements again after the wait | Their results have left, and could differ |
+| Let other buffers commit, and apply them to the private pages too | It gives PostgreSQL's result. But it needs locks on all that the migration has read, and must hold through savepoints, handoffs and other schema changes. A mistake there loses commits |

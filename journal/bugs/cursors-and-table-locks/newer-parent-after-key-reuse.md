@@ -6,12 +6,12 @@ Found by an independent tester who followed up leads (a model).
 
 **Cause.** Such statements run at the head. The parent's lock was compared only with later deletes.
 
-**Fix.** After a reused key, a parent that a later commit has inserted gives `40001`. One that it has only updated does not.
+**Fix.** A parent that a later commit has inserted counts as missing, so the key gives `23503`. One that it has replaced gives `40001`, and one that it has only updated is accepted.
+The first fix gave `40001` for all, and left out schema changes.
 
-**Still open.** A schema change moves the whole transaction to the head, if none of its reads has changed. Its queries then show that parent too, so it behaves like one that started later.
-Refusing only the child would contradict those queries, and the private pages cannot be derived from the old snapshot. No fix was built
-(`known_issue_repeatable_read_refuses_a_parent_that_is_newer_than_its_snapshot`).
+A schema change moves the whole transaction to the head, since private pages cannot be derived from an old snapshot. It keeps the LSN that it has left until a statement reads or overwrites a table
+that differs there. From then on it behaves like a transaction that started later. Refusing the parent even then would fail `INSERT INTO child SELECT id FROM parent`, which succeeds in PostgreSQL.
 
-**Test.** `row_versions::repeatable_read_refuses_a_newer_parent_after_it_reuses_a_key`.
+**Tests.** `row_versions::repeatable_read_refuses_a_parent_that_is_newer_than_its_snapshot` and `migration_that_has_read_a_newer_parent_can_refer_to_it`.
 
-**Cost.** `40001` instead of PostgreSQL's `23503`.
+**Cost.** One field of cluster version 6. Such a transaction reports each page entry to the engine until it has used a changed table.

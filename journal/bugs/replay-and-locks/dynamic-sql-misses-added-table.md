@@ -8,6 +8,16 @@
 
 **Fix.** A statement that can reach `EXECUTE` uses every definition.
 
-**Cost.** Such a transaction gets `40001` if it writes after any definition was added. The dynamic SQL of a temp function is still not seen.
+**Cost.** Such a transaction gets `40001` if it writes after any definition was added.
 
 **Test.** `dynamic_sql_conflicts_with_an_added_table_whose_name_it_computes` in the suite `engine`.
+
+## Further cases
+
+An independent tester of the engine (a model) found three more, which fdb380dc has too. Each now gets `40001`.
+
+| Case | Cause | Test |
+| --- | --- | --- |
+| A temp routine names the added table | Only the texts of the main database were searched. A temp view, trigger or routine now uses every definition | `computed_name_and_temp_routine_conflict_with_an_added_table` |
+| `to_regclass` of a computed name | Only `EXECUTE` counted as dynamic | The same |
+| `COMMIT` fires a deferred trigger whose function was replaced | The check saw only the text `SET CONSTRAINTS` | `deferred_trigger_does_not_run_a_replaced_function` |

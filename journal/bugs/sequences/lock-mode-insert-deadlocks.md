@@ -10,4 +10,12 @@
 
 **Test.** `lock_mode_insert_does_not_deadlock_on_an_advisory_lock`.
 
-**Cost.** The release can leave a gap in the ids. A routine that inserts between two advisory locks still holds the database while it waits for the second.
+**Cost.** The release can leave a gap in the ids.
+
+## Further cases
+
+A routine that inserted between two advisory locks still held the database while it waited for the second. An independent tester of the engine (a model) also got `40P01` in a transaction block
+during handoffs, and under `hybrid` if the routine changed the schema.
+
+A routine now waits for an advisory lock like any undone statement: without its page writes, and so that a restart can end a deadlock. Under `lock`, it first releases the database, in a block too,
+and keeps its other advisory locks. The tests are the one above and `routine_waits_for_an_advisory_lock_without_the_pages_of_its_undone_attempt`.

@@ -16,13 +16,13 @@ The first version checked the schema after the attempt, so a statement could rep
 Seeds 0 to 999 then showed three other differences:
 
 - `ON CONFLICT DO NOTHING` met a visible duplicate before a newer one of its primary key, and did nothing. It now gets PostgreSQL's `40001`.
-- An insert of one row without a parent gets `23503` at once, where PostgreSQL first waits for another insert of its key and then fails too (587, 924, 986). Not changed.
+- An insert of one row without a parent gets `23503` at once, where PostgreSQL first waits for another insert of its key and then fails too (587, 924, 986). [Fixed later](../../bugs/foreign-keys/orphan-insert-skips-duplicate-wait.md).
 - After a reused key, `SKIP LOCKED` omits a row that a later commit has deleted, where PostgreSQL gives `40001` (654). Not changed.
 
 Seeds 1000 to 1499 at `READ COMMITTED` and at mixed levels showed these:
 
 - A child that a later commit had given another parent still caused `23503` (1087). That statement now runs at the head too.
-- A statement that waited for a row keeps its write lock although it then skips the row, so a duplicate insert waits for its `23505` (1120, 1476). Not changed.
+- A statement that waited for a row keeps its write lock although it then skips the row, so a duplicate insert waits for its `23505` (1120, 1476). [Fixed later](../../bugs/cursors-and-table-locks/skipped-row-delays-insert.md).
 - One server gives `40001` where the other waits or succeeds (1063, 1275, 1455), or PostgreSQL waits despite `NOWAIT` (1464). Not changed.
 
 Seeds 20000 to 20699 and 21000 to 21699 ran at each level, a third of them with handoffs. In the first range, one run ended at its fifth difference, and those of

@@ -65,7 +65,7 @@ impl EngineSource {
     ) -> Self {
         Self {
             storage: Rc::clone(storage),
-            transactions: engine.create_exporter(),
+            transactions: engine.create_exporter().with_format(format),
             temp_objects: TempExporter::new(engine.clone()),
             engine,
             format,

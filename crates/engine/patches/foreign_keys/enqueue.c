@@ -113,6 +113,12 @@ static void queueChildCheck(Parse *pParse, FKey *pFKey, ChildWrite write){
       int iOffset = getImageOffset(pTab, getChildColumn(pKey, i));
       codeChangeTest(pParse, pTab, write.regOld, iOffset, 0, lblChanged);
     }
+    if( pFKey->isNotValid ){
+      /* PostgreSQL checks each row version that the transaction has written. Only an orphan can fail. */
+      codeEventRecord(pParse, pHandler, write.isMoved ? write.regOld : write.regNew, regArgs);
+      codeEventRecord(pParse, pHandler, write.regNew, regArgs+1);
+      codeKeyOp(pParse, KEY_OP_IF_UPDATED, regArgs, lblChanged, pHandler);
+    }
     if( !write.isMoved ) codeKeyOp(pParse, KEY_OP_IF_UNTRACKED, 0, lblEnd, pHandler);
     sqlite3VdbeAddOp2(v, OP_Integer, 0, regArgs+2);
     sqlite3VdbeGoto(v, lblWrite);
@@ -126,7 +132,9 @@ static void queueChildCheck(Parse *pParse, FKey *pFKey, ChildWrite write){
   if( pParse->pToplevel || pParse->isMultiWrite || pKey->pParent==pTab ){
     requireDispatch(pParse);
   }else{
-    /* An insert of one row fails before it writes, and so needs no statement journal. */
+    /* An insert of one row fails before it writes, and so needs no statement journal. In PostgreSQL,
+    ** it has waited for a concurrent duplicate by then. */
+    codeKeyOp(pParse, KEY_OP_LOCK_NEW_KEYS, 0, 0, pHandler);
     sqlite3VdbeAddOp2(v, OP_Integer, KEY_CHECK_RESTRICT, regArgs);
     codeEventRecord(pParse, pHandler, write.regNew, regArgs+1);
     codeKeyOp(pParse, KEY_OP_VIOLATION, regArgs, 0, pHandler);

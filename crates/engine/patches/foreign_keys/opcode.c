@@ -15,6 +15,7 @@ int tenure_enqueue_event(void **ppQueue, KeyEvent, _Bool isTrigger);
 int tenure_write_child(void **ppQueue, void *pChecks, const KeyDescription*,
     KeyEvent oldRow, KeyEvent newRow, _Bool isChanged, _Bool isTracked, _Bool canLoseParent);
 int tenure_find_queued_check(void *pQueue, KeyEvent, _Bool *pIsFound);
+_Bool tenure_record_child_update(void *pChecks, const KeyDescription*, KeyEvent oldRow, KeyEvent newRow);
 _Bool tenure_is_check_deferred(void *pChecks, const KeyDescription*, int eCheck);
 int tenure_report_violation(
     void **ppQueue, void *pChecks, const KeyDescription*, KeyEvent, int eCheck, _Bool isChild);
@@ -176,6 +177,13 @@ static int tenureRunKeyOp(Vdbe *p, VdbeOp *pOp, int *pJump){
     case KEY_OP_IF_UNTRACKED:
       isJump = !isKeyTracked(pKey);
       break;
+    case KEY_OP_IF_UPDATED:
+      if( ExpandBlob(aArg) || ExpandBlob(aArg+1) ) return SQLITE_NOMEM;
+      isJump = tenure_record_child_update(
+          pChecks, &pKey->description, createEvent(p, pOp, aArg), createEvent(p, pOp, aArg+1));
+      break;
+    case KEY_OP_LOCK_NEW_KEYS:
+      return lockAbsentKeys(p->db->aDb[0].pBt);
     case KEY_OP_IF_DEFERRED:
       isJump = tenure_is_check_deferred(pChecks, &pKey->description, aArg->u.i);
       break;

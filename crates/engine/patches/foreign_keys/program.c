@@ -12,6 +12,8 @@ enum {
   KEY_OP_WRITE_CHILD,    /* P1, P1+1: records of the old and new row identity. P1+2: the key changed */
   KEY_OP_IF_QUEUED,      /* Jump unless a parent that exists now settles the child's check */
   KEY_OP_IF_UNTRACKED,   /* Jump unless a later write of a child can supersede its check */
+  KEY_OP_IF_UPDATED,     /* Jump if the transaction has updated the row before. P1, P1+1: its identities */
+  KEY_OP_LOCK_NEW_KEYS,  /* Lock the unique keys of a row that is about to be inserted */
   KEY_OP_IF_DEFERRED,    /* Jump if the transaction defers the check whose KEY_CHECK_* is in P1 */
   KEY_OP_VIOLATION,      /* Fail or postpone a check. P1: its KEY_CHECK_*. P1+1: its record */
   KEY_OP_START_DISPATCH, /* Jump if no event is due. P1 is true at the end of the client's statement */
@@ -106,7 +108,16 @@ static void tenureFreeKeyProgram(sqlite3 *db, KeyProgram *pProgram){
   sqlite3DbFree(db, pProgram);
 }
 
-/* Stores the name and the creation number of a key that has just been parsed. `definition/constraint.rs`
+/* Returns whether the text of a key at z has the marker of NOT VALID, which precedes its REFERENCES. */
+static int isMarkedNotValid(const char *z){
+  static const char zMarker[] = "/*tenure {\"validated\":false";
+  for(int eToken=0; *z && eToken!=TK_REFERENCES; z+=sqlite3GetToken((const u8*)z, &eToken)){
+    if( strncmp(z, zMarker, sizeof(zMarker)-1)==0 ) return 1;
+  }
+  return 0;
+}
+
+/* Stores the name, the validity and the creation number of a key that has just been parsed. `definition/constraint.rs`
 ** in the translator writes them. */
 static void tenureReadKeyName(Parse *pParse, FKey *pFKey){
   static const char zMarker[] = "FOREIGN KEY /*tenure {\"created\":";
@@ -123,6 +134,7 @@ static void tenureReadKeyName(Parse *pParse, FKey *pFKey){
     return;
   }
   pFKey->zName = zName;
+  pFKey->isNotValid = isMarkedNotValid(zNext);
   if( strncmp(zNext, zMarker, sizeof(zMarker)-1)==0 ){
     pFKey->iCreation = sqlite3Atoi(zNext+sizeof(zMarker)-1);
   }

@@ -16,6 +16,7 @@ use super::event_list::append_encoded;
 use super::memory_charge::MemoryCharge;
 use super::postponed_copy::PostponedParts;
 use super::queue::{CheckKind, ChildWrite, Event, EventQueue};
+use super::updated_children::UpdatedChildren;
 use crate::coroutine::record_instructions;
 
 /// The handlers of the program that [`KeyChecker::check_key`] runs.
@@ -126,6 +127,8 @@ pub struct DeferredChecks {
     /// `PRAGMA defer_foreign_keys`. As in SQLite, a rollback to a savepoint keeps it.
     defers_all: bool,
     size: usize,
+    #[serde(default, with = "FieldSince::<6>")]
+    pub updated_children: UpdatedChildren,
     /// The table into which a part of a `COPY` is inserting. A later part can supply a row's missing parent.
     #[serde(skip)]
     pub copy_table: Option<String>,
@@ -144,6 +147,8 @@ pub struct DeferredChecks {
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct DeferredPosition {
     pending_ranges: Vec<Range<usize>>,
+    #[serde(default, with = "FieldSince::<6>")]
+    updated_child_count: usize,
     mode_count: usize,
     /// 0 at a client's savepoint, which is the only position that moves.
     #[serde(skip)]
@@ -169,12 +174,14 @@ impl DeferredChecks {
         let ranges = (self.keys.values()).map(|it| it.checked_length..it.changes.len());
         DeferredPosition {
             pending_ranges: ranges.collect(),
+            updated_child_count: self.updated_children.count_rows(),
             mode_count: self.modes.len(),
             copy_part_count: self.copy_parts.count_parts(),
         }
     }
 
     pub fn roll_back_to(&mut self, position: &DeferredPosition) {
+        self.updated_children.truncate(position.updated_child_count);
         let mut ranges = position.pending_ranges.iter().cloned();
         for key in self.keys.values_mut() {
             let range = ranges.next().unwrap_or_default();

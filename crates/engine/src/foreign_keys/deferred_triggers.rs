@@ -49,6 +49,11 @@ impl DeferredChecks {
         self.keys.values().any(|it| it.is_due_trigger(None))
     }
 
+    /// Returns the stored names of the triggers that have events.
+    pub fn list_pending_triggers(&self) -> impl Iterator<Item = &str> {
+        (self.keys.values().filter(|it| it.is_due_trigger(None))).map(|it| &*it.key.signature)
+    }
+
     /// Fails if one of the `statements` of a schema change alters a table that has events, or drops their trigger.
     pub fn check_trigger_tables(&self, statements: &[String]) -> Result<(), SqlError> {
         for trigger in self.keys.values().filter(|it| it.is_due_trigger(None)) {

@@ -18,6 +18,7 @@ mod event_list;
 mod memory_charge;
 mod postponed_copy;
 mod queue;
+mod updated_children;
 
 pub use self::copy_events::CopyStart;
 pub use self::deferred::{DeferredChecks, DeferredPosition, KeyChecker, KeyDescription};

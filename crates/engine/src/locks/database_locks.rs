@@ -7,13 +7,13 @@ use std::sync::Arc;
 use tenure_protocol::{Lsn, SessionId, SqlError};
 use tenure_transaction::{
     CommitIndex, CommitReads, LockMode, LockPosition, LockRequest, LockTable, LockTarget, RowWrite,
-    TableMode,
+    TableMode, WriteBuffer,
 };
 
 use super::state::LockState;
 use super::table_changes::TableChanges;
 use super::unwritten_locks::UnwrittenLocks;
-use super::{Predictions, ReleaseHistory, WriteLock};
+use super::{Predictions, ReadRecorder, RecordingGuard, ReleaseHistory, WriteLock};
 use crate::memory::{MemoryAccount, Reservation, free_memory};
 
 /// A session with fewer locks is never refused for their memory.
@@ -28,6 +28,7 @@ const MAX_SMALL_COMMIT_INDEX_SIZE: usize = 1 << 20;
 pub struct Locks {
     pub(super) state: RefCell<LockState>,
     pub commits: RefCell<CommitIndex>,
+    pub read_recorder: ReadRecorder,
     pub write_lock: Rc<WriteLock>,
     /// See `request/marks.rs`. It is taken before `write_lock`, except by a holder that can be bypassed.
     pub mark_lock: Rc<WriteLock>,
@@ -57,6 +58,7 @@ impl Locks {
                 reservation: Reservation::new(account, 0),
             }),
             commits: RefCell::default(),
+            read_recorder: ReadRecorder::default(),
             write_lock: Rc::default(),
             mark_lock: Rc::default(),
             predictions: RefCell::default(),
@@ -70,8 +72,14 @@ impl Locks {
     pub(super) fn update_state<T>(&self, change: impl FnOnce(&mut LockState) -> T) -> T {
         let mut state = self.state.borrow_mut();
         let result = change(&mut state);
-        state.finish_update(self.commits.borrow().get_size());
+        let log_size = self.read_recorder.log.borrow().get_size();
+        state.finish_update(self.commits.borrow().get_size() + log_size);
         result
+    }
+
+    /// Precedes a serializable query with `SKIP LOCKED`.
+    pub fn start_recording_reads(&self) -> RecordingGuard {
+        (self.read_recorder).start_recording(self.commits.borrow().get_last_lsn())
     }
 
     pub fn get_table(&self) -> Ref<'_, LockTable> {
@@ -212,6 +220,16 @@ impl Locks {
         self.update_state(|state| state.table.release_all_after(session, position));
     }
 
+    pub fn try_release_statement_database(&self, session: SessionId) -> bool {
+        self.update_state(|state| state.table.try_release_statement_database(session))
+    }
+
+    /// Follows a statement whose undone attempts may have locked keys that `buffer` lacks.
+    pub fn downgrade_unwritten_locks(&self, session: SessionId, buffer: &WriteBuffer) {
+        let is_written = |tree, key: &_| buffer.view_tree(tree, usize::MAX).has_prefix(key);
+        self.update_state(|state| state.table.downgrade_unwritten_locks(session, is_written));
+    }
+
     pub fn overtake_initial_holders(&self, session: SessionId) {
         self.update_state(|state| state.table.overtake_initial_holders(session));
     }
@@ -230,6 +248,9 @@ impl Locks {
     /// A suspended step that started its transaction keeps its locks, since it starts another one.
     pub fn release_transaction_locks(&self, session: SessionId) {
         self.learn_from_unwritten_reads(session);
+        if !self.read_recorder.is_recording() {
+            self.read_recorder.log.borrow_mut().clear();
+        }
         self.update_state(
             |state| match state.timeouts.suspended_steps.get_mut(&session) {
                 Some(step) if state.table.is_in_first_statement(session) => step.has_ended = true,

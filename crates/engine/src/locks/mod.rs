@@ -6,6 +6,7 @@
 mod advisory;
 mod database_locks;
 mod predictions;
+mod read_recorder;
 mod reads;
 mod release_history;
 mod state;
@@ -20,6 +21,7 @@ mod write_lock;
 pub use advisory::{AdvisoryLock, AdvisoryLocks};
 pub use database_locks::Locks;
 pub use predictions::{Predictions, ReadContext};
+pub use read_recorder::{ReadRecorder, RecordingGuard};
 pub use reads::{ReadLockOutcome, ReadingStatement};
 pub use release_history::ReleaseHistory;
 pub use table_changes::TableChanges;

@@ -6,7 +6,7 @@ use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 use tenure_protocol::SessionId;
 use tenure_protocol::version::FieldSince;
-use tenure_transaction::LockTable;
+use tenure_transaction::{LockTable, ReadLog};
 
 use super::reads::ObservedReads;
 use super::timeouts::SuspendedStep;
@@ -24,6 +24,8 @@ pub struct LocksImage {
     advisory_releases: ReleaseHistory,
     #[serde(with = "FieldSince::<6>")]
     table_changes: TableChanges,
+    #[serde(with = "FieldSince::<6>")]
+    read_log: ReadLog,
 }
 
 impl Locks {
@@ -46,6 +48,7 @@ impl Locks {
                 predictions: self.predictions.borrow().clone(),
                 advisory_releases: self.advisory_releases.borrow().clone(),
                 table_changes: self.table_changes.clone(),
+                read_log: self.read_recorder.log.borrow().clone(),
             }
         })
     }
@@ -59,6 +62,7 @@ impl Locks {
         self.predictions.replace(image.predictions);
         self.advisory_releases.replace(image.advisory_releases);
         self.table_changes.import_rewrites(image.table_changes);
+        self.read_recorder.log.borrow_mut().import(image.read_log);
         self.update_state(|state| {
             (state.table, state.observed_reads) = (table, image.observed_reads);
             let timeouts = &mut state.timeouts;

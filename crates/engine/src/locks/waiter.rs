@@ -25,6 +25,7 @@ pub struct LockWaiter {
     lock_timeout: Option<Duration>,
     /// How long the step had waited for its current lock when a freeze suspended it.
     earlier_wait_time: Cell<Duration>,
+    is_resumed: bool,
     has_abandoned_read_lock: Cell<bool>,
     /// How often a deadlock has released the locks of this step.
     lock_loss_count: Cell<u32>,
@@ -47,10 +48,16 @@ impl LockWaiter {
             earlier_wait_time: resumed_step
                 .map_or(Duration::ZERO, |step| step.wait_time)
                 .into(),
+            is_resumed: resumed_step.is_some(),
             has_abandoned_read_lock: false.into(),
             lock_loss_count: 0.into(),
             has_awaited_page_write_lock: false.into(),
         }
+    }
+
+    /// Returns whether its request continues a step that a freeze has suspended.
+    pub fn is_resumed(&self) -> bool {
+        self.is_resumed
     }
 
     /// Returns whether a read of this step has stopped waiting for an optional or predicted lock.

@@ -7,7 +7,10 @@ use tenure_protocol::SqlError;
 use tenure_protocol::statement::SessionState;
 use tenure_transaction::{LockPosition, LockTarget, ReadSet};
 
-use super::exclusive::{become_exclusive, end_page_writes, start_page_writes};
+use super::exclusive::{
+    become_exclusive, end_page_writes, may_stall_writers, start_page_writes,
+    wait_until_writers_stall,
+};
 use super::head_attempts::{restore_original_snapshot, start_head_attempts};
 use super::index_change::{IndexPreparation, IndexTarget};
 use super::portal_snapshots::advance_with_portals;
@@ -47,6 +50,7 @@ pub struct Attempts {
     sequence_position: SequencePosition,
     pub lock_position: LockPosition,
     pub had_snapshot: bool,
+    pub had_started_locking: bool,
     had_page_writes: bool,
     miss_count: usize,
     /// How often the reads of an autocommit statement have changed before its commit.
@@ -67,6 +71,7 @@ impl Attempts {
             deferred_position: scope.transaction.deferred_checks.get_position(),
             sequence_position: scope.save_sequence_position(),
             had_snapshot: scope.transaction.snapshot.is_some(),
+            had_started_locking: scope.context.has_started_locking(),
             had_page_writes: scope.transaction.page_writes.is_some(),
             lock_position: scope
                 .context
@@ -157,7 +162,10 @@ impl Attempts {
                 }
                 let get_lock_position = || context.get_locks().get_position(context.session);
                 let lock_position = get_lock_position();
-                context.waiter.wait_before_restart(task, &request).await?;
+                match may_stall_writers(scope, &request) {
+                    true => Box::pin(wait_until_writers_stall(context, &request)).await?,
+                    false => context.waiter.wait_before_restart(task, &request).await?,
+                }
                 if get_lock_position() < lock_position {
                     task.environment.record_lock_loss();
                 }

@@ -13,7 +13,7 @@ use std::rc::Rc;
 
 use futures::FutureExt;
 use tenure_protocol::statement::{Execution, Output, Reply, Request, SessionState, Step};
-use tenure_protocol::{SessionId, SqlError};
+use tenure_protocol::{IsolationLevel, SessionId, SqlError};
 use tenure_transaction::{
     CommitReads, Key, LockMode, LockRequest, Read, ReadSet, RowWrite, TableMode, TreeId,
     TreeSchema, WriteBuffer,
@@ -167,11 +167,26 @@ impl Batch<'_> {
             self.connection.begin_statement().ok()?;
         }
         for read in reads {
-            if let Some(reply) = self.run_statement(read) {
+            if let Some(reply) = self.run_read(read) {
                 self.complete_statement(read, reply);
             }
         }
         self.connection.release_snapshot().ok()
+    }
+
+    fn run_read(&mut self, read: &BatchedStatement<'_>) -> Option<Reply> {
+        if !self.shared.get_locks().read_recorder.is_recording()
+            || read.state.isolation.get_level() != IsolationLevel::Serializable
+        {
+            return self.run_statement(read);
+        }
+        let (access, handle) = (
+            BatchAccess::new(self.shared, read.session),
+            self.connection.handle.clone(),
+        );
+        let reply = handle.with_tree_access(&access, || self.run_statement(read))?;
+        self.shared.log_reads(access.copy_reads());
+        Some(reply)
     }
 
     fn run_writes(&mut self, writes: &[BatchedStatement<'_>]) -> Option<()> {
@@ -205,13 +220,7 @@ impl Batch<'_> {
         {
             return None;
         }
-        let access = BatchAccess {
-            shared,
-            session,
-            buffer: RefCell::default(),
-            key_locks: RefCell::default(),
-            reads: (shared.get_locks().commits.borrow().needs_reads).then(RefCell::default),
-        };
+        let access = BatchAccess::new(shared, session);
         self.connection.view.open_snapshot();
         let replies = self
             .connection
@@ -242,10 +251,9 @@ impl Batch<'_> {
             return None;
         }
         let removed_rows = access.buffer.borrow().iter_removed_rows().collect();
-        let reads = (access.reads.as_ref()).map(|it| CommitReads::new(&it.borrow(), None));
         shared.record_unlocked_commit(
             base,
-            (&changes, reads),
+            (&changes, access.copy_reads()),
             removed_rows,
             access.key_locks.take(),
         );
@@ -346,11 +354,25 @@ struct BatchAccess<'a> {
     session: SessionId,
     buffer: RefCell<WriteBuffer>,
     key_locks: RefCell<Vec<(TreeId, Key, LockMode)>>,
-    /// Present if the commit index needs them.
+    /// Present while reads are recorded.
     reads: Option<RefCell<ReadSet>>,
 }
 
-impl BatchAccess<'_> {
+impl<'a> BatchAccess<'a> {
+    fn new(shared: &'a Shared, session: SessionId) -> Self {
+        Self {
+            shared,
+            session,
+            buffer: RefCell::default(),
+            key_locks: RefCell::default(),
+            reads: (shared.get_locks().read_recorder.is_recording()).then(RefCell::default),
+        }
+    }
+
+    fn copy_reads(&self) -> Option<CommitReads> {
+        (self.reads.as_ref()).map(|it| CommitReads::new(&it.borrow(), None))
+    }
+
     fn check_lock(&self, tree: &TreeSchema, key: Key, mode: LockMode) -> Result<(), SqlError> {
         let request = LockRequest::for_key(tree.table, tree.id, key, mode);
         (self.shared.get_locks().is_available(self.session, &request))

@@ -13,6 +13,7 @@ use super::attempts::Attempts;
 use super::marks::write_private_marks;
 use super::notifications::{check_channel_actions, publish_channel_actions};
 use super::oids::keep_oid_floor;
+use super::reordering::{ReorderedCommit, has_inconsistent_reads};
 use super::scope::{RequestContext, TransactionScope};
 use super::sequences::{finish_sequence_use, log_statement_marks};
 use super::snapshots::{abort_for_conflict, are_reads_current};
@@ -24,7 +25,7 @@ use crate::memory::free_memory;
 use crate::pages::HEADER_PAGE;
 use crate::sequences::Marks;
 use crate::sqlite::SCHEMA_TREE;
-use crate::transaction::PageChanges;
+use crate::transaction::{PageChanges, create_conflict_error};
 
 /// A commit waits for any further page under the write lock, which guarantees its progress.
 const MAX_DEFERRED_MISS_COUNT: usize = 16;
@@ -66,6 +67,9 @@ pub async fn commit_transaction(
     }
     let changes = Vec::from_iter(scope.transaction.buffer.iter_changes());
     if scope.transaction.page_writes.is_none() && changes.is_empty() {
+        if has_inconsistent_reads(scope) {
+            return Ok(CommitOutcome::Conflict);
+        }
         // This commit stores no mark.
         log_statement_marks(scope).await?;
         if has_channel_action {
@@ -81,7 +85,8 @@ pub async fn commit_transaction(
     if let Some(page_changes) =
         (scope.transaction.page_writes.as_ref()).map(|it| it.changes.clone())
     {
-        if has_skipped_conflict(scope, &changes) {
+        // The rows that it has read and written in pages are unknown.
+        if scope.has_missed_commit() {
             return Err(abort_for_conflict(scope));
         }
         Box::pin(commit_pages(scope, &page_changes, &changes)).await?;
@@ -91,6 +96,9 @@ pub async fn commit_transaction(
         Box::pin(commit_temp_objects(scope)).await?;
     }
     if outcome == CommitOutcome::Committed && changes.is_empty() {
+        if scope.transaction.is_autocommit || !scope.transaction.buffer.is_empty() {
+            scope.transaction.log_reads(context.get_locks());
+        }
         context
             .shared
             .confirm_sequences(&[context.session], Marks::default());
@@ -114,10 +122,6 @@ fn confirm_marks(context: &RequestContext<'_>, marks: Marks) {
     context.shared.confirm_sequences(&[context.session], marks);
     (context.task.environment.sequences.borrow_mut().iter_mut())
         .for_each(|it| it.has_unlogged_value = false);
-}
-
-fn has_skipped_conflict(scope: &TransactionScope<'_>, changes: &[RowWrite]) -> bool {
-    (scope.transaction).has_skipped_conflict(&scope.context.get_locks().commits.borrow(), changes)
 }
 
 /// Returns whether `changes` remove entries and enlarge no tree's contents. That includes `ON DELETE SET NULL`, which
@@ -161,9 +165,7 @@ async fn commit_buffer(
         context.wait_for_log_capacity().await?;
         if context.get_locks().get_table().is_overtaken(*session) {
             continue;
-        } else if scope.transaction.is_serializable() && !are_reads_current(scope)
-            || has_skipped_conflict(scope, changes)
-        {
+        } else if scope.transaction.is_serializable() && !are_reads_current(scope) {
             return Ok(CommitOutcome::Conflict);
         } else if let Some(request) = context.get_locks().find_commit_conflict(*session, changes) {
             drop(write_guard);
@@ -173,6 +175,9 @@ async fn commit_buffer(
             Box::pin(waiter.wait_before_restart(task, &request)).await?;
             continue;
         }
+        let Ok(reordered) = ReorderedCommit::prepare(scope, changes) else {
+            return Ok(CommitOutcome::Conflict);
+        };
         let head = shared.store.get_head();
         scope.acquire_connection(head.schema_lsn).await?;
         // The cache would keep the replaced pages for the transaction's own snapshot.
@@ -188,13 +193,21 @@ async fn commit_buffer(
         task.defer_preemption();
         let was_limit_ignored = task.ignores_size_limit.get();
         (task.ignores_size_limit).set(was_limit_ignored || are_all_deletions(changes));
+        if let Some(commit) = reordered.clone() {
+            (task.commit_check).replace(Some(Box::new(move || commit.check_readers())));
+        }
         let result = connection
             .run(task, |it| it.commit_changes(changes, &marks))
             .await;
+        task.commit_check.take();
         task.set_miss_deferral(false);
         task.ignores_size_limit.set(was_limit_ignored);
         let (Err(error), miss) = (result, task.take_deferred_miss()) else {
-            let reads = (scope.transaction).copy_commit_reads(&shared.get_locks().commits.borrow());
+            let mut reads = scope.transaction.copy_commit_reads(shared.get_locks());
+            if let (Some(commit), Some(reads)) = (reordered, &mut reads) {
+                reads.serial_lsn = Some(commit.serial_lsn);
+                commit.advance_readers();
+            }
             shared.record_commit(
                 *session,
                 head,
@@ -208,6 +221,9 @@ async fn commit_buffer(
         scope.get_snapshot();
         drop(write_guard);
         scope.release_connection();
+        if error == create_conflict_error() {
+            return Ok(CommitOutcome::Conflict);
+        }
         miss_count += 1;
         Box::pin(
             task.control
@@ -228,7 +244,7 @@ async fn commit_pages(
     context.wait_for_log_capacity().await?;
     let snapshot = scope.get_snapshot();
     let removed_rows = scope.transaction.list_removed_rows();
-    let reads = (scope.transaction).copy_commit_reads(&shared.get_locks().commits.borrow());
+    let reads = scope.transaction.copy_commit_reads(shared.get_locks());
     let connection = scope.open_connection(&snapshot).await?;
     let _mark_guard = context.acquire_mark_lock().await?;
     let list_marks = |_: &Connection| {

@@ -84,7 +84,9 @@ fn find_changes(
                 .has_changed(reads, it.get_version().lsn)
         }) || earlier_changes.iter().any(|change| {
             reads.is_affected_by(change)
-                || (transaction.skipping_scans.as_ref()).is_some_and(|it| it.may_miss_write(change))
+                || transaction
+                    .get_skipping_scans()
+                    .is_some_and(|it| it.may_miss_write(change))
         })
     };
     let is_batchable = (Some(transaction.id), transaction.step_count)
@@ -104,12 +106,14 @@ fn find_changes(
         && !locks.get_table().is_overtaken(*id)
         && !(transaction.is_serializable() && has_changed_reads());
     let changes = is_batchable.then(|| Vec::from_iter(transaction.buffer.iter_changes()))?;
-    if transaction.has_skipped_conflict(&locks.commits.borrow(), &changes)
+    if transaction
+        .find_serial_lsn(&locks.commits.borrow())
+        .is_some()
         || locks.find_commit_conflict(*id, &changes).is_some()
     {
         return None;
     }
-    let commit_reads = transaction.copy_commit_reads(&locks.commits.borrow());
+    let commit_reads = transaction.copy_commit_reads(locks);
     Some((
         changes,
         (commit_reads, transaction.list_removed_rows()),

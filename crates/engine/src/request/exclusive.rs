@@ -7,7 +7,7 @@
 use std::pin::pin;
 use std::time::Duration;
 
-use tenure_protocol::{ConcurrencyControl, SqlError, SqlState};
+use tenure_protocol::{ConcurrencyControl, IsolationLevel, SqlError, SqlState};
 use tenure_transaction::{LockMode, LockPosition, LockRequest, LockTarget, TableMode};
 use tokio::time::timeout;
 
@@ -20,6 +20,9 @@ use crate::transaction::{PageChanges, PageWrites};
 
 /// How long a schema change waits for the writers of all tables, before it waits only for those of its own.
 const OVERTAKE_DELAY: Duration = Duration::from_millis(250);
+/// How long other writers wait for an exclusive transaction that itself waits for a holder of `ACCESS SHARE`.
+const MAX_WRITER_STALL: Duration = Duration::from_secs(1);
+const STALL_CHECK_INTERVAL: Duration = Duration::from_millis(100);
 
 pub fn create_read_only_error() -> SqlError {
     SqlError::new(
@@ -77,29 +80,25 @@ pub fn holds_advisory_lock(context: &RequestContext<'_>) -> bool {
         .any(|(target, _)| matches!(target, LockTarget::Advisory(_)))
 }
 
-/// Precedes the wait of an undone statement for `request`, an advisory lock whose holder may go on to write. An
-/// autocommit statement that has the database only for the order of its ids releases its locks after `position`.
-pub fn release_database_before_wait(
-    scope: &TransactionScope<'_>,
-    request: &LockRequest,
-    position: LockPosition,
-) {
+/// Precedes the wait of an undone statement for an advisory lock whose holder may go on to write. A
+/// statement that has taken the database under [`ConcurrencyControl::Lock`] releases it.
+pub fn release_database_before_wait(scope: &TransactionScope<'_>) {
     let (context, transaction) = (scope.context, &*scope.transaction);
     let (locks, session) = (context.get_locks(), context.session);
-    if transaction.is_autocommit
-        && transaction.mode == ConcurrencyControl::Lock
+    if transaction.mode == ConcurrencyControl::Lock
         && transaction.page_writes.is_none()
-        && locks.holds_database_lock(session, true)
-        && !locks.is_available(session, request)
         // Releasing an earlier advisory lock would invert the order of the two.
-        && !holds_advisory_lock(context)
+        && locks.try_release_statement_database(session)
     {
-        locks.release_all_after(session, position);
-        let environment = &context.task.environment;
-        (environment.sequences.borrow_mut().iter_mut())
-            .for_each(|it| it.has_value_under_lock = true);
-        environment.record_lock_loss();
+        discard_overtaken_values(context);
     }
+}
+
+/// Makes the statement's next attempt take new sequence values, if others have taken later ones by then.
+pub fn discard_overtaken_values(context: &RequestContext<'_>) {
+    let environment = &context.task.environment;
+    (environment.sequences.borrow_mut().iter_mut()).for_each(|it| it.has_value_under_lock = true);
+    environment.record_lock_loss();
 }
 
 /// Takes the exclusive lock. After `overtake_delay`, it no longer waits for the transactions that were open.
@@ -120,6 +119,48 @@ pub async fn acquire_database(
     acquisition.await
 }
 
+/// Returns whether all writers would wait with the transaction for `request`, whose holder may have no idle timeout.
+pub fn may_stall_writers(scope: &TransactionScope<'_>, request: &LockRequest) -> bool {
+    request.mode == LockMode::Table(TableMode::AccessExclusive)
+        && scope.transaction.mode != ConcurrencyControl::Lock
+        && (scope.context.get_locks()).holds_database_lock(scope.context.session, true)
+}
+
+/// Waits before a restart, but fails once a session that only holds `ACCESS SHARE` has delayed other writers for
+/// [`MAX_WRITER_STALL`]. The transaction's private pages cannot move past another commit.
+pub async fn wait_until_writers_stall(
+    context: &RequestContext<'_>,
+    request: &LockRequest,
+) -> Result<(), SqlError> {
+    let locks = context.get_locks();
+    let are_writers_stalled = || {
+        let table = locks.get_table();
+        (table.iter_waiters()).any(|(_, target, _)| *target == LockTarget::Database)
+            && (table.list_blocking_sessions(context.session).into_iter())
+                .any(|session| !locks.holds_database_lock(session, false))
+    };
+    let (mut wait, mut stall_time) = (
+        pin!(context.waiter.wait_before_restart(&context.task, request)),
+        Duration::ZERO,
+    );
+    while stall_time <= MAX_WRITER_STALL {
+        if let Ok(result) = timeout(STALL_CHECK_INTERVAL, &mut wait).await {
+            return result;
+        }
+        stall_time = match are_writers_stalled() {
+            true => stall_time + STALL_CHECK_INTERVAL,
+            false => Duration::ZERO,
+        };
+    }
+    context.task.progress.is_waiting_for_lock.set(false);
+    let message = "could not obtain a table lock: a holder of ACCESS SHARE delays this transaction, and with it all other writers";
+    Err(
+        SqlError::new(SqlState::LOCK_NOT_AVAILABLE, message).with_hint(
+            "Retry the transaction, and start it with LOCK TABLE on the tables that it alters.",
+        ),
+    )
+}
+
 /// Moves the transaction to the head, and applies its buffer to private pages there.
 pub async fn start_page_writes(
     scope: &mut TransactionScope<'_>,
@@ -134,6 +175,16 @@ pub async fn start_page_writes(
     write_guard.allow_bypass();
     context.get_sequences().mark_pages.clear();
     drop(mark_guard);
+    let original_lsn = (scope
+        .transaction
+        .snapshot
+        .as_ref()
+        .map(|it| it.get_version().lsn))
+    .filter(|lsn| {
+        scope.transaction.isolation == IsolationLevel::RepeatableRead
+            && !scope.transaction.is_autocommit
+            && *lsn < context.shared.store.get_head().content_lsn
+    });
     advance_snapshot(scope)?;
     let snapshot = Snapshot::open_at_head(&context.shared.store);
     let changes = Vec::from_iter(scope.transaction.buffer.iter_changes());
@@ -155,7 +206,8 @@ pub async fn start_page_writes(
         scope.forbid_recovery();
         task.progress.is_kept.set(true);
     });
-    let changes = result?;
+    let mut changes = result?;
+    changes.original_lsn = original_lsn;
     // A freeze was allowed for the transaction as it was before.
     end_result.and_then(|()| task.check_interrupt())?;
     scope.transaction.snapshot = Some(snapshot);

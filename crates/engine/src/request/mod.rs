@@ -5,6 +5,7 @@
 //! - `pause` lets a handoff copy the transaction of a step that waits for a lock.
 //! - `step` runs one step, in the session's transaction or in one of its own.
 //! - `commit` and `savepoint` end a transaction or a part of it.
+//! - `reordering` commits a transaction before one whose row it has missed through `SKIP LOCKED`.
 //! - `statement` runs one statement. `write`, `advisory`, `table_locks` and `read_locks` are parts of that.
 //! - `nested` runs the statements inside one: those of routines, triggers and writes in `WITH`.
 //! - `observation` finds the commits that a reply reveals.
@@ -41,6 +42,7 @@ mod portal_locks;
 mod portal_snapshots;
 mod read_locks;
 mod recheck;
+mod reordering;
 mod running;
 mod savepoint;
 mod scope;

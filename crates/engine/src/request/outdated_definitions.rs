@@ -43,10 +43,19 @@ pub async fn check_definitions(
     execution: &Execution,
 ) -> Result<(), SqlError> {
     let plan = prepare_execution(scope, execution).await?;
-    let (is_definition, calls_routine) =
-        (plan.translation.is_definition, plan.has_nested_statements());
-    let may_write = is_definition || plan.needs_write_lock || plan.may_have_nested_write();
-    let table_use = plan.table_use.clone();
+    let checks = &scope.transaction.deferred_checks;
+    // A `COMMIT` fires the deferred triggers through `SET CONSTRAINTS`.
+    let fires_triggers = plan.translation.constraint_mode.is_some() && checks.has_trigger_event();
+    let (is_definition, calls_routine) = (
+        plan.translation.is_definition,
+        plan.has_nested_statements() || fires_triggers,
+    );
+    let may_write =
+        is_definition || plan.needs_write_lock || plan.may_have_nested_write() || fires_triggers;
+    let mut nested_names = plan.table_use.nested_names.clone();
+    if fires_triggers {
+        nested_names.extend(checks.list_pending_triggers().map(str::to_owned));
+    }
     drop(plan);
     let mut is_outdated =
         (scope.transaction.read_set.iter()).any(|read| read.tree == OUTDATED_DEFINITION_TREE);
@@ -57,7 +66,7 @@ pub async fn check_definitions(
         let statement = DefinitionUse {
             sql: &String::from_utf8_lossy(&execution.sql),
             search_path: &SearchPath::for_translation(&execution.settings),
-            nested_names: &table_use.nested_names,
+            nested_names: &nested_names,
             calls_routine,
             may_write,
             has_temp_objects,

@@ -67,7 +67,9 @@ pub fn lock_attempt_reads(
     {
         None
     } else if context.has_started_locking() {
-        Some(Restart::Stale)
+        // After a missed commit, it can still commit as a reader at its snapshot.
+        let is_reader = kind == StatementKind::PlainQuery && scope.transaction.buffer.is_empty();
+        (!(is_reader && scope.has_missed_commit())).then_some(Restart::Stale)
     } else if may_advance_portals(scope) && are_reads_current(scope) {
         Some(match scope.transaction.has_unfinished_query() {
             true => Restart::StaleBesidePortals,

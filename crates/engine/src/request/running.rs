@@ -122,6 +122,12 @@ impl<'a> RunningRequest<'a> {
                 }
             },
         };
+        (task.progress).set_serializable_lsn(
+            session
+                .transaction
+                .as_ref()
+                .and_then(|it| it.get_serializable_lsn()),
+        );
         Ok(Some(Self {
             context: RequestContext {
                 shared,
@@ -311,6 +317,7 @@ impl<'a> RunningRequest<'a> {
             .shared
             .end_transaction(&mut self.session, self.context.session);
         self.context.task.progress.is_writing.set(false);
+        self.context.task.progress.set_serializable_lsn(None);
     }
 
     /// Returns whether the client can recover from an error by rolling back to a savepoint.

@@ -7,7 +7,7 @@ use std::rc::Rc;
 use bytes::Bytes;
 use tenure_protocol::statement::Step;
 use tenure_protocol::{IsolationLevel, Lsn, SessionId, SqlError, SqlState};
-use tenure_transaction::Scans;
+use tenure_transaction::{Scans, SkippingScans};
 
 use crate::connection::Connection;
 use crate::foreign_keys::DeferredChecks;
@@ -19,7 +19,8 @@ use crate::shared::Shared;
 use crate::sqlite::SCHEMA_TREE;
 use crate::task::{Interrupt, Task, is_stop_error};
 use crate::transaction::{
-    AccessOptions, AccessOutcome, Portal, Restart, StatementAccess, Transaction, WriteTarget,
+    AccessOptions, AccessOutcome, Portal, Restart, SkippingState, StatementAccess, Transaction,
+    WriteTarget,
 };
 
 /// The limit on a write buffer while its database or node is short of memory.
@@ -117,11 +118,15 @@ pub struct TransactionScope<'a> {
 impl TransactionScope<'_> {
     /// Returns the transaction's snapshot, which is the head if it had none.
     pub fn get_snapshot(&mut self) -> Rc<Snapshot> {
-        let open_snapshot = || Snapshot::open_at_head(&self.context.shared.store);
-        self.transaction
-            .snapshot
-            .get_or_insert_with(open_snapshot)
-            .clone()
+        (self.transaction.snapshot.clone()).unwrap_or_else(|| self.move_to_head())
+    }
+
+    /// Replaces the transaction's snapshot, without validating its reads.
+    pub fn move_to_head(&mut self) -> Rc<Snapshot> {
+        let snapshot = Snapshot::open_at_head(&self.context.shared.store);
+        self.transaction.snapshot = Some(snapshot.clone());
+        (self.context.task.progress).set_serializable_lsn(self.transaction.get_serializable_lsn());
+        snapshot
     }
 
     /// Gives the session a connection, unless it has one.
@@ -250,6 +255,8 @@ impl TransactionScope<'_> {
             durable_lsn: (compares_reads.then(|| shared.store.storage.get_durable_lsn()))
                 .filter(|lsn| *lsn < snapshot_lsn),
             original_lsn: transaction.get_original_lsn(),
+            page_original_lsn: (transaction.page_writes.as_ref())
+                .and_then(|it| it.changes.original_lsn),
             write_target: match transaction.page_writes {
                 Some(_) => WriteTarget::Pages,
                 None => WriteTarget::Buffer { max_size },
@@ -260,7 +267,10 @@ impl TransactionScope<'_> {
                 && transaction.portals.iter().any(Portal::locks_rows),
             // `REPEATABLE READ` needs its reads only if it goes on to write pages.
             records_reads: match transaction.is_autocommit {
-                true => transaction.is_serializable() && !is_query,
+                true => {
+                    transaction.is_serializable()
+                        && (!is_query || shared.get_locks().read_recorder.is_recording())
+                }
                 false => transaction.isolation != IsolationLevel::ReadCommitted,
             },
             records_tables: transaction.isolation == IsolationLevel::ReadCommitted
@@ -268,7 +278,7 @@ impl TransactionScope<'_> {
                 && !transaction.is_read_only
                 && transaction.page_writes.is_none(),
             records_check_reads: transaction.is_serializable()
-                && !transaction.savepoints.is_empty(),
+                && (!transaction.savepoints.is_empty() || transaction.skipping_scans.is_some()),
             records_catalog_use: true,
             is_query,
             can_restart: true,
@@ -280,10 +290,10 @@ impl TransactionScope<'_> {
     /// Even an error shows data, unless it is an interrupt, a restart or that of a lock.
     pub fn shows_data<T>(&self, result: &Result<T, SqlError>) -> bool {
         result.as_ref().err().is_none_or(|error| {
-            !is_stop_error(error)
-                && ![SqlState::LOCK_NOT_AVAILABLE, SqlState::DEADLOCK_DETECTED]
-                    .contains(&error.state)
-                && self.context.task.check_interrupt().is_ok()
+            let is_lock_error = [SqlState::LOCK_NOT_AVAILABLE, SqlState::DEADLOCK_DETECTED]
+                .contains(&error.state)
+                && !error.has_explicit_program_origin();
+            !is_stop_error(error) && !is_lock_error && self.context.task.check_interrupt().is_ok()
         })
     }
 
@@ -293,7 +303,12 @@ impl TransactionScope<'_> {
             self.record_skipping_scans(&mut outcome, None);
             self.transaction.read_set.append(outcome.reads);
             self.transaction.read_tables.append(outcome.read_tables);
-            self.transaction.check_reads.extend(outcome.check_reads);
+            if let Some(state) = &mut self.transaction.skipping_scans {
+                state.scans.add_check_reads(&outcome.check_reads);
+            }
+            if !self.transaction.savepoints.is_empty() {
+                self.transaction.check_reads.extend(outcome.check_reads);
+            }
         }
         if let Some(page_writes) = &mut self.transaction.page_writes {
             page_writes
@@ -309,22 +324,56 @@ impl TransactionScope<'_> {
         }
     }
 
+    /// Precedes a serializable query with `SKIP LOCKED`.
+    pub fn start_skipping_scans(&mut self) -> &mut SkippingState {
+        let (version, context) = (self.get_snapshot().get_version(), self.context);
+        self.transaction.skipping_scans.get_or_insert_with(|| {
+            Box::new(SkippingState {
+                scans: SkippingScans::default(),
+                snapshot: Snapshot::open(&context.shared.store, version),
+                _recording_guard: context.get_locks().start_recording_reads(),
+            })
+        })
+    }
+
+    /// Returns whether a query with `SKIP LOCKED` has missed a commit.
+    pub fn has_missed_commit(&mut self) -> bool {
+        let (store, has_portal) = (
+            &self.context.shared.store,
+            self.transaction.has_unfinished_query(),
+        );
+        let (Some(state), Some(snapshot)) = (
+            &mut self.transaction.skipping_scans,
+            &self.transaction.snapshot,
+        ) else {
+            return false;
+        };
+        let commits = self.context.get_locks().commits.borrow();
+        let serial_lsn = state
+            .scans
+            .update_serial_lsn(&commits, store.get_head().lsn);
+        if serial_lsn.is_none() && !has_portal {
+            state.snapshot = Snapshot::open(store, snapshot.get_version());
+        }
+        serial_lsn.is_some()
+    }
+
     /// `portal_lsn` is the snapshot of a portal whose query has continued.
     fn record_skipping_scans(&mut self, outcome: &mut AccessOutcome, portal_lsn: Option<Lsn>) {
         if outcome.skipping_scans.is_empty() {
             return;
         }
         let lsn = self.get_snapshot().get_version().lsn;
-        let known = self.transaction.skipping_scans.get_or_insert_default();
-        // The last fetch of any cursor finds no row.
-        let has_row = outcome.has_claimed_row || portal_lsn.is_some() && known.has_claimed_row();
-        let scans = Scans::new(
-            std::mem::take(&mut outcome.skipping_scans),
-            std::mem::take(&mut outcome.skipped_keys),
-            has_row,
-        );
-        let commits = self.context.get_locks().commits.borrow();
-        known.add_scans(&commits, scans, portal_lsn.unwrap_or(lsn), lsn);
+        let known = &mut self.start_skipping_scans().scans;
+        let scans = Scans {
+            reads: std::mem::take(&mut outcome.skipping_scans),
+            valid_lsn: portal_lsn.unwrap_or(lsn),
+            // The last fetch of any cursor finds no row.
+            has_claimed_row: outcome.has_claimed_row
+                || portal_lsn.is_some() && !known.get_claimed_trees().is_empty(),
+            statement_hash: outcome.statement_hash,
+        };
+        known.add_scans(scans, std::mem::take(&mut outcome.skipped_keys));
     }
 
     /// Runs `function` on a coroutine, where SQL sees and extends the transaction's writes. It uses
@@ -371,6 +420,9 @@ impl TransactionScope<'_> {
         }
         let mut outcome;
         (transaction.buffer, outcome) = access.finish();
+        if let Some(page_writes) = &mut transaction.page_writes {
+            (page_writes.changes.original_lsn).take_if(|_| outcome.has_read_newer_page);
+        }
         if !options.can_restart {
             self.record_skipping_scans(&mut outcome, Some(options.snapshot_lsn));
         }

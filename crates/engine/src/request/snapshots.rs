@@ -7,7 +7,6 @@
 use tenure_protocol::{SqlError, SqlState};
 
 use super::scope::TransactionScope;
-use crate::pages::Snapshot;
 use crate::transaction::{create_conflict_error, create_update_conflict_error};
 
 /// Returns whether every read of the transaction would have the same result at the head.
@@ -26,16 +25,11 @@ pub fn try_advance_snapshot(scope: &mut TransactionScope<'_>) -> bool {
         return true;
     }
     let can_advance = scope.transaction.has_statement_snapshots() || are_reads_current(scope);
-    let store = &scope.context.shared.store;
-    if let Some(snapshot) = &mut scope.transaction.snapshot
-        && can_advance
-        && snapshot.get_version().lsn < store.get_head().lsn
+    let head_lsn = scope.context.shared.store.get_head().lsn;
+    if can_advance
+        && (scope.transaction.snapshot.as_ref()).is_some_and(|it| it.get_version().lsn < head_lsn)
     {
-        if let Some(scans) = &mut scope.transaction.skipping_scans {
-            let commits = scope.context.get_locks().commits.borrow();
-            scans.record_missed_commits(&commits, snapshot.get_version().lsn);
-        }
-        *snapshot = Snapshot::open_at_head(store);
+        scope.move_to_head();
     }
     can_advance
 }
@@ -85,10 +79,11 @@ pub fn choose_snapshot(scope: &mut TransactionScope<'_>) -> Result<(), SqlError>
 }
 
 /// Advances a serializable transaction only if that cannot make it fail. A portal that reads an older
-/// snapshot than its transaction's can.
+/// snapshot than its transaction's can, as can a read of a commit that `SKIP LOCKED` has missed.
 pub fn try_advance_reader(scope: &mut TransactionScope<'_>) -> bool {
     scope.transaction.is_serializable()
         && !scope.transaction.has_unfinished_query()
+        && !scope.has_missed_commit()
         && try_advance_snapshot(scope)
 }
 

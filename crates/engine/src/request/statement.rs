@@ -1,7 +1,9 @@
 //! Describes a statement, or runs it until its first rows can be sent.
 
+use std::hash::BuildHasher;
 use std::rc::Rc;
 
+use rustc_hash::FxBuildHasher;
 use tenure_protocol::statement::{
     Column, Execution, Output, SessionState, Settings, Step, TypeOid,
 };
@@ -34,12 +36,16 @@ use super::portal_locks::{append_locks, write_locked_rows};
 use super::read_locks::{StatementKind, can_lock_reads, lock_attempt_reads, read_ahead};
 use super::scope::TransactionScope;
 use super::sequences::{Redefinition, enable_sequences, find_sequence_restart};
-use super::snapshots::{advance_snapshot, choose_snapshot, try_advance_reader};
-use super::table_locks::{lock_changed_tables, lock_clause_tables, lock_tables};
+use super::snapshots::{
+    advance_snapshot, choose_snapshot, try_advance_reader, try_advance_snapshot,
+};
+use super::table_locks::{
+    lock_changed_tables, lock_clause_tables, lock_later_altered_tables, lock_tables,
+};
 use super::write::run_write;
 use crate::connection::{Connection, Plan, Progress, RunningPlan};
 use crate::foreign_keys::DeferredChecks;
-use crate::pages::PageMiss;
+use crate::pages::{PageMiss, Version};
 use crate::sqlite::{ConflictAction, PragmaAssignment, SCHEMA_TREE};
 use crate::task::{Placement, Task, create_stop_error};
 use crate::transaction::{
@@ -142,6 +148,7 @@ pub async fn start_statement(
     first_part_size: usize,
 ) -> Result<StartedStatement, SqlError> {
     start_at_head_after_key_reuse(scope);
+    let mut has_undone_attempt = scope.context.waiter.is_resumed();
     let result = loop {
         let stop = match run_attempt(scope, attempts, execution, first_part_size).await {
             Ok(statement) => break Ok(statement),
@@ -154,7 +161,12 @@ pub async fn start_statement(
         if let Err(error) = Box::pin(attempts.handle_stop(scope, stop)).await {
             break Err(error);
         }
+        has_undone_attempt = true;
     };
+    let (context, transaction) = (scope.context, &*scope.transaction);
+    if has_undone_attempt && result.is_ok() && transaction.page_writes.is_none() {
+        (context.get_locks()).downgrade_unwritten_locks(context.session, &transaction.buffer);
+    }
     restore_original_snapshot(scope);
     result
 }
@@ -275,16 +287,35 @@ fn admit_statement(
     if plan.needs_write_lock || plan.translation.is_definition || plan.effects.changes_sequence {
         check_writable(scope)?;
     }
-    if transaction.page_writes.is_some() || !needs_pages && !plan.needs_write_lock {
+    if transaction.page_writes.is_some() {
         return Ok(());
-    } else if needs_pages {
+    } else if !needs_pages && !plan.needs_write_lock {
+        // A routine may poll with `SKIP LOCKED` again. Only a plain query keeps the snapshot of a missed commit.
+        if transaction.skipping_scans.is_none()
+            || !plan.may_have_nested_write()
+            || transaction.has_unfinished_query()
+        {
+            return Ok(());
+        }
+        let version = scope.get_snapshot().get_version();
+        try_advance_snapshot(scope);
+        return move_connection(scope, version);
+    }
+    if let Some(request) = lock_later_altered_tables(scope) {
+        return Err(Stop::Restart(Restart::Wait(request)));
+    }
+    let transaction = &*scope.transaction;
+    if needs_pages {
         return Err(Stop::Restart(Restart::PageWrites {
             is_oversized: false,
         }));
     }
     // A migration then has read nothing that the other writers could still change.
     if !transaction.is_autocommit
-        && !context.has_started_locking()
+        && !attempts.had_started_locking
+        && !context
+            .get_locks()
+            .holds_database_lock(context.session, true)
         && has_schema_change(scope.later_steps)
     {
         return Err(Stop::Restart(Restart::Exclusive));
@@ -300,7 +331,7 @@ fn admit_statement(
     }
     // A cursor's scan can start long after its snapshot.
     if scope.transaction.is_serializable() && has_skipping_clause(plan) {
-        context.get_locks().commits.borrow_mut().needs_reads = true;
+        scope.start_skipping_scans();
     }
     let version = scope.get_snapshot().get_version();
     if scope.transaction.is_serializable() || scope.transaction.has_statement_snapshots() {
@@ -310,6 +341,11 @@ fn admit_statement(
         // Another transaction has committed while the statement was compiled.
         attempts.drop_own_snapshot(scope);
     }
+    move_connection(scope, version)
+}
+
+/// Moves the session's connection from `version`, at which the statement was compiled, to the transaction's snapshot.
+fn move_connection(scope: &mut TransactionScope<'_>, version: Version) -> Result<(), Stop> {
     let snapshot = scope.get_snapshot();
     if snapshot.get_version().lsn != version.lsn {
         let connection = scope.get_connection();
@@ -401,6 +437,10 @@ impl Attempt<'_> {
                 if outcome.has_reused_key {
                     (scope.transaction.key_reuse_index).get_or_insert(self.attempts.buffer_length);
                 }
+                if !outcome.skipping_scans.is_empty() {
+                    let statement = (&self.execution.sql, &self.execution.parameters);
+                    outcome.statement_hash = Some(FxBuildHasher.hash_one(statement));
+                }
                 observe_statement(scope, self.plan, &options, &outcome);
                 scope.record_outcome(outcome, &result);
                 Ok(result?)
@@ -417,6 +457,9 @@ impl Attempt<'_> {
         let mut options = scope.create_access_options(true);
         if plan.effects.checks_integrity {
             options.write_target = WriteTarget::Pages;
+        }
+        if scope.transaction.is_autocommit && options.records_reads && plan.can_run_on_worker() {
+            context.task.progress.read_trees.replace(plan.list_trees());
         }
         // An autocommit statement releases its locks before it waits for its client.
         let must_finish = plan.needs_write_lock && scope.transaction.is_autocommit;

@@ -12,6 +12,7 @@ use super::pending_rows::{close_cursor, find_pending_execution, is_declaration};
 use super::portal::{
     check_origin, fetch_rows, get_max_row_count, keep_new_portal, open_stream, send_rows,
 };
+use super::reordering::has_inconsistent_reads;
 use super::savepoint::{
     create_savepoint, find_savepoint, release_savepoint, roll_back_to_savepoint,
 };
@@ -136,6 +137,8 @@ pub async fn run_step(
             scope.transaction.snapshot = None;
         }
         (scope.transaction).reserve_memory(&context.task.context.memory_account);
+    } else if !context.task.progress.is_writing.get() || result.is_err() {
+        scope.transaction.log_reads(context.get_locks());
     }
     result
 }
@@ -327,7 +330,7 @@ async fn run_and_autocommit(
             && context.task.environment.state.get().is_autocommit_atomic
         {
             return Err(error.clone());
-        } else if !context.task.progress.is_writing.get()
+        } else if !context.task.progress.is_writing.get() && !has_inconsistent_reads(scope)
             || Box::pin(commit_transaction(scope)).await? == CommitOutcome::Committed
         {
             // Its client may be slow to read the rows.

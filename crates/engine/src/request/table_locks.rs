@@ -1,17 +1,18 @@
 //! `LOCK TABLE`. It delays writes and locking clauses, but no plain query. A transaction whose query it should have
 //! waited for fails instead at its next write of the table.
 
+use tenure_protocol::statement::Step;
 use tenure_protocol::{IsolationLevel, SqlError, SqlState};
-use tenure_sql::{TableLocks, Translation};
-use tenure_transaction::{KeyRange, LockRequest, TableMode, TreeId};
+use tenure_sql::{TableLocks, Translation, find_altered_relation};
+use tenure_transaction::{KeyRange, LockMode, LockRequest, TableMode, TreeId};
 
 use super::attempts::Stop;
 use super::scope::RequestContext;
 use super::scope::TransactionScope;
 use crate::connection::{Connection, Plan};
 use crate::coroutine::block_on;
-use crate::sqlite::Handle;
-use crate::transaction::{PageChanges, Restart};
+use crate::sqlite::{Handle, VIEW_AND_TRIGGER_TREE};
+use crate::transaction::{PageChanges, Restart, compute_view_lock_id};
 
 /// `had_snapshot` is true if an earlier statement has given the transaction its snapshot.
 pub async fn lock_tables(
@@ -34,8 +35,8 @@ pub async fn lock_tables(
         let find_trees = |connection: &mut Connection| {
             connection.synchronize_schema()?;
             let names = tables.names.iter();
-            Ok(Vec::from_iter(names.filter_map(|name| {
-                connection.handle.find_table_tree(name)
+            Ok(Vec::from_iter(names.map(|name| {
+                (connection.handle.find_table_tree(name)).unwrap_or(VIEW_AND_TRIGGER_TREE)
             })))
         };
         if scope.transaction.is_serializable() {
@@ -74,6 +75,34 @@ pub fn lock_clause_tables(
     .filter_map(|table| table.lock.and_then(|_| handle.find_table_tree(&table.name)))
     .map(|tree| LockRequest::for_table(tree, TableMode::RowShare))
     .find(|request| !context.get_locks().try_acquire(context.session, request))
+}
+
+/// Precedes a write of a transaction that is not exclusive yet. Locks the tables that it will alter later in this request,
+/// if others hold `ACCESS SHARE` on them, since that wait would then delay all writers. Returns the first request that must wait.
+pub fn lock_later_altered_tables(scope: &mut TransactionScope<'_>) -> Option<LockRequest> {
+    let (locks, session) = (scope.context.get_locks(), scope.context.session);
+    if scope.transaction.is_autocommit || locks.holds_database_lock(session, true) {
+        return None;
+    }
+    let is_shared = |request: &LockRequest| {
+        let table = locks.get_table();
+        (table
+            .list_conflicting_sessions(session, request)
+            .into_iter())
+        .any(|it| table.holds_lock(it, &request.target, LockMode::Table(TableMode::AccessShare)))
+    };
+    let (steps, handle) = (scope.later_steps.iter(), &scope.get_connection().handle);
+    (steps.take_while(|step| !matches!(step, Step::Commit)))
+        .filter_map(|step| match step {
+            Step::Execute(it) => find_altered_relation(str::from_utf8(&it.sql).ok()?),
+            _ => None,
+        })
+        .map(|name| LockRequest::for_table(find_lock_id(handle, &name), TableMode::AccessExclusive))
+        .find(|request| is_shared(request) && !locks.try_acquire(session, request))
+}
+
+fn find_lock_id(handle: &Handle, relation_name: &str) -> TreeId {
+    (handle.find_table_tree(relation_name)).unwrap_or_else(|| compute_view_lock_id(relation_name))
 }
 
 /// Locks the tables that `translation` empties. Returns the first request that must wait.
@@ -140,12 +169,8 @@ pub fn acquire_table_locks(
         context.task.check_write_access()?;
     }
     context.suspend_if_frozen()?;
-    for (name, tree) in tables
-        .names
-        .iter()
-        .filter_map(|name| Some((name, handle.find_table_tree(name)?)))
-    {
-        let request = LockRequest::for_table(tree, tables.mode);
+    for name in &tables.names {
+        let request = LockRequest::for_table(find_lock_id(handle, name), tables.mode);
         if block_on(context.waiter.try_acquire(&context.task, &request))?? {
             continue;
         } else if tables.can_wait {

@@ -74,6 +74,7 @@ impl WorkerBatch {
     ) -> Option<Self> {
         if requests.len() < shared.config.workers?.min_batch_length
             || requests.iter().any(|it| it.1.state.transaction.is_some())
+            || shared.get_locks().read_recorder.is_recording()
         {
             return None;
         }

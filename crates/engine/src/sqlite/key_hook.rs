@@ -286,6 +286,20 @@ extern "C" fn tenure_write_child(
     convert_result(get_queue(queue).record_child_write(&write))
 }
 
+/// Returns whether the transaction has updated the row before.
+#[unsafe(no_mangle)]
+extern "C" fn tenure_record_child_update(
+    checks: Option<&mut DeferredChecks>,
+    key: &RawKey,
+    old_row: RawEvent,
+    new_row: RawEvent,
+) -> bool {
+    let (old_identity, identity) = (old_row.as_event().record, new_row.as_event().record);
+    checks.zip(key.describe_key()).is_some_and(|(checks, key)| {
+        (checks.updated_children).record_update(&key.signature, old_identity, identity)
+    })
+}
+
 /// Never clears `is_found`.
 #[unsafe(no_mangle)]
 extern "C" fn tenure_find_queued_check(

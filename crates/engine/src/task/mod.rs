@@ -15,7 +15,7 @@ mod placement;
 mod progress;
 mod usage;
 
-use std::cell::Cell;
+use std::cell::{Cell, RefCell};
 use std::rc::Rc;
 
 use tenure_protocol::statement::SessionState;
@@ -39,6 +39,8 @@ use self::usage::ResourceUsage;
 use crate::cpu_share::EXEMPT_TIME;
 use crate::pages::RemotePages;
 
+pub type CommitCheck = Box<dyn Fn() -> Result<(), SqlError>>;
+
 pub struct Task {
     pub context: Rc<TaskContext>,
     pub control: TaskControl,
@@ -49,6 +51,8 @@ pub struct Task {
     pub is_login_read_only: bool,
     /// Set for the engine's own writes, and for a commit that only deletes.
     pub ignores_size_limit: Cell<bool>,
+    /// Runs in each [`Self::begin_commit`]. No other request runs between the last one and the commit.
+    pub commit_check: RefCell<Option<CommitCheck>>,
     pub placement: StepPlacement,
     /// Present on a worker thread.
     pub remote_pages: Option<Rc<RemotePages>>,
@@ -74,6 +78,7 @@ impl Task {
             },
             is_login_read_only: state.is_login_read_only,
             ignores_size_limit: Cell::new(false),
+            commit_check: RefCell::default(),
             placement: StepPlacement::default(),
             remote_pages: None,
             misses: MissDeferral::default(),
@@ -135,6 +140,7 @@ impl Task {
     /// Passes the point after which the current step can no longer be interrupted.
     pub fn begin_commit(&self) -> Result<(), SqlError> {
         self.failure.check_error()?;
+        (self.commit_check.borrow().as_ref()).map_or(Ok(()), |check| check())?;
         if !self.is_committing.get() {
             self.check_interrupt()?;
             self.is_committing.set(true);

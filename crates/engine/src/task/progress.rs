@@ -1,11 +1,12 @@
 //! What a freeze, the output gate and an operator must know of a running request.
 
-use std::cell::Cell;
+use std::cell::{Cell, RefCell};
 use std::time::Duration;
 
 use tenure_protocol::Lsn;
 use tenure_protocol::messages::compute_control::{CommitProgress, IndexProgress};
 use tenure_protocol::statement::StateId;
+use tenure_transaction::TreeId;
 use tokio::time::Instant;
 
 /// A step that took longer than this between two checks has mostly waited for a stalled thread.
@@ -86,11 +87,20 @@ pub struct StepProgress {
     /// One for each attempt, each later part of a query, and each query of a built-in function.
     pub access_count: Cell<u32>,
     pub observation: Cell<Option<StatementObservation>>,
+    /// That of its transaction's snapshot, if the transaction is serializable.
+    pub serializable_lsn: Cell<Option<Lsn>>,
+    /// Present if the transaction can read no other tree at `serializable_lsn`.
+    pub read_trees: RefCell<Option<Vec<TreeId>>>,
 }
 
 impl StepProgress {
     pub fn count_access(&self) {
         self.access_count.update(|count| count.saturating_add(1));
+    }
+
+    pub fn set_serializable_lsn(&self, lsn: Option<Lsn>) {
+        self.serializable_lsn.set(lsn);
+        self.read_trees.take();
     }
 
     pub fn restart(&self) {

@@ -2,6 +2,7 @@
 
 use std::cell::{Cell, RefCell};
 use std::collections::BTreeSet;
+use std::rc::Rc;
 use std::time::Duration;
 
 use tenure_protocol::{ErrorOrigin, IsolationLevel, Lsn, SessionId, SqlError, SqlState};
@@ -14,7 +15,7 @@ use tenure_transaction::{
 use super::table_reads::create_overwrite_error;
 use super::{PageRemovals, PageRowLog, TableReads, create_update_conflict_error};
 use crate::coroutine::{block_on, record_work};
-use crate::locks::LockWaiter;
+use crate::locks::{LockWaiter, RecordingGuard};
 use crate::memory::{MIN_RESERVED_SIZE, Reservation};
 use crate::sqlite::{
     ClauseOutcome, ClauseRow, KeyLookup, PageLogPosition, SCHEMA_TREE, TreeAccess, WritePosition,
@@ -65,6 +66,8 @@ pub struct AccessOptions {
     pub durable_lsn: Option<Lsn>,
     /// That of a `REPEATABLE READ` transaction whose statement runs at a newer snapshot.
     pub original_lsn: Option<Lsn>,
+    /// See [`PageChanges::original_lsn`](super::PageChanges::original_lsn).
+    pub page_original_lsn: Option<Lsn>,
     pub write_target: WriteTarget,
     /// How many writes of the buffer the statement sees.
     pub visible_length: usize,
@@ -96,6 +99,10 @@ pub struct AccessOutcome {
     pub check_reads: Vec<Read>,
     /// Empty unless the transaction is serializable.
     pub skipping_scans: ReadSet,
+    /// Present with `skipping_scans`.
+    pub recording_guard: Option<RecordingGuard>,
+    /// See [`Scans::statement_hash`](tenure_transaction::Scans::statement_hash).
+    pub statement_hash: Option<u64>,
     /// A clause with `SKIP LOCKED` has returned a row.
     pub has_claimed_row: bool,
     pub skipped_keys: ReadSet,
@@ -109,6 +116,8 @@ pub struct AccessOutcome {
     pub has_newer_child: bool,
     /// It has inserted a key that a commit after [`AccessOptions::original_lsn`] has freed.
     pub has_reused_key: bool,
+    /// It has used a table that has changed since [`AccessOptions::page_original_lsn`].
+    pub has_read_newer_page: bool,
     /// Empty unless the statement writes pages.
     pub written_trees: BTreeSet<TreeId>,
     pub page_removals: PageRemovals,
@@ -133,6 +142,9 @@ pub struct StatementAccess<'a> {
     lookups: RefCell<Vec<Read>>,
     /// The rowid that a write has looked up last, until it writes or finds a duplicate.
     last_rowid: Cell<Option<(TreeId, i64)>>,
+    /// The keys that its uniqueness checks have not found since its last write.
+    absent_keys: RefCell<Vec<(Rc<TreeSchema>, Key)>>,
+    has_hidden_parent: Cell<bool>,
     /// The tables that the cursors of its routines lock.
     tracked_tables: RefCell<BTreeSet<TreeId>>,
     last_tracked_position: Cell<usize>,
@@ -181,6 +193,8 @@ impl<'a> StatementAccess<'a> {
             read_tables,
             lookups: RefCell::default(),
             last_rowid: Cell::new(None),
+            absent_keys: RefCell::default(),
+            has_hidden_parent: Cell::new(false),
             tracked_tables: RefCell::default(),
             last_tracked_position: Cell::new(0),
             page_log_error: RefCell::default(),
@@ -355,12 +369,6 @@ impl<'a> StatementAccess<'a> {
             && self.is_stale(tree, key, mode, lsn)
         {
             self.outcome.borrow_mut().has_newer_child = true;
-        }
-        if let (LockMode::KeyShare, Some(lsn)) = (mode, self.options.original_lsn)
-            && (self.task.context.locks.commits.borrow()).has_inserted(tree, key, lsn)
-            && !self.has_buffered_write(tree, key)
-        {
-            self.outcome.borrow_mut().has_found_newer_row = true;
         }
         let checked_mode = match mode {
             LockMode::KeyShare => mode,
@@ -621,8 +629,9 @@ impl TreeAccess for StatementAccess<'_> {
 
     fn record_skipping_scan(&self, read: Read) {
         if self.options.isolation == IsolationLevel::Serializable {
-            self.task.context.locks.commits.borrow_mut().needs_reads = true;
-            let scans = &mut self.outcome.borrow_mut().skipping_scans;
+            let mut outcome = self.outcome.borrow_mut();
+            outcome.recording_guard = Some(self.task.context.locks.start_recording_reads());
+            let scans = &mut outcome.skipping_scans;
             match scans.len() < MAX_SKIPPING_SCAN_COUNT {
                 true => scans.add_read(read),
                 false => scans.add_range(read.tree, KeyRange::all()),
@@ -713,6 +722,51 @@ impl TreeAccess for StatementAccess<'_> {
         }
     }
 
+    fn record_absent_key(&self, tree: &Rc<TreeSchema>, key: &Key) {
+        let mut keys = self.absent_keys.borrow_mut();
+        // A key of an earlier row that was not written has the same tree.
+        keys.retain(|it| it.0.id != tree.id && it.0.table == tree.table);
+        keys.push((tree.clone(), key.clone()));
+    }
+
+    fn lock_absent_keys(&self) -> Result<(), SqlError> {
+        (self.absent_keys.take().into_iter())
+            .try_for_each(|(tree, key)| self.lock_key(&tree, key, LockMode::Insert))
+    }
+
+    fn is_parent_hidden(&self, tree: TreeId, key: &Key) -> Result<bool, SqlError> {
+        // A queued check repeats the lookup after it has read the child.
+        let is_at_original =
+            !self.outcome.borrow().has_read_newer_page || self.has_hidden_parent.get();
+        let page_lsn = self.options.page_original_lsn.filter(|_| is_at_original);
+        let Some(lsn) = self.options.original_lsn.or(page_lsn) else {
+            return Ok(false);
+        };
+        if !(self.task.context.locks.commits.borrow()).has_inserted(tree, key, lsn)
+            || self
+                .buffer
+                .borrow()
+                .view_tree(tree, usize::MAX)
+                .has_prefix(key)
+        {
+            return Ok(false);
+        } else if !self.is_stale(tree, key, LockMode::KeyShare, lsn) {
+            self.has_hidden_parent.set(true);
+            return Ok(true);
+        }
+        // The original snapshot may have another row with that key.
+        self.outcome.borrow_mut().has_found_newer_row = true;
+        page_lsn.map_or(Ok(false), |_| Err(create_update_conflict_error()))
+    }
+
+    fn record_page_read(&self, tree: TreeId) {
+        if let Some(lsn) = self.options.page_original_lsn
+            && self.is_stale(tree, &Key::default(), LockMode::Write, lsn)
+        {
+            self.outcome.borrow_mut().has_read_newer_page = true;
+        }
+    }
+
     fn lock_clause_row(&self, row: ClauseRow<'_>) -> Result<ClauseOutcome, SqlError> {
         match (self.options.can_restart, self.options.isolation) {
             (false, IsolationLevel::ReadCommitted) if row.can_recheck => {
@@ -759,6 +813,7 @@ impl TreeAccess for StatementAccess<'_> {
                 .with_origin(ErrorOrigin::Tenure));
         };
         self.last_rowid.set(None);
+        self.absent_keys.borrow_mut().clear();
         if write.old_record.is_some() && tree.id == tree.table {
             self.check_buffered_overwrite(tree.id, &write.key)?;
         }
@@ -857,6 +912,7 @@ impl TreeAccess for StatementAccess<'_> {
         context.locks.has_other_writer(self.session)
             || !context.row_trackers.is_empty()
             || self.options.records_page_rows
+            || self.options.page_original_lsn.is_some()
             || !(self
                 .read_tables
                 .list_outdated_tables(&context.locks.table_changes))

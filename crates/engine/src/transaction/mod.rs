@@ -13,7 +13,6 @@ mod portal;
 mod table_reads;
 mod unfetched_writes;
 
-use std::collections::BTreeSet;
 use std::rc::Rc;
 use std::sync::Arc;
 
@@ -21,7 +20,7 @@ use serde::{Deserialize, Serialize};
 use tenure_protocol::statement::{CursorId, StateId};
 use tenure_protocol::{ConcurrencyControl, IsolationLevel, Lsn};
 use tenure_transaction::{
-    ChannelActions, CommitIndex, CommitReads, LockPosition, Read, ReadSet, RemovedRow, RowWrite,
+    ChannelActions, CommitIndex, CommitReads, LockPosition, Read, ReadSet, RemovedRow,
     SkippingScans, WriteBuffer,
 };
 
@@ -32,7 +31,7 @@ pub use self::access::{
 pub use self::errors::{create_conflict_error, create_update_conflict_error};
 pub use self::page_removals::PageRemovals;
 pub use self::page_row_log::PageRowLog;
-pub use self::page_writes::{PageChanges, PageWrites};
+pub use self::page_writes::{PageChanges, PageWrites, compute_view_lock_id};
 pub use self::portal::{
     BufferedLocks, LocalStream, PendingRows, Portal, PortalQuery, QueryDefinition, RowLocks,
     RowOrigin, Stream,
@@ -40,6 +39,7 @@ pub use self::portal::{
 pub use self::table_reads::TableReads;
 pub use self::unfetched_writes::{UnfetchedWrites, WriteTracker};
 use crate::foreign_keys::{DeferredChecks, DeferredPosition};
+use crate::locks::{Locks, RecordingGuard};
 use crate::memory::{MemoryAccount, Reservation, free_memory};
 use crate::pages::Snapshot;
 use crate::sequences::SequencePosition;
@@ -68,6 +68,14 @@ pub struct Savepoint {
     pub has_later_write: bool,
 }
 
+/// What a serializable transaction keeps from its first query with `SKIP LOCKED` on.
+pub struct SkippingState {
+    pub scans: SkippingScans,
+    /// Keeps the commits that `scans` may have missed in the commit index.
+    pub snapshot: Rc<Snapshot>,
+    pub _recording_guard: RecordingGuard,
+}
+
 pub struct Transaction {
     pub id: StateId,
     pub isolation: IsolationLevel,
@@ -89,7 +97,7 @@ pub struct Transaction {
     /// No commit up to `snapshot` has changed it since it was read.
     pub read_set: ReadSet,
     pub read_tables: TableReads,
-    pub skipping_scans: Option<Box<SkippingScans>>,
+    pub skipping_scans: Option<Box<SkippingState>>,
     /// The reads of foreign key checks under a savepoint. Locks stand for them until a rollback releases those.
     pub check_reads: Vec<Read>,
     pub deferred_checks: DeferredChecks,
@@ -149,6 +157,11 @@ impl Transaction {
         }
     }
 
+    pub fn get_serializable_lsn(&self) -> Option<Lsn> {
+        let snapshot = self.snapshot.as_ref().filter(|_| self.is_serializable())?;
+        Some(snapshot.get_version().lsn)
+    }
+
     pub fn get_original_lsn(&self) -> Option<Lsn> {
         Some(self.original_snapshot.as_ref()?.get_version().lsn)
     }
@@ -167,32 +180,34 @@ impl Transaction {
         }
     }
 
-    /// Returns whether a query with `SKIP LOCKED` forbids its commit. `changes` are those of the buffer.
-    pub fn has_skipped_conflict(&self, commits: &CommitIndex, changes: &[RowWrite]) -> bool {
-        let (Some(scans), Some(snapshot)) = (&self.skipping_scans, &self.snapshot) else {
-            return false;
-        };
-        let no_trees = BTreeSet::new();
-        let page_trees =
-            (self.page_writes.as_ref()).map_or(&no_trees, |it| &it.changes.written_trees);
-        scans.has_conflict(
-            commits,
-            snapshot.get_version().lsn,
-            &self.read_set,
-            (changes, page_trees),
-        )
+    pub fn get_skipping_scans(&self) -> Option<&SkippingScans> {
+        self.skipping_scans.as_ref().map(|it| &it.scans)
     }
 
-    /// Returns what its commit must add to `commits`.
-    pub fn copy_commit_reads(&self, commits: &CommitIndex) -> Option<CommitReads> {
-        commits.needs_reads.then(|| match self.is_serializable() {
-            true => CommitReads::new(&self.read_set, self.skipping_scans.as_deref()),
+    /// Returns `None` unless a query with `SKIP LOCKED` has missed a commit.
+    pub fn find_serial_lsn(&self, commits: &CommitIndex) -> Option<Lsn> {
+        self.get_skipping_scans()?.find_serial_lsn(commits)
+    }
+
+    /// Returns what its commit must add to the commit index.
+    pub fn copy_commit_reads(&self, locks: &Locks) -> Option<CommitReads> {
+        (locks.read_recorder.is_recording()).then(|| match self.is_serializable() {
+            true => CommitReads::new(&self.read_set, self.get_skipping_scans()),
             false => CommitReads::default(),
         })
     }
 
+    /// Precedes the end of a transaction that commits no change.
+    pub fn log_reads(&self, locks: &Locks) {
+        if let Some(snapshot) = &self.snapshot
+            && let Some(reads) = self.copy_commit_reads(locks)
+        {
+            (locks.read_recorder.log.borrow_mut()).record_reads(snapshot.get_version().lsn, reads);
+        }
+    }
+
     pub fn get_skipping_scans_size(&self) -> usize {
-        self.skipping_scans.as_ref().map_or(0, |it| it.get_size())
+        self.get_skipping_scans().map_or(0, SkippingScans::get_size)
     }
 
     pub fn is_serializable(&self) -> bool {

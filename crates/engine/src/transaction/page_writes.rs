@@ -8,7 +8,8 @@ use std::rc::Rc;
 
 use rustc_hash::FxBuildHasher;
 use serde::{Deserialize, Serialize};
-use tenure_protocol::SqlError;
+use tenure_protocol::version::FieldSince;
+use tenure_protocol::{Lsn, SqlError};
 use tenure_transaction::TreeId;
 
 use super::PageRemovals;
@@ -37,6 +38,10 @@ pub struct PageChanges {
     /// `VACUUM` moves every tree and can renumber rows.
     pub has_rewritten_database: bool,
     initial_objects: Rc<BTreeSet<SchemaObject>>,
+    /// The snapshot that a `REPEATABLE READ` transaction has left for the head, until it uses a table that differs there.
+    /// No later parent is visible meanwhile.
+    #[serde(with = "FieldSince::<6>")]
+    pub original_lsn: Option<Lsn>,
 }
 
 /// These run on a coroutine.
@@ -47,6 +52,7 @@ impl PageChanges {
             removals: PageRemovals::default(),
             has_rewritten_database: false,
             initial_objects: read_schema_objects(handle)?.into(),
+            original_lsn: None,
         })
     }
 
@@ -58,12 +64,14 @@ impl PageChanges {
             .collect())
     }
 
-    /// Returns the trees from before the transaction that it has dropped or redefined.
+    /// Returns the trees from before the transaction that it has dropped or redefined, and the lock ids of such views.
     pub fn list_altered_trees(&self, handle: &Handle) -> Result<Vec<TreeId>, SqlError> {
         let objects = read_schema_objects(handle)?;
         Ok((self.initial_objects.difference(&objects))
-            .map(|it| it.tree)
-            .filter(|tree| *tree != VIEW_AND_TRIGGER_TREE)
+            .map(|it| match it.tree {
+                VIEW_AND_TRIGGER_TREE => compute_view_lock_id(&it.table_name),
+                tree => tree,
+            })
             .collect())
     }
 
@@ -98,6 +106,11 @@ impl PageChanges {
             .chain(self.written_trees.iter().copied()))
         .collect())
     }
+}
+
+/// Returns the id under which a view or a virtual table is locked. No tree has such a root.
+pub fn compute_view_lock_id(name: &str) -> TreeId {
+    TreeId(FxBuildHasher.hash_one(name.to_ascii_lowercase()) as u32 | 1 << 31)
 }
 
 fn read_schema_objects(handle: &Handle) -> Result<BTreeSet<SchemaObject>, SqlError> {

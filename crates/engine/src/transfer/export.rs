@@ -3,13 +3,14 @@
 use bytes::Bytes;
 use rustc_hash::FxHashMap;
 use tenure_protocol::page::{PAGE_SIZE, PageNumber};
-use tenure_protocol::{Lsn, SessionId};
+use tenure_protocol::{ClusterVersion, Lsn, SessionId};
 use tenure_transaction::LockExporter;
 use tokio::sync::oneshot;
 
+use super::TransferFormat;
 use super::delta::SentTransaction;
 use super::image::TransactionImage;
-use super::parts::{AheadPart, Batch, FinalPart, LatePart, encode_part, get_part_version};
+use super::parts::{AheadPart, Batch, FinalPart, LatePart, encode_with_version, get_part_version};
 use super::recent_commits::CommitExporter;
 use crate::Database;
 use crate::session::{SessionSlot, SessionTable};
@@ -31,6 +32,8 @@ const MAX_SUPERSEDED_PAGE_COUNT: usize = 1024;
 /// Tracks what one candidate has been sent. The candidate must get all parts, in order.
 pub struct TransactionExporter {
     database: Database,
+    /// That of the encoding of its parts.
+    version: ClusterVersion,
     transactions: FxHashMap<SessionId, SentTransaction>,
     /// Each keeps a lock waiter paused.
     pauses: FxHashMap<SessionId, oneshot::Sender<()>>,
@@ -50,6 +53,7 @@ impl Database {
     pub fn create_exporter(&self) -> TransactionExporter {
         TransactionExporter {
             database: self.clone(),
+            version: get_part_version(&self.shared),
             transactions: FxHashMap::default(),
             pauses: FxHashMap::default(),
             locks: LockExporter::default(),
@@ -71,15 +75,26 @@ impl Database {
         if (transaction.snapshot.as_ref()).is_some_and(|it| it.get_version().lsn > head.lsn) {
             head = self.shared.store.get_head();
         }
+        // Any later writer may get it.
+        let version = get_part_version(&self.shared);
         let part = LatePart {
             head,
-            transaction: TransactionImage::new(&self.shared, session, transaction, None),
+            transaction: TransactionImage::new((&self.shared, version), session, transaction, None),
         };
-        Some(encode_part(&self.shared, &part))
+        Some(encode_with_version(version, &part))
     }
 }
 
 impl TransactionExporter {
+    /// A candidate of the same release gets the state that the cluster version's encoding would omit.
+    #[must_use]
+    pub fn with_format(mut self, format: TransferFormat) -> Self {
+        if format == TransferFormat::Current {
+            self.version = ClusterVersion::NEWEST;
+        }
+        self
+    }
+
     /// Returns about `max_size` bytes of what the candidate lacks, or `None` if that is little enough
     /// for the final part.
     pub fn export_ahead(&mut self, max_size: usize) -> Option<Bytes> {
@@ -88,10 +103,10 @@ impl TransactionExporter {
             return None;
         } else if self.unsent_data.is_empty() {
             let batch = Some(self.create_ahead_batch()).filter(|batch| !batch.is_empty())?;
-            self.unsent_data = encode_part(&self.database.shared, &batch);
+            self.unsent_data = encode_with_version(self.version, &batch);
         }
         let part = self.take_ahead_part(max_size);
-        Some(encode_part(&self.database.shared, &part))
+        Some(encode_with_version(self.version, &part))
     }
 
     /// Returns whether only changes since the last part are left to send.
@@ -142,14 +157,18 @@ impl TransactionExporter {
                 && !late_readers.contains(&session)
             {
                 transactions.push(TransactionImage::new(
-                    &shared,
+                    (&shared, self.version),
                     session,
                     transaction,
                     self.transactions.remove(&session),
                 ));
             }
         }
-        let commits = (self.commits).take_final(&locks.commits.borrow(), get_part_version(&shared));
+        if !late_readers.is_empty() {
+            (locks.read_recorder.log.borrow_mut())
+                .record_unknown_reads(shared.store.get_head().lsn);
+        }
+        let commits = (self.commits).take_final(&locks.commits.borrow(), self.version);
         let part = FinalPart {
             remainder: (!self.unsent_data.is_empty()).then(|| self.take_ahead_part(usize::MAX)),
             head: shared.store.get_head(),
@@ -170,7 +189,7 @@ impl TransactionExporter {
                 .into_iter()
                 .collect(),
         };
-        encode_part(&shared, &part)
+        encode_with_version(self.version, &part)
     }
 
     /// Returns what precedes the transactions, both ahead and in the final part.
@@ -203,7 +222,7 @@ impl TransactionExporter {
         let (mut sessions, locks) = (shared.sessions.borrow_mut(), shared.get_locks());
         let (mut batch, mut remaining_size) = (self.start_batch(&sessions), MAX_BATCH_SIZE);
         self.add_snapshots(&mut batch, &mut remaining_size);
-        let commits = (self.commits).take_ahead(&locks.commits.borrow(), get_part_version(&shared));
+        let commits = (self.commits).take_ahead(&locks.commits.borrow(), self.version);
         remaining_size = remaining_size.saturating_sub(commits.as_ref().map_or(0, Bytes::len));
         batch.commits.extend(commits);
         batch.locks =

@@ -5,19 +5,18 @@ use std::rc::Rc;
 use serde::{Deserialize, Serialize};
 use tenure_protocol::statement::{CursorId, StateId};
 use tenure_protocol::version::FieldSince;
-use tenure_protocol::{ClusterVersion, ConcurrencyControl, IsolationLevel, SessionId};
+use tenure_protocol::{ClusterVersion, ConcurrencyControl, IsolationLevel, Lsn, SessionId};
 use tenure_transaction::{ChannelActions, KeyRange, SkippingScans};
 
 use super::delta::{SentTransaction, StagedTransaction, TransactionDelta};
 use super::page_delta::list_stamps;
-use super::parts::get_part_version;
 use crate::foreign_keys::DeferredChecks;
 use crate::interface::{EngineError, create_transfer_error};
 use crate::pages::{PrivatePages, Snapshot, Version};
 use crate::shared::Shared;
 use crate::transaction::{
-    PageChanges, PageWrites, Portal, PortalQuery, QueryDefinition, Savepoint, TableReads,
-    Transaction,
+    PageChanges, PageWrites, Portal, PortalQuery, QueryDefinition, Savepoint, SkippingState,
+    TableReads, Transaction,
 };
 
 #[derive(Serialize, Deserialize)]
@@ -42,7 +41,7 @@ pub(super) struct TransactionImage {
     read_tables: Option<TableReads>,
     /// Before that version, the read set has the scans that returned no row.
     #[serde(with = "FieldSince::<6>")]
-    skipping_scans: Option<Box<SkippingScans>>,
+    skipping_scans: Option<(SkippingScans, Version)>,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -57,23 +56,22 @@ struct PortalImage {
 }
 
 impl TransactionImage {
+    /// `version` is that of its encoding.
     pub fn new(
-        shared: &Shared,
+        (shared, version): (&Shared, ClusterVersion),
         session: SessionId,
         transaction: &mut Transaction,
         sent: Option<SentTransaction>,
     ) -> Self {
         let mut sent = sent.unwrap_or_else(|| SentTransaction::new(transaction.id));
         transaction.validate_check_reads(0);
-        if get_part_version(shared) < ClusterVersion(6) {
+        if version < ClusterVersion(6) {
             let changes = &shared.get_locks().table_changes;
             for table in transaction.read_tables.list_outdated_tables(changes) {
                 transaction.read_set.add_range(table, KeyRange::all());
             }
-            for scan in transaction
-                .skipping_scans
-                .iter()
-                .flat_map(|it| it.iter_empty_scans())
+            for scan in
+                (transaction.skipping_scans.iter()).flat_map(|it| it.scans.iter_empty_scans())
             {
                 transaction.read_set.add_read(scan.clone());
             }
@@ -142,7 +140,8 @@ impl TransactionImage {
             savepoints: savepoints.clone(),
             portals: portals.iter().map(copy_portal).collect(),
             read_tables: Some(read_tables.clone()),
-            skipping_scans: skipping_scans.clone(),
+            skipping_scans: (skipping_scans.as_ref())
+                .map(|it| (it.scans.clone(), it.snapshot.get_version())),
         }
     }
 
@@ -227,9 +226,19 @@ impl TransactionImage {
             ),
             read_tables => read_tables.unwrap_or_default(),
         };
+        let open_scans = |(mut scans, version): (SkippingScans, Version)| {
+            let locks = shared.get_locks();
+            scans.update_serial_lsn(&locks.commits.borrow(), shared.store.get_head().lsn);
+            Ok::<_, EngineError>(Box::new(SkippingState {
+                scans,
+                snapshot: open_snapshot(shared, version, exporter_head)?,
+                // The previous writer has recorded the earlier reads.
+                _recording_guard: locks.read_recorder.start_recording(Lsn::ZERO),
+            }))
+        };
         let mut transaction = Transaction {
             read_tables,
-            skipping_scans: self.skipping_scans,
+            skipping_scans: self.skipping_scans.map(open_scans).transpose()?,
             is_read_only: self.is_read_only,
             step_count: self.step_count,
             portals,

@@ -83,10 +83,6 @@ pub(super) fn get_part_version(shared: &Shared) -> ClusterVersion {
     (shared.store.storage.get_cluster_version()).max(ClusterVersion::FIRST_WITH_WRITE_BUFFERS)
 }
 
-pub(super) fn encode_part(shared: &Shared, value: &impl Serialize) -> Bytes {
-    encode_with_version(get_part_version(shared), value)
-}
-
 pub(super) fn encode_with_version(version: ClusterVersion, value: &impl Serialize) -> Bytes {
     let encode = || postcard::to_vec(&(VERSION_MARKER, version.0.to_le_bytes(), value));
     (with_message_version(version, encode).expect("every part has a postcard encoding")).into()

@@ -61,6 +61,27 @@ async fn access_share_lock_and_a_change_of_its_table_wait_for_each_other() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn access_share_lock_on_a_view_protects_the_view_and_its_tables() {
+    let views =
+        "CREATE VIEW inner_view AS SELECT id FROM dumped;; CREATE VIEW unrelated AS TABLE other;;
+        CREATE VIEW \"Outer\" AS WITH other AS (SELECT 1) SELECT id FROM inner_view, other";
+    for change in [
+        "TRUNCATE dumped",
+        "CREATE OR REPLACE VIEW inner_view AS SELECT 1 AS id",
+        "DROP VIEW \"Outer\"",
+    ] {
+        let script = format!(
+            "a: BEGIN;; LOCK TABLE \"Outer\" IN ACCESS SHARE MODE
+            b: TRUNCATE other;; DROP VIEW unrelated;; INSERT INTO dumped VALUES (1)
+            b: {change} -> waits
+            a: TABLE \"Outer\";; COMMIT -> 1
+            b: -> ok"
+        );
+        run_schedule(&format!("{SCHEMA};; {views}"), &script).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn access_share_lock_and_other_changes_do_not_wait_for_each_other() {
     for change in [
         "DELETE FROM dumped",
@@ -105,14 +126,49 @@ async fn dump_keeps_its_snapshot_and_delays_no_change() {
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "left: \"waits\"")]
-async fn known_issue_migration_that_waits_for_access_share_delays_no_other_write() {
+async fn migration_that_waits_for_access_share_delays_no_other_write() {
+    for first_statement in [
+        "CREATE TABLE extra (n int)",
+        "INSERT INTO other VALUES ('b')",
+    ] {
+        for change in [
+            "ALTER TABLE dumped ADD note text",
+            "/* comment */ DROP TABLE IF EXISTS public.\"dumped\"",
+        ] {
+            let script = format!(
+                "a: BEGIN;; {LOCK}
+                b: BEGIN;; {first_statement};; {change};; COMMIT -> waits
+                c: INSERT INTO other VALUES ('x')
+                a: INSERT INTO other VALUES ('a');; INSERT INTO dumped VALUES (1);; COMMIT
+                b: -> ok"
+            );
+            run_schedule(SCHEMA, &script).await;
+        }
+    }
+}
+
+/// `outcome` is that of a migration that is already exclusive when its `ALTER TABLE` arrives.
+async fn run_exclusive_migration_beside_writer(outcome: &str) {
     let script = format!(
         "a: BEGIN;; {LOCK}
-        b: BEGIN;; CREATE TABLE extra (n int);; ALTER TABLE dumped ADD note text;; COMMIT -> waits
-        c: INSERT INTO other VALUES ('x')"
+        b: BEGIN;; CREATE TABLE extra (n int)
+        b: ALTER TABLE dumped ADD note text -> waits
+        c: INSERT INTO other VALUES ('x')
+        a: COMMIT
+        b: -> {outcome}"
     );
     run_schedule(SCHEMA, &script).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn exclusive_migration_fails_instead_of_stalling_other_writers() {
+    run_exclusive_migration_beside_writer("55P03").await;
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "left: \"55P03\"")]
+async fn known_issue_exclusive_migration_waits_for_access_share_beside_writers() {
+    run_exclusive_migration_beside_writer("ok").await;
 }
 
 #[tokio::test(start_paused = true)]

@@ -388,3 +388,18 @@ async fn random_clients_never_hold_conflicting_locks_through_handoffs() {
     assert_eq!(client.query("SELECT count(*) FROM file").await, ["900"]);
     assert_eq!(probe_lock(&mut client).await, "free");
 }
+
+#[tokio::test(start_paused = true)]
+async fn routine_waits_for_an_advisory_lock_without_the_pages_of_its_undone_attempt() {
+    let routine =
+        "DO $$ BEGIN CREATE TABLE extra (n int); PERFORM pg_advisory_xact_lock(1); END $$";
+    for sql in [routine, &format!("BEGIN;; {routine};; COMMIT")] {
+        let script = format!(
+            "a: BEGIN;; DO $$ BEGIN PERFORM pg_advisory_xact_lock(1); END $$
+            b: {sql} -> waits
+            a: INSERT INTO log VALUES (1);; COMMIT
+            b: -> ok"
+        );
+        run_schedule("CREATE TABLE log (n int)", &script).await;
+    }
+}

@@ -483,8 +483,23 @@ async fn schema_change_conflicts_only_with_statements_that_depend_on_it() {
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "left: \"23503\"")]
-async fn known_issue_insert_without_a_parent_waits_for_its_duplicate() {
+async fn insert_without_a_parent_waits_for_its_duplicate() {
+    run_schedule(
+        &format!("{ROWS};; CREATE TABLE child(id serial PRIMARY KEY, name text UNIQUE, parent int REFERENCES t)"),
+        "
+        a: BEGIN;; INSERT INTO child (name, parent) VALUES ('a', 1);; INSERT INTO t VALUES (9, 0)
+        b: INSERT INTO child (name, parent) VALUES ('b', 9) -> 23503
+        b: BEGIN;; INSERT INTO child (name, parent) VALUES ('a', 8) -> waits
+        c: INSERT INTO child (name, parent) VALUES ('a', 8) ON CONFLICT DO NOTHING -> waits
+        a: COMMIT
+        b: -> 23505
+        c: -> ok
+        a: BEGIN;; INSERT INTO child (name, parent) VALUES ('c', 1)
+        b: INSERT INTO child (name, parent) VALUES ('c', 8) -> waits
+        a: ROLLBACK
+        b: -> 23503",
+    )
+    .await;
     run_schedule(
         &format!("{ROWS};; CREATE TABLE child(id int PRIMARY KEY, parent int REFERENCES t)"),
         "
@@ -497,8 +512,19 @@ async fn known_issue_insert_without_a_parent_waits_for_its_duplicate() {
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "left: \"waits\"")]
-async fn known_issue_skipped_row_delays_no_duplicate_insert() {
+async fn skipped_row_delays_no_duplicate_insert() {
+    run_schedule(
+        "CREATE TABLE tag (id int PRIMARY KEY, name text UNIQUE, n int);; INSERT INTO tag VALUES (1, 'a', 0), (2, 'b', 0)",
+        "
+        a: BEGIN;; UPDATE tag SET n = 1
+        b: BEGIN;; DELETE FROM tag WHERE n = 0 OR id = 2 -> waits
+        a: COMMIT
+        b: -> ok / 40001 / ok
+        a: INSERT INTO tag VALUES (3, 'a', 0) -> 23505
+        a: INSERT INTO tag VALUES (3, 'b', 0) -> waits / 23505 / waits
+        c: SELECT id FROM tag WHERE id = 1 FOR KEY SHARE NOWAIT -> 55P03 / 1 / 55P03",
+    )
+    .await;
     run_schedule(
         ROWS,
         "

@@ -86,6 +86,7 @@ mod session_state;
 mod signature_domains;
 mod single_row_portals;
 mod size_limit;
+mod skipping_histories;
 mod skipping_scans;
 mod snapshot_advances;
 mod standard_bodies;

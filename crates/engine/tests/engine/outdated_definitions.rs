@@ -214,3 +214,63 @@ async fn dynamic_sql_conflicts_with_an_added_table_whose_name_it_computes() {
     let result = run_after_change("CREATE TABLE part_7 (n int)", sql).await;
     assert_eq!(result, Err("40001".to_owned()));
 }
+
+#[tokio::test]
+async fn computed_name_and_temp_routine_conflict_with_an_added_table() {
+    let insert = "INSERT INTO part_7 VALUES (1); EXCEPTION WHEN undefined_table THEN INSERT INTO log VALUES (1)";
+    let lookup = "IF to_regclass('part_' || 7) IS NULL THEN INSERT INTO log VALUES (1); END IF";
+    for (name, body, expected) in [
+        ("pg_temp.f", insert, "40001"),
+        ("f", lookup, "40001"),
+        (
+            "f",
+            "INSERT INTO log SELECT 1 WHERE 'log'::regclass IS NOT NULL",
+            "",
+        ),
+    ] {
+        let [mut client, mut other] = Fixture::create(SETUP).await.connect();
+        client.state.isolation.database = IsolationLevel::RepeatableRead;
+        let function = format!(
+            "CREATE FUNCTION {name}() RETURNS void LANGUAGE plpgsql AS $$ BEGIN {body}; END $$"
+        );
+        client
+            .query(&format!("{function};; BEGIN;; TABLE unrelated"))
+            .await;
+        other.query("CREATE TABLE part_7 (n int)").await;
+        let outcome = client
+            .query_outcome(&format!("SELECT {name}();; COMMIT"))
+            .await;
+        assert_eq!(outcome, expected, "{body}");
+    }
+    let sql = "INSERT INTO log SELECT 1 WHERE to_regclass('part_' || 7) IS NULL";
+    assert_eq!(
+        run_after_change("CREATE TABLE part_7 (n int)", sql).await,
+        Err("40001".to_owned())
+    );
+}
+
+#[tokio::test]
+async fn deferred_trigger_does_not_run_a_replaced_function() {
+    let create_function = |value| {
+        format!(
+            "CREATE OR REPLACE FUNCTION audit() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN INSERT INTO log VALUES ({value}); RETURN NEW; END'"
+        )
+    };
+    let trigger = "CREATE CONSTRAINT TRIGGER audit AFTER INSERT ON unrelated INITIALLY DEFERRED FOR EACH ROW EXECUTE FUNCTION audit()";
+    for end in ["COMMIT", "SET CONSTRAINTS ALL IMMEDIATE;; COMMIT"] {
+        for (change, expected) in [
+            (&*create_function(2), "40001"),
+            ("CREATE TABLE extra (n int)", "ok"),
+        ] {
+            let fixture =
+                Fixture::create(&format!("{SETUP};; {};; {trigger}", create_function(1))).await;
+            let [mut client, mut other] = fixture.connect();
+            client.state.isolation.database = IsolationLevel::RepeatableRead;
+            client
+                .query("BEGIN;; INSERT INTO unrelated VALUES (1)")
+                .await;
+            other.query(change).await;
+            assert_eq!(client.query_outcome(end).await, expected, "{change}; {end}");
+        }
+    }
+}

@@ -177,10 +177,27 @@ async fn narrower_bound_is_checked_for_each_kind_of_sequence() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn lock_mode_orders_an_id_that_a_routine_takes_before_its_first_write() {
+    let fixture = Fixture::create("CREATE TABLE event (id serial PRIMARY KEY, source text)").await;
+    (fixture.database).set_concurrency_control(ConcurrencyControl::Lock);
+    let [mut holder, mut caller] = fixture.connect();
+    let insert = "INSERT INTO event (source) VALUES ('holder')";
+    holder.query(&format!("BEGIN;; {insert}")).await;
+    let routine = "DO $$ DECLARE new_id int := nextval('event_id_seq'); BEGIN INSERT INTO event VALUES (new_id, 'routine'); END $$";
+    let commit = async {
+        tokio::time::sleep(Duration::from_secs(1)).await;
+        holder.query(&format!("{insert};; COMMIT")).await
+    };
+    tokio::join!(caller.query(routine), commit);
+    let sources = holder.query("SELECT source FROM event ORDER BY id").await;
+    assert_eq!(sources, ["holder", "holder", "routine"]);
+}
+
+#[tokio::test(start_paused = true)]
 async fn lock_mode_insert_does_not_deadlock_on_an_advisory_lock() {
     const LOCK: &str = "pg_advisory_xact_lock(1)";
     const INSERT: &str = "INSERT INTO event (source) VALUES";
-    for (body, expected) in [
+    let cases = [
         (
             format!("PERFORM {LOCK}; {INSERT} ('routine')"),
             "holder,routine,block",
@@ -189,7 +206,15 @@ async fn lock_mode_insert_does_not_deadlock_on_an_advisory_lock() {
             format!("{INSERT} ('routine'); PERFORM {LOCK}"),
             "holder,block,routine",
         ),
-    ] {
+        (
+            format!("PERFORM pg_advisory_xact_lock(2); {INSERT} ('routine'); PERFORM {LOCK}"),
+            "holder,block,routine",
+        ),
+    ];
+    let blocks = [("", ""), ("BEGIN;;", ";; COMMIT")];
+    for ((body, expected), (begin, commit)) in
+        cases.iter().flat_map(|it| blocks.map(|block| (it, block)))
+    {
         let fixture =
             Fixture::create("CREATE TABLE event (id serial PRIMARY KEY, source text)").await;
         (fixture.database).set_concurrency_control(ConcurrencyControl::Lock);
@@ -201,14 +226,18 @@ async fn lock_mode_insert_does_not_deadlock_on_an_advisory_lock() {
         };
         let block = format!("BEGIN;; SELECT {LOCK};; {INSERT} ('block');; COMMIT");
         let outcomes: [String; 3] = tokio::join!(
-            run_after(1, &mut caller, format!("DO $$ BEGIN {body}; END $$")),
+            run_after(
+                1,
+                &mut caller,
+                format!("{begin} DO $$ BEGIN {body}; END $$ {commit}")
+            ),
             run_after(2, &mut other, block),
             run_after(3, &mut holder, "COMMIT".to_owned()),
         )
         .into();
         assert_eq!(outcomes, ["ok", "", "ok"], "{body}");
         let sources = holder.query("SELECT source FROM event ORDER BY id").await;
-        assert_eq!(sources.join(","), expected, "{body}");
+        assert_eq!(sources.join(","), *expected, "{begin} {body}");
     }
 }
 

@@ -1,9 +1,12 @@
 //! `SKIP LOCKED` under `SERIALIZABLE` commits no write skew, and fails no worker for a new job.
 
+use std::pin::pin;
+
+use tenure_engine::{DatabaseConfig, TransferFormat};
 use tenure_protocol::statement::Request;
 use tenure_protocol::{ClusterVersion, ConcurrencyControl};
 
-use crate::moves::hand_off;
+use crate::moves::{hand_off, open_candidate};
 use crate::support::*;
 
 const SCHEMA: &str = "CREATE TABLE queue (is_open boolean, job_count int);; INSERT INTO queue VALUES (true, 0);;
@@ -90,12 +93,32 @@ async fn worker_commits_beside_producers_and_other_workers() {
         assert_worker_outcome(job_count, ADD_JOB, CLOSE_QUEUE, "ok").await;
         assert_worker_outcome(job_count, other_job, CLOSE_QUEUE, "ok").await;
     }
-    assert_worker_outcome(0, ADD_JOB, QUERIES[2], "ok").await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn worker_that_repeats_its_query_misses_no_earlier_commit() {
+    for query in QUERIES {
+        let [mut worker, mut producer] = Fixture::create(SCHEMA).await.connect();
+        worker.query("BEGIN").await;
+        for _ in 0..3 {
+            worker.query(query).await;
+            producer.query(&format!("{ADD_JOB};; {COUNT_JOB}")).await;
+        }
+        let sql = format!("{query};; {CLOSE_QUEUE};; COMMIT");
+        worker.query(&sql).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn worker_cannot_write_a_row_that_has_changed_since_a_missed_commit() {
+    assert_worker_outcome(0, ADD_JOB, &format!("{} -- again", QUERIES[2]), "40001").await;
+    assert_worker_outcome(1, &format!("{ADD_JOB};; {COUNT_JOB}"), COUNT_JOB, "40001").await;
+    assert_worker_outcome(1, &format!("{COUNT_JOB};; {ADD_JOB}"), COUNT_JOB, "ok").await;
     let producer = format!("BEGIN;; {ADD_JOB};; {COUNT_JOB};; COMMIT");
-    assert_worker_outcome(1, &producer, COUNT_JOB, "ok").await;
+    assert_worker_outcome(1, &producer, COUNT_JOB, "40001").await;
     let claim = QUERIES[2].replace("'new'", "'paused'");
     let worker = format!("BEGIN;; {claim};; {ADD_JOB};; {COUNT_JOB};; COMMIT");
-    assert_worker_outcome(2, &worker, &format!("{ADD_JOB};; {COUNT_JOB}"), "ok").await;
+    assert_worker_outcome(2, &worker, &format!("{ADD_JOB};; {COUNT_JOB}"), "40001").await;
 }
 
 #[tokio::test(start_paused = true)]
@@ -153,23 +176,148 @@ async fn batches_have_the_same_conflicts() {
         };
         // A preempted statement leaves its batch, and keeps its plan out of the next ones.
         assert!((0..10_000).any(|_| try_batch(&producer, change)));
-        assert_eq!(try_batch(&worker, "COMMIT"), expected == "ok");
-        if expected != "ok" {
-            assert_eq!(worker.query_outcome("COMMIT").await, expected);
-        }
+        assert!(!try_batch(&worker, "COMMIT"));
+        assert_eq!(worker.query_outcome("COMMIT").await, expected);
     }
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "left: \"ok\"")]
-async fn known_issue_worker_cannot_close_a_cycle_through_a_third_transaction() {
+async fn worker_cannot_close_a_cycle_through_a_third_transaction() {
     let observer = "INSERT INTO log SELECT count(*) FROM job, queue WHERE is_open";
     assert_worker_outcome(0, &format!("{ADD_JOB};; {observer}"), CLOSE_QUEUE, "40001").await;
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "left: \"ok\"")]
-async fn known_issue_worker_cannot_close_a_queue_whose_row_the_producer_has_updated() {
+async fn worker_cannot_close_a_queue_whose_row_the_producer_has_updated() {
     let producer = format!("BEGIN;; {COUNT_JOB} WHERE is_open;; {ADD_JOB};; COMMIT");
     assert_worker_outcome(1, &producer, CLOSE_QUEUE, "40001").await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn worker_cannot_change_what_a_query_has_read_after_a_missed_commit() {
+    for (queries, expected) in [
+        (format!("{ADD_JOB};; SELECT is_open FROM queue"), "40001"),
+        (
+            format!("{ADD_JOB};; BEGIN;; TABLE queue;; ROLLBACK"),
+            "40001",
+        ),
+        (
+            format!("{ADD_JOB};; UPDATE queue SET job_count = 0 WHERE NOT is_open"),
+            "40001",
+        ),
+        (
+            format!("{ADD_JOB};; BEGIN READ ONLY;; TABLE queue"),
+            "40001",
+        ),
+        (format!("{ADD_JOB};; SELECT job_count FROM queue"), "ok"),
+        (format!("TABLE queue;; {ADD_JOB}"), "ok"),
+    ] {
+        assert_worker_outcome(1, &queries, CLOSE_QUEUE, expected).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn worker_cannot_depend_on_a_key_that_follows_a_missed_commit() {
+    let keys = "CREATE TABLE parent (id int PRIMARY KEY, name text UNIQUE);; INSERT INTO parent VALUES (1, 'a'), (2, 'b');;
+        CREATE TABLE child (id int REFERENCES parent);; INSERT INTO child VALUES (1)";
+    for (change, write) in [
+        (
+            "INSERT INTO parent VALUES (3)",
+            "INSERT INTO child VALUES (3)",
+        ),
+        ("DELETE FROM child", "DELETE FROM parent WHERE id = 1"),
+        (
+            "DELETE FROM parent WHERE id = 2",
+            "INSERT INTO parent VALUES (4, 'b')",
+        ),
+    ] {
+        for (changes, expected) in [([ADD_JOB, change], "40001"), ([change, ADD_JOB], "ok")] {
+            let [mut worker, mut other] = Fixture::create(&format!("{SCHEMA};; {keys}"))
+                .await
+                .connect();
+            worker.query(&format!("BEGIN;; {}", QUERIES[0])).await;
+            other.query(&changes.join(";; ")).await;
+            assert_eq!(
+                worker.query_outcome(&format!("{write};; COMMIT")).await,
+                expected,
+                "{changes:?}"
+            );
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn reader_of_a_missed_commit_sees_the_worker_that_precedes_it() {
+    let [mut worker, mut reader] = Fixture::create(SCHEMA).await.connect();
+    worker.query(&format!("BEGIN;; {}", QUERIES[0])).await;
+    reader
+        .query(&format!("{ADD_JOB};; BEGIN READ ONLY;; TABLE job"))
+        .await;
+    worker.query(&format!("{CLOSE_QUEUE};; COMMIT")).await;
+    assert_eq!(
+        reader
+            .query("SELECT is_open::int FROM queue;; COMMIT")
+            .await,
+        ["0"]
+    );
+}
+
+#[tokio::test(start_paused = true)]
+async fn worker_without_a_write_keeps_the_snapshot_of_its_query() {
+    let [mut worker, mut producer] = Fixture::create(SCHEMA).await.connect();
+    worker.query(&format!("BEGIN;; {}", QUERIES[0])).await;
+    producer.query(ADD_JOB).await;
+    assert_eq!(
+        worker.query("SELECT count(*) FROM job;; COMMIT").await,
+        ["1"]
+    );
+}
+
+#[tokio::test]
+async fn worker_cannot_change_a_table_of_a_running_query() {
+    for workers in [None, Some(start_workers(1))] {
+        for (table, expected) in [("queue", "40001"), ("job", "ok")] {
+            let config = DatabaseConfig {
+                workers,
+                ..DatabaseConfig::default()
+            };
+            let [mut worker, mut reader] =
+                Fixture::create_with_config(config, SCHEMA).await.connect();
+            worker.query(&format!("BEGIN;; {}", QUERIES[0])).await;
+            reader.query(ADD_JOB).await;
+            let sql = format!(
+                "SELECT repeat('x', 1000), t.* FROM {} AS s, {table} AS t",
+                format_series(5000)
+            );
+            let mut sink = BlockedSink;
+            let mut query = pin!(reader.send_with_sink(parse_steps(&sql), &mut sink));
+            assert_blocked(query.as_mut()).await;
+            assert_eq!(
+                worker
+                    .query_outcome(&format!("{CLOSE_QUEUE};; COMMIT"))
+                    .await,
+                expected,
+                "{table}"
+            );
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn handoff_within_a_release_keeps_the_scans_before_the_cluster_is_upgraded() {
+    for (change, expected) in [(ADD_IF_OPEN, "40001"), (ADD_JOB, "ok")] {
+        let fixture = Fixture::create(SCHEMA).await;
+        (fixture.storage.cluster_version).set(Some(ClusterVersion(5)));
+        let [mut worker, mut producer] = fixture.connect();
+        worker.query(&format!("BEGIN;; {}", QUERIES[0])).await;
+        producer.query(change).await;
+        worker.query(CLOSE_QUEUE).await;
+        let successor = open_candidate(&fixture);
+        assert_eq!(fixture.database.try_freeze(), Ok(Vec::new()));
+        let mut exporter =
+            (fixture.database.create_exporter()).with_format(TransferFormat::Current);
+        (successor.install_transactions(&exporter.export_final())).unwrap();
+        worker.database = successor;
+        assert_eq!(worker.query_outcome("COMMIT").await, expected);
+    }
 }

@@ -80,3 +80,19 @@ async fn check_conflicts_with_no_other_write() {
         }
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn routine_that_raises_the_state_of_a_lock_keeps_its_reads() {
+    let setup = "CREATE TABLE lease AS SELECT 1 AS id;; CREATE TABLE waiter (id int);;
+        CREATE FUNCTION check_lease(code text) RETURNS void LANGUAGE plpgsql AS $$ BEGIN
+        IF EXISTS (TABLE lease) THEN RAISE 'busy' USING ERRCODE = code; END IF; END $$";
+    for state in ["55P03", "40P01"] {
+        let script = format!(
+            "a: BEGIN;; SAVEPOINT s;; SELECT check_lease('{state}') -> {state}
+            a: ROLLBACK TO s
+            b: DELETE FROM lease WHERE NOT EXISTS (TABLE waiter)
+            a: INSERT INTO waiter VALUES (1);; COMMIT -> ok / ok / 40001"
+        );
+        run_schedule(setup, &script).await;
+    }
+}

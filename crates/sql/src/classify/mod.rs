@@ -201,6 +201,19 @@ pub fn classify_statement(sql: &str) -> Result<Statement<'_>, SqlError> {
     Ok(statement)
 }
 
+/// Returns the first relation that an `ALTER`, a `DROP` or a `TRUNCATE` names, unless it has another schema than `public`.
+pub fn find_altered_relation(sql: &str) -> Option<String> {
+    let mut cursor = Cursor::new(sql);
+    if cursor.accept_any(&["TRUNCATE"]) {
+        cursor.accept_any(&["TABLE"]);
+    } else if !(cursor.accept_any(&["ALTER", "DROP"]) && cursor.accept_any(&["TABLE", "VIEW"])) {
+        return None;
+    }
+    while cursor.accept_any(&["IF", "EXISTS", "ONLY"]) {}
+    cursor.accept("public .");
+    cursor.take_name().ok().filter(|_| !cursor.is_at("."))
+}
+
 /// Returns whether the statement can change the schema of the main database.
 pub fn is_schema_statement(sql: &str) -> bool {
     let mut cursor = Cursor::new(sql);

@@ -45,6 +45,41 @@ pub(super) fn list_dependents(
     Ok(objects)
 }
 
+/// Returns the relations that `view_name` reads, directly or through other views. The first is the view itself.
+pub(crate) fn list_view_sources(
+    schema: Schema<'_>,
+    namespace: Namespace,
+    view_name: &str,
+) -> Result<Vec<StoredObject>, SqlError> {
+    let condition = "name = ?1 COLLATE NOCASE AND type IN ('table', 'view')";
+    let (mut relations, mut index) = (
+        schema.list_objects_in(namespace, condition, &[view_name])?,
+        0,
+    );
+    while let Some(relation) = relations.get(index).cloned() {
+        index += 1;
+        if relation.kind != ObjectKind::View {
+            continue;
+        }
+        let outline = Outline::parse(&relation);
+        for source in &outline.sources {
+            let name = source.name_index.map(|it| outline.get_name(it));
+            let Some(name) = name.filter(|it| outline.is_relation(source, it)) else {
+                continue;
+            };
+            let namespace = match (source.namespace, relation.namespace) {
+                (Some(namespace), _) | (None, namespace @ Namespace::Main) => namespace,
+                (None, Namespace::Temp) => find_first_namespace(schema, &name)?,
+            };
+            let found = schema
+                .list_objects_in(namespace, condition, &[&name])?
+                .pop();
+            relations.extend(found.filter(|it| !relations.contains(it)));
+        }
+    }
+    Ok(relations)
+}
+
 /// Returns the database in which a temp view or trigger finds the unqualified `name`.
 fn find_first_namespace(schema: Schema<'_>, name: &str) -> Result<Namespace, SqlError> {
     let condition = "name = ?1 COLLATE NOCASE AND type IN ('table', 'view')";

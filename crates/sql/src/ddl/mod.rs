@@ -36,6 +36,7 @@ mod whole_rows;
 
 use tenure_protocol::SqlError;
 
+pub(crate) use self::dependencies::list_view_sources;
 pub use self::index_change::{IndexAction, IndexChange, find_index_change, has_generated_call};
 pub use self::migration::{
     MIGRATION_STATEMENT, MigrationCursor, MigrationOutcome, is_migration_step, run_migration_step,

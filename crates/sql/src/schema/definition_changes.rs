@@ -6,7 +6,7 @@ use std::collections::{BTreeSet, HashSet};
 use tenure_protocol::SqlError;
 
 use super::stored_catalog::{EntryKind, INTERNAL_NAME_PREFIX, ROW_TYPE_OFFSET};
-use super::{Schema, get_text, split_stored_name};
+use super::{Namespace, Schema, get_text, split_stored_name};
 use crate::procedural::calls::iter_routine_ids;
 use crate::search_path::SearchPath;
 use crate::types::iter_used_types;
@@ -25,7 +25,11 @@ struct Definition {
 }
 
 /// The tables, views, triggers, types and routines of the main database.
-pub struct DefinitionSet(HashSet<Definition>);
+pub struct DefinitionSet {
+    definitions: HashSet<Definition>,
+    /// The session has a temp view, trigger or routine, which may use any definition.
+    has_temp_code: bool,
+}
 
 /// What a statement's plan shows of its dependencies.
 pub struct DefinitionUse<'a> {
@@ -44,6 +48,14 @@ fn iter_words(text: &str) -> impl Iterator<Item = String> {
     words
         .filter(|it| !it.is_empty())
         .map(|it| super::truncate_name(it).to_ascii_lowercase())
+}
+
+/// Returns whether `text` may look an object up by a name that it computes.
+fn has_computed_lookup(text: &str) -> bool {
+    const LOOKUP_TYPES: [&str; 4] = ["regclass", "regproc", "regprocedure", "regtype"];
+    // The cast of a literal has its name as a word.
+    iter_words(&text.replace("'::", "_"))
+        .any(|word| LOOKUP_TYPES.contains(&word.trim_start_matches("to_")))
 }
 
 impl Definition {
@@ -68,13 +80,14 @@ impl Definition {
 
 impl DefinitionSet {
     /// Extends a statement's `words` by those of each definition that it may use, directly or not. Returns `None` if it
-    /// may run dynamic SQL.
+    /// may run dynamic SQL or compute a name.
     fn collect_reachable_words(&self, mut words: HashSet<String>) -> Option<HashSet<String>> {
         const DYNAMIC_SQL_KEYWORD: &str = "execute";
         if words.contains(DYNAMIC_SQL_KEYWORD) {
             return None;
         }
-        let mut unreached = Vec::from_iter(self.0.iter().map(|it| (it, it.collect_words())));
+        let mut unreached =
+            Vec::from_iter(self.definitions.iter().map(|it| (it, it.collect_words())));
         let mut table_words = HashSet::new();
         loop {
             let is_reached = |(it, own_words): &mut (&Definition, HashSet<String>)| {
@@ -91,7 +104,10 @@ impl DefinitionSet {
                 return Some(words);
             }
             for (definition, own_words) in reached {
-                if definition.routine_oid.is_some() && own_words.contains(DYNAMIC_SQL_KEYWORD) {
+                if definition.routine_oid.is_some()
+                    && (own_words.contains(DYNAMIC_SQL_KEYWORD)
+                        || has_computed_lookup(&definition.text))
+                {
                     return None;
                 }
                 let name_words = || iter_words(split_stored_name(&definition.name).1);
@@ -136,26 +152,38 @@ impl DefinitionSet {
                 text: entry.definition.unwrap_or_default(),
             });
         }
-        Ok(Self(definitions))
+        let temp_objects =
+            schema.list_objects_in(Namespace::Temp, "type IN ('view', 'trigger')", &[])?;
+        Ok(Self {
+            definitions,
+            has_temp_code: !temp_objects.is_empty(),
+        })
     }
 
     /// Returns the words of all names, and of the texts of all definitions but tables.
     fn collect_known_words(&self) -> HashSet<String> {
-        let names = self.0.iter().map(|it| split_stored_name(&it.name).1);
-        let texts =
-            (self.0.iter().filter(|it| it.root_page == 0)).flat_map(Definition::collect_words);
+        let names = self
+            .definitions
+            .iter()
+            .map(|it| split_stored_name(&it.name).1);
+        let texts = (self.definitions.iter().filter(|it| it.root_page == 0))
+            .flat_map(Definition::collect_words);
         names.flat_map(iter_words).chain(texts).collect()
     }
 
     /// Returns whether `newer` adds, changes or lacks a definition that `statement` may use.
-    /// Dynamic SQL may use any. A temp object may use any existing one, and an added one whose name those have or mention.
+    /// Dynamic SQL and temp code may use any. A temp table may use any existing one, and an added one whose name those have or mention.
     pub fn has_relevant_change(&self, newer: &Self, statement: &DefinitionUse<'_>) -> bool {
         let is_nested = |it: &&Definition| {
             let mut names = statement.nested_names.iter();
             (it.nested_name.as_ref())
                 .is_some_and(|name| names.any(|it| it.eq_ignore_ascii_case(name)))
         };
-        let nested_texts = self.0.iter().filter(is_nested).map(|it| &*it.text);
+        let nested_texts = self
+            .definitions
+            .iter()
+            .filter(is_nested)
+            .map(|it| &*it.text);
         let texts = nested_texts
             .chain([statement.sql])
             .chain(statement.search_path.iter_schemas());
@@ -170,7 +198,7 @@ impl DefinitionSet {
                     .all(|word| words.contains(&word))
         };
         let used_types = self
-            .0
+            .definitions
             .iter()
             .filter(is_named)
             .flat_map(|it| iter_used_types(&it.text));
@@ -179,7 +207,7 @@ impl DefinitionSet {
         let has_call =
             |it: &Definition| it.root_page != 0 && iter_routine_ids(&it.text).next().is_some();
         let calls_routine = statement.calls_routine
-            || statement.may_write && self.0.iter().filter(is_named).any(has_call);
+            || statement.may_write && self.definitions.iter().filter(is_named).any(has_call);
         let known_words = LazyCell::new(|| self.collect_known_words());
         let has_known_name = |it: &Definition| {
             iter_words(split_stored_name(&it.name).1)
@@ -188,14 +216,21 @@ impl DefinitionSet {
         let reachable_words = LazyCell::new(|| self.collect_reachable_words(words.clone()));
         let is_reachable = |it: &Definition| match &*reachable_words {
             None => true,
-            Some(_) if statement.has_temp_objects => self.0.contains(it) || has_known_name(it),
+            Some(_) if self.has_temp_code => true,
+            Some(_) if statement.has_temp_objects => {
+                self.definitions.contains(it) || has_known_name(it)
+            }
             Some(words) => it.is_mentioned(words),
         };
-        self.0.symmetric_difference(&newer.0).any(|it| {
-            calls_routine && is_reachable(it)
-                || is_named(&it)
-                || is_nested(&it)
-                || it.type_oid.is_some_and(|oid| type_oids.contains(&oid))
-        })
+        let computes_name = has_computed_lookup(statement.sql);
+        self.definitions
+            .symmetric_difference(&newer.definitions)
+            .any(|it| {
+                computes_name
+                    || calls_routine && is_reachable(it)
+                    || is_named(&it)
+                    || is_nested(&it)
+                    || it.type_oid.is_some_and(|oid| type_oids.contains(&oid))
+            })
     }
 }

@@ -10,8 +10,8 @@ use super::lock::Lock;
 use super::owner::{Acquisition, Owner};
 use super::read_locks::Exemption;
 use super::{LockKind, LockMode, LockPosition, LockRequest, LockTarget, WaitOutcome};
-use crate::RowWrite;
 use crate::read_index::ReadIndex;
+use crate::{Key, RowWrite, TreeId};
 
 /// The table keeps the capacity for this many locks when they are released.
 const MAX_SPARE_CAPACITY: usize = 1024;
@@ -242,6 +242,66 @@ impl LockTable {
             owner.statement_start = owner.statement_start.min(position.0);
             let acquisitions = owner.acquisitions.split_off(position.0);
             self.release_acquisitions(session, acquisitions);
+        }
+    }
+
+    /// If the current statement has locked the database exclusively, releases all its locks but the advisory ones.
+    pub fn try_release_statement_database(&mut self, session: SessionId) -> bool {
+        let is_database = |it: &_| {
+            matches!(
+                it,
+                Acquisition::Lock(LockTarget::Database, LockMode::Exclusive, _)
+            )
+        };
+        let Some(owner) = (self.owners.get_mut(&session))
+            .filter(|it| it.get_statement_acquisitions().iter().any(is_database))
+        else {
+            return false;
+        };
+        let is_released =
+            |it: &mut _| !matches!(it, Acquisition::Lock(LockTarget::Advisory(_), ..));
+        let acquisitions = (owner
+            .acquisitions
+            .extract_if(owner.statement_start.., is_released))
+        .collect();
+        self.release_acquisitions(session, acquisitions);
+        true
+    }
+
+    /// Gives each write lock of the current statement whose key fails `is_written` the mode of a locking clause. That
+    /// still excludes writes, but delays no uniqueness check.
+    pub fn downgrade_unwritten_locks(
+        &mut self,
+        session: SessionId,
+        is_written: impl Fn(TreeId, &Key) -> bool,
+    ) {
+        let Some(owner) = self.owners.get_mut(&session) else {
+            return;
+        };
+        let start = owner.statement_start.min(owner.acquisitions.len());
+        let is_unwritten = |it: &mut Acquisition| {
+            matches!(it, Acquisition::Lock(LockTarget::Key(tree, key), LockMode::Write | LockMode::Delete, LockKind::Transaction)
+                if !is_written(*tree, key))
+        };
+        let unwritten = Vec::from_iter(owner.acquisitions.extract_if(start.., is_unwritten));
+        for acquisition in &unwritten {
+            if let Acquisition::Lock(target, mode, kind) = acquisition
+                && let Some(lock) = self.locks.get_mut(target)
+            {
+                let mode = match mode {
+                    LockMode::Write => LockMode::NoKeyExclusive,
+                    _ => LockMode::Exclusive,
+                };
+                if lock.add_mode(session, mode, *kind) {
+                    self.record_acquisition(
+                        session,
+                        Acquisition::Lock(target.clone(), mode, *kind),
+                    );
+                }
+            }
+        }
+        if !unwritten.is_empty() {
+            self.release_acquisitions(session, unwritten);
         }
     }
 

@@ -14,7 +14,8 @@ use crate::request::advisory::apply_call;
 use crate::request::attempts::Attempts;
 use crate::request::attempts::Stop;
 use crate::request::exclusive::{
-    create_read_only_error, holds_advisory_lock, locks_database, release_database_before_wait,
+    create_read_only_error, discard_overtaken_values, holds_advisory_lock, locks_database,
+    release_database_before_wait,
 };
 use crate::request::scope::TransactionScope;
 use crate::request::table_locks::{acquire_table_locks, lock_clause_tables, lock_truncated_tables};
@@ -70,7 +71,11 @@ impl Prerequisite {
         attempts.undo_writes(scope);
         if matches!(call.action, AdvisoryAction::Lock { waits: true, .. }) {
             let request = AdvisoryLock::from_call(call, key).to_request(LockKind::Transaction);
-            release_database_before_wait(scope, &request, attempts.lock_position);
+            // This wait gives up the statement's page writes, and a deadlock can end it with a restart.
+            if !(scope.context.get_locks()).is_available(scope.context.session, &request) {
+                release_database_before_wait(scope);
+                return Stop::Restart(Restart::Wait(request));
+            }
         }
         apply_call(scope, call, key)
             .await
@@ -138,9 +143,12 @@ impl NestedRunner<'_> {
                 .holds_database_lock(context.session, is_exclusive)
         {
             let request = LockRequest::for_database(is_exclusive);
+            if is_exclusive && permission.mode == ConcurrencyControl::Lock {
+                // The routine may have called `nextval` before its first write.
+                discard_overtaken_values(context);
+            }
             // `Restart::Exclusive` would release the advisory lock, and so invert the order of the two.
             if is_exclusive
-                && permission.is_autocommit
                 && permission.mode == ConcurrencyControl::Lock
                 && holds_advisory_lock(context)
                 && !context.get_locks().try_acquire(context.session, &request)

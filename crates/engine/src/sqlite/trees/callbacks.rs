@@ -10,7 +10,7 @@ use std::ptr;
 use std::rc::Rc;
 
 use bytes::Bytes;
-use rusqlite::ffi::{SQLITE_MISUSE, SQLITE_OK};
+use rusqlite::ffi::{SQLITE_MISUSE, SQLITE_NOTFOUND, SQLITE_OK};
 use tenure_sql::map_error;
 use tenure_transaction::{
     Direction, FieldFormat, FieldSet, Key, KeyRange, LockMode, Position, Read, RemovedRow,
@@ -85,7 +85,8 @@ unsafe extern "C" fn tenure_open_cursor<'a>(
         {
             let schema = hook.get_tree_schema(tree).map_err(report_access_error)?;
             // SAFETY: the caller opens `stored` next, and closes it after the state.
-            let cursor = TreeCursor::new(unsafe { StoredTree::new(stored, schema) });
+            let mut cursor = TreeCursor::new(unsafe { StoredTree::new(stored, schema) });
+            cursor.is_write = is_write;
             *state = Some(Box::new(CursorState { hook, cursor }));
             return Ok(());
         } else if is_write {
@@ -281,8 +282,37 @@ fn check_page_entry(
         return SQLITE_OK;
     };
     call_access(hook, |access| match find_lock_key(&schema)? {
-        Some(key) => (access.check_page_entry(&schema, key, mode)).map_err(report_access_error),
+        Some(key) => {
+            let is_hidden = mode == LockMode::KeyShare
+                && (access.is_parent_hidden(schema.id, &key)).map_err(report_access_error)?;
+            match is_hidden {
+                true => Err(SQLITE_NOTFOUND),
+                false => (access.check_page_entry(&schema, key, mode)).map_err(report_access_error),
+            }
+        }
         None => Ok(()),
+    })
+}
+
+fn check_row_overwrite(hook: &TreeHook, table: TreeId) -> CodeResult<()> {
+    let check = |access: &dyn TreeAccess| {
+        access.record_page_read(table);
+        access.check_row_overwrite(table)
+    };
+    hook.with_access(check)
+        .unwrap_or(Ok(()))
+        .map_err(report_access_error)
+}
+
+#[unsafe(no_mangle)]
+extern "C" fn tenure_record_page_read(hook: &TreeHook, root: u32) {
+    hook.with_access(|access| access.record_page_read(TreeId(root)));
+}
+
+#[unsafe(no_mangle)]
+extern "C" fn tenure_lock_absent_keys(hook: &TreeHook) -> c_int {
+    call_access(hook, |access| {
+        access.lock_absent_keys().map_err(report_access_error)
     })
 }
 
@@ -306,11 +336,10 @@ unsafe extern "C" fn tenure_check_new_entry(
         };
         if let Some(key) = key.as_ref().filter(|_| schema.id == schema.table) {
             hook.with_access(|access| access.record_page_row(schema.id, key));
-            if let Some(Err(error)) = hook.with_access(|it| it.check_row_overwrite(schema.id))
-                && !cursor.is_null()
+            if !cursor.is_null()
                 && unsafe { StoredTree::new(cursor, schema.clone()) }.read_key()? == *key
             {
-                return Err(report_access_error(error));
+                check_row_overwrite(hook, schema.id)?;
             }
         }
         Ok(key)
@@ -331,9 +360,7 @@ unsafe extern "C" fn tenure_check_stored_entry(
     };
     check_page_entry(hook, root, mode, |schema| {
         if mode == LockMode::Delete && schema.id == schema.table {
-            (hook.with_access(|access| access.check_row_overwrite(schema.id)))
-                .transpose()
-                .map_err(report_access_error)?;
+            check_row_overwrite(hook, schema.id)?;
         }
         let mut stored = unsafe { StoredTree::new(cursor, schema.clone()) };
         Ok(schema.find_lock_key(&stored.read_key()?, &stored.read_record()?))

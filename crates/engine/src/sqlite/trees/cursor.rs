@@ -34,6 +34,7 @@ pub struct TreeCursor {
     pub filter: CursorFilter,
     /// How many writes of the buffer it sees at most.
     pub visible_length: usize,
+    pub is_write: bool,
 }
 
 impl TreeCursor {
@@ -45,6 +46,7 @@ impl TreeCursor {
             prefix: Key::default(),
             filter: CursorFilter::default(),
             visible_length: usize::MAX,
+            is_write: false,
         }
     }
 
@@ -198,7 +200,13 @@ impl TreeCursor {
             let mut read = Read::new(self.stored.schema.id, KeyRange::with_prefix(key));
             read.filter.fields = FieldSet::NONE;
             access.record_check_read(read);
-            return self.lock_row(access, table, KeyLookup::ForeignKeyParent);
+            self.lock_row(access, table, KeyLookup::ForeignKeyParent)?;
+            if (access.is_parent_hidden(self.stored.schema.id, key)).map_err(report_access_error)? {
+                self.merged.clear();
+            }
+            return Ok(());
+        } else if self.is_write && !self.merged.has_entry() {
+            access.record_absent_key(&self.stored.schema, key);
         }
         self.filter
             .record_read(access, self.stored.schema.id, KeyRange::with_prefix(key));

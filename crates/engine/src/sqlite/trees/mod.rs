@@ -18,6 +18,7 @@ mod tests;
 
 use std::cell::RefCell;
 use std::collections::BTreeSet;
+use std::rc::Rc;
 
 use tenure_protocol::{Lsn, SqlError, SqlState};
 use tenure_transaction::{
@@ -177,6 +178,22 @@ pub trait TreeAccess {
     fn check_parent_key(&self, _tree: TreeId, _key: &Key) -> Result<(), SqlError> {
         Ok(())
     }
+
+    /// Follows a lookup of a write cursor that has not found `key`.
+    fn record_absent_key(&self, _tree: &Rc<TreeSchema>, _key: &Key) {}
+
+    /// Locks the keys of [`Self::record_absent_key`] since the last write, as their insert would.
+    fn lock_absent_keys(&self) -> Result<(), SqlError> {
+        Ok(())
+    }
+
+    /// Returns whether the entry that a parent lookup has found and locked by `key` must count as missing.
+    fn is_parent_hidden(&self, _tree: TreeId, _key: &Key) -> Result<bool, SqlError> {
+        Ok(false)
+    }
+
+    /// Reports that a statement which writes pages may show or overwrite an entry of `tree`.
+    fn record_page_read(&self, _tree: TreeId) {}
 
     /// Adds `write` to the buffer.
     fn write_entry(&self, tree: &TreeSchema, write: RowWrite) -> Result<(), SqlError>;

@@ -1,0 +1,155 @@
+//! Commits a transaction before a commit that its query with `SKIP LOCKED` has missed.
+//!
+//! [`SkippingScans`](tenure_transaction::SkippingScans) has the rule. No snapshot between the serial LSN and the commit
+//! may show a row that the transaction writes. A transaction that only reads must not fail, so the commit moves those
+//! at such a snapshot to the head, or fails if it cannot. One that locks rows is checked at its own commit instead.
+
+use std::collections::BTreeSet;
+use std::rc::Rc;
+
+use tenure_protocol::{Lsn, SessionId, SqlError};
+use tenure_transaction::{LockMode, LockTarget, RowWrite, TreeId};
+
+use super::scope::TransactionScope;
+use crate::pages::Snapshot;
+use crate::session::SessionSlot;
+use crate::shared::Shared;
+use crate::transaction::{Transaction, create_conflict_error};
+
+/// A commit that takes effect at `serial_lsn`.
+pub struct ReorderedCommit {
+    shared: Rc<Shared>,
+    session: SessionId,
+    pub serial_lsn: Lsn,
+    changes: Vec<RowWrite>,
+    claimed_trees: BTreeSet<TreeId>,
+}
+
+/// Returns whether a transaction without changes has results that no single LSN of the serial order gives.
+pub fn has_inconsistent_reads(scope: &TransactionScope<'_>) -> bool {
+    let (transaction, commits) = (
+        &*scope.transaction,
+        scope.context.get_locks().commits.borrow(),
+    );
+    let (reads, Some(snapshot_lsn)) = (&transaction.read_set, transaction.get_serializable_lsn())
+    else {
+        return false;
+    };
+    let serial_lsn = (transaction.find_serial_lsn(&commits)).filter(|lsn| *lsn < snapshot_lsn);
+    let lsn = serial_lsn.unwrap_or(snapshot_lsn);
+    serial_lsn.is_some_and(|lsn| commits.has_changed(reads, lsn))
+        || (commits.iter_commits_reordered_before(lsn))
+            .any(|(writes, _)| writes.iter().any(|write| reads.is_affected_by(write)))
+        || (transaction.get_skipping_scans())
+            .is_some_and(|scans| scans.has_missed_earlier_commit(&commits, lsn))
+}
+
+/// Returns whether `transaction` may yet read at a snapshot after `serial_lsn`, and then end without validation.
+fn is_later_reader(
+    shared: &Shared,
+    session: SessionId,
+    transaction: &Transaction,
+    serial_lsn: Lsn,
+) -> bool {
+    transaction.get_serializable_lsn() > Some(serial_lsn)
+        && !shared.get_locks().holds_database_lock(session, false)
+}
+
+impl ReorderedCommit {
+    /// Returns `None` unless the transaction has missed a commit. Fails if it depends on a commit from that one on, or
+    /// if such a commit has read one of `changes`. The caller holds the write lock.
+    pub fn prepare(
+        scope: &TransactionScope<'_>,
+        changes: &[RowWrite],
+    ) -> Result<Option<Rc<Self>>, SqlError> {
+        let (context, transaction) = (scope.context, &*scope.transaction);
+        let (commits, table) = (
+            context.get_locks().commits.borrow(),
+            context.get_locks().get_table(),
+        );
+        let (Some(scans), Some(serial_lsn)) = (
+            transaction.get_skipping_scans(),
+            transaction.find_serial_lsn(&commits),
+        ) else {
+            return Ok(None);
+        };
+        let is_stale = |(target, mode): (&LockTarget, LockMode)| match (target, mode) {
+            (LockTarget::Key(tree, key), LockMode::Insert | LockMode::Write | LockMode::Delete) => {
+                commits.is_stale(*tree, key, mode, serial_lsn)
+            }
+            _ => false,
+        };
+        if commits.has_changed(&transaction.read_set, serial_lsn)
+            || commits.has_changed(scans.get_check_reads(), serial_lsn)
+            || table.iter_transaction_locks(context.session).any(is_stale)
+            || commits.has_read_since(serial_lsn, changes, scans.get_claimed_trees())
+            || scans.has_missed_earlier_commit(&commits, serial_lsn)
+        {
+            return Err(create_conflict_error());
+        }
+        Ok(Some(Rc::new(Self {
+            shared: context.shared.clone_reference(),
+            session: context.session,
+            serial_lsn,
+            changes: changes.to_vec(),
+            claimed_trees: scans.get_claimed_trees().clone(),
+        })))
+    }
+
+    /// Fails if a transaction without writes has read one of the changes at a later snapshot, or could still do so.
+    /// No other request may run between this call and [`Self::advance_readers`].
+    pub fn check_readers(&self) -> Result<(), SqlError> {
+        let (log, sessions) = (
+            self.shared.get_locks().read_recorder.log.borrow(),
+            self.shared.sessions.borrow(),
+        );
+        let has_conflict = log.has_read_since(self.serial_lsn, &self.changes, &self.claimed_trees)
+            || (sessions.iter()).any(|(id, slot)| *id != self.session && self.may_read(*id, slot));
+        match has_conflict {
+            true => Err(create_conflict_error()),
+            false => Ok(()),
+        }
+    }
+
+    fn may_read(&self, session: SessionId, slot: &SessionSlot) -> bool {
+        match slot {
+            SessionSlot::Idle(state) => state.transaction.as_ref().is_some_and(|transaction| {
+                is_later_reader(&self.shared, session, transaction, self.serial_lsn)
+                    && !self.can_advance(transaction)
+            }),
+            SessionSlot::Running(task) => {
+                let is_written =
+                    |trees: &Vec<_>| self.changes.iter().any(|it| trees.contains(&it.tree));
+                task.progress.serializable_lsn.get() > Some(self.serial_lsn)
+                    && !self.shared.get_locks().holds_database_lock(session, false)
+                    && (task.progress.read_trees.borrow().as_ref()).is_none_or(is_written)
+            }
+        }
+    }
+
+    /// Returns whether the reads of `transaction` have the same results after this commit.
+    fn can_advance(&self, transaction: &Transaction) -> bool {
+        let (reads, commits) = (
+            &transaction.read_set,
+            self.shared.get_locks().commits.borrow(),
+        );
+        !transaction.has_unfinished_query()
+            && !self.changes.iter().any(|write| reads.is_affected_by(write))
+            && (transaction.snapshot.as_ref().map(|it| it.get_version())).is_some_and(|version| {
+                version.schema_lsn == self.shared.store.get_head().schema_lsn
+                    && !commits.has_changed(reads, version.lsn)
+            })
+    }
+
+    /// Follows the commit.
+    pub fn advance_readers(&self) {
+        let shared = &*self.shared;
+        for (id, slot) in shared.sessions.borrow_mut().iter_mut() {
+            if let Some(transaction) = slot.get_idle_transaction()
+                && is_later_reader(shared, *id, transaction, self.serial_lsn)
+            {
+                transaction.snapshot = Some(Snapshot::open_at_head(&shared.store));
+            }
+        }
+    }
+}
