@@ -1,5 +1,8 @@
 //! Connects a statement to [`crate::sequences`].
 
+use std::cell::Cell;
+use std::rc::Rc;
+
 use tenure_protocol::statement::SessionState;
 use tenure_protocol::{Lsn, SessionId, SqlError, SqlState};
 use tenure_sql::schema::Namespace;
@@ -78,10 +81,12 @@ pub fn check_read_order(task: &Task) -> Result<(), SqlError> {
         .with_hint("Call nextval in an earlier statement, and insert currval as the id."))
 }
 
+type RecordedTables = Rc<Cell<Vec<(Namespace, StoredTables)>>>;
+
 /// A running statement that changes the schema or `sqlite_sequence`. Its methods run on a coroutine.
 pub struct Redefinition<'a> {
     context: &'a RequestContext<'a>,
-    old_tables: Vec<(Namespace, StoredTables)>,
+    old_tables: RecordedTables,
     has_conversion: bool,
 }
 
@@ -101,9 +106,9 @@ impl<'a> Redefinition<'a> {
         let has_conversion = statements
             .iter()
             .any(|it| it.starts_with(COUNTER_CONVERSION_PREFIX));
-        let mut redefinition = Self {
+        let redefinition = Self {
             context,
-            old_tables: Vec::new(),
+            old_tables: RecordedTables::default(),
             has_conversion,
         };
         if writes_pages {
@@ -113,36 +118,60 @@ impl<'a> Redefinition<'a> {
         }
         let store_values =
             |&namespace| Ok((namespace, store_exact_values(context, handle, namespace)?));
-        redefinition.old_tables = namespaces
-            .iter()
-            .map(store_values)
-            .collect::<Result<_, SqlError>>()?;
-        set_redefined_namespaces(&context.task, namespaces);
+        let old_tables = (namespaces.iter().map(store_values)).collect::<Result<_, SqlError>>()?;
+        redefinition.old_tables.set(old_tables);
+        if let Some(statement) = &mut *context.task.environment.sequences.borrow_mut() {
+            statement.redefined_namespaces = namespaces;
+            statement.recorded_tables = Rc::downgrade(&redefinition.old_tables);
+        }
         Ok(redefinition)
     }
 
     /// Records what the statement has done to the sequences.
     pub fn finish(self, handle: &Handle) -> Result<(), SqlError> {
-        for (namespace, old_tables) in &self.old_tables {
-            let new_tables = handle.read_sequence_tables(*namespace)?;
-            if new_tables != *old_tables {
-                let mut sequences = self.context.get_sequences();
-                let (changes, counters) = sequences.get_changes(self.context.session, *namespace);
-                changes.record_redefinitions(
-                    counters,
-                    old_tables,
-                    &new_tables,
-                    self.has_conversion,
-                );
-            }
-        }
-        Ok(())
+        record_changes(self.context, handle, &self.old_tables, self.has_conversion)
     }
+}
+
+/// Records how the sequences differ from `tables`, and updates those.
+fn record_changes(
+    context: &RequestContext<'_>,
+    handle: &Handle,
+    tables: &RecordedTables,
+    has_conversion: bool,
+) -> Result<(), SqlError> {
+    let mut recorded_tables = tables.take();
+    for (namespace, old_tables) in &mut recorded_tables {
+        let new_tables = handle.read_sequence_tables(*namespace)?;
+        if new_tables != *old_tables {
+            let mut sequences = context.get_sequences();
+            let (changes, counters) = sequences.get_changes(context.session, *namespace);
+            changes.record_redefinitions(counters, old_tables, &new_tables, has_conversion);
+        }
+        *old_tables = new_tables;
+    }
+    tables.set(recorded_tables);
+    Ok(())
+}
+
+/// Lets a trigger of the running `TRUNCATE` see the sequences that it has restarted so far.
+pub fn record_restarts(context: &RequestContext<'_>, handle: &Handle) -> Result<(), SqlError> {
+    let tables = (context.task.environment.sequences.borrow().as_ref())
+        .and_then(|it| it.recorded_tables.upgrade());
+    tables.map_or(Ok(()), |it| record_changes(context, handle, &it, false))
+}
+
+/// Runs a routine. Even within a [`Redefinition`], its inserts take their ids from the counters, as `nextval` does.
+pub fn run_with_counters<T>(task: &Task, routine: impl FnOnce() -> T) -> T {
+    let namespaces = replace_redefined_namespaces(task, &[]);
+    let output = routine();
+    replace_redefined_namespaces(task, namespaces);
+    output
 }
 
 impl Drop for Redefinition<'_> {
     fn drop(&mut self) {
-        set_redefined_namespaces(&self.context.task, &[]);
+        replace_redefined_namespaces(&self.context.task, &[]);
         let mut sequences = self.context.get_sequences();
         if sequences.redefining_session == Some(self.context.session) {
             sequences.is_converting = false;
@@ -150,9 +179,13 @@ impl Drop for Redefinition<'_> {
     }
 }
 
-fn set_redefined_namespaces(task: &Task, namespaces: &'static [Namespace]) {
-    if let Some(statement) = &mut *task.environment.sequences.borrow_mut() {
-        statement.redefined_namespaces = namespaces;
+fn replace_redefined_namespaces(
+    task: &Task,
+    namespaces: &'static [Namespace],
+) -> &'static [Namespace] {
+    match &mut *task.environment.sequences.borrow_mut() {
+        Some(statement) => std::mem::replace(&mut statement.redefined_namespaces, namespaces),
+        None => &[],
     }
 }
 

@@ -1,10 +1,14 @@
 //! One statement's use of sequences, through all of its attempts.
 
+use std::cell::Cell;
+use std::rc::Weak;
+
 use tenure_protocol::{Lsn, SessionId};
 use tenure_sql::schema::Namespace;
 use tenure_transaction::LockPosition;
 
 use super::counter::Counter;
+use super::redefinition::StoredTables;
 use super::rowids::find_free_rowid;
 use super::state::{CurrentValues, SequenceId, Sequences};
 use super::usage::Usage;
@@ -37,6 +41,8 @@ pub struct StatementSequences {
     pub snapshot_lsn: Lsn,
     /// The attempt may redefine their sequences, so SQLite generates their ids from `sqlite_sequence`.
     pub redefined_namespaces: &'static [Namespace],
+    /// The tables at the start of the running redefinition, or when its changes were last recorded.
+    pub recorded_tables: Weak<Cell<Vec<(Namespace, StoredTables)>>>,
     /// A value that it has taken or assigned may be above the logged mark.
     pub has_unlogged_value: bool,
     /// The attempt has taken a value after `currval` or `lastval` returned one of an earlier statement.
@@ -80,6 +86,7 @@ impl StatementSequences {
             session,
             snapshot_lsn: Lsn::ZERO,
             redefined_namespaces: &[],
+            recorded_tables: Weak::new(),
             has_unlogged_value: false,
             has_outdated_read: false,
             lock_position: None,

@@ -582,7 +582,7 @@ impl Loader<'_> {
         let options = sequence.create_target(column_type);
         let entry = SequenceEntry {
             oid,
-            data_type: sequence.data_type.unwrap_or(column_type),
+            data_type: sequence.get_type(column_type),
             start: sequence.get_start(),
             increment: options.increment,
             range: options.min_value..=options.max_value,

@@ -1,13 +1,16 @@
 //! The statements that maintain the counters of sequences, which are rows of `sqlite_sequence`.
 
+use std::collections::BTreeSet;
+
 use tenure_protocol::{SqlError, SqlState};
 
 use super::names::qualify_name;
 use super::script::{SCHEMA_EDIT_PREFIX, Script};
 use crate::errors::render_error;
-use crate::quoting::quote_string;
+use crate::lexer::{Lexer, Token};
+use crate::quoting::{quote_string, unquote_text};
 use crate::schema::Namespace;
-use crate::schema::definition::{Counter, Sequence};
+use crate::schema::definition::{Counter, Sequence, TableDefinition};
 use crate::sequence_calls::{
     COUNTER_CONVERSION_PREFIX, COUNTER_DEFINITION_PREFIX, COUNTER_NAME_PREFIX, SequenceTarget,
     iter_counter_names, render_uncalled_count,
@@ -159,11 +162,13 @@ impl Script<'_> {
     }
 
     /// Follows the edit that has turned the definition `old` into `new`. Each default has a copy of its sequence's options.
+    /// `owner` is the edited table, to which the statement may have added such a default.
     pub fn update_sequence_uses(
         &mut self,
         old: &Sequence,
         new: &Sequence,
         column_type: Type,
+        owner: Option<(Namespace, &TableDefinition)>,
     ) -> Result<(), SqlError> {
         let [old_target, new_target] = [old, new].map(|it| it.create_target(column_type));
         if new.counter.is_none() || old_target == new_target {
@@ -180,15 +185,24 @@ impl Script<'_> {
             self.restart_counter(namespace, &new_target.table, &query)?;
         }
         self.verify_edited_tables()?;
-        let [old_text, new_text] =
-            [old_target, new_target].map(|it| quote_string(&it.encode_argument()));
+        let new_text = quote_string(&new_target.encode_argument());
+        // An earlier release has left outdated copies after a change of the owner's type.
+        let is_outdated_copy = |token: &Token<'_>| {
+            token.is_string()
+                && token.text != new_text
+                && SequenceTarget::decode_argument(unquote_text(token.text).as_bytes())
+                    .is_ok_and(|it| it.table == new_target.table)
+        };
         for namespace in [Namespace::Temp, Namespace::Main] {
-            if !self
-                .schema
-                .list_objects_in(namespace, "instr(sql, ?1)", &[&old_text])?
-                .is_empty()
-            {
-                let [old_text, new_text] = [&old_text, &new_text].map(|it| quote_string(it));
+            let objects =
+                (self.schema).list_objects_in(namespace, "instr(sql, ?1)", &[&new_target.table])?;
+            let mut definitions = Vec::from_iter(objects.into_iter().map(|it| it.sql));
+            definitions.extend(
+                (owner.filter(|it| it.0 == namespace)).map(|(_, it)| it.render_statement("")),
+            );
+            let tokens = definitions.iter().flat_map(|sql| Lexer::for_stored(sql));
+            for old_text in BTreeSet::from_iter(tokens.filter(is_outdated_copy).map(|it| it.text)) {
+                let [old_text, new_text] = [old_text, &new_text].map(quote_string);
                 self.edit_schema(
                     namespace,
                     &format!(

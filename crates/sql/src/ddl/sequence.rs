@@ -114,7 +114,7 @@ pub(super) fn alter_sequence(
         }
         drop_object(script, &object)?;
         store_sequence(script, &stored_name, sequence.clone(), owner.flatten())?;
-        return script.update_sequence_uses(&old, &sequence, Type::Int8);
+        return script.update_sequence_uses(&old, &sequence, Type::Int8, None);
     };
     let mut editor = TableEditor::open(script, &object)?;
     match owner {
@@ -163,7 +163,7 @@ pub(super) fn rename_sequence(
     let mut sequence = old.clone();
     sequence.name = new_name;
     store_sequence(script, &stored_name, sequence.clone(), None)?;
-    script.update_sequence_uses(&old, &sequence, Type::Int8)
+    script.update_sequence_uses(&old, &sequence, Type::Int8, None)
 }
 
 fn take_sequence_change(

@@ -4,12 +4,14 @@ use std::rc::Rc;
 
 use tenure_protocol::{SqlError, SqlState};
 use tenure_sql::procedural::{
-    BindingCheck, RoutineDefinition, RoutineRunner, RowSet, TriggerCall, TriggerOutcome,
+    BindingCheck, RoutineDefinition, RoutineRunner, RowSet, TriggerCall, TriggerOperation,
+    TriggerOutcome,
 };
 use tenure_sql::{AdvisoryCall, Value};
 
 use super::{NestedRunner, Result};
 use crate::coroutine::has_stack_for_routine;
+use crate::request::sequences::{record_restarts, run_with_counters};
 
 /// Precedes each start of the interpreter.
 pub(super) fn check_stack() -> Result<()> {
@@ -34,7 +36,9 @@ impl RoutineRunner for NestedRunner<'_> {
         self.reset_poll_detection();
         let caller_count = self.callers.len();
         self.callers.extend(self.statement.plan.clone());
-        let result = tenure_plpgsql::call_routine(self, oid, arguments, expands_result);
+        let result = run_with_counters(&self.context.task, || {
+            tenure_plpgsql::call_routine(self, oid, arguments, expands_result)
+        });
         self.callers.truncate(caller_count);
         result
     }
@@ -64,7 +68,11 @@ impl RoutineRunner for NestedRunner<'_> {
     }
 
     fn fire_trigger(&mut self, call: TriggerCall<'_>) -> Result<TriggerOutcome> {
-        self.handle_trigger_event(call)
+        if call.operation != TriggerOperation::Truncate {
+            return self.handle_trigger_event(call);
+        }
+        record_restarts(self.context, &self.connection.handle)?;
+        run_with_counters(&self.context.task, || self.handle_trigger_event(call))
     }
 
     fn announce_trigger(&mut self, call: TriggerCall<'_>) -> Result<()> {

@@ -70,7 +70,7 @@ pub(super) struct TableEditor<'a, 'schema> {
     has_dropped_not_null: bool,
     /// The value at which a sequence must continue, by the name of its column.
     next_values: HashMap<String, i64>,
-    /// The sequences when the editor was opened, by the names of their columns.
+    /// The sequences when the editor was opened, each with its type, by the names of their columns.
     initial_sequences: HashMap<String, Sequence>,
     /// The names of the keys, indexes and sequence that the table had when the editor was opened.
     initial_key_names: Vec<String>,
@@ -132,7 +132,11 @@ impl<'a, 'schema> TableEditor<'a, 'schema> {
             .map(|index| index.name.clone());
         let columns = editor.current.table.columns.iter();
         editor.initial_sequences = columns
-            .filter_map(|it| Some((it.name.clone(), it.sequence.clone()?)))
+            .filter_map(|column| {
+                let mut sequence = column.sequence.clone()?;
+                sequence.data_type = Some(sequence.get_type(column.data_type));
+                Some((column.name.clone(), sequence))
+            })
             .collect();
         editor
             .script

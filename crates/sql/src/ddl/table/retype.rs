@@ -87,6 +87,7 @@ impl TableEditor<'_, '_> {
         }
         self.set_domain(index, None)?;
         let data_type = change.type_name.resolve_type()?;
+        self.retype_sequence(index, data_type)?;
         let column = &mut self.current.table.columns[index];
         if column
             .generated
@@ -354,7 +355,7 @@ fn keeps_old_arithmetic(old_type: Type, new_type: Type) -> bool {
 }
 
 /// Returns whether every stored value of `source` is also the stored form of `target`.
-fn is_widening(source: Type, target: Type) -> bool {
+pub(super) fn is_widening(source: Type, target: Type) -> bool {
     match (source, target) {
         (Type::Int2, Type::Int4) | (Type::Int2 | Type::Int4, Type::Int8) => true,
         (Type::Text | Type::Varchar(_), Type::Text | Type::Varchar(None)) => true,

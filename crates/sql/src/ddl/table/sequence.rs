@@ -3,6 +3,7 @@
 use tenure_protocol::{SqlError, SqlState};
 
 use super::TableEditor;
+use super::retype::is_widening;
 use crate::errors::create_unsupported_error;
 use crate::quoting::quote_string;
 use crate::schema::definition::{
@@ -10,6 +11,7 @@ use crate::schema::definition::{
 };
 use crate::schema::stored_catalog::EntryKind;
 use crate::schema::{Namespace, join_table_schema};
+use crate::types::Type;
 
 impl TableEditor<'_, '_> {
     /// Applies `OWNED BY`.
@@ -56,7 +58,7 @@ impl TableEditor<'_, '_> {
             });
         }
         let mut sequence = column.sequence.take().unwrap_or_default();
-        sequence.data_type.get_or_insert(column.data_type);
+        sequence.data_type = Some(sequence.get_type(column.data_type));
         self.finish().map(|()| sequence)
     }
 
@@ -68,7 +70,7 @@ impl TableEditor<'_, '_> {
         self.assign_counter(index, false)?;
         let column = &mut self.current.table.columns[index];
         let mut sequence = column.sequence.take().unwrap_or_default();
-        sequence.data_type.get_or_insert(column.data_type);
+        sequence.data_type = Some(sequence.get_type(column.data_type));
         self.initial_sequences.remove(&column.name);
         self.initial_key_names.retain(|name| *name != sequence.name);
         self.next_values.insert(column.name.clone(), start);
@@ -169,6 +171,40 @@ impl TableEditor<'_, '_> {
         }
         self.next_values
             .extend(next_value.map(|value| (column.name.clone(), value)));
+        Ok(())
+    }
+
+    /// Precedes the change of the column at `index` to `data_type`. An identity's sequence gets that type.
+    /// Any other keeps its own, unless it has had the column's and that becomes a wider one.
+    pub(super) fn retype_sequence(
+        &mut self,
+        index: usize,
+        data_type: Type,
+    ) -> Result<(), SqlError> {
+        let column = &mut self.current.table.columns[index];
+        let Some(sequence) = &mut column.sequence else {
+            return Ok(());
+        };
+        let (old_type, has_own_type) = (
+            sequence.get_type(column.data_type),
+            sequence.data_type.is_some(),
+        );
+        if matches!(
+            column.identity,
+            Some(Identity::Always | Identity::ByDefault)
+        ) {
+            if data_type.is_integer() {
+                self.change_sequence(index, &SequenceOptions::for_type(data_type))?;
+                if let (Some(sequence), false) = (
+                    &mut self.current.table.columns[index].sequence,
+                    has_own_type,
+                ) {
+                    sequence.data_type = None;
+                }
+            }
+        } else if !is_widening(old_type, data_type) {
+            sequence.data_type = Some(old_type);
+        }
         Ok(())
     }
 
@@ -296,8 +332,12 @@ impl TableEditor<'_, '_> {
                 .map(|value| self.script.restart_target(&target, value))
                 .transpose()?;
             if let Some(old) = self.initial_sequences.get(&column.name) {
-                self.script
-                    .update_sequence_uses(old, sequence, column.data_type)?;
+                self.script.update_sequence_uses(
+                    old,
+                    sequence,
+                    column.data_type,
+                    Some((self.object.namespace, &self.current.table)),
+                )?;
             }
         }
         Ok(())

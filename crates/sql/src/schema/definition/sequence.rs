@@ -71,9 +71,27 @@ pub(crate) struct SequenceOptions {
     restart: Option<Option<i64>>,
 }
 
+impl SequenceOptions {
+    pub fn for_type(data_type: Type) -> Self {
+        Self {
+            options: vec![SequenceOption::Type(data_type)],
+            ..Self::default()
+        }
+    }
+}
+
 impl Sequence {
     pub fn get_start(&self) -> i64 {
         self.start.unwrap_or(1)
+    }
+
+    /// After a type change of an earlier release, the owning column may have no integer type.
+    pub fn get_type(&self, column_type: Type) -> Type {
+        (self.data_type).unwrap_or(if column_type.is_integer() {
+            column_type
+        } else {
+            Type::Int8
+        })
     }
 
     /// Returns whether it counts as rowids do.
@@ -92,7 +110,7 @@ impl Sequence {
     pub fn create_target(&self, column_type: Type) -> SequenceTarget {
         let (increment, type_maximum) = (
             self.increment.unwrap_or(1),
-            get_maximum(self.data_type.unwrap_or(column_type)),
+            get_maximum(self.get_type(column_type)),
         );
         let counter = self.counter.as_ref();
         SequenceTarget {
@@ -212,10 +230,7 @@ impl Sequence {
                 ..
             },
             data_type,
-        ) = (
-            self.create_target(column_type),
-            self.data_type.unwrap_or(column_type),
-        );
+        ) = (self.create_target(column_type), self.get_type(column_type));
         if is_new && self.start.is_none() {
             self.start =
                 Some(if increment > 0 { min_value } else { max_value }).filter(|it| *it != 1);
