@@ -215,6 +215,95 @@ async fn import_changes_no_result_of_a_view_or_trigger() {
     }
 }
 
+/// Crosses each operator with constants in the stored form, and the conditions and sums of a boolean.
+#[tokio::test]
+async fn import_changes_no_result_at_a_boundary_or_of_a_condition() {
+    let cluster = TestCluster::start(&["--compute", "small=1"]).await;
+    let constants = [
+        (1, "'2031-03-04 05:06:07'"),
+        (1, "datetime('2031-03-04', '+12 hours')"),
+        (1, "'2031-03-04 25'"),
+        (2, "1"),
+        (2, "'0'"),
+        (2, "TRUE"),
+    ];
+    let comparisons = constants.into_iter().flat_map(|(type_index, constant)| {
+        let conditions = [
+            "value = $2",
+            "value IS NOT $2",
+            "value <= $2",
+            "$2 < value",
+            "value BETWEEN $2 AND 'z'",
+            "value NOT BETWEEN '2' AND $2",
+        ];
+        conditions.map(|it| (type_index, it.replace("$2", constant)))
+    });
+    let conditions = [
+        "value",
+        "NOT value",
+        "id > 0 AND (coalesce(parent.value, 0))",
+        "(value OR id > 5)",
+        "id = CASE WHEN value THEN 1 END",
+        "id = iif(value, 1, 0)",
+        "id = (SELECT count(*) FILTER (WHERE renamed) FROM aliases)",
+        "id * value > 0",
+    ];
+    let queries = (comparisons.chain(conditions.map(|it| (2, it.to_owned()))))
+        .map(|(index, it)| (index, format!("SELECT count(*) FROM parent WHERE {it}")));
+    let sums = ["sum(value)", "max(id * value)", "max(CAST(value AS int))"];
+    let sums = sums.map(|it| (2, format!("SELECT CAST({it} AS int) FROM parent")));
+    for (index, (type_index, query)) in queries.chain(sums).enumerate() {
+        let definitions = render_definitions(&[&query], index % 2 == 0);
+        check_queries(&cluster, &format!("case{index}"), type_index, &definitions).await;
+    }
+}
+
+#[tokio::test]
+async fn import_judges_a_comparison_by_its_operator_and_collation() {
+    let cluster = TestCluster::start(&["--compute", "small=1"]).await;
+    let definitions = "CREATE TABLE events (at datetime, token uuid COLLATE NOCASE, is_done boolean);
+        INSERT INTO events VALUES ('2031-03-04 05:06:07.000', 'ABCDEF01-0000-4000-8000-00000000000A', 'f');";
+    let queries = [
+        "SELECT count(*) FROM events WHERE at >= '2031-03-04 05:06:07'",
+        "SELECT count(*) FROM events WHERE '2031-03-04 05:06:07' > at",
+        "SELECT count(*) FROM events WHERE at BETWEEN '2031-03-04 05:06:07' AND '2032'",
+        "SELECT count(*) FROM events WHERE token = 'abcdef01-0000-4000-8000-00000000000a'",
+        "SELECT count(*) FROM events WHERE NOT is_done AND is_done IS FALSE AND is_done <> 1",
+    ];
+    let definitions = definitions.to_owned() + &render_definitions(&queries, true);
+    assert!(check_queries(&cluster, "shop", 0, &definitions).await);
+}
+
+#[tokio::test]
+async fn import_accepts_a_trigger_that_compares_whole_rows() {
+    let cluster = TestCluster::start(&["--compute", "small=1"]).await;
+    let conditions = [
+        "json_object('id', old.id, 'value', old.value) <> json_object('id', new.id, 'value', new.value)",
+        "json_array(old.id, old.value) IS NOT json_array(new.id, new.value)",
+        "old.id || ',' || old.value != new.id || ',' || new.value",
+        "old.value IS NOT new.value AND new.value NOT NULL AND new.value NOT IN (old.value)",
+        "CASE old.value WHEN new.value THEN 0 ELSE 1 END",
+        "EXISTS (SELECT 1 FROM json_each(json_object('id', old.id, 'value', old.value)) o
+            JOIN json_each(json_object('id', new.id, 'value', new.value)) n ON o.key = n.key AND o.value IS NOT n.value)",
+    ];
+    let mut definitions = render_definitions(&["SELECT count(*) FROM parent"], false);
+    for (index, condition) in conditions.iter().enumerate() {
+        definitions += &format!(
+            "; CREATE TRIGGER audit{index} AFTER UPDATE ON parent WHEN {condition} BEGIN
+                INSERT INTO child VALUES (new.value) ON CONFLICT (value) DO NOTHING;
+            END"
+        );
+    }
+    definitions += "; CREATE UNIQUE INDEX child_key ON child (value)";
+    for type_index in 0..3 {
+        let name = format!("case{type_index}");
+        assert!(
+            check_queries(&cluster, &name, type_index, &definitions).await,
+            "{name} is refused"
+        );
+    }
+}
+
 #[tokio::test]
 async fn import_accepts_the_comparisons_that_it_does_not_change() {
     let cluster = TestCluster::start(&["--compute", "small=1"]).await;

@@ -7,11 +7,11 @@ use rusqlite::Connection;
 use rusqlite::types::{Value as SqliteValue, ValueRef};
 use tenure_engine::convert_result;
 use tenure_sql::portable::{
-    COLUMN_PARAMETER, Operand, Operator, TypedColumn, TypedTable, list_comparisons,
+    COLUMN_PARAMETER, Operand, Operator, SAMPLE_TIME, TypedColumn, TypedTable, list_comparisons,
 };
 use tenure_sql::{Type, Value};
 
-use super::imported_values::{TableConversion, convert_stored_value};
+use super::imported_values::{TableConversion, convert_stored_value, evaluate_with_affinity};
 use super::schema_edit::{SchemaObject, quote_name};
 
 /// A column for which the definitions may expect another form than the stored one.
@@ -75,7 +75,8 @@ pub fn check_comparisons(
         } else {
             2
         };
-        for (operands, others) in [(left, right), (right, left)].into_iter().take(side_count) {
+        let sides = [(left, operator.clone(), right), (right, operator.to_commuted(), left)];
+        for (operands, operator, others) in sides.into_iter().take(side_count) {
             for operand in operands {
                 let Operand::Column {
                     table_name, name, ..
@@ -88,8 +89,8 @@ pub fn check_comparisons(
                     continue;
                 };
                 for other in others {
-                    if judged_pairs.insert((operand, operator, other))
-                        && judge.is_affected(target, operand, operator, other)?
+                    if judged_pairs.insert((operand, operator.clone(), other))
+                        && judge.is_affected(target, operand, &operator, other)?
                     {
                         bail!(
                             "the values of column {:?} of table {:?} need conversion to the stored form of {}, \
@@ -97,7 +98,7 @@ pub fn check_comparisons(
                             target.column.name,
                             target.table_name,
                             target.column.data_type,
-                            describe_operand(other),
+                            describe_operand(&operator, other),
                             objects[comparison.definition_index]
                         );
                     }
@@ -108,8 +109,9 @@ pub fn check_comparisons(
     Ok(())
 }
 
-fn describe_operand(operand: &Operand) -> String {
+fn describe_operand(operator: &Operator, operand: &Operand) -> String {
     match operand {
+        _ if *operator == Operator::Number => "a condition or a computation".to_owned(),
         Operand::Constant(sql) => sql.clone(),
         Operand::Column {
             table_name, name, ..
@@ -141,6 +143,12 @@ impl Judge<'_> {
                 self.is_stale_constant(target, sql)?
             }
             (Operator::Assignment, _) => false,
+            // SQLite reads every boolean in text as 0.
+            (Operator::Number, _) => {
+                target.column.data_type == Type::Bool
+                    && !is_combined
+                    && self.changes_result(target, &format!("{expression} + 0"))?
+            }
             (Operator::Pattern(keyword), Operand::Constant(sql)) if !is_combined => {
                 let has_time_letter = target.column.data_type.is_temporal()
                     && self.evaluate_text(sql).contains(['T', 'Z']);
@@ -150,7 +158,9 @@ impl Judge<'_> {
                         || *keyword != "LIKE" && self.is_stale_constant(target, sql)?)
                     || self.changes_result(target, &format!("{expression} {keyword} {sql}"))?
             }
-            (_, Operand::Constant(sql)) if is_plain => self.is_stale_constant(target, sql)?,
+            (_, Operand::Constant(sql)) if is_plain => {
+                self.is_stale_constant(target, sql)? || self.changes_comparison(target, expression, operator, sql)?
+            }
             // Such a text can match rows that the file does not have yet.
             (_, Operand::Constant(sql))
                 if self
@@ -160,13 +170,9 @@ impl Judge<'_> {
             {
                 true
             }
-            (Operator::Equality, Operand::Constant(sql)) if !is_combined => {
-                self.changes_result(target, &format!("{expression} = {sql}"))?
+            (_, Operand::Constant(sql)) if !is_combined => {
+                self.changes_comparison(target, expression, operator, sql)?
             }
-            (Operator::Order, Operand::Constant(sql)) if !is_combined => self.changes_result(
-                target,
-                &format!("({expression} < {sql}) + ({expression} <= {sql})"),
-            )?,
             (Operator::Pattern("LIKE"), Operand::Column { .. })
                 if target.column.data_type == Type::Uuid =>
             {
@@ -206,6 +212,35 @@ impl Judge<'_> {
                 )?
             }
         })
+    }
+
+    /// Returns whether the conversion changes the comparison of `expression` with the constant `sql` for a row.
+    fn changes_comparison(
+        &mut self,
+        target: ReformattedColumn<'_>,
+        expression: &str,
+        operator: &Operator,
+        sql: &str,
+    ) -> anyhow::Result<bool> {
+        // A computed value has neither the affinity nor the collation of its column.
+        let column = (expression == COLUMN_PARAMETER).then_some(target.column);
+        if column.is_some() && sql.contains(SAMPLE_TIME) {
+            return Ok(false);
+        }
+        let collation = column.and_then(|it| it.collation.as_deref());
+        let affinity = column.map_or("BLOB", |it| it.affinity);
+        // The constant may read the clock, so it is evaluated once. One that fails here also fails in its definition.
+        let Some(value) = evaluate_with_affinity(self.connection, sql, affinity) else {
+            return Ok(column.is_none() && self.changes_result(target, expression)?);
+        };
+        let literal: String = (self.connection).query_row("SELECT quote(?1)", [value], |row| row.get(0))?;
+        let symbol = match operator {
+            Operator::Order { is_strict: true } => "<",
+            Operator::Order { is_strict: false } => "<=",
+            _ => "=",
+        };
+        let collation = quote_name(collation.unwrap_or("BINARY"));
+        self.changes_result(target, &format!("{expression} {symbol} {literal} COLLATE {collation}"))
     }
 
     /// Returns an empty string unless the constant `sql` is text.

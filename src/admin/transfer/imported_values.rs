@@ -252,8 +252,13 @@ impl TableConversion {
 
 /// Returns what the default of `column` stores. One that fails here also fails in an `INSERT`.
 fn evaluate_default(connection: &Connection, column: &TypedColumn) -> Option<SqliteValue> {
+    evaluate_with_affinity(connection, column.default_sql.as_ref()?, column.affinity)
+}
+
+/// Returns the value of the constant `sql` in a column with `affinity`, or `None` if it fails.
+pub fn evaluate_with_affinity(connection: &Connection, sql: &str, affinity: &str) -> Option<SqliteValue> {
     // A comparison with a cast applies that affinity to the other operand, as storing it would.
-    let value = match column.affinity {
+    let value = match affinity {
         "BLOB" => "value",
         "TEXT" => "iif(typeof(value) = 'blob', value, CAST(value AS TEXT))",
         "REAL" => "CASE value WHEN CAST(value AS REAL) THEN CAST(value AS REAL) ELSE value END",
@@ -263,8 +268,7 @@ fn evaluate_default(connection: &Connection, column: &TypedColumn) -> Option<Sql
         }
     };
     let sql = format!(
-        "WITH sample (value) AS MATERIALIZED (SELECT {}) SELECT {value} FROM sample",
-        column.default_sql.as_ref()?
+        "WITH sample (value) AS MATERIALIZED (SELECT {sql}) SELECT {value} FROM sample"
     );
     connection.query_row(&sql, [], |row| row.get(0)).ok()
 }

@@ -5,6 +5,7 @@
 
 use std::cell::RefCell;
 use std::collections::HashMap;
+use std::ops::Range;
 use std::rc::Rc;
 
 use super::import::find_content_table;
@@ -66,7 +67,11 @@ const TIME_FUNCTIONS: [&str; 6] = [
     "unixepoch",
     "strftime",
 ];
-const SAMPLE_TIME: &str = "'2024-05-06 07:08:09.123'";
+/// They read their first argument as a number or a condition.
+const NUMERIC_FUNCTIONS: [&str; 7] = ["sum", "total", "avg", "abs", "iif", "if", "CAST"];
+const ARITHMETIC_OPERATORS: [&str; 8] = ["+", "-", "*", "/", "%", "&", "|", "~"];
+/// Stands in an [`Operand::Constant`] for a time of which only the form is known.
+pub const SAMPLE_TIME: &str = "'2024-05-06 07:08:09.123'";
 
 /// One source of an expression's value.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, PartialOrd, Ord)]
@@ -87,10 +92,23 @@ pub enum Operand {
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub enum Operator {
     Equality,
-    Order,
+    /// `<` and its negation, or else `<=` and its negation.
+    Order { is_strict: bool },
     /// `LIKE` or `GLOB`, with the pattern on the right.
     Pattern(&'static str),
     Assignment,
+    /// The left side is read as a number or a condition.
+    Number,
+}
+
+impl Operator {
+    /// Returns the operator that tells the same values apart when its sides are exchanged.
+    pub fn to_commuted(&self) -> Self {
+        match self {
+            Self::Order { is_strict } => Self::Order { is_strict: !is_strict },
+            other => other.clone(),
+        }
+    }
 }
 
 /// Each of `left` may meet each of `right`.
@@ -151,7 +169,8 @@ impl Item<'_> {
     fn find_operator(&self) -> Option<Operator> {
         Some(match &*self.token.text.to_ascii_uppercase() {
             "=" | "==" | "<>" | "!=" | "IS" | "IN" => Operator::Equality,
-            "<" | "<=" | ">" | ">=" | "BETWEEN" => Operator::Order,
+            "<" | ">=" | "BETWEEN" => Operator::Order { is_strict: true },
+            "<=" | ">" => Operator::Order { is_strict: false },
             "LIKE" => Operator::Pattern("LIKE"),
             "GLOB" => Operator::Pattern("GLOB"),
             "REGEXP" => Operator::Pattern("REGEXP"),
@@ -163,6 +182,10 @@ impl Item<'_> {
         self.is_any(&OPERAND_DELIMITERS)
             || self.is_any(&CLAUSE_KEYWORDS)
             || self.find_operator().is_some()
+    }
+
+    fn is_operator(&self) -> bool {
+        self.token.kind == Kind::Symbol && !self.is_any(&["(", "."])
     }
 }
 
@@ -232,6 +255,35 @@ fn split_operand<'i, 'a>(items: &'i [Item<'a>]) -> (&'i [Item<'a>], &'i [Item<'a
             .position(Item::ends_operand)
             .unwrap_or(items.len()),
     )
+}
+
+/// Returns whether the operand at `range` of `items` is a condition, or one of arithmetic.
+fn is_read_as_number(items: &[Item<'_>], range: Range<usize>) -> bool {
+    let (before, after) = (&items[..range.start], &items[range.end..]);
+    let neighbors = [before.last(), after.first()];
+    if neighbors.iter().flatten().any(|it| it.is_any(&ARITHMETIC_OPERATORS)) || is_truth_test(after) {
+        return true;
+    }
+    let is_compared = (neighbors.iter().flatten())
+        .any(|it| it.find_operator().is_some() || it.is_operator() && it.text != ",");
+    match (before, after) {
+        _ if is_compared || items[range].first().is_some_and(|it| it.is_any(&["CONFLICT"])) => false,
+        (_, [next, ..]) if next.is_any(&["NOT", "ISNULL", "NOTNULL"]) => false,
+        ([.., first, second], _) if first.is_any(&["IS", "DISTINCT"]) && second.is_any(&["NOT", "FROM"]) => false,
+        // A `CASE` with a subject compares it.
+        ([first, .., last], [next, ..]) if last.is_any(&["WHEN"]) && next.is_any(&["THEN"]) => {
+            first.is_any(&["WHEN"])
+        }
+        ([.., last], _) if last.is_any(&["WHERE", "HAVING", "ON", "WHEN", "AND", "OR", "NOT"]) => true,
+        _ => after.first().is_some_and(|it| it.is_any(&["AND", "OR"])),
+    }
+}
+
+/// Returns whether `items` start with `IS [NOT] TRUE` or `IS [NOT] FALSE`.
+fn is_truth_test(items: &[Item<'_>]) -> bool {
+    let mut rest = items.iter().skip(1).skip_while(|it| it.is_any(&["NOT"]));
+    items.first().is_some_and(|it| it.is_any(&["IS"]))
+        && rest.next().is_some_and(|it| it.is_any(&["TRUE", "FALSE"]))
 }
 
 type Columns = Rc<Vec<(String, Vec<Operand>)>>;
@@ -305,7 +357,11 @@ impl Analysis<'_> {
     }
 
     fn add_comparison(&mut self, operator: Operator, left: Vec<Operand>, right: Vec<Operand>) {
-        if !(self.is_translated || left.is_empty() || right.is_empty()) {
+        // Both sides combine the same columns, as those of `OLD` and `NEW`, so each column meets only itself.
+        let is_symmetric = operator == Operator::Equality
+            && left == right
+            && (left.iter()).all(|it| matches!(it, Operand::Column { is_combined: true, .. }));
+        if !(self.is_translated || is_symmetric || left.is_empty() || right.is_empty()) {
             let definition_index = self.definition_index;
             self.comparisons.push(Comparison {
                 definition_index,
@@ -609,7 +665,28 @@ impl Analysis<'_> {
         columns
     }
 
+    /// Records the operands in `items` that are read as numbers or conditions.
+    fn add_numeric_uses(&mut self, items: &[Item<'_>], scope: &Scope<'_>) {
+        let mut start = 0;
+        for operand in items.split(|it| it.ends_operand() || it.is_operator()) {
+            let range = start..start + operand.len();
+            start = range.end + 1;
+            let argument = match operand {
+                [function, arguments, ..] if function.is_any(&NUMERIC_FUNCTIONS) => {
+                    split_list(&arguments.children).next()
+                }
+                _ => None,
+            };
+            let operand = is_read_as_number(items, range).then_some(operand);
+            for value in argument.into_iter().chain(operand) {
+                let operands = self.trace_operands(value, scope);
+                self.add_comparison(Operator::Number, operands, vec![Operand::Constant("0".into())]);
+            }
+        }
+    }
+
     fn visit_expressions(&mut self, items: &[Item<'_>], scope: &Scope<'_>) {
+        self.add_numeric_uses(items, scope);
         let mut is_in_assignments = false;
         for (index, item) in items.iter().enumerate() {
             if starts_clause(items, index) {
@@ -653,7 +730,7 @@ impl Analysis<'_> {
                     vec![Operand::Constant("0".into())],
                 );
             }
-            let Some(mut operator) = item.find_operator() else {
+            let Some(mut operator) = item.find_operator().filter(|_| !is_truth_test(&items[index..])) else {
                 continue;
             };
             let end =
@@ -670,6 +747,7 @@ impl Analysis<'_> {
             let (right, rest) = split_operand(&rest[start.unwrap_or_default()..]);
             let fields = [left, right].map(|operand| self.trace_fields(operand, scope));
             let [left_fields, mut right_fields] = fields;
+            let mut upper_bounds = Vec::new();
             if let [table] = right
                 && item.is_any(&["IN"])
                 && table.token.is_name()
@@ -679,7 +757,7 @@ impl Analysis<'_> {
             } else if item.is_any(&["BETWEEN"])
                 && let [_, rest @ ..] = rest
             {
-                right_fields.extend(self.trace_fields(split_operand(rest).0, scope));
+                upper_bounds = self.trace_fields(split_operand(rest).0, scope);
             }
             let ignores_case = [left, right]
                 .into_iter()
@@ -693,7 +771,11 @@ impl Analysis<'_> {
             for (index, left) in left_fields.into_iter().enumerate() {
                 let right = right_fields.iter().skip(index).step_by(field_count);
                 let right = right.flatten().cloned().collect();
-                self.add_comparison(operator.clone(), fold_case(left), fold_case(right));
+                let left = fold_case(left);
+                if let Some(bound) = upper_bounds.get(index) {
+                    self.add_comparison(operator.to_commuted(), left.clone(), fold_case(bound.clone()));
+                }
+                self.add_comparison(operator.clone(), left, fold_case(right));
             }
         }
     }
@@ -739,7 +821,7 @@ impl Analysis<'_> {
         if rest.first().is_some_and(|it| !it.is_any(&["AS"])) {
             return Vec::new();
         }
-        let is_operator = |it: &Item<'_>| it.token.kind == Kind::Symbol && !it.is_any(&["(", "."]);
+        let is_operator = Item::is_operator;
         let mut operands = self.run_nested(|analysis| match items.iter().any(is_operator) {
             false => analysis.trace_primary(items, scope),
             true => {
@@ -818,9 +900,14 @@ impl Analysis<'_> {
             let type_clause = render_items(split_operand(items).1);
             return wrap_operands(arguments.concat(), |it| format!("CAST({it} {type_clause})"));
         } else if function.is_any(&TIME_FUNCTIONS) {
-            // Only the form of the result matters.
-            arguments.truncate(usize::from(function.is_any(&["strftime"])));
-            arguments.push(vec![Operand::Constant(SAMPLE_TIME.to_owned())]);
+            // Whether the clock's fraction ends in a zero, and so has another form, is chance.
+            let is_known = |argument: &Vec<Operand>| {
+                matches!(&argument[..], [Operand::Constant(sql)] if !sql.contains("%f") && !sql.contains("subsec"))
+            };
+            if !arguments.iter().all(is_known) {
+                arguments.truncate(usize::from(function.is_any(&["strftime"])));
+                arguments.push(vec![Operand::Constant(SAMPLE_TIME.to_owned())]);
+            }
         }
         combine_operands(arguments, |texts| format!("{name}({})", texts.join(", ")))
     }

@@ -34,6 +34,7 @@ pub struct TypedColumn {
     pub data_type: Type,
     pub default_sql: Option<String>,
     pub affinity: &'static str,
+    pub collation: Option<String>,
     pub is_generated: bool,
     pub is_legacy: bool,
     /// Empty until the caller loads them.
@@ -66,6 +67,7 @@ impl TypedTable {
             data_type: column.data_type,
             default_sql: column.default.as_ref().map(|default| default.sql.clone()),
             affinity: column.type_name.get_affinity(),
+            collation: column.collation.clone(),
             is_generated: column.generated.is_some(),
             is_legacy: column.is_legacy,
             user_types: FileTypes::default(),
