@@ -21,9 +21,24 @@ async fn shared_description_has_the_types_of_its_search_path() {
         let setup = format!("BEGIN; SET LOCAL search_path = {schema}; SELECT * FROM t");
         client.batch_execute(&setup).await.unwrap();
         let statement = client.prepare("UPDATE t SET amount = $1").await.unwrap();
-        assert_eq!(statement.params(), [expected]);
+        assert_eq!(statement.params(), std::slice::from_ref(&expected));
+        let statement = client.prepare("SELECT amount FROM t").await.unwrap();
+        assert_eq!(statement.columns()[0].type_(), &expected);
         client.batch_execute("COMMIT").await.unwrap();
     }
+}
+
+#[tokio::test]
+async fn shared_description_has_no_replaced_parameter_type() {
+    let (cluster, database) = start_default_shop().await;
+    let (client, other) = (cluster.connect(&database).await, cluster.connect(&database).await);
+    client.batch_execute(TENANTS).await.unwrap();
+    let sql = "UPDATE a.t SET amount = $1";
+    client.batch_execute("BEGIN; TABLE b.t").await.unwrap();
+    assert_eq!(client.prepare(sql).await.unwrap().params(), [Type::FLOAT4]);
+    let change = "ALTER TABLE a.t ALTER amount TYPE numeric";
+    other.batch_execute(change).await.unwrap();
+    assert_eq!(client.prepare(sql).await.unwrap().params(), [Type::NUMERIC]);
 }
 
 #[tokio::test]

@@ -2,7 +2,7 @@
 //!
 //! In PostgreSQL, definitions have no snapshot. Here a statement has those of its pages, which is consistent for a
 //! transaction that only reads. One that writes, with or after such a statement, gets `40001`. At any level, so
-//! does the description of a write whose parameters have other types by now.
+//! does the description of a write whose parameters have other types by now. That of a query has the new types.
 
 use std::rc::Rc;
 
@@ -13,8 +13,8 @@ use tenure_sql::schema::{DefinitionSet, DefinitionUse};
 use tenure_transaction::{KeyRange, TreeId};
 
 use super::scope::TransactionScope;
-use super::statement::prepare_execution;
-use crate::connection::Connection;
+use super::statement::{prepare_execution, prepare_plan};
+use crate::connection::{Connection, Plan};
 use crate::pages::Snapshot;
 
 /// No tree has this root. A read of it records that a query has used an outdated definition.
@@ -30,9 +30,12 @@ pub fn has_outdated_schema(scope: &TransactionScope<'_>) -> bool {
 
 /// Returns whether the transaction may write, and another has changed the schema since its snapshot.
 pub fn precedes_schema_change(scope: &TransactionScope<'_>) -> bool {
+    !scope.transaction.is_read_only && has_replaced_schema(scope)
+}
+
+fn has_replaced_schema(scope: &TransactionScope<'_>) -> bool {
     let transaction = &*scope.transaction;
-    !transaction.is_read_only
-        && transaction.page_writes.is_none()
+    transaction.page_writes.is_none()
         && (transaction.snapshot.as_ref()).is_some_and(|it| {
             it.get_version().schema_lsn != scope.context.shared.store.get_head().schema_lsn
         })
@@ -81,30 +84,55 @@ pub async fn check_definitions(
     Ok(())
 }
 
-/// Fails if the parameters of the write `sql` have other types at the head than `described_types`. A driver keeps
-/// those for its retry and beyond, and converts its values to them.
-pub async fn check_parameter_types(
+/// Returns the plan that describes `sql`, given its `plan` at the transaction's snapshot. A driver keeps the types of
+/// the parameters beyond the transaction, and converts its values to them, so they must be those of the head.
+pub async fn apply_head_parameter_types(
     scope: &mut TransactionScope<'_>,
     (sql, declared_types, settings): (&[u8], &[TypeOid], &Settings),
-    described_types: &[TypeOid],
-) -> Result<(), SqlError> {
-    // No other connection has the session's temp objects.
-    if scope.get_connection().has_private_state() {
-        return Ok(());
+    plan: Rc<Plan>,
+) -> Result<Rc<Plan>, SqlError> {
+    let old_types = plan.translation.describe_parameters();
+    if !has_replaced_schema(scope) || old_types == declared_types {
+        return Ok(plan);
     }
-    let context = scope.context;
-    let (mut connection, _head) = open_head_connection(scope).await?;
+    let is_write = plan.is_row_change() && !scope.transaction.is_read_only;
+    drop(plan);
+    let head_types = find_head_parameter_types(scope, (sql, declared_types, settings)).await?;
+    if let Some(types) = head_types.filter(|it| *it != old_types) {
+        if is_write {
+            return Err(create_schema_change_error());
+        }
+        // If the old definitions reject the new types, the new ones will reject the old types.
+        match prepare_plan(scope, sql, &types, settings).await {
+            Ok(plan) => return Ok(plan),
+            Err(_) => scope.context.task.check_interrupt()?,
+        }
+    }
+    prepare_plan(scope, sql, declared_types, settings).await
+}
+
+/// Returns `None` if `sql` is invalid at the head.
+async fn find_head_parameter_types(
+    scope: &mut TransactionScope<'_>,
+    (sql, declared_types, settings): (&[u8], &[TypeOid], &Settings),
+) -> Result<Option<Vec<TypeOid>>, SqlError> {
+    let (context, snapshot) = (scope.context, scope.get_snapshot());
+    let head = Snapshot::open_at_head(&context.shared.store);
+    // No other connection has the session's temp objects.
+    let is_private = scope.get_connection().has_private_state();
+    // A wait for a second connection could exhaust the pool.
+    scope.release_connection();
+    let mut own_connection = None;
+    let connection = (scope.open_portal_connection(&head, is_private, &mut own_connection)).await?;
     let plan = connection
         .prepare_plan(&context.task, sql, declared_types, settings)
         .await;
-    let head_types = plan.map(|it| it.translation.describe_parameters());
-    context.shared.return_connection(connection);
-    match head_types {
-        Ok(types) if types != described_types => Err(create_schema_change_error()),
-        Ok(_) => Ok(()),
-        // The execution reports what else has changed.
-        Err(_) => context.task.check_interrupt(),
+    let types = plan.ok().map(|it| it.translation.describe_parameters());
+    match own_connection {
+        Some(connection) => context.shared.return_connection(connection),
+        None => _ = scope.open_connection(&snapshot).await?,
     }
+    context.task.check_interrupt().map(|()| types)
 }
 
 fn create_schema_change_error() -> SqlError {
@@ -122,23 +150,12 @@ async fn load_definitions(
         DefinitionSet::load(connection.get_session_schema())
     };
     let old = scope.get_connection().run(&context.task, load).await?;
-    let (mut connection, _head) = open_head_connection(scope).await?;
+    // A wait for a second connection could exhaust the pool.
+    scope.release_connection();
+    let head = Snapshot::open_at_head(&context.shared.store);
+    let mut connection = context.take_connection(head.get_version().schema_lsn).await?;
+    connection.view.open_transaction_snapshot(&head, false);
     let new = connection.run(&context.task, load).await;
     context.shared.return_connection(connection);
     Ok([old, new?])
-}
-
-/// The caller returns the connection to the pool before it drops the snapshot.
-async fn open_head_connection(
-    scope: &mut TransactionScope<'_>,
-) -> Result<(Box<Connection>, Rc<Snapshot>), SqlError> {
-    // A wait for a second connection could exhaust the pool.
-    scope.release_connection();
-    let head = Snapshot::open_at_head(&scope.context.shared.store);
-    let connection = scope
-        .context
-        .take_connection(head.get_version().schema_lsn)
-        .await?;
-    connection.view.open_transaction_snapshot(&head, false);
-    Ok((connection, head))
 }

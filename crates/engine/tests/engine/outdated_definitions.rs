@@ -166,7 +166,7 @@ async fn routine_conflicts_with_a_change_that_it_reaches_indirectly() {
 
 /// A driver keeps these types after the transaction, and rounds its values to them.
 #[tokio::test]
-async fn write_is_described_with_no_replaced_parameter_type() {
+async fn statement_is_described_with_no_replaced_parameter_type() {
     use IsolationLevel::{ReadCommitted, RepeatableRead, Serializable};
     let (old, new, conflict) = (
         Ok(oid::FLOAT4),
@@ -179,21 +179,30 @@ async fn write_is_described_with_no_replaced_parameter_type() {
         "ALTER TABLE t ADD y int",
     );
     let retype_and_write = &*format!("{retype};; INSERT INTO log VALUES (1)");
-    for (level, change, sql, expected) in [
+    let nested_write = "WITH w AS (INSERT INTO t VALUES ($1) RETURNING 1) SELECT * FROM w";
+    let cases = [
         (ReadCommitted, retype_and_write, insert, new),
         (Serializable, retype, insert, new),
         (Serializable, retype, query, new),
         (Serializable, retype_and_write, insert, conflict),
-        (Serializable, retype_and_write, query, old),
+        (Serializable, retype_and_write, query, new),
         (RepeatableRead, retype, insert, conflict),
-        (RepeatableRead, retype, query, old),
+        (RepeatableRead, retype, query, new),
+        (RepeatableRead, retype, nested_write, new),
+        (RepeatableRead, "ALTER TABLE t ALTER x TYPE text", query, old),
         (RepeatableRead, other_change, insert, old),
         (RepeatableRead, "DROP TABLE t", insert, old),
-    ] {
+    ];
+    let starts = [
+        "BEGIN",
+        "CREATE TEMP TABLE kept AS SELECT 1 AS n;; BEGIN",
+        "BEGIN;; CREATE TEMP TABLE kept AS SELECT 1 AS n",
+    ];
+    for ((level, change, sql, expected), start) in cases.into_iter().flat_map(|case| starts.map(|it| (case, it))) {
         let fixture = Fixture::create("CREATE TABLE t (x real);; CREATE TABLE log (n int)").await;
         let [mut client, mut other] = fixture.connect();
         client.state.isolation.database = level;
-        client.query("BEGIN;; SELECT * FROM log").await;
+        client.query(&format!("{start};; SELECT * FROM log")).await;
         other.query(change).await;
         let reply = client
             .send_steps(vec![create_describe_step(sql)])
@@ -204,8 +213,28 @@ async fn write_is_described_with_no_replaced_parameter_type() {
             (None, Some(Output::Description(description))) => Ok(description.parameter_types[0]),
             (None, output) => panic!("{output:?}"),
         };
-        assert_eq!(actual, expected, "{level:?}: {change}; {sql}");
+        assert_eq!(actual, expected, "{level:?}, {start}: {change}; {sql}");
+        if actual.is_ok() && start.contains("kept") {
+            assert_eq!(client.query("TABLE kept").await, ["1"]);
+        }
     }
+}
+
+#[tokio::test]
+async fn read_only_query_on_a_temp_table_has_the_new_parameter_type_and_its_old_rows() {
+    let fixture = Fixture::create("CREATE TABLE t AS SELECT 1 AS x").await;
+    let [mut client, mut other] = fixture.connect();
+    client.state.isolation.database = IsolationLevel::RepeatableRead;
+    let sql = "CREATE TEMP TABLE kept AS SELECT generate_series(1, 3) AS n;; BEGIN READ ONLY;; TABLE t";
+    client.query(sql).await;
+    other.query("ALTER TABLE t ALTER x TYPE numeric USING x + 0.5").await;
+    let step = create_describe_step("SELECT n FROM t, kept WHERE x = $1");
+    let reply = client.send_steps(vec![step]).await.reply;
+    let Some(Output::Description(description)) = reply.outputs.first() else {
+        panic!("{reply:?}");
+    };
+    assert_eq!(description.parameter_types, [oid::NUMERIC]);
+    assert_eq!(client.query("SELECT x, count(*) FROM t, kept GROUP BY x").await, ["1|3"]);
 }
 
 #[tokio::test]

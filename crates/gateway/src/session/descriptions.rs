@@ -1,7 +1,8 @@
 //! Shares the descriptions of statements between the sessions of a thread.
 //!
 //! Each session of a pool prepares the same statements, often while its transaction holds a lock.
-//! The transaction's snapshot fixes the schema, so a description under that schema needs no request.
+//! The transaction's snapshot fixes the schema, so a description under that schema needs no request. One with an
+//! inferred parameter type does: a driver converts its values to that type, which a later schema may have replaced.
 
 use std::cell::RefCell;
 
@@ -51,6 +52,8 @@ impl Session {
         if !later_responses.any(|response| matches!(response, Response::Step { .. }))
             && let Some(key) = self.create_key(statement)
             && let Some(description) = statement.description.get()
+            && description.parameter_types == statement.declared_types
+            && !statement.declared_types.contains(&TypeOid::UNSPECIFIED)
             && let types_size = size_of_val(&description.parameter_types[..])
             && statement.get_size()
                 + statement.get_description_size()
