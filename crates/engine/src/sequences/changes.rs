@@ -229,7 +229,13 @@ impl SequenceChanges {
             Vec::from_iter(tables.map(|it| (it, self.find_final_counter(counters, it))))
         {
             match counter {
-                Some(counter) => counters.set_counter(table, counter),
+                Some(mut counter) => {
+                    if matches!(&self.get_binding(table).source, Source::Committed { table: name, .. } if name != table)
+                    {
+                        counter.restart_lsn = lsn;
+                    }
+                    counters.set_counter(table, counter)
+                }
                 None => counters.remove_counter(table),
             }
         }

@@ -21,7 +21,7 @@ pub struct Counter {
     use_count: i64,
     /// The value and the `is_called` that the last `setval` has left.
     pub assignment: Option<(i64, bool)>,
-    /// The commit that has restarted it. An older snapshot may have other options for its sequence.
+    /// The commit that has restarted or renamed it. An older snapshot may have other options, or another sequence, under its name.
     pub restart_lsn: Lsn,
 }
 

@@ -212,13 +212,38 @@ impl StatementSequences {
         if is_called {
             sequence_use.current_value = Some(value);
         }
-        if !sequence_use.usage.record_assignment(last_value) {
+        if !sequence_use
+            .usage
+            .record_assignment(last_value, counter.value)
+        {
             counter.assign_value(counters.create_version(), last_value);
             counter.assignment = Some((last_value, is_called));
             sequence_use.usage.counter_version = counter.version;
             changes.update_counter(counters, row.table, counter);
             self.has_unlogged_value |= row.namespace == Namespace::Main;
         }
+    }
+
+    /// Returns the count that an undone attempt has replaced with `setval`, from which the next one computes the same argument.
+    pub fn find_replaced_count(
+        &self,
+        sequences: &mut Sequences,
+        namespace: Namespace,
+        table: &str,
+    ) -> Option<i64> {
+        let (changes, counters) = sequences.get_changes(self.session, namespace);
+        let (counter, is_temp) = (
+            changes.find_counter(counters, table)?,
+            namespace == Namespace::Temp,
+        );
+        let id = SequenceId {
+            is_temp,
+            counter_id: counter.id,
+        };
+        let usage = &self.uses.iter().find(|it| it.id == id)?.usage;
+        usage
+            .find_replaced_value()
+            .filter(|_| usage.counter_version == counter.version)
     }
 
     /// Replaces the `currval` of a sequence whose values differ from its counter's.

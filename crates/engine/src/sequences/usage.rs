@@ -9,7 +9,7 @@ const MAX_OPERATION_COUNT: usize = 4096;
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Operation {
     Take { first: i64, last: i64 },
-    Assign(i64),
+    Assign { value: i64, previous: i64 },
 }
 
 /// One statement's operations on one counter.
@@ -43,7 +43,7 @@ impl Usage {
     /// Forgets the undone values if another statement has taken a later one.
     pub fn discard_overtaken_values(&mut self, counter_value: i64) {
         if matches!(self.undone.back(), Some(Operation::Take { last, .. }) if *last != counter_value)
-            && !(self.undone.iter()).any(|it| matches!(it, Operation::Assign(_)))
+            && !(self.undone.iter()).any(|it| matches!(it, Operation::Assign { .. }))
         {
             self.undone.clear();
         }
@@ -73,14 +73,26 @@ impl Usage {
         }
     }
 
-    /// Returns whether an earlier attempt has made this assignment.
-    pub fn record_assignment(&mut self, value: i64) -> bool {
-        let is_repeated = self.undone.pop_front() == Some(Operation::Assign(value));
-        if !is_repeated {
+    /// Returns whether the counter keeps `counter_value`: an earlier attempt has made this assignment, or another one
+    /// after which the counter has given values above `value`.
+    pub fn record_assignment(&mut self, value: i64, counter_value: i64) -> bool {
+        let (earlier_value, previous) = match self.undone.pop_front() {
+            Some(Operation::Assign { value, previous }) => (Some(value), previous),
+            _ => (None, counter_value),
+        };
+        if earlier_value != Some(value) {
             self.undone.clear();
         }
-        self.push_operation(Operation::Assign(value));
-        is_repeated
+        self.push_operation(Operation::Assign { value, previous });
+        earlier_value.is_some_and(|it| it == value || counter_value > it.max(value))
+    }
+
+    /// Returns the counter's value before the assignment that this attempt is about to repeat.
+    pub fn find_replaced_value(&self) -> Option<i64> {
+        match self.undone.front()? {
+            Operation::Assign { previous, .. } => Some(*previous),
+            Operation::Take { .. } => None,
+        }
     }
 
     /// Returns the value before the statement's last consecutive ones, if those end at `counter_value`.

@@ -12,7 +12,7 @@ use tenure_protocol::messages::activity::SessionActivity;
 use tenure_protocol::statement::{IntervalStyle, Settings, TypeOid};
 use tenure_protocol::{SessionIsolation, SqlError, SqlState};
 use tenure_sql::procedural::{MemoryReservation, RoutineRunner};
-use tenure_sql::schema::{Row, SchemaSource, load_user_type};
+use tenure_sql::schema::{Namespace, Row, SchemaSource, load_user_type};
 use tenure_sql::{
     Environment, LockStatus, NoEnvironment, SessionSignal, SystemCatalog, TimeZone, UserType,
     Value, load_catalog, load_time_zone,
@@ -227,12 +227,21 @@ impl Environment for SystemEnvironment {
         record_session_read();
         let _ = require_writer_thread();
         with_current_task(|task| {
-            let sequences = task.context.sequences.borrow();
+            let sequences = &mut *task.context.sequences.borrow_mut();
             // The name may have another counter by now. The snapshot's mark is at least its last value.
-            if !is_temp && task.environment.view_lsn.get() < sequences.removal_lsn {
+            if !is_temp && sequences.has_restarted_after(table, task.environment.view_lsn.get()) {
                 return None;
             }
-            sequences.find_last_count(task.environment.session.get(), is_temp, table)
+            let namespace = if is_temp {
+                Namespace::Temp
+            } else {
+                Namespace::Main
+            };
+            (task.environment.sequences.borrow().as_ref())
+                .and_then(|it| it.find_replaced_count(sequences, namespace, table))
+                .or_else(|| {
+                    sequences.find_last_count(task.environment.session.get(), is_temp, table)
+                })
         })?
     }
 

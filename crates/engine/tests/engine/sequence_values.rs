@@ -262,3 +262,69 @@ async fn last_value_is_not_below_the_ids_of_its_snapshot() {
         }
     }
 }
+
+#[tokio::test]
+async fn last_value_is_current_after_a_change_of_another_sequence() {
+    let setup = "CREATE SEQUENCE tickets;; CREATE TABLE event (id serial PRIMARY KEY);; CREATE TABLE other (id serial PRIMARY KEY);;
+        SELECT nextval('tickets'), nextval('event_id_seq'), nextval('other_id_seq')";
+    for change in [
+        "DROP TABLE other",
+        "TRUNCATE other RESTART IDENTITY",
+        "CREATE SEQUENCE later",
+    ] {
+        let [mut client, mut other] = Fixture::create(setup).await.connect();
+        client.state.isolation.database = IsolationLevel::RepeatableRead;
+        client.query("BEGIN;; TABLE event").await;
+        other.query(change).await;
+        for name in ["tickets", "event_id_seq"] {
+            other
+                .query(&format!(
+                    "SELECT nextval('{name}') FROM generate_series(1, 100)"
+                ))
+                .await;
+            let sql = format!("SELECT last_value FROM {name}");
+            assert_eq!(client.query(&sql).await, ["101"], "{change}: {name}");
+        }
+    }
+}
+
+#[tokio::test]
+async fn last_value_is_not_that_of_a_table_that_has_taken_the_name() {
+    let setup =
+        "CREATE TABLE event (id serial PRIMARY KEY);; CREATE TABLE next (id serial PRIMARY KEY);;
+        SELECT setval('event_id_seq', 100), nextval('next_id_seq')";
+    let [mut dump, mut other] = Fixture::create(setup).await.connect();
+    dump.state.isolation.database = IsolationLevel::RepeatableRead;
+    dump.query("BEGIN READ ONLY;; TABLE event").await;
+    other.query("DROP TABLE event").await;
+    other.query("ALTER TABLE next RENAME TO event").await;
+    assert_eq!(
+        dump.query("SELECT last_value >= 100 FROM event_id_seq")
+            .await,
+        ["t"]
+    );
+}
+
+#[tokio::test(start_paused = true)]
+async fn restarted_setval_with_another_argument_gives_no_value_twice() {
+    let setup = "CREATE SEQUENCE tickets;; CREATE TABLE t AS SELECT 10 AS id;; CREATE TABLE status AS SELECT 0 AS n";
+    let script = "a: BEGIN ISOLATION LEVEL READ COMMITTED;; UPDATE status SET n = 1
+        b: DO $$ BEGIN PERFORM setval('tickets', (SELECT max(id) FROM t)); UPDATE status SET n = n + 1; END $$ -> waits
+        c: INSERT INTO t VALUES (nextval('tickets'))
+        c: SELECT nextval('tickets'), nextval('tickets') -> 12|13
+        a: COMMIT
+        b:
+        b: SELECT nextval('tickets') -> 14";
+    run_schedule(setup, script).await;
+}
+
+#[tokio::test]
+async fn restarted_setval_adds_to_the_last_value_once() {
+    let sql = "DO $$ BEGIN PERFORM setval('tickets', (SELECT last_value FROM tickets) + 100); CREATE TABLE t (n int); END $$;;
+        SELECT nextval('tickets')";
+    assert_outcomes(
+        "CREATE SEQUENCE tickets;; SELECT nextval('tickets')",
+        &[(sql, "102")],
+    )
+    .await;
+}
