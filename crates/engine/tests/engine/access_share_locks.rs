@@ -105,14 +105,18 @@ async fn access_share_lock_and_other_changes_do_not_wait_for_each_other() {
 
 #[tokio::test(start_paused = true)]
 async fn dump_keeps_its_snapshot_and_delays_no_change() {
-    for level in [IsolationLevel::RepeatableRead, IsolationLevel::Serializable] {
+    let levels = [IsolationLevel::RepeatableRead, IsolationLevel::Serializable];
+    for (level, query) in levels
+        .into_iter()
+        .flat_map(|it| [(it, "SELECT 1"), (it, "TABLE other")])
+    {
         for change in CHANGES {
             let fixture =
                 Fixture::create(&format!("{SCHEMA};; INSERT INTO dumped VALUES (1, 2)")).await;
             let [mut dump, mut other] = fixture.connect();
             dump.state.isolation.database = level;
             other.timeouts.lock_ms = 10_000;
-            dump.query(&format!("BEGIN READ ONLY;; SELECT 1;; {LOCK}"))
+            dump.query(&format!("BEGIN READ ONLY;; {query};; {LOCK}"))
                 .await;
             assert_eq!(
                 other.query_outcome(change).await,
