@@ -259,6 +259,15 @@ async fn import_changes_no_result_at_a_boundary_or_of_a_condition() {
 }
 
 #[tokio::test]
+async fn import_changes_no_comparison_of_a_date_with_a_computed_midnight() {
+    let cluster = TestCluster::start(&["--compute", "small=1"]).await;
+    let query = "SELECT count(*) FROM days, parent WHERE day = datetime(value, 'start of day')";
+    let definitions =
+        "UPDATE days SET day = datetime(day);".to_owned() + &render_definitions(&[query], false);
+    check_queries(&cluster, "shop", 1, &definitions).await;
+}
+
+#[tokio::test]
 async fn import_judges_a_comparison_by_its_operator_and_collation() {
     let cluster = TestCluster::start(&["--compute", "small=1"]).await;
     let definitions = "CREATE TABLE events (at datetime, token uuid COLLATE NOCASE, is_done boolean);

@@ -75,7 +75,10 @@ pub fn check_comparisons(
         } else {
             2
         };
-        let sides = [(left, operator.clone(), right), (right, operator.to_commuted(), left)];
+        let sides = [
+            (left, operator.clone(), right),
+            (right, operator.to_commuted(), left),
+        ];
         for (operands, operator, others) in sides.into_iter().take(side_count) {
             for operand in operands {
                 let Operand::Column {
@@ -159,7 +162,8 @@ impl Judge<'_> {
                     || self.changes_result(target, &format!("{expression} {keyword} {sql}"))?
             }
             (_, Operand::Constant(sql)) if is_plain => {
-                self.is_stale_constant(target, sql)? || self.changes_comparison(target, expression, operator, sql)?
+                self.is_stale_constant(target, sql)?
+                    || self.changes_comparison(target, expression, operator, sql)?
             }
             // Such a text can match rows that the file does not have yet.
             (_, Operand::Constant(sql))
@@ -233,14 +237,18 @@ impl Judge<'_> {
         let Some(value) = evaluate_with_affinity(self.connection, sql, affinity) else {
             return Ok(column.is_none() && self.changes_result(target, expression)?);
         };
-        let literal: String = (self.connection).query_row("SELECT quote(?1)", [value], |row| row.get(0))?;
+        let literal: String =
+            (self.connection).query_row("SELECT quote(?1)", [value], |row| row.get(0))?;
         let symbol = match operator {
             Operator::Order { is_strict: true } => "<",
             Operator::Order { is_strict: false } => "<=",
             _ => "=",
         };
         let collation = quote_name(collation.unwrap_or("BINARY"));
-        self.changes_result(target, &format!("{expression} {symbol} {literal} COLLATE {collation}"))
+        self.changes_result(
+            target,
+            &format!("{expression} {symbol} {literal} COLLATE {collation}"),
+        )
     }
 
     /// Returns an empty string unless the constant `sql` is text.
@@ -256,6 +264,11 @@ impl Judge<'_> {
         target: ReformattedColumn<'_>,
         sql: &str,
     ) -> anyhow::Result<bool> {
+        // Only a midnight is a form of a date.
+        let sql = match target.column.data_type {
+            Type::Date => &sql.replace(SAMPLE_TIME, &format!("date({SAMPLE_TIME})")),
+            _ => sql,
+        };
         // One that fails here also fails in its definition.
         let value = (self.connection).query_row(&format!("SELECT {sql}"), [], |row| {
             row.get::<_, SqliteValue>(0)

@@ -256,7 +256,11 @@ fn evaluate_default(connection: &Connection, column: &TypedColumn) -> Option<Sql
 }
 
 /// Returns the value of the constant `sql` in a column with `affinity`, or `None` if it fails.
-pub fn evaluate_with_affinity(connection: &Connection, sql: &str, affinity: &str) -> Option<SqliteValue> {
+pub fn evaluate_with_affinity(
+    connection: &Connection,
+    sql: &str,
+    affinity: &str,
+) -> Option<SqliteValue> {
     // A comparison with a cast applies that affinity to the other operand, as storing it would.
     let value = match affinity {
         "BLOB" => "value",
@@ -267,9 +271,8 @@ pub fn evaluate_with_affinity(connection: &Connection, sql: &str, affinity: &str
               WHEN CAST(value AS REAL) THEN CAST(value AS REAL) ELSE value END"
         }
     };
-    let sql = format!(
-        "WITH sample (value) AS MATERIALIZED (SELECT {sql}) SELECT {value} FROM sample"
-    );
+    let sql =
+        format!("WITH sample (value) AS MATERIALIZED (SELECT {sql}) SELECT {value} FROM sample");
     connection.query_row(&sql, [], |row| row.get(0)).ok()
 }
 
