@@ -31,7 +31,10 @@ async fn shared_description_has_the_types_of_its_search_path() {
 #[tokio::test]
 async fn shared_description_has_no_replaced_parameter_type() {
     let (cluster, database) = start_default_shop().await;
-    let (client, other) = (cluster.connect(&database).await, cluster.connect(&database).await);
+    let (client, other) = (
+        cluster.connect(&database).await,
+        cluster.connect(&database).await,
+    );
     client.batch_execute(TENANTS).await.unwrap();
     let sql = "UPDATE a.t SET amount = $1";
     client.batch_execute("BEGIN; TABLE b.t").await.unwrap();

@@ -97,6 +97,21 @@ const DEFINITIONS: &[&str] = &[
     "CREATE TABLE t# (id int, at timestamptz, note text); CREATE INDEX ON t# USING gin (note gin_trgm_ops)",
     "CREATE DOMAIN d# AS int DEFAULT nextval('tickets') CHECK (get_rank(VALUE) = 1); CREATE TABLE t# (id int, at timestamptz, n d#)",
 ];
+/// Like [`DEFINITIONS`]. They are created afterwards under each path, so that adding one changes no seed's schema.
+const FIXED_DEFINITIONS: &[&str] = &[
+    "CREATE VIEW v# AS SELECT email IN (name, 'BO@X') AS a, o.email NOT IN ('BO@X', name, 'c' COLLATE \"C\") AS b, name IN (email, 'ann') AS c,
+        email IN (name) AS d FROM (SELECT email, upper(email::text) AS name FROM owner) o",
+    "CREATE VIEW v# AS SELECT id FROM owner WHERE email IN ((SELECT email FROM owner WHERE id < 3)) AND email IN ((SELECT 'aNN@x'::citext), 'b')",
+    "CREATE VIEW v# AS SELECT email LIKE ANY (ARRAY['a%', 'B%']) AS a, email NOT LIKE ALL (ARRAY['a%']) AS b FROM owner",
+    "CREATE VIEW v# AS SELECT email SIMILAR TO 'a%' AS a, email NOT SIMILAR TO 'B' || '%' AS b FROM owner",
+    r#"CREATE VIEW v# AS SELECT "strpos"(email, 'N') AS a, (email = 'aNN@x') = (id = 1) AS b FROM owner"#,
+    "CREATE VIEW v# AS SELECT ARRAY[email] @> ARRAY['aNN@x'::citext] AS a, ARRAY[email] = ARRAY['aNN@x'::citext] AS b FROM owner",
+    "CREATE VIEW v# AS SELECT 'twin'::regclass::text AS a, 'public.twin'::regclass::text AS b",
+    "CREATE DOMAIN d# AS text DEFAULT get_label() || public.get_label(); CREATE TABLE t# (id int, at timestamptz, n d#)",
+];
+const NAMESAKES: &str = "CREATE TABLE public.twin (id int); CREATE TABLE app.twin (id int);
+    CREATE FUNCTION public.get_label() RETURNS text LANGUAGE sql AS $$SELECT 'p'$$;
+    CREATE FUNCTION app.get_label() RETURNS text LANGUAGE sql AS $$SELECT 'a'$$";
 const PATHS: [&str; 2] = ["public", "app, public"];
 const TIME_ZONES: [&str; 3] = ["UTC", "Asia/Tokyo", "America/New_York"];
 
@@ -148,13 +163,24 @@ fn generate_statements(seed: u64) -> (Vec<String>, Vec<String>) {
     definitions.shuffle(&mut random);
     // A body without quotes makes Tenure refuse most renames.
     definitions.retain(|(_, sql)| seed.is_multiple_of(3) || !sql.starts_with("CREATE FUNCTION"));
-    let definitions = Vec::from_iter(definitions.into_iter().map(|(number, sql)| {
+    let mut definitions = Vec::from_iter(definitions.into_iter().map(|(number, sql)| {
         let (path, zone) = (PATHS.choose(&mut random), TIME_ZONES.choose(&mut random));
         let sql = sql.replace('#', &number.to_string());
         format!(
             "SET search_path = {}; SET TimeZone = '{}'; {sql}",
             path.unwrap(),
             zone.unwrap()
+        )
+    }));
+    definitions.push(NAMESAKES.to_owned());
+    let fixed = PATHS
+        .iter()
+        .flat_map(|path| FIXED_DEFINITIONS.iter().map(move |sql| (path, sql)));
+    definitions.extend(fixed.zip(DEFINITIONS.len()..).map(|((path, sql), number)| {
+        format!(
+            "SET search_path = {path}; {}",
+            sql.replace("v#", "public.v#")
+                .replace('#', &number.to_string())
         )
     }));
     let changes = (0..CHANGE_COUNT).map(|number| {
@@ -176,7 +202,7 @@ fn generate_statements(seed: u64) -> (Vec<String>, Vec<String>) {
     (definitions, changes.collect())
 }
 
-async fn connect(uri: &str) -> Client {
+pub async fn connect(uri: &str) -> Client {
     let (client, connection) = tokio_postgres::connect(uri, NoTls).await.unwrap();
     tokio::spawn(connection);
     client.batch_execute("SET TimeZone = 'UTC'").await.unwrap();
@@ -184,7 +210,7 @@ async fn connect(uri: &str) -> Client {
 }
 
 /// Returns the sorted first column, or else the SQLSTATE.
-async fn query_column(client: &Client, sql: &str) -> Result<Vec<String>, String> {
+pub async fn query_column(client: &Client, sql: &str) -> Result<Vec<String>, String> {
     let messages = client.simple_query(sql).await;
     let messages = messages.map_err(|error| error.code().unwrap().code().to_owned())?;
     let mut values = Vec::from_iter(messages.iter().filter_map(|message| match message {
@@ -245,7 +271,7 @@ async fn check_seed(cluster: &TestCluster, server: &PostgresServer, seed: u64) -
         }
     }
     assert!(
-        success_count > DEFINITIONS.len(),
+        success_count > DEFINITIONS.len() + PATHS.len() * FIXED_DEFINITIONS.len(),
         "seed {seed}: most probes fail"
     );
     change_count

@@ -16,6 +16,7 @@ mod generated_dumps;
 mod generator;
 mod handlers;
 mod large_copies;
+mod legacy_dumps;
 mod migrations;
 mod pair;
 mod plans;

@@ -51,6 +51,9 @@ pub struct SequenceTarget {
     pub cycles: bool,
     /// A counter holds a *count*: the distance of the last value from this one. The count 0 is followed by 1.
     pub origin: i64,
+    /// Present for a legacy key without a counter, which always continues above this id. No default has it.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub largest_id: Option<i64>,
 }
 
 impl SequenceTarget {

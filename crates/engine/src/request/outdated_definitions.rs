@@ -153,7 +153,9 @@ async fn load_definitions(
     // A wait for a second connection could exhaust the pool.
     scope.release_connection();
     let head = Snapshot::open_at_head(&context.shared.store);
-    let mut connection = context.take_connection(head.get_version().schema_lsn).await?;
+    let mut connection = context
+        .take_connection(head.get_version().schema_lsn)
+        .await?;
     connection.view.open_transaction_snapshot(&head, false);
     let new = connection.run(&context.task, load).await;
     context.shared.return_connection(connection);

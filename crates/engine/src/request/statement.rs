@@ -20,7 +20,7 @@ use super::head_attempts::{
 use super::nested::{NestedRunner, WritePermission, is_last_copy_execution, serve_query_calls};
 use super::observation::observe_statement;
 use super::outdated_definitions::{
-    check_definitions, apply_head_parameter_types, has_outdated_schema, precedes_schema_change,
+    apply_head_parameter_types, check_definitions, has_outdated_schema, precedes_schema_change,
 };
 use super::output::describe_plan;
 use super::pending_rows::{

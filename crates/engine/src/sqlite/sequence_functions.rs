@@ -43,7 +43,11 @@ pub(super) fn register_sequence_functions(connection: &Connection) -> rusqlite::
             }
             let target = SequenceTarget::decode_argument(context.get_raw(0).as_bytes()?)
                 .map_err(encode_error)?;
-            function(context, &target, find_row(context, &target)?).map(Some)
+            match target.largest_id {
+                Some(id) => confirm_value(context, &target, id),
+                None => function(context, &target, find_row(context, &target)?),
+            }
+            .map(Some)
         })?;
     }
     connection.create_scalar_function(CURRENT_VALUE_FUNCTION, 0, flags, |_| {
@@ -213,6 +217,29 @@ fn set_value(
         }
     })?;
     Ok(value)
+}
+
+/// A key without a counter continues above `largest_id`, so it supports only a `setval` that asks for no more.
+fn confirm_value(
+    context: &Context<'_>,
+    target: &SequenceTarget,
+    largest_id: i64,
+) -> rusqlite::Result<i64> {
+    if context.len() == 3 {
+        check_write_access()?;
+        let (value, is_called): (i64, bool) = (context.get(1)?, context.get(2)?);
+        if value >= 1 && value - i64::from(!is_called) <= largest_id {
+            return Ok(value);
+        }
+    }
+    let message = format!(
+        "sequence \"{}\" always continues above the largest id of its table",
+        target.name
+    );
+    let error = SqlError::new(SqlState::FEATURE_NOT_SUPPORTED, message);
+    Err(encode_error(error.with_hint(
+        "Insert the row without an id, or with an explicit one.",
+    )))
 }
 
 fn find_current_value(row: Option<SequenceRow<'_>>, description: &str) -> rusqlite::Result<i64> {

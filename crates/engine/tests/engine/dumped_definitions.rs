@@ -213,12 +213,33 @@ async fn catalog_has_a_sequence_for_a_legacy_key_without_autoincrement() {
         ("INSERT INTO task VALUES (7);; SELECT last_value, is_called FROM public.task_id_seq", "7|t"),
         // An ORM runs this after it has loaded rows.
         ("SELECT setval(pg_get_serial_sequence('task', 'id'), 7) IS NULL", "t"),
+        ("SELECT setval('task_id_seq', 7), setval('public.task_id_seq', 8, false)", "7|8"),
+        ("SELECT setval('task_id_seq', 8)", "0A000"),
         ("SELECT nextval('task_id_seq')", "0A000"),
         ("INSERT INTO task DEFAULT VALUES RETURNING id", "8"),
         ("CREATE SEQUENCE task_id_seq;; SELECT nextval('task_id_seq'), last_value FROM task_id_seq1", "1|8"),
     ];
     for (sql, expected) in cases {
         assert_eq!(client.query_outcome(sql).await, expected, "{sql}");
+    }
+}
+
+/// Django sends this before it alters a foreign key.
+#[tokio::test]
+async fn legacy_foreign_key_has_the_name_of_the_catalog_in_set_constraints() {
+    let sql = "CREATE TABLE p (id INTEGER PRIMARY KEY); CREATE TABLE c (a int REFERENCES p DEFERRABLE INITIALLY DEFERRED,
+        b int CONSTRAINT named REFERENCES p DEFERRABLE INITIALLY DEFERRED)";
+    let [mut client] = open_file(&edit_file(&[], sql)).connect();
+    for (name, values, expected) in [
+        ("c_a_fkey", "1, NULL", "23503"),
+        ("c_a_fkey", "NULL, 1", "ok"),
+        ("named", "NULL, 1", "23503"),
+        ("named", "1, NULL", "ok"),
+    ] {
+        let sql =
+            format!("BEGIN;; INSERT INTO c VALUES ({values});; SET CONSTRAINTS {name} IMMEDIATE");
+        assert_eq!(client.query_outcome(&sql).await, expected, "{sql}");
+        client.query_outcome("ROLLBACK").await;
     }
 }
 
@@ -403,8 +424,7 @@ async fn known_issue_dumped_trigger_with_a_field_of_a_whole_row_follows_its_rena
 }
 
 #[tokio::test]
-#[should_panic(expected = "got <t>")]
-async fn known_issue_dump_keeps_an_alias_with_the_name_of_an_extensions_function() {
+async fn dump_keeps_an_alias_with_the_name_of_an_extensions_function() {
     let setup = "CREATE EXTENSION pgcrypto;; CREATE VIEW v AS SELECT a FROM (VALUES (1)) digest(a)";
     let [mut client] = Fixture::create(setup).await.connect();
     let sql = "SELECT pg_get_viewdef('public.v') LIKE '%public.digest%'";
@@ -414,8 +434,7 @@ async fn known_issue_dump_keeps_an_alias_with_the_name_of_an_extensions_function
 
 /// SQLite's names match in any letter case.
 #[tokio::test]
-#[should_panic(expected = "got <f>")]
-async fn known_issue_dumped_legacy_view_quotes_a_name_with_capitals() {
+async fn dumped_legacy_view_quotes_a_name_with_capitals() {
     let sql = "CREATE TABLE Task (id int); CREATE VIEW v AS SELECT id FROM Task";
     let [mut client] = open_file(&edit_file(&[], sql)).connect();
     let sql = r#"SELECT pg_get_viewdef('v') LIKE '%"Task"%'"#;

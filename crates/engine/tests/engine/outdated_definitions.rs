@@ -189,7 +189,12 @@ async fn statement_is_described_with_no_replaced_parameter_type() {
         (RepeatableRead, retype, insert, conflict),
         (RepeatableRead, retype, query, new),
         (RepeatableRead, retype, nested_write, new),
-        (RepeatableRead, "ALTER TABLE t ALTER x TYPE text", query, old),
+        (
+            RepeatableRead,
+            "ALTER TABLE t ALTER x TYPE text",
+            query,
+            old,
+        ),
         (RepeatableRead, other_change, insert, old),
         (RepeatableRead, "DROP TABLE t", insert, old),
     ];
@@ -198,7 +203,10 @@ async fn statement_is_described_with_no_replaced_parameter_type() {
         "CREATE TEMP TABLE kept AS SELECT 1 AS n;; BEGIN",
         "BEGIN;; CREATE TEMP TABLE kept AS SELECT 1 AS n",
     ];
-    for ((level, change, sql, expected), start) in cases.into_iter().flat_map(|case| starts.map(|it| (case, it))) {
+    for ((level, change, sql, expected), start) in cases
+        .into_iter()
+        .flat_map(|case| starts.map(|it| (case, it)))
+    {
         let fixture = Fixture::create("CREATE TABLE t (x real);; CREATE TABLE log (n int)").await;
         let [mut client, mut other] = fixture.connect();
         client.state.isolation.database = level;
@@ -225,16 +233,24 @@ async fn read_only_query_on_a_temp_table_has_the_new_parameter_type_and_its_old_
     let fixture = Fixture::create("CREATE TABLE t AS SELECT 1 AS x").await;
     let [mut client, mut other] = fixture.connect();
     client.state.isolation.database = IsolationLevel::RepeatableRead;
-    let sql = "CREATE TEMP TABLE kept AS SELECT generate_series(1, 3) AS n;; BEGIN READ ONLY;; TABLE t";
+    let sql =
+        "CREATE TEMP TABLE kept AS SELECT generate_series(1, 3) AS n;; BEGIN READ ONLY;; TABLE t";
     client.query(sql).await;
-    other.query("ALTER TABLE t ALTER x TYPE numeric USING x + 0.5").await;
+    other
+        .query("ALTER TABLE t ALTER x TYPE numeric USING x + 0.5")
+        .await;
     let step = create_describe_step("SELECT n FROM t, kept WHERE x = $1");
     let reply = client.send_steps(vec![step]).await.reply;
     let Some(Output::Description(description)) = reply.outputs.first() else {
         panic!("{reply:?}");
     };
     assert_eq!(description.parameter_types, [oid::NUMERIC]);
-    assert_eq!(client.query("SELECT x, count(*) FROM t, kept GROUP BY x").await, ["1|3"]);
+    assert_eq!(
+        client
+            .query("SELECT x, count(*) FROM t, kept GROUP BY x")
+            .await,
+        ["1|3"]
+    );
 }
 
 #[tokio::test]

@@ -14,8 +14,8 @@ const OPERAND_TERMINATORS: [&str; 24] = [
     "LEFT", "RIGHT", "FULL", "INNER", "CROSS", "ON", "=", "<>", "!=",
 ];
 #[rustfmt::skip]
-const OPERATORS: [&str; 16] = [
-    "=", "<>", "!=", "<", "<=", ">", ">=", "~", "!~", "~~", "!~~", "~*", "!~*", "LIKE", "IN", "BETWEEN",
+const OPERATORS: [&str; 17] = [
+    "=", "<>", "!=", "<", "<=", ">", ">=", "~", "!~", "~~", "!~~", "~*", "!~*", "LIKE", "IN", "BETWEEN", "SIMILAR",
 ];
 
 /// Returns `None` if an operator has no such spelling. `uses` are those of `source`.
@@ -62,17 +62,63 @@ pub(super) fn list_equality_edits(source: &str, uses: &[NameUse]) -> Option<Vec<
     let (tokens, mut edits) = (SourceTokens::new(source), Vec::new());
     let mut edited_ranges = Vec::<Range<usize>>::new();
     for name_use in uses {
-        if let NameUse::CaselessEquality { syntax, operands } = name_use {
-            let edit = wrap_operands(&tokens, *syntax, operands)?;
-            let offsets = edit.0.iter().map(|it| it.0.start);
-            let range = offsets.clone().min()?..offsets.max()?;
-            if (edited_ranges.iter()).all(|it| it.end < range.start || range.end < it.start) {
-                edited_ranges.push(range);
-                edits.push(edit);
+        let edit = match name_use {
+            NameUse::CaselessEquality { syntax, operands } => {
+                wrap_operands(&tokens, *syntax, operands)?
             }
+            NameUse::MixedList { subject } => {
+                expand_list(&tokens, &source[subject.clone()], subject.clone())
+            }
+            _ => continue,
+        };
+        let offsets = edit.0.iter().map(|it| it.0.start);
+        let range = offsets.clone().min()?..offsets.max()?;
+        if (edited_ranges.iter()).all(|it| it.end < range.start || range.end < it.start) {
+            edited_ranges.push(range);
+            edits.push(edit);
         }
     }
     Some(edits)
+}
+
+/// Replaces the `IN` list after `subject`, which is at `range`, by one comparison for each candidate.
+fn expand_list(source: &SourceTokens<'_>, subject: &str, range: Range<usize>) -> Edit {
+    let index = source.find_index(range.end);
+    let (mut end, operator, connector) = match source.is_at(index, &["NOT"]) {
+        true => (index + 2, "<>", "AND"),
+        false => (index + 1, "=", "OR"),
+    };
+    let start = range.start..source.get_offset_before(end + 1);
+    let mut replacements = vec![(start, format!("({subject} {operator} ("))];
+    while source.is_at(end, &["(", ","]) {
+        end = source.find_end(end + 1, &[]);
+        let text = match source.is_at(end, &[","]) {
+            true => format!(") {connector} {subject} {operator} ("),
+            false => "))".to_owned(),
+        };
+        replacements.extend(
+            source
+                .tokens
+                .get(end)
+                .map(|it| (it.start..it.get_end_offset(), text)),
+        );
+    }
+    Edit(replacements)
+}
+
+/// Returns whether a query is all that the parenthesis at `index` has, in any further parentheses.
+fn is_query_at(source: &SourceTokens<'_>, index: usize) -> bool {
+    let count = (index..).take_while(|it| source.is_at(*it, &["("])).count();
+    let mut depth = 0;
+    let mut depths = source.tokens[index..].iter().map(|token| {
+        depth =
+            (depth + usize::from(token.text == "(")).saturating_sub(usize::from(token.text == ")"));
+        depth
+    });
+    let is_ended = |depth: &usize| *depth < count;
+    source.is_at(index + count, &["SELECT", "WITH", "VALUES", "TABLE"])
+        && depths.nth(count).is_some()
+        && (depths.skip_while(|it| !is_ended(it)).take(count)).eq((0..count).rev())
 }
 
 /// The equality of arrays and records uses that of their elements' type under any `search_path`. Unlike `=`, it takes
@@ -116,7 +162,7 @@ fn wrap_operands(
 }
 
 /// Returns the index after the string or row operand at `start`, and before any alias without `AS`.
-fn find_operand_end(source: &SourceTokens<'_>, start: usize) -> usize {
+pub(super) fn find_operand_end(source: &SourceTokens<'_>, start: usize) -> usize {
     let end = source.find_end(start, &OPERAND_TERMINATORS);
     let has_alias = matches!(source.tokens.get(start..end), Some([.., previous, last])
         if last.is_name()
@@ -139,13 +185,25 @@ fn qualify_operator(source: &SourceTokens<'_>, right_offset: usize) -> Option<Ed
     let format_operator = |symbol: &str| format!("OPERATOR(public.{symbol})");
     if token.matches_text("BETWEEN") {
         return None;
+    } else if token.matches_text("SIMILAR") {
+        let operator = format_operator(if is_negated { "!~" } else { "~" });
+        let end = find_operand_end(source, index + 2);
+        let (first, last) = (
+            source.get_offset_before(index + 2),
+            source.get_offset_before(end),
+        );
+        let edit = Edit(vec![
+            (range.start..first, operator + " similar_to_escape("),
+            (last..last, ")".to_owned()),
+        ]);
+        return (!source.is_at(end, &["ESCAPE"])).then_some(edit);
     } else if token.matches_text("IN") {
         let operator = match is_negated {
             true => format_operator("<>") + " ALL",
             false => format_operator("=") + " ANY",
         };
         let mut edit = Edit::replace_range(range, operator);
-        if !source.is_at(index + 2, &["SELECT", "WITH", "VALUES", "TABLE"]) {
+        if !is_query_at(source, index + 1) {
             let mut end = source.find_end(index + 2, &[]);
             while source.is_at(end, &[","]) {
                 end = source.find_end(end + 1, &[]);

@@ -26,7 +26,7 @@ fn is_time_without_zone(text: &str) -> bool {
 }
 
 /// Returns `sql` with an offset in each `timestamptz` literal, or `None` if no offset keeps the meaning of one.
-pub(crate) fn add_utc_offsets(
+pub(super) fn add_utc_offsets(
     form: Form<'_>,
     sql: &str,
     schema: Schema<'_>,

@@ -8,6 +8,7 @@
 mod conditions;
 mod dumps;
 mod edits;
+mod legacy_texts;
 mod legacy_times;
 mod literals;
 mod namesakes;
@@ -22,7 +23,7 @@ use tenure_protocol::{SqlError, SqlState};
 
 pub(crate) use self::conditions::find_current_condition;
 use self::edits::{Edit, SourceTokens, apply_edits};
-pub(crate) use self::legacy_times::add_utc_offsets;
+pub(crate) use self::legacy_texts::adapt_legacy_text;
 use self::literals::{ConstantFilter, has_time_pattern, list_constants, match_placeholders};
 pub(crate) use self::renames::RelationRename;
 pub(crate) use self::routine_bodies::spell_out_statement;

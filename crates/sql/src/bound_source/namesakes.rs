@@ -6,13 +6,14 @@ use tenure_protocol::SqlError;
 
 use super::stored_names::get_schema_name;
 use super::{Form, StoredContext, StoredNames, get_routine_schema};
+use crate::bound_names::iter_bound_names;
 use crate::errors::is_source_error;
 use crate::procedural::calls::iter_routine_ids;
-use crate::quoting::format_name;
+use crate::quoting::{format_name, unquote_text};
 use crate::resolve::{Placeholders, list_routine_oids};
 use crate::routines::has_function;
 use crate::schema::Schema;
-use crate::search_path::SearchPath;
+use crate::search_path::{SearchPath, parse_names};
 
 /// Each needs a translation.
 const MAX_PATH_COUNT: usize = 30;
@@ -55,7 +56,11 @@ impl StoredContext {
                         .map(|it| (it.namespace, it.name.clone())),
                 );
             }
-            Ok::<_, SqlError>((relations, Vec::from_iter(iter_routine_ids(sql))))
+            Ok::<_, SqlError>((
+                relations,
+                Vec::from_iter(iter_routine_ids(sql)),
+                Vec::from_iter(iter_bound_names(sql).map(str::to_owned)),
+            ))
         };
         let translation_count = HashSet::<_>::from_iter(candidates.iter().map(|it| &it.0)).len();
         candidates.sort_by_key(|it| it.0 != sql);
@@ -74,12 +79,14 @@ impl StoredContext {
         sql: &str,
         schema: Schema<'_>,
     ) -> Result<Vec<SearchPath>, SqlError> {
-        let relations = Vec::from_iter((self.names.iter_relations()).map(|it| {
+        let mut relations = Vec::from_iter((self.names.iter_relations()).map(|it| {
             (
                 get_schema_name(it).to_owned(),
                 it.get_own_name().to_string(),
             )
         }));
+        let literals = iter_bound_names(sql).filter_map(|it| parse_names(&unquote_text(it), '.'));
+        relations.extend(literals.filter_map(|it| <[_; 2]>::try_from(it).ok().map(Into::into)));
         let mut routines = Vec::new();
         for oid in list_routine_oids(sql) {
             let routine = match schema.get_routine(oid) {

@@ -9,7 +9,7 @@ use super::names::Names;
 use super::objects::{RelationEntry, RoutineEntry};
 use super::view_text::ViewText;
 use crate::bound_source::{
-    BindingFailure, BoundSource, Form, add_utc_offsets, find_current_condition,
+    BindingFailure, BoundSource, Form, adapt_legacy_text, find_current_condition,
     may_depend_on_session,
 };
 use crate::ddl::create_value_relation;
@@ -119,7 +119,7 @@ impl Names<'_> {
             None => {
                 let (form, mut view) = (Form::Query(*namespace), ViewDefinition::clone(view));
                 Some(
-                    match self.run_with_schema(|it| add_utc_offsets(form, &view.query.sql, it))? {
+                    match self.run_with_schema(|it| adapt_legacy_text(form, &view.query.sql, it))? {
                         Some(sql) => {
                             view.query.sql = sql;
                             self.qualify_view_text(&ViewText::new(&view, relation), *namespace)
@@ -142,10 +142,7 @@ impl Names<'_> {
         target: Option<Type>,
     ) -> Result<Expression, SqlError> {
         let (sql, depends_on_session) = (&expression.sql, may_depend_on_session(&expression.sql));
-        if sql.is_empty()
-            || !depends_on_session
-                && (expression.source.is_none() || self.is_public_schema_searched())
-        {
+        if sql.is_empty() || !depends_on_session && self.is_public_schema_searched() {
             return Ok(expression.clone());
         }
         self.run_with_schema(|schema| {
@@ -161,7 +158,7 @@ impl Names<'_> {
             let own_schema = table.and_then(|it| split_stored_name(&it.name).0);
             let form = Form::Expression { table, target };
             let Some(source) = &expression.source else {
-                return Ok(match add_utc_offsets(form, sql, schema)? {
+                return Ok(match adapt_legacy_text(form, sql, schema)? {
                     Some(sql) => Expression { sql, source: None },
                     None => Expression::from_source(mark_unrestorable(sql)),
                 });

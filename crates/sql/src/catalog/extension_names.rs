@@ -3,12 +3,20 @@
 use super::builtins::OPERATOR_CLASSES;
 use super::names::Names;
 use crate::lexer::Lexer;
+use crate::parse::parse_query;
 
 /// Each with its extension.
 const FUNCTIONS: [(&str, &str); 2] = [("digest", "pgcrypto"), ("uuid_generate_v4", "uuid-ossp")];
 
 pub(super) fn is_extension_function(name: &str) -> bool {
     FUNCTIONS.iter().any(|it| it.0 == name)
+}
+
+/// Returns whether `text` is a query in which the name at `offset` can have no schema, as that of an alias or a common table.
+fn is_alias(text: &str, offset: usize) -> bool {
+    let query = text.trim_end_matches(';');
+    parse_query(query).is_ok()
+        && parse_query(&format!("{}public.{}", &query[..offset], &query[offset..])).is_err()
 }
 
 impl Names<'_> {
@@ -41,9 +49,10 @@ impl Names<'_> {
                     || follows(&["AS"]) && are_casts.last() == Some(&true)
                     || next.is_some_and(|it| it.is_string()));
             let is_call = next.is_some_and(|it| it.text == "(")
-                && !follows(&["AS", "WITH", "INDEX", "TRIGGER"])
+                && !follows(&["AS", "WITH", "RECURSIVE", "INDEX", "TRIGGER"])
                 && (FUNCTIONS.iter())
-                    .any(|it| token.matches_text(it.0) && self.has_extension(it.1));
+                    .any(|it| token.matches_text(it.0) && self.has_extension(it.1))
+                && !is_alias(&text, token.start);
             offsets.extend(((is_type || is_call) && !follows(&["."])).then_some(token.start));
             match token.text {
                 "(" => are_casts.push(follows(&["CAST"])),

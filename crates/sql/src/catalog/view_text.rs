@@ -6,6 +6,7 @@ use super::bound_text::rename_result_columns;
 use super::builtins::{PUBLIC_SCHEMA_OID, TEMP_SCHEMA_OID};
 use super::names::Names;
 use super::objects::RelationEntry;
+use crate::cursor::Cursor;
 use crate::lexer::{Lexer, Token};
 use crate::quoting::{format_name, unquote_text};
 use crate::schema::definition::ViewDefinition;
@@ -46,8 +47,13 @@ impl ViewText {
         );
         // SQLite has other names than PostgreSQL for the columns without an alias.
         if !view.column_names.is_empty()
-            || !(names.clone())
-                .all(|name| tokens.any(|token| fold_name(token).eq_ignore_ascii_case(name)))
+            || !(names.clone()).all(|name| {
+                tokens.any(|token| {
+                    Cursor::new(token.text)
+                        .take_identifier()
+                        .is_ok_and(|it| it.text == name)
+                })
+            })
         {
             text = rename_result_columns(&text, names);
         }

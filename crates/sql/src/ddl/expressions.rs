@@ -6,6 +6,7 @@ use tenure_protocol::{SqlError, SqlState};
 
 use super::names::check_column_name;
 use crate::bound_names::iter_bound_names;
+use crate::bound_source::{BoundSource, Form};
 use crate::compile::{CompiledExpression, CompiledQuery, compile_in_scope, compile_stored_query};
 use crate::datetime::mark_zone_calls;
 use crate::errors::create_unsupported_error;
@@ -14,6 +15,7 @@ use crate::resolve::{RoutineScope, list_routine_oids};
 use crate::routines::Volatility;
 use crate::schema::definition::Expression;
 use crate::schema::{Namespace, Relation, Schema};
+use crate::search_path::SearchPath;
 use crate::types::Type;
 
 /// Decides what the names in the source of an expression denote.
@@ -36,8 +38,30 @@ pub(super) fn translate_source(
     schema: Schema<'_>,
 ) -> Result<CompiledExpression, SqlError> {
     let source = (expression.source).get_or_insert_with(|| expression.sql.clone());
-    let compile = |scope| compile_in_scope(source, scope, table, target, schema);
     let oids = list_routine_oids(&expression.sql);
+    // Only a `search_path` has told the routines with one name apart.
+    if kind != SourceKind::New
+        && oids.len() > 1
+        && compile_in_scope(
+            source,
+            RoutineScope::Exact(oids.clone()),
+            table,
+            target,
+            schema,
+        )
+        .is_err_and(|it| it.state == SqlState::AMBIGUOUS_FUNCTION)
+        && let Ok(bound) = BoundSource::new(
+            Form::Expression { table, target },
+            source,
+            &expression.sql,
+            None,
+            schema,
+        )?
+        && let Some(text) = bound.format_text(schema.with_search_path(&SearchPath::EMPTY))?
+    {
+        *source = text;
+    }
+    let compile = |scope| compile_in_scope(source, scope, table, target, schema);
     let translation = match kind {
         SourceKind::New => compile(RoutineScope::SearchPath)?,
         SourceKind::Stored => compile(RoutineScope::Exact(oids))?,

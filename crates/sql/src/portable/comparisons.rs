@@ -93,7 +93,9 @@ pub enum Operand {
 pub enum Operator {
     Equality,
     /// `<` and its negation, or else `<=` and its negation.
-    Order { is_strict: bool },
+    Order {
+        is_strict: bool,
+    },
     /// `LIKE` or `GLOB`, with the pattern on the right.
     Pattern(&'static str),
     Assignment,
@@ -105,7 +107,9 @@ impl Operator {
     /// Returns the operator that tells the same values apart when its sides are exchanged.
     pub fn to_commuted(&self) -> Self {
         match self {
-            Self::Order { is_strict } => Self::Order { is_strict: !is_strict },
+            Self::Order { is_strict } => Self::Order {
+                is_strict: !is_strict,
+            },
             other => other.clone(),
         }
     }
@@ -261,20 +265,37 @@ fn split_operand<'i, 'a>(items: &'i [Item<'a>]) -> (&'i [Item<'a>], &'i [Item<'a
 fn is_read_as_number(items: &[Item<'_>], range: Range<usize>) -> bool {
     let (before, after) = (&items[..range.start], &items[range.end..]);
     let neighbors = [before.last(), after.first()];
-    if neighbors.iter().flatten().any(|it| it.is_any(&ARITHMETIC_OPERATORS)) || is_truth_test(after) {
+    if neighbors
+        .iter()
+        .flatten()
+        .any(|it| it.is_any(&ARITHMETIC_OPERATORS))
+        || is_truth_test(after)
+    {
         return true;
     }
     let is_compared = (neighbors.iter().flatten())
         .any(|it| it.find_operator().is_some() || it.is_operator() && it.text != ",");
     match (before, after) {
-        _ if is_compared || items[range].first().is_some_and(|it| it.is_any(&["CONFLICT"])) => false,
+        _ if is_compared
+            || items[range]
+                .first()
+                .is_some_and(|it| it.is_any(&["CONFLICT"])) =>
+        {
+            false
+        }
         (_, [next, ..]) if next.is_any(&["NOT", "ISNULL", "NOTNULL"]) => false,
-        ([.., first, second], _) if first.is_any(&["IS", "DISTINCT"]) && second.is_any(&["NOT", "FROM"]) => false,
+        ([.., first, second], _)
+            if first.is_any(&["IS", "DISTINCT"]) && second.is_any(&["NOT", "FROM"]) =>
+        {
+            false
+        }
         // A `CASE` with a subject compares it.
         ([first, .., last], [next, ..]) if last.is_any(&["WHEN"]) && next.is_any(&["THEN"]) => {
             first.is_any(&["WHEN"])
         }
-        ([.., last], _) if last.is_any(&["WHERE", "HAVING", "ON", "WHEN", "AND", "OR", "NOT"]) => true,
+        ([.., last], _) if last.is_any(&["WHERE", "HAVING", "ON", "WHEN", "AND", "OR", "NOT"]) => {
+            true
+        }
         _ => after.first().is_some_and(|it| it.is_any(&["AND", "OR"])),
     }
 }
@@ -360,7 +381,15 @@ impl Analysis<'_> {
         // Both sides combine the same columns, as those of `OLD` and `NEW`, so each column meets only itself.
         let is_symmetric = operator == Operator::Equality
             && left == right
-            && (left.iter()).all(|it| matches!(it, Operand::Column { is_combined: true, .. }));
+            && (left.iter()).all(|it| {
+                matches!(
+                    it,
+                    Operand::Column {
+                        is_combined: true,
+                        ..
+                    }
+                )
+            });
         if !(self.is_translated || is_symmetric || left.is_empty() || right.is_empty()) {
             let definition_index = self.definition_index;
             self.comparisons.push(Comparison {
@@ -680,7 +709,11 @@ impl Analysis<'_> {
             let operand = is_read_as_number(items, range).then_some(operand);
             for value in argument.into_iter().chain(operand) {
                 let operands = self.trace_operands(value, scope);
-                self.add_comparison(Operator::Number, operands, vec![Operand::Constant("0".into())]);
+                self.add_comparison(
+                    Operator::Number,
+                    operands,
+                    vec![Operand::Constant("0".into())],
+                );
             }
         }
     }
@@ -730,7 +763,10 @@ impl Analysis<'_> {
                     vec![Operand::Constant("0".into())],
                 );
             }
-            let Some(mut operator) = item.find_operator().filter(|_| !is_truth_test(&items[index..])) else {
+            let Some(mut operator) = item
+                .find_operator()
+                .filter(|_| !is_truth_test(&items[index..]))
+            else {
                 continue;
             };
             let end =
@@ -773,7 +809,11 @@ impl Analysis<'_> {
                 let right = right.flatten().cloned().collect();
                 let left = fold_case(left);
                 if let Some(bound) = upper_bounds.get(index) {
-                    self.add_comparison(operator.to_commuted(), left.clone(), fold_case(bound.clone()));
+                    self.add_comparison(
+                        operator.to_commuted(),
+                        left.clone(),
+                        fold_case(bound.clone()),
+                    );
                 }
                 self.add_comparison(operator.clone(), left, fold_case(right));
             }
@@ -901,9 +941,7 @@ impl Analysis<'_> {
             return wrap_operands(arguments.concat(), |it| format!("CAST({it} {type_clause})"));
         } else if function.is_any(&TIME_FUNCTIONS) {
             // Whether the clock's fraction ends in a zero, and so has another form, is chance.
-            let is_known = |argument: &Vec<Operand>| {
-                matches!(&argument[..], [Operand::Constant(sql)] if !sql.contains("%f") && !sql.contains("subsec"))
-            };
+            let is_known = |argument: &Vec<Operand>| matches!(&argument[..], [Operand::Constant(sql)] if !sql.contains("%f") && !sql.contains("subsec"));
             if !arguments.iter().all(is_known) {
                 arguments.truncate(usize::from(function.is_any(&["strftime"])));
                 arguments.push(vec![Operand::Constant(SAMPLE_TIME.to_owned())]);

@@ -9,7 +9,9 @@ mod substitutes;
 mod user_types;
 mod versions;
 
-pub use self::comparisons::{COLUMN_PARAMETER, Comparison, Operand, Operator, SAMPLE_TIME, list_comparisons};
+pub use self::comparisons::{
+    COLUMN_PARAMETER, Comparison, Operand, Operator, SAMPLE_TIME, list_comparisons,
+};
 pub use self::export::{
     PortableSql, convert_to_portable_sql, list_changed_names, remove_outdated_sources,
     restore_exported_sql, truncate_deep_expressions,

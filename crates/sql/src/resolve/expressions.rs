@@ -26,7 +26,7 @@ impl Resolver<'_> {
     pub(super) fn resolve_expression(&mut self, source: &Expr) -> Result<Expression> {
         let source = strip_parentheses(source);
         let value = self.descend(|resolver| resolver.dispatch_expression(source))?;
-        self.log_caseless_use(source, &value);
+        self.log_expression(source, &value);
         Ok(value)
     }
 

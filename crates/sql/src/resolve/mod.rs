@@ -29,6 +29,7 @@ mod insert;
 mod joins;
 mod late_calls;
 mod lazy_tables;
+mod legacy_meanings;
 mod legacy_values;
 mod locking;
 mod membership;

@@ -12,6 +12,8 @@ use sqlparser::tokenizer::Span;
 
 use super::calls::list_plain_arguments;
 use super::comparisons::{is_whole_row_constructor, list_row_fields};
+use super::legacy_meanings::SourceTypes;
+use super::names::fold_builtin_name;
 use super::scope::{Output, ScopeColumn};
 use super::{Resolver, Result};
 use crate::bound_source::StoredNames;
@@ -47,6 +49,9 @@ pub(crate) struct NameLog {
     pub uses: Vec<NameUse>,
     /// A column list or a whole row reads the columns of a subquery by their positions.
     pub reads_positions: bool,
+    /// As a legacy definition, the source can have other results.
+    pub has_other_legacy_meaning: bool,
+    types: SourceTypes,
     /// The addresses of the whole source.
     source_addresses: Range<usize>,
     /// Of the part of the source that was parsed last. It is `None` if that was another text.
@@ -124,6 +129,8 @@ pub(crate) enum NameUse {
     CaselessCall { offset: usize },
     /// An operator of `citext`, which is the last one before `right_offset`.
     CaselessOperator { right_offset: usize },
+    /// An `IN` list that has `citext` beside columns of other types. `subject` is the range of a column.
+    MixedList { subject: Range<usize> },
     /// An implicit `=` of `citext`. It has no `operands` if no edit of them keeps its meaning.
     CaselessEquality {
         syntax: EqualitySyntax,
@@ -533,7 +540,38 @@ impl Resolver<'_> {
     }
 
     /// `value` is the resolved form of `source`.
-    pub(super) fn log_caseless_use(&mut self, source: &Expr, value: &Expression) {
+    pub(super) fn log_expression(&mut self, source: &Expr, value: &Expression) {
+        if let Some(log) = &mut self.name_log {
+            log.types.insert_type(source, value.data_type);
+            log.has_other_legacy_meaning |= log.types.has_other_legacy_meaning(source);
+            self.log_caseless_use(source, value);
+        }
+    }
+
+    fn get_source_type(&self, source: &Expr) -> Type {
+        (self.name_log.as_ref()).map_or(Type::Unknown, |it| it.types.get_type(source))
+    }
+
+    /// Returns whether all of `list` are compared with `subject` as `citext`, and logs the list if only some are.
+    fn is_caseless_list(&mut self, subject: &Expr, list: &[Expr]) -> bool {
+        let is_column = |it: &Expr| matches!(it, Expr::Identifier(_) | Expr::CompoundIdentifier(_));
+        let is_caseless =
+            |it: &Expr| matches!(self.get_source_type(it), Type::CITEXT | Type::Unknown);
+        let others = Vec::from_iter(list.iter().filter(|it| !is_caseless(it)));
+        if !is_caseless(subject) || others.len() == list.len() {
+            return false;
+        } else if others.is_empty() {
+            return true;
+        }
+        // Any other candidate may give its type to the literals.
+        match is_column(subject) && others.into_iter().all(is_column) {
+            true => self.log_use(subject.span(), |_, subject| NameUse::MixedList { subject }),
+            false => self.log_caseless_equality(EqualitySyntax::Distinct, []),
+        }
+        false
+    }
+
+    fn log_caseless_use(&mut self, source: &Expr, value: &Expression) {
         use ast::BinaryOperator::{And, Is, IsNot, Or};
 
         const FUNCTIONS: [&str; 6] = [
@@ -544,12 +582,11 @@ impl Resolver<'_> {
             "regexp_replace",
             "regexp_split_to_array",
         ];
-        if self.name_log.is_none() {
-            return;
-        }
+        let is_array = |it: &Expr| matches!(self.get_source_type(it), Type::Array(_));
         let right_span = match source {
             Expr::Function(call) => {
-                if FUNCTIONS.contains(&&*call.name.to_string().to_ascii_lowercase())
+                if FUNCTIONS.contains(&&*fold_builtin_name(&call.name))
+                    && call.name.0.len() == 1
                     && value.operands.iter().any(|it| it.data_type == Type::CITEXT)
                 {
                     self.log_use(call.name.span(), |_, range| NameUse::CaselessCall {
@@ -567,6 +604,19 @@ impl Resolver<'_> {
                 op: And | Or | Is | IsNot,
                 ..
             } => return,
+            // The operators of arrays use those of their elements' type under any `search_path`.
+            Expr::BinaryOp { left, right, .. }
+                if is_array(left)
+                    || is_array(right)
+                    || self.get_source_type(left) == Type::Bool =>
+            {
+                return;
+            }
+            Expr::Like { expr, pattern, .. } | Expr::SimilarTo { expr, pattern, .. }
+                if self.get_source_type(expr) == Type::CITEXT =>
+            {
+                pattern.span()
+            }
             _ if value.data_type != Type::Bool || !is_caseless_test(value) => return,
             _ if self.log_row_comparison(source).is_some() => return,
             Expr::BinaryOp { right, .. }
@@ -574,7 +624,13 @@ impl Resolver<'_> {
             | Expr::AllOp { right, .. }
             | Expr::Like { pattern: right, .. }
             | Expr::Between { low: right, .. } => right.span(),
-            Expr::In { target, .. } => match target {
+            Expr::In { expr, target, .. } => match target {
+                ast::InTarget::List(list)
+                    if list_row_fields(expr).is_ok_and(|it| it.len() == 1)
+                        && !self.is_caseless_list(expr, list) =>
+                {
+                    return;
+                }
                 ast::InTarget::List(list) => list.first().map_or(Span::empty(), Spanned::span),
                 ast::InTarget::Subquery(query) => query.span(),
                 _ => return,

@@ -1,5 +1,6 @@
 //! `SET CONSTRAINTS`.
 
+use super::definition::MARKER_PREFIX;
 use serde::{Deserialize, Serialize};
 use tenure_protocol::{SqlError, SqlState};
 
@@ -69,7 +70,9 @@ fn find_constraints(
     let mut namespace = name.namespace;
     let (schema_name, name) = split_stored_name(truncate_name(&name.name));
     let mut keys = Vec::new();
-    for object in schema.list_objects("type = 'table' AND instr(sql, ?1)", &[&quote_name(name)])? {
+    // A legacy definition can have a name without quotes, or none.
+    let condition = "type = 'table' AND (instr(sql, ?1) OR NOT instr(sql, ?2))";
+    for object in schema.list_objects(condition, &[&quote_name(name), MARKER_PREFIX])? {
         if split_stored_name(&object.name).0 == schema_name
             && let Some(table) = TableDefinition::parse_stored(&object.sql)?
             && let Some(constraint) = table.constraints.iter().find(|it| it.name == name)

@@ -3,6 +3,10 @@
 mod privileges;
 mod sizes;
 
+use super::objects::SequenceEntry;
+use crate::quoting::quote_name;
+use crate::schema::definition::Sequence;
+use crate::sequence_calls::SequenceTarget;
 use tenure_protocol::{SqlError, SqlState};
 
 use super::builtins::{COLLATIONS, OPERATOR_CLASSES, OWNER_OID, TEMP_SCHEMA_OID, find_function};
@@ -169,6 +173,17 @@ fn find_sequence_target(names: &Names<'_>, oid: u32) -> Result<String, SqlError>
         names.catalog.sequences.find(oid),
         names.catalog.relations.find(oid),
     ) {
+        (Some(sequence), Some(relation))
+            if let Some(query) = find_largest_id_query(names, sequence) =>
+        {
+            let rows = names.environment.query_rows(&query, &[])?;
+            let target = SequenceTarget {
+                name: relation.name.clone(),
+                largest_id: Some(rows[0][0].to_exact_integer().unwrap_or(0).max(0)),
+                ..Sequence::default().create_target(Type::Int8)
+            };
+            return Ok(target.encode_argument());
+        }
         (Some(sequence), _) => {
             let argument = sequence.target.as_ref().map(|it| it.encode_argument());
             return argument.ok_or_else(|| {
@@ -185,6 +200,20 @@ fn find_sequence_target(names: &Names<'_>, oid: u32) -> Result<String, SqlError>
         ),
     };
     Err(SqlError::new(state, message))
+}
+
+/// Returns `None` unless `sequence` is that of a legacy key without a counter, whose column has the same OID.
+fn find_largest_id_query(names: &Names<'_>, sequence: &SequenceEntry) -> Option<String> {
+    sequence.target.is_none().then_some(())?;
+    names.catalog.relations.iter().find_map(|table| {
+        let key = table.columns.iter().find(|it| it.oid == sequence.oid)?;
+        let (namespace, name) = table.storage.as_ref()?;
+        let [key, name] = [&key.name, name].map(|it| quote_name(it));
+        Some(format!(
+            "SELECT max({key}) FROM {}.{name}",
+            namespace.get_sqlite_name()
+        ))
+    })
 }
 
 fn read_last_value(names: &Names<'_>, oid: u32) -> Result<Option<i64>, SqlError> {

@@ -126,6 +126,7 @@ impl Sequence {
             increment,
             cycles: self.cycles,
             origin: counter.map_or(0, |it| it.origin),
+            largest_id: None,
         }
     }
 

@@ -1,0 +1,179 @@
+//! A legacy definition has only SQLite's text, which a restore reads as PostgreSQL's.
+
+use tenure_protocol::SqlError;
+
+use super::dumps::find_operand_end;
+use super::edits::{Edit, SourceTokens, apply_edits};
+use super::legacy_times::add_utc_offsets;
+use super::{Form, resolve_plainly};
+use crate::cursor::Cursor;
+use crate::quoting::{format_name, unquote_text};
+use crate::resolve::NameUse;
+use crate::schema::Schema;
+use crate::search_path::{PUBLIC_SCHEMA, SearchPath};
+
+/// Returns a text that means in PostgreSQL what `sql` does in SQLite, if it finds one. Outside a dump, it adapts only
+/// names and times, since schema tools compare the text with their own.
+pub(crate) fn adapt_legacy_text(
+    form: Form<'_>,
+    sql: &str,
+    schema: Schema<'_>,
+) -> Result<Option<String>, SqlError> {
+    let is_dump = (schema.search_path.iter_schemas()).all(|it| it != PUBLIC_SCHEMA);
+    let mut text = sql.to_owned();
+    if is_dump {
+        let source = SourceTokens::new(sql);
+        if has_ambiguous_compound(&source) {
+            return Ok(None);
+        }
+        let edits = (0..source.tokens.len()).flat_map(|it| list_syntax_edits(&source, it));
+        text = apply_edits(sql, &Vec::from_iter(edits));
+    }
+    let path = SearchPath::default();
+    if (is_dump || matches!(form, Form::Query(_)))
+        && let Some(resolution) = resolve_plainly(form, &text, schema.with_search_path(&path))?
+    {
+        if is_dump && resolution.log.has_other_legacy_meaning {
+            return Ok(None);
+        }
+        let source = SourceTokens::new(&text);
+        let edits = resolution
+            .log
+            .uses
+            .iter()
+            .flat_map(|it| list_name_edits(&source, it));
+        text = apply_edits(&text, &Vec::from_iter(edits));
+    }
+    add_utc_offsets(form, &text, schema)
+}
+
+/// `INTERSECT` binds more tightly than the other set operations only in PostgreSQL.
+fn has_ambiguous_compound(source: &SourceTokens<'_>) -> bool {
+    let mut have_operations = vec![false];
+    source.tokens.iter().any(|token| {
+        match (token.text, have_operations.last_mut()) {
+            ("(", _) => have_operations.push(false),
+            (")", _) => _ = have_operations.pop(),
+            (_, Some(has_operation)) if token.is_any(&["UNION", "EXCEPT"]) => *has_operation = true,
+            (_, has_operation) => {
+                return token.matches_text("INTERSECT") && has_operation.is_some_and(|it| *it);
+            }
+        }
+        false
+    })
+}
+
+/// Returns the edits that give SQLite's meaning to the syntax that starts at the token at `index`.
+fn list_syntax_edits(source: &SourceTokens<'_>, index: usize) -> Vec<Edit> {
+    let [token, next, ..] = &source.tokens[index..] else {
+        return Vec::new();
+    };
+    let replace_tokens = |first: usize, end: usize, text: &str| {
+        Edit::replace_range(
+            source.tokens[first].start..source.get_offset_before(end),
+            text.to_owned(),
+        )
+    };
+    let append_text =
+        |end: usize, text: &str| Edit::insert_text(source.get_offset_before(end), text.to_owned());
+    let is_call = next.text == "(";
+    match &*token.text.to_ascii_uppercase() {
+        // SQLite's ignores the case of ASCII letters, and has no default escape character.
+        "LIKE" => {
+            let end = find_operand_end(source, index + 1);
+            let is_literal = next.is_string() && end == index + 2;
+            let has_escape =
+                source.is_at(end, &["ESCAPE"]) || is_literal && !next.text.contains('\\');
+            let escape = if has_escape { "" } else { " ESCAPE ''" };
+            vec![
+                replace_tokens(index, index + 1, "ILIKE"),
+                Edit::insert_text(next.start, "(".to_owned()),
+                append_text(end, &format!(") COLLATE \"C\"{escape}")),
+            ]
+        }
+        "LOWER" | "UPPER" if is_call => vec![
+            replace_tokens(index + 1, index + 2, "(("),
+            append_text(source.find_end(index + 2, &[]), ") COLLATE \"C\""),
+        ],
+        "ORDER" if next.matches_text("BY") => {
+            let (mut end, mut edits) = (index + 1, Vec::new());
+            while end == index + 1 || source.is_at(end, &[","]) {
+                end = source.find_end(end + 1, &["NULLS", "ROWS", "RANGE", "GROUPS"]);
+                match source.is_at(end, &["NULLS"]) {
+                    true => end += 2,
+                    false if source.is_at(end - 1, &["DESC"]) => {
+                        edits.push(append_text(end, " NULLS LAST"))
+                    }
+                    false => edits.push(append_text(end, " NULLS FIRST")),
+                }
+            }
+            edits
+        }
+        "AS" if next.matches_text("real") && source.is_at(index + 2, &[")"]) => {
+            vec![replace_tokens(index + 1, index + 2, "double precision")]
+        }
+        // PostgreSQL would read the clock only once.
+        "DATE"
+            if is_call
+                && source.is_at(index + 2, &["'now'"])
+                && source.is_at(index + 3, &[")"]) =>
+        {
+            vec![replace_tokens(index, index + 4, "CURRENT_DATE")]
+        }
+        "->" | "->>"
+            if let Some(key) = next.text.strip_prefix("'$.")
+                && !key.contains(['.', '[', '"', '$']) =>
+        {
+            vec![replace_tokens(index + 1, index + 2, &format!("'{key}"))]
+        }
+        _ => Vec::new(),
+    }
+}
+
+/// SQLite's names match in any letter case.
+fn list_name_edits(source: &SourceTokens<'_>, name_use: &NameUse) -> Vec<Edit> {
+    let spell_name = |index: usize, name: &str| {
+        let token = source.tokens.get(index)?;
+        let is_misspelled = token.is_name()
+            && unquote_text(token.text).eq_ignore_ascii_case(name)
+            && Cursor::new(token.text)
+                .take_identifier()
+                .is_ok_and(|it| it.text != name);
+        is_misspelled
+            .then(|| Edit::replace_range(token.start..token.get_end_offset(), format_name(name)))
+    };
+    let find_last_index = |end: usize| source.find_index(end).saturating_sub(1);
+    match name_use {
+        NameUse::Relation {
+            range,
+            relation,
+            has_alias,
+            ..
+        } => {
+            let qualifiers =
+                (0..source.tokens.len()).filter(|it| !has_alias && source.is_at(it + 1, &["."]));
+            let (indexes, name) = (
+                qualifiers.chain([find_last_index(range.end)]),
+                relation.get_own_name(),
+            );
+            indexes.filter_map(|it| spell_name(it, &name)).collect()
+        }
+        NameUse::Column { range, column, .. } => {
+            Vec::from_iter(spell_name(find_last_index(range.end), &column.name))
+        }
+        NameUse::Join {
+            right_offset,
+            is_natural: false,
+            pairs,
+            ..
+        } => {
+            let start = (source.find_index(*right_offset)..source.tokens.len())
+                .find(|it| source.is_at(*it, &["USING"]));
+            let indexes = start.into_iter().flat_map(|it| (it + 2..).step_by(2));
+            (indexes.zip(pairs))
+                .filter_map(|(index, [left, _])| spell_name(index, &left.name))
+                .collect()
+        }
+        _ => Vec::new(),
+    }
+}
