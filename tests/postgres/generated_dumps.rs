@@ -107,6 +107,9 @@ const FIXED_DEFINITIONS: &[&str] = &[
     r#"CREATE VIEW v# AS SELECT "strpos"(email, 'N') AS a, (email = 'aNN@x') = (id = 1) AS b FROM owner"#,
     "CREATE VIEW v# AS SELECT ARRAY[email] @> ARRAY['aNN@x'::citext] AS a, ARRAY[email] = ARRAY['aNN@x'::citext] AS b FROM owner",
     "CREATE VIEW v# AS SELECT 'twin'::regclass::text AS a, 'public.twin'::regclass::text AS b",
+    "CREATE VIEW v# AS SELECT ROW(o.*)::text AS a, ROW(t.*)::text AS b FROM owner o LEFT JOIN task t ON o.id = t.id",
+    "CREATE VIEW v# AS SELECT l.id FROM owner l, owner r WHERE ROW(l.*) = ROW(r.*)",
+    "CREATE TRIGGER g# AFTER INSERT ON watched FOR EACH ROW WHEN (length(ROW(NEW.*)::text) % 2 = 0) EXECUTE FUNCTION log_row()",
     "CREATE DOMAIN d# AS text DEFAULT get_label() || public.get_label(); CREATE TABLE t# (id int, at timestamptz, n d#)",
 ];
 const NAMESAKES: &str = "CREATE TABLE public.twin (id int); CREATE TABLE app.twin (id int);

@@ -1,19 +1,18 @@
 //! Migrates what earlier releases stored, in short transactions between the clients' requests.
 //!
 //! A step starts only while no transaction is open, and any request or freeze first rolls it back. So no client waits
-//! for its lock or conflicts with its commit.
+//! for its lock or conflicts with its commit. One that changes only a definition also runs before a client's statement,
+//! if no other session is active, since that statement may need it.
 
 use std::cell::RefCell;
 use std::future::poll_fn;
-use std::rc::Rc;
 use std::task::{Poll, Waker};
 use std::time::Duration;
 
 use bytes::Bytes;
 use futures::future::LocalBoxFuture;
-use tenure_protocol::statement::{Execution, Output, Request, Step};
-use tenure_protocol::{ClusterVersion, Lsn, Revision, SessionId, SqlError};
-use tenure_sql::MIGRATION_STATEMENT;
+use tenure_protocol::statement::{Execution, Output, Request, Step, Timeouts};
+use tenure_protocol::{Lsn, Revision, SessionId, SqlError};
 use tenure_sql::schema::Migration;
 use tokio::sync::Mutex;
 use tokio::time::{Instant, sleep};
@@ -29,8 +28,8 @@ const MIGRATION_SESSION: SessionId = SessionId {
     gateway: Revision(0),
     sequence: u64::MAX,
 };
-/// Until this version, the cluster can return to the last release with its data unchanged.
-const MIGRATION_VERSION: ClusterVersion = ClusterVersion(5);
+/// A client that arrives while a statement runs a migration may take a lock first.
+const LOCK_TIMEOUT_MS: u32 = 100;
 const MIN_ROW_COUNT: usize = 32;
 const MAX_ROW_COUNT: usize = 2048;
 /// The row count halves after a longer or a preempted step, and doubles after any other.
@@ -77,6 +76,9 @@ impl Database {
         migration: Migration,
         may_commit: impl Fn() -> bool,
     ) -> Result<(), SqlError> {
+        while !has_version_for(&self.shared, &migration) && !self.shared.is_closed.get() {
+            sleep(MAX_DELAY).await;
+        }
         let _guard = self.migrator.lock.lock().await;
         let mut step = MigrationStep {
             migration,
@@ -123,15 +125,18 @@ impl Database {
         step: &MigrationStep,
         may_commit: impl Fn() -> bool,
     ) -> Option<Result<(), SqlError>> {
-        let can_run = || may_commit() && self.is_idle_for_migration();
+        let can_run = || may_commit() && is_idle_for_migration(&self.shared, MIGRATION_SESSION);
         can_run().then_some(())?;
         self.shared
             .pool
             .get_migration_state()
             .step
             .replace(Some(Box::new(step.clone())));
+        let (shared, migration) = (self.shared.clone(), step.migration.clone());
         self.migrator.running_step.replace(Some(RunningStep {
-            request: Box::pin(execute_migration_statement(self.shared.clone())),
+            request: Box::pin(
+                async move { execute_migration_statement(&shared, &migration).await },
+            ),
             waker: Waker::noop().clone(),
         }));
         let _guard = StepGuard(self);
@@ -150,20 +155,6 @@ impl Database {
         .await
     }
 
-    /// A temp trigger fails once another session has changed the definition of a table that it uses.
-    fn is_idle_for_migration(&self) -> bool {
-        let shared = &self.shared;
-        let is_idle = |(id, slot): (&SessionId, &SessionSlot)| {
-            *id == MIGRATION_SESSION
-                || matches!(slot, SessionSlot::Idle(it) if it.transaction.is_none() && it.temp_objects.is_none())
-        };
-        !shared.is_frozen.get()
-            && !shared.is_closed.get()
-            && shared.store.storage.get_cluster_version() >= MIGRATION_VERSION
-            && shared.transit_snapshots.borrow().is_empty()
-            && shared.sessions.borrow().iter().all(is_idle)
-    }
-
     /// Rolls back the running step, if any, and releases its locks.
     pub(crate) fn preempt_migration(&self) {
         if let Some(RunningStep { request, waker }) = self.migrator.running_step.take() {
@@ -175,15 +166,52 @@ impl Database {
     }
 }
 
-async fn execute_migration_statement(shared: Rc<Shared>) -> Result<(), SqlError> {
+/// Ignores the session `except`. A temp trigger fails once another session has changed the definition of a table that it uses.
+fn is_idle_for_migration(shared: &Shared, except: SessionId) -> bool {
+    let is_idle = |(id, slot): (&SessionId, &SessionSlot)| {
+        *id == except
+            || matches!(slot, SessionSlot::Idle(it) if it.transaction.is_none() && it.temp_objects.is_none())
+    };
+    !shared.is_frozen.get()
+        && !shared.is_closed.get()
+        && shared.transit_snapshots.borrow().is_empty()
+        && shared.sessions.borrow().iter().all(is_idle)
+}
+
+fn has_version_for(shared: &Shared, migration: &Migration) -> bool {
+    shared.store.storage.get_cluster_version() >= migration.get_cluster_version()
+}
+
+/// Removes and returns a migration that can precede the first statement of `session`, which is the only active one.
+pub(crate) fn take_pending_migration(shared: &Shared, session: SessionId) -> Option<Migration> {
+    let pending = &mut *shared
+        .pool
+        .get_migration_state()
+        .pending_definitions
+        .borrow_mut();
+    let index = pending.iter().position(|it| has_version_for(shared, it))?;
+    (session != MIGRATION_SESSION && is_idle_for_migration(shared, session))
+        .then(|| pending.swap_remove(index))
+}
+
+/// The future is boxed because a request runs it.
+pub(crate) fn execute_migration_statement<'a>(
+    shared: &'a Shared,
+    migration: &Migration,
+) -> LocalBoxFuture<'a, Result<(), SqlError>> {
     let request = Request {
         state: Default::default(),
-        timeouts: Default::default(),
-        steps: vec![Step::Execute(Execution::new(Bytes::from_static(
-            MIGRATION_STATEMENT.as_bytes(),
+        timeouts: Timeouts {
+            lock_ms: LOCK_TIMEOUT_MS,
+            ..Default::default()
+        },
+        steps: vec![Step::Execute(Execution::new(Bytes::from(
+            migration.render_statement(),
         )))],
     };
-    let completion =
-        execute_request(&shared, MIGRATION_SESSION, request, &mut DiscardingSink).await;
-    completion.reply.error.map_or(Ok(()), Err)
+    Box::pin(async move {
+        let completion =
+            execute_request(shared, MIGRATION_SESSION, request, &mut DiscardingSink).await;
+        completion.reply.error.map_or(Ok(()), Err)
+    })
 }

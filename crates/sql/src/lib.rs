@@ -74,10 +74,9 @@ pub use copy::{
 };
 pub use datetime::{has_zone_history, load_time_zone, parse_time_zone};
 pub use ddl::{
-    CATALOG_VERSION, IndexAction, IndexChange, MIGRATION_STATEMENT, MigrationCursor,
-    MigrationOutcome, assigns_oids, changes_table, find_index_change, has_generated_call,
-    is_catalog_update, is_migration_step, is_schema_edit, render_schema_version_change,
-    run_migration_step,
+    CATALOG_VERSION, IndexAction, IndexChange, MigrationCursor, MigrationOutcome, assigns_oids,
+    changes_table, find_index_change, has_generated_call, is_catalog_update, is_migration_step,
+    is_schema_edit, render_schema_version_change, run_migration_step,
 };
 pub use directives::{
     BOUND_NAMES_DIRECTIVE, SYNTAX_CHECK_DIRECTIVE, embed_settings, extract_settings,

@@ -15,6 +15,9 @@ pub const SET_VALUE_FUNCTION: &str = "tenure_setval";
 /// Takes a [`SequenceTarget`], or for `lastval` nothing.
 pub const CURRENT_VALUE_FUNCTION: &str = "tenure_currval";
 
+/// The SQLite text of a statement has it if it looks up a [`SequenceTarget`] in the catalog.
+pub const TARGET_LOOKUP: &str = "tenure_catalog('sequence_target'";
+
 /// Starts the name of a counter that belongs to no table. In a default's source, that name stands for the sequence's.
 pub const COUNTER_NAME_PREFIX: &str = "sqlite_tenure_sequence_";
 /// Precedes such a name in the marker that defines the counter.

@@ -16,3 +16,6 @@ Rejected: `sqlite_sequence`, which a database may lack; the header's reserved by
 **Tests.** `no_later_writer_reuses_an_uncommitted_oid` and the two that follow it.
 
 **Cost.** One small log record for each catalog read that follows a definition in the same transaction.
+
+**Left.** No fix exists beside a writer of fdb380dc. It records no OID that it has rolled back, so a successor cannot know how many to skip, and it ignores the floor
+and repeats OIDs by itself: `known_issue_writer_skips_an_oid_that_the_last_release_has_rolled_back`.

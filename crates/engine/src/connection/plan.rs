@@ -14,6 +14,7 @@ use tenure_protocol::{SqlError, SqlState};
 use tenure_sql::procedural::RowSet;
 use tenure_sql::procedural::Step;
 use tenure_sql::schema::{Namespace, Schema};
+use tenure_sql::sequence_calls::TARGET_LOOKUP;
 use tenure_sql::{ParameterSource, SearchPath, Translation, format_with_initial_rowid, oid};
 use tenure_transaction::TreeId;
 
@@ -79,6 +80,9 @@ impl Plan {
         (plan.table_use.nested_names.iter())
             .try_for_each(|name| schema.check_stored_query(name))?;
         if !plan.translation.is_definition {
+            if plan.has_nested_statements() || sql.is_some_and(|it| it.contains(TARGET_LOOKUP)) {
+                schema.request_sequence_migrations()?;
+            }
             for (is_temp, table) in &plan.table_use.inserted_tables {
                 let namespace = if *is_temp {
                     Namespace::Temp

@@ -217,6 +217,8 @@ impl SchemaSource for Connection {
     fn request_migration(&self, migration: Migration) -> Result<(), SqlError> {
         let requested = &self.shared_relations.migrations.requested;
         if requested.borrow_mut().insert(migration.clone()) {
+            let pending = &self.shared_relations.migrations.pending_definitions;
+            (pending.borrow_mut()).extend((!migration.reads_rows()).then(|| migration.clone()));
             self.view.request_migration(migration);
         }
         Ok(())

@@ -28,6 +28,7 @@ mod exclusive;
 mod head_attempts;
 mod index_change;
 mod marks;
+mod migrations;
 mod nested;
 mod notifications;
 mod observation;

@@ -17,6 +17,7 @@ use super::exclusive::{check_writable, locks_database};
 use super::head_attempts::{
     restore_original_snapshot, start_at_head_after_key_reuse, validate_head_attempt,
 };
+use super::migrations::{find_pending_migration, run_pending_migration};
 use super::nested::{NestedRunner, WritePermission, is_last_copy_execution, serve_query_calls};
 use super::observation::observe_statement;
 use super::outdated_definitions::{
@@ -182,6 +183,11 @@ async fn run_attempt(
         Some(rows) => Box::pin(prepare_fetch(scope, execution, rows)).await?,
         None => prepare_execution(scope, execution).await?,
     };
+    if let Some(migration) = find_pending_migration(scope, attempts) {
+        drop(plan);
+        Box::pin(run_pending_migration(scope, migration)).await?;
+        return Err(Stop::Restart(Restart::Repeat));
+    }
     let definition_tree = plan.find_definition_tree();
     let result = run_plan(scope, attempts, plan, execution, first_part_size).await;
     let is_shown = match &result {

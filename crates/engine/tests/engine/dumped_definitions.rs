@@ -294,19 +294,6 @@ async fn dump_rejects_a_citext_comparison_that_postgresql_would_make_by_case() {
     assert_outcomes_equal(&names, &["merged", "mixed"]);
 }
 
-/// 48f26e56 has stored a sequence that is no column's default in this way.
-#[tokio::test]
-#[should_panic(expected = "got <0A000>")]
-async fn known_issue_earlier_sequence_without_an_owner_has_a_next_value() {
-    let sql = r#"CREATE VIEW "tickets" /*tenure {"placeholder":{"sequence":{"name":"tickets"}}}*/ AS SELECT NULL WHERE NULL"#;
-    let [mut client] = open_file(&edit_file(&[], sql)).connect();
-    assert_eq!(client.query("SELECT is_called FROM tickets").await, ["f"]);
-    assert_outcomes_equal(
-        &[client.query_outcome("SELECT nextval('tickets')").await],
-        &["1"],
-    );
-}
-
 #[tokio::test]
 async fn dumped_view_with_the_fields_of_a_whole_row_ignores_a_later_column() {
     let setup = &format!(
@@ -439,4 +426,27 @@ async fn dumped_legacy_view_quotes_a_name_with_capitals() {
     let [mut client] = open_file(&edit_file(&[], sql)).connect();
     let sql = r#"SELECT pg_get_viewdef('v') LIKE '%"Task"%'"#;
     assert_outcomes_equal(&client.query(sql).await, &["t"]);
+}
+
+#[tokio::test]
+async fn dumped_view_reads_no_other_field_of_a_functions_result() {
+    let setup = &format!(
+        "{RESTORE_VIEW};; CREATE TABLE pair AS SELECT 1 AS a, 2 AS b;;
+        CREATE FUNCTION list_pairs() RETURNS SETOF pair LANGUAGE sql AS 'SELECT * FROM pair';;
+        CREATE VIEW first AS SELECT a FROM list_pairs();; CREATE VIEW both_fields AS SELECT * FROM list_pairs();;
+        ALTER TABLE pair ADD c int"
+    );
+    let swap = "ALTER TABLE pair RENAME a TO old_a;; ALTER TABLE pair RENAME b TO a;; CALL restore_view('first')";
+    let cases = [
+        ("CALL restore_view('first');; TABLE restored_first", "1"),
+        (
+            "CALL restore_view('both_fields');; TABLE restored_both_fields",
+            "1|2",
+        ),
+        (
+            &*format!("DROP VIEW IF EXISTS restored_first;; {swap}"),
+            "42601",
+        ),
+    ];
+    assert_outcomes(setup, &cases).await;
 }

@@ -54,6 +54,7 @@ mod long_loops;
 mod many_statements;
 mod memory_growth;
 mod memory_limits;
+mod migrated_definitions;
 mod migration;
 mod move_schedules;
 mod moved_children;

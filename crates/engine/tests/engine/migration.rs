@@ -4,7 +4,6 @@ use std::pin::{Pin, pin};
 use std::time::Duration;
 
 use tenure_protocol::{ClusterVersion, SqlState};
-use tenure_sql::MIGRATION_STATEMENT;
 
 use crate::legacy_scans::{edit_file, open_file};
 use crate::support::{Fixture, format_series};
@@ -72,7 +71,10 @@ async fn new_check_requests_no_migration() {
     client.query("TABLE z").await;
     assert_eq!(fixture.storage.migrations.take(), []);
     client
-        .expect_error(MIGRATION_STATEMENT, SqlState::FEATURE_NOT_SUPPORTED)
+        .expect_error(
+            "ALTER DATABASE TENURE_MIGRATE",
+            SqlState::FEATURE_NOT_SUPPORTED,
+        )
         .await;
 }
 

@@ -46,8 +46,19 @@ pub(super) fn adapt_for_dump(source: &str, uses: &[NameUse]) -> Option<String> {
     Some(apply_edits(source, &edits))
 }
 
+/// Returns whether a comparison of `citext` may have operands that the text does not list.
+pub(super) fn has_implicit_caseless_columns(uses: &[NameUse]) -> bool {
+    uses.iter().any(is_caseless_join)
+        || uses
+            .iter()
+            .any(|it| matches!(it, NameUse::RowFields { .. }))
+            && uses
+                .iter()
+                .any(|it| matches!(it, NameUse::CaselessOperator { .. }))
+}
+
 /// Returns whether `name_use` is a `NATURAL` join, or one with `USING`, that compares `citext`.
-pub(super) fn is_caseless_join(name_use: &NameUse) -> bool {
+fn is_caseless_join(name_use: &NameUse) -> bool {
     matches!(
         name_use,
         NameUse::Join {

@@ -218,6 +218,16 @@ impl<'a> SourceTokens<'a> {
                 let names = Vec::from_iter(names.iter().map(|it| format_name(it)));
                 Edit::replace_range(range.clone(), names.join(&format!(", {record}.")))
             }
+            NameUse::RowFields { range, names } => {
+                let index = self.find_index(range.start);
+                let (table, star) = (self.tokens[index].text, self.tokens.get(index + 2)?);
+                let fields = join_items(
+                    names
+                        .iter()
+                        .map(|it| format!("({table}).{}", format_name(it))),
+                );
+                Edit::replace_range(range.start..star.get_end_offset(), fields)
+            }
             NameUse::GroupKey { range, index } => {
                 Edit::replace_range(range.clone(), (index + 1).to_string())
             }

@@ -39,7 +39,7 @@ use crate::lexer::Lexer;
 use crate::parse::{parse_expression, parse_query};
 use crate::procedural::calls::iter_routine_ids;
 use crate::procedural::{StoredRoutine, Variables};
-use crate::quoting::format_name;
+use crate::quoting::{format_name, unquote_text};
 use crate::resolve::{LiteralKey, NameLog, NameUse, Placeholders, Resolver, RoutineScope};
 use crate::routines::has_function;
 use crate::schema::definition::ViewDefinition;
@@ -86,7 +86,26 @@ enum Detail {
 struct Resolution {
     sql: String,
     columns: Vec<Column>,
+    record_aliases: Vec<String>,
     log: NameLog,
+}
+
+impl Resolution {
+    /// Returns whether it reads the fields of functions' results that `stored_sql` does. A rename changes no position.
+    fn reads_stored_fields(&self, stored_sql: &str) -> bool {
+        let list_fields = |sql| {
+            let tokens = Vec::from_iter(Lexer::for_stored(sql));
+            let fields = tokens.array_windows().filter(|[alias, dot, _]| {
+                dot.text == "."
+                    && (self.record_aliases.iter()).any(|it| *it == unquote_text(alias.text))
+            });
+            Vec::from_iter(fields.map(|[alias, _, name]| (alias.text, name.text)))
+        };
+        let mut fields = list_fields(&self.sql).into_iter();
+        list_fields(stored_sql)
+            .into_iter()
+            .all(|stored| fields.any(|it| it == stored))
+    }
 }
 
 /// A source with the meaning that it had when its definition was created.
@@ -156,6 +175,7 @@ fn resolve_source(
         Ok((sql, columns)) => Ok(Ok(Resolution {
             sql,
             columns,
+            record_aliases: resolver.list_record_aliases(),
             log: *resolver.name_log.unwrap_or_default(),
         })),
         Err(error) if is_source_error(&error) || error.state == SqlState::STATEMENT_TOO_COMPLEX => {
@@ -317,6 +337,7 @@ impl<'a> BoundSource<'a> {
                     .literals
                     .iter()
                     .all(|it| constants.contains(&it.1))
+                    && resolution.reads_stored_fields(sql)
                     || is_current(&resolution) =>
             {
                 context.literal_values.extend(
@@ -362,6 +383,11 @@ impl<'a> BoundSource<'a> {
         )
     }
 
+    /// Returns the text that this build generates for the source.
+    pub fn get_translation(&self) -> &str {
+        &self.resolution.sql
+    }
+
     /// Returns the result columns of a query.
     pub fn get_columns(&self) -> &[Column] {
         &self.resolution.columns
@@ -405,7 +431,7 @@ impl<'a> BoundSource<'a> {
                 if (schema.search_path.iter_schemas()).any(|it| it == PUBLIC_SCHEMA) {
                     return Ok(Some(text));
                 } else if detail == Detail::Joins
-                    || !resolution.log.uses.iter().any(dumps::is_caseless_join)
+                    || !dumps::has_implicit_caseless_columns(&resolution.log.uses)
                 {
                     return self.format_dumped_text(text, resolution, schema);
                 }

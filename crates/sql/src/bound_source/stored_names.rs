@@ -23,6 +23,8 @@ pub(crate) struct StoredNames {
     relations: Vec<UsedRelation>,
     /// The qualified name in each `regclass` literal.
     literals: Vec<String>,
+    /// The position of the last field that the text reads from the whole row of each lowercase alias.
+    field_counts: HashMap<String, usize>,
 }
 
 #[derive(Clone)]
@@ -47,11 +49,34 @@ fn has_own_name(relation: &Relation, name: &Identifier) -> bool {
     matches_name(&relation.get_own_name(), relation.ignores_case, name)
 }
 
+fn count_read_fields(sql: &str) -> HashMap<String, usize> {
+    let (mut cursor, mut counts) = (Cursor::for_stored(sql), HashMap::<_, usize>::new());
+    while let Some(token) = cursor.advance() {
+        if token.text == "pg_array_element"
+            && let mut call = cursor.clone()
+            && let Ok(arguments) = call.take_optional_list(|it| it.take_until(&[",", ")"]))
+            && let [row, position, _] = arguments[..]
+            && let Ok(position) = position.parse::<usize>()
+            && (row.starts_with(WHOLE_ROW_FUNCTION) || row.starts_with("(CASE WHEN"))
+            && let Some(alias) = Lexer::for_stored(row)
+                .skip_while(|it| it.text != WHOLE_ROW_FUNCTION)
+                .nth(4)
+        {
+            let count = counts
+                .entry(unquote_text(alias.text).to_ascii_lowercase())
+                .or_default();
+            *count = position.max(*count);
+        }
+    }
+    counts
+}
+
 impl StoredNames {
     pub fn for_expression(sql: &str) -> Self {
         Self {
             relations: Vec::new(),
             literals: Vec::from_iter(iter_bound_names(sql).map(|it| unquote_text(it).into_owned())),
+            field_counts: count_read_fields(sql),
         }
     }
 
@@ -157,6 +182,11 @@ impl StoredNames {
         let candidates = (self.relations.iter()).filter(|it| has_own_name(&it.relation, name));
         let used = candidates.max_by_key(|it| it.precedence)?;
         Some(used.relation.clone())
+    }
+
+    /// Returns how many fields `ROW(alias.*)` had, where `alias` is that of the generated text.
+    pub fn find_field_count(&self, alias: &str) -> Option<usize> {
+        self.field_counts.get(&alias.to_ascii_lowercase()).copied()
     }
 
     /// Returns whether the definition reads each column of `relation`.

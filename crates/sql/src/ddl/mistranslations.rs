@@ -9,7 +9,7 @@ use tenure_protocol::SqlError;
 use super::trigger::translate_stored_source;
 use crate::compile::{compile_stored_query, compile_trigger_condition};
 use crate::errors::is_source_error;
-use crate::functions::WHOLE_ROW_FUNCTION;
+use crate::functions::{ASCII_PATTERN_PREFIX, WHOLE_ROW_FUNCTION};
 use crate::lexer::{Lexer, Token};
 use crate::procedural::trigger::TriggerStub;
 use crate::quoting::{quote_name, unquote_text};
@@ -24,6 +24,15 @@ const AFFECTED_WORDS: [&str; 5] = [
     "unnest",
     "string_agg",
     "pg_typeof",
+];
+/// A definition without any of these, in lower case, has no call that depends on its collation.
+const CASE_WORDS: [&str; 6] = [
+    "pg_lower(",
+    "pg_upper(",
+    "initcap",
+    "regexp",
+    "substring",
+    "similar",
 ];
 /// An incorrect text has too few of these: the fields of `unnest`, and the single evaluation of a volatile value in
 /// `pg_typeof` and in `string_agg(DISTINCT ...)`.
@@ -42,10 +51,8 @@ pub(crate) fn is_mistranslated(
     if !AFFECTED_WORDS.iter().any(|it| definition.contains(it)) {
         return Ok(false);
     }
-    let [stored_sql, new_sql] = match translate_again(schema, object) {
-        Ok(Some(texts)) => texts,
-        Err(error) if !is_source_error(&error) => return Err(error),
-        _ => return Ok(false),
+    let Some([stored_sql, new_sql]) = try_translate_again(schema, object)? else {
+        return Ok(false);
     };
     // How often the search of a legacy column repeats an operand depends on the stored values.
     let max_count = match schema.has_legacy_relation()? {
@@ -57,6 +64,39 @@ pub(crate) fn is_mistranslated(
     Ok(REQUIRED_FORMS.iter().any(|it| compare_counts(it).is_lt())
         || compare_counts(REPLACED_FORM).is_gt()
         || has_alias_as_field(object, &stored_sql, &new_sql))
+}
+
+/// Returns whether the view or trigger `object` applies Unicode's case or classes under the `"C"` collation.
+pub(crate) fn lacks_ascii_rules(
+    schema: Schema<'_>,
+    object: &StoredObject,
+) -> Result<bool, SqlError> {
+    let definition = object.sql.to_ascii_lowercase();
+    if object.namespace == Namespace::Temp || !CASE_WORDS.iter().any(|it| definition.contains(it)) {
+        return Ok(false);
+    }
+    Ok(try_translate_again(schema, object)?.is_some_and(|texts| {
+        let compare_counts = |form| {
+            texts[0]
+                .matches(form)
+                .count()
+                .cmp(&texts[1].matches(form).count())
+        };
+        compare_counts(ASCII_PATTERN_PREFIX).is_lt()
+            || ["pg_lower(", "pg_upper("]
+                .into_iter()
+                .any(|it| compare_counts(it).is_gt())
+    }))
+}
+
+fn try_translate_again(
+    schema: Schema<'_>,
+    object: &StoredObject,
+) -> Result<Option<[String; 2]>, SqlError> {
+    match translate_again(schema, object) {
+        Err(error) if is_source_error(&error) => Ok(None),
+        result => result,
+    }
 }
 
 /// Returns the names of the fields of the rows that the generated text `sql` builds.

@@ -38,10 +38,11 @@ use tenure_protocol::SqlError;
 
 pub(crate) use self::dependencies::list_view_sources;
 pub use self::index_change::{IndexAction, IndexChange, find_index_change, has_generated_call};
+pub(crate) use self::migration::list_counterless_sequences;
 pub use self::migration::{
-    MIGRATION_STATEMENT, MigrationCursor, MigrationOutcome, is_migration_step, run_migration_step,
+    MigrationCursor, MigrationOutcome, is_migration_step, run_migration_step,
 };
-pub(crate) use self::mistranslations::is_mistranslated;
+pub(crate) use self::mistranslations::{is_mistranslated, lacks_ascii_rules};
 pub(crate) use self::names::get_relation;
 pub(crate) use self::outline::Outline;
 use self::script::Script;
@@ -105,7 +106,9 @@ fn build_script<'a>(parser: &mut Parser<'_>, schema: Schema<'a>) -> Result<Scrip
             privileges::change_privilege(parser, &mut script, command == "REVOKE")
         }
         "CREATE" => create_object(parser, &mut script),
-        "ALTER" if parser.accept("DATABASE TENURE_MIGRATE") => migration::add_step(&mut script),
+        "ALTER" if parser.accept("DATABASE TENURE_MIGRATE") => {
+            migration::add_step(parser, &mut script)
+        }
         "ALTER" if parser.accept("INDEX") => index::rename_index(parser, &mut script),
         "ALTER" if parser.accept("VIEW") => view::alter_view(parser, &mut script),
         "ALTER" => table::alter_table(parser, &mut script),

@@ -83,8 +83,8 @@ impl Resolver<'_> {
             _ => self.resolve_arguments(sources.iter().copied())?,
         };
         if name == "row" {
-            if whole_row.is_some() {
-                arguments = split_outputs(self.expand_record(&arguments[0])?).1;
+            if let Some(table) = whole_row {
+                arguments = split_outputs(self.expand_logged_row(table, &arguments[0])?).1;
             }
             return self.create_anonymous_record(arguments);
         } else if ["to_json", "to_jsonb", "row_to_json"].contains(&&*name)

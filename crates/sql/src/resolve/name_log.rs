@@ -101,6 +101,11 @@ pub(crate) enum NameUse {
         record: String,
         names: Vec<String>,
     },
+    /// `range` is that of the table's name in `ROW(table.*)`.
+    RowFields {
+        range: Range<usize>,
+        names: Vec<String>,
+    },
     /// An item of a select list, which takes `name` from its expression.
     UnnamedItem {
         select_offset: usize,
@@ -372,6 +377,37 @@ impl Resolver<'_> {
             record: format!("({table})"),
             names: Vec::from_iter(outputs.iter().map(|it| it.column.name.clone())),
         });
+    }
+
+    /// Expands `ROW(table.*)`, which lacks the columns that `record` has gained since the definition was stored.
+    pub(super) fn expand_logged_row(
+        &mut self,
+        table: &ast::ObjectName,
+        record: &Expression,
+    ) -> Result<Vec<Output>> {
+        let mut outputs = self.expand_record(record)?;
+        if let Some(names) = self.get_stored_names()
+            && let Ok(source) = self.resolve_qualifier(&super::names::fold_path(table))
+            && let Some(count) = (self.sources[source].qualifier.as_deref())
+                .and_then(|it| names.find_field_count(it))
+        {
+            outputs.truncate(count);
+        }
+        if table.0.len() == 1 {
+            self.log_use(table.span(), |_, range| NameUse::RowFields {
+                range,
+                names: Vec::from_iter(outputs.iter().map(|it| it.column.name.clone())),
+            });
+        }
+        Ok(outputs)
+    }
+
+    /// Returns the generated aliases of the functions in `FROM` whose results have a named composite type.
+    pub fn list_record_aliases(&self) -> Vec<String> {
+        let sources = self.record_sources.iter().map(|it| &self.sources[it.0]);
+        sources
+            .filter_map(|it| Some(it.qualifier.as_deref()?.to_owned()))
+            .collect()
     }
 
     pub(super) fn log_parameter(&mut self, path: &[ast::Ident], output: &Output) {

@@ -63,6 +63,10 @@ static DEFAULT_SEARCH_PATH: SearchPath = SearchPath::DEFAULT;
 pub enum Migration {
     /// The checks with an unmarked `AT TIME ZONE` in the table of this name.
     ZoneChecks(String),
+    /// The sequence of this stored name, which has no counter.
+    Sequence(String),
+    /// The view or trigger of this stored name, whose text ignores the `"C"` collation.
+    AsciiRules(String),
 }
 
 /// The SQLite connection whose schema is read.

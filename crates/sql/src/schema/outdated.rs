@@ -1,17 +1,19 @@
 //! Finds the views and triggers whose stored text an earlier build generated incorrectly.
 //!
 //! That text cannot be replaced: a trigger of that build has no source, and a view's source can have
-//! another meaning by now. So a statement that uses one is refused.
+//! another meaning by now. So a statement that uses one is refused, unless a [`Migration`] corrects it.
 
-use std::cell::{OnceCell, RefCell};
+use std::cell::{Cell, OnceCell, RefCell};
 use std::collections::{BTreeSet, HashMap, HashSet};
 
 use tenure_protocol::SqlError;
 
 use super::definition::{Expression, TriggerDefinition, ViewDefinition};
-use super::{Column, Generation, ObjectKind, Relation, RelationKind, Schema, StoredObject};
+use super::{
+    Column, Generation, Migration, ObjectKind, Relation, RelationKind, Schema, StoredObject,
+};
 use crate::cursor::Cursor;
-use crate::ddl::is_mistranslated;
+use crate::ddl::{is_mistranslated, lacks_ascii_rules, list_counterless_sequences};
 use crate::errors::create_unsupported_error;
 use crate::functions::Forms;
 use crate::lexer::{Kind, Lexer, Token};
@@ -24,6 +26,7 @@ pub(super) struct OutdatedCache {
     /// The triggers and views, by name.
     candidates: OnceCell<HashMap<String, Vec<StoredObject>>>,
     valid_names: RefCell<HashSet<String>>,
+    has_checked_sequences: Cell<bool>,
 }
 
 impl Schema<'_> {
@@ -65,9 +68,23 @@ impl Schema<'_> {
                     &format!("using \"{name}\", which an earlier version translated incorrectly,"),
                     "Drop that view or trigger, and create it again.",
                 ));
+            } else if lacks_ascii_rules(*self, object)? {
+                self.source
+                    .request_migration(Migration::AsciiRules(name.to_owned()))?;
             }
         }
         cache.valid_names.borrow_mut().insert(name.to_owned());
+        Ok(())
+    }
+
+    /// Precedes a statement that may name a sequence when it runs.
+    pub fn request_sequence_migrations(&self) -> Result<(), SqlError> {
+        let has_checked_sequences = &self.cache.outdated.has_checked_sequences;
+        if !has_checked_sequences.get() {
+            (list_counterless_sequences(*self)?.into_iter())
+                .try_for_each(|name| self.source.request_migration(Migration::Sequence(name)))?;
+            has_checked_sequences.set(true);
+        }
         Ok(())
     }
 

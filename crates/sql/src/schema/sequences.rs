@@ -23,7 +23,7 @@ pub(crate) struct StoredSequence {
 }
 
 impl StoredSequence {
-    fn list_in(object: StoredObject) -> Vec<Self> {
+    pub fn list_in(object: StoredObject) -> Vec<Self> {
         if let Some(Placeholder::Sequence(sequence)) =
             object.find_marker().and_then(|it| it.placeholder)
         {

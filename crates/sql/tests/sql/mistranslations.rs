@@ -130,17 +130,3 @@ fn an_earlier_view_that_is_correct_for_ascii_text_is_usable() {
         assert!(is_usable(&database, "v"), "{view:?}");
     }
 }
-
-#[test]
-#[should_panic(expected = "the view ignores the collation")]
-fn known_issue_earlier_view_follows_the_c_collation() {
-    let database = Database::new(SCHEMA);
-    create_earlier_view(&database, ASCII_VIEWS[0]);
-    database
-        .run_script("INSERT INTO t VALUES (1, 'öl')")
-        .unwrap();
-    let value: String = (database.connection)
-        .query_row("SELECT value FROM v", [], |row| row.get(0))
-        .unwrap();
-    assert_eq!(value, "öL", "the view ignores the collation");
-}

@@ -187,7 +187,7 @@ fn find_sequence_target(names: &Names<'_>, oid: u32) -> Result<String, SqlError>
         (Some(sequence), _) => {
             let argument = sequence.target.as_ref().map(|it| it.encode_argument());
             return argument.ok_or_else(|| {
-                create_unsupported_error("using a sequence that was created before cluster version 5 and is no column's default", "Run ALTER SEQUENCE ... RESTART once.")
+                create_unsupported_error("using a sequence that was created before cluster version 5 and is no column's default", "From that version, it becomes usable once no transaction is open, or after ALTER SEQUENCE ... RESTART.")
             });
         }
         (None, Some(relation)) => (

@@ -3,26 +3,66 @@
 //! A step reads a range of rows, and changes none. So a migration can end after any
 //! step, and stores no progress. Only its last step changes a definition.
 
+mod definitions;
 mod ranges;
 mod zone_checks;
 
-use tenure_protocol::SqlError;
+use tenure_protocol::{ClusterVersion, SqlError};
 
-use self::ranges::RowRanges;
+pub(crate) use self::definitions::list_counterless_sequences;
+use self::ranges::{RowRanges, create_migration_error};
 use self::zone_checks::ZoneCheckMigration;
 use super::script::{SCHEMA_EDIT_PREFIX, Script};
+use crate::quoting::{quote_string, unquote_text};
+use crate::schema::definition::Parser;
 use crate::schema::{Migration, Schema};
 
-/// Its script has the edit that [`is_migration_step`] recognizes. The engine refuses it from a client.
-pub const MIGRATION_STATEMENT: &str = "ALTER DATABASE TENURE_MIGRATE";
+/// Without an operand, its script has the edit that [`is_migration_step`] recognizes, and a client cannot run it.
+const MIGRATION_STATEMENT: &str = "ALTER DATABASE TENURE_MIGRATE";
 const MIGRATION_CALL: &str = "CALL run_migration_step()";
+
+impl Migration {
+    /// Returns the statement of each step.
+    pub fn render_statement(&self) -> String {
+        match self {
+            Self::ZoneChecks(_) => MIGRATION_STATEMENT.to_owned(),
+            Self::Sequence(name) => {
+                format!("{MIGRATION_STATEMENT} SEQUENCE {}", quote_string(name))
+            }
+            Self::AsciiRules(name) => {
+                format!("{MIGRATION_STATEMENT} COLLATE {}", quote_string(name))
+            }
+        }
+    }
+
+    /// Until this version, the cluster can return to a release that needs the data unchanged.
+    pub fn get_cluster_version(&self) -> ClusterVersion {
+        ClusterVersion(if matches!(self, Self::AsciiRules(_)) {
+            6
+        } else {
+            5
+        })
+    }
+
+    /// Returns whether it has more than the one step that changes a definition.
+    pub fn reads_rows(&self) -> bool {
+        matches!(self, Self::ZoneChecks(_))
+    }
+}
 
 /// Returns whether a [schema edit](crate::is_schema_edit) stands for a call of [`run_migration_step`].
 pub fn is_migration_step(script_statement: &str) -> bool {
     script_statement.strip_prefix(SCHEMA_EDIT_PREFIX) == Some(MIGRATION_CALL)
 }
 
-pub(super) fn add_step(script: &mut Script<'_>) -> Result<(), SqlError> {
+pub(super) fn add_step(parser: &mut Parser<'_>, script: &mut Script<'_>) -> Result<(), SqlError> {
+    if let Ok(keyword) = parser.take_phrase(&["SEQUENCE", "COLLATE"]) {
+        let name = unquote_text(parser.advance().ok_or_else(|| parser.create_error())?.text);
+        return match keyword {
+            "SEQUENCE" => definitions::add_counter(script, &name),
+            _ => definitions::apply_ascii_rules(script, &name),
+        };
+    }
     script.add_statement([SCHEMA_EDIT_PREFIX, MIGRATION_CALL].concat())?;
     // The engine would compile the only statement of a script.
     script.add_statement("SELECT 1".to_owned())
@@ -74,7 +114,11 @@ fn plan_migration(
     schema: Schema<'_>,
     schema_version: i64,
 ) -> Result<MigrationCursor, SqlError> {
-    let Migration::ZoneChecks(table_name) = migration;
+    let Migration::ZoneChecks(table_name) = migration else {
+        return Err(create_migration_error(format!(
+            "{migration:?} reads no rows"
+        )));
+    };
     let plan = ZoneCheckMigration::new(schema, table_name)?;
     Ok(MigrationCursor {
         schema_version,
