@@ -35,13 +35,13 @@ const RESTORABLE_QUERIES: &[&str] = &[
     "SELECT id FROM t INTERSECT SELECT 1 UNION SELECT 7",
     "SELECT UserId FROM Task WHERE task.ID = 1 ORDER BY userid",
     "SELECT s.userid + n.id AS Total FROM (SELECT userId, iD FROM task) s JOIN NOTE n ON n.Id = s.id",
-    r#"SELECT "body text" FROM note JOIN (SELECT id AS "ID" FROM t) s USING (id)"#,
+    r#"SELECT note."body text" FROM note JOIN note n USING (id)"#,
 ];
 const OTHER_QUERIES: &[&str] = &[
     "SELECT doc ->> '$.b.c' AS a FROM t",
     "SELECT CAST(price AS integer) AS a FROM t",
     "SELECT CAST(name AS varchar(2)) AS a FROM t",
-    "SELECT CAST(ts AS date) AS a FROM t",
+    "SELECT id FROM t WHERE CAST(ts AS date) = day",
     "SELECT substr(name, -1) AS a FROM t",
     "SELECT id FROM t WHERE price / 2 = 2",
     "SELECT sum(id) / count(*) AS a FROM t",
@@ -59,7 +59,8 @@ const OTHER_QUERIES: &[&str] = &[
     "SELECT id FROM t WHERE at >= '2020-01-01T00:00:00Z'",
     "SELECT id FROM t UNION SELECT 7 INTERSECT SELECT 1",
 ];
-const WRITES: [&str; 5] = [
+const STATEMENTS: [&str; 6] = [
+    r#"SELECT "Total" FROM v15"#,
     "INSERT INTO login (name) VALUES ('Admin')",
     "INSERT INTO login (name) VALUES ('ä'), ('Ä')",
     "INSERT INTO login (name) VALUES ('b'), ('B')",
@@ -97,9 +98,9 @@ async fn restored_dump_of_an_import_has_the_same_results_or_lacks_the_view() {
         run_client(command.args(["-Xq", "-f", &dump_path, &uri])).await;
         copies.push((name, connect(&uri).await));
     }
-    let probes = (0..queries.len()).map(|index| format!("SELECT to_json(v)::text FROM v{index} v"));
+    let probes = (0..queries.len()).map(|index| format!("TABLE v{index}"));
     let mut mismatches = Vec::new();
-    for (index, sql) in probes.chain(WRITES.map(str::to_owned)).enumerate() {
+    for (index, sql) in probes.chain(STATEMENTS.map(str::to_owned)).enumerate() {
         let (query, expected) = (queries.get(index), query_column(&original, &sql).await);
         assert!(
             query.is_none() || expected.is_ok(),
@@ -118,4 +119,58 @@ async fn restored_dump_of_an_import_has_the_same_results_or_lacks_the_view() {
         }
     }
     assert!(mismatches.is_empty(), "{}", mismatches.join("\n"));
+}
+
+/// Returns the errors of psql for the dump of `schema`, in PostgreSQL and in Tenure.
+async fn list_restore_errors(schema: &str) -> [String; 2] {
+    let (cluster, server) = tokio::join!(TestCluster::start(&[]), PostgresServer::start());
+    let create_database = async |name| {
+        cluster
+            .create_database(name, serde_json::json!({}))
+            .await
+            .uri
+    };
+    let (source, path) = (
+        create_database("source").await,
+        cluster.get_data_path().join("dump"),
+    );
+    connect(&source).await.batch_execute(schema).await.unwrap();
+    run_client(
+        Command::new(PostgresServer::find_program("pg_dump"))
+            .args(["-O", "-f"])
+            .arg(&path)
+            .arg(source),
+    )
+    .await;
+    let restore_dump = async |uri: String| {
+        let mut command = Command::new(PostgresServer::find_program("psql"));
+        let output = command
+            .args(["-Xq", "-f"])
+            .arg(&path)
+            .arg(uri)
+            .output()
+            .await
+            .unwrap();
+        String::from_utf8(output.stderr).unwrap()
+    };
+    [
+        restore_dump(server.create_database("copy").await.1.uri).await,
+        restore_dump(create_database("copy").await).await,
+    ]
+}
+
+#[tokio::test]
+async fn key_with_its_own_collation_fails_its_restore() {
+    let schema = "CREATE TABLE t (a text, b text, c text UNIQUE, PRIMARY KEY (a COLLATE NOCASE), UNIQUE (c, b COLLATE NOCASE))";
+    for errors in list_restore_errors(schema).await {
+        assert_eq!(errors.matches("ERROR").count(), 2, "{errors}");
+    }
+}
+
+#[tokio::test]
+#[should_panic(expected = "the copy has a text column")]
+async fn known_issue_column_without_a_type_fails_its_restore() {
+    let [errors, _] =
+        list_restore_errors("CREATE TABLE t (a); INSERT INTO t VALUES (10), (9)").await;
+    assert!(errors.contains("ERROR"), "the copy has a text column");
 }

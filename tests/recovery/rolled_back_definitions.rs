@@ -167,3 +167,22 @@ async fn definition_is_refused_or_works_on_the_last_release() {
     }
     assert!(differences.is_empty(), "{}", differences.join("\n"));
 }
+
+/// The last release records no OID that it has shown in a transaction that was rolled back.
+#[tokio::test]
+#[should_panic(expected = "the OID is reused")]
+async fn known_issue_writer_skips_an_oid_that_the_last_release_has_rolled_back() {
+    let mut cluster = TestCluster::new(&["--no-restart", "--compute", "small=2"], &[]);
+    cluster.install_executable(LAST_RELEASE_TENURE);
+    cluster.start_again().await;
+    let database = cluster.create_database("shop", json!({})).await;
+    let sql = "CREATE TYPE pair AS (a int, b int); SELECT 'pair'::regtype::oid";
+    let old_oid = try_query(&cluster.connect(&database).await, sql)
+        .await
+        .unwrap();
+    replace_writers(&mut cluster, TENURE).await;
+    let new_oid = try_query(&cluster.connect(&database).await, sql)
+        .await
+        .unwrap();
+    assert_ne!(old_oid, new_oid, "the OID is reused");
+}

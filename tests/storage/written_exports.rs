@@ -63,18 +63,56 @@ async fn import_applies_the_offset_of_a_written_timestamp() {
 }
 
 #[tokio::test]
-async fn export_with_long_numerics_is_intact_or_has_a_warning() {
+async fn export_with_inexact_substitutes_is_intact_and_writable() {
     let export = Export::create(
         "CREATE TABLE spans (low numeric, high numeric, CHECK (low < high));
-        INSERT INTO spans VALUES (1.00000000000000000001, 1.00000000000000000002)",
+        CREATE TABLE sums (a numeric CHECK (a > 1), b numeric); CREATE UNIQUE INDEX ON sums ((a + b));
+        CREATE TABLE words (word text CHECK (word <> upper(word)));
+        INSERT INTO spans VALUES (1.00000000000000000001, 1.00000000000000000002); INSERT INTO words VALUES ('ä');
+        INSERT INTO sums SELECT low, 0 FROM spans UNION ALL SELECT high, 0 FROM spans",
     )
     .await;
     let connection = Connection::open(&export.path).unwrap();
     let result = connection.query_row("PRAGMA integrity_check", [], |row| row.get(0));
-    assert!(
-        export.has_warning || result == Ok("ok".to_owned()),
-        "{result:?}"
-    );
+    assert_eq!((result, export.has_warning), (Ok("ok".to_owned()), false));
+    export
+        .execute_in_sqlite("INSERT INTO spans VALUES (9, 10)")
+        .unwrap();
+    for sql in [
+        "INSERT INTO spans VALUES (10, 9)",
+        "INSERT INTO words VALUES ('A')",
+    ] {
+        export.execute_in_sqlite(sql).unwrap_err();
+    }
+    let copy = import_copy(&export.cluster, "copy", &export.path).await;
+    for (sql, expected) in [
+        (
+            "INSERT INTO spans SELECT high, low FROM spans WHERE low < 2",
+            "23514",
+        ),
+        ("INSERT INTO sums SELECT * FROM sums", "23505"),
+    ] {
+        assert_eq!(
+            support::get_sqlstate(&copy.batch_execute(sql).await),
+            Some(expected)
+        );
+    }
+    // Only the original definitions reject these rows.
+    for (index, sql) in [
+        "INSERT INTO sums VALUES (2, 3), (3, 2)",
+        "DELETE FROM sums; INSERT INTO words VALUES ('Ä')",
+    ]
+    .iter()
+    .enumerate()
+    {
+        export.execute_in_sqlite(sql).unwrap();
+        assert!(
+            try_import_copy(&export.cluster, &format!("copy{index}"), &export.path)
+                .await
+                .is_none(),
+            "{sql}"
+        );
+    }
 }
 
 #[tokio::test]

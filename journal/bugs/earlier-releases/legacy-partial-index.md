@@ -12,5 +12,6 @@ constant that a partial index has, and missed the constant's other forms.
 A new index converts a column that has other forms. Queries used another text for that conversion, so it served none. They now use the index's text.
 
 **Left.** An older index on such a column stays unused. It lacks the rows that match in another form, so no query can both use it and find them.
+`INDEXED BY` failed for that reason, and is now ignored: `a_hint_for_a_partial_index_finds_every_form`.
 
 **Tests.** `a_partial_index_on_a_legacy_timestamp_is_usable` and `a_new_partial_or_expression_index_serves_a_column_with_other_forms` in the suite `sql`.

@@ -22,7 +22,6 @@ A collation would contradict the order of existing indexes.
 An import that leaves only stored forms says so [in the header](rollback-adds-legacy-form.md), and its writers scan nothing.
 A column with other forms loses [some uses of its indexes](../../../docs/schema.md#legacy-objects).
 
-**Left.** SQLite enforces foreign keys on the forms as they are. A statement [writes the parent's form](legacy-form-regressions.md), and a trigger does not.
-With that lookup in its stored text, the trigger failed once the parent was dropped.
+**Left.** SQLite enforces foreign keys on the forms as they are. A statement [writes the parent's form](legacy-form-regressions.md), and so does [a new trigger](trigger-misses-parent-form.md).
 
 **Tests.** `legacy_forms.rs`, `stored_values.rs` and the generated `legacy_oracle.rs` in the suite `sql`, and `legacy_forms.rs` in the suite `storage`.

@@ -10,4 +10,4 @@
 
 **Cost.** One more scan of a table that compares `numeric` or `interval` values.
 
-**Test.** `export_with_a_sequence_default_is_writable_or_has_a_warning`, `export_with_long_numerics_is_intact_or_has_a_warning`.
+**Test.** `export_with_a_sequence_default_is_writable_or_has_a_warning`, and that of [the later fix for long numbers](inexact-substitutes.md).

@@ -8,4 +8,4 @@
 | After a schema change, a trigger calls a new function that has a built-in one's name | Not reproduced with `abs(int)` before `pg_catalog`: a new translation sees only the routines of the stored one |
 | A legacy deferred `SET DEFAULT` key fails at once | Not reproduced on tables of 0.1.0, deaca46 or 48f26e56 |
 | An exported index on a virtual `nullif(numeric)` column fails SQLite's integrity check | Not reproduced: the export warns that the table keeps Tenure's functions |
-| At cluster version 4, `currval` gets `55000` after an insert | Reproduced. It is an error and no wrong value. No fix was tried |
+| At cluster version 4, `currval` gets `55000` after an insert | That version's messages lack the count that tells a current value from one before `DISCARD` or a lost candidate. It now gets `0A000`, as in 48f26e56: `currval_of_an_earlier_request_is_refused_at_cluster_version_4` |

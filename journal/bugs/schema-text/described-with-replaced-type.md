@@ -8,8 +8,12 @@
 
 **Fix.** A serializable transaction first moves to the head if its reads allow that. Otherwise, the description of an `INSERT`, `UPDATE` or `DELETE` whose parameters have other types at the head gets `40001`, as its execution would.
 
-**Remaining.** The old types are still given for a query at an old snapshot, in a session with temp objects, and from a gateway's shared descriptions. The effect equals that of a statement which was prepared just before the change, whose types PostgreSQL keeps too.
+A second fix covers three more ways to get the old types. Any other statement at an old snapshot is described with the head's types, if the old definitions accept
+those. A session with temp objects compiles on its own connection. A gateway no longer shares a description that has an inferred parameter type.
 
-**Cost.** A second compilation, only in a transaction that is older than a schema change.
+**Rejected.** `40001` for a query, which a read-only transaction never gets. Checking a shared description at its first execution, when the driver has already kept the types.
 
-**Test.** `write_is_described_with_no_replaced_parameter_type`.
+**Cost.** Up to two more compilations, only in a transaction that is older than a schema change. Each session sends one request for each statement with inferred
+types that it prepares. Sharing had [gained 2 to 6%](../../decisions/engine/request-cpu.md#sharing-descriptions) of the peak rate.
+
+**Tests.** `statement_is_described_with_no_replaced_parameter_type` and the one after it, and `shared_description_has_no_replaced_parameter_type`.

@@ -8,8 +8,14 @@
 
 **Fix.** The catalog shows a sequence for each legacy `AUTOINCREMENT` key. A sequence without a counter reads as unused, and `ALTER SEQUENCE` with any option gives it one.
 
-**Left.** `nextval` of the second still gets `0A000` until then, as it did in 48f26e56: the engine finds counters in definitions, and a query cannot change one.
+`nextval` of the second still got `0A000`, as it did in 48f26e56. So a statement that may use a sequence now requests a migration for each one without a counter. If it starts the
+only transaction, it waits for that and runs again. Otherwise the migration runs once all sessions are idle.
 
-**Tests.** `catalog_has_the_sequence_of_a_legacy_autoincrement_key`, `unowned_sequence_of_a_release_is_readable_after_the_upgrade`.
+**Rejected.** Adding the counter in the client's transaction, whose rollback would give the values again. A counter without a definition, which needs `sqlite_sequence`,
+and a commit of marks cannot create that. A check at each wake, which would delay every database for a few.
 
-**Cost.** None.
+**Left.** The error remains while other transactions are open, so that the schema change fails none of them.
+
+**Tests.** `catalog_has_the_sequence_of_a_legacy_autoincrement_key`, `unowned_sequence_of_a_release_is_readable_after_the_upgrade`, and `migrated_definitions.rs` in the suite `engine`.
+
+**Cost.** After a schema change, the first statement with a sequence function or a routine reads the definitions that have a sequence.

@@ -8,6 +8,8 @@
 
 **Fix.** The catalog has a sequence whose value is the largest id. `pg_get_serial_sequence` still returns NULL, because ORMs call `setval` on its result.
 
+That broke Rails' `reset_pk_sequence!`, which finds the sequence through `pg_depend`, as a tester of data (a model) showed. So `setval` succeeds if the key continues above its value anyway.
+
 **Test.** `catalog_has_a_sequence_for_a_legacy_key_without_autoincrement`.
 
-**Cost.** A program that finds the sequence through `pg_depend` or `pg_class` gets `0A000` for `setval`.
+**Cost.** A program that finds the sequence through `pg_depend` or `pg_class` gets `0A000` for `nextval`, and for a `setval` above the largest id.

@@ -90,7 +90,7 @@ replies name its snapshot's schema. That is also where the round trip lengthens 
 
 Three simultaneous pairs of 5 s at `--rate peak`, on a **busy** machine, gave 3,224 / 3,058 / 2,740 commits/s without it
 and 3,292 / 3,235 / 2,826 with it. A fifth fewer requests had been the estimate, but autocommit statements and a
-transaction's first still go to the writer.
+transaction's first still go to the writer. So does one with [an inferred parameter type](../../bugs/schema-text/described-with-replaced-type.md), which these runs still shared.
 
 ## Profile-guided optimization: no result
 

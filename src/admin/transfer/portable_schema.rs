@@ -6,14 +6,29 @@ use std::path::Path;
 
 use anyhow::ensure;
 use rusqlite::Connection;
-use tenure_sql::portable::{convert_to_portable_sql, truncate_deep_expressions};
+use tenure_sql::portable::{
+    PortableSql, convert_to_portable_sql, convert_with_lenient_checks,
+    convert_with_lenient_indexes, truncate_deep_expressions,
+};
 
 use super::old_parser::OldParser;
 use super::schema_edit::{
     SchemaObject, list_objects, open_for_edits, quote_name, replace_definitions,
 };
 
+type Conversion = fn(&str) -> PortableSql;
+
+/// Each is tried for a table whose rows do not fit the previous one, and has the end of a note.
+const LENIENT_CONVERSIONS: [(Conversion, &str); 2] = [
+    (convert_with_lenient_checks, ""),
+    (
+        convert_with_lenient_indexes,
+        ", and its indexes with such functions are not unique",
+    ),
+];
+
 struct Rewrite {
+    original_sql: String,
     /// With the new text.
     object: SchemaObject,
     has_substitutes: bool,
@@ -33,9 +48,15 @@ pub fn convert_schema(path: &Path) -> anyhow::Result<Vec<String>> {
                 .or_default()
                 .push(rewrite);
         }
-        for (name, table_rewrites) in tables {
+        for (name, mut table_rewrites) in tables {
             match try_rewrites(&connection, &table_rewrites)? {
                 Ok(()) => rewrites.extend(table_rewrites),
+                Err(_) if let Some(suffix) = try_lenient_rewrites(&connection, &mut table_rewrites)? => {
+                    notes.push(format!(
+                        "In SQLite, the checks of table {name:?} accept all numbers of over 15 digits and all text outside ASCII{suffix}."
+                    ));
+                    rewrites.extend(table_rewrites);
+                }
                 Err(error) => notes.push(format!(
                     "warning: table {name:?} keeps Tenure's functions, which SQLite lacks, because with SQLite's own: {error:#}"
                 )),
@@ -64,6 +85,7 @@ fn plan_rewrites(connection: &Connection, notes: &mut Vec<String>) -> anyhow::Re
             if parser.can_parse(&object, &sql)? {
                 notes.push(format!("warning: SQLite cannot use {object}, because an expression in it nests too deeply"));
                 rewrites.push(Rewrite {
+                    original_sql: object.sql.clone(),
                     object: SchemaObject { sql, ..object },
                     has_substitutes: false,
                 });
@@ -78,6 +100,7 @@ fn plan_rewrites(connection: &Connection, notes: &mut Vec<String>) -> anyhow::Re
         }));
         if portable.sql != object.sql {
             rewrites.push(Rewrite {
+                original_sql: object.sql.clone(),
                 object: SchemaObject {
                     sql: portable.sql,
                     ..object
@@ -87,6 +110,22 @@ fn plan_rewrites(connection: &Connection, notes: &mut Vec<String>) -> anyhow::Re
         }
     }
     Ok(rewrites)
+}
+
+/// Applies the first of [`LENIENT_CONVERSIONS`] that the rows fit, and returns its text.
+fn try_lenient_rewrites(
+    connection: &Connection,
+    rewrites: &mut [Rewrite],
+) -> anyhow::Result<Option<&'static str>> {
+    for (convert, suffix) in LENIENT_CONVERSIONS {
+        for rewrite in rewrites.iter_mut().filter(|it| it.has_substitutes) {
+            rewrite.object.sql = convert(&rewrite.original_sql).sql;
+        }
+        if try_rewrites(connection, rewrites)?.is_ok() {
+            return Ok(Some(suffix));
+        }
+    }
+    Ok(None)
 }
 
 /// Applies all of `rewrites` or none. The inner error tells why the rows do not fit them.
@@ -112,6 +151,7 @@ fn apply_rewrites(connection: &Connection, rewrites: &[Rewrite]) -> anyhow::Resu
     for Rewrite {
         object,
         has_substitutes,
+        ..
     } in rewrites
     {
         if *has_substitutes && object.kind == "table" {

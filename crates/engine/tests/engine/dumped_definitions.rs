@@ -401,11 +401,10 @@ async fn dumped_definition_keeps_each_of_several_namesakes() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "got <42601>")]
-async fn known_issue_dumped_trigger_with_a_field_of_a_whole_row_follows_its_rename() {
+async fn dumped_trigger_with_a_field_of_a_whole_row_follows_its_rename() {
     let setup = &format!("{AUDIT};;
         CREATE TRIGGER audit AFTER INSERT ON task FOR EACH ROW WHEN ((NEW).stage = 'done') EXECUTE FUNCTION log_task();;
-        ALTER TABLE task RENAME stage TO phase");
+        ALTER TABLE task RENAME stage TO phase;; ALTER TABLE task RENAME id TO stage;; ALTER TABLE task RENAME stage TO id");
     let sql = format!("{RESTORE_TRIGGER};; INSERT INTO task VALUES (1, 'done');; TABLE log");
     assert_outcomes(setup, &[(&sql, "1")]).await;
 }

@@ -208,3 +208,16 @@ async fn legacy_trigger_with_the_name_of_a_stub_fires() {
         assert_eq!(client.query_outcome(&sql).await, "1", "{name}");
     }
 }
+
+#[tokio::test]
+async fn trigger_writes_the_form_of_a_parent_that_its_transaction_sees() {
+    let sql = "CREATE TABLE p (at timestamp PRIMARY KEY); CREATE TABLE c (at timestamp REFERENCES p); INSERT INTO p VALUES ('2024-05-06')";
+    let [mut client, mut other] = open_file(&edit_file(&[], sql)).connect();
+    let sql = "CREATE TABLE e (at timestamp);; CREATE TRIGGER g AFTER INSERT ON e BEGIN INSERT INTO c VALUES (new.at); END;;
+        BEGIN;; INSERT INTO p VALUES ('2024-05-07');; INSERT INTO e VALUES ('2024-05-06'), ('2024-05-07')";
+    client.query(sql).await;
+    other.timeouts.lock_ms = 1;
+    assert_eq!(other.query_outcome("DELETE FROM p").await, "55P03");
+    let forms = client.query("COMMIT;; SELECT quote(at) FROM c").await;
+    assert_eq!(forms, ["'2024-05-06'", "'2024-05-07 00:00:00'"]);
+}

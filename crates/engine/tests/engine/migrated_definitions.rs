@@ -8,14 +8,14 @@ use crate::support::*;
 /// 48f26e56 has stored a sequence that is no column's default in this way.
 const SEQUENCE: &str = r#"CREATE TABLE log (n int);
     CREATE VIEW "tickets" /*tenure {"placeholder":{"sequence":{"name":"tickets","start":7}}}*/ AS SELECT NULL WHERE NULL"#;
-const TABLES: &str = r#"CREATE TABLE t (id int, word text COLLATE "C");; CREATE TABLE log (entry text);;
+const TABLES: &str = r#"CREATE TABLE t (id int, word text);; CREATE TABLE log (entry text);;
     CREATE FUNCTION log_row() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN INSERT INTO log VALUES (NEW.id); RETURN NULL; END'"#;
 
-/// Returns a database whose `definitions` have the text of fdb380dc.
+/// Returns a database whose `definitions` ignore that `t.word` has the `"C"` collation, as those of fdb380dc do.
 async fn create_earlier_definitions(definitions: &str) -> Fixture {
     let fixture = Fixture::create(&format!("{TABLES};; {definitions}")).await;
-    let edit = r#"PRAGMA writable_schema = ON;
-        UPDATE sqlite_schema SET sql = replace(replace(sql, '(?#collate C)', ''), '"revision":2', '"revision":1')"#;
+    let edit = r#"PRAGMA writable_schema = ON; UPDATE sqlite_schema SET sql = replace(replace(sql,
+        '"word" /*tenure {', '"word" /*tenure {"has_ascii_collation":true,'), '"revision":2', '"revision":1')"#;
     let file = edit_file(&fixture.storage.build_file(), edit);
     open_file(&file)
 }

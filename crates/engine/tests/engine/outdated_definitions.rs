@@ -207,6 +207,9 @@ async fn statement_is_described_with_no_replaced_parameter_type() {
         .into_iter()
         .flat_map(|case| starts.map(|it| (case, it)))
     {
+        // Its definition has read the schema, so the transaction cannot move to the head.
+        let is_fixed = level == Serializable && start.starts_with("BEGIN;;") && sql == insert;
+        let expected = if is_fixed { conflict } else { expected };
         let fixture = Fixture::create("CREATE TABLE t (x real);; CREATE TABLE log (n int)").await;
         let [mut client, mut other] = fixture.connect();
         client.state.isolation.database = level;

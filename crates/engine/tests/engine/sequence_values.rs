@@ -308,7 +308,7 @@ async fn last_value_is_not_that_of_a_table_that_has_taken_the_name() {
 #[tokio::test(start_paused = true)]
 async fn restarted_setval_with_another_argument_gives_no_value_twice() {
     let setup = "CREATE SEQUENCE tickets;; CREATE TABLE t AS SELECT 10 AS id;; CREATE TABLE status AS SELECT 0 AS n";
-    let script = "a: BEGIN ISOLATION LEVEL READ COMMITTED;; UPDATE status SET n = 1
+    let script = "a: BEGIN;; UPDATE status SET n = 1
         b: DO $$ BEGIN PERFORM setval('tickets', (SELECT max(id) FROM t)); UPDATE status SET n = n + 1; END $$ -> waits
         c: INSERT INTO t VALUES (nextval('tickets'))
         c: SELECT nextval('tickets'), nextval('tickets') -> 12|13
@@ -327,4 +327,18 @@ async fn restarted_setval_adds_to_the_last_value_once() {
         &[(sql, "102")],
     )
     .await;
+}
+
+#[tokio::test]
+async fn currval_of_an_earlier_request_is_refused_at_cluster_version_4() {
+    let fixture = Fixture::create("CREATE TABLE event (id serial PRIMARY KEY)").await;
+    (fixture.storage.cluster_version).set(Some(tenure_protocol::ClusterVersion(4)));
+    let [mut client] = fixture.connect();
+    client.query("INSERT INTO event DEFAULT VALUES").await;
+    // The messages of that version omit it.
+    client.state.sequence_use_count = 0;
+    assert_eq!(
+        client.query_outcome("SELECT currval('event_id_seq')").await,
+        "0A000"
+    );
 }

@@ -9,7 +9,7 @@ use super::{Form, resolve_plainly};
 use crate::cursor::Cursor;
 use crate::quoting::{format_name, unquote_text};
 use crate::resolve::NameUse;
-use crate::schema::Schema;
+use crate::schema::{Column, Schema};
 use crate::search_path::{PUBLIC_SCHEMA, SearchPath};
 
 /// Returns a text that means in PostgreSQL what `sql` does in SQLite, if it finds one. Outside a dump, it adapts only
@@ -42,7 +42,8 @@ pub(crate) fn adapt_legacy_text(
             .uses
             .iter()
             .flat_map(|it| list_name_edits(&source, it));
-        text = apply_edits(&text, &Vec::from_iter(edits));
+        let key_edits = list_key_edits(&source, &resolution.columns);
+        text = apply_edits(&text, &Vec::from_iter(edits.chain(key_edits)));
     }
     add_utc_offsets(form, &text, schema)
 }
@@ -130,18 +131,40 @@ fn list_syntax_edits(source: &SourceTokens<'_>, index: usize) -> Vec<Edit> {
     }
 }
 
-/// SQLite's names match in any letter case.
+/// SQLite's names match in any letter case. Returns `None` unless the token at `index` is `name` only for that reason.
+fn spell_name(source: &SourceTokens<'_>, index: usize, name: &str) -> Option<Edit> {
+    let token = source.tokens.get(index)?;
+    let is_misspelled = token.is_name()
+        && unquote_text(token.text).eq_ignore_ascii_case(name)
+        && Cursor::new(token.text)
+            .take_identifier()
+            .is_ok_and(|it| it.text != name);
+    is_misspelled
+        .then(|| Edit::replace_range(token.start..token.get_end_offset(), format_name(name)))
+}
+
+/// Spells the keys of `ORDER BY` and `GROUP BY` that name one of the result `columns`.
+fn list_key_edits(source: &SourceTokens<'_>, columns: &[Column]) -> Vec<Edit> {
+    let mut edits = Vec::new();
+    for start in (0..source.tokens.len()).filter(|it| source.is_at(*it, &["BY"])) {
+        let find_next = |it: &usize| {
+            Some(source.find_end(it + 1, &[])).filter(|end| source.is_at(*end, &[","]))
+        };
+        for index in std::iter::successors(Some(start), find_next)
+            .filter(|it| !source.is_at(it + 2, &[".", "("]))
+        {
+            edits.extend(
+                columns
+                    .iter()
+                    .find_map(|it| spell_name(source, index + 1, &it.name)),
+            );
+        }
+    }
+    edits
+}
+
 fn list_name_edits(source: &SourceTokens<'_>, name_use: &NameUse) -> Vec<Edit> {
-    let spell_name = |index: usize, name: &str| {
-        let token = source.tokens.get(index)?;
-        let is_misspelled = token.is_name()
-            && unquote_text(token.text).eq_ignore_ascii_case(name)
-            && Cursor::new(token.text)
-                .take_identifier()
-                .is_ok_and(|it| it.text != name);
-        is_misspelled
-            .then(|| Edit::replace_range(token.start..token.get_end_offset(), format_name(name)))
-    };
+    let spell_name = |index: usize, name: &str| spell_name(source, index, name);
     let find_last_index = |end: usize| source.find_index(end).saturating_sub(1);
     match name_use {
         NameUse::Relation {

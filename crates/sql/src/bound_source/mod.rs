@@ -86,7 +86,6 @@ enum Detail {
 struct Resolution {
     sql: String,
     columns: Vec<Column>,
-    record_aliases: Vec<String>,
     log: NameLog,
 }
 
@@ -97,7 +96,7 @@ impl Resolution {
             let tokens = Vec::from_iter(Lexer::for_stored(sql));
             let fields = tokens.array_windows().filter(|[alias, dot, _]| {
                 dot.text == "."
-                    && (self.record_aliases.iter()).any(|it| *it == unquote_text(alias.text))
+                    && (self.log.record_aliases.iter()).any(|it| *it == unquote_text(alias.text))
             });
             Vec::from_iter(fields.map(|[alias, _, name]| (alias.text, name.text)))
         };
@@ -175,7 +174,6 @@ fn resolve_source(
         Ok((sql, columns)) => Ok(Ok(Resolution {
             sql,
             columns,
-            record_aliases: resolver.list_record_aliases(),
             log: *resolver.name_log.unwrap_or_default(),
         })),
         Err(error) if is_source_error(&error) || error.state == SqlState::STATEMENT_TOO_COMPLEX => {

@@ -87,7 +87,7 @@ pub(super) fn rename_result_columns<'n>(
 
 impl Names<'_> {
     /// The schema has the session's `search_path`.
-    fn run_with_schema<T>(&self, action: impl FnOnce(Schema<'_>) -> T) -> T {
+    pub fn run_with_schema<T>(&self, action: impl FnOnce(Schema<'_>) -> T) -> T {
         let lock_cache =
             || (self.catalog.schema_cache.0.lock()).unwrap_or_else(PoisonError::into_inner);
         let source = StatementSource {

@@ -7,10 +7,11 @@ use std::collections::HashSet;
 use tenure_protocol::SqlError;
 
 use super::trigger::translate_stored_source;
+use super::whole_rows::parse_field_names;
 use crate::compile::{compile_stored_query, compile_trigger_condition};
 use crate::errors::is_source_error;
 use crate::functions::{ASCII_PATTERN_PREFIX, WHOLE_ROW_FUNCTION};
-use crate::lexer::{Lexer, Token};
+use crate::lexer::Lexer;
 use crate::procedural::trigger::TriggerStub;
 use crate::quoting::{quote_name, unquote_text};
 use crate::resolve::{RoutineScope, list_routine_oids};
@@ -101,17 +102,13 @@ fn try_translate_again(
 
 /// Returns the names of the fields of the rows that the generated text `sql` builds.
 fn list_field_names(sql: &str) -> HashSet<String> {
-    let parse_names = |literal: Token<'_>| {
-        let text = unquote_text(literal.text);
-        serde_json::from_str::<Vec<String>>(&text[text.find('[')?..]).ok()
-    };
     let tokens = Vec::from_iter(Lexer::for_stored(sql));
     let calls = tokens.array_windows().filter(|[name, _, header]| {
         name.is_any(&["pg_record", "pg_record_to_json", WHOLE_ROW_FUNCTION]) && header.is_string()
     });
     HashSet::from_iter(
         calls
-            .filter_map(|[_, _, header]| parse_names(*header))
+            .filter_map(|[_, _, header]| parse_field_names(header))
             .flatten(),
     )
 }

@@ -38,7 +38,11 @@ const CATALOG_UPDATE: &str = "CALL update_stored_catalog()";
 /// Adds the stored catalog, and the functions that [`is_version_5_name`] lists.
 pub const CATALOG_VERSION: ClusterVersion = ClusterVersion(5);
 /// The generated text that only writers of cluster version 6 understand, and what it stands for.
-const VERSION_6_FORMS: [(&str, &str); 2] = [
+const VERSION_6_FORMS: [(&str, &str); 3] = [
+    (
+        crate::schema::PARENT_FORM_PREFIX,
+        "a write to a child of a legacy key",
+    ),
     (
         ASCII_PATTERN_PREFIX,
         "initcap or a pattern's classes under COLLATE \"C\"",

@@ -9,9 +9,9 @@ use super::trigger::replace_stub;
 use crate::cursor::Cursor;
 use crate::errors::create_unsupported_error;
 use crate::functions::WHOLE_ROW_FUNCTION;
-use crate::lexer::Lexer;
+use crate::lexer::{Lexer, Token};
 use crate::procedural::trigger::TriggerStub;
-use crate::quoting::{quote_name, quote_string};
+use crate::quoting::{format_name, quote_name, quote_string, unquote_text};
 use crate::resolve::MAX_FIELD_COUNT;
 use crate::schema::{ObjectKind, Relation, StoredObject};
 
@@ -186,6 +186,43 @@ fn list_replacements<'v>(
     Ok(replacements)
 }
 
+/// Returns the names in the literal `header`, which is the first argument of a row.
+pub(super) fn parse_field_names(header: &Token<'_>) -> Option<Vec<String>> {
+    let text = unquote_text(header.text);
+    serde_json::from_str(&text[text.find('[')?..]).ok()
+}
+
+/// Replaces each of `old_names` in `(NEW).name` or `(OLD).name` by the name of that column in `relation`.
+fn rename_row_fields(source: &str, old_names: &[String], relation: &Relation) -> String {
+    let (tokens, mut text) = (Vec::from_iter(Lexer::new(source)), source.to_owned());
+    for (index, [end, dot, field]) in tokens.array_windows().enumerate().rev() {
+        // The field of a call's result, as in `(f(NEW)).name`, follows two parentheses.
+        let mut earlier = tokens[..index]
+            .iter()
+            .rev()
+            .skip_while(|it| it.is_any(&["*", "."]));
+        if (end.text, dot.text) == (")", ".")
+            && earlier.next().is_some_and(|it| {
+                ["old", "new"].contains(&&*unquote_text(it.text).to_ascii_lowercase())
+            })
+            && earlier.next().is_some_and(|it| it.text == "(")
+            && let Some(position) = old_names
+                .iter()
+                .position(|it| it.eq_ignore_ascii_case(&unquote_text(field.text)))
+            && let Some(column) = relation
+                .columns
+                .iter()
+                .filter(|it| !it.is_hidden)
+                .nth(position)
+            && let name = column.stored_name.as_ref().unwrap_or(&column.name)
+            && *name != old_names[position]
+        {
+            text.replace_range(field.start..field.get_end_offset(), &format_name(name));
+        }
+    }
+    text
+}
+
 fn update_trigger_condition(
     script: &mut Script<'_>,
     trigger: &StoredObject,
@@ -199,6 +236,17 @@ fn update_trigger_condition(
         return Ok(());
     };
     let tokens = Vec::from_iter(Lexer::for_stored(&old_sql));
+    if let Some([_, _, header]) = tokens
+        .array_windows()
+        .find(|[it, _, _]| it.text == WHOLE_ROW_FUNCTION)
+        && let Some((source, _)) = &mut stub.trigger.condition
+    {
+        *source = rename_row_fields(
+            source,
+            &parse_field_names(header).unwrap_or_default(),
+            relation,
+        );
+    }
     for [function, _, _header, _, alias] in tokens.array_windows() {
         if function.text == WHOLE_ROW_FUNCTION {
             let (old_text, new_text) = replace_arguments(

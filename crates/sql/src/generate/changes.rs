@@ -91,7 +91,10 @@ impl Generator<'_> {
             None => self.render_relation_name(target.source),
         };
         sql.extend([preposition, " ", &name]);
-        append_index_hint(&mut sql, target.index_hint.as_ref());
+        append_index_hint(
+            &mut sql,
+            self.find_usable_hint(target.source, target.index_hint.as_ref()),
+        );
         sql
     }
 

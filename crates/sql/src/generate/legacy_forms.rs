@@ -7,8 +7,11 @@
 use super::{Generator, Naming, join_list};
 use crate::functions::{CLASSIFY_FORM_FUNCTION, Forms, LEGACY_TIMESTAMP_COLLATION};
 use crate::routines::{render_conversion, render_stored_form};
+use crate::schema::definition::{IndexDefinition, list_readable_names};
 use crate::schema::{Column, RelationKind, render_assumption};
-use crate::tree::{Expression, ExpressionKind, FromItem, Origin, Query, QueryBody};
+use crate::tree::{
+    Expression, ExpressionKind, FromItem, IndexHint, Origin, Query, QueryBody, SourceId,
+};
 use crate::types::Type;
 
 impl Generator<'_> {
@@ -33,6 +36,38 @@ impl Generator<'_> {
             self.error.get_or_init(|| error);
             Forms::Stored
         })
+    }
+
+    /// Returns `hint`, unless it names a partial index whose condition misses the other forms of a column of `source`.
+    /// No plan can use that index, so SQLite would reject the statement.
+    pub(super) fn find_usable_hint<'h>(
+        &self,
+        source: SourceId,
+        hint: Option<&'h IndexHint>,
+    ) -> Option<&'h IndexHint> {
+        let relation = &self.sources[source].relation;
+        let (Some(IndexHint::IndexedBy(name)), true) = (hint, relation.is_legacy) else {
+            return hint;
+        };
+        let condition =
+            "type = 'index' AND name = ?1 COLLATE NOCASE AND tbl_name = ?2 COLLATE NOCASE";
+        let indexes =
+            self.schema
+                .list_objects_in(relation.namespace, condition, &[name, &relation.name]);
+        let indexes = indexes
+            .map_err(|error| self.error.get_or_init(|| error))
+            .ok()?;
+        let predicate = indexes
+            .first()
+            .and_then(|it| IndexDefinition::parse_stored(&it.sql).ok()?.predicate);
+        let names = predicate
+            .map(|it| list_readable_names(&it.sql))
+            .unwrap_or_default();
+        let has_other_forms = |column: &Column| {
+            names.contains(&column.name.to_ascii_lowercase())
+                && self.find_forms(column) != Forms::Stored
+        };
+        hint.filter(|_| !relation.columns.iter().any(has_other_forms))
     }
 
     /// Converts `sql`, which is the reference `value`. Unless `may_join`, a column without an index is converted

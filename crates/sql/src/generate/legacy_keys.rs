@@ -1,13 +1,13 @@
 //! Writes to unique and foreign keys, which SQLite enforces on the form of a legacy value.
 
-use tenure_protocol::SqlState;
+use tenure_protocol::{ClusterVersion, SqlState};
 
 use super::Generator;
 use super::legacy_forms::render_form_search;
 use crate::errors::{create_unsupported_error, render_error};
 use crate::functions::Forms;
-use crate::quoting::quote_name;
-use crate::schema::{Generation, UniqueKey};
+use crate::quoting::{quote_name, quote_string};
+use crate::schema::{Generation, Namespace, PARENT_FORM_PREFIX, UniqueKey};
 use crate::tree::{Assignment, ColumnReference, SourceId};
 use crate::types::Type;
 
@@ -157,14 +157,16 @@ impl Generator<'_> {
         index: usize,
         value: &str,
     ) -> Option<String> {
-        // A stored definition would outlast the key.
         let origin = self.sources[target]
             .relation
             .columns
             .get(index)?
             .origin
             .as_ref()
-            .filter(|_| self.stored_in.is_none())?;
+            .filter(|_| {
+                self.stored_in.is_none()
+                    || self.schema.get_source().get_cluster_version() >= ClusterVersion(6)
+            })?;
         let record_error = |error| self.error.get_or_init(|| error);
         let parent = self
             .schema
@@ -177,6 +179,16 @@ impl Generator<'_> {
             .map_err(record_error)
             .ok()
             .filter(|it| *it != Forms::Stored)?;
+        // A stored definition would outlast the key.
+        if self.stored_in.is_some() {
+            return (origin.namespace == Namespace::Main).then(|| {
+                // In a rename, `origin` has the former names.
+                let relation = &self.sources[target].relation;
+                let [table, column] =
+                    [&relation.name, relation.columns[index].get_stored_name()].map(quote_string);
+                format!("{PARENT_FORM_PREFIX}{table}, {column}, {value})")
+            });
+        }
         let name = format!("tenure_parent.{}", quote_name(&parent.name));
         let [exact, other] = [Forms::Stored, forms].map(|forms| {
             format!(

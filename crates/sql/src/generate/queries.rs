@@ -291,7 +291,7 @@ impl Generator<'_> {
             append_clause(&mut sql, "AS", &quote_name(qualifier));
         }
         if let Origin::Relation { index_hint, .. } = origin {
-            append_index_hint(&mut sql, index_hint.as_ref());
+            append_index_hint(&mut sql, self.find_usable_hint(source, index_hint.as_ref()));
         }
         self.charge_text(sql)
     }

@@ -15,13 +15,15 @@ use crate::cursor::Cursor;
 use crate::functions::{AGGREGATES, FUNCTIONS};
 use crate::lexer::{Kind, Lexer, Token};
 use crate::quoting::{quote_name, unquote_text};
-use crate::schema::definition::{MARKER_PREFIX, Marker, TableDefinition};
+use crate::schema::definition::{
+    ConstraintKind, MARKER_PREFIX, Marker, TableDefinition, list_readable_names,
+};
 use crate::schema::split_stored_name;
 use crate::sequence_calls::{
     CURRENT_VALUE_FUNCTION, DEFAULT_VALUE_FUNCTION, NEXT_VALUE_FUNCTION, SET_VALUE_FUNCTION,
 };
 use crate::types::{
-    INTERVAL_COLLATION, JSONB_COLLATION, NUMERIC_COLLATION, VERSION_5_COLLATION_PREFIX,
+    INTERVAL_COLLATION, JSONB_COLLATION, NUMERIC_COLLATION, Type, VERSION_5_COLLATION_PREFIX,
 };
 
 /// A JSON array with the checksum and the original text follows. This is a stored format.
@@ -51,6 +53,52 @@ pub struct PortableSql {
 
 /// `sql` is the text of one row of `sqlite_schema`.
 pub fn convert_to_portable_sql(sql: &str) -> PortableSql {
+    convert_definition(sql, sql)
+}
+
+/// Like [`convert_to_portable_sql`], but each check of a table accepts the values for which a substitute is inexact:
+/// numbers of over 15 digits, and text outside ASCII. An import verifies the original checks.
+pub fn convert_with_lenient_checks(sql: &str) -> PortableSql {
+    let Ok(Some(mut table)) = TableDefinition::parse_stored(sql) else {
+        return convert_to_portable_sql(sql);
+    };
+    for constraint in &mut table.constraints {
+        if let ConstraintKind::Check { condition, .. } = &mut constraint.kind
+            && convert_to_portable_sql(&condition.sql).has_substitutes
+        {
+            let names = list_readable_names(&condition.sql);
+            for column in table
+                .columns
+                .iter()
+                .filter(|it| names.contains(&it.name.to_ascii_lowercase()))
+            {
+                let name = quote_name(&column.name);
+                let is_inexact = match column.data_type {
+                    Type::Numeric(_) => format!("length({name}) > 15"),
+                    other if other.is_string() => {
+                        format!("length({name}) < length(CAST({name} AS BLOB))")
+                    }
+                    _ => continue,
+                };
+                condition.sql += &format!(" OR ifnull({is_inexact}, 0)");
+            }
+        }
+    }
+    convert_definition(&table.render_statement(""), sql)
+}
+
+/// Like [`convert_with_lenient_checks`], and an index is not unique if a substitute can make its keys equal.
+pub fn convert_with_lenient_indexes(sql: &str) -> PortableSql {
+    match sql.strip_prefix("CREATE UNIQUE ") {
+        Some(rest) if convert_to_portable_sql(sql).has_substitutes => {
+            convert_definition(&format!("CREATE {rest}"), sql)
+        }
+        _ => convert_with_lenient_checks(sql),
+    }
+}
+
+/// An import replaces the result with `original`.
+fn convert_definition(sql: &str, original: &str) -> PortableSql {
     let (mut remaining_functions, mut has_substitutes) = (BTreeSet::new(), false);
     if Lexer::for_stored(sql).any(|token| token.matches_text("REGEXP")) {
         remaining_functions.insert("regexp".to_owned());
@@ -116,8 +164,8 @@ pub fn convert_to_portable_sql(sql: &str) -> PortableSql {
         _ => None,
     });
     // An import also needs the original to notice the renames that outdate a source.
-    if portable != sql || sql.starts_with("CREATE TABLE") && sql.contains(MARKER_PREFIX) {
-        attach_original(&mut portable, sql);
+    if portable != original || sql.starts_with("CREATE TABLE") && sql.contains(MARKER_PREFIX) {
+        attach_original(&mut portable, original);
     }
     PortableSql {
         sql: portable,

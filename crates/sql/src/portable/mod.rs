@@ -13,7 +13,8 @@ pub use self::comparisons::{
     COLUMN_PARAMETER, Comparison, Operand, Operator, SAMPLE_TIME, list_comparisons,
 };
 pub use self::export::{
-    PortableSql, convert_to_portable_sql, list_changed_names, remove_outdated_sources,
+    PortableSql, convert_to_portable_sql, convert_with_lenient_checks,
+    convert_with_lenient_indexes, list_changed_names, remove_outdated_sources,
     restore_exported_sql, truncate_deep_expressions,
 };
 pub use self::import::{

@@ -131,6 +131,7 @@ fn find_template(name: &str, arguments: &[&str]) -> Option<String> {
                 get_type(1)?.with_modifier(get_integer(2)? as i32),
             ));
         }
+        "tenure_catalog" if get_text(0)? == "parent_form" => "$3",
         "pg_cast" => {
             return find_cast_template(
                 get_type(1)?,

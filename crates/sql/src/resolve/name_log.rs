@@ -21,7 +21,7 @@ use crate::identifier::Identifier;
 use crate::parse::fold_identifier;
 use crate::procedural::StoredRoutine;
 use crate::schema::Relation;
-use crate::tree::{ColumnReference, Expression, ExpressionKind, SourceId};
+use crate::tree::{ColumnReference, Expression, ExpressionKind, FromItem, SourceId};
 use crate::types::Type;
 use crate::value::Value;
 
@@ -51,6 +51,8 @@ pub(crate) struct NameLog {
     pub reads_positions: bool,
     /// As a legacy definition, the source can have other results.
     pub has_other_legacy_meaning: bool,
+    /// The generated aliases of the stored functions in `FROM` that return rows.
+    pub record_aliases: Vec<String>,
     types: SourceTypes,
     /// The addresses of the whole source.
     source_addresses: Range<usize>,
@@ -402,12 +404,11 @@ impl Resolver<'_> {
         Ok(outputs)
     }
 
-    /// Returns the generated aliases of the functions in `FROM` whose results have a named composite type.
-    pub fn list_record_aliases(&self) -> Vec<String> {
-        let sources = self.record_sources.iter().map(|it| &self.sources[it.0]);
-        sources
-            .filter_map(|it| Some(it.qualifier.as_deref()?.to_owned()))
-            .collect()
+    pub(super) fn log_record_source(&mut self, item: &FromItem) {
+        if let (Some(log), FromItem::Source(source, _)) = (&mut self.name_log, item) {
+            log.record_aliases
+                .extend(self.sources[*source].qualifier.clone());
+        }
     }
 
     pub(super) fn log_parameter(&mut self, path: &[ast::Ident], output: &Output) {

@@ -200,9 +200,9 @@ impl Resolver<'_> {
             {
                 self.add_record_source(origin, type_oid, columns, &definition.name, alias)
             }
-            Some(_) => {
-                self.add_derived_item(origin, columns, Some(definition.name.clone().into()), alias)
-            }
+            Some(_) => self
+                .add_derived_item(origin, columns, Some(definition.name.clone().into()), alias)
+                .inspect(|item| self.log_record_source(item)),
             None => self.add_function_source(origin, columns, &definition.name, alias),
         }
     }

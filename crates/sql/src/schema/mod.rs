@@ -31,6 +31,7 @@ use tenure_protocol::{ClusterVersion, SqlError};
 pub use self::constraint_mode::ConstraintMode;
 use self::definition::{Marker, Parser};
 pub use self::definition_changes::{DefinitionSet, DefinitionUse};
+pub(crate) use self::forms::PARENT_FORM_PREFIX;
 pub(crate) use self::forms::render_assumption;
 pub use self::forms::{FormRecord, STORED_FORMS_STAMP, ScanResult, StoredColumn};
 pub(crate) use self::outdated::may_have_star;

@@ -473,12 +473,26 @@ fn columns_with_other_forms_can_be_converted_under_a_foreign_key() {
 }
 
 #[test]
-#[should_panic(expected = "actual:   23503")]
-fn known_issue_a_trigger_writes_the_form_of_the_parent() {
+fn a_trigger_writes_the_form_of_the_parent() {
     let sql = "CREATE TABLE e (at timestamp); CREATE TRIGGER g AFTER INSERT ON e BEGIN INSERT INTO c VALUES (new.at); END;
         INSERT INTO e VALUES ('2024-05-06')";
     check_steps(
         &format!("{DATE_PARENT}; CREATE TABLE c (at timestamp REFERENCES p)"),
-        &[(sql, "")],
+        &[
+            (sql, ""),
+            ("INSERT INTO e VALUES ('2024-05-07')", "23503"),
+            (
+                "ALTER TABLE p RENAME TO q; ALTER TABLE c RENAME at TO day; INSERT INTO e VALUES ('2024-05-06'), (NULL)",
+                "",
+            ),
+            (
+                "DROP TABLE q CASCADE; INSERT INTO e VALUES ('2024-05-06')",
+                "",
+            ),
+            (
+                "SELECT quote(day) FROM c",
+                "'2024-05-06'; '2024-05-06'; NULL; '2024-05-06 00:00:00'",
+            ),
+        ],
     );
 }

@@ -156,11 +156,12 @@ fn a_stamped_database_converts_no_column() {
 }
 
 #[test]
-#[should_panic(expected = "actual:   42000")]
-fn known_issue_a_partial_index_serves_a_column_with_other_forms() {
-    check_steps("CREATE TABLE t (k int, valid_to datetime); INSERT INTO t VALUES (5, '9999-12-31 00:00:00'), (5, '2024-05-06');
-         CREATE UNIQUE INDEX i ON t (k) WHERE valid_to = '9999-12-31 00:00:00'",
-&[("SELECT k FROM t INDEXED BY i WHERE k = 5 AND valid_to = '9999-12-31 00:00:00'", "5")]);
+fn a_hint_for_a_partial_index_finds_every_form() {
+    check_steps("CREATE TABLE t (k int, valid_to datetime); INSERT INTO t VALUES (5, '9999-12-31 00:00:00'), (5, '2024-05-06'), (6, '9999-12-31');
+         CREATE UNIQUE INDEX i ON t (k) WHERE valid_to = '9999-12-31 00:00:00'", &[
+        ("SELECT k FROM t INDEXED BY i WHERE k = 5 AND valid_to = '9999-12-31 00:00:00'", "5"),
+        ("DELETE FROM t INDEXED BY i WHERE k = 6 AND valid_to = '9999-12-31 00:00:00' RETURNING k", "6"),
+    ]);
 }
 
 #[test]

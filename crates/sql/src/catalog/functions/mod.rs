@@ -135,6 +135,8 @@ pub(super) fn call_function(names: &Names<'_>, name: &str, values: &[Value<'_>])
             );
             comment.map(str::to_owned).into()
         }
+        "parent_form" if let [table, column, value] = values => names
+            .run_with_schema(|it| it.find_parent_form(get_text(table), get_text(column), value))?,
         "sequence_target" => find_sequence_target(names, oid)?.into(),
         "pg_sequence_last_value" => read_last_value(names, oid)?.into(),
         "pg_get_serial_sequence" => find_serial_sequence(names, arguments)?.into(),

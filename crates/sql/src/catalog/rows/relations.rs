@@ -1,10 +1,14 @@
 //! `pg_class`, `pg_attribute`, `pg_attrdef` and `pg_sequence`.
 
+use super::create_array;
 use super::types::{get_collation_oid, read_storage_property};
+use crate::catalog::builtins::find_sqlite_collation;
 use crate::catalog::builtins::{HEAP_OID, OWNER_OID, TEMP_SCHEMA_OID, find_access_method};
 use crate::catalog::definitions::encode_node_tree;
+use crate::catalog::objects::ConstraintBody;
 use crate::catalog::objects::{Catalog, RelationEntry, SequenceEntry};
 use crate::schema::definition::Identity;
+use crate::schema::definition::KEY_COLLATION_OPTION;
 use crate::schema::stored_catalog::{FIRST_USER_OID, ROW_TYPE_OFFSET};
 use crate::types::Type;
 use crate::value::Value;
@@ -36,6 +40,10 @@ pub(super) fn read_class<'a>(
         .into(),
         "relfilenode" if !matches!(relation.kind, "v" | "c") => relation.oid.into(),
         "reltuples" => Value::Real(-1.0),
+        // `pg_dump` builds a key from its columns and these options. Without one that fails the restore, its copy would admit duplicates.
+        "reloptions" if has_own_key_collation(catalog, relation.oid) => {
+            create_array(1, [format!("{KEY_COLLATION_OPTION}=true")])
+        }
         "relhasindex" => (!relation.index_oids.is_empty()).into(),
         "relpersistence" => if relation.schema_oid == TEMP_SCHEMA_OID {
             "t"
@@ -58,6 +66,19 @@ pub(super) fn read_class<'a>(
         .into(),
         "relfrozenxid" | "relminmxid" => "0".into(),
         _ => return None,
+    })
+}
+
+/// Returns whether `oid` is the index of a primary or unique key that compares a column by another collation than the column's.
+fn has_own_key_collation(catalog: &Catalog, oid: u32) -> bool {
+    catalog.indexes.find(oid).is_some_and(|index| {
+        let columns = &catalog.relations[index.table_index].columns;
+        (index.definition.keys.iter().zip(&index.column_numbers)).any(|(key, number)| {
+            (key.collation.as_deref().zip(number.checked_sub(1))).is_some_and(|(name, it)| {
+                find_sqlite_collation(name) != columns[it].sqlite_collation_oid
+            })
+        }) && (catalog.constraints.iter())
+            .any(|it| it.index_oid == oid && !matches!(it.body, ConstraintBody::Foreign { .. }))
     })
 }
 

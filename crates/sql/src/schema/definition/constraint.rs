@@ -18,6 +18,9 @@ pub(crate) const PROVISIONAL_KEY_NAME: &str = "tenure_provisional_key";
 const NO_ACTION: &str = "NO ACTION";
 const ACTIONS: [&str; 5] = [NO_ACTION, "RESTRICT", "CASCADE", "SET NULL", "SET DEFAULT"];
 
+/// The catalog shows this storage option for a key with a collation of SQLite's, which PostgreSQL's syntax cannot express.
+pub(crate) const KEY_COLLATION_OPTION: &str = "sqlite_collation";
+
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub(crate) struct Constraint {
     /// Empty until an unnamed constraint is given its default name.
@@ -302,6 +305,12 @@ impl Parser<'_> {
             self.expect(")")?;
         }
         let included_columns = self.take_included_columns()?;
+        if self.is_at_phrase(&format!("WITH ( {KEY_COLLATION_OPTION}")) {
+            return Err(create_unsupported_error(
+                "restoring a key that has its own collation",
+                "Add the COLLATE clause to the key's columns.",
+            ));
+        }
         self.skip_storage_clause("WITH")?;
         let conflict_clause = self.take_conflict_clause()?;
         is_autoincrement |= self.accept("AUTOINCREMENT");

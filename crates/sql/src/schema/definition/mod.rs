@@ -25,7 +25,8 @@ use std::fmt;
 
 pub(crate) use self::column::{ColumnDefinition, Identity};
 pub(crate) use self::constraint::{
-    Constraint, ConstraintKind, ForeignKey, Key, KeyKind, PROVISIONAL_KEY_NAME, generate_names,
+    Constraint, ConstraintKind, ForeignKey, KEY_COLLATION_OPTION, Key, KeyKind,
+    PROVISIONAL_KEY_NAME, generate_names,
 };
 pub(crate) use self::domain::ColumnDomain;
 pub(crate) use self::index::{IndexDefinition, IndexKey, KeyOperand};

@@ -21,7 +21,14 @@ use super::definition::ForeignKey;
 use super::{Namespace, Relation, Schema, StoredObject};
 use crate::errors::create_unsupported_error;
 use crate::functions::Forms;
+use crate::quoting::quote_name;
+use crate::routines::render_stored_form;
 use crate::types::Type;
+use crate::value::Value;
+
+/// Starts a trigger's call for the form that a value has in the parent of a legacy column. The stored names of the
+/// table and the column follow, and then the value.
+pub(crate) const PARENT_FORM_PREFIX: &str = "tenure_catalog('parent_form', ";
 
 /// A column of a table or view, by its lowercase names in `sqlite_schema`.
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
@@ -175,6 +182,36 @@ impl Schema<'_> {
         let parent = definitions.find_legacy_parent(column);
         Ok(parent
             .filter(|_| !(column.data_type.is_temporal() && definitions.has_legacy_check(column))))
+    }
+
+    /// Implements [`PARENT_FORM_PREFIX`]. `value` has the stored form, and keeps it unless only another one has a parent.
+    pub(crate) fn find_parent_form(
+        &self,
+        table_name: &str,
+        column_name: &str,
+        value: &Value<'_>,
+    ) -> Result<Value<'static>, SqlError> {
+        let table = self.find_relation(Some(Namespace::Main), table_name)?;
+        let column = table
+            .as_ref()
+            .and_then(|it| it.columns[it.find_column(column_name)?].origin.as_ref());
+        if let Some(parent) = column
+            .map(|it| self.find_legacy_parent(it))
+            .transpose()?
+            .flatten()
+        {
+            let (name, literal) = (quote_name(&parent.name), value.to_sql_literal());
+            for operand in [name.clone(), render_stored_form(&name, parent.data_type)] {
+                let sql = format!(
+                    "SELECT {name} FROM main.{} WHERE {operand} = {literal} LIMIT 1",
+                    quote_name(&parent.relation_name)
+                );
+                if let Some(form) = self.query_rows(&sql, &[])?.concat().pop() {
+                    return Ok(form);
+                }
+            }
+        }
+        Ok(value.clone().into_owned())
     }
 
     /// Fails if the new `key` could cascade further forms into `child`, whose views assume its present ones.

@@ -1,0 +1,20 @@
+# The dump of an imported database restored with other results
+
+**Found by** an independent tester of data (a model).
+
+**Symptom.** In the copy, `LIKE` compared by case, NULLs sorted last, `->> '$.a'` was NULL, and casts, `substr` and time literals had other values. A check or unique index
+enforced something else, and a key with `COLLATE NOCASE` admitted duplicates. Names with capitals failed the restore.
+
+**Cause.** The catalog showed SQLite's text unchanged, and `pg_dump` builds a key from its columns alone.
+
+**Fix.** A dump edits what needs no types: `LIKE`, `lower`, `upper`, the order of NULLs, `real`, `date('now')` and a path of one key. The resolver then judges casts, arithmetic,
+concatenations and comparisons by their types, and a possible difference fails the restore. Names get their declared spelling. Such a key has a storage option that no server accepts.
+
+**Rejected.** Judging the translation by the functions that it adds, since those also appear for `n + 1`. Editing outside a dump, where schema tools compare the text with their own.
+
+**Left.** The rules are a list, and no proof. A column without a type is dumped as `text`, since clients need that type: `known_issue_column_without_a_type_fails_its_restore`.
+A lost `ON CONFLICT` clause shows as an error at the first duplicate, and failing the key's restore instead would leave no key.
+
+**Cost.** One more translation of each legacy view that the catalog shows. A view with `price / 2` fails its restore even if all prices have a fraction.
+
+**Tests.** `legacy_dumps.rs` in the suite `postgres`, and `dumped_legacy_view_quotes_a_name_with_capitals`.
