@@ -6,10 +6,12 @@
 
 **Cause.** PostgreSQL learns of a set's end only by computing the select list once more. It does not if a set-returning call is inside a larger expression, or a sort key needs it.
 
-**Fix.** In those queries the row source adds a row of NULLs after each set. An outer query removes it, and has the `DISTINCT`, the limit and the offset.
+**Fix.** In those queries the row source adds a row of NULLs after each set. An outer query removes it, and has the `DISTINCT` and the offset.
+
+**Failed attempt.** With the limit on the outer query too, a cursor made all calls at its first fetch, since the number of input rows for a limit is unknown.
 
 **Cost.** The same discarded calls as in PostgreSQL, and so the same gaps in a sequence.
 
-**Still open.** Views and `DISTINCT ON` lack the call: `known_issue_volatile_call_follows_the_end_of_a_set_under_distinct_on`. An earlier writer could not read such a view, and `DISTINCT ON` has chosen its rows before the end rows could be removed.
+**Still open.** Views, recursive terms, and queries with a limit or `DISTINCT ON` lack the call: `known_issue_volatile_call_follows_the_end_of_a_set_under_distinct_on`. An earlier writer could not read such a view, and `DISTINCT ON` has chosen its rows before the end rows could be removed.
 
 **Test.** `volatile_call_follows_the_end_of_a_set` and `tests/postgres/call_order.txt`.

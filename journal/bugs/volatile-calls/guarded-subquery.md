@@ -8,6 +8,8 @@
 
 **Fix.** A subquery moves inwards only together with all of its guards. Any node that is not known to evaluate all operands counts as a guard. The statement's snapshot hides the calls' writes from a subquery that stays.
 
+**Failed attempt.** The first version left the query's common tables on the inner query, where such a subquery could not read them (`42P01`). It also still moved a guarded comparison of rows.
+
 **Cost.** A cursor with such an output makes its calls at its first fetch.
 
 **Test.** `tests/postgres/call_order.txt`.

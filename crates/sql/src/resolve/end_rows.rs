@@ -4,7 +4,7 @@
 
 use std::sync::Arc;
 
-use super::late_calls::{create_column, create_zero_offset, find_late_input};
+use super::late_calls::{create_column, create_zero_offset};
 use super::{Resolver, Result};
 use crate::row_source::END_ROW_OPTION;
 use crate::schema::Column;
@@ -18,7 +18,6 @@ use crate::value::Value;
 pub(super) struct OuterClauses {
     is_distinct: bool,
     order: Vec<SortKey>,
-    limit: Option<Expression>,
     offset: Option<Expression>,
 }
 
@@ -61,7 +60,6 @@ impl Resolver<'_> {
         Some(OuterClauses {
             is_distinct,
             order: Vec::from_iter(query.order.extract_if(.., |_| is_distinct)),
-            limit: query.limit.take(),
             offset: query.offset.take(),
         })
     }
@@ -71,13 +69,6 @@ impl Resolver<'_> {
         mut inner: Query,
         clauses: OuterClauses,
     ) -> Result<Query> {
-        // The limit must stop a long set.
-        if clauses.limit.is_some()
-            && find_late_input(&mut inner).is_some()
-            && let Some(table) = inner.common_tables.last_mut()
-        {
-            table.is_materialized = None;
-        }
         let mut columns = inner.columns.clone();
         let source = self.run_in_scope(|it| it.add_derived_source("set_rows", columns.clone()))?;
         let mut outputs = Vec::new();
@@ -109,7 +100,6 @@ impl Resolver<'_> {
         };
         Ok(Query {
             order: clauses.order,
-            limit: clauses.limit,
             offset: clauses.offset,
             ..Query::from_select(select, columns)
         })

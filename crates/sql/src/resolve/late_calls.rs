@@ -30,6 +30,12 @@ pub(super) struct LateOutputs {
     has_several_key_calls: bool,
 }
 
+impl LateOutputs {
+    pub(super) fn has_subquery(&self) -> bool {
+        (self.outputs.iter().chain(&self.filter)).any(Expression::has_subquery)
+    }
+}
+
 pub(super) fn is_stored_call(part: &Expression, volatility: Volatility) -> bool {
     matches!(&part.kind, ExpressionKind::Call(routine) if routine.is_stored && routine.volatility == volatility)
 }
@@ -82,7 +88,7 @@ impl OutputSplit {
                     LateSubqueries::None => false,
                     LateSubqueries::Costly => part.contains(is_volatile_call),
                     LateSubqueries::WithSideEffect => part.has_side_effect(),
-                    LateSubqueries::All => part.has_subquery(),
+                    LateSubqueries::All => part.contains(is_syntax),
                 }
         };
         self.group_keys.contains(part)
@@ -94,6 +100,7 @@ impl OutputSplit {
                 ExpressionKind::Syntax([first, ..]) if first.contains("count(*)") => true,
                 ExpressionKind::Subquery(_) => !is_late(),
                 ExpressionKind::Call(_) if !can_skip_operands(part) => false,
+                ExpressionKind::Row => false,
                 _ => (part.operands.iter().any(is_syntax) || part.has_subquery()) && !is_late(),
             }
     }
@@ -188,6 +195,7 @@ fn can_skip_operands(value: &Expression) -> bool {
         ExpressionKind::Call(routine) => {
             (["coalesce", "ifnull", "iif"].iter()).any(|it| routine.is_call_of(it))
         }
+        ExpressionKind::Comparison(..) | ExpressionKind::Record => false,
         _ => true,
     }
 }

@@ -137,7 +137,7 @@ impl Resolver<'_> {
     ) -> Result<Query> {
         let is_result_query = std::mem::take(&mut self.is_at_result_query);
         let outer_count = self.common_tables.len();
-        let common_tables = self.define_common_tables(clauses.with)?;
+        let mut common_tables = self.define_common_tables(clauses.with)?;
         let order = clauses.order.unwrap_or_default();
         let mut row_keys = RowKeys::default();
         let mut query = self.descend(|resolver| match body {
@@ -167,6 +167,7 @@ impl Resolver<'_> {
         if clauses.locks.is_empty() {
             self.omit_repeated_sort(&mut query, is_result_query);
         }
+        let has_offset_query = query.offset.as_ref().is_some_and(Expression::has_subquery);
         let outer_clauses = self.mark_end_rows(&mut query);
         // SQLite allows the recursive reference only in the outermost query of its term.
         let is_recursive = self.has_unfinished_recursion() && reads_common_table(&query);
@@ -180,7 +181,12 @@ impl Resolver<'_> {
         {
             query.stage_starts = starts;
         }
-        query.common_tables.extend(common_tables);
+        // A subquery of an outer query may read them too.
+        let has_outer_subquery = late_outputs.as_ref().is_some_and(|it| it.has_subquery())
+            || has_offset_query && (late_outputs.is_some() || outer_clauses.is_some());
+        if !has_outer_subquery {
+            query.common_tables.append(&mut common_tables);
+        }
         self.common_tables.truncate(outer_count);
         self.inline_common_tables(&mut query)?;
         let can_recheck = is_result_query
@@ -191,10 +197,11 @@ impl Resolver<'_> {
         if let Some(outputs) = late_outputs {
             query = self.add_late_outputs(query, outputs)?;
         }
-        match outer_clauses {
-            Some(clauses) => self.remove_end_rows(query, clauses),
-            None => Ok(query),
+        if let Some(clauses) = outer_clauses {
+            query = self.remove_end_rows(query, clauses)?;
         }
+        query.common_tables.splice(..0, common_tables);
+        Ok(query)
     }
 
     fn resolve_other_body(

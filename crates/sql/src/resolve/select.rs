@@ -58,7 +58,7 @@ impl Resolver<'_> {
             .map(|it| self.resolve_condition(it, "HAVING"))
             .transpose()?;
         let mut order = self.resolve_query_order(order, &outputs)?;
-        let distinct_keys = self.resolve_distinct_keys(source, &outputs)?;
+        let mut distinct_keys = self.resolve_distinct_keys(source, &outputs)?;
         let group_keys = self.resolve_group_keys(&source.group_by)?;
 
         let scope = self.get_scope();
@@ -84,7 +84,8 @@ impl Resolver<'_> {
             matches!(item, SelectItem::UnnamedExpr(expr) | SelectItem::ExprWithAlias { expr, .. }
                 if matches!(expr, Expr::CompoundFieldAccess { root, .. } if matches!(strip_parentheses(root), Expr::Function(_))))
         });
-        let allows_end_rows = distinct_keys.is_none() && !selects_field;
+        // A cursor could not apply a limit to the other rows before its fetches make the calls.
+        let allows_end_rows = !has_limit && distinct_keys.is_none() && !selects_field;
         self.join_set_calls(
             &mut select,
             set_calls,
@@ -94,7 +95,8 @@ impl Resolver<'_> {
             &mut select,
             order.iter().chain(distinct_keys.iter().flatten()),
         )?;
-        self.defer_window_arguments(&mut select, &mut order)?;
+        let keys = order.iter_mut().chain(distinct_keys.iter_mut().flatten());
+        self.defer_window_arguments(&mut select, keys)?;
         mark_filtered_keys(&select, &mut order);
         self.push_down_filters(select.from.as_mut(), &mut select.filter, None)?;
         let query = Query {

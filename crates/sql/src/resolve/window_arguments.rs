@@ -37,17 +37,18 @@ struct RowLookup<'a> {
 
 impl Resolver<'_> {
     /// Follows the check of the grouping, which a lookup of a part of a group key would fail.
-    pub(super) fn defer_window_arguments(
+    pub(super) fn defer_window_arguments<'k>(
         &mut self,
         select: &mut Select,
-        order: &mut [SortKey],
+        keys: impl Iterator<Item = &'k mut SortKey>,
     ) -> Result<()> {
         if !self.may_have_side_effect() {
             return Ok(());
         }
         self.set_clause(Clause::Output);
         let (group_keys, mut result) = (select.group_keys.as_deref().unwrap_or_default(), Ok(()));
-        for value in (select.outputs.iter_mut()).chain(order.iter_mut().map(|it| &mut it.key)) {
+        let keys = Vec::from_iter(keys.map(|it| &mut it.key));
+        for value in select.outputs.iter_mut().chain(keys) {
             value.rewrite(&mut |part| {
                 let ExpressionKind::Aggregate(call) = &part.kind else {
                     return !matches!(part.kind, ExpressionKind::Subquery(_));
