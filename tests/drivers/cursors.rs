@@ -378,14 +378,71 @@ async fn held_cursor_commits_its_writes_only_if_its_rows_fit() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "the first part has 5 rows")]
-async fn known_issue_fetch_obeys_the_row_limit_of_its_execution() {
+async fn fetch_obeys_the_row_limit_of_its_execution() {
     let (cluster, database) = start_shop().await;
     let mut client = cluster.connect(&database).await;
+    let query = "FOR SELECT generate_series(1, 7)";
+    let declaration = format!("DECLARE c CURSOR {query}");
     let transaction = client.transaction().await.unwrap();
-    let declaration = "DECLARE c CURSOR FOR SELECT generate_series(1, 5)";
+    transaction.batch_execute(&declaration).await.unwrap();
+    let first = transaction.bind("FETCH 5 FROM c", &[]).await.unwrap();
+    let second = transaction.bind("FETCH ALL FROM c", &[]).await.unwrap();
+    for (portal, limit, expected) in [
+        (&first, 2, &[1, 2][..]),
+        (&second, 1, &[6]),
+        (&first, 2, &[3, 4]),
+        (&first, 0, &[5]),
+        (&first, 2, &[]),
+        (&second, 9, &[7]),
+    ] {
+        let rows = transaction.query_portal(portal, limit).await.unwrap();
+        let values = Vec::from_iter(rows.iter().map(|it| it.get::<_, i32>(0)));
+        assert_eq!(values, expected);
+    }
+    // The gateway cannot hold these.
+    let declaration =
+        "DECLARE large CURSOR FOR SELECT repeat('x', 1 << 20) FROM generate_series(1, 70)";
     transaction.batch_execute(declaration).await.unwrap();
-    let portal = transaction.bind("FETCH ALL FROM c", &[]).await.unwrap();
-    let row_count = transaction.query_portal(&portal, 2).await.unwrap().len();
-    assert_eq!(row_count, 2, "the first part has {row_count} rows");
+    let portal = transaction.bind("FETCH ALL FROM large", &[]).await.unwrap();
+    assert_eq!(
+        transaction.query_portal(&portal, 2).await.unwrap().len(),
+        70
+    );
+    assert!(
+        transaction
+            .query_portal(&portal, 2)
+            .await
+            .unwrap()
+            .is_empty()
+    );
+}
+
+#[tokio::test]
+async fn calls_of_a_fetch_have_its_settings() {
+    let (cluster, database) = start_shop().await;
+    let setup = "CREATE FUNCTION get_actor(int) RETURNS text LANGUAGE plpgsql AS $$ BEGIN RETURN current_setting('app.actor'); END $$;
+        CREATE SCHEMA other; CREATE FUNCTION other.get_actor(int) RETURNS text RETURN 'other'; SELECT 1";
+    let declare = |query| {
+        format!(
+            "ROLLBACK; BEGIN; SET LOCAL app.actor = 'a'; DECLARE c CURSOR FOR SELECT {query}; FETCH c"
+        )
+    };
+    let fetch = "SET LOCAL app.actor = 'b'; SET LOCAL search_path = other, public; FETCH c";
+    let [divided, undivided, reading] = [
+        "get_actor(n) FROM generate_series(1, 3) n",
+        "(SELECT get_actor(n)) FROM generate_series(1, 3) n",
+        "(SELECT current_setting('app.actor') || n * 0) || get_actor(n) FROM generate_series(1, 3) n",
+    ]
+    .map(declare);
+    let script = [
+        (setup, "1"),
+        (&divided, "a"),
+        (fetch, "b"),
+        ("SET LOCAL app.actor = 'a'; FETCH c", "a"),
+        (&undivided, "a"),
+        (fetch, "0A000"),
+        (&reading, "a0a"),
+        (fetch, "0A000"),
+    ];
+    assert_outcomes(&cluster.connect(&database).await, &script).await;
 }

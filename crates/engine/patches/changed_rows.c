@@ -169,6 +169,11 @@ RowTracker *tenure_start_part_tracker(sqlite3 *db, int iDb, const char *zTable, 
   return p;
 }
 
+/* Makes a tracker with isForCalls get the changes of every statement, since no part can then be the innermost. */
+void tenure_track_all_changes(RowTracker *p){
+  p->nPartDepth = -1;
+}
+
 void *tenure_get_tracked_rows(RowTracker *p){
   return p->pRows;
 }

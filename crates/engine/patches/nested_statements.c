@@ -161,6 +161,21 @@ _Bool tenure_list_running_trees(sqlite3 *db, void *pTrees){
   return db->nVTrans==0;
 }
 
+/* Returns whether another running statement can open the tree at iRoot, or one that its removal would move. */
+static int tenureMayUseTree(Vdbe *pDropping, int iDb, Pgno iRoot){
+  sqlite3 *db = pDropping->db;
+  if( sqlite3BtreeGetAutoVacuum(db->aDb[iDb].pBt)!=BTREE_AUTOVACUUM_NONE ) return 1;
+  for(Vdbe *v=db->pVdbe; v; v=v->pVNext){
+    if( v==pDropping || v->eVdbeState!=VDBE_RUN_STATE ) continue;
+    if( v->pProgram ) return 1;
+    for(const VdbeOp *pOp=v->aOp; pOp<v->aOp+v->nOp; pOp++){
+      int isOpen = pOp->opcode==OP_OpenRead || pOp->opcode==OP_OpenWrite || pOp->opcode==OP_ReopenIdx;
+      if( (isOpen && pOp->p3==iDb && (Pgno)pOp->p2==iRoot) || hasShadowTables(pOp) ) return 1;
+    }
+  }
+  return 0;
+}
+
 static int isPageCurrent(MemPage *pPage, u8 *aBuffer){
   Pager *pPager = pPage->pBt->pPager;
   i64 iOffset = (pPage->pgno-1)*(i64)pPager->pageSize;

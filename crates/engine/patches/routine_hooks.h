@@ -22,6 +22,7 @@ typedef struct StubEvent {
 /* Another such flag: the statement's program can call one, if only in a trigger, a view or a constraint. */
 #define PREPARE_STORED_CALL 0x02
 
+static int tenureMayUseTree(Vdbe *pDropping, int iDb, Pgno iRoot);
 static int findVolatileCall(Walker*, Expr*);
 static int isStub(Trigger*);
 static int hasOwnBeforeTrigger(Trigger*);

@@ -3,12 +3,17 @@
 //! Those decisions depend on other transactions. A portal that is opened again repeats the *settled* ones
 //! instead of locking, so that it passes the same rows.
 
+use std::cell::{Cell, OnceCell};
 use std::collections::{BTreeMap, BTreeSet};
+use std::hash::BuildHasher;
 use std::sync::Arc;
 
+use rustc_hash::{FxBuildHasher, FxHashMap};
 use serde::{Deserialize, Serialize};
-use tenure_sql::{LockingClause, RowLock, Value};
+use tenure_sql::{LockingClause, RowLock, Value, WaitPolicy};
 use tenure_transaction::{Key, TreeId};
+
+use crate::changed_rows::RowKey;
 
 /// A row of a table that has passed a locking clause.
 #[derive(Clone)]
@@ -18,6 +23,42 @@ pub struct LockedRow {
     pub table_index: usize,
     pub key: Key,
     pub lock: RowLock,
+}
+
+/// The rows of tables that the fetches of a routine's cursor must check.
+pub struct CursorKeys {
+    /// For each row of its result.
+    pub rows: Vec<Box<[LockedRow]>>,
+    pub checked_count: Cell<usize>,
+    tables: BTreeSet<TreeId>,
+    /// The last index in `rows` for each hash of a table and a key.
+    last_indexes: OnceCell<FxHashMap<u64, usize>>,
+}
+
+impl CursorKeys {
+    pub fn new(rows: Vec<Box<[LockedRow]>>) -> Self {
+        Self {
+            tables: rows.iter().flatten().map(|it| it.table).collect(),
+            rows,
+            checked_count: Cell::new(0),
+            last_indexes: OnceCell::new(),
+        }
+    }
+
+    /// Returns false if no later fetch checks the row of `table` with `key`, or without a key any of its rows.
+    pub fn may_check_row(&self, table: TreeId, key: Option<&Key>) -> bool {
+        let (true, Some(key)) = (self.tables.contains(&table), key) else {
+            return self.tables.contains(&table);
+        };
+        let hash_row = |table, key: &Key| FxBuildHasher.hash_one((table, key));
+        let last_indexes = self.last_indexes.get_or_init(|| {
+            let rows = (self.rows.iter().enumerate())
+                .flat_map(|(index, rows)| rows.iter().map(move |it| (it, index)));
+            rows.map(|(it, index)| (hash_row(it.table, &it.key), index))
+                .collect()
+        });
+        (last_indexes.get(&hash_row(table, key))).is_some_and(|it| *it >= self.checked_count.get())
+    }
 }
 
 #[derive(Clone, Default, Serialize, Deserialize)]
@@ -43,6 +84,10 @@ pub struct ClauseState {
     /// For a routine's cursor, the `locked_rows` of each finished row of the result.
     #[serde(skip)]
     pub result_locks: Vec<Box<[LockedRow]>>,
+    /// The same for temp tables, whose rows have no locks: the index of the result's row, that in
+    /// [`LockingClause::tables`], and the key.
+    #[serde(skip)]
+    pub temp_keys: Vec<(usize, usize, RowKey)>,
     /// Every row passes, and its fetch locks it.
     #[serde(skip)]
     pub defers_locks: bool,
@@ -97,6 +142,15 @@ impl ClauseState {
     /// Returns whether the other rows of the result stay the same if one does not pass.
     pub fn can_omit_row(&self) -> bool {
         matches!(&self.clauses[..], [clause] if clause.recheck_query.is_some() && !clause.has_limit)
+    }
+
+    /// Returns whether the result does not depend on which rows are locked by others, or a fetch can omit those.
+    pub fn can_defer_locks(&self) -> bool {
+        let [clause] = &self.clauses[..] else {
+            return false;
+        };
+        let mut locks = clause.tables.iter().filter_map(|it| it.lock);
+        self.can_omit_row() || locks.all(|it| it.wait_policy != WaitPolicy::SkipLocked)
     }
 
     /// Follows each row of a routine's cursor.

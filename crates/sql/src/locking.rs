@@ -80,6 +80,14 @@ pub struct ClauseTable {
     pub key_count: usize,
     /// `None` if the query only reads the table.
     pub lock: Option<RowLock>,
+    /// The clause of a routine's cursor covers this temp table. It needs no `lock`, but a fetch omits a written row.
+    pub is_temp: bool,
+}
+
+impl ClauseTable {
+    pub(crate) fn is_checked(&self) -> bool {
+        self.lock.is_some() || self.is_temp
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -162,5 +170,13 @@ impl TableLocks {
             mode,
             can_wait,
         })
+    }
+}
+
+impl RequestedLocks {
+    /// Returns false if its clauses cover only temp tables.
+    pub(crate) fn has_lock(&self) -> bool {
+        let mut clause_tables = self.clauses.iter().flat_map(|it| &it.tables);
+        self.locks_database || self.tables.is_some() || clause_tables.any(|it| it.lock.is_some())
     }
 }

@@ -10,4 +10,7 @@
 
 **Test.** `locking_cursor_reports_the_limit_that_stopped_the_log_of_its_table`.
 
-**Cost.** None. The loop still needs more memory than in fdb380dc, which logged no keys.
+**The memory itself.** At `--memory-limit 128`, the loop failed from 40,000 rows on, and in fdb380dc from 120,000. The log took 160 bytes for each write, beside the row locks of an earlier, buffered attempt.
+It now gets only the rows that an open cursor has yet to check, so a loop that writes its current row needs none (`locking_loop_needs_no_log_of_the_rows_that_it_has_passed`).
+
+**Cost.** A hash of each key of the cursor, from the first page write on.

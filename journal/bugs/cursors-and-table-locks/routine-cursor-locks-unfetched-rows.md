@@ -9,7 +9,8 @@ Found by an independent tester of writes (a model).
 **Fix.** The query still runs at once, but its clause only collects keys (`request/nested/cursors.rs`). Each fetch omits a row that the statement has since written, and
 locks any other. A row that has changed since the query restarts the statement. A function's loop over a query fetches 10 rows and then 50, as in PostgreSQL.
 
-With a limit, a subquery or a volatile output, which rows pass decides the others. Such a query still locks at once, and a fetch that should omit a row gets `0A000`.
+With a limit, a subquery or a volatile output, which rows pass decides the others, so a fetch that should omit a row gets `0A000`. Such a query first locked at once.
+It now does that only with `SKIP LOCKED` or several clauses: under the other policies every row passes, or the statement restarts.
 
 **Rejected.** Suspending the SQLite statement between fetches: it would have to survive exception blocks, schema changes and new snapshots of its routine.
 
@@ -17,4 +18,5 @@ With a limit, a subquery or a volatile output, which rows pass decides the other
 
 **Cost.** About 100 bytes for each row. A loop can now restart in its middle. In page writes, the rest of the statement reports each entry that it writes.
 
-**Still open.** A query that locks at once also locks rows that are never fetched (`known_issue_routine_locks_only_fetched_rows_within_a_limit`).
+**Still open.** A query that locks at once also locks rows that are never fetched (`known_issue_routine_skips_and_locks_only_fetched_rows_within_a_limit`). Deferring its locks would restart the whole statement
+whenever another worker takes one of its rows first, which is the normal case in a job queue.

@@ -8,6 +8,9 @@
 
 **Fix.** A write to a statistics table is a schema change, after which every connection loads them again.
 
-**Test.** `cursor_keeps_its_order_after_a_change_of_statistics`.
+The first fix looked only at the target of a client's statement. The authorizer now also reports such a write in a trigger. After one in a routine, the reload waits for the end
+of the running writes, like an `ANALYZE`.
 
-**Cost.** Such a write makes its transaction exclusive. One in a trigger in SQLite's syntax is not noticed (`known_issue_cursor_keeps_its_order_after_a_trigger_changes_statistics`).
+**Tests.** `cursor_keeps_its_order_after_a_change_of_statistics`, `cursor_keeps_its_order_after_a_trigger_changes_statistics`.
+
+**Cost.** Such a write makes its transaction exclusive, and so does any statement that can fire such a trigger.

@@ -12,4 +12,5 @@
 
 **Cost.** One restart.
 
-**Still open.** The `DROP TABLE` (`known_issue_function_drops_a_table_for_each_row_of_a_query`). It needs a patch that destroys a tree which no running statement or page snapshot uses, and was not attempted.
+**The `DROP TABLE`.** `475-drop-under-query.patch` destroys a tree unless the program of a running statement can open it. PostgreSQL refuses that case too. A page snapshot already
+fails a later read of a destroyed tree. The tests are in `nested_drops`.

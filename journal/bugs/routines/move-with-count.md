@@ -11,3 +11,6 @@
 **Cost.** None.
 
 **Test.** `tests/postgres/cases/routine_variables.sql`.
+
+**In a rolling upgrade,** such a routine could be created before `cluster upgrade`, and then failed on a writer of fdb380dc. Creating one now needs version 6 (`routine_with_a_counted_move_needs_version_6`).
+With `check_function_bodies` off, neither release checks the body.

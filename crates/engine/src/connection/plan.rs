@@ -21,7 +21,9 @@ use tenure_transaction::TreeId;
 use super::Connection;
 use crate::coroutine::with_current_task;
 use crate::memory::ProgramCharge;
-use crate::sqlite::{Effects, ProgramUse, SCHEMA_TREE, Statement, TableUse, VIEW_AND_TRIGGER_TREE};
+use crate::sqlite::{
+    Effects, ProgramUse, SCHEMA_TREE, STATISTICS_PREFIX, Statement, TableUse, VIEW_AND_TRIGGER_TREE,
+};
 use crate::task::Placement;
 
 /// A statement that is described without parameter types takes two entries.
@@ -252,10 +254,11 @@ impl Plan {
 
     /// Returns whether it writes or drops a table from which connections load the planner's statistics.
     pub fn changes_statistics(&self) -> bool {
-        const PREFIX: &str = "sqlite_stat";
         let translation = &self.translation;
-        let is_drop = |sql: &String| sql.starts_with("DROP ") && sql.contains(PREFIX);
-        matches!(&translation.written_table, Some((Namespace::Main, name)) if name.starts_with(PREFIX))
+        let is_drop = |sql: &String| sql.starts_with("DROP ") && sql.contains(STATISTICS_PREFIX);
+        matches!(&translation.written_table, Some((Namespace::Main, name)) if name.starts_with(STATISTICS_PREFIX))
+            || self.effects.has_statistics_trigger
+            || self.steps.iter().any(|it| it.changes_statistics())
             || translation.is_definition && translation.statements.iter().any(is_drop)
     }
 

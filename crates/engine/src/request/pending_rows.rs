@@ -4,13 +4,15 @@
 
 use std::rc::Rc;
 
-use tenure_protocol::statement::{CursorId, Execution, RowLimit, Step};
+use tenure_protocol::statement::{CursorId, Execution, RowLimit, Settings, Step};
 use tenure_protocol::{ConcurrencyControl, SqlError, SqlState};
 use tenure_sql::procedural::{RowSet, create_unsupported_error};
 use tenure_transaction::ReadSet;
 
 use super::output::describe_plan;
-use super::portal::{continue_query, create_row_limit_error, get_max_row_count, open_stream};
+use super::portal::{
+    check_settings_checksum, continue_query, create_row_limit_error, get_max_row_count, open_stream,
+};
 use super::read_locks::lock_fetched_reads;
 use super::scope::TransactionScope;
 use super::snapshots::choose_snapshot;
@@ -87,8 +89,10 @@ pub async fn prepare_fetch(
     execution: &Execution,
     pending_rows: &PendingRows,
 ) -> Result<Rc<Plan>, SqlError> {
+    check_settings_checksum(scope, pending_rows.input_checksum)?;
     choose_snapshot(scope)?;
-    let may_have_own_change = scope.transaction.page_writes.is_some()
+    let may_have_own_change = pending_rows.has_new_settings
+        || scope.transaction.page_writes.is_some()
         || (scope.connection.as_ref()).is_some_and(|it| it.has_private_state());
     if let Some((translation, schema_lsn)) = &pending_rows.translation
         && let Some(calls) = &translation.fetched_calls
@@ -140,13 +144,38 @@ pub fn check_pending_plan(plan: &Plan, pending_rows: &PendingRows) -> Result<(),
     ))
 }
 
+/// A `Fetch` has no settings. So a gateway sends them in a `Describe`, directly before each one that may make calls.
+pub fn update_fetch_settings(scope: &mut TransactionScope<'_>, settings: &Settings) {
+    let checksum = scope.context.task.environment.state.get().settings_checksum;
+    if let Some(Step::Fetch(limit)) = scope.later_steps.first()
+        && let Some(portal) =
+            (scope.transaction.portals.iter_mut()).find(|it| it.id == limit.cursor)
+        && let Some(rows) =
+            (portal.pending_rows.as_mut()).filter(|it| it.settings_checksum != checksum)
+        && let Some(execution) = &mut rows.execution
+    {
+        execution.settings = settings.clone();
+        (rows.settings_checksum, rows.has_new_settings) = (checksum, true);
+    }
+}
+
 /// Returns the execution that continues the portal `limit.cursor`, if that has pending rows.
-pub fn find_pending_execution(scope: &TransactionScope<'_>, limit: RowLimit) -> Option<Execution> {
-    let portal = (scope.transaction.portals.iter()).find(|it| it.id == limit.cursor)?;
-    Some(Execution {
+pub fn find_pending_execution(
+    scope: &TransactionScope<'_>,
+    limit: RowLimit,
+) -> Result<Option<Execution>, SqlError> {
+    let portal = (scope.transaction.portals.iter()).find(|it| it.id == limit.cursor);
+    let Some(rows) = portal.and_then(|it| it.pending_rows.as_ref()) else {
+        return Ok(None);
+    };
+    check_settings_checksum(
+        scope,
+        rows.execution.as_ref().map(|_| rows.settings_checksum),
+    )?;
+    Ok(rows.execution.clone().map(|execution| Execution {
         row_limit: Some(limit),
-        ..portal.pending_rows.as_ref()?.execution.clone()?
-    })
+        ..execution
+    }))
 }
 
 /// Precedes a write. Reads the values of each declared query on the session's connection, which could not start later.

@@ -117,6 +117,14 @@ fn find_omitting_savepoint(scope: &TransactionScope<'_>, query: &PortalQuery) ->
 fn check_settings(scope: &TransactionScope<'_>, portal: &Portal) -> Result<(), SqlError> {
     let checksum =
         (portal.query.as_ref()).map_or(portal.settings_checksum, |it| it.find_settings_checksum());
+    check_settings_checksum(scope, checksum)
+}
+
+/// Fails if `checksum` is that of other settings than the session's.
+pub fn check_settings_checksum(
+    scope: &TransactionScope<'_>,
+    checksum: Option<u32>,
+) -> Result<(), SqlError> {
     if checksum.is_none_or(|it| it == scope.context.task.environment.state.get().settings_checksum)
     {
         return Ok(());

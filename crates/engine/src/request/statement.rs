@@ -26,7 +26,7 @@ use super::outdated_definitions::{
 use super::output::describe_plan;
 use super::pending_rows::{
     RowSelection, check_pending_plan, encode_pending_rows, is_declaration, lock_input_reads,
-    must_postpone_start, prepare_fetch,
+    must_postpone_start, prepare_fetch, update_fetch_settings,
 };
 use super::placement::{QueryThread, choose_thread, is_streamed, start_on_worker};
 use super::portal::{
@@ -75,6 +75,7 @@ pub async fn describe_statement(
     parameter_types: &[TypeOid],
     settings: &Settings,
 ) -> Result<Output, SqlError> {
+    update_fetch_settings(scope, settings);
     // DDL has the description of an empty statement, and is checked against the schema only when it runs.
     let sql = match str::from_utf8(sql).is_ok_and(tenure_sql::is_definition) {
         true => b"",
@@ -795,6 +796,7 @@ impl Attempt<'_> {
                     .then(|| task.environment.state.get().change_count);
                 Portal {
                     has_written_ahead: unfetched_count > 0,
+                    settings_checksum: returned.settings_checksum,
                     pending_rows: returned.pending_rows,
                     ..Portal::with_rows(scope.context.reserve_rows(returned.rows), change_count)
                 }

@@ -192,7 +192,7 @@ async fn continue_portal(
     limit: RowLimit,
     outputs: &mut OutputBuffer<'_, impl OutputSink>,
 ) -> Result<(), SqlError> {
-    match find_pending_execution(scope, limit) {
+    match find_pending_execution(scope, limit)? {
         Some(execution) => execute_statement(scope, &execution, true, outputs).await,
         None => fetch_rows(scope, limit, outputs).await,
     }

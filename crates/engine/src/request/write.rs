@@ -24,6 +24,8 @@ pub struct ReturnedRows {
     pub row_count: u64,
     /// See [`WriteTracker::get_required_count`]. Only a query under a row limit has it.
     pub required_count: u64,
+    /// Present if the query has read a setting for rows that PostgreSQL would compute at a later fetch.
+    pub settings_checksum: Option<u32>,
     /// The session's `change_count` is the number to report, instead of that of `rows`.
     pub is_row_change: bool,
     /// The write has stopped, because `rows` exceeds its limit.
@@ -54,7 +56,7 @@ pub fn run_write(
         };
         if let Some((row_count, pending_rows)) = fetch {
             let pending_rows = match pending_rows {
-                None => read_input(runner, plan, execution)?,
+                None => read_input(runner, task, plan, execution)?,
                 rows => rows,
             };
             if let Some(rows) = pending_rows {
@@ -100,9 +102,16 @@ pub fn run_write(
     })
 }
 
+/// Returns the checksum of the session's settings, if the step has read one.
+fn find_settings_checksum(task: &Task) -> Option<u32> {
+    let has_read_setting = task.environment.inputs.borrow().has_read_setting;
+    has_read_setting.then(|| task.environment.state.get().settings_checksum)
+}
+
 /// Returns `None` if the input of the calls of `plan` is too large.
 fn read_input(
     runner: &mut NestedRunner<'_>,
+    task: &Task,
     plan: &Plan,
     execution: &Execution,
 ) -> Result<Option<PendingRows>, SqlError> {
@@ -115,6 +124,7 @@ fn read_input(
     let rows = runner.read_input_rows(&input_plan, execution, max_size)?;
     Ok((rows.get_size() <= max_size).then(|| PendingRows {
         has_locks: !plan.translation.locks.clauses.is_empty(),
+        input_checksum: find_settings_checksum(task),
         position: calls.get_initial_position(&rows),
         ..PendingRows::new(rows, Some(calls.input_types[..].into()))
     }))
@@ -166,6 +176,7 @@ fn run_fetch(
         }
     };
     pending_rows.execution = Some(execution);
+    pending_rows.settings_checksum = task.environment.state.get().settings_checksum;
     Ok(ReturnedRows {
         pending_rows: has_more.then(|| pending_rows.into()),
         ..returned
@@ -221,6 +232,8 @@ fn run_plan(
             columns: running_plan.get_columns(),
             rows,
             row_count,
+            settings_checksum: find_settings_checksum(task)
+                .filter(|_| tracker.is_some() && timing != CallTiming::FirstRow),
             required_count: tracker.map_or(0, |it| it.get_required_count(timing, row_count)),
             is_row_change: plan.is_row_change(),
             is_too_large: progress? == Progress::Paused && row_count < max_row_count,

@@ -13,6 +13,7 @@ use tenure_sql::sequence_calls::{
 
 use super::pragma::{PragmaAssignment, check_pragma};
 
+pub const STATISTICS_PREFIX: &str = "sqlite_stat";
 const ALLOWED_MODULES: &[&str] = &["fts5", "fts5vocab", "rtree", "rtree_i32"];
 const INTEGRITY_PRAGMAS: [&str; 2] = ["integrity_check", "quick_check"];
 /// `highlight` and `snippet` take quadratic time in one call, which would stall the whole thread.
@@ -43,6 +44,8 @@ pub struct Effects {
     pub writes_main_database: bool,
     /// It names `sqlite_sequence` as the target of a write.
     pub writes_sequence_table: bool,
+    /// One of its triggers writes a table of the planner's statistics.
+    pub has_statistics_trigger: bool,
     /// It calls `nextval` or `setval`.
     pub changes_sequence: bool,
     /// It calls one of those, `currval` or `lastval`, and so must run exactly once, like a write.
@@ -177,6 +180,9 @@ impl Authorizer {
                 effects.writes_rows = true;
                 effects.inserts_rows |= action == ffi::SQLITE_INSERT && schema == Some("main");
                 effects.writes_sequence_table |= first == "sqlite_sequence";
+                effects.has_statistics_trigger |= trigger_or_view.is_some()
+                    && schema == Some("main")
+                    && first.starts_with(STATISTICS_PREFIX);
                 effects.writes_main_database |=
                     schema == Some("main") && first != "sqlite_temp_master";
             }

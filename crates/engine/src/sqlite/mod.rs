@@ -43,7 +43,7 @@ mod zone_hook;
 
 use std::sync::LazyLock;
 
-pub use authorizer::{Effects, TableUse};
+pub use authorizer::{Effects, STATISTICS_PREFIX, TableUse};
 pub use environment::SystemEnvironment;
 pub use functions::{convert_result, convert_value, register_dialect_functions};
 pub use handle::{Handle, TransactionState};
@@ -62,7 +62,7 @@ pub use temp_copy::{PageSet, TempCopy};
 pub use temp_file::{TempFile, TempSpace};
 pub use temp_types::{TempTypeRegistry, TempTypes};
 pub use trees::{
-    ClauseOutcome, ClauseRow, KeyLookup, PageLogPosition, SCHEMA_TREE, TreeAccess,
+    ClauseOutcome, ClauseRow, KeyLookup, PageLogPosition, SCHEMA_TREE, Tracker, TreeAccess,
     VIEW_AND_TRIGGER_TREE, WritePosition,
 };
 pub use vfs::{BufferStamp, File};

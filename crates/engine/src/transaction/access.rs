@@ -2,7 +2,7 @@
 
 use std::cell::{Cell, RefCell};
 use std::collections::BTreeSet;
-use std::rc::Rc;
+use std::rc::{Rc, Weak};
 use std::time::Duration;
 
 use tenure_protocol::{ErrorOrigin, IsolationLevel, Lsn, SessionId, SqlError, SqlState};
@@ -14,6 +14,7 @@ use tenure_transaction::{
 
 use super::table_reads::create_overwrite_error;
 use super::{PageRemovals, PageRowLog, TableReads, create_update_conflict_error};
+use crate::clause_state::CursorKeys;
 use crate::coroutine::{block_on, record_work};
 use crate::locks::{LockWaiter, RecordingGuard};
 use crate::memory::{MIN_RESERVED_SIZE, Reservation};
@@ -146,7 +147,7 @@ pub struct StatementAccess<'a> {
     absent_keys: RefCell<Vec<(Rc<TreeSchema>, Key)>>,
     has_hidden_parent: Cell<bool>,
     /// The tables that the cursors of its routines lock.
-    tracked_tables: RefCell<BTreeSet<TreeId>>,
+    tracked_cursors: RefCell<Vec<Weak<CursorKeys>>>,
     last_tracked_position: Cell<usize>,
     page_log_error: RefCell<Option<SqlError>>,
     outcome: RefCell<AccessOutcome>,
@@ -195,7 +196,7 @@ impl<'a> StatementAccess<'a> {
             last_rowid: Cell::new(None),
             absent_keys: RefCell::default(),
             has_hidden_parent: Cell::new(false),
-            tracked_tables: RefCell::default(),
+            tracked_cursors: RefCell::default(),
             last_tracked_position: Cell::new(0),
             page_log_error: RefCell::default(),
             outcome: RefCell::default(),
@@ -436,7 +437,12 @@ impl<'a> StatementAccess<'a> {
 
     /// Once the memory does not suffice for its key, it logs only the table.
     fn push_page_row(&self, table: TreeId, key: Option<&Key>) {
-        if !self.options.records_page_rows && !self.tracked_tables.borrow().contains(&table) {
+        let needs_row = |cursor: &Weak<CursorKeys>| {
+            cursor
+                .upgrade()
+                .is_some_and(|it| it.may_check_row(table, key))
+        };
+        if !self.options.records_page_rows && !self.tracked_cursors.borrow().iter().any(needs_row) {
             return;
         }
         let (rows, account) = (
@@ -776,8 +782,10 @@ impl TreeAccess for StatementAccess<'_> {
         }
     }
 
-    fn track_writes(&self, tables: BTreeSet<TreeId>) -> Option<WritePosition> {
-        self.tracked_tables.borrow_mut().extend(tables);
+    fn track_writes(&self, cursor: Weak<CursorKeys>) -> Option<WritePosition> {
+        let mut cursors = self.tracked_cursors.borrow_mut();
+        cursors.retain(|it| it.strong_count() > 0);
+        cursors.push(cursor);
         (self.last_tracked_position).set(self.outcome.borrow().page_rows.get_position());
         Some(WritePosition {
             buffer_length: self.buffer.borrow().len(),

@@ -46,8 +46,14 @@ pub struct PendingRows {
     pub translation: Option<(Rc<Translation>, Lsn)>,
     /// The transaction had started locking by the last fetch, so the reads of `rows` need no further locks.
     pub has_locked_reads: bool,
-    /// That of the first fetch.
+    /// That of the first fetch, with the settings of the last.
     pub execution: Option<Execution>,
+    /// That of those settings.
+    pub settings_checksum: u32,
+    /// They differ from those of `translation`, which may have another `search_path`.
+    pub has_new_settings: bool,
+    /// Present if the query has read a setting for `rows`: the checksum at that time.
+    pub input_checksum: Option<u32>,
     /// A locking clause has produced `rows`.
     pub has_locks: bool,
     /// The first fetch sends its execution again.

@@ -38,14 +38,6 @@ async fn function_adds_a_column_in_a_query_with_a_subquery() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "55006")]
-async fn known_issue_function_drops_a_table_for_each_row_of_a_query() {
-    let setup = "CREATE TABLE stale (id int);; CREATE TABLE names AS SELECT 'stale' AS name;;
-        CREATE FUNCTION drop_table(name text) RETURNS int LANGUAGE plpgsql AS $$ BEGIN EXECUTE 'DROP TABLE ' || name; RETURN 1; END $$";
-    assert_result(setup, "SELECT drop_table(name) FROM names", "1").await;
-}
-
-#[tokio::test]
 #[should_panic(expected = "the result is 3.")]
 async fn known_issue_filter_under_a_window_sees_the_previous_row_of_its_insert() {
     let setup = "CREATE TABLE t (n bigint);;

@@ -61,6 +61,7 @@ mod moved_children;
 mod moves;
 mod neighbours;
 mod nested_definitions;
+mod nested_drops;
 mod nested_writes;
 mod oids;
 mod optimistic;

@@ -141,11 +141,23 @@ fn format_view_query(index: usize) -> String {
 }
 
 #[tokio::test]
+async fn locking_loop_needs_no_log_of_the_rows_that_it_has_passed() {
+    static MEMORY: NodeMemory = NodeMemory::new(16 << 20, usize::MAX);
+    let setup = "CREATE TABLE job(id int PRIMARY KEY, state int);; INSERT INTO job SELECT i, 0 FROM generate_series(1, 600) i";
+    let [mut client] = create_fixture(&MEMORY, setup).await.connect();
+    let sql = "DO $$ DECLARE item record; BEGIN
+        CREATE TABLE extra(x int);
+        FOR item IN SELECT id FROM job FOR UPDATE LOOP UPDATE job SET state = state + 1 WHERE id <= item.id; END LOOP;
+    END $$;; SELECT sum(state) FROM job";
+    assert_eq!(client.query(sql).await, ["180300"]);
+}
+
+#[tokio::test]
 async fn locking_cursor_reports_the_limit_that_stopped_the_log_of_its_table() {
     static MEMORY: NodeMemory = NodeMemory::new(16 << 20, usize::MAX);
     let setup = "CREATE TABLE job(id int PRIMARY KEY, state int);; INSERT INTO job SELECT i, 0 FROM generate_series(1, 2000) i";
     let [mut client] = create_fixture(&MEMORY, setup).await.connect();
-    let sql = "DO $$ DECLARE jobs CURSOR FOR SELECT id FROM job WHERE id = 1 FOR UPDATE; item record; BEGIN
+    let sql = "DO $$ DECLARE jobs CURSOR FOR SELECT id FROM job FOR UPDATE; item record; BEGIN
         CREATE TABLE extra(x int);
         OPEN jobs;
         FOR i IN 1..100 LOOP UPDATE job SET state = i WHERE id > 1; END LOOP;

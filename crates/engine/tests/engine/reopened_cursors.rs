@@ -76,13 +76,31 @@ async fn cursor_keeps_its_order_after_a_change_of_statistics() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "distinct rows after")]
-async fn known_issue_cursor_keeps_its_order_after_a_trigger_changes_statistics() {
-    check_rows_after_change(
-        "CREATE TRIGGER clear AFTER UPDATE ON item BEGIN DELETE FROM sqlite_stat1; END;;
-        SELECT id FROM item WHERE kind = 1 AND body = 'x';; UPDATE item SET body = 'x' WHERE id = 1",
-    )
-    .await;
+async fn cursor_keeps_its_order_after_a_trigger_changes_statistics() {
+    const SQLITE_TRIGGER: &str =
+        "CREATE TRIGGER clear AFTER UPDATE ON item BEGIN DELETE FROM sqlite_stat1; END";
+    const FUNCTION_TRIGGER: &str = "CREATE FUNCTION clear() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN DELETE FROM sqlite_stat1; RETURN NEW; END';;
+        CREATE TRIGGER clear BEFORE UPDATE ON item FOR EACH ROW EXECUTE FUNCTION clear()";
+    const UPDATE: &str = "UPDATE item SET body = 'x' WHERE id < 3";
+    for (setup, change) in [
+        (SQLITE_TRIGGER, UPDATE.to_owned()),
+        (
+            SQLITE_TRIGGER,
+            format!("DO $$ BEGIN {UPDATE}; {UPDATE}; END $$"),
+        ),
+        (
+            SQLITE_TRIGGER,
+            format!("WITH changed AS ({UPDATE}) SELECT 1"),
+        ),
+        (FUNCTION_TRIGGER, UPDATE.to_owned()),
+        (
+            "SELECT 1",
+            "DO $$ BEGIN DELETE FROM sqlite_stat1; PERFORM count(*) FROM item; END $$".to_owned(),
+        ),
+    ] {
+        let query = "SELECT id FROM item WHERE kind = 1 AND body = 'x'";
+        check_rows_after_change(&format!("{setup};; {query};; {change}")).await;
+    }
 }
 
 async fn check_rows_after_change(change: &str) {

@@ -3,7 +3,7 @@
 use std::pin::pin;
 use std::time::Duration;
 
-use tenure_protocol::{IsolationLevel, SqlState};
+use tenure_protocol::{ClusterVersion, IsolationLevel, SqlState};
 
 use crate::support::*;
 
@@ -69,36 +69,44 @@ fn format_loop(limit: &str, body: &str) -> String {
     )
 }
 
+/// The limit and the body of a loop, and the ids that it gets.
+const WRITING_LOOPS: [(&str, &str, Result<&str, SqlState>); 6] = [
+    ("", "DELETE FROM job WHERE id = item.id + 1;", Ok("1 3")),
+    ("", "UPDATE job SET state = 1 WHERE id > item.id;", Ok("1")),
+    ("", "DELETE FROM job WHERE id = item.id;", Ok("1 2 3 4")),
+    (
+        "",
+        "BEGIN UPDATE job SET state = 1; RAISE 'undo'; EXCEPTION WHEN OTHERS THEN END;",
+        Ok("1 2 3 4"),
+    ),
+    (
+        "LIMIT 3",
+        "DELETE FROM job WHERE id = item.id;",
+        Ok("1 2 3"),
+    ),
+    (
+        "LIMIT 3",
+        "DELETE FROM job WHERE id = item.id + 1;",
+        Err(SqlState::FEATURE_NOT_SUPPORTED),
+    ),
+];
+
+async fn check_loop(client: &mut Client, block: &str, expected: Result<&str, SqlState>) {
+    let result = client
+        .try_query(&format!("{block};; SELECT id FROM result"))
+        .await;
+    let ids = result.map(|rows| rows.join(" ")).map_err(|it| it.state);
+    assert_eq!(ids, expected.map(String::from), "{block}");
+}
+
 #[tokio::test]
 async fn loop_omits_the_rows_that_its_body_has_written() {
     for prefix in ["", "CREATE TABLE extra(x int);"] {
-        for (limit, body, expected) in [
-            ("", "DELETE FROM job WHERE id = item.id + 1;", Ok("1 3")),
-            ("", "UPDATE job SET state = 1 WHERE id > item.id;", Ok("1")),
-            ("", "DELETE FROM job WHERE id = item.id;", Ok("1 2 3 4")),
-            (
-                "",
-                "BEGIN UPDATE job SET state = 1; RAISE 'undo'; EXCEPTION WHEN OTHERS THEN END;",
-                Ok("1 2 3 4"),
-            ),
-            (
-                "LIMIT 3",
-                "DELETE FROM job WHERE id = item.id;",
-                Ok("1 2 3"),
-            ),
-            (
-                "LIMIT 3",
-                "DELETE FROM job WHERE id = item.id + 1;",
-                Err(SqlState::FEATURE_NOT_SUPPORTED),
-            ),
-        ] {
+        for (limit, body, expected) in WRITING_LOOPS {
             let [mut client, _] = connect_clients().await;
             let block =
                 format_loop(limit, body).replace("BEGIN FOR", &format!("BEGIN {prefix} FOR"));
-            let sql = format!("{block};; SELECT id FROM result");
-            let result = client.try_query(&sql).await;
-            let ids = result.map(|rows| rows.join(" ")).map_err(|it| it.state);
-            assert_eq!(ids, expected.map(String::from), "{sql}");
+            check_loop(&mut client, &block, expected).await;
         }
     }
 }
@@ -148,15 +156,60 @@ async fn loop_loses_no_update_that_commits_between_its_fetches() {
     );
 }
 
+/// Returns how many jobs are locked after one fetch from `query`.
+async fn count_locks_of_first_fetch(query: &str) -> String {
+    let [mut client, mut other] = connect_clients().await;
+    let sql = format!(
+        "CREATE SEQUENCE s;; BEGIN;; DO $$ DECLARE item record; jobs CURSOR FOR {query}; BEGIN OPEN jobs; FETCH jobs INTO item; END $$"
+    );
+    client.query(&sql).await;
+    other.query(COUNT_LOCKED_JOBS).await.remove(0)
+}
+
+#[tokio::test]
+async fn routine_locks_only_fetched_rows_within_a_limit() {
+    for (query, expected) in [
+        ("SELECT * FROM job ORDER BY id LIMIT 5 FOR UPDATE", "1"),
+        (
+            "SELECT * FROM job ORDER BY id OFFSET 2 FOR UPDATE NOWAIT",
+            "3",
+        ),
+        ("SELECT * FROM job WHERE id < 5 OFFSET 9 FOR UPDATE", "4"),
+        ("SELECT nextval('s') FROM job ORDER BY id FOR UPDATE", "1"),
+        (
+            "SELECT * FROM (SELECT * FROM job LIMIT 9 FOR UPDATE) AS s WHERE id > 3",
+            "4",
+        ),
+        (
+            "SELECT * FROM (SELECT * FROM job LIMIT 9 FOR UPDATE) AS s",
+            "1",
+        ),
+        (
+            "SELECT count(*) FROM (SELECT * FROM job FOR UPDATE) AS s",
+            "70",
+        ),
+    ] {
+        assert_eq!(count_locks_of_first_fetch(query).await, expected, "{query}");
+    }
+}
+
 #[tokio::test]
 #[should_panic(expected = "5 jobs are locked")]
-async fn known_issue_routine_locks_only_fetched_rows_within_a_limit() {
-    let [mut client, mut other] = connect_clients().await;
-    let sql = "BEGIN;; DO $$ DECLARE item record; BEGIN
-        FOR item IN SELECT * FROM job ORDER BY id LIMIT 5 FOR UPDATE LOOP EXIT; END LOOP; END $$";
-    client.query(sql).await;
-    let count = other.query(COUNT_LOCKED_JOBS).await.remove(0);
+async fn known_issue_routine_skips_and_locks_only_fetched_rows_within_a_limit() {
+    let count =
+        count_locks_of_first_fetch("SELECT * FROM job LIMIT 5 FOR UPDATE SKIP LOCKED").await;
     assert_eq!(count, "1", "{count} jobs are locked");
+}
+
+#[tokio::test]
+async fn loop_with_a_limit_replaces_a_row_that_the_holder_of_its_lock_deletes() {
+    let [mut client, mut other] = connect_clients().await;
+    other.query("BEGIN;; DELETE FROM job WHERE id = 2").await;
+    let sql = format!("{};; SELECT id FROM result", format_loop("LIMIT 3", ""));
+    let mut block = pin!(client.query(&sql));
+    assert_blocked(block.as_mut()).await;
+    other.query("COMMIT").await;
+    assert_eq!(block.await, ["1", "3", "4"]);
 }
 
 /// PostgreSQL has fetched ten rows before the body first runs.
@@ -208,11 +261,44 @@ async fn loop_that_could_commit_fetches_single_rows() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "the loop has 4 rows")]
-async fn known_issue_loop_over_a_temp_table_omits_its_deleted_rows() {
+async fn loop_over_a_temp_table_omits_its_deleted_rows() {
+    for table in [
+        "job AS TABLE job",
+        "job(id int PRIMARY KEY, state int) WITHOUT ROWID;; INSERT INTO job SELECT * FROM public.job",
+    ] {
+        for (limit, body, expected) in WRITING_LOOPS {
+            let [mut client, mut other] = connect_clients().await;
+            // The table of the same name gets no lock.
+            other.query("BEGIN;; SELECT id FROM job FOR UPDATE").await;
+            client.query(&format!("CREATE TEMP TABLE {table}")).await;
+            check_loop(&mut client, &format_loop(limit, body), expected).await;
+        }
+    }
+}
+
+#[tokio::test]
+async fn loop_locks_no_temp_table() {
     let [mut client, _] = connect_clients().await;
-    let block = format_loop("", "DELETE FROM job WHERE id = item.id + 1;");
-    let sql = format!("CREATE TEMP TABLE job AS TABLE job;; {block};; SELECT id FROM result");
-    let ids = client.query(&sql).await;
-    assert_eq!(ids, ["1", "3"], "the loop has {} rows", ids.len());
+    let sql = "CREATE TEMP TABLE job AS TABLE job;; CREATE TEMP TABLE result(id int, state int);; BEGIN READ ONLY";
+    client.query(sql).await;
+    check_loop(&mut client, &format_loop("", ""), Ok("1 2 3 4")).await;
+}
+
+#[tokio::test]
+async fn routine_with_a_counted_move_needs_version_6() {
+    let fixture = Fixture::create(SCHEMA).await;
+    let [mut client] = fixture.connect();
+    for (version, direction, expected) in [
+        (5, "FORWARD", "ok"),
+        (5, "FORWARD 2", "0A000"),
+        (5, "ALL", "0A000"),
+        (6, "2", "ok"),
+    ] {
+        (fixture.storage.cluster_version).set(Some(ClusterVersion(version)));
+        let sql = format!(
+            "CREATE OR REPLACE PROCEDURE skip_jobs() LANGUAGE plpgsql AS $$
+            DECLARE jobs CURSOR FOR SELECT id FROM job; BEGIN OPEN jobs; MOVE {direction} IN jobs; END $$"
+        );
+        assert_eq!(client.query_outcome(&sql).await, expected, "{direction}");
+    }
 }

@@ -10,7 +10,7 @@ use tenure_protocol::SqlError;
 use tenure_protocol::statement::{Format, RowLimit, Step};
 use tenure_sql::{CommandTag, CopyEncoder};
 
-use super::held_cursors::HeldRows;
+use super::held_cursors::{HeldRows, LimitedFetch};
 use super::portals::Arguments;
 use super::prepared::Prepared;
 use crate::wire::backend::Signal;
@@ -34,6 +34,8 @@ pub(super) struct Batch {
     pub bind_offset: Option<usize>,
     /// The rows that triggers have skipped, in all batches of the current `COPY FROM`.
     pub skipped_row_count: u64,
+    /// Present while the steps belong to such a statement.
+    pub limited_fetch: Option<LimitedFetch>,
 }
 
 pub(super) enum Response {

@@ -29,7 +29,7 @@ impl Session {
         }
         let cursors = portals.map(|(name, portal)| OpenCursor {
             name: name.to_string(),
-            is_holdable: portal.held_rows.is_some(),
+            is_holdable: portal.is_holdable(),
         });
         add_open_cursors(settings, sql, cursors)
     }

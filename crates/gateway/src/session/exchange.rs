@@ -218,7 +218,7 @@ impl Session {
                 },
                 Output::Rows(_),
             ) => {}
-            (StepOutput::Rows { .. }, Output::Rows(rows)) => self.client.append_rows(&rows),
+            (StepOutput::Rows { .. }, Output::Rows(rows)) => self.append_result_rows(&rows),
             (StepOutput::Rows { announcement, .. }, Output::Description(description)) => {
                 let columns = &description.columns;
                 match announcement {
@@ -238,18 +238,17 @@ impl Session {
             (StepOutput::Rows { tag, row_limit, .. }, Output::Done { row_count }) => {
                 let cursor = row_limit.map(|limit| limit.cursor);
                 self.open_cursors.retain(|open| Some(*open) != cursor);
-                backend::write_command_complete(buffer, tag.with_row_count(row_count));
+                let tag = *tag;
+                self.write_completion(tag, row_count);
             }
-            (StepOutput::Rows { tag, row_limit, .. }, Output::Suspended) => match (*tag, row_limit)
-            {
-                (CommandTag::FETCH | CommandTag::MOVE, Some(limit)) => {
-                    backend::write_command_complete(
-                        buffer,
-                        tag.with_row_count(limit.row_count.into()),
-                    );
+            (StepOutput::Rows { tag, row_limit, .. }, Output::Suspended) => {
+                match (*tag, *row_limit) {
+                    (tag @ (CommandTag::FETCH | CommandTag::MOVE), Some(limit)) => {
+                        self.write_completion(tag, limit.row_count.into());
+                    }
+                    _ => backend::write_signal(buffer, Signal::PortalSuspended),
                 }
-                _ => backend::write_signal(buffer, Signal::PortalSuspended),
-            },
+            }
             (StepOutput::Description(statement), Output::Description(description)) => {
                 statement.set_description(description, self.handle.get_limits())?;
             }

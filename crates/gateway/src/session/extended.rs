@@ -297,6 +297,13 @@ impl Session {
                     Box::pin(self.declare_cursor(&name, is_held, sql, parameter_types, arguments))
                         .await
                 }
+                Statement::Fetch(fetch)
+                    if fetch.tag == CommandTag::FETCH
+                        && row_count != RowLimit::UNLIMITED
+                        && fetch.row_count.is_none_or(|it| it.get() >= row_count) =>
+                {
+                    Box::pin(self.run_limited_fetch(name, fetch, options, row_count)).await
+                }
                 classified => {
                     self.run_statement(classified, &statement.sql, options)
                         .await
@@ -336,6 +343,7 @@ impl Session {
                     announcement: Announcement::None,
                     row_limit: Some(limit),
                 };
+                self.push_fetch_settings(statement);
                 self.push_step(Step::Fetch(limit), output);
             }
             None if statement.sql.is_empty() => {

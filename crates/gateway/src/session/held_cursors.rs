@@ -1,4 +1,5 @@
-//! Cursors `WITH HOLD`. The gateway keeps their rows, so they pin no writer and survive the loss of one.
+//! Rows that the gateway keeps: those of a cursor `WITH HOLD`, which so pins no writer and survives the loss of one, and
+//! those of a `FETCH` after the row limit of its execution.
 
 use std::cell::RefCell;
 use std::rc::Rc;
@@ -6,11 +7,12 @@ use std::rc::Rc;
 use bytes::{Buf, BytesMut};
 use tenure_protocol::statement::{Column, Execution, IntervalStyle, Step, TimeZoneId};
 use tenure_protocol::{SqlError, SqlState};
-use tenure_sql::{CommandTag, Type};
+use tenure_sql::{CommandTag, Fetch, Type};
 
 use super::Session;
 use super::batch::StepOutput;
 use super::portals::{Portal, Progress};
+use super::statements::ResultOptions;
 use super::transaction::Transaction;
 use crate::limits::MemoryCharge;
 use crate::wire::backend::{self, Signal};
@@ -27,6 +29,18 @@ pub(super) struct HeldRows {
     max_size: usize,
     charge: MemoryCharge,
     error: Option<SqlError>,
+}
+
+/// A running `FETCH` that may have more rows than its execution permits.
+pub(super) struct LimitedFetch {
+    /// How many more rows the client gets now.
+    free_count: u32,
+    held: Rc<RefCell<HeldRows>>,
+}
+
+/// Returns the size of the first message of `rows`.
+fn find_row_size(rows: &[u8]) -> Option<usize> {
+    Some(1 + rows.get(1..5)?.get_u32() as usize).filter(|size| *size <= rows.len())
 }
 
 impl HeldRows {
@@ -72,12 +86,16 @@ impl HeldRows {
     }
 
     fn take_row(&mut self) -> Option<BytesMut> {
-        let size = 1 + self.rows.get(1..5)?.get_u32() as usize;
-        (size <= self.rows.len()).then(|| self.rows.split_to(size))
+        find_row_size(&self.rows).map(|size| self.rows.split_to(size))
     }
 }
 
 impl Portal {
+    /// Returns whether it is a cursor `WITH HOLD`, which belongs to no transaction.
+    pub fn is_holdable(&self) -> bool {
+        self.held_rows.is_some() && self.statement.engine_statement.is_some()
+    }
+
     /// Returns whether it has held rows whose text would be different under `time_settings`.
     pub fn has_outdated_rows(&self, time_settings: (TimeZoneId, IntervalStyle)) -> bool {
         let is_outdated = |column: &Column| match Type::from_oid(column.type_oid)
@@ -87,11 +105,72 @@ impl Portal {
             Some(Type::Interval) => self.time_settings.1 != time_settings.1,
             _ => false,
         };
-        self.held_rows.is_some() && self.statement.get_columns().iter().any(is_outdated)
+        self.is_holdable() && self.statement.get_columns().iter().any(is_outdated)
     }
 }
 
 impl Session {
+    fn create_held_rows(&self) -> Rc<RefCell<HeldRows>> {
+        let other_cursors = self.portals.values().filter_map(|it| it.held_rows.as_ref());
+        let max_size = MAX_HELD_SIZE.saturating_sub(other_cursors.map(|it| it.borrow().size).sum());
+        HeldRows::create_shared(max_size, self.handle.get_limits().create_charge())
+    }
+
+    /// Runs all of `fetch`, as PostgreSQL does. Its portal `name` keeps the rows after the first `row_count`.
+    pub(super) async fn run_limited_fetch(
+        &mut self,
+        name: &str,
+        fetch: Fetch,
+        options: ResultOptions,
+        row_count: u32,
+    ) -> Outcome {
+        self.run_batch().await?;
+        self.batch.limited_fetch = Some(LimitedFetch {
+            free_count: row_count,
+            held: self.create_held_rows(),
+        });
+        let mut outcome = self.fetch_from_cursor(fetch, options).await;
+        if outcome.is_ok() {
+            outcome = self.run_batch().await;
+        }
+        let limited_fetch = self.batch.limited_fetch.take();
+        outcome?;
+        self.get_portal(name)?.held_rows = limited_fetch
+            .filter(|it| it.free_count == 0)
+            .map(|it| it.held);
+        Ok(())
+    }
+
+    /// `rows` are whole messages.
+    pub(super) fn append_result_rows(&mut self, rows: &[u8]) {
+        let Some(fetch) = &mut self.batch.limited_fetch else {
+            return self.client.append_rows(rows);
+        };
+        let mut sent_size = 0;
+        while fetch.free_count > 0
+            && let Some(size) = find_row_size(&rows[sent_size..])
+        {
+            (sent_size, fetch.free_count) = (sent_size + size, fetch.free_count - 1);
+        }
+        let (sent_rows, later_rows) = rows.split_at(sent_size);
+        self.client.append_rows(sent_rows);
+        if fetch.held.borrow_mut().append_rows(later_rows).is_err() {
+            // Drivers accept more rows than they have requested, and would fail otherwise.
+            self.client.append_rows(&fetch.held.borrow().rows);
+            self.client.append_rows(later_rows);
+            self.batch.limited_fetch = None;
+        }
+    }
+
+    /// Ends an execution whose statement has produced `row_count` rows.
+    pub(super) fn write_completion(&mut self, tag: CommandTag, row_count: u64) {
+        let output = &mut self.client.output;
+        match (self.batch.limited_fetch.as_ref()).is_some_and(|it| it.free_count == 0) {
+            true => backend::write_signal(output, Signal::PortalSuspended),
+            false => backend::write_command_complete(output, tag.with_row_count(row_count)),
+        }
+    }
+
     /// Runs the query of `portal` in a transaction of its own, and keeps all of its rows.
     pub(super) async fn hold_rows(&mut self, portal: &mut Portal) -> Outcome {
         if self.transaction != Transaction::Idle || self.is_running_script {
@@ -101,9 +180,7 @@ impl Session {
                 .with_hint("Declare it in a query of its own, before BEGIN.")
                 .into());
         }
-        let other_cursors = self.portals.values().filter_map(|it| it.held_rows.as_ref());
-        let max_size = MAX_HELD_SIZE - other_cursors.map(|it| it.borrow().size).sum::<usize>();
-        let held = HeldRows::create_shared(max_size, self.handle.get_limits().create_charge());
+        let held = self.create_held_rows();
         let arguments = std::mem::take(&mut portal.arguments);
         let execution = Execution {
             result_types: portal.statement.get_result_types(),
@@ -142,27 +219,29 @@ impl Session {
     ) -> Outcome {
         self.check_not_failed()?;
         self.run_batch().await?;
-        let held = self.get_portal(name)?.held_rows.clone();
+        let portal = self.get_portal(name)?;
+        let own_tag = if portal.is_holdable() {
+            CommandTag::SELECT
+        } else {
+            CommandTag::FETCH
+        };
+        let held = portal.held_rows.clone();
         let mut sent_count = 0;
         while (row_count == 0 || sent_count < row_count)
             && let Some(row) = held.as_ref().and_then(|held| held.borrow_mut().take_row())
         {
             if tag != Some(CommandTag::MOVE) {
-                self.client.append_rows(&row);
+                self.append_result_rows(&row);
             }
             sent_count += 1;
             // This flushes a full output buffer.
             self.run_batch().await?;
         }
-        let output = &mut self.client.output;
         match tag {
             None if row_count > 0 && sent_count == row_count => {
-                backend::write_signal(output, Signal::PortalSuspended)
+                backend::write_signal(&mut self.client.output, Signal::PortalSuspended)
             }
-            _ => {
-                let tag = tag.unwrap_or(CommandTag::SELECT);
-                backend::write_command_complete(output, tag.with_row_count(sent_count.into()));
-            }
+            _ => self.write_completion(tag.unwrap_or(own_tag), sent_count.into()),
         }
         Ok(())
     }

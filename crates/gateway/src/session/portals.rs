@@ -30,7 +30,7 @@ pub(super) struct Portal {
     pub result_formats: Vec<Format>,
     pub arguments: Arguments,
     pub progress: Progress,
-    /// Only a cursor `WITH HOLD` has these. It belongs to no transaction.
+    /// Those of a cursor `WITH HOLD`, or the rest of a `FETCH`.
     pub held_rows: Option<Rc<RefCell<HeldRows>>>,
     /// The settings with which it was started. The writer may have computed its rows in advance.
     pub time_settings: (TimeZoneId, IntervalStyle),
@@ -238,6 +238,18 @@ impl Session {
         }
     }
 
+    /// Directly precedes a `Fetch` of `statement`, whose calls then get the current settings.
+    pub(super) fn push_fetch_settings(&mut self, statement: &Prepared) {
+        if self.handle.get_cluster_version() >= FETCHED_CALLS_VERSION
+            && str::from_utf8(&statement.sql).is_ok_and(tenure_sql::has_call_with_effect)
+        {
+            self.push_step(
+                Step::describe(Bytes::new(), Vec::new()),
+                StepOutput::Discard,
+            );
+        }
+    }
+
     /// Precedes a `Flush`, which outside a block is how a client learns of a `Bind` before its `Execute`.
     pub(super) fn declare_implicit_portals(&mut self) {
         // Some drivers flush after each message without waiting, and their queries must stay autocommit.
@@ -278,7 +290,7 @@ impl Session {
 
     /// Forgets the portals of a transaction that has ended, as the writer does its cursors.
     pub(super) fn drop_portals(&mut self) {
-        self.portals.retain(|_, portal| portal.held_rows.is_some());
+        self.portals.retain(|_, portal| portal.is_holdable());
         (self.portals.values_mut()).for_each(|portal| portal.is_uncommitted = false);
         self.portal_savepoints.clear();
         self.portal_charge
@@ -318,7 +330,7 @@ impl Session {
                 let count = find_index(name).map_or(0, |index| index + 1);
                 savepoints.truncate(count);
                 let is_newer = |_: &SmolStr, portal: &mut Portal| {
-                    portal.held_rows.is_none()
+                    !portal.is_holdable()
                         && portal
                             .next_savepoint_index
                             .is_none_or(|index| index >= count)

@@ -54,7 +54,10 @@ fn has_conditional_subquery(output: &Expression) -> bool {
         ExpressionKind::Call(routine) => routine.is_call_of("coalesce"),
         kind => matches!(kind, ExpressionKind::Case { .. }),
     };
-    output.has_side_effect() && output.contains(|part| is_conditional(part) && part.has_subquery())
+    let has_later_subquery =
+        |part: &Expression| part.operands.iter().skip(1).any(Expression::has_subquery);
+    output.has_side_effect()
+        && output.contains(|part| is_conditional(part) && has_later_subquery(part))
 }
 
 fn find_only_subquery(select: &mut Select) -> Option<&mut Query> {

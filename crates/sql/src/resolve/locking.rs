@@ -135,6 +135,11 @@ impl Resolver<'_> {
         match (&mut *origin, &relation.kind) {
             (_, RelationKind::Table) if is_stored => self.add_table_keys(source, lock, row_keys),
             _ if lock.is_none() => {}
+            (Origin::Relation { .. }, RelationKind::Table)
+                if relation.namespace == Namespace::Temp && self.nested.opens_cursor =>
+            {
+                self.add_table_keys(source, None, row_keys)
+            }
             (Origin::Subquery(subquery), _) => {
                 self.add_subquery_keys(source, subquery, &locks, row_keys)?
             }
@@ -170,6 +175,7 @@ impl Resolver<'_> {
         row_keys.tables.push(ClauseTable {
             name: self.sources[source].relation.name.clone(),
             key_count: keys.len(),
+            is_temp: self.sources[source].relation.namespace == Namespace::Temp,
             lock,
         });
         row_keys.keys.extend(keys);
@@ -290,7 +296,7 @@ impl Resolver<'_> {
         row_keys: RowKeys,
         can_recheck: bool,
     ) -> Result<()> {
-        if row_keys.tables.iter().all(|table| table.lock.is_none()) {
+        if !row_keys.tables.iter().any(ClauseTable::is_checked) {
             return Ok(());
         }
         let (columns, limit) = (query.columns.clone(), query.limit.take());
@@ -394,7 +400,7 @@ impl Resolver<'_> {
         has_limit: bool,
     ) {
         let clauses = Arc::make_mut(&mut self.requested_locks.clauses);
-        if tables.iter().any(|table| table.lock.is_some()) {
+        if tables.iter().any(ClauseTable::is_checked) {
             let operands = Vec::from_iter([create_integer(clauses.len())].into_iter().chain(keys));
             let placeholders =
                 Vec::from_iter((0..operands.len()).map(|index| format!("{{{index}}}")));

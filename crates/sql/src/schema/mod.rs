@@ -317,10 +317,15 @@ impl<'a> Schema<'a> {
 
     /// Fails while a node of the cluster may lack `feature`.
     pub(crate) fn require_version_5(&self, feature: &str) -> Result<(), SqlError> {
-        match self.source.get_cluster_version() >= ClusterVersion(5) {
+        self.require_version(ClusterVersion(5), feature)
+    }
+
+    /// Fails while a node of the cluster may lack `version`, which has added `feature`.
+    pub fn require_version(&self, version: ClusterVersion, feature: &str) -> Result<(), SqlError> {
+        match self.source.get_cluster_version() >= version {
             true => Ok(()),
             false => Err(create_unsupported_error(
-                &format!("{feature} before cluster version 5"),
+                &format!("{feature} before cluster version {}", version.0),
                 "Finish the cluster's upgrade.",
             )),
         }

@@ -404,7 +404,7 @@ pub(crate) fn translate_single_statement(
         parameter_domains: resolver.parameter_domains.clone(),
         has_local_time_literal: resolver.has_local_time_literal,
         clock_literal: resolver.clock_literal,
-        needs_write_lock: resolver.requested_locks != RequestedLocks::default(),
+        needs_write_lock: resolver.requested_locks.has_lock(),
         locks: std::mem::take(&mut resolver.requested_locks),
         advisory_call: resolver.advisory_call,
         result_shape: ResultShape::Resolved(columns.collect()),

@@ -110,8 +110,13 @@ impl NestedRunner<'_> {
 
     /// Follows each statement.
     pub(super) fn run_postponed_scripts(&mut self) -> Result<()> {
-        if self.postponed_scripts.is_empty() || self.with_depth > 0 || self.is_inside_write() {
+        let has_postponed_work = self.has_changed_statistics || !self.postponed_scripts.is_empty();
+        if !has_postponed_work || self.with_depth > 0 || self.is_inside_write() {
             return Ok(());
+        } else if std::mem::take(&mut self.has_changed_statistics) {
+            self.connection.begin_schema_change();
+            self.connection.reload_statistics()?;
+            self.connection.handle.load_schema()?;
         }
         (std::mem::take(&mut self.postponed_scripts).iter())
             .try_for_each(|plan| self.run_nested_script(plan))

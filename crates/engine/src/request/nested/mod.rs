@@ -84,6 +84,8 @@ pub struct NestedRunner<'a> {
     trigger_row: Row,
     /// The `ANALYZE` statements that wait for the end of the running writes.
     postponed_scripts: Vec<Rc<Plan>>,
+    /// A routine has written the planner's statistics, whose reload waits like those scripts.
+    has_changed_statistics: bool,
     /// Those of the cursor whose query has just ended.
     cursor_locks: Option<CursorLocks>,
     /// The input of the statement that starts next.
@@ -127,6 +129,7 @@ impl<'a> NestedRunner<'a> {
             trigger_depth: 0,
             trigger_row: Row::new(),
             postponed_scripts: Vec::new(),
+            has_changed_statistics: false,
             cursor_locks: None,
             fetched_rows: None,
             unfetched_writes: UnfetchedWrites::default(),
@@ -258,6 +261,7 @@ impl<'a> NestedRunner<'a> {
             && !plan.has_nested_statements()
             && !plan.columns.is_empty()
             && self.fetched_rows.is_none()
+            && translation.locks.clauses.is_empty()
         {
             plan.set_snapshot(match options.uses_outer_snapshot {
                 true => self.get_calling_snapshot(),
@@ -275,6 +279,9 @@ impl<'a> NestedRunner<'a> {
             return (self.run_nested_script(plan)).map(|()| StatementResult::default());
         } else if plan.is_script() || plan.effects.changes_schema {
             return self.run_nested_definition(plan, parameters);
+        } else if plan.changes_statistics() {
+            self.connection.handle.require_page_writes()?;
+            self.has_changed_statistics = true;
         }
         let (handle, is_row_change) = (self.connection.handle.clone(), plan.is_row_change());
         let last_rowid = handle.get_last_insert_rowid();
@@ -312,8 +319,12 @@ impl<'a> NestedRunner<'a> {
         if translation.needs_write_lock || translation.locks.tables.is_some() {
             self.check_snapshot_after_locks(lock_position)?;
         }
-        self.cursor_locks = (clause_state.filter(|it| !it.result_locks.is_empty()))
-            .and_then(|it| self.create_cursor_locks(it, lsn));
+        if let Some(state) = clause_state.filter(|_| options.opens_cursor) {
+            match self.create_cursor_locks(state, lsn) {
+                Ok(locks) => self.cursor_locks = locks,
+                Err(error) => return result.and(Err(error)),
+            }
+        }
         result
     }
 }

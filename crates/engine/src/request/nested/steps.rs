@@ -39,7 +39,7 @@ pub(super) fn collect_locked_rows(
         // A write runs to its end at the first fetch in PostgreSQL too.
         if options.opens_cursor && plan.is_read_only {
             state.locked_rows = Some(Vec::new());
-            state.defers_locks = state.can_omit_row() && plan.steps.is_empty();
+            state.defers_locks = state.can_defer_locks() && plan.steps.is_empty();
         }
         inputs.borrow_mut().clause_state = Some(state);
     }

@@ -5,6 +5,7 @@ use std::ptr::NonNull;
 
 use rusqlite::ffi;
 use rusqlite::functions::Context;
+use rusqlite::types::ValueRef;
 use tenure_protocol::SqlError;
 use tenure_sql::map_error;
 use tenure_sql::procedural::EarlierChange;
@@ -24,12 +25,13 @@ unsafe extern "C" {
         is_for_calls: bool,
     ) -> Option<NonNull<c_void>>;
     fn tenure_get_tracked_rows(tracker: NonNull<c_void>) -> *const c_void;
+    fn tenure_track_all_changes(tracker: NonNull<c_void>);
     fn tenure_pause_part_tracker(tracker: NonNull<c_void>);
     fn tenure_end_part_tracker(tracker: NonNull<c_void>);
 }
 
 // SAFETY, for all its methods: the tracker is live until the drop, which precedes that of its connection.
-struct Tracker(NonNull<c_void>);
+pub struct Tracker(NonNull<c_void>);
 
 impl Tracker {
     fn start(handle: &Handle, table: &TableName, is_for_calls: bool) -> Result<Self, SqlError> {
@@ -45,8 +47,15 @@ impl Tracker {
             .ok_or_else(|| map_error(ffi::SQLITE_NOMEM, "cannot track a table's changes"))
     }
 
+    /// The result gets every later change of the temp table `name`.
+    pub fn start_for_cursor(handle: &Handle, name: &str) -> Result<Self, SqlError> {
+        let tracker = Self::start(handle, &(Namespace::Temp, name.to_owned()), true)?;
+        unsafe { tenure_track_all_changes(tracker.0) };
+        Ok(tracker)
+    }
+
     /// No statement may write during the borrow.
-    fn get_rows(&self) -> &ChangedRows {
+    pub fn get_rows(&self) -> &ChangedRows {
         unsafe { &*tenure_get_tracked_rows(self.0).cast() }
     }
 
@@ -111,6 +120,16 @@ impl Handle {
     }
 }
 
+pub(super) fn create_row_key<'a>(
+    values: impl ExactSizeIterator<Item = ValueRef<'a>>,
+) -> Result<RowKey, SqlError> {
+    let (mut key, field_count) = (RowKey::default(), values.len());
+    for (index, value) in values.enumerate() {
+        key.push_field(convert_value(value)?, index + 1 == field_count);
+    }
+    Ok(key)
+}
+
 /// The arguments of `context` after the first two are the key of a row of `table`.
 pub(super) fn find_earlier_change(
     hook: &TreeHook,
@@ -121,13 +140,7 @@ pub(super) fn find_earlier_change(
     let Some(changes) = tables.iter().find(|it| (it.table.0, &*it.table.1) == table) else {
         return Ok(EarlierChange::None);
     };
-    let mut key = RowKey::default();
-    for index in 2..context.len() {
-        key.push_field(
-            convert_value(context.get_raw(index))?,
-            index + 1 == context.len(),
-        );
-    }
+    let key = create_row_key((2..context.len()).map(|index| context.get_raw(index)))?;
     let (by_parts, by_routines) = (changes.by_parts.get_rows(), changes.by_routines.get_rows());
     // The first change of the snapshot's row decides. Only an upsert reaches a newer row.
     Ok(if by_parts.has_changed_row(&key) {

@@ -1,10 +1,10 @@
 //! The state that one connection keeps for the interception.
 
 use std::cell::{Cell, RefCell};
-use std::collections::BTreeSet;
 use std::ffi::{CStr, CString, c_int};
 use std::ptr::{self, NonNull};
 use std::rc::Rc;
+use std::rc::Weak;
 
 use bytes::Bytes;
 use rusqlite::ffi::sqlite3;
@@ -15,6 +15,7 @@ use tenure_transaction::{Collation, FieldFormat, Key, Removal, TreeId, TreeSchem
 use super::earlier_parts::TableChanges;
 use super::ffi::{self, HookMode, TreeDescription};
 use super::{TreeAccess, WritePosition};
+use crate::clause_state::CursorKeys;
 use crate::sqlite::Handle;
 use crate::sqlite::statement::convert_string;
 
@@ -191,10 +192,10 @@ impl Handle {
     }
 
     /// See [`TreeAccess::track_writes`].
-    pub fn track_writes(&self, tables: BTreeSet<TreeId>) -> Option<WritePosition> {
+    pub fn track_writes(&self, cursor: Weak<CursorKeys>) -> Option<WritePosition> {
         let hook = self.get_tree_hook();
         unsafe { ffi::tenure_check_page_entries(hook.connection) };
-        hook.with_access(|access| access.track_writes(tables))?
+        hook.with_access(|access| access.track_writes(cursor))?
     }
 
     /// `position` comes from [`Self::track_writes`].

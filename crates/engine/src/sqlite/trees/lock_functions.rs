@@ -14,7 +14,7 @@ use tenure_sql::{
 };
 use tenure_transaction::{Key, KeyValue, RecordFields, RowLocation, TreeSchema, encode_field};
 
-use super::earlier_parts::find_earlier_change;
+use super::earlier_parts::{create_row_key, find_earlier_change};
 use super::hook::TreeHook;
 use crate::clause_state::{ClauseState, LockedRow};
 use crate::coroutine::with_current_task;
@@ -149,7 +149,14 @@ fn record_locked_rows(
     let mut arguments = (1..context.len()).map(|index| context.get_raw(index));
     for (table_index, table) in clauses[clause_index].tables.iter().enumerate() {
         let values = Vec::from_iter(arguments.by_ref().take(table.key_count));
-        if let Some(lock) = table.lock.filter(|_| !values.contains(&ValueRef::Null))
+        if table.is_temp && clause_index == 0 && !values.contains(&ValueRef::Null) {
+            let key = create_row_key(values.into_iter())?;
+            with_clause_state(|state| {
+                state
+                    .temp_keys
+                    .push((state.result_locks.len(), table_index, key))
+            });
+        } else if let Some(lock) = table.lock.filter(|_| !values.contains(&ValueRef::Null))
             && let Some(tree) = hook.find_table_tree(&table.name)
         {
             let schema = hook.get_tree_schema(tree)?;
@@ -182,6 +189,7 @@ fn lock_rows(
         name,
         key_count,
         lock,
+        ..
     } in &clause.tables
     {
         let values = keys

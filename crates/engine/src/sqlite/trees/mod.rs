@@ -17,17 +17,18 @@ mod stored;
 mod tests;
 
 use std::cell::RefCell;
-use std::collections::BTreeSet;
-use std::rc::Rc;
+use std::rc::{Rc, Weak};
 
 use tenure_protocol::{Lsn, SqlError, SqlState};
 use tenure_transaction::{
     Key, LockMode, Read, RemovedRow, RowLocation, RowWrite, TreeId, TreeSchema, WriteBuffer,
 };
 
+pub use self::earlier_parts::Tracker;
 pub(super) use self::hook::{TreeHook, find_collation};
 pub(super) use self::lock_functions::register_lock_functions;
 pub use self::lock_functions::{ClauseOutcome, ClauseRow};
+use crate::clause_state::CursorKeys;
 
 /// The tree of `sqlite_schema`.
 pub const SCHEMA_TREE: TreeId = TreeId(1);
@@ -153,8 +154,8 @@ pub trait TreeAccess {
         ))
     }
 
-    /// Makes [`Self::has_tracked_write`] cover the statement's further writes of `tables`, and returns their start.
-    fn track_writes(&self, _tables: BTreeSet<TreeId>) -> Option<WritePosition> {
+    /// Makes [`Self::has_tracked_write`] cover the statement's further writes of the rows that `cursor` has yet to check, and returns their start.
+    fn track_writes(&self, _cursor: Weak<CursorKeys>) -> Option<WritePosition> {
         None
     }
 
