@@ -85,6 +85,20 @@ async fn transactions_that_always_overlap_are_held_for_the_handoff() {
 }
 
 #[tokio::test]
+async fn transaction_that_begins_with_the_previous_commit_is_held_for_the_handoff() {
+    let (cluster, database) = start_mixed_cluster(&["gateway-1"]).await;
+    let session = cluster.connect(&database).await;
+    session.batch_execute("BEGIN; TABLE item").await.unwrap();
+    let run_session = async |is_finished: &std::cell::Cell<bool>| {
+        while !is_finished.get() {
+            let script = "COMMIT; BEGIN; TABLE item";
+            session.batch_execute(script).await.unwrap();
+        }
+    };
+    cluster.run_during_handoffs("shop", 2, run_session).await;
+}
+
+#[tokio::test]
 async fn open_transaction_postpones_the_handoff_and_session_state_moves() {
     let (cluster, database) = start_mixed_cluster(&["gateway-1"]).await;
     let (session, other) = (

@@ -23,6 +23,8 @@ const MAX_TOTAL_REOPEN_TIME: Duration = Duration::from_secs(2);
 const MAX_PRIVATE_PAGE_COUNT: usize = 16 << 10;
 /// Deferred checks, notifications, the scans of `SKIP LOCKED` and the statements of cursors are not sent ahead.
 const MAX_UNSTAGED_SIZE: usize = 4 << 20;
+/// The candidate must receive and install those of all transactions before its election times out.
+const MAX_TOTAL_UNSTAGED_SIZE: usize = 16 << 20;
 
 /// A step that has waited more often is too long to run again.
 const MAX_REPEATED_WAIT_COUNT: u32 = 256;
@@ -61,22 +63,23 @@ impl Transaction {
         let queries = self.portals.iter().flat_map(|portal| &portal.query);
         let reopen_time = queries.clone().map(|query| query.definition.run_time).sum();
         let query_size: usize = queries.map(|query| query.get_size()).sum();
+        let unstaged_size = self.deferred_checks.get_size()
+            + self.deferred_checks.copy_parts.get_resident_size()
+            + self.channel_actions.get_size()
+            + query_size
+            + self.get_skipping_scans_size();
         let is_large = reopen_time > MAX_REOPEN_TIME
             || self.has_immovable_portal()
             || self.count_private_pages() > MAX_PRIVATE_PAGE_COUNT
             || (self.snapshot.as_ref()).is_some_and(|it| it.get_private_pages().is_spilled())
             || self.deferred_checks.copy_parts.has_file()
-            || self.deferred_checks.get_size()
-                + self.deferred_checks.copy_parts.get_resident_size()
-                + self.channel_actions.get_size()
-                + query_size
-                + self.get_skipping_scans_size()
-                > MAX_UNSTAGED_SIZE;
+            || unstaged_size > MAX_UNSTAGED_SIZE;
         Mobility {
             block_reason: is_large.then_some(BlockReason::LargeTransaction),
             transaction: Some(self.id),
             size: self.get_transfer_size(),
             reopen_time,
+            unstaged_size,
             needs_recent_commits: !self.is_read_only
                 && self.isolation != IsolationLevel::ReadCommitted,
             is_tied_to_connection: !self.portals.is_empty(),
@@ -114,24 +117,32 @@ impl SessionSlot {
 impl Database {
     pub fn list_blockers(&self) -> Vec<Blocker> {
         self.preempt_migration();
-        let (mut blockers, mut reopen_times) = (Vec::new(), Vec::new());
+        let (mut blockers, mut movable_sessions) = (Vec::new(), Vec::new());
         for (&session, slot) in self.shared.sessions.borrow().iter() {
-            if let FreezeAction::Postpone(reason) = self.choose_freeze_action(session, slot) {
-                blockers.push(Blocker { session, reason });
-            } else if let time = slot.get_mobility().reopen_time
-                && !time.is_zero()
-            {
-                reopen_times.push((time, session));
+            match self.choose_freeze_action(session, slot) {
+                FreezeAction::Postpone(reason) => blockers.push(Blocker { session, reason }),
+                _ => movable_sessions.extend(
+                    Some((session, slot.get_mobility())).filter(|(_, it)| it.unstaged_size > 0),
+                ),
             }
         }
-        reopen_times.sort_unstable();
-        let (mut total_time, reason) = (Duration::ZERO, BlockReason::LargeTransaction);
-        for (time, session) in reopen_times {
-            total_time += time;
-            blockers.extend(
-                (total_time > MAX_TOTAL_REOPEN_TIME).then_some(Blocker { session, reason }),
-            );
-        }
+        let mut add_largest = |measure: fn(&Mobility) -> u128, max_total| {
+            movable_sessions.sort_unstable_by_key(|(session, it)| (measure(it), *session));
+            let (mut total, reason) = (0, BlockReason::LargeTransaction);
+            let excess_sessions = movable_sessions.extract_if(.., |(_, it)| {
+                total += measure(it);
+                total > max_total
+            });
+            blockers.extend(excess_sessions.map(|(session, _)| Blocker { session, reason }));
+        };
+        add_largest(
+            |it| it.reopen_time.as_nanos(),
+            MAX_TOTAL_REOPEN_TIME.as_nanos(),
+        );
+        add_largest(
+            |it| it.unstaged_size as u128,
+            MAX_TOTAL_UNSTAGED_SIZE as u128,
+        );
         blockers
     }
 

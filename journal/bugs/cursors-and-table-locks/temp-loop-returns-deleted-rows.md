@@ -12,3 +12,6 @@ which the preupdate hook fills and an exception block undoes.
 **Test.** `loop_over_a_temp_table_omits_its_deleted_rows`.
 
 **Cost.** About 200 bytes for each row of such a loop.
+
+**Still open.** A client's cursor returns such rows too (`known_issue_cursor_over_a_temp_table_omits_its_deleted_rows`). Its tracker would have to outlive the statement, and follow `ROLLBACK TO`
+and a handoff of the temp objects. That was not attempted.

@@ -12,6 +12,13 @@ separate processes on one machine. Those that showed have their own `bug-` entri
 | `--max-connections` is not enforced | A limit of 20 | The 21st login was refused, and the first session went on |
 | Cache misses under the write lock, and a cold `integrity_check` | 2,000 updates under `BEGIN IMMEDIATE`, and the check, on a cold 40 MB database | 1.3 s and 1.6 s on loopback, without an error. The time [grows with the round trip](../../decisions/engine/write-misses.md) |
 
+These leads on handoffs were tried in the same way:
+
+| Lead | What was tried | Result |
+| --- | --- | --- |
+| A stalled `pg_dump` postponed a handoff for 90 s | A client that stops reading a result of 60 MB, with and without `LOCK TABLE ... IN ACCESS SHARE MODE` | Only the holder of the lock postpones it, until it reads on. It is the case of [a long statement that cannot move](../replay-and-locks/slow-cursor-postpones-handoff.md), and every session is served |
+| Frequent handoffs kept restarting a statement for 40 s | Up to 131 handoffs without a pause, beside a long update, query, sleep, routine and index build | Each ended within 2.1 times its usual time. `pg_sleep` is undone while it has slept under 100 ms, so over ten handoffs a second can delay it |
+
 These were only read:
 
 | Lead | Conclusion |

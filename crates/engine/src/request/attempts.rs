@@ -3,6 +3,8 @@
 //! No output of a statement leaves before its last attempt. The locks of the earlier ones stay, so that
 //! the statement cannot lose the same row twice.
 
+use std::rc::Rc;
+
 use tenure_protocol::SqlError;
 use tenure_protocol::statement::SessionState;
 use tenure_transaction::{LockPosition, LockTarget, ReadSet};
@@ -19,6 +21,7 @@ use super::sequences::undo_sequence_use;
 use super::snapshots::{refresh_stale_snapshot, try_advance_reader};
 use crate::foreign_keys::DeferredPosition;
 use crate::pages::PageMiss;
+use crate::pages::Snapshot;
 use crate::sequences::SequencePosition;
 use crate::transaction::{PendingRows, Restart, TableReads};
 
@@ -60,6 +63,8 @@ pub struct Attempts {
     pub index_preparation: IndexPreparation,
     /// Present if the statement continues a portal.
     pub pending_rows: Option<Box<PendingRows>>,
+    /// Replaces the head until an attempt has to restart for more than a page.
+    pub declared_snapshot: Option<Rc<Snapshot>>,
 }
 
 impl Attempts {
@@ -82,6 +87,7 @@ impl Attempts {
             is_constraint_check: false,
             index_preparation: IndexPreparation::default(),
             pending_rows: None,
+            declared_snapshot: None,
         }
     }
 
@@ -115,6 +121,8 @@ impl Attempts {
     ) -> Result<(), SqlError> {
         let (context, task) = (scope.context, &scope.context.task);
         self.undo_writes(scope);
+        self.declared_snapshot
+            .take_if(|_| !matches!(stop, Stop::Miss(_)));
         if scope.transaction.is_autocommit {
             scope.transaction.read_set = ReadSet::default();
             scope.transaction.read_tables = TableReads::default();

@@ -5,7 +5,7 @@
 use std::rc::Rc;
 
 use tenure_protocol::statement::{CursorId, Execution, RowLimit, Settings, Step};
-use tenure_protocol::{ConcurrencyControl, SqlError, SqlState};
+use tenure_protocol::{ConcurrencyControl, IsolationLevel, SqlError, SqlState};
 use tenure_sql::procedural::{RowSet, create_unsupported_error};
 use tenure_transaction::ReadSet;
 
@@ -18,6 +18,7 @@ use super::scope::TransactionScope;
 use super::snapshots::choose_snapshot;
 use super::statement::{StartedStatement, prepare_execution, prepare_plan};
 use crate::connection::{Connection, Plan, Progress, RunningPlan};
+use crate::pages::Snapshot;
 use crate::sqlite::{SCHEMA_TREE, VIEW_AND_TRIGGER_TREE};
 use crate::transaction::{PendingRows, Portal, PortalQuery, Stream};
 
@@ -48,6 +49,44 @@ pub fn must_postpone_start(scope: &TransactionScope<'_>, plan: &Plan) -> bool {
         && !plan.needs_write_lock
         && !(scope.transaction.is_read_only && plan.effects.changes_sequence);
     plan.translation.advisory_call.is_some() || !plan.is_streamable_query() && !can_read_input
+}
+
+/// Returns the portal of a `DECLARE` whose first fetch starts `plan`.
+pub fn create_postponed_portal(scope: &mut TransactionScope<'_>, plan: &Plan) -> Portal {
+    // The other levels keep their snapshot, and a locking clause needs the newest rows.
+    let keeps_snapshot = scope.transaction.isolation == IsolationLevel::ReadCommitted
+        && plan.is_read_only
+        && plan.steps.is_empty()
+        && plan.effects.reads_main_database
+        && !plan.needs_write_lock
+        && plan.translation.advisory_call.is_none();
+    let pending_rows = keeps_snapshot.then(|| PendingRows {
+        postponed_start: Some((scope.get_snapshot(), scope.transaction.buffer.len())),
+        ..PendingRows::default()
+    });
+    Portal {
+        pending_rows: pending_rows.map(Box::new),
+        ..Portal::create_empty()
+    }
+}
+
+/// Returns the snapshot at which the first fetch of `pending_rows` can start their query.
+///
+/// Its routines must still see the head. If that has changed the query's tables, the attempt fails as stale once they use a table.
+pub fn find_declared_snapshot(
+    scope: &TransactionScope<'_>,
+    pending_rows: &PendingRows,
+) -> Option<Rc<Snapshot>> {
+    let (snapshot, buffer_length) = pending_rows.postponed_start.clone()?;
+    let head = scope.context.shared.store.get_head();
+    let is_usable = snapshot.get_version().schema_lsn == head.schema_lsn
+        && scope.transaction.buffer.len() == buffer_length
+        && scope.transaction.page_writes.is_none()
+        && !(scope.connection.as_ref()).is_some_and(|it| it.has_private_state());
+    is_usable.then(|| {
+        (scope.context.task.environment.nested.borrow_mut()).required_lsn = head.content_lsn;
+        snapshot
+    })
 }
 
 impl<'a> RowSelection<'a> {

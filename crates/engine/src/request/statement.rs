@@ -25,8 +25,8 @@ use super::outdated_definitions::{
 };
 use super::output::describe_plan;
 use super::pending_rows::{
-    RowSelection, check_pending_plan, encode_pending_rows, is_declaration, lock_input_reads,
-    must_postpone_start, prepare_fetch, update_fetch_settings,
+    RowSelection, check_pending_plan, create_postponed_portal, encode_pending_rows, is_declaration,
+    lock_input_reads, must_postpone_start, prepare_fetch, update_fetch_settings,
 };
 use super::placement::{QueryThread, choose_thread, is_streamed, start_on_worker};
 use super::portal::{
@@ -104,6 +104,16 @@ pub async fn prepare_plan(
     settings: &Settings,
 ) -> Result<Rc<Plan>, SqlError> {
     choose_snapshot(scope)?;
+    prepare_at_snapshot(scope, sql, parameter_types, settings).await
+}
+
+/// Like [`prepare_plan`], at the snapshot that the transaction has.
+async fn prepare_at_snapshot(
+    scope: &mut TransactionScope<'_>,
+    sql: &[u8],
+    parameter_types: &[TypeOid],
+    settings: &Settings,
+) -> Result<Rc<Plan>, SqlError> {
     close_outdated_streams(scope).await?;
     let (task, snapshot) = (&scope.context.task, scope.get_snapshot());
     (task.environment.defers_foreign_keys).set(scope.transaction.deferred_checks.defers_all());
@@ -182,6 +192,11 @@ async fn run_attempt(
     }
     let plan = match &attempts.pending_rows {
         Some(rows) => Box::pin(prepare_fetch(scope, execution, rows)).await?,
+        None if let Some(snapshot) = &attempts.declared_snapshot => {
+            scope.transaction.snapshot = Some(snapshot.clone());
+            let (types, settings) = (&execution.parameter_types, &execution.settings);
+            Box::pin(prepare_at_snapshot(scope, &execution.sql, types, settings)).await?
+        }
         None => prepare_execution(scope, execution).await?,
     };
     if let Some(migration) = find_pending_migration(scope, attempts) {
@@ -227,7 +242,7 @@ async fn run_plan(
     let portal = if is_declaration(execution.row_limit, scope.later_steps)
         && must_postpone_start(scope, &plan)
     {
-        Portal::create_empty()
+        create_postponed_portal(scope, &plan)
     } else if let Some(call) = translation.advisory_call {
         let description = attempt.describe_result(&plan.columns);
         let portal = Ok(Box::pin(run_advisory_call(scope, call, plan, execution)).await?);

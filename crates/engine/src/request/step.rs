@@ -8,7 +8,9 @@ use super::commit::{CommitOutcome, commit_transaction, run_deferred_work};
 use super::exclusive::{become_exclusive, end_page_writes};
 use super::oids::log_oid_floor;
 use super::output::{OutputBuffer, describe_plan};
-use super::pending_rows::{close_cursor, find_pending_execution, is_declaration};
+use super::pending_rows::{
+    close_cursor, find_declared_snapshot, find_pending_execution, is_declaration,
+};
 use super::portal::{
     check_origin, fetch_rows, get_max_row_count, keep_new_portal, open_stream, send_rows,
 };
@@ -321,7 +323,9 @@ async fn run_and_autocommit(
     first_part_size: usize,
 ) -> Result<StartedStatement, SqlError> {
     let (context, mut attempts) = (scope.context, Attempts::start(scope));
-    attempts.pending_rows = pending_rows;
+    attempts.declared_snapshot =
+        (pending_rows.as_ref()).and_then(|it| find_declared_snapshot(scope, it));
+    attempts.pending_rows = pending_rows.filter(|it| it.postponed_start.is_none());
     loop {
         let statement = start_statement(scope, &mut attempts, execution, first_part_size).await?;
         if !scope.transaction.is_autocommit {

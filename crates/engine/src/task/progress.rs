@@ -29,6 +29,8 @@ pub struct Mobility {
     pub transaction: Option<StateId>,
     /// The memory of all that can be sent ahead of a freeze.
     pub size: usize,
+    /// The memory of what only the final part can have, which includes the statement of each unfinished cursor.
+    pub unstaged_size: usize,
     pub reopen_time: Duration,
     /// Its later writes are checked against the commits after its snapshot.
     pub needs_recent_commits: bool,

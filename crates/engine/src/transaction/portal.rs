@@ -56,6 +56,8 @@ pub struct PendingRows {
     pub input_checksum: Option<u32>,
     /// A locking clause has produced `rows`.
     pub has_locks: bool,
+    /// Present if the query has not even started: the snapshot and the length of the buffer at its `DECLARE`.
+    pub postponed_start: Option<(Rc<Snapshot>, usize)>,
     /// The first fetch sends its execution again.
     pub is_declared: bool,
     pub precedes_declaring_close: bool,

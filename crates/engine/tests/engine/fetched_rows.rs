@@ -369,3 +369,59 @@ async fn fetch_returns_no_other_field_after_a_change_of_its_row_type() {
         );
     }
 }
+
+/// Returns the rows of `sql`, whose table gets a further row between its declaration and its first fetch.
+async fn fetch_after_insert(sql: &str) -> String {
+    let (_fixture, [mut client, mut other]) = connect_clients().await;
+    client.query("CREATE FUNCTION negate(n int) RETURNS int LANGUAGE plpgsql AS 'BEGIN RETURN -n; END';;
+        CREATE FUNCTION count_jobs(int) RETURNS int LANGUAGE plpgsql AS 'BEGIN RETURN (SELECT count(*) FROM job); END';;
+        INSERT INTO log VALUES (0);; BEGIN").await;
+    declare_cursor(&mut client, 1, sql).await.unwrap();
+    other.query("INSERT INTO job VALUES (6, 0)").await;
+    let rows = run_step(&mut client, create_opening(1, sql, 9)).await;
+    client.query("COMMIT").await;
+    rows
+}
+
+#[tokio::test]
+async fn undivided_cursor_has_the_rows_of_its_declaration() {
+    for (sql, expected) in [
+        (
+            "SELECT coalesce((SELECT n FROM log WHERE n = id), nextval('ticket')) FROM job",
+            "1 2 3 4 5",
+        ),
+        (
+            "SELECT coalesce(nextval('ticket'), (SELECT n FROM log WHERE n = id)) FROM job",
+            "1 2 3 4 5",
+        ),
+        ("SELECT id FROM job WHERE negate(id) < -3 LIMIT 9", "4 5"),
+        ("SELECT (SELECT count_jobs(n)) FROM log", "6"),
+        ("SELECT (SELECT count_jobs(id)) FROM job WHERE id = 1", "6"),
+        (
+            "SELECT (SELECT claim_job(id + 5)) FROM job WHERE id = 1",
+            "1",
+        ),
+    ] {
+        assert_eq!(fetch_after_insert(sql).await, expected, "{sql}");
+    }
+}
+
+#[tokio::test]
+#[should_panic(expected = "left: \"4 5 6\"")]
+async fn known_issue_undivided_cursor_with_a_writing_call_has_the_rows_of_its_declaration() {
+    let sql = "SELECT id FROM job WHERE log_call(id) > 3 LIMIT 9";
+    assert_eq!(fetch_after_insert(sql).await, "4 5");
+}
+
+#[tokio::test]
+#[should_panic(expected = "left: \"2 3 4 5\"")]
+async fn known_issue_cursor_over_a_temp_table_omits_its_deleted_rows() {
+    let (_fixture, [mut client, _]) = connect_clients().await;
+    client
+        .query("CREATE TEMP TABLE job AS TABLE job;; BEGIN")
+        .await;
+    let opening = create_opening(1, "SELECT id FROM job FOR UPDATE", 1);
+    assert_eq!(run_step(&mut client, opening).await, "1");
+    client.query("DELETE FROM job WHERE id = 2").await;
+    assert_eq!(fetch_rows(&mut client, 9).await, "3 4 5");
+}

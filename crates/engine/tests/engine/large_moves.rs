@@ -357,3 +357,17 @@ async fn long_history_of_commits_moves_wherever_the_freeze_interrupts_it() {
         }
     }
 }
+
+#[tokio::test]
+async fn notifications_of_many_transactions_postpone_a_handoff() {
+    let fixture = Fixture::create("SELECT 1").await;
+    let mut clients: [Client; 6] = fixture.connect();
+    let sql = "BEGIN;; SELECT count(pg_notify('jobs', i || repeat('x', 7000))) FROM generate_series(1, 500) AS i";
+    for (index, client) in clients.iter_mut().enumerate() {
+        client.query(sql).await;
+        assert_eq!(
+            fixture.database.list_blockers().len(),
+            index.saturating_sub(3)
+        );
+    }
+}

@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 
 use serde::{Deserialize, Serialize};
 use tenure_protocol::statement::{CursorId, Execution, RowLimit, Step, TransactionMode};
-use tenure_protocol::{SqlError, SqlState};
+use tenure_protocol::{ClusterVersion, SqlError, SqlState};
 use tenure_sql::procedural::may_call_stored_routine;
 use tenure_sql::settings::TRANSACTION_AGE_ENTRY;
 use tenure_sql::{
@@ -173,6 +173,13 @@ impl Session {
     }
 
     pub(super) async fn begin_block(&mut self, options: TransactionOptions) -> Outcome {
+        // A handoff from a build that cannot move a transaction waits for a gap, which only the end of a request shows.
+        if self.transaction == Transaction::Idle
+            && self.handle.get_cluster_version() < ClusterVersion::FIRST_WITH_WRITE_BUFFERS
+            && self.state.transaction.is_some()
+        {
+            Box::pin(self.run_batch()).await?;
+        }
         self.handle.set_lease_retained(true);
         if self.transaction == Transaction::Idle && self.handle.is_lease_released() {
             Box::pin(self.reacquire_lease()).await?;
