@@ -449,3 +449,43 @@ async fn dumped_view_reads_no_other_field_of_a_functions_result() {
     ];
     assert_outcomes(setup, &cases).await;
 }
+
+#[tokio::test]
+async fn dumped_trigger_compares_the_fields_that_its_rows_had() {
+    for condition in [
+        "ROW(OLD.*) IS DISTINCT FROM ROW(NEW.*)",
+        "ROW(OLD.*) <> ROW(NEW.*)",
+    ] {
+        let setup = &format!("{AUDIT};; INSERT INTO task VALUES (1, 'open');;
+            CREATE TRIGGER audit AFTER UPDATE ON task FOR EACH ROW WHEN ({condition}) EXECUTE FUNCTION log_task();;
+            ALTER TABLE task ADD note text DEFAULT ''");
+        let sql = format!(
+            "{RESTORE_TRIGGER};; UPDATE task SET note = 'a';; UPDATE task SET id = 2;; TABLE log"
+        );
+        assert_outcomes(setup, &[(&sql, "2")]).await;
+    }
+}
+
+#[tokio::test]
+#[should_panic(expected = "got <42601>")]
+async fn known_issue_dumped_view_follows_a_renamed_field_of_a_functions_result() {
+    let setup = &format!(
+        "{RESTORE_VIEW};; CREATE TABLE pair AS SELECT 1 AS a;;
+        CREATE FUNCTION list_pairs() RETURNS SETOF pair LANGUAGE sql AS 'SELECT * FROM pair';;
+        CREATE VIEW first AS SELECT a FROM list_pairs();; ALTER TABLE pair RENAME a TO b"
+    );
+    assert_outcomes(
+        setup,
+        &[("CALL restore_view('first');; TABLE restored_first", "1")],
+    )
+    .await;
+}
+
+#[tokio::test]
+#[should_panic(expected = "got <f|f>")]
+async fn known_issue_catalog_shows_a_conflict_clause_and_a_generated_plain_key() {
+    let setup =
+        "CREATE TABLE t (id integer PRIMARY KEY, a int CONSTRAINT k UNIQUE ON CONFLICT IGNORE)";
+    let sql = "SELECT pg_get_constraintdef(oid) LIKE '%IGNORE%', EXISTS (SELECT FROM pg_sequence) FROM pg_constraint WHERE conname = 'k'";
+    assert_outcomes(setup, &[(sql, "t|t")]).await;
+}

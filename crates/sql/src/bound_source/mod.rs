@@ -438,6 +438,37 @@ impl<'a> BoundSource<'a> {
         Ok(None)
     }
 
+    /// Like [`Self::format_text`], for a text that is not stored. `ROW(table.*)` means the list of its fields, although
+    /// a comparison has another translation with that.
+    pub fn format_shown_text(&self, schema: Schema<'_>) -> Result<Option<String>, SqlError> {
+        if let Some(text) = self.format_text(schema)? {
+            return Ok(Some(text));
+        }
+        let tokens = SourceTokens::new(&self.source);
+        let rows =
+            (self.resolution.log.uses.iter()).filter(|it| matches!(it, NameUse::RowFields { .. }));
+        let source = apply_edits(
+            &self.source,
+            &Vec::from_iter(rows.filter_map(|it| tokens.spell_out_columns(it))),
+        );
+        if source == self.source {
+            return Ok(None);
+        }
+        let Ok(resolution) =
+            (self.context).resolve_text(self.form, &source, self.schema, Placeholders::None)?
+        else {
+            return Ok(None);
+        };
+        let context = self.context.clone();
+        Self {
+            source,
+            context,
+            resolution,
+            ..*self
+        }
+        .format_text(schema)
+    }
+
     /// `resolution` is that of `text`. Each round edits one level of nested comparisons.
     fn format_dumped_text(
         &self,

@@ -221,7 +221,7 @@ fn format_result(
     schema: Schema<'_>,
 ) -> Result<String, SqlError> {
     let text = match result {
-        Ok(bound) => bound.format_text(schema)?,
+        Ok(bound) => bound.format_shown_text(schema)?,
         Err(BindingFailure::Unsupported) => Some(source.to_owned()),
         Err(BindingFailure::Outdated) => None,
     };
@@ -244,7 +244,7 @@ fn format_query(
     let Some((bound, query)) = (bound.as_ref()).zip(
         bound
             .as_ref()
-            .map(|it| it.format_text(schema))
+            .map(|it| it.format_shown_text(schema))
             .transpose()?
             .flatten(),
     ) else {
