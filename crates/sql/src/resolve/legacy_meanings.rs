@@ -110,7 +110,7 @@ impl SourceTypes {
                     ("concat" | "concat_ws" | "format", _) => {
                         !arguments.iter().all(|it| self.has_same_text(it))
                     }
-                    (name, _) => name.starts_with("json") && name != "json_array_length",
+                    _ => false,
                 }
             }
             _ => false,

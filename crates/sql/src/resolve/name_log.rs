@@ -663,7 +663,8 @@ impl Resolver<'_> {
             | Expr::Between { low: right, .. } => right.span(),
             Expr::In { expr, target, .. } => match target {
                 ast::InTarget::List(list)
-                    if list_row_fields(expr).is_ok_and(|it| it.len() == 1)
+                    if !is_whole_row_constructor(expr)
+                        && list_row_fields(expr).is_ok_and(|it| it.len() == 1)
                         && !self.is_caseless_list(expr, list) =>
                 {
                     return;
