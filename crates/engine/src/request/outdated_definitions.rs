@@ -2,7 +2,7 @@
 //!
 //! In PostgreSQL, definitions have no snapshot. Here a statement has those of its pages, which is consistent for a
 //! transaction that only reads. One that writes, with or after such a statement, gets `40001`. At any level, so
-//! does the description of a write whose parameters have other types by now. That of a query has the new types.
+//! does the description of a write whose parameters have other types by now.
 
 use std::rc::Rc;
 
@@ -13,7 +13,7 @@ use tenure_sql::schema::{DefinitionSet, DefinitionUse};
 use tenure_transaction::{KeyRange, TreeId};
 
 use super::scope::TransactionScope;
-use super::statement::{prepare_execution, prepare_plan};
+use super::statement::prepare_execution;
 use crate::connection::{Connection, Plan};
 use crate::pages::Snapshot;
 
@@ -30,12 +30,9 @@ pub fn has_outdated_schema(scope: &TransactionScope<'_>) -> bool {
 
 /// Returns whether the transaction may write, and another has changed the schema since its snapshot.
 pub fn precedes_schema_change(scope: &TransactionScope<'_>) -> bool {
-    !scope.transaction.is_read_only && has_replaced_schema(scope)
-}
-
-fn has_replaced_schema(scope: &TransactionScope<'_>) -> bool {
     let transaction = &*scope.transaction;
-    transaction.page_writes.is_none()
+    !transaction.is_read_only
+        && transaction.page_writes.is_none()
         && (transaction.snapshot.as_ref()).is_some_and(|it| {
             it.get_version().schema_lsn != scope.context.shared.store.get_head().schema_lsn
         })
@@ -84,31 +81,28 @@ pub async fn check_definitions(
     Ok(())
 }
 
-/// Returns the plan that describes `sql`, given its `plan` at the transaction's snapshot. A driver keeps the types of
-/// the parameters beyond the transaction, and converts its values to them, so they must be those of the head.
-pub async fn apply_head_parameter_types(
+/// Fails if `plan`, which is that of `sql`, is a write whose parameters have other types at the head. A driver keeps
+/// the types for its retry and beyond, and converts its values to them. A query needs those of its snapshot.
+pub async fn check_parameter_types(
     scope: &mut TransactionScope<'_>,
     (sql, declared_types, settings): (&[u8], &[TypeOid], &Settings),
     plan: Rc<Plan>,
-) -> Result<Rc<Plan>, SqlError> {
+) -> Result<(), SqlError> {
+    let has_write_step =
+        (plan.translation.nested_use.as_ref()).is_some_and(|it| !it.steps.is_empty());
+    if !precedes_schema_change(scope) || !plan.is_row_change() && !has_write_step {
+        return Ok(());
+    }
     let old_types = plan.translation.describe_parameters();
-    if !has_replaced_schema(scope) || old_types == declared_types {
-        return Ok(plan);
-    }
-    let is_write = plan.is_row_change() && !scope.transaction.is_read_only;
     drop(plan);
-    let head_types = find_head_parameter_types(scope, (sql, declared_types, settings)).await?;
-    if let Some(types) = head_types.filter(|it| *it != old_types) {
-        if is_write {
-            return Err(create_schema_change_error());
-        }
-        // If the old definitions reject the new types, the new ones will reject the old types.
-        match prepare_plan(scope, sql, &types, settings).await {
-            Ok(plan) => return Ok(plan),
-            Err(_) => scope.context.task.check_interrupt()?,
-        }
+    if old_types == declared_types {
+        return Ok(());
     }
-    prepare_plan(scope, sql, declared_types, settings).await
+    match find_head_parameter_types(scope, (sql, declared_types, settings)).await? {
+        Some(types) if types != old_types => Err(create_schema_change_error()),
+        // The execution reports what else has changed.
+        _ => Ok(()),
+    }
 }
 
 /// Returns `None` if `sql` is invalid at the head.

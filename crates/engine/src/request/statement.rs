@@ -21,7 +21,7 @@ use super::migrations::{find_pending_migration, run_pending_migration};
 use super::nested::{NestedRunner, WritePermission, is_last_copy_execution, serve_query_calls};
 use super::observation::observe_statement;
 use super::outdated_definitions::{
-    apply_head_parameter_types, check_definitions, has_outdated_schema, precedes_schema_change,
+    check_definitions, check_parameter_types, has_outdated_schema, precedes_schema_change,
 };
 use super::output::describe_plan;
 use super::pending_rows::{
@@ -85,11 +85,11 @@ pub async fn describe_statement(
     if precedes_schema_change(scope) {
         try_advance_reader(scope);
     }
-    let mut plan = prepare_plan(scope, sql, parameter_types, settings).await?;
-    if had_snapshot {
-        plan = apply_head_parameter_types(scope, (sql, parameter_types, settings), plan).await?;
-    }
+    let plan = prepare_plan(scope, sql, parameter_types, settings).await?;
     let description = describe_plan(&plan, &plan.columns);
+    if had_snapshot {
+        check_parameter_types(scope, (sql, parameter_types, settings), plan).await?;
+    }
     if !had_snapshot {
         scope.transaction.discard_first_snapshot();
     }
