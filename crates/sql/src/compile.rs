@@ -104,8 +104,8 @@ pub(crate) fn compile_stored_query(
             return Err(create_unsupported_error(feature, &hint));
         }
     }
-    for data_type in query.list_types() {
-        if stored_in.is_none() && resolver.has_domain_array && matches!(data_type, Type::Array(_)) {
+    for (data_type, domain_oid) in query.columns.iter().map(|it| (it.data_type, it.domain_oid)) {
+        if stored_in.is_none() && matches!(domain_oid.and_then(split_user_oid), Some((_, true))) {
             let feature = "CREATE TABLE AS with an array of a domain";
             return Err(create_unsupported_error(
                 feature,

@@ -11,6 +11,6 @@
 
 A read of another field, as in `(task).id`, is renumbered. `DROP TYPE ... CASCADE` had the same mistake, because a whole row's header names the type of each column.
 
-**Still open.** A view is a dependent if it also reads a field of a row that comes from a subquery or a function, since the text does not show that row's origin: `known_issue_view_with_a_field_of_a_row_from_a_subquery_survives_a_dropped_column`.
+**Still open.** The text does not show the origin of a row that comes from a subquery or a function. If the view reads a later field of one, the drop gets `0A000`, and a field at the column's own position counts as a use: `known_issue_view_with_a_field_of_a_row_from_a_subquery_survives_a_dropped_column`.
 
 **Test.** `view_of_a_whole_row_survives_a_dropped_column`, `view_with_a_field_of_a_whole_row_survives_a_dropped_column`, `whole_row_follows_each_action_of_a_statement` and the last case of `tests/postgres/cases/whole_rows.sql`.

@@ -8,8 +8,11 @@
 
 **Fix.** `ARRAY` and `array_agg` pass on the domain's array type, also through subqueries.
 
-Subscripts and `unnest` pass on the elements' domain, and a view records it in its marker.
+Subscripts and `unnest` pass on the elements' domain, as do the functions that change an array, and a view records it in its marker.
+`ARRAY[...]` of a domain over an array added a dimension, where PostgreSQL makes the arrays its elements. That gets `0A000`.
 
-**Cost.** `pg_typeof` of another array function, and `CREATE TABLE AS` with an array, get `0A000` in a statement that has such an array. A view of an earlier release has the base type until it is replaced.
+**Cost.** `CREATE TABLE AS` with such an array gets `0A000`, as does `pg_typeof` of another array in a statement that has one. A view of an earlier release has the base type until it is replaced.
+
+**Still open.** A write to such a view's column gives its trigger unchecked elements: `known_issue_write_to_a_view_checks_the_domain_of_an_array`. No table can have such a column, so there is no conversion to an array of a domain.
 
 **Test.** `tests/postgres/cases/derived_domains.sql` and `view_and_unnest_keep_the_domain_of_an_array`.

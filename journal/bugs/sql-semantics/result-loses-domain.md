@@ -10,4 +10,6 @@
 
 **Cost.** One more field in an error's message between nodes.
 
+**Still open.** PostgreSQL does not check the values that `CREATE TABLE AS` copies, so an outer join can store NULL in a `NOT NULL` domain. Tenure refuses that row, now also for a function's result: `known_issue_table_from_an_outer_join_stores_null_in_a_not_null_domain`.
+
 **Test.** `tests/postgres/cases/derived_domains.sql` and `violation_of_a_domain_names_its_data_type`.

@@ -10,6 +10,8 @@
 
 That left a condition over a view, on the columns of a join, or under a limit. Moving it was unnecessary: the statement's snapshot already hides its own writes. So an inner query with any side effect is now a coroutine, and is not completed first.
 
+That made `lag(f(id))` under a sort with a limit run too rarely, as an independent tester (a model) found: a coroutine computes its outputs only for the rows that enter the sorter. Such an inner query is still completed first.
+
 The first fix also moved a condition past its query's locking clause, which then locked the rejected rows. It now stays.
 
 **Cost.** If the condition moves, the inner query also stores the rejected rows. Otherwise its tables are open during the calls, as in a query with only a volatile condition.

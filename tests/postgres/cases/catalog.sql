@@ -86,6 +86,7 @@ SELECT typdefault, pg_get_expr(typdefaultbin, 0) FROM pg_type WHERE typname = 'o
 CREATE UNLOGGED TABLE drafts (id serial PRIMARY KEY, number int GENERATED ALWAYS AS IDENTITY, code text UNIQUE, size int CHECK (size > 0) NO INHERIT, CHECK (size < 9));
 CREATE INDEX ON drafts (size);
 CREATE UNLOGGED TABLE copies AS TABLE drafts;
+ALTER TABLE copies ALTER number SET NOT NULL, ALTER number ADD GENERATED ALWAYS AS IDENTITY;
 CREATE UNLOGGED SEQUENCE tickets;
 ALTER SEQUENCE tickets INCREMENT 2;
 ALTER TABLE drafts ADD CONSTRAINT even CHECK (size % 2 = 0) NO INHERIT NOT VALID, ADD version serial, ALTER size TYPE bigint;

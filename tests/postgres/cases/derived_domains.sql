@@ -28,6 +28,18 @@ INSERT INTO elements VALUES (-1, 1);
 INSERT INTO elements VALUES (1, -1);
 -- refused
 CREATE TABLE copies AS TABLE lists;
+CREATE TABLE copies AS SELECT list::int[] AS a, ARRAY[list[1]]::int[] AS b, list || 1 AS c, plain FROM lists;
+INSERT INTO copies VALUES ('{-1}', '{-1}', '{-1}', '{-1}');
+-- refused
+CREATE TABLE largest AS SELECT max(list) FROM lists;
+SELECT pg_typeof(list || list)::text, pg_typeof(array_append(list, list[1]))::text, pg_typeof(unnest(array_remove(list, 2::amount)))::text FROM lists;
+SELECT pg_typeof((pair).f1)::text, pg_typeof(chosen)::text FROM (SELECT ROW(1::amount, 2) AS pair) pairs, coalesce(1::amount, 2::amount) chosen;
+CREATE DOMAIN numbers AS int[];
+SELECT array_agg('{1}'::numbers)::text;
+-- refused
+SELECT ARRAY['{1}'::numbers]::text;
+-- refused
+SELECT ARRAY(SELECT '{1}'::numbers)::text;
 
 CREATE DOMAIN amount AS int CHECK (VALUE > 0);
 CREATE TABLE prices (a amount);

@@ -86,7 +86,7 @@ SELECT pg_typeof(list)::text, list::text, to_json(s)::text FROM (SELECT array_ag
 SELECT pg_typeof(ARRAY[n, 1])::text FROM t;
 SELECT pg_typeof((ARRAY[n])[1])::text FROM t;
 -- refused
-SELECT pg_typeof(ARRAY[n] || n)::text FROM t;
+SELECT pg_typeof(ARRAY[n] || 1)::text FROM t;
 CREATE VIEW v AS SELECT array_agg(n) AS list FROM t;
 SELECT list::text, list[1] + 1 FROM v;
 

@@ -75,3 +75,6 @@ TABLE fields;
 TABLE optional_fields;
 TABLE members;
 TABLE lateral_rows;
+CREATE VIEW computed_fields AS SELECT (item).rank FROM (SELECT task AS item FROM task) items;
+ALTER TABLE task DROP extra CASCADE;
+TABLE computed_fields;

@@ -54,10 +54,10 @@ async fn known_issue_lag_with_a_volatile_offset_makes_a_call_only_for_an_existin
 }
 
 #[tokio::test]
-#[should_panic(expected = "2BP01")]
+#[should_panic(expected = "0A000")]
 async fn known_issue_view_with_a_field_of_a_row_from_a_subquery_survives_a_dropped_column() {
-    let setup = "CREATE TABLE task AS SELECT 1 AS id, 2 AS cost;; CREATE VIEW ids AS SELECT (item).id FROM (SELECT task AS item FROM task) items";
-    assert_result(setup, "ALTER TABLE task DROP cost;; TABLE ids", "1").await;
+    let setup = "CREATE TABLE task AS SELECT 2 AS cost, 1 AS id;; CREATE VIEW ids AS SELECT (item).id FROM (SELECT task AS item FROM task) items";
+    assert_result(setup, "ALTER TABLE task DROP cost CASCADE;; TABLE ids", "1").await;
 }
 
 #[tokio::test]
@@ -79,4 +79,21 @@ async fn known_issue_tid_refuses_a_block_number_of_over_32_bits() {
 async fn known_issue_volatile_call_follows_the_end_of_a_set_under_distinct_on() {
     let query = "SELECT DISTINCT ON (2) nextval('s'), generate_series(1, 2);; SELECT nextval('s')";
     assert_result("CREATE SEQUENCE s", query, "4").await;
+}
+
+#[tokio::test]
+#[should_panic(expected = "got <ok>")]
+async fn known_issue_write_to_a_view_checks_the_domain_of_an_array() {
+    let setup = "CREATE DOMAIN amount AS int CHECK (VALUE > 0);; CREATE VIEW lists AS SELECT ARRAY[1::amount] AS list;;
+        CREATE FUNCTION keep_row() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN RETURN NEW; END';;
+        CREATE TRIGGER keep_row INSTEAD OF INSERT ON lists FOR EACH ROW EXECUTE FUNCTION keep_row()";
+    assert_outcomes(setup, &[("INSERT INTO lists VALUES ('{-1}')", "23514")]).await;
+}
+
+#[tokio::test]
+#[should_panic(expected = "got <23502>")]
+async fn known_issue_table_from_an_outer_join_stores_null_in_a_not_null_domain() {
+    let setup = "CREATE DOMAIN code AS text NOT NULL;; CREATE TABLE items (id int, code code);; INSERT INTO items VALUES (1, 'a')";
+    let sql = "CREATE TABLE copies AS SELECT other.code FROM items LEFT JOIN items other ON false";
+    assert_outcomes(setup, &[(sql, "ok")]).await;
 }

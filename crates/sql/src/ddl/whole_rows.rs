@@ -67,10 +67,19 @@ pub(super) fn reads_only_in_whole_rows(
     for (old_text, new_text) in list_replacements(view, object, &remaining, Some(index))? {
         edited.sql = edited.sql.replace(old_text, &new_text);
     }
-    Ok(!remaining.columns.is_empty()
-        && list_field_reads(view, object)?
-            .is_some_and(|reads| reads.iter().all(|it| it.index != index))
-        && find_column_use(&edited, &object.name, &column.name) == ColumnUse::None)
+    let reads = list_field_reads(view, object)?;
+    if remaining.columns.is_empty()
+        || reads.iter().any(|it| it.index == index)
+        || find_column_use(&edited, &object.name, &column.name) != ColumnUse::None
+    {
+        return Ok(false);
+    } else if reads.iter().any(|it| it.index > index && !it.is_known) {
+        let feature = format!(
+            "dropping a column while {view} has its whole row and reads a later field of a computed row"
+        );
+        return Err(create_unsupported_error(&feature, "Drop the view first."));
+    }
+    Ok(true)
 }
 
 /// Returns `sql` without the header of each whole row, which names the types of all columns.
@@ -89,15 +98,20 @@ struct FieldRead<'v> {
     text: &'v str,
     row_sql: &'v str,
     index: usize,
+    /// Otherwise the row comes from a subquery or a function, and may be any.
+    is_known: bool,
 }
 
-/// Returns the reads of a field of a whole row of `object`, or `None` if `view` reads one of a row of unknown origin.
+/// Returns the reads of a field of what may be a whole row of `object`.
 fn list_field_reads<'v>(
     view: &'v StoredObject,
     object: &StoredObject,
-) -> Result<Option<Vec<FieldRead<'v>>>, SqlError> {
+) -> Result<Vec<FieldRead<'v>>, SqlError> {
     let (outline, mut reads) = (Outline::parse(view), Vec::new());
     let own_rows = list_whole_rows(&outline, object);
+    if own_rows.is_empty() {
+        return Ok(reads);
+    }
     for (index, token) in outline.tokens.iter().enumerate() {
         if token.text != FIELD_FUNCTION {
             continue;
@@ -124,19 +138,20 @@ fn list_field_reads<'v>(
                 .filter(|it| it.text == WHOLE_ROW_FUNCTION)
                 .count()
                 == 1;
-        let Some(position) = position.filter(|it| is_whole_row && *it > 0) else {
-            return Ok(None);
-        };
-        if own_rows.iter().any(|it| it.0 == index + 2 + row_offset) {
+        // A row's fields follow its header.
+        if let Some(position @ 1..) = position
+            && (!is_whole_row || own_rows.iter().any(|it| it.0 == index + 2 + row_offset))
+        {
             let start = token.get_end_offset() - token.text.len();
             reads.push(FieldRead {
                 text: &view.sql[start..token.get_end_offset() + cursor.get_consumed_end() + 1],
                 row_sql,
                 index: position - 1,
+                is_known: is_whole_row,
             });
         }
     }
-    Ok(Some(reads))
+    Ok(reads)
 }
 
 /// Returns the token index and the alias of each whole row of `object`.
@@ -167,9 +182,9 @@ fn list_replacements<'v>(
 ) -> Result<Vec<(&'v str, String)>, SqlError> {
     let (outline, mut replacements) = (Outline::parse(view), Vec::new());
     if let Some(dropped_index) = dropped_index {
-        let mut reads = list_field_reads(view, object)?.unwrap_or_default();
+        let mut reads = list_field_reads(view, object)?;
         // In this order, no replacement matches the result of an earlier one.
-        reads.retain(|it| it.index > dropped_index);
+        reads.retain(|it| it.is_known && it.index > dropped_index);
         reads.sort_by_key(|it| (it.index, it.text));
         reads.dedup_by_key(|it| it.text);
         replacements.extend(reads.iter().map(|it| {

@@ -4,9 +4,10 @@ use std::vec::IntoIter;
 
 use sqlparser::ast::{self, Expr, Subscript};
 use tenure_protocol::SqlState;
+use tenure_protocol::statement::TypeOid;
 
 use super::coercion::choose_default_type;
-use super::domains::{find_common_domain, get_element_domain};
+use super::domains::{find_common_domain, get_element_domain, is_array_domain};
 use super::records::create_native_call;
 use super::{Resolver, Result, fail, refuse};
 use crate::codec::array::{Dimension, check_dimensions};
@@ -44,7 +45,7 @@ impl Resolver<'_> {
                 "cannot determine type of empty array",
             );
         }
-        let domain_oid = get_array_domain(find_common_domain(&elements));
+        let domain_oid = choose_array_domain(element_type, find_common_domain(&elements))?;
         self.has_domain_array |= domain_oid.is_some();
         let element_type = choose_default_type(element_type);
         let array_type = get_array_type(element_type)?;
@@ -83,7 +84,8 @@ impl Resolver<'_> {
     pub(super) fn resolve_query_array(&mut self, source: &ast::Query) -> Result<Expression> {
         let mut query = self.resolve_query(source)?;
         let array_type = get_array_type(get_column_type(&query)?)?;
-        let domain_oid = get_array_domain(query.columns[0].domain_oid);
+        let domain_oid =
+            choose_array_domain(query.columns[0].data_type, query.columns[0].domain_oid)?;
         self.has_domain_array |= domain_oid.is_some();
         // SQLite keeps the order of a subquery that has an offset.
         query
@@ -236,6 +238,17 @@ impl Resolver<'_> {
             ))
         })?;
         Ok(test.negate_if(needs_all))
+    }
+}
+
+/// PostgreSQL adds no dimension for items whose domain is over an array, but makes those arrays the elements.
+fn choose_array_domain(item_type: Type, item_oid: Option<TypeOid>) -> Result<Option<TypeOid>> {
+    match is_array_domain(item_type, item_oid) {
+        true => refuse(
+            "an array of a domain over an array",
+            "Cast the elements to the base type.",
+        ),
+        false => Ok(get_array_domain(item_oid)),
     }
 }
 

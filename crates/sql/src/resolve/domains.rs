@@ -143,12 +143,39 @@ pub(super) fn get_element_domain(array: &Expression) -> Option<TypeOid> {
     is_array.then_some(domain_oid)
 }
 
-/// Returns the domain that the built-in function `name` passes from its `arguments` to its result.
+/// Returns whether a value's domain has an array as its base type.
+pub(super) fn is_array_domain(data_type: Type, domain_oid: Option<TypeOid>) -> bool {
+    matches!(data_type, Type::Array(_))
+        && matches!(domain_oid.and_then(split_user_oid), Some((_, false)))
+}
+
+/// `values` are arrays and elements.
+fn find_common_array_domain(values: &[Expression]) -> Option<TypeOid> {
+    let domain_oid = values.iter().find_map(get_element_domain)?;
+    let has_domain = |value: &Expression| match value.data_type {
+        Type::Array(_) => get_element_domain(value) == Some(domain_oid),
+        _ => value.domain_oid == Some(domain_oid),
+    };
+    get_array_domain(values.iter().all(has_domain).then_some(domain_oid))
+}
+
+/// Returns the domain that the built-in function or operator `name` passes from its `arguments` to its result.
 pub(super) fn find_result_domain(name: &str, arguments: &[Expression]) -> Option<TypeOid> {
     match (name, arguments) {
         ("coalesce" | "greatest" | "least", _) => find_common_domain(arguments),
         ("unnest", [array]) => get_element_domain(array),
-        ("array_agg", [value]) => get_array_domain(value.domain_oid),
+        ("array_agg", [value]) if !is_array_domain(value.data_type, value.domain_oid) => {
+            get_array_domain(value.domain_oid)
+        }
+        ("array_fill", [value, ..]) if !is_array_domain(value.data_type, value.domain_oid) => {
+            get_array_domain(value.domain_oid)
+        }
+        ("trim_array" | "min" | "max", [array, ..]) => get_array_domain(get_element_domain(array)),
+        (
+            "||" | "array_cat" | "array_append" | "array_prepend" | "array_remove"
+            | "array_replace",
+            _,
+        ) => find_common_array_domain(arguments),
         ("lag" | "lead", [value, _, default]) if value.domain_oid != default.domain_oid => None,
         ("lag" | "lead" | "first_value" | "last_value" | "nth_value", [value, ..]) => {
             value.domain_oid

@@ -344,7 +344,11 @@ impl Resolver<'_> {
         // inner query's order.
         inner.limit = inner.create_row_count();
         let offset = inner.offset.replace(create_zero_offset());
-        let is_streamed = inner.has_expression(Expression::has_side_effect);
+        // In a coroutine, SQLite computes the outputs only for a row that a sort with a limit keeps.
+        let skips_outputs = !inner.order.is_empty()
+            && inner.limit.is_some()
+            && matches!(&inner.body, QueryBody::Select(it) if it.outputs.iter().any(Expression::has_side_effect));
+        let is_streamed = !skips_outputs && inner.has_expression(Expression::has_side_effect);
         let Some(offset_source) = offset_source else {
             let mut query = select_from_query((inner, is_streamed), source, outputs, columns);
             if let QueryBody::Select(select) = &mut query.body {

@@ -293,7 +293,10 @@ impl Resolver<'_> {
                     .to_array()
                     .filter(|_| has_subarrays)
                     .unwrap_or(target);
-                let cast = |element| self.cast_expression(element, target, CastContext::Explicit);
+                let cast = |element| {
+                    let value = self.cast_expression(element, target, CastContext::Explicit)?;
+                    Ok(value.with_domain(None))
+                };
                 (
                     elements.into_iter().map(cast).collect::<Result<_>>()?,
                     target,

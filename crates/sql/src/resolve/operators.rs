@@ -2,6 +2,7 @@
 
 use sqlparser::ast::{self, BinaryOperator, Expr, UnaryOperator};
 
+use super::domains::find_result_domain;
 use super::expressions::{is_keyword, resolve_number};
 use super::scope::Clause;
 use super::{Resolver, Result};
@@ -99,9 +100,10 @@ impl Resolver<'_> {
         symbol: &str,
         mut operands: Vec<Expression>,
     ) -> Result<Expression> {
+        let domain_oid = find_result_domain(symbol, &operands);
         let routine =
             self.select_routine(&mut operands, |types| resolve_operator(symbol, types))?;
-        self.create_call(routine, operands)
+        Ok(self.create_call(routine, operands)?.with_domain(domain_oid))
     }
 
     /// Resolves a chain of `AND` or of `OR` without recursion.

@@ -74,8 +74,9 @@ impl Resolver<'_> {
         &mut self,
         fields: Vec<Expression>,
     ) -> Result<Expression> {
-        let create_column = |(field, number): (&Expression, _)| {
-            Column::new(format!("f{number}"), choose_default_type(field.data_type))
+        let create_column = |(field, number): (&Expression, _)| Column {
+            domain_oid: field.domain_oid,
+            ..Column::new(format!("f{number}"), choose_default_type(field.data_type))
         };
         let data_type =
             self.register_record_type(fields.iter().zip(1..).map(create_column).collect())?;

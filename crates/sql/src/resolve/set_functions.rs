@@ -7,7 +7,7 @@ use sqlparser::ast::TableAlias;
 use tenure_protocol::SqlState;
 use tenure_protocol::statement::TypeOid;
 
-use super::domains::get_element_domain;
+use super::domains::{find_result_domain, get_element_domain};
 use super::end_rows::{create_end_row_option, needs_end_rows};
 use super::joins::create_cross_join;
 use super::names::fold_alias;
@@ -121,7 +121,7 @@ impl Resolver<'_> {
         let column_name = alias
             .filter(|_| argument_lists.len() == 1)
             .map_or(name.to_owned(), |it| fold_alias(&it.name).text);
-        let mut calls = Vec::new();
+        let (mut calls, mut scalar_domain_oid) = (Vec::new(), None);
         for mut arguments in argument_lists {
             let call = match self
                 .select_routine(&mut arguments, |types| resolve_function(name, types))?
@@ -132,6 +132,7 @@ impl Resolver<'_> {
                     self.create_call(routine, arguments)?
                 }
                 routine if routine.kind == RoutineKind::Scalar => {
+                    scalar_domain_oid = find_result_domain(name, &arguments);
                     let value = self.call_function(name, arguments)?;
                     let template = format!(
                         "'unnest', 1, pg_array({{0}}), {}",
@@ -149,6 +150,11 @@ impl Resolver<'_> {
         let mut columns = Vec::new();
         for call in &mut calls {
             columns.append(&mut self.expand_result(call, &column_name)?);
+        }
+        if let ([column], Some(_), [call]) = (&mut columns[..], scalar_domain_oid, &calls[..])
+            && column.data_type == call.data_type
+        {
+            column.domain_oid = scalar_domain_oid;
         }
         columns.extend(has_ordinality.then(|| Column::new("ordinality", Type::Int8)));
         if columns.len() + 1 >= ROW_SOURCE_COLUMN_COUNT {

@@ -51,8 +51,9 @@ impl TableEditor<'_, '_> {
         &mut self,
         index: usize,
         identity: Identity,
-        sequence: Sequence,
+        mut sequence: Sequence,
     ) -> Result<(), SqlError> {
+        sequence.is_unlogged |= identity != Identity::Serial && self.current.table.is_unlogged;
         let is_autoincrement = self.current.table.is_autoincrement()
             && self.current.table.find_rowid_column() == Some(index);
         let is_not_null = self.build_relation().columns[index].is_not_null;
