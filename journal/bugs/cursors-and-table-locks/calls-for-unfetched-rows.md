@@ -30,11 +30,16 @@ have requested that row. So a forgotten shape fails closed, and a cursor that is
 **Wrong guesses.** `DISTINCT`, `UNION` and `EXCEPT` were listed as wrong, but PostgreSQL 15 also makes all their calls before the first row. An aggregate seemed to be such a case, but above a sort PostgreSQL
 makes its calls one group at a time.
 
+**Regressions.** An independent tester of the fix (a model) found two needless errors. The inner query of a select list counted as a completed table although it is streamed, so
+`SELECT id, (SELECT f(1)) FROM t ORDER BY id` was refused. And the input resolved a name of type `text` that a `CASE` guarded. By reading: an autocommit query with an untyped column still made calls beyond its row limit,
+to choose that type.
+
 **Rejected.** Dividing a filter under a `LIMIT`: the input would read the whole table for `LIMIT 1`, and never end for an unbounded recursion. Refusing at `CLOSE`: a `ROLLBACK TO` could then keep the writes.
 
 **Tests.** `unfetched_writes`, whose expected calls come from PostgreSQL 15. They failed or were known issues before.
 
 **Cost.** A routine's loop with a volatile call has a second translation, and holds up to 16 MiB of input. With a call in the filter and an `ORDER BY` that an index serves, the calls follow that index,
-although PostgreSQL sorts a small table and then makes them all. Unfetched writes postpone a handoff.
+although PostgreSQL sorts a small table and then makes them all. Unfetched writes postpone a handoff, and so does a cursor of a newly divided shape until its last row, even if its calls only read.
 
 **Still open.** The refusal (`known_issue_cursor_with_a_call_under_a_limit_commits_its_fetched_rows`).
+An undivided query also calls `nextval` and `setval` for all rows, which no refusal could undo (`known_issue_undivided_cursor_changes_a_sequence_only_for_fetched_rows`).

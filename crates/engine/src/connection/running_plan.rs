@@ -167,9 +167,18 @@ fn create_stale_literal_error(message: &str) -> SqlError {
 impl RunningPlan {
     /// Runs on a coroutine. `execution` has passed [`Plan::check_execution`].
     pub fn start(plan: Rc<Plan>, execution: &Execution) -> Result<Self, SqlError> {
+        Self::start_with_limit(plan, execution, u64::MAX)
+    }
+
+    /// Like [`Self::start`], if only the first `max_row_count` rows may be computed.
+    pub fn start_with_limit(
+        plan: Rc<Plan>,
+        execution: &Execution,
+        max_row_count: u64,
+    ) -> Result<Self, SqlError> {
         let mut running_plan = Self::bind_plan(plan, execution)?;
         if !running_plan.plan.untyped_column_indexes.is_empty() {
-            running_plan.choose_types(execution)?;
+            running_plan.choose_types(execution, max_row_count)?;
         }
         Ok(running_plan)
     }
@@ -183,7 +192,9 @@ impl RunningPlan {
         let mut running_plan = Self::bind_plan(plan, execution)?;
         running_plan.sample = rows.iter().cloned().collect();
         running_plan.last_step = Some(StepResult::Done);
-        running_plan.choose_types(execution).map(|()| running_plan)
+        running_plan
+            .choose_types(execution, u64::MAX)
+            .map(|()| running_plan)
     }
 
     /// Returns whether it has computed more than its next row, to choose the types of its columns.
@@ -195,7 +206,7 @@ impl RunningPlan {
     pub fn read_values(&mut self, max_size: usize) -> Result<Option<RowSet>, SqlError> {
         let (mut rows, mut is_done) = (RowSet::default(), false);
         while !is_done && rows.get_size() <= max_size {
-            is_done = self.read_sample()?;
+            is_done = self.read_sample(u64::MAX)?;
             (self.sample.drain(..)).try_for_each(|row| rows.push_row(row, &SystemEnvironment))?;
         }
         Ok(is_done.then_some(rows))
@@ -288,7 +299,7 @@ impl RunningPlan {
 
     /// Runs a query whose one value is an integer or NULL.
     pub fn read_integer(mut self) -> Result<Option<i64>, SqlError> {
-        self.read_sample()?;
+        self.read_sample(u64::MAX)?;
         Ok(match self.sample.front().map(Vec::as_slice) {
             Some(&[Value::Integer(integer)]) => Some(integer),
             _ => None,
@@ -317,8 +328,8 @@ impl RunningPlan {
         )
     }
 
-    fn choose_types(&mut self, execution: &Execution) -> Result<(), SqlError> {
-        if execution.result_types.is_none() && !self.read_sample()? {
+    fn choose_types(&mut self, execution: &Execution, max_row_count: u64) -> Result<(), SqlError> {
+        if execution.result_types.is_none() && !self.read_sample(max_row_count)? {
             return Ok(());
         }
         for &index in &self.plan.untyped_column_indexes {
@@ -338,8 +349,8 @@ impl RunningPlan {
         Ok(())
     }
 
-    /// Returns whether the sample holds the whole result.
-    fn read_sample(&mut self) -> Result<bool, SqlError> {
+    /// Returns whether the sample holds the whole result, which ends after `max_row_count` rows.
+    fn read_sample(&mut self, max_row_count: u64) -> Result<bool, SqlError> {
         let Some(statement) = &self.plan.statement else {
             return Ok(false);
         };
@@ -348,6 +359,9 @@ impl RunningPlan {
         }
         let (mut statement, mut size) = (statement.borrow_mut(), 0);
         while size <= MAX_SAMPLE_SIZE {
+            if self.sample.len() as u64 == max_row_count {
+                return Ok(true);
+            }
             let step = statement.step()?;
             if step != StepResult::Row {
                 self.last_step = Some(step);

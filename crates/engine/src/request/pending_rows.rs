@@ -183,12 +183,18 @@ pub fn check_pending_plan(plan: &Plan, pending_rows: &PendingRows) -> Result<(),
     ))
 }
 
-/// A `Fetch` has no settings. So a gateway sends them in a `Describe`, directly before each one that may make calls.
-pub fn update_fetch_settings(scope: &mut TransactionScope<'_>, settings: &Settings) {
+/// A `Fetch` has no settings. So a gateway sends them in a `Describe` without a statement, directly before each one that may
+/// make calls. Returns whether the step with `sql` and `settings` is one.
+pub fn update_fetch_settings(
+    scope: &mut TransactionScope<'_>,
+    sql: &[u8],
+    settings: &Settings,
+) -> bool {
+    let (Some(Step::Fetch(limit)), []) = (scope.later_steps.first(), sql) else {
+        return false;
+    };
     let checksum = scope.context.task.environment.state.get().settings_checksum;
-    if let Some(Step::Fetch(limit)) = scope.later_steps.first()
-        && let Some(portal) =
-            (scope.transaction.portals.iter_mut()).find(|it| it.id == limit.cursor)
+    if let Some(portal) = (scope.transaction.portals.iter_mut()).find(|it| it.id == limit.cursor)
         && let Some(rows) =
             (portal.pending_rows.as_mut()).filter(|it| it.settings_checksum != checksum)
         && let Some(execution) = &mut rows.execution
@@ -196,6 +202,7 @@ pub fn update_fetch_settings(scope: &mut TransactionScope<'_>, settings: &Settin
         execution.settings = settings.clone();
         (rows.settings_checksum, rows.has_new_settings) = (checksum, true);
     }
+    true
 }
 
 /// Returns the execution that continues the portal `limit.cursor`, if that has pending rows.

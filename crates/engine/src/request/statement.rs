@@ -5,7 +5,7 @@ use std::rc::Rc;
 
 use rustc_hash::FxBuildHasher;
 use tenure_protocol::statement::{
-    Column, Execution, Output, SessionState, Settings, Step, TypeOid,
+    Column, Description, Execution, Output, SessionState, Settings, Step, TypeOid,
 };
 use tenure_protocol::{ConcurrencyControl, IsolationLevel, Lsn, SqlError};
 use tenure_sql::{CommandTag, ParameterSource, WaitPolicy};
@@ -75,7 +75,13 @@ pub async fn describe_statement(
     parameter_types: &[TypeOid],
     settings: &Settings,
 ) -> Result<Output, SqlError> {
-    update_fetch_settings(scope, settings);
+    // A new snapshot would make the cursor compute and lock its rows early.
+    if update_fetch_settings(scope, sql, settings) {
+        return Ok(Output::Description(Description {
+            parameter_types: Vec::new(),
+            columns: Vec::new(),
+        }));
+    }
     // DDL has the description of an empty statement, and is checked against the schema only when it runs.
     let sql = match str::from_utf8(sql).is_ok_and(tenure_sql::is_definition) {
         true => b"",

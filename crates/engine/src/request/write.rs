@@ -196,8 +196,10 @@ fn run_plan(
         _ => (u64::MAX, Some(WriteTracker::start())),
     };
     count_changes(handle, task, plan.is_row_change(), || {
-        let (mut running_plan, mut rows) =
-            (RunningPlan::start(plan.clone(), execution)?, Vec::new());
+        let (mut running_plan, mut rows) = (
+            RunningPlan::start_with_limit(plan.clone(), execution, max_row_count)?,
+            Vec::new(),
+        );
         let mut row_count = 0;
         let timing = match plan.translation.call_timing {
             CallTiming::SameRow if running_plan.has_read_ahead() => CallTiming::LaterRow,

@@ -2,7 +2,7 @@
 
 use std::pin::pin;
 
-use tenure_protocol::statement::{CursorId, Step};
+use tenure_protocol::statement::{CursorId, RowLimit, Step};
 use tenure_protocol::{ConcurrencyControl, IsolationLevel};
 
 use crate::cursor_snapshots::{create_opening, declare_cursor, run_steps};
@@ -126,6 +126,8 @@ async fn autocommit_query_stops_at_its_row_limit() {
     for (sql, expected) in [
         ("SELECT log_call(id) FROM job ORDER BY id DESC", "2"),
         ("SELECT id FROM job WHERE log_call(id) > 1", "3"),
+        // The values choose the type of this column.
+        ("SELECT log_call(id), json_extract('1', '$') FROM job", "2"),
         ("SELECT log_call(id) FROM job ORDER BY id OFFSET 1", "3"),
         ("SELECT log_call(id) FROM job ORDER BY 1", "5"),
         ("INSERT INTO log SELECT id FROM job RETURNING n", "5"),
@@ -424,4 +426,24 @@ async fn known_issue_cursor_over_a_temp_table_omits_its_deleted_rows() {
     assert_eq!(run_step(&mut client, opening).await, "1");
     client.query("DELETE FROM job WHERE id = 2").await;
     assert_eq!(fetch_rows(&mut client, 9).await, "3 4 5");
+}
+
+#[tokio::test]
+async fn settings_of_a_fetch_make_its_cursor_compute_no_row() {
+    let (_fixture, [mut client, mut other]) = connect_clients().await;
+    client
+        .query("CREATE TEMP TABLE scratch(x int);; BEGIN")
+        .await;
+    let sql = "SELECT 6 / (3 - id) + get_state(id) FROM job";
+    assert_eq!(run_step(&mut client, create_opening(1, sql, 1)).await, "3");
+    other.query("INSERT INTO log VALUES (0)").await;
+    let limit = RowLimit {
+        cursor: CursorId(1),
+        row_count: 1,
+    };
+    let steps = vec![
+        Step::describe(Default::default(), Vec::new()),
+        Step::Fetch(limit),
+    ];
+    assert_eq!(run_steps(&mut client, steps).await.unwrap(), ["6"]);
 }

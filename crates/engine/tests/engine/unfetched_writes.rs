@@ -24,7 +24,11 @@ const UNDIVIDED: &str = "SELECT id FROM job WHERE f(id) > 0 LIMIT 3";
 /// A query, and PostgreSQL 15's steps: the arguments of its calls, and after `>` the row that they produce.
 type Case = (&'static str, &'static str);
 
-const DIVIDED_CASES: [Case; 15] = [
+const DIVIDED_CASES: [Case; 16] = [
+    (
+        "SELECT f(id) + CASE WHEN id > 9 THEN nextval('absent'::text::regclass) ELSE 0 END FROM job",
+        "1>1 2>2 3>3 4>4 >",
+    ),
     ("SELECT f(id) FROM job", "1>1 2>2 3>3 4>4 >"),
     ("SELECT id FROM job WHERE f(id) IN (2, 3)", "1,2>2 3>3 4>"),
     (
@@ -68,7 +72,19 @@ const DIVIDED_CASES: [Case; 15] = [
     ("SELECT f(id) FROM job FOR UPDATE", "1>1 2>2 3>3 4>4 >"),
     ("SELECT f(7)", "7>7 >"),
 ];
-const UNDIVIDED_CASES: [Case; 15] = [
+const UNDIVIDED_CASES: [Case; 18] = [
+    (
+        "SELECT id + (SELECT f(0)) FROM job ORDER BY id",
+        "0>1 >2 >3 >4 >",
+    ),
+    (
+        "SELECT copy_value(id) + count(*) OVER () FROM job WHERE f(id) > 2",
+        "1,2,3,4>5 >6 >",
+    ),
+    (
+        "SELECT id FROM (SELECT f(id) AS n FROM job ORDER BY id LIMIT 1) AS s, job WHERE id > n",
+        "1>2 >3 >4 >",
+    ),
     (UNDIVIDED, "1>1 2>2 3>3 >"),
     ("SELECT id FROM job WHERE f(id) < 3 LIMIT 9", "1>1 2>2 3,4>"),
     (
@@ -337,4 +353,14 @@ async fn known_issue_cursor_with_a_call_under_a_limit_commits_its_fetched_rows()
     run_step(&mut client, create_opening(1, UNDIVIDED, 1)).await;
     let calls = list_committed_calls(&mut client, "COMMIT").await;
     assert_eq!(calls.expect("the commit is refused"), ["1"]);
+}
+
+#[tokio::test]
+#[should_panic(expected = "left: [\"4\"]")]
+async fn known_issue_undivided_cursor_changes_a_sequence_only_for_fetched_rows() {
+    let (_fixture, mut client) = connect_client().await;
+    client.query("CREATE SEQUENCE s;; BEGIN").await;
+    let sql = "SELECT id FROM job WHERE setval('s', id) > 0 LIMIT 3";
+    run_step(&mut client, create_opening(1, sql, 1)).await;
+    assert_eq!(client.query("COMMIT;; SELECT nextval('s')").await, ["2"]);
 }

@@ -8,7 +8,6 @@ use super::RowSet;
 use crate::environment::Environment;
 use crate::errors::create_unsupported_error;
 use crate::schema::Schema;
-use crate::tree::{Expression, FromItem, Origin, Query, QueryBody};
 use crate::types::{Type, UserType};
 use crate::value::{Row, Value};
 
@@ -115,60 +114,4 @@ pub enum CallTiming {
     SameRow,
     /// SQLite may complete a table of which PostgreSQL computes each row on demand.
     LaterRow,
-}
-
-impl CallTiming {
-    pub(crate) fn for_query(query: &Query) -> Self {
-        if !query.has_expression(Expression::has_side_effect) {
-            return Self::FirstRow;
-        }
-        let body_timing = match &query.body {
-            QueryBody::Select(select) => {
-                if select.is_distinct
-                    || (query.order.iter()).any(|it| it.get_value(select).has_side_effect())
-                    || select.group_keys.as_ref().is_some_and(Vec::is_empty)
-                {
-                    return Self::FirstRow;
-                }
-                let is_join = matches!(select.from, Some(FromItem::Join(_)));
-                let sources = select.from.iter().flat_map(FromItem::list_sources);
-                let source_timings = sources.map(|(_, origin)| match origin {
-                    Origin::Subquery(subquery) if is_join => Self::for_table(subquery),
-                    Origin::Subquery(subquery) => Self::for_query(subquery),
-                    Origin::CommonTable(_) => Self::FirstRow,
-                    Origin::Rows(_) if !is_join => Self::FirstRow,
-                    _ => Self::SameRow,
-                });
-                let has_own_call = is_join
-                    || (select
-                        .outputs
-                        .iter()
-                        .chain(&select.filter)
-                        .chain(&select.having))
-                    .any(Expression::has_side_effect);
-                let own_timing = has_own_call.then_some(Self::SameRow);
-                source_timings.chain(own_timing).max()
-            }
-            QueryBody::SetOperation("UNION ALL", operands) => {
-                (operands.iter().map(Self::for_query).chain([Self::SameRow])).max()
-            }
-            QueryBody::SetOperation(..) => return Self::FirstRow,
-            QueryBody::Values(_) => Some(Self::SameRow),
-        };
-        let table_timings = query
-            .common_tables
-            .iter()
-            .map(|it| Self::for_table(&it.query));
-        (table_timings.chain(body_timing).max()).unwrap_or(Self::FirstRow)
-    }
-
-    /// Like [`Self::for_query`], for one that SQLite may run to its end before its reader gets a row.
-    fn for_table(query: &Query) -> Self {
-        let is_single_row = matches!(&query.body, QueryBody::Select(it) if it.from.is_none());
-        match Self::for_query(query) {
-            _ if !query.has_expression(Expression::has_side_effect) => Self::FirstRow,
-            timing if timing == Self::FirstRow || is_single_row => Self::SameRow,
-            _ => Self::LaterRow,
-        }
-    }
 }

@@ -227,11 +227,16 @@ impl Resolver<'_> {
     ) -> Result<Vec<Expression>> {
         // A client's literal can have become a parameter.
         let has_variables = self.nested.variables.is_some();
+        // PostgreSQL too resolves a name of type text only when it evaluates that.
+        let is_literal_name = |name: &Expression| {
+            !matches!(name.data_type, Type::Text | Type::Varchar(_))
+                && (name.as_constant().is_some()
+                    || !has_variables && matches!(name.kind, ExpressionKind::Parameter(_)))
+        };
         let is_literal = |part: &Expression| {
             part.data_type == Type::REGCLASS
                 && part.get_volatility() == Volatility::Stable
-                && matches!(&part.operands[..], [name] if name.as_constant().is_some()
-                    || !has_variables && matches!(name.kind, ExpressionKind::Parameter(_)))
+                && matches!(&part.operands[..], [name] if is_literal_name(name))
         };
         let (mut values, mut result) = (Vec::new(), Ok(()));
         query.rewrite(&mut |part| {

@@ -463,10 +463,15 @@ pub(super) fn create_zero_offset() -> Expression {
     Expression::from_constant(Value::Integer(0), Type::Int8)
 }
 
+/// Returns whether `table` is an inner query, whose only reader is its outer one.
+pub(super) fn is_late_input(table: &CommonTable) -> bool {
+    table.name.starts_with(INPUT_NAME_PREFIX)
+}
+
 /// Returns the inner query and its source, if `query` is an outer one.
 pub(super) fn find_late_input(query: &mut Query) -> Option<(SourceId, &mut Query)> {
     match (&query.body, &mut query.common_tables[..]) {
-        (QueryBody::Select(select), [.., table]) if table.name.starts_with(INPUT_NAME_PREFIX) => {
+        (QueryBody::Select(select), [.., table]) if is_late_input(table) => {
             Some((list_source_ids(select.from.as_ref()?)[0], &mut table.query))
         }
         _ => None,

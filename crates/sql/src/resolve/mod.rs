@@ -9,6 +9,7 @@ mod arrays;
 mod ascii_collation;
 mod assignments;
 mod bindings;
+mod call_timing;
 mod calls;
 mod candidate_rows;
 mod casts;
