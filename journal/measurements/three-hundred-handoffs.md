@@ -61,3 +61,5 @@ the switch. That gap has the transfer and the election, the gateways' release, t
 
 One run, with no other cluster on the machine. As median / p99 in ms, probes waited 7.8 / 5,817 (5.5 / 5,780 without a handoff), and any statement 40 / 7,409 (31 / 7,505).
 Every handoff completed, without an error and with a valid history. So the other cluster did not cause the first run's tail. This run's time series was not analysed.
+
+[A later run with a time series](where-the-time-goes.md#why-the-hot-database-falls-behind) shows saturation, of the writer's thread too.
