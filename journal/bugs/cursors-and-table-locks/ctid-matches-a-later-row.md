@@ -7,8 +7,10 @@
 - **Fix, in part:** The block is the rowid, and the offset a checksum of the row's values. A pass over the statement adds a search by the rowid, so that lookups scan no table.
   A statement that no `tid` enters or leaves, such as `DELETE ... WHERE ctid IN (SELECT ctid ... LIMIT 100)`, reads only rowids, as before.
   The checksum waits for cluster version 6, because an earlier writer would take the value for a rowid. That is decided at execution, since translations outlast an upgrade.
-- **Tests:** `row_addresses::ctid_of_a_former_row_version_matches_no_row` tries 11 guards on four kinds of key. The other tests of that file cover plans, ranges and wide tables.
+- **Tests:** `row_addresses::ctid_of_a_former_row_version_matches_no_row` tries 13 guards on four kinds of key. The other tests of that file cover plans, ranges and wide tables.
 - **Wrong guess:** that a `tid` enters a statement only through an expression. The columns of a function in `FROM`, and of an earlier write inside `WITH`, have none.
+- **Regression:** An independent tester (a model) found that a claim with `SKIP LOCKED ... RETURNING ctid` scanned and locked its table, since a subquery with a limit must not run twice.
+  A subquery that can return only the statement's own `ctid` values now needs no test of the checksum. Bounds also compared differently through a subquery.
 - **Cost:** A query that returns `ctid` reads all columns, and stays on the writer's thread. A search for outside values with a limit or a volatile call in its subquery scans the table.
 
 ## What remains
@@ -20,6 +22,9 @@ A `tid` has 48 bits, and a row has no stored version.
 | The new version has the same values, or one of 32,767 others has the same checksum | It matches | `known_issue_ctid_changes_with_an_update_that_keeps_all_values` |
 | The rowid is a `bigint` key, which leaves no bit | It matches | `known_issue_ctid_changes_in_a_table_with_a_bigint_key` |
 | `DROP COLUMN`, or `ADD COLUMN` with a default, comes between the read and the write | It matches no row, where PostgreSQL and fdb380dc find it | `known_issue_ctid_survives_a_dropped_column` |
+| Ranges of pages start at the block of `min(ctid)`, not at 0 | They miss rows, unlike on PostgreSQL and fdb380dc | `known_issue_row_is_in_the_page_that_its_ctid_names` |
+
+The last two are new. The fix stays, because they change no row, whereas the old bug changed the wrong one.
 
 | Rejected without code | Why |
 | --- | --- |

@@ -12,7 +12,7 @@ const KEYS: [&str; 4] = [
 ];
 
 /// Each is true for the rows of `job` whose `ctid` is in `saved`.
-const GUARDS: [&str; 11] = [
+const GUARDS: [&str; 13] = [
     "ctid IN (SELECT value::tid FROM saved)",
     "ctid IN (SELECT value::tid FROM saved ORDER BY random() LIMIT 9)",
     "ctid::text IN (SELECT value FROM saved)",
@@ -22,6 +22,8 @@ const GUARDS: [&str; 11] = [
     "EXISTS (SELECT FROM saved WHERE value::tid = job.ctid)",
     "ctid IN (SELECT a FROM json_to_recordset((SELECT json_agg(json_build_object('a', value)) FROM saved)) AS r (a tid))",
     "is_saved(ctid::text)",
+    "ctid IN (SELECT ctid FROM job WHERE ctid IN (SELECT value::tid FROM saved) LIMIT 9)",
+    "ctid = (SELECT value::tid FROM saved WHERE value LIKE '(' || id || ',%' LIMIT 1)",
     "ctid IN (SELECT value::tid FROM saved) AND ctid IN (SELECT ctid FROM job FOR UPDATE)",
     "(ctid, id) IN (SELECT value::tid, job.id FROM saved)",
 ];
@@ -116,11 +118,21 @@ async fn ranges_of_ctid_cover_each_row_once() {
     let [mut client] = Fixture::create(setup).await.connect();
     let pages = "SELECT count(*) FROM job WHERE ctid >= '(0,0)' AND '(1,0)' > ctid AND ctid BETWEEN '(0,1)' AND '(0,65535)'";
     assert_eq!(client.query_outcome(pages).await, "100");
+    let subquery = "SELECT count(*) FROM (SELECT ctid FROM job) AS s WHERE ctid < '(1,0)'";
+    assert_eq!(client.query_outcome(subquery).await, "100");
     let last = client
         .query_outcome("SELECT max(ctid) FROM job WHERE id <= 40")
         .await;
     let rest = format!("SELECT count(*) FROM job WHERE ctid > '{last}'");
     assert_eq!(client.query_outcome(&rest).await, "60");
+}
+
+#[tokio::test]
+#[should_panic(expected = "got <0>")]
+async fn known_issue_row_is_in_the_page_that_its_ctid_names() {
+    let page = "SELECT split_part(ctid::text, ',', 1) || ',0)' FROM job";
+    let select = format!("SELECT count(*) FROM job WHERE ctid >= ({page})::tid");
+    assert_outcomes("CREATE TABLE job AS SELECT 1 AS id", &[(&select, "1")]).await;
 }
 
 #[tokio::test]
@@ -135,6 +147,8 @@ async fn lookups_by_ctid_scan_no_table() {
         "DELETE FROM job WHERE ctid IN (SELECT ctid FROM job AS j LIMIT 1 FOR UPDATE SKIP LOCKED)",
         "DELETE FROM job WHERE ctid = ANY (ARRAY(SELECT ctid FROM job AS j LIMIT 1))",
         "WITH c AS (SELECT ctid FROM job AS j LIMIT 1) UPDATE job SET cost = 0 FROM c WHERE job.ctid = c.ctid RETURNING job.ctid",
+        "UPDATE job SET cost = 0 WHERE ctid = (SELECT ctid FROM job AS j LIMIT 1 FOR UPDATE SKIP LOCKED) RETURNING ctid",
+        "DELETE FROM job WHERE ctid IN (SELECT ctid FROM job AS j WHERE ctid > '(1,40000)' LIMIT 9) RETURNING ctid::text",
         "SELECT ctid FROM job WHERE ctid > '(1,40000)' ORDER BY ctid LIMIT 1",
     ] {
         let plan = client

@@ -61,10 +61,8 @@ impl Resolver<'_> {
                 true
             });
         }
-        statement.rewrite(&mut |part| {
-            let search = create_rowid_search(part);
-            search.map(|search| *part = search).is_none()
-        });
+        let are_subqueries_current = !self.computes_with_external_addresses(statement);
+        statement.rewrite(&mut |part| add_rowid_search(part, are_subqueries_current));
         if let Statement::Query(query) = statement {
             sort_by_rowid(query);
         }
@@ -81,13 +79,27 @@ impl Resolver<'_> {
                         _ => false,
                     }
             }
-        } || self.has_external_address
-            || (self.sources.iter()).any(|it| !it.is_derived && has_address(&it.relation.columns));
+        } || self.has_source_with_addresses();
         statement.rewrite(&mut |part| {
             is_exchanged |= !keeps_addresses_internal(part);
             !is_exchanged
         });
         is_exchanged
+    }
+
+    /// Returns whether a `tid` from outside can get further in `statement` than into a comparison.
+    fn computes_with_external_addresses(&self, statement: &mut Statement) -> bool {
+        let mut is_found = self.has_source_with_addresses();
+        statement.rewrite(&mut |part| {
+            is_found |= is_address(part.data_type) && !keeps_addresses_internal(part);
+            !matches!(part.kind, ExpressionKind::Comparison(..)) || part.has_subquery()
+        });
+        is_found
+    }
+
+    fn has_source_with_addresses(&self) -> bool {
+        self.has_external_address
+            || (self.sources.iter()).any(|it| !it.is_derived && has_address(&it.relation.columns))
     }
 }
 
@@ -131,21 +143,44 @@ fn find_rowid(expression: &Expression) -> Option<&Expression> {
     }
 }
 
-/// Returns the form of a condition on a `ctid` that can use the rowid's index.
+/// Lets a condition on a `ctid` use the rowid's index. Returns whether to visit the parts of `expression` too.
+fn add_rowid_search(expression: &mut Expression, are_subqueries_current: bool) -> bool {
+    let Some(mut search) = create_rowid_search(expression) else {
+        return true;
+    };
+    let is_ordering =
+        matches!(expression.kind, ExpressionKind::Comparison(operator, _) if operator != "=");
+    let is_current = |it: &Expression| {
+        find_rowid(it).is_some()
+            || are_subqueries_current && matches!(it.kind, ExpressionKind::Subquery(_))
+    };
+    let has_limit = |part: &Expression| matches!(&part.kind, ExpressionKind::Subquery(query) if contains_limit(query));
+    let needs_checksum = !is_ordering && !expression.operands.iter().all(is_current);
+    // Beside the checksum's test, the search evaluates the operands once more, which must give the same values.
+    if needs_checksum && (expression.is_volatile() || expression.contains(has_limit)) {
+        return true;
+    }
+    let mut add_inner_searches = |it: &mut Expression| {
+        it.rewrite(&mut |part| add_rowid_search(part, are_subqueries_current))
+    };
+    search.operands.iter_mut().for_each(&mut add_inner_searches);
+    *expression = match needs_checksum {
+        true => Expression::from_terms(ExpressionKind::And, vec![search, expression.clone()]),
+        false => search,
+    };
+    false
+}
+
+/// Returns the form of a condition on a `ctid` that ignores checksums.
 fn create_rowid_search(condition: &Expression) -> Option<Expression> {
     let operands = &condition.operands;
-    let convert_operands = || {
-        let operands = operands.iter().map(extract_rowid).collect();
-        Expression::new(condition.kind.clone(), operands, Type::Bool)
-    };
     let has_ctid = |operands: &[Expression]| operands.iter().any(|it| find_rowid(it).is_some());
-    let search = match &condition.kind {
+    match &condition.kind {
         // Rows are in the order of their rowids, and the start of a page bounds those.
-        ExpressionKind::Comparison("<" | "<=" | ">" | ">=", _) if has_ctid(operands) => {
-            return Some(convert_operands());
-        }
-        ExpressionKind::Comparison("=", _) if has_ctid(operands) => convert_operands(),
-        ExpressionKind::InList if has_ctid(&operands[..1]) => convert_operands(),
+        ExpressionKind::Comparison("<" | "<=" | ">" | ">=", _)
+            if operands[0].data_type == Type::TID => {}
+        ExpressionKind::Comparison("=", _) if has_ctid(operands) => {}
+        ExpressionKind::InList if has_ctid(&operands[..1]) => {}
         ExpressionKind::Syntax(MEMBERSHIP_TEST) => {
             let rowid = find_rowid(&operands[0])?.clone();
             let template = format!(
@@ -153,14 +188,20 @@ fn create_rowid_search(condition: &Expression) -> Option<Expression> {
             );
             let routine = Routine::new(vec![Type::Any; 2], Type::Bool, template);
             let operands = vec![rowid, operands[1].clone()];
-            Expression::new(ExpressionKind::Call(routine.into()), operands, Type::Bool)
+            return Some(Expression::new(
+                ExpressionKind::Call(routine.into()),
+                operands,
+                Type::Bool,
+            ));
         }
         _ => return None,
-    };
-    // The search evaluates the other operands once more, which must give the same values.
-    let has_limit = |part: &Expression| matches!(&part.kind, ExpressionKind::Subquery(query) if contains_limit(query));
-    (!condition.is_volatile() && !condition.contains(has_limit))
-        .then(|| Expression::from_terms(ExpressionKind::And, vec![search, condition.clone()]))
+    }
+    let operands = operands.iter().map(extract_rowid).collect();
+    Some(Expression::new(
+        condition.kind.clone(),
+        operands,
+        Type::Bool,
+    ))
 }
 
 fn contains_limit(query: &Query) -> bool {
