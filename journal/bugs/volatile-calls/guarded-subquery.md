@@ -10,6 +10,8 @@
 
 **Failed attempt.** The first version left the query's common tables on the inner query, where such a subquery could not read them (`42P01`). It also still moved a guarded comparison of rows.
 
-**Cost.** A cursor with such an output makes its calls at its first fetch.
+A subquery that stays fails with `57014` after a call has changed the schema, as an independent tester (a model) found. So under a `CASE` without a volatile test, it moves inwards with a copy of the tests.
+
+**Cost.** Under any other guard, a cursor makes its calls at its first fetch, and the subquery cannot follow a schema change: `known_issue_subquery_under_a_volatile_guard_follows_a_schema_change`.
 
 **Test.** `tests/postgres/call_order.txt`.

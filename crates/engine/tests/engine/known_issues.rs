@@ -97,3 +97,19 @@ async fn known_issue_table_from_an_outer_join_stores_null_in_a_not_null_domain()
     let sql = "CREATE TABLE copies AS SELECT other.code FROM items LEFT JOIN items other ON false";
     assert_outcomes(setup, &[(sql, "ok")]).await;
 }
+
+#[tokio::test]
+#[should_panic(expected = "the result is 4.")]
+async fn known_issue_volatile_call_follows_the_end_of_a_set_under_a_limit() {
+    let query = "SELECT nextval('s'), generate_series(1, 2) FROM generate_series(1, 2) n LIMIT 3;; SELECT nextval('s')";
+    assert_result("CREATE SEQUENCE s", query, "5").await;
+}
+
+#[tokio::test]
+#[should_panic(expected = "57014")]
+async fn known_issue_subquery_under_a_volatile_guard_follows_a_schema_change() {
+    let setup = "CREATE TABLE task AS SELECT 1 AS id;; CREATE TABLE other AS SELECT 1 AS id;; CREATE TABLE wide (id int);;
+        CREATE FUNCTION add_column() RETURNS bool LANGUAGE plpgsql AS 'BEGIN ALTER TABLE wide ADD size int; RETURN true; END'";
+    let query = "SELECT CASE WHEN add_column() THEN 1 + (SELECT max(id) FROM other WHERE other.id >= task.id) END FROM task";
+    assert_result(setup, query, "2").await;
+}

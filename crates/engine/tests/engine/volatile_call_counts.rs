@@ -101,3 +101,11 @@ async fn volatile_call_follows_the_end_of_a_set() {
     let sql = "SELECT nextval('s'), generate_series(1, 2);; SELECT nextval('s')";
     assert_outcomes("CREATE SEQUENCE s", &[(sql, "1|1,2|2,4")]).await;
 }
+
+#[tokio::test]
+async fn guarded_subquery_precedes_the_schema_change_of_a_call() {
+    let setup = "CREATE TABLE task AS SELECT generate_series(1, 3) AS id;; CREATE TABLE wide (id int);;
+        CREATE FUNCTION add_column(id int) RETURNS int LANGUAGE plpgsql AS $$ BEGIN EXECUTE 'ALTER TABLE wide ADD c' || id || ' int'; RETURN id; END $$";
+    let sql = "SELECT CASE WHEN id > 1 THEN add_column(id) + (SELECT max(id) FROM task other WHERE other.id >= task.id) END FROM task";
+    assert_outcomes(setup, &[(sql, "NULL,5,6")]).await;
+}

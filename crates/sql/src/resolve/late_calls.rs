@@ -17,6 +17,8 @@ use crate::types::Type;
 use crate::value::Value;
 
 const INPUT_NAME_PREFIX: &str = "tenure_input_";
+/// Bounds the copies of the tests of a `CASE`.
+const MAX_GUARDED_SUBQUERY_COUNT: usize = 8;
 
 /// The outer query's select list.
 pub(super) struct LateOutputs {
@@ -80,8 +82,6 @@ impl OutputSplit {
 
     /// Returns whether the inner query must compute all of `part`. A subquery or a row can be a part of its parent's syntax.
     fn is_inner_value(&self, part: &Expression, subqueries: LateSubqueries) -> bool {
-        let is_syntax =
-            |it: &Expression| matches!(it.kind, ExpressionKind::Subquery(_) | ExpressionKind::Row);
         let is_late = || {
             has_direct_side_effect(part)
                 || match subqueries {
@@ -149,17 +149,28 @@ impl OutputSplit {
                 !is_correlated
             });
         }
+        if let ExpressionKind::Case { has_subject } = part.kind
+            && !matches!(subqueries, LateSubqueries::All)
+            && let Some(guards) = copy_guards(part, has_subject)
+        {
+            let kind = part.kind.clone();
+            for (index, operand) in part.operands.iter_mut().enumerate() {
+                self.move_parts(operand, subqueries, &mut |value| {
+                    if index > usize::from(has_subject) && value.contains(is_syntax) {
+                        let operands = [&guards[..index], std::slice::from_ref(value)].concat();
+                        (value.kind, value.operands) = (kind.clone(), operands);
+                    }
+                    move_value(value);
+                });
+            }
+            return;
+        }
         let (can_skip, is_call) = (
             can_skip_operands(part),
             matches!(part.kind, ExpressionKind::Call(_)),
         );
         for (index, operand) in part.operands.iter_mut().enumerate() {
-            let is_syntax = !is_call
-                && matches!(
-                    operand.kind,
-                    ExpressionKind::Subquery(_) | ExpressionKind::Row
-                );
-            let subqueries = match is_syntax || can_skip && index > 0 {
+            let subqueries = match !is_call && is_syntax(operand) || can_skip && index > 0 {
                 true => LateSubqueries::All,
                 false => subqueries,
             };
@@ -178,6 +189,34 @@ enum LateSubqueries {
     WithSideEffect,
     /// The part may not be evaluated for each row.
     All,
+}
+
+fn is_syntax(part: &Expression) -> bool {
+    matches!(part.kind, ExpressionKind::Subquery(_) | ExpressionKind::Row)
+}
+
+/// Returns the operands of `case` with NULL for each result, if the inner query may repeat its tests for each subquery.
+/// Those then precede all calls, one of which may change the schema.
+fn copy_guards(case: &Expression, has_subject: bool) -> Option<Vec<Expression>> {
+    let (mut guards, first_index) = (Vec::new(), usize::from(has_subject));
+    for (index, operand) in case.operands.iter().enumerate() {
+        let is_last = index + 1 == case.operands.len();
+        guards.push(
+            match is_last || index > first_index && (index - first_index) % 2 == 1 {
+                true => Expression::from_constant(Value::Null, Type::Text),
+                false if operand.is_volatile() => return None,
+                false => operand.clone(),
+            },
+        );
+    }
+    let mut subquery_count = 0;
+    case.visit(&mut |part| {
+        subquery_count += usize::from(is_syntax(part));
+        true
+    });
+    (1..=MAX_GUARDED_SUBQUERY_COUNT)
+        .contains(&subquery_count)
+        .then_some(guards)
 }
 
 /// Returns whether `value` has a side effect outside its subqueries and aggregates.
