@@ -6,7 +6,7 @@ use crate::disasters::*;
 use crate::ledger::Ledger;
 use crate::operator::*;
 use crate::start_cluster;
-use crate::support::TestCluster;
+use crate::support::{TestCluster, wait_until};
 
 async fn remove_node(cluster: &TestCluster, id: &str) {
     cluster.kill_node(id).await;
@@ -14,8 +14,14 @@ async fn remove_node(cluster: &TestCluster, id: &str) {
     expect_success(cluster, &["node", "remove", id]).await;
 }
 
-/// Moves the log to the acceptors 4 to 6, which the backup lacks, and wipes the controllers.
 pub async fn lose_catalog_after_adding_acceptors() -> (TestCluster, Ledger) {
+    let (cluster, ledger) = move_log_to_added_acceptors().await;
+    wipe_nodes(&cluster, "controller").await;
+    (cluster, ledger)
+}
+
+/// Those are the acceptors 4 to 6, which the backup lacks.
+async fn move_log_to_added_acceptors() -> (TestCluster, Ledger) {
     let cluster = start_cluster(&["--acceptors", "6"]).await;
     let acceptors = cluster.list_node_ids("acceptor");
     let (original_ids, added_ids) = acceptors.split_at(3);
@@ -34,7 +40,6 @@ pub async fn lose_catalog_after_adding_acceptors() -> (TestCluster, Ledger) {
         expect_success(&cluster, &["node", "drain", original_id, "--wait"]).await;
     }
     ledger.assert_complete(&cluster).await;
-    wipe_nodes(&cluster, "controller").await;
     (cluster, ledger)
 }
 
@@ -97,5 +102,46 @@ async fn restore_uses_an_added_page_server_without_its_restart() {
     wipe_nodes(&cluster, "controller").await;
     wait_for_node_list(&cluster, "page-server-2").await;
     restore_backup(&cluster, ACCEPTORS).await;
+    ledger.assert_complete(&cluster).await;
+}
+
+/// The only survivor missed the last wake, and has nothing but the seal before it.
+#[tokio::test]
+async fn restore_refuses_to_omit_two_added_acceptors() {
+    let (cluster, mut ledger) = move_log_to_added_acceptors().await;
+    ledger.stop(&cluster).await;
+    for id in ["acceptor-5", "acceptor-6"] {
+        let directory = get_store_path(&cluster).join("acceptors").join(id);
+        wait_until("the return is recorded", async || {
+            list_stored_ids(&directory).len() > 1
+        })
+        .await;
+    }
+    cluster.kill_node("acceptor-4").await;
+    ledger.assert_complete(&cluster).await;
+    for id in ["compute-small-1", "acceptor-5", "acceptor-6"] {
+        cluster.kill_node(id).await;
+    }
+    wipe_nodes(&cluster, "controller").await;
+    for id in ["compute-small-1", "acceptor-4"] {
+        cluster.start_node(id);
+    }
+    let acceptors = cluster.list_node_ids("acceptor");
+    expect_restore_failure_with(&cluster, &acceptors[..4].join(","), MINORITY_ERROR).await;
+    acceptors[4..].iter().for_each(|id| cluster.start_node(id));
+    restore_backup(&cluster, &acceptors.join(",")).await;
+    ledger.assert_complete(&cluster).await;
+}
+
+#[tokio::test]
+async fn restore_needs_no_acceptor_that_was_retired_after_the_backup() {
+    let (cluster, mut ledger) = move_log_to_added_acceptors().await;
+    ledger.stop(&cluster).await;
+    let acceptors = cluster.list_node_ids("acceptor");
+    for id in &acceptors[..3] {
+        remove_node(&cluster, id).await;
+    }
+    wipe_nodes(&cluster, "controller").await;
+    restore_backup(&cluster, &acceptors[3..].join(",")).await;
     ledger.assert_complete(&cluster).await;
 }

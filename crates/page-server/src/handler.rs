@@ -306,6 +306,10 @@ impl Handler {
             PageServerRequest::WriteAcceptorRecord((id, record)) => {
                 storage.write_acceptor_record(&id, &record).await?
             }
+            PageServerRequest::ListAcceptorRecords(()) => {
+                let ids = storage.list_acceptor_records().await?;
+                return Ok(PageServerResponse::AcceptorIds(ids));
+            }
             PageServerRequest::ReadAcceptorRecord((id, before)) => {
                 let record = storage.read_acceptor_record(&id, before).await?;
                 return Ok(PageServerResponse::AcceptorRecord(record));

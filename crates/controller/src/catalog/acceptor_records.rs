@@ -50,6 +50,16 @@ impl Catalog {
         self.append_current_address(id);
     }
 
+    /// Node `id` has registered after its removal. Only a newer record shows that to the restore of a
+    /// backup without it.
+    pub(super) fn record_return(&mut self, id: &NodeId) {
+        if self.get_version() >= ClusterVersion(6)
+            && let Some(record) = self.acceptor_records.by_node.get_mut(id)
+        {
+            record.revision = self.revision;
+        }
+    }
+
     pub(super) fn set_acceptor_disk(
         &mut self,
         id: NodeId,

@@ -67,8 +67,12 @@ impl Catalog {
         }
         self.cluster_id.get_or_insert(registration.nonce);
         let previous = (self.nodes.0.get(&registration.peer.id)).map(NodeEntry::get_peer);
+        let was_removed = self.nodes.get(&registration.peer.id).is_none();
         let effect = self.nodes.register(self.revision, registration)?;
         if let Some(previous) = previous {
+            if was_removed {
+                self.record_return(&previous.id);
+            }
             self.record_address(&previous.id, previous.address);
         }
         if versions.newest >= ClusterVersion::FIRST_NEGOTIATED {

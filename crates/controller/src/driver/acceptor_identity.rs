@@ -13,7 +13,7 @@ use tenure_protocol::messages::controller::{ControllerRequest, Refusal};
 use tenure_protocol::messages::page_server::{
     AcceptorRecord, PageServerRequest, PageServerResponse,
 };
-use tenure_protocol::{Epoch, NodeId, Peer, Revision, Role};
+use tenure_protocol::{ClusterVersion, Epoch, NodeId, Peer, Revision, Role};
 
 use super::inventory::iter_peers;
 use super::{Controller, InventoryError, StoreEndpoint};
@@ -88,6 +88,34 @@ impl Controller {
         };
         let request = PageServerRequest::ReadAcceptorRecord((id.clone(), before));
         self.query_store(store, request, extract_record).await
+    }
+
+    /// `inventory` must have its abandoned epoch. An acceptor that `backup` lacks and whose record is
+    /// older was removed before it.
+    pub(super) async fn find_added_acceptors(
+        &self,
+        store: &StoreEndpoint,
+        backup: &Catalog,
+        inventory: &mut Inventory,
+    ) -> Result<(), InventoryError> {
+        if self.read_catalog(Catalog::get_version) < ClusterVersion(6) {
+            return Ok(());
+        }
+        let extract_ids = |response| match response {
+            PageServerResponse::AcceptorIds(ids) => Some(ids),
+            _ => None,
+        };
+        let request = PageServerRequest::ListAcceptorRecords(());
+        let mut ids = self.query_store(store, request, extract_ids).await?;
+        ids.retain(|id| backup.get_nodes().get(id).is_none());
+        for id in ids {
+            let before = inventory.get_record_limit();
+            let record = self.read_acceptor_record(store, &id, before).await?;
+            if record.revision > backup.get_revision() {
+                inventory.added_acceptors.insert(id, record);
+            }
+        }
+        Ok(())
     }
 
     /// During a restore, no process takes an acceptor's id from another, and none is told that it

@@ -238,6 +238,8 @@ impl Controller {
         }
         self.find_abandoned_epoch(store, backup, &mut inventory)
             .await?;
+        self.find_added_acceptors(store, backup, &mut inventory)
+            .await?;
         self.recover_bundles(store).await?;
         self.read_object_store(store, &mut inventory).await?;
         self.read_restore_records(store, &mut inventory).await?;

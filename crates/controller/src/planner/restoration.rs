@@ -48,7 +48,9 @@ pub struct Inventory {
     pub announced_epochs: BTreeMap<DatabaseId, Epoch>,
     /// The disk of each fenced acceptor.
     pub disks: BTreeMap<NodeId, DiskStatus>,
-    /// Whether any of them has logs or a recorded disk, unlike those of a restore test.
+    /// The acceptors that the store has recorded since the backup, which lacks them.
+    pub added_acceptors: BTreeMap<NodeId, AcceptorRecord>,
+    /// Whether any fenced acceptor has logs or a recorded disk, unlike those of a restore test.
     pub has_original_acceptor: bool,
     /// In ascending order.
     pub restore_test_epochs: Vec<Epoch>,
@@ -124,40 +126,66 @@ impl Inventory {
         let acceptor_count = database.definition.acceptor_count;
         let mut logs = self.list_logs(database.id);
         logs.retain(|(acceptor, _)| !self.has_lost_disk(backup, acceptor));
-        if database.log.is_deleted() || logs.len() >= acceptor_count.div_ceil(2) {
+        if database.log.is_deleted() {
             return false;
         }
-        let has_later_term =
-            |log: &FencedLog| log.position.term > get_log_epoch(log).get_first_term();
+        let (entry, majority) = (backup.get_database(database.id), acceptor_count.div_ceil(2));
+        let is_member = |entry: &Database, id: &NodeId| entry.iter_acceptors().any(|it| it == id);
+        let is_writers_term = |term: Term| term > database.id.get_term_epoch(term).get_first_term();
+        let has_records = |(_, log): &&(NodeId, FencedLog)| {
+            is_writers_term(log.position.term) && log.trim_lsn < log.position.lsn
+        };
+        // A member that was replaced while it was down keeps its log. That has an earlier term than
+        // the others', unless the database was stopped.
+        let is_current = |(acceptor, log): &&&(NodeId, FencedLog)| {
+            let term = log.position.term;
+            let has_joined =
+                |entry: &Database| term > entry.newest_term && !is_member(entry, acceptor);
+            term == logs[0].1.position.term || entry.is_some_and(has_joined)
+        };
+        let required_count = match logs.first().is_some_and(has_records) {
+            true => majority,
+            false => acceptor_count,
+        };
+        if logs.iter().filter(is_current).count() >= required_count {
+            return false;
+        }
         // Only the acceptors that have restarted know a seal that has had no writer, so it needs no majority.
-        if (logs.iter()).any(|(_, log)| has_later_term(log) && log.trim_lsn < log.position.lsn) {
+        if logs.len() < majority && logs.iter().any(has_records) {
             return true;
         }
         let acceptors = Vec::from_iter(backup.get_nodes().iter_role(Role::Acceptor));
         let mut lost_nodes = acceptors.clone();
         lost_nodes.retain(|node| self.has_lost_disk(backup, node.get_id()));
+        // Once it has had a writer, the log may have moved since the backup.
+        if let Some(entry) = entry
+            && !is_writers_term(
+                logs.first()
+                    .map_or(entry.newest_term, |(_, log)| log.position.term),
+            )
+        {
+            lost_nodes.retain(|node| is_member(entry, node.get_id()));
+        }
+        let added_ids = self.added_acceptors.keys();
+        let lost_added_count = added_ids
+            .filter(|id| self.has_lost_disk(backup, id))
+            .count();
         let count_zones =
             |nodes: &[&NodeEntry]| BTreeSet::from_iter(nodes.iter().map(|it| it.get_zone())).len();
-        match backup.get_database(database.id) {
-            // A later term shows that the log may have moved since the backup.
-            Some(entry) if !logs.iter().any(|(_, log)| has_later_term(log)) => {
-                lost_nodes.retain(|node| entry.iter_acceptors().any(|id| id == node.get_id()));
-            }
-            // Wherever the log is, each commit is in two of three zones.
-            _ if count_zones(&acceptors) >= 3
-                && count_zones(&lost_nodes) == 1
-                && backup.get_version() >= ClusterVersion(5) =>
-            {
-                return false;
-            }
-            _ => {}
-        }
-        lost_nodes.len() > acceptor_count / 2
+        // Each commit is in two of three zones. The zone of an added acceptor is unknown.
+        let is_one_zone_lost = count_zones(&acceptors) >= 3
+            && count_zones(&lost_nodes) == 1
+            && lost_added_count == 0
+            && backup.get_version() >= ClusterVersion(5);
+        !is_one_zone_lost && lost_nodes.len() + lost_added_count > acceptor_count / 2
     }
 
-    /// Returns whether `acceptor` is absent, or has not caught up on another disk than `backup` has.
+    /// Returns whether `acceptor` is absent, or has not caught up on another disk than the recorded one.
     fn has_lost_disk(&self, backup: &Catalog, acceptor: &NodeId) -> bool {
-        let recorded_id = backup.get_acceptor_records().get_disk_id(acceptor);
+        let recorded_id = match self.added_acceptors.get(acceptor) {
+            Some(record) => record.disk_ids.last().copied(),
+            None => backup.get_acceptor_records().get_disk_id(acceptor),
+        };
         (self.disks.get(acceptor))
             .is_none_or(|disk| disk.is_new && (disk.id == 0 || Some(disk.id) != recorded_id))
     }

@@ -6,10 +6,10 @@ use tenure_controller::catalog::{
 use tenure_controller::planner::{
     Damage, Inventory, Restoration, place_restored_databases, plan_restoration,
 };
-use tenure_protocol::messages::acceptor_control::FencedLog;
+use tenure_protocol::messages::acceptor_control::{DiskStatus, FencedLog};
 use tenure_protocol::messages::append::LogPosition;
 use tenure_protocol::messages::page_server::{StoredDatabase, StoredIndex};
-use tenure_protocol::{DatabaseId, Epoch, Lsn, Seal, Term};
+use tenure_protocol::{DatabaseId, Epoch, Lsn, NodeId, Seal, Term};
 
 use crate::script::{NODES, Script, build_create_command, build_registration, list_names};
 
@@ -18,12 +18,9 @@ type Log = (u64, u64, u64);
 const REMOVED: Log = (0, 0, 0);
 const EPOCH: Epoch = Epoch(3);
 
-fn plan_database(
-    backup: &Script,
-    logs: &[Log],
-    stored_lsn: Option<u64>,
-) -> Result<RestoredDatabase, Damage> {
-    let build_log = |(&(term, trim_lsn, lsn), node): (&Log, &str)| {
+/// The acceptors are `acceptor-1`, `acceptor-2` and so on.
+fn build_inventory(backup: &Script, logs: &[Log], stored_lsn: Option<u64>) -> Inventory {
+    let build_log = |(&(term, trim_lsn, lsn), number): (&Log, u32)| {
         let log = FencedLog {
             database: backup.id,
             promised_term: Term(9),
@@ -33,16 +30,24 @@ fn plan_database(
             },
             trim_lsn: Lsn(trim_lsn),
         };
-        (node.into(), log)
+        (format!("acceptor-{number}").as_str().into(), log)
     };
-    let inventory = Inventory {
-        logs: [(backup.id, logs.iter().zip(NODES).map(build_log).collect())].into(),
+    Inventory {
+        logs: [(backup.id, logs.iter().zip(1..).map(build_log).collect())].into(),
         stored_databases: stored_lsn
             .map(|lsn| (backup.id, build_stored(lsn)))
             .into_iter()
             .collect(),
         ..Inventory::default()
-    };
+    }
+}
+
+fn plan_database(
+    backup: &Script,
+    logs: &[Log],
+    stored_lsn: Option<u64>,
+) -> Result<RestoredDatabase, Damage> {
+    let inventory = build_inventory(backup, logs, stored_lsn);
     let mut restoration = plan_inventory(&backup.catalog, &inventory);
     (restoration.databases.pop()).ok_or_else(|| restoration.damaged_databases.remove(0).damage)
 }
@@ -116,6 +121,65 @@ fn log_is_sealed_only_if_the_object_store_has_all_of_it() {
     }
     let unused = plan_database(&Script::create_stopped(), &[], None).unwrap();
     assert_eq!(unused.log, Uploaded(Lsn::ZERO));
+}
+
+/// Of five acceptors, those without an element of `logs` are absent, and `backup` may lack the last two.
+fn lacks_majority(backup: &Script, logs: [Option<Log>; 5]) -> bool {
+    let mut inventory = build_inventory(backup, &logs.map(|it| it.unwrap_or(REMOVED)), Some(9));
+    for (number, log) in (1..).zip(logs) {
+        let id = NodeId::from(format!("acceptor-{number}").as_str());
+        if backup.catalog.get_nodes().get(&id).is_none() {
+            (inventory.added_acceptors).insert(id.clone(), Default::default());
+        }
+        let disk = DiskStatus {
+            id: 1,
+            is_new: false,
+        };
+        inventory.disks.extend(log.map(|_| (id, disk)));
+    }
+    let database = &plan_inventory(&backup.catalog, &inventory).databases[0];
+    inventory.lacks_majority(&backup.catalog, database)
+}
+
+/// The log is on any three of five acceptors. One other may have the copy of a former member.
+#[test]
+fn log_lacks_a_majority_whenever_two_members_are_absent() {
+    const SEALED: Log = (4, 9, 9);
+    let mut backup = Script::create_running();
+    for added_name in ["acceptor-3", "acceptor-4", "acceptor-5"] {
+        backup.register_node(added_name);
+        let masks = (0..32u32).flat_map(|absent| (0..32u32).map(move |members| (absent, members)));
+        for (absent, members) in masks.filter(|(_, members)| members.count_ones() == 3) {
+            for (member_log, former_bit) in
+                (0..6).flat_map(|bit| [(SEALED, bit), ((4, 9, 12), bit)])
+            {
+                let logs =
+                    [0, 1, 2, 3, 4].map(|bit| match (absent >> bit & 1, members >> bit & 1) {
+                        (1, _) => None,
+                        (_, 1) => Some(member_log),
+                        _ if bit == former_bit => Some((1, 0, 5)),
+                        _ => Some(REMOVED),
+                    });
+                let expected = match (absent & members).count_ones() {
+                    0 => false,
+                    // One of two sealed copies may be a former member's.
+                    1 => absent.count_ones() > 1 && member_log == SEALED,
+                    _ => true,
+                };
+                assert_eq!(lacks_majority(&backup, logs), expected, "{logs:?}");
+            }
+        }
+    }
+}
+
+/// After the backup, acceptor-4 joined, and acceptor-5 replaced it while it was down. A member that has
+/// missed an election looks the same, if acceptor-5 was a spare.
+#[test]
+#[should_panic(expected = "the former member counts")]
+fn known_issue_member_that_joined_and_left_after_the_backup_does_not_count() {
+    let logs = [Some(REMOVED), None, Some((6, 9, 12)), Some((4, 0, 5)), None];
+    let backup = Script::create_running();
+    assert!(lacks_majority(&backup, logs), "the former member counts");
 }
 
 #[test]

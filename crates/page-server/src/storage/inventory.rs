@@ -62,6 +62,14 @@ impl Storage {
         &self,
         prefix: &str,
     ) -> Result<Vec<DatabaseId>, StorageError> {
+        self.list_prefixes(prefix, parse_id).await
+    }
+
+    pub(super) async fn list_prefixes<T: Ord>(
+        &self,
+        prefix: &str,
+        parse_id: impl Fn(&str) -> Option<T>,
+    ) -> Result<Vec<T>, StorageError> {
         let mut ids = if self.client.object_directory.is_some() {
             self.ownership.list_names(prefix.into(), parse_id).await?
         } else {

@@ -24,6 +24,7 @@ use super::Storage;
 use super::envelope::{Envelope, encode_envelope};
 use crate::StorageError;
 
+const ACCEPTOR_PREFIX: &str = "acceptors";
 const BRANCH_PREFIX: &str = "branches";
 const NAME_PREFIX: &str = "names";
 const RESTORE_TESTS_NAME: &str = "rehearsals";
@@ -39,6 +40,10 @@ impl Storage {
         record: &AcceptorRecord,
     ) -> Result<(), StorageError> {
         (self.write_cluster_record(&get_acceptor_path(id, record.revision), record)).await
+    }
+
+    pub async fn list_acceptor_records(&self) -> Result<Vec<NodeId>, StorageError> {
+        self.list_prefixes(ACCEPTOR_PREFIX, parse_acceptor_id).await
     }
 
     pub async fn read_acceptor_record(
@@ -171,9 +176,21 @@ fn get_acceptor_prefix(id: &NodeId) -> String {
         false => format!("={byte:02x}"),
     };
     format!(
-        "acceptors/{}",
+        "{ACCEPTOR_PREFIX}/{}",
         String::from_iter(id.as_str().bytes().map(escape_byte))
     )
+}
+
+/// Reverses the escapes of [`get_acceptor_prefix`].
+fn parse_acceptor_id(name: &str) -> Option<NodeId> {
+    let mut parts = name.split('=');
+    let mut bytes = Vec::from(parts.next()?);
+    for part in parts {
+        let (digits, rest) = part.split_at_checked(2)?;
+        bytes.push(u8::from_str_radix(digits, 16).ok()?);
+        bytes.extend(rest.bytes());
+    }
+    Some(str::from_utf8(&bytes).ok()?.into())
 }
 
 fn get_acceptor_path(id: &NodeId, revision: Revision) -> Path {
@@ -194,4 +211,18 @@ fn get_term_path(id: DatabaseId) -> Path {
 
 pub(super) fn list_record_paths(id: DatabaseId) -> [Path; 3] {
     [get_branch_path(id), get_name_path(id), get_term_path(id)]
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn acceptor_id_is_parsed_from_its_prefix() {
+        for id in ["acceptor-1", "zone a/é=1", "="].map(NodeId::from) {
+            let prefix = get_acceptor_prefix(&id);
+            let (_, name) = prefix.split_once('/').unwrap();
+            assert_eq!(parse_acceptor_id(name), Some(id));
+        }
+    }
 }

@@ -193,6 +193,9 @@ pub enum PageServerRequest {
     /// Like [`Self::CreateBranch`], for a database that takes the name of another.
     #[serde(with = "VariantSince::<5>")]
     CreateReplacement(ReplacementIndex),
+    /// Asks for every acceptor that has a record.
+    #[serde(with = "VariantSince::<6>")]
+    ListAcceptorRecords(()),
 }
 
 /// The first index of `database`, which has at `first_lsn` the state that `source` had at `source_lsn`.
@@ -379,6 +382,8 @@ pub enum PageServerResponse {
     IngestedCommit(Option<(Lsn, u64)>),
     #[serde(with = "VariantSince::<5>")]
     CorruptFenceList(()),
+    #[serde(with = "VariantSince::<6>")]
+    AcceptorIds(Vec<NodeId>),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
