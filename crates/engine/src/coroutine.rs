@@ -138,7 +138,7 @@ pub async fn run<T>(
     function: impl FnOnce() -> Result<T, SqlError>,
 ) -> Result<T, SqlError> {
     let cpu_share = &task.context.cpu_share;
-    if task.must_wait_for_slice() {
+    if !task.is_committing() && task.must_wait_for_slice() {
         Box::pin(
             task.control
                 .wait(cpu_share.wait_for_slice(task.usage.cpu_time.get())),

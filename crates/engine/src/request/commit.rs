@@ -302,9 +302,8 @@ async fn commit_pages(
 async fn commit_temp_objects(scope: &mut TransactionScope<'_>) -> Result<(), SqlError> {
     let (task, snapshot) = (&scope.context.task, scope.get_snapshot());
     let commit = |it: &mut Connection| it.commit_sqlite_transaction().map(|()| it.finish_commit());
-    scope
-        .open_connection(&snapshot)
-        .await?
-        .run(task, commit)
-        .await
+    let connection = scope.open_connection(&snapshot).await?;
+    // A kept step that waited for a time slice would postpone a freeze.
+    task.begin_commit()?;
+    connection.run(task, commit).await
 }

@@ -146,6 +146,19 @@ async fn storage_error_under_a_savepoint_commits_no_part_of_a_transaction() {
     assert_eq!(counts, if is_committed { ["0", "1"] } else { ["1", "0"] });
 }
 
+/// On a busy thread, such statements would always overlap.
+#[tokio::test]
+async fn short_temp_write_postpones_no_freeze_while_it_waits_for_a_time_slice() {
+    let fixture = Fixture::create(SCHEMA).await;
+    let [mut client] = fixture.connect();
+    client.query("CREATE TEMP TABLE own AS SELECT 1 AS n").await;
+    fixture.database.set_yields_always(true);
+    let mut request = pin!(client.query("UPDATE own SET n = n + 1 RETURNING n"));
+    while futures::poll!(&mut request).is_pending() {
+        assert_eq!(list_block_reasons(&fixture), []);
+    }
+}
+
 #[tokio::test]
 async fn first_write_under_lock_mode_meets_no_conflict() {
     let increment = "UPDATE period SET year = year + 1";
