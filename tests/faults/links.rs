@@ -529,3 +529,45 @@ async fn follower_that_is_cut_off_from_the_leader_forwards_admin_calls_through_t
     })
     .await;
 }
+
+/// The new process has not pinged the cut link yet.
+#[tokio::test]
+async fn replaced_gateway_keeps_its_relay_and_its_transactions() {
+    let (cluster, _proxies, _pinned, _) = start_relayed_sessions().await;
+    let password = cluster
+        .post("/v1/databases/relayed/password", json!({}))
+        .await;
+    let database = serde_json::from_value(password.expect_status(200)).unwrap();
+    let client = cluster.try_connect(&database, 1).await.unwrap();
+    // These move first, and attach each shard of the new process through the relay.
+    let mut idle_clients = Vec::new();
+    for _ in 0..8 {
+        idle_clients.push(cluster.try_connect(&database, 1).await.unwrap());
+    }
+    let script = "BEGIN; INSERT INTO items VALUES (1); SELECT pg_sleep(0.8)";
+    let replace = async {
+        tokio::time::sleep(Duration::from_millis(100)).await;
+        let response = cluster.post("/v1/nodes/gateway-2/replace", json!({})).await;
+        response.expect_status(200);
+    };
+    let (result, ()) = tokio::join!(client.batch_execute(script), replace);
+    result.unwrap();
+    client.batch_execute("COMMIT").await.unwrap();
+}
+
+/// Only a moment without a transaction lets the gateway reconnect.
+#[tokio::test]
+#[should_panic(expected = "the relay is still in use")]
+async fn known_issue_gateway_with_an_open_transaction_leaves_its_relay() {
+    let (cluster, proxies, _pinned, [client, _]) = start_relayed_sessions().await;
+    let others = list_other_nodes(&cluster, &cluster.get_writer_node("relayed").await);
+    let script = "SET idle_in_transaction_session_timeout = 0; BEGIN; INSERT INTO items VALUES (1)";
+    client.batch_execute(script).await.unwrap();
+    proxies.heal_links();
+    let is_drained = async || drain_nodes(&cluster, &others).await == 0;
+    let drain = wait_until("the relay is drained", is_drained);
+    let result = tokio::time::timeout(Duration::from_secs(15), drain).await;
+    client.batch_execute("COMMIT").await.unwrap();
+    wait_until("the relay is drained", is_drained).await;
+    assert!(result.is_ok(), "the relay is still in use");
+}

@@ -14,4 +14,4 @@ doubling intervals up to 30 s. A request whose `statement_timeout` is within 2 s
 **Cost.** That delay, for the databases of one connection. A gateway stays on its relay while transactions of over 0.5 s, or requests with such short timeouts, always overlap. The relay's drain then waits, as it does
 while no other node can relay. A crash of the relay still fails the open transactions. Moving them to the new connection would need a change of the writer's protocol, which was not tried. The simulator does not model the hold.
 
-**Test.** `busy_gateway_leaves_its_relay_before_the_drain_ends` and `gateway_replaces_a_draining_relay_during_the_cut`.
+**Test.** `busy_gateway_leaves_its_relay_before_the_drain_ends` and `gateway_replaces_a_draining_relay_during_the_cut`. `known_issue_gateway_with_an_open_transaction_leaves_its_relay` shows the wait.

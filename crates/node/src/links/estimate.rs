@@ -8,7 +8,7 @@ use std::collections::VecDeque;
 use std::ops::RangeInclusive;
 use std::time::Duration;
 
-use tenure_protocol::messages::links::LinkStatus;
+use tenure_protocol::messages::links::{CONTINUED_CUT_SILENCE, LinkStatus};
 
 pub const ROUND_INTERVAL: Duration = Duration::from_millis(100);
 /// Ten times the round trip between the zones of a cloud region.
@@ -52,6 +52,15 @@ pub struct LinkEstimate {
 }
 
 impl LinkEstimate {
+    /// Continues the leader's verdict of a cut until a ping is answered. A new process would
+    /// otherwise report that link as healed, and lose its relay.
+    pub(super) fn create_cut() -> Self {
+        Self {
+            silence: Some(CONTINUED_CUT_SILENCE),
+            ..Self::default()
+        }
+    }
+
     pub fn begin_round(&mut self) {
         self.round_count += 1;
         self.silence = self.silence.map(|silence| silence + ROUND_INTERVAL);

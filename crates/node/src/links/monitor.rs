@@ -207,10 +207,12 @@ impl LinkMonitor {
             .chain(followers)
             .chain(self.directory.peers.iter().filter(is_used));
         let create_link = |peer: &Peer| {
-            (
-                peer.clone(),
-                self.find_link(peer).cloned().unwrap_or_default(),
-            )
+            let estimate = match self.find_link(peer) {
+                Some(estimate) => estimate.clone(),
+                None if self.plan.cut_off_peers.contains(peer) => LinkEstimate::create_cut(),
+                None => LinkEstimate::default(),
+            };
+            (peer.clone(), estimate)
         };
         self.links = peers.map(create_link).collect();
     }
@@ -257,6 +259,19 @@ mod tests {
         monitor.record_check("fast".into(), Some(Duration::ZERO));
         monitor.record_check("slow".into(), Some(SLOW_ROUND_TRIP));
         assert_eq!(monitor.begin_round(Duration::ZERO), ["cut:1", "slow:1"]);
+    }
+
+    #[test]
+    fn new_process_reports_a_known_cut_until_a_ping_is_answered() {
+        let mut monitor = LinkMonitor::default();
+        monitor.set_plan(LinkPlan {
+            peers: ["cut", "other"].map(create_peer).into(),
+            cut_off_peers: vec![create_peer("cut")],
+            ..LinkPlan::default()
+        });
+        assert_eq!(monitor.list_abnormal_links().len(), 1);
+        monitor.record_ping("cut:1", Some(RoundTrip::default()));
+        assert_eq!(monitor.list_abnormal_links(), []);
     }
 
     #[test]

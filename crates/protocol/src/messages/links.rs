@@ -21,6 +21,8 @@ define_service! {
 }
 
 pub const LINK_CHECK_TIMEOUT: Duration = Duration::from_millis(200);
+/// The [`LinkStatus::silence`] at which a link that was cut still counts as cut.
+pub const CONTINUED_CUT_SILENCE: Duration = Duration::from_millis(700);
 /// The [`LinkStatus::slow_time`] at which a link counts as slow.
 pub const SLOW_TIME: Duration = Duration::from_secs(3);
 /// The [`LinkStatus::stall_count`] at which a link counts as lossy.

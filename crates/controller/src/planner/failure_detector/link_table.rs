@@ -4,7 +4,9 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use tenure_node::links::SLOW_ROUND_TRIP;
-use tenure_protocol::messages::links::{LOSSY_STALL_COUNT, LinkStatus, SLOW_TIME};
+use tenure_protocol::messages::links::{
+    CONTINUED_CUT_SILENCE, LOSSY_STALL_COUNT, LinkStatus, SLOW_TIME,
+};
 use tenure_protocol::{NodeId, Role};
 
 use super::PROBE_INTERVAL;
@@ -70,7 +72,7 @@ impl Report {
     ) -> Option<LinkFault> {
         let status = self.status;
         let is_cut = match previous {
-            Some(LinkFault::Cut) => status.silence >= SIMULTANEOUS_CUT_SILENCE,
+            Some(LinkFault::Cut) => status.silence >= CONTINUED_CUT_SILENCE,
             _ if status.is_degraded() => self.unexplained_silence >= DEGRADED_CUT_SILENCE,
             _ => self.unexplained_silence >= cut_silence,
         };
