@@ -65,7 +65,7 @@ pub use advisory::{
 pub use catalog::load_catalog;
 pub use classify::{
     CommandTag, EngineStatement, Fetch, SettingCall, Statement, TransactionOptions,
-    classify_statement, find_altered_relation, is_schema_statement, list_setting_calls,
+    classify_statement, is_schema_statement, list_altered_names, list_setting_calls,
     may_call_set_config, truncate_savepoint_name,
 };
 pub use codec::{Record, RowWriter, decode_parameter};

@@ -19,7 +19,9 @@ Any other holder had the same effect, and its own write then got `40P01`.
 **Fix.** Before a transaction becomes exclusive, it locks the tables that later statements of its request alter, if another session holds `ACCESS SHARE` on them. That wait delays nobody else.
 If it learns of the table only in a later request, it waits as before, but gets `55P03` once other writers have waited for 1 s.
 
-**Tests.** `migration_that_waits_for_access_share_delays_no_other_write` and `exclusive_migration_fails_instead_of_stalling_other_writers`.
+An independent tester (a model) found that the early lock missed a request that starts with `ALTER TABLE`, and the tables of other schemas. It covers both now.
+
+**Tests.** `migration_waits_early_for_a_table_of_another_schema`, `migration_that_waits_for_access_share_delays_no_other_write` and `exclusive_migration_fails_instead_of_stalling_other_writers`.
 
 **Still open.** That `55P03`, where PostgreSQL waits (`known_issue_exclusive_migration_waits_for_access_share_beside_writers`). None of these options was built:
 

@@ -24,4 +24,4 @@ reads in the commit index, from a database's first such query on.
 **Cost.** A copy of each commit's reads in such a database, which was not measured, and three fields of cluster version 6. A worker gets `40001` if it writes a row that
 the producer of a missed job has only read. A sorted query counts as missing every new job. Before `cluster upgrade`, a handoff turns an empty scan into an ordinary read, and drops the others.
 
-This rule missed longer cycles, and [has been replaced](skip-locked-shared-row.md).
+This rule missed some write skews, and [has been extended](skip-locked-shared-row.md).

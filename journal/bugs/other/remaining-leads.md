@@ -18,6 +18,8 @@ These leads on handoffs were tried in the same way:
 | --- | --- | --- |
 | A stalled `pg_dump` postponed a handoff for 90 s | A client that stops reading a result of 60 MB, with and without `LOCK TABLE ... IN ACCESS SHARE MODE` | Only the holder of the lock postpones it, until it reads on. It is the case of [a long statement that cannot move](../replay-and-locks/slow-cursor-postpones-handoff.md), and every session is served |
 | Frequent handoffs kept restarting a statement for 40 s | Up to 131 handoffs without a pause, beside a long update, query, sleep, routine and index build | Each ended within 2.1 times its usual time. `pg_sleep` is undone while it has slept under 100 ms, so over ten handoffs a second can delay it |
+| A large `COMMIT` never ends without page servers | 200 MB, with both page servers killed for 100 s | It waited at 48%, and ended 6 s after their restart with all rows. [The wait is documented](../../../docs/guarantees.md) |
+| 17 schedules that differed from PostgreSQL were never read | Their seeds are lost. Seeds 20000 to 20149 ran again, at `READ COMMITTED`, `REPEATABLE READ` and both mixed | None differed |
 
 These were only read:
 

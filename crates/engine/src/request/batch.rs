@@ -402,6 +402,10 @@ impl TreeAccess for BatchAccess<'_> {
         self.reads.is_some()
     }
 
+    fn records_condition_reads(&self) -> bool {
+        self.reads.is_some()
+    }
+
     fn record_read(&self, read: Read) {
         if let Some(reads) = &self.reads {
             reads.borrow_mut().add_read(read);

@@ -3,11 +3,14 @@
 //! One that has written nothing is serialized at its snapshot. Any other is serialized at its commit: its
 //! locks have kept the keys that it writes unchanged, and under `SERIALIZABLE` its reads are validated.
 
+use std::time::Duration;
+
 use bytes::Bytes;
 use tenure_protocol::SqlError;
 use tenure_protocol::statement::Execution;
 use tenure_sql::schema::Namespace;
 use tenure_transaction::{LockRequest, RowWrite};
+use tokio::time::{Instant, sleep};
 
 use super::attempts::Attempts;
 use super::marks::write_private_marks;
@@ -29,6 +32,9 @@ use crate::transaction::{PageChanges, create_conflict_error};
 
 /// A commit waits for any further page under the write lock, which guarantees its progress.
 const MAX_DEFERRED_MISS_COUNT: usize = 16;
+/// How long a [`ReorderedCommit`] waits for a moment without an open reader that it cannot advance.
+const MAX_READER_WAIT: Duration = Duration::from_secs(1);
+const READER_POLL_INTERVAL: Duration = Duration::from_millis(2);
 
 #[derive(PartialEq, Eq)]
 pub enum CommitOutcome {
@@ -86,7 +92,7 @@ pub async fn commit_transaction(
         (scope.transaction.page_writes.as_ref()).map(|it| it.changes.clone())
     {
         // The rows that it has read and written in pages are unknown.
-        if scope.has_missed_commit() {
+        if scope.has_missed_commit() || has_claim_conflict(scope, &changes) {
             return Err(abort_for_conflict(scope));
         }
         Box::pin(commit_pages(scope, &page_changes, &changes)).await?;
@@ -124,6 +130,10 @@ fn confirm_marks(context: &RequestContext<'_>, marks: Marks) {
         .for_each(|it| it.has_unlogged_value = false);
 }
 
+fn has_claim_conflict(scope: &TransactionScope<'_>, changes: &[RowWrite]) -> bool {
+    (scope.transaction).has_claim_conflict(&scope.context.get_locks().commits.borrow(), changes)
+}
+
 /// Returns whether `changes` remove entries and enlarge no tree's contents. That includes `ON DELETE SET NULL`, which
 /// shortens rows and moves their index entries.
 pub fn are_all_deletions(changes: &[RowWrite]) -> bool {
@@ -150,7 +160,7 @@ async fn commit_buffer(
         task,
         waiter,
     } = scope.context;
-    let mut miss_count = 0;
+    let (mut miss_count, mut reader_deadline) = (0, None);
     loop {
         context.suspend_if_frozen()?;
         // A wait for the write lock would be hidden from the detection of deadlocks.
@@ -165,7 +175,9 @@ async fn commit_buffer(
         context.wait_for_log_capacity().await?;
         if context.get_locks().get_table().is_overtaken(*session) {
             continue;
-        } else if scope.transaction.is_serializable() && !are_reads_current(scope) {
+        } else if scope.transaction.is_serializable() && !are_reads_current(scope)
+            || has_claim_conflict(scope, changes)
+        {
             return Ok(CommitOutcome::Conflict);
         } else if let Some(request) = context.get_locks().find_commit_conflict(*session, changes) {
             drop(write_guard);
@@ -178,6 +190,17 @@ async fn commit_buffer(
         let Ok(reordered) = ReorderedCommit::prepare(scope, changes) else {
             return Ok(CommitOutcome::Conflict);
         };
+        if reordered
+            .as_ref()
+            .is_some_and(|it| it.should_wait_for_readers())
+            && *reader_deadline.get_or_insert_with(|| Instant::now() + MAX_READER_WAIT)
+                > Instant::now()
+        {
+            drop(write_guard);
+            scope.release_connection();
+            Box::pin(task.control.wait(sleep(READER_POLL_INTERVAL))).await?;
+            continue;
+        }
         let head = shared.store.get_head();
         scope.acquire_connection(head.schema_lsn).await?;
         // The cache would keep the replaced pages for the transaction's own snapshot.

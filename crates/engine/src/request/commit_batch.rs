@@ -109,6 +109,7 @@ fn find_changes(
     if transaction
         .find_serial_lsn(&locks.commits.borrow())
         .is_some()
+        || transaction.has_claim_conflict(&locks.commits.borrow(), &changes)
         || locks.find_commit_conflict(*id, &changes).is_some()
     {
         return None;

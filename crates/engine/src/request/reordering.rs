@@ -1,8 +1,8 @@
-//! Commits a transaction before a commit that its query with `SKIP LOCKED` has missed.
+//! Commits a transaction before a commit that its empty result of `SKIP LOCKED` has missed.
 //!
 //! [`SkippingScans`](tenure_transaction::SkippingScans) has the rule. No snapshot between the serial LSN and the commit
 //! may show a row that the transaction writes. A transaction that only reads must not fail, so the commit moves those
-//! at such a snapshot to the head, or fails if it cannot. One that locks rows is checked at its own commit instead.
+//! at such a snapshot to the head, or waits for them and then fails. One that locks rows is checked at its own commit instead.
 
 use std::collections::BTreeSet;
 use std::rc::Rc;
@@ -99,16 +99,25 @@ impl ReorderedCommit {
     /// Fails if a transaction without writes has read one of the changes at a later snapshot, or could still do so.
     /// No other request may run between this call and [`Self::advance_readers`].
     pub fn check_readers(&self) -> Result<(), SqlError> {
-        let (log, sessions) = (
-            self.shared.get_locks().read_recorder.log.borrow(),
-            self.shared.sessions.borrow(),
-        );
-        let has_conflict = log.has_read_since(self.serial_lsn, &self.changes, &self.claimed_trees)
-            || (sessions.iter()).any(|(id, slot)| *id != self.session && self.may_read(*id, slot));
-        match has_conflict {
+        match self.has_finished_reader() || self.has_open_reader() {
             true => Err(create_conflict_error()),
             false => Ok(()),
         }
+    }
+
+    /// Returns whether [`Self::check_readers`] fails only because of transactions that may yet end without a conflict.
+    pub fn should_wait_for_readers(&self) -> bool {
+        self.has_open_reader() && !self.has_finished_reader()
+    }
+
+    fn has_finished_reader(&self) -> bool {
+        let log = self.shared.get_locks().read_recorder.log.borrow();
+        log.has_read_since(self.serial_lsn, &self.changes, &self.claimed_trees)
+    }
+
+    fn has_open_reader(&self) -> bool {
+        let sessions = self.shared.sessions.borrow();
+        (sessions.iter()).any(|(id, slot)| *id != self.session && self.may_read(*id, slot))
     }
 
     fn may_read(&self, session: SessionId, slot: &SessionSlot) -> bool {

@@ -336,7 +336,7 @@ impl TransactionScope<'_> {
         })
     }
 
-    /// Returns whether a query with `SKIP LOCKED` has missed a commit.
+    /// Returns whether a query with `SKIP LOCKED` that returned no row has missed a commit.
     pub fn has_missed_commit(&mut self) -> bool {
         let (store, has_portal) = (
             &self.context.shared.store,
@@ -349,13 +349,13 @@ impl TransactionScope<'_> {
             return false;
         };
         let commits = self.context.get_locks().commits.borrow();
-        let serial_lsn = state
+        let has_miss = state
             .scans
-            .update_serial_lsn(&commits, store.get_head().lsn);
-        if serial_lsn.is_none() && !has_portal {
+            .update_valid_lsns(&commits, store.get_head().lsn);
+        if !has_miss && !has_portal {
             state.snapshot = Snapshot::open(store, snapshot.get_version());
         }
-        serial_lsn.is_some()
+        has_miss && state.scans.find_serial_lsn(&commits).is_some()
     }
 
     /// `portal_lsn` is the snapshot of a portal whose query has continued.
@@ -407,6 +407,7 @@ impl TransactionScope<'_> {
             options,
             std::mem::take(&mut transaction.buffer),
             (&transaction.page_rows, &transaction.read_tables),
+            (transaction.page_writes.as_ref()).map(|it| &it.changes.written_trees),
         );
         let run_function = |connection: &mut Connection| {
             let handle = connection.handle.clone();

@@ -57,6 +57,11 @@ pub fn abort_for_conflict(scope: &mut TransactionScope<'_>) -> SqlError {
         return SqlError::new(SqlState::SERIALIZATION_FAILURE, message)
             .with_hint("Retry the transaction. Access rows in one order to avoid deadlocks.");
     }
+    if scope.has_missed_commit() {
+        let message = "could not serialize access: another transaction added a row that SKIP LOCKED has missed";
+        return SqlError::new(SqlState::SERIALIZATION_FAILURE, message)
+            .with_hint("Retry the transaction.");
+    }
     create_conflict_error()
 }
 

@@ -1,6 +1,7 @@
 //! Describes a statement, or runs it until its first rows can be sent.
 
 use std::hash::BuildHasher;
+use std::ops::Bound;
 use std::rc::Rc;
 
 use rustc_hash::FxBuildHasher;
@@ -9,7 +10,7 @@ use tenure_protocol::statement::{
 };
 use tenure_protocol::{ConcurrencyControl, IsolationLevel, Lsn, SqlError};
 use tenure_sql::{CommandTag, ParameterSource, WaitPolicy};
-use tenure_transaction::{KeyRange, LockRequest, TreeId};
+use tenure_transaction::{Direction, KeyRange, LockRequest, Read, TreeId};
 
 use super::advisory::run_advisory_call;
 use super::attempts::{Attempts, Stop};
@@ -313,6 +314,12 @@ fn admit_statement(
     if plan.needs_write_lock || plan.translation.is_definition || plan.effects.changes_sequence {
         check_writable(scope)?;
     }
+    if (needs_pages || plan.needs_write_lock || plan.translation.is_definition)
+        && let Some(request) = lock_later_altered_tables(scope)
+    {
+        return Err(Stop::Restart(Restart::Wait(request)));
+    }
+    let transaction = &*scope.transaction;
     if transaction.page_writes.is_some() {
         return Ok(());
     } else if !needs_pages && !plan.needs_write_lock {
@@ -327,10 +334,6 @@ fn admit_statement(
         try_advance_snapshot(scope);
         return move_connection(scope, version);
     }
-    if let Some(request) = lock_later_altered_tables(scope) {
-        return Err(Stop::Restart(Restart::Wait(request)));
-    }
-    let transaction = &*scope.transaction;
     if needs_pages {
         return Err(Stop::Restart(Restart::PageWrites {
             is_oversized: false,
@@ -464,14 +467,43 @@ impl Attempt<'_> {
                     (scope.transaction.key_reuse_index).get_or_insert(self.attempts.buffer_length);
                 }
                 if !outcome.skipping_scans.is_empty() {
-                    let statement = (&self.execution.sql, &self.execution.parameters);
-                    outcome.statement_hash = Some(FxBuildHasher.hash_one(statement));
+                    outcome.statement_hash = self.compute_statement_hash(scope, &outcome);
                 }
                 observe_statement(scope, self.plan, &options, &outcome);
                 scope.record_outcome(outcome, &result);
                 Ok(result?)
             }
         }
+    }
+
+    /// Returns `None` if the transaction's own writes may have chosen what its query with `SKIP LOCKED` selects.
+    fn compute_statement_hash(
+        &self,
+        scope: &TransactionScope<'_>,
+        outcome: &AccessOutcome,
+    ) -> Option<u64> {
+        let (buffer, state) = (
+            &scope.transaction.buffer,
+            scope.context.task.environment.state.get(),
+        );
+        let reads_own_write = |read: &Read| {
+            let writes = buffer.view_tree(read.tree, self.attempts.buffer_length);
+            writes
+                .find_next_write(Bound::Unbounded, Direction::Forward)
+                .is_some()
+                && !outcome
+                    .skipping_scans
+                    .iter()
+                    .any(|scan| scan.tree == read.tree)
+        };
+        let has_temp_objects = (scope.connection.as_ref()).is_some_and(|it| it.has_private_state());
+        (!has_temp_objects && !outcome.reads.iter().any(reads_own_write)).then(|| {
+            FxBuildHasher.hash_one((
+                &self.execution.sql,
+                &self.execution.parameters,
+                state.settings_checksum,
+            ))
+        })
     }
 
     async fn start_query(

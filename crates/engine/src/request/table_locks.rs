@@ -3,7 +3,7 @@
 
 use tenure_protocol::statement::Step;
 use tenure_protocol::{IsolationLevel, SqlError, SqlState};
-use tenure_sql::{TableLocks, Translation, find_altered_relation};
+use tenure_sql::{TableLocks, Translation, list_altered_names};
 use tenure_transaction::{KeyRange, LockMode, LockRequest, TableMode, TreeId};
 
 use super::attempts::Stop;
@@ -94,10 +94,14 @@ pub fn lock_later_altered_tables(scope: &mut TransactionScope<'_>) -> Option<Loc
     let (steps, handle) = (scope.later_steps.iter(), &scope.get_connection().handle);
     (steps.take_while(|step| !matches!(step, Step::Commit)))
         .filter_map(|step| match step {
-            Step::Execute(it) => find_altered_relation(str::from_utf8(&it.sql).ok()?),
+            Step::Execute(it) => list_altered_names(str::from_utf8(&it.sql).ok()?, &it.settings),
             _ => None,
         })
-        .map(|name| LockRequest::for_table(find_lock_id(handle, &name), TableMode::AccessExclusive))
+        .filter_map(|names| {
+            let table = names.iter().find_map(|name| handle.find_table_tree(name));
+            table.or_else(|| names.first().map(|name| compute_view_lock_id(name)))
+        })
+        .map(|tree| LockRequest::for_table(tree, TableMode::AccessExclusive))
         .find(|request| is_shared(request) && !locks.try_acquire(session, request))
 }
 

@@ -137,6 +137,8 @@ pub struct StatementAccess<'a> {
     page_rows: &'a PageRowLog,
     /// Those of the transaction's earlier statements.
     read_tables: &'a TableReads,
+    /// The same for the trees whose pages they have written.
+    written_trees: Option<&'a BTreeSet<TreeId>>,
     /// The size of the buffer that is counted against the node, and the part of it that this statement holds.
     reserved_growth: RefCell<(usize, Vec<Reservation>)>,
     /// The latest reads of single keys. If the statement inserts such a key, its lock replaces the read.
@@ -180,6 +182,7 @@ impl<'a> StatementAccess<'a> {
         options: AccessOptions,
         buffer: WriteBuffer,
         (page_rows, read_tables): (&'a PageRowLog, &'a TableReads),
+        written_trees: Option<&'a BTreeSet<TreeId>>,
     ) -> Self {
         Self {
             task,
@@ -192,6 +195,7 @@ impl<'a> StatementAccess<'a> {
             buffer: RefCell::new(buffer),
             page_rows,
             read_tables,
+            written_trees,
             lookups: RefCell::default(),
             last_rowid: Cell::new(None),
             absent_keys: RefCell::default(),
@@ -627,6 +631,10 @@ impl TreeAccess for StatementAccess<'_> {
         self.lookups.borrow_mut().push(read);
     }
 
+    fn records_condition_reads(&self) -> bool {
+        self.task.context.locks.read_recorder.has_recorded.get()
+    }
+
     fn record_check_read(&self, read: Read) {
         if self.options.records_check_reads {
             self.outcome.borrow_mut().check_reads.push(read);
@@ -744,7 +752,10 @@ impl TreeAccess for StatementAccess<'_> {
         // A queued check repeats the lookup after it has read the child.
         let is_at_original =
             !self.outcome.borrow().has_read_newer_page || self.has_hidden_parent.get();
-        let page_lsn = self.options.page_original_lsn.filter(|_| is_at_original);
+        // The entry of a tree that the transaction has written in pages may be its own.
+        let is_written = self.written_trees.is_some_and(|it| it.contains(&tree))
+            || self.outcome.borrow().written_trees.contains(&tree);
+        let page_lsn = (self.options.page_original_lsn).filter(|_| is_at_original && !is_written);
         let Some(lsn) = self.options.original_lsn.or(page_lsn) else {
             return Ok(false);
         };

@@ -13,6 +13,7 @@ mod portal;
 mod table_reads;
 mod unfetched_writes;
 
+use std::collections::BTreeSet;
 use std::rc::Rc;
 use std::sync::Arc;
 
@@ -20,7 +21,7 @@ use serde::{Deserialize, Serialize};
 use tenure_protocol::statement::{CursorId, StateId};
 use tenure_protocol::{ConcurrencyControl, IsolationLevel, Lsn};
 use tenure_transaction::{
-    ChannelActions, CommitIndex, CommitReads, LockPosition, Read, ReadSet, RemovedRow,
+    ChannelActions, CommitIndex, CommitReads, LockPosition, Read, ReadSet, RemovedRow, RowWrite,
     SkippingScans, WriteBuffer,
 };
 
@@ -184,9 +185,18 @@ impl Transaction {
         self.skipping_scans.as_ref().map(|it| &it.scans)
     }
 
-    /// Returns `None` unless a query with `SKIP LOCKED` has missed a commit.
+    /// Returns `None` unless a query with `SKIP LOCKED` that returned no row has missed a commit.
     pub fn find_serial_lsn(&self, commits: &CommitIndex) -> Option<Lsn> {
         self.get_skipping_scans()?.find_serial_lsn(commits)
+    }
+
+    /// Returns whether a row that it has claimed with `SKIP LOCKED` forbids its commit. `changes` are those of the buffer.
+    pub fn has_claim_conflict(&self, commits: &CommitIndex, changes: &[RowWrite]) -> bool {
+        let no_trees = BTreeSet::new();
+        let page_trees =
+            (self.page_writes.as_ref()).map_or(&no_trees, |it| &it.changes.written_trees);
+        (self.get_skipping_scans())
+            .is_some_and(|it| it.has_claim_conflict(commits, changes, page_trees))
     }
 
     /// Returns what its commit must add to the commit index.

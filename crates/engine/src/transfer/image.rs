@@ -228,7 +228,7 @@ impl TransactionImage {
         };
         let open_scans = |(mut scans, version): (SkippingScans, Version)| {
             let locks = shared.get_locks();
-            scans.update_serial_lsn(&locks.commits.borrow(), shared.store.get_head().lsn);
+            scans.update_valid_lsns(&locks.commits.borrow(), shared.store.get_head().lsn);
             Ok::<_, EngineError>(Box::new(SkippingState {
                 scans,
                 snapshot: open_snapshot(shared, version, exporter_head)?,

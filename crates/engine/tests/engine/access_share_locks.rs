@@ -151,6 +151,20 @@ async fn migration_that_waits_for_access_share_delays_no_other_write() {
     }
 }
 
+#[tokio::test(start_paused = true)]
+async fn migration_waits_early_for_a_table_of_another_schema() {
+    let script = "a: BEGIN;; LOCK TABLE app.item IN ACCESS SHARE MODE
+        b: BEGIN;; ALTER TABLE dumped ADD note text;; ALTER TABLE app.item ADD note text;; COMMIT -> waits
+        c: INSERT INTO other VALUES ('x')
+        a: COMMIT
+        b: -> ok";
+    run_schedule(
+        &format!("{SCHEMA};; CREATE SCHEMA app;; CREATE TABLE app.item (id int)"),
+        script,
+    )
+    .await;
+}
+
 /// `outcome` is that of a migration that is already exclusive when its `ALTER TABLE` arrives.
 async fn run_exclusive_migration_beside_writer(outcome: &str) {
     let script = format!(

@@ -90,6 +90,8 @@ async fn migration_that_has_read_a_newer_parent_can_refer_to_it() {
     for insert in [
         "INSERT INTO child SELECT id FROM parent",
         "INSERT INTO extra SELECT id FROM parent;; INSERT INTO child SELECT id FROM extra",
+        "TRUNCATE parent CASCADE;; INSERT INTO parent VALUES (1);; INSERT INTO child VALUES (1)",
+        "INSERT INTO parent VALUES (1) ON CONFLICT DO NOTHING;; INSERT INTO child VALUES (1)",
         "UPDATE parent SET n = 2;; INSERT INTO child VALUES (1)",
     ] {
         let outcome = insert_child_after("CREATE TABLE extra (id int)", insert).await;

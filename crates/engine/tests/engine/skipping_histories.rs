@@ -95,8 +95,15 @@ fn has_serial_order(transactions: &[&Transaction], model: Model) -> bool {
         let (mut others, mut model) = (transactions.to_vec(), model);
         let first = others.swap_remove(index);
         others.iter().all(|it| it.end_time > first.start_time)
-            && (first.operations.iter().zip(&first.results))
-                .all(|(operation, result)| operation.apply_to(&mut model) == *result)
+            && (first.operations.iter().zip(&first.results)).all(|(operation, result)| {
+                match operation {
+                    // A claim may omit the jobs of concurrent transactions, unless it finds none.
+                    Operation::ClaimJobs(_) if *result > 0 => {
+                        operation.apply_to(&mut model) >= *result
+                    }
+                    _ => operation.apply_to(&mut model) == *result,
+                }
+            })
             && has_serial_order(&others, model)
     };
     transactions.is_empty() || (0..transactions.len()).any(can_be_first)
@@ -209,7 +216,8 @@ async fn generated_histories_are_strictly_serializable() {
                 matches!(
                     transaction.operations[..],
                     [Operation::ClaimJobs(_), .., Operation::IncrementFlag(_)]
-                ) && results[0] != transaction.results[0],
+                ) && transaction.results[0] == 0
+                    && results[0] > 0,
             );
         }
     }

@@ -1,6 +1,7 @@
-//! `SKIP LOCKED` under `SERIALIZABLE` commits no write skew, and fails no worker for a new job.
+//! `SKIP LOCKED` under `SERIALIZABLE` finds write skews, and fails no worker for a new job alone.
 
 use std::pin::pin;
+use std::time::Duration;
 
 use tenure_engine::{DatabaseConfig, TransferFormat};
 use tenure_protocol::statement::Request;
@@ -93,6 +94,7 @@ async fn worker_commits_beside_producers_and_other_workers() {
         assert_worker_outcome(job_count, ADD_JOB, CLOSE_QUEUE, "ok").await;
         assert_worker_outcome(job_count, other_job, CLOSE_QUEUE, "ok").await;
     }
+    assert_worker_outcome(0, ADD_JOB, QUERIES[2], "ok").await;
 }
 
 #[tokio::test(start_paused = true)]
@@ -110,15 +112,29 @@ async fn worker_that_repeats_its_query_misses_no_earlier_commit() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn worker_cannot_write_a_row_that_has_changed_since_a_missed_commit() {
-    assert_worker_outcome(0, ADD_JOB, &format!("{} -- again", QUERIES[2]), "40001").await;
-    assert_worker_outcome(1, &format!("{ADD_JOB};; {COUNT_JOB}"), COUNT_JOB, "40001").await;
-    assert_worker_outcome(1, &format!("{COUNT_JOB};; {ADD_JOB}"), COUNT_JOB, "ok").await;
+async fn worker_without_a_job_cannot_write_a_row_that_has_changed_since_a_missed_commit() {
+    assert_worker_outcome(0, &format!("{ADD_JOB};; {COUNT_JOB}"), COUNT_JOB, "40001").await;
+    assert_worker_outcome(0, &format!("{COUNT_JOB};; {ADD_JOB}"), COUNT_JOB, "ok").await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn worker_with_a_job_commits_beside_counters_and_monitors() {
     let producer = format!("BEGIN;; {ADD_JOB};; {COUNT_JOB};; COMMIT");
-    assert_worker_outcome(1, &producer, COUNT_JOB, "40001").await;
+    assert_worker_outcome(1, &producer, COUNT_JOB, "ok").await;
+    assert_worker_outcome(1, &producer, CLOSE_QUEUE, "ok").await;
     let claim = QUERIES[2].replace("'new'", "'paused'");
     let worker = format!("BEGIN;; {claim};; {ADD_JOB};; {COUNT_JOB};; COMMIT");
-    assert_worker_outcome(2, &worker, &format!("{ADD_JOB};; {COUNT_JOB}"), "40001").await;
+    assert_worker_outcome(2, &worker, &format!("{ADD_JOB};; {COUNT_JOB}"), "ok").await;
+    let monitor = format!("{ADD_JOB};; SELECT count(*) FROM job WHERE state = 'new';; TABLE log");
+    let finish = "DELETE FROM job WHERE id = 2;; INSERT INTO log VALUES (2)";
+    assert_worker_outcome(1, &monitor, finish, "ok").await;
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "left: \"ok\"")]
+async fn known_issue_worker_with_a_job_cannot_close_a_cycle_through_a_third_transaction() {
+    let observer = "INSERT INTO log SELECT count(*) FROM job, queue WHERE is_open";
+    assert_worker_outcome(1, &format!("{ADD_JOB};; {observer}"), CLOSE_QUEUE, "40001").await;
 }
 
 #[tokio::test(start_paused = true)]
@@ -212,7 +228,7 @@ async fn worker_cannot_change_what_a_query_has_read_after_a_missed_commit() {
         (format!("{ADD_JOB};; SELECT job_count FROM queue"), "ok"),
         (format!("TABLE queue;; {ADD_JOB}"), "ok"),
     ] {
-        assert_worker_outcome(1, &queries, CLOSE_QUEUE, expected).await;
+        assert_worker_outcome(0, &queries, CLOSE_QUEUE, expected).await;
     }
 }
 
@@ -320,4 +336,83 @@ async fn handoff_within_a_release_keeps_the_scans_before_the_cluster_is_upgraded
         worker.database = successor;
         assert_eq!(worker.query_outcome("COMMIT").await, expected);
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn repeated_text_that_selects_other_rows_keeps_its_earlier_scan() {
+    for condition in [
+        "queue_id = next_id",
+        "queue_id + 0 = next_id",
+        "id = next_id",
+    ] {
+        let setup = format!(
+            "CREATE TABLE queue (id int PRIMARY KEY, is_open bool);; INSERT INTO queue VALUES (1, true), (2, true);;
+            CREATE TABLE job (id int PRIMARY KEY, queue_id int);;
+            CREATE FUNCTION close_next_queue() RETURNS void LANGUAGE plpgsql AS $$ DECLARE next_id int; BEGIN
+                SELECT min(id) INTO next_id FROM queue WHERE is_open;
+                PERFORM 1 FROM job WHERE {condition} FOR UPDATE SKIP LOCKED;
+                IF NOT FOUND THEN UPDATE queue SET is_open = false WHERE id = next_id; END IF; END $$"
+        );
+        let [mut worker, mut producer] = Fixture::create(&setup).await.connect();
+        worker
+            .query("BEGIN;; SELECT close_next_queue();; SELECT close_next_queue()")
+            .await;
+        producer
+            .query("INSERT INTO job SELECT id, id FROM queue WHERE id = 1 AND is_open")
+            .await;
+        assert_eq!(worker.query_outcome("COMMIT").await, "40001", "{condition}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn worker_drains_a_sorted_queue_beside_a_producer() {
+    let [mut worker, mut producer] = Fixture::create(SCHEMA).await.connect();
+    worker.query("BEGIN").await;
+    for _ in 0..3 {
+        producer.query(ADD_JOB).await;
+        let id = worker.query(QUERIES[1]).await.remove(0);
+        worker
+            .query(&format!(
+                "DELETE FROM job WHERE id = {id};; INSERT INTO log VALUES ({id})"
+            ))
+            .await;
+    }
+    worker.query("COMMIT").await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn worker_waits_for_the_end_of_a_reader_that_cannot_advance() {
+    for (last_query, expected) in [("SELECT 1", "ok"), ("TABLE queue", "40001")] {
+        let [mut worker, mut reader, mut producer] = Fixture::create(SCHEMA).await.connect();
+        worker
+            .query(&format!("BEGIN;; {};; {CLOSE_QUEUE}", QUERIES[0]))
+            .await;
+        producer.query(ADD_JOB).await;
+        reader.query("BEGIN READ ONLY;; TABLE log").await;
+        producer.query("INSERT INTO log VALUES (1)").await;
+        let finish_reader = async {
+            tokio::time::sleep(Duration::from_millis(100)).await;
+            reader.query(&format!("{last_query};; COMMIT")).await
+        };
+        let (outcome, _) = tokio::join!(worker.query_outcome("COMMIT"), finish_reader);
+        assert_eq!(outcome, expected);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn worker_without_a_job_misses_one_that_another_worker_makes_ready() {
+    let setup = format!("{SCHEMA};; INSERT INTO job (state, priority) VALUES ('new', 1)");
+    let [mut worker, mut other] = Fixture::create(&setup).await.connect();
+    worker.query("BEGIN;; SELECT id FROM job WHERE state = 'new' AND priority % 2 = 0 FOR UPDATE SKIP LOCKED").await;
+    let claim = "SELECT id FROM job WHERE state = 'paused' FOR UPDATE SKIP LOCKED";
+    let release = "UPDATE job SET priority = 0 WHERE id = 2 AND (SELECT is_open FROM queue)";
+    other
+        .query(&format!("BEGIN;; {claim};; {release};; COMMIT"))
+        .await;
+    assert_eq!(
+        worker
+            .query_outcome(&format!("{CLOSE_QUEUE};; COMMIT"))
+            .await,
+        "40001"
+    );
 }

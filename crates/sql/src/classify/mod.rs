@@ -14,7 +14,7 @@ use std::num::NonZeroU32;
 
 use std::borrow::Cow;
 
-use tenure_protocol::statement::{TransactionMode, TypeOid};
+use tenure_protocol::statement::{Settings, TransactionMode, TypeOid};
 use tenure_protocol::{IsolationName, SqlError};
 
 pub use self::session::truncate_savepoint_name;
@@ -22,6 +22,8 @@ pub use self::setting_calls::{SettingCall, list_setting_calls, may_call_set_conf
 use crate::copy::{CopyDirection, CopyOptions, CopyStatement};
 use crate::cursor::Cursor;
 use crate::lexer::check_token_count;
+use crate::schema::join_stored_name;
+use crate::search_path::{PUBLIC_SCHEMA, SearchPath};
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Statement<'a> {
@@ -201,17 +203,26 @@ pub fn classify_statement(sql: &str) -> Result<Statement<'_>, SqlError> {
     Ok(statement)
 }
 
-/// Returns the first relation that an `ALTER`, a `DROP` or a `TRUNCATE` names, unless it has another schema than `public`.
-pub fn find_altered_relation(sql: &str) -> Option<String> {
+/// Returns the stored names that the first relation of an `ALTER`, a `DROP` or a `TRUNCATE` may have, in the order of the
+/// search path of `settings`.
+pub fn list_altered_names(sql: &str, settings: &Settings) -> Option<Vec<String>> {
     let mut cursor = Cursor::new(sql);
-    if cursor.accept_any(&["TRUNCATE"]) {
-        cursor.accept_any(&["TABLE"]);
+    if cursor.accept("TRUNCATE") {
+        cursor.accept("TABLE");
     } else if !(cursor.accept_any(&["ALTER", "DROP"]) && cursor.accept_any(&["TABLE", "VIEW"])) {
         return None;
     }
     while cursor.accept_any(&["IF", "EXISTS", "ONLY"]) {}
-    cursor.accept("public .");
-    cursor.take_name().ok().filter(|_| !cursor.is_at("."))
+    let join = |schema: &str, name: &str| {
+        join_stored_name(Some(schema).filter(|it| *it != PUBLIC_SCHEMA), name)
+    };
+    let first_name = cursor.take_name().ok()?;
+    Some(match cursor.accept(".") {
+        true => vec![join(&first_name, &cursor.take_name().ok()?)],
+        false => (SearchPath::from_settings(settings).iter_schemas())
+            .map(|schema| join(schema, &first_name))
+            .collect(),
+    })
 }
 
 /// Returns whether the statement can change the schema of the main database.

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use tenure_transaction::{FieldCondition, Key, KeyRange, Read, RowFilter, TreeId};
+use tenure_transaction::{FieldCondition, FieldSet, Key, KeyRange, Read, RowFilter, TreeId};
 
 use super::TreeAccess;
 
@@ -33,6 +33,8 @@ pub enum ScanPurpose {
     SkipLocked,
     /// It searches the children of a removed parent, whose lock excludes new ones.
     ChildSearch,
+    /// It finds the rows of an `UPDATE` or `DELETE`, which reads all their fields. The filter has those of its `WHERE`.
+    WriteTarget,
 }
 
 #[derive(Default)]
@@ -43,7 +45,7 @@ pub struct CursorFilter {
 
 impl CursorFilter {
     pub fn record_read(&self, access: &dyn TreeAccess, tree: TreeId, range: KeyRange) {
-        let read = Read {
+        let mut read = Read {
             tree,
             range,
             filter: self.rows.clone(),
@@ -52,6 +54,13 @@ impl CursorFilter {
             ScanPurpose::Ordinary => access.record_read(read),
             ScanPurpose::SkipLocked => access.record_skipping_scan(read),
             ScanPurpose::ChildSearch => access.record_check_read(read),
+            ScanPurpose::WriteTarget => {
+                if access.records_condition_reads() {
+                    access.record_read(read.clone());
+                }
+                read.filter.fields = FieldSet::ALL;
+                access.record_read(read);
+            }
         }
     }
 

@@ -114,6 +114,11 @@ pub trait TreeAccess {
 
     fn record_read(&self, read: Read);
 
+    /// Returns whether a write must also report the fields of its `WHERE`, as a further read.
+    fn records_condition_reads(&self) -> bool {
+        false
+    }
+
     /// Reports a read of a foreign key's check, for which a lock of the statement stands.
     fn record_check_read(&self, _read: Read) {}
 
