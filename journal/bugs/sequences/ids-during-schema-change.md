@@ -9,6 +9,8 @@
 
 **Fix.** A routine always uses the counters. A `TRUNCATE` records its restarts before each trigger.
 
+**Wrong guess.** A temp table still stored each id in `sqlite_sequence`, so the end of the schema change took an explicit one for a restart. It now stores none meanwhile.
+
 **Rejected.** Giving SQLite's path the rules of a serial key, which leaves two sources for one sequence. Exempting the tables that the script does not name, which misses a trigger that fills its truncated table.
 
 **Test.** `tests/postgres/cases/compound_changes.sql`.

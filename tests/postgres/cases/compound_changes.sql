@@ -134,3 +134,64 @@ ALTER SEQUENCE t_b_seq INCREMENT 10;
 SELECT sequencename, data_type::text, max_value FROM pg_sequences;
 SELECT setval('t_d_seq', 3000000000), setval('t_a_seq', 100000);
 ALTER TABLE t ALTER d TYPE int;
+
+-- An explicit id in a temp table moves no sequence during a schema change either.
+CREATE TEMP TABLE log (id serial PRIMARY KEY);
+CREATE FUNCTION add_entry() RETURNS bigint LANGUAGE plpgsql AS $$ BEGIN
+    INSERT INTO log DEFAULT VALUES; INSERT INTO log VALUES (1000 + lastval()); RETURN nextval('log_id_seq'); END $$;
+CREATE TABLE t AS SELECT add_entry() FROM generate_series(1, 2);
+SELECT add_entry();
+
+-- CASCADE drops the defaults that use a dropped sequence.
+CREATE SCHEMA lib;
+CREATE SEQUENCE lib.codes;
+CREATE TABLE p (id int PRIMARY KEY, a serial UNIQUE, b serial, own int);
+ALTER TABLE p ALTER own SET DEFAULT nextval('p_a_seq');
+CREATE TABLE c (r int REFERENCES p, a int DEFAULT nextval('p_a_seq'), b int DEFAULT nextval('p_b_seq'), code int DEFAULT nextval('lib.codes'));
+ALTER TABLE p DROP a;
+ALTER TABLE p DROP a CASCADE;
+INSERT INTO p (id) VALUES (1) RETURNING *;
+INSERT INTO c (r) VALUES (1) RETURNING *;
+INSERT INTO c VALUES (2, 0, 0, 0);
+DROP TABLE p CASCADE;
+INSERT INTO c (r) VALUES (2) RETURNING *;
+DROP SCHEMA lib CASCADE;
+INSERT INTO c (r) VALUES (3) RETURNING *;
+
+-- A domain depends on the sequence of its default.
+CREATE SEQUENCE codes;
+CREATE TABLE t (id serial);
+CREATE DOMAIN code AS int DEFAULT nextval('codes');
+CREATE DOMAIN number AS int DEFAULT nextval('public.t_id_seq');
+DROP SEQUENCE codes;
+DROP TABLE t;
+ALTER SEQUENCE codes RENAME TO tickets;
+ALTER TABLE t ADD PRIMARY KEY (id);
+CREATE TABLE u (a code, b number, c int);
+INSERT INTO u DEFAULT VALUES RETURNING *;
+DROP SEQUENCE tickets CASCADE;
+DROP TABLE t CASCADE;
+INSERT INTO u DEFAULT VALUES RETURNING *;
+SELECT count(*) FROM pg_type WHERE typname IN ('code', 'number');
+
+-- A serial column keeps its default under a domain, and a default of NULL overrides the domain's.
+CREATE DOMAIN grade AS int DEFAULT 7;
+CREATE TABLE t (id serial PRIMARY KEY, a serial, b grade DEFAULT NULL);
+ALTER TABLE t ALTER id TYPE grade, ALTER a TYPE grade;
+INSERT INTO t VALUES (DEFAULT), (DEFAULT) RETURNING *;
+ALTER DOMAIN grade SET DEFAULT 8;
+INSERT INTO t DEFAULT VALUES RETURNING *;
+SELECT column_name::text, column_default::text FROM information_schema.columns WHERE table_name = 't';
+ALTER TABLE t ALTER a DROP DEFAULT;
+INSERT INTO t DEFAULT VALUES RETURNING *;
+DROP SEQUENCE t_id_seq CASCADE;
+INSERT INTO t DEFAULT VALUES RETURNING *;
+
+-- An index keeps its comment when it becomes a key.
+CREATE TABLE t (a int, b int);
+CREATE UNIQUE INDEX first_index ON t (a);
+CREATE UNIQUE INDEX second_index ON t (b);
+COMMENT ON INDEX first_index IS 'first';
+COMMENT ON INDEX second_index IS 'second';
+ALTER TABLE t ADD CONSTRAINT first_key UNIQUE USING INDEX first_index, ADD CONSTRAINT second_index PRIMARY KEY USING INDEX second_index;
+SELECT indexname, obj_description(indexname::regclass, 'pg_class') FROM pg_indexes WHERE tablename = 't';

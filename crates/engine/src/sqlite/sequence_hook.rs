@@ -157,6 +157,7 @@ unsafe extern "C" fn tenure_generate_id(
 
 /// Reports the `id` of a row that has passed its constraints. Returns whether SQLite must store it in
 /// `sqlite_sequence`. A temp table has no mark, and its row is kept exact so that a schema change need not write it.
+/// A running schema change would take that write for a restart.
 ///
 /// # Safety
 ///
@@ -170,7 +171,7 @@ unsafe extern "C" fn tenure_record_id(
     id: i64,
 ) -> c_int {
     let table = &*unsafe { CStr::from_ptr(table) }.to_string_lossy();
-    let namespace = with_statement(database_index, |task, statement, namespace| {
+    let is_stored = with_statement(database_index, |task, statement, namespace| {
         let row = SequenceRow {
             namespace,
             table,
@@ -181,7 +182,7 @@ unsafe extern "C" fn tenure_record_id(
         {
             statement.record_id(&mut task.context.sequences.borrow_mut(), row, id);
         }
-        namespace
+        namespace == Namespace::Temp && statement.recorded_tables.strong_count() == 0
     });
-    (namespace != Some(Namespace::Main)).into()
+    (is_stored != Some(false)).into()
 }

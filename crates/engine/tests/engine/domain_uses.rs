@@ -68,3 +68,15 @@ async fn view_and_unnest_keep_the_domain_of_an_array() {
     let query = "SELECT pg_typeof(list)::text, pg_typeof(item)::text FROM lists, unnest(list) item";
     assert_outcomes(setup, &[(query, "amount[]|amount")]).await;
 }
+
+#[tokio::test]
+async fn default_cannot_use_a_sequence_that_ends_with_the_session() {
+    let cases = [
+        ("CREATE TEMP TABLE t (id serial)", "ok"),
+        (
+            "CREATE DOMAIN code AS int DEFAULT nextval('t_id_seq')",
+            "0A000",
+        ),
+    ];
+    assert_outcomes("SELECT 1", &cases).await;
+}

@@ -867,7 +867,9 @@ fn describe_default(column: &ColumnDefinition, sequence_oid: Option<u32>) -> Opt
         .and_then(|it| it.strip_suffix('\''))
         .filter(|it| !it.contains('\''));
     match (literal, column.data_type) {
+        // NULL overrides the default of a domain.
         _ if column.default.is_some()
+            && column.domain.is_none()
             && expression
                 .sql
                 .trim_matches(['(', ')'])

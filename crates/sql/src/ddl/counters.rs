@@ -1,6 +1,7 @@
 //! The statements that maintain the counters of sequences, which are rows of `sqlite_sequence`.
 
 use std::collections::BTreeSet;
+use std::sync::Arc;
 
 use tenure_protocol::{SqlError, SqlState};
 
@@ -9,13 +10,13 @@ use super::script::{SCHEMA_EDIT_PREFIX, Script};
 use crate::errors::render_error;
 use crate::lexer::{Lexer, Token};
 use crate::quoting::{quote_string, unquote_text};
-use crate::schema::Namespace;
 use crate::schema::definition::{Counter, Sequence, TableDefinition};
+use crate::schema::{Namespace, StoredObject};
 use crate::sequence_calls::{
     COUNTER_CONVERSION_PREFIX, COUNTER_DEFINITION_PREFIX, COUNTER_NAME_PREFIX, SequenceTarget,
     iter_counter_names, render_uncalled_count,
 };
-use crate::types::Type;
+use crate::types::{Type, UserType};
 
 /// SQLite creates `sqlite_sequence`, and `VACUUM` keeps it, only for a table with `AUTOINCREMENT`.
 const ANCHOR_TABLE_NAME: &str = "sqlite_tenure_counters";
@@ -26,6 +27,10 @@ fn get_namespace(target: &SequenceTarget) -> Namespace {
     } else {
         Namespace::Main
     }
+}
+
+pub(super) fn format_counter_prefix(namespace: Namespace) -> String {
+    format!("{COUNTER_NAME_PREFIX}{}_", namespace.get_sqlite_name())
 }
 
 impl Script<'_> {
@@ -54,8 +59,8 @@ impl Script<'_> {
         self.add_statement(format!("{SCHEMA_EDIT_PREFIX}CREATE TABLE IF NOT EXISTS {anchor} (id INTEGER PRIMARY KEY AUTOINCREMENT)"))?;
         Ok(Counter {
             name: format!(
-                "{COUNTER_NAME_PREFIX}{}_{}",
-                namespace.get_sqlite_name(),
+                "{}{}",
+                format_counter_prefix(namespace),
                 self.last_counter_number
             ),
             is_temp: namespace == Namespace::Temp,
@@ -215,8 +220,38 @@ impl Script<'_> {
         Ok(())
     }
 
+    /// Follows the drop of `relations` with `CASCADE`.
+    pub fn cascade_to_sequence_uses(&mut self, relations: &[StoredObject]) {
+        let names = relations.iter().flat_map(|it| iter_counter_names(&it.sql));
+        self.cascaded_counters.extend(names.map(str::to_owned));
+    }
+
+    /// Returns the remaining domains whose default uses the counter `name`.
+    pub fn list_domains_using(&self, name: &str) -> Result<Vec<Arc<UserType>>, SqlError> {
+        // An earlier release may have stored such a name, which another session's counter can have too.
+        if name.starts_with(&format_counter_prefix(Namespace::Temp)) {
+            return Ok(Vec::new());
+        }
+        let (types, usage) = (self.schema.list_declared_types()?, quote_string(name));
+        let users = types.iter().filter(|user_type| {
+            let default = user_type.as_domain().and_then(|it| it.default.as_ref());
+            default.is_some_and(|it| it.contains(&usage))
+                && !self.dropped_types.contains(&user_type.oid)
+        });
+        Ok(users.cloned().collect())
+    }
+
     /// Makes the script fail if it removes a sequence that a remaining default uses.
     pub fn verify_sequence_uses(&mut self) -> Result<(), SqlError> {
+        for name in BTreeSet::from_iter(self.dropped_counters.clone()) {
+            if let Some(domain) = self.list_domains_using(&name)?.first() {
+                let error = render_dependency_error(&format!("type \"{}\"", domain.name));
+                self.add_statement(format!(
+                    "SELECT {error} WHERE NOT EXISTS (SELECT 1 FROM main.sqlite_master WHERE instr(sql, {}))",
+                    render_counter_definition(&name)
+                ))?;
+            }
+        }
         let prefix = format!("'{COUNTER_NAME_PREFIX}");
         for object in self.schema.list_objects("instr(sql, ?1)", &[&prefix])? {
             for (offset, _) in object.sql.match_indices(&prefix) {
@@ -227,15 +262,11 @@ impl Script<'_> {
                 if !self.dropped_counters.iter().any(|it| it == name) {
                     continue;
                 }
-                let error = render_error(
-                    SqlState::DEPENDENT_OBJECTS_STILL_EXIST,
-                    &format!("cannot drop a sequence because a default of {object} depends on it"),
+                let error = render_dependency_error(&object.to_string());
+                let (usage, definition) = (
+                    quote_string(&quote_string(name)),
+                    render_counter_definition(name),
                 );
-                let [usage, definition] = [
-                    quote_string(name),
-                    format!("{COUNTER_DEFINITION_PREFIX}{name}\""),
-                ]
-                .map(|it| quote_string(&it));
                 let objects = qualify_name(object.namespace, "sqlite_master");
                 self.add_statement(format!(
                     "SELECT {error} FROM {objects} WHERE instr(sql, {usage}) AND NOT EXISTS \
@@ -245,6 +276,18 @@ impl Script<'_> {
         }
         Ok(())
     }
+}
+
+fn render_dependency_error(dependent: &str) -> String {
+    render_error(
+        SqlState::DEPENDENT_OBJECTS_STILL_EXIST,
+        &format!("cannot drop a sequence because a default of {dependent} depends on it"),
+    )
+}
+
+/// Returns a string literal that occurs only in the definition of the counter `name`.
+fn render_counter_definition(name: &str) -> String {
+    quote_string(&format!("{COUNTER_DEFINITION_PREFIX}{name}\""))
 }
 
 /// Returns the SQL for `is_called` and `last_value` of the counter in the column `seq`.

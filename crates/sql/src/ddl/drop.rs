@@ -79,6 +79,9 @@ pub(super) fn drop_objects(
         .iter()
         .rev()
         .try_for_each(|object| drop_object(script, object))?;
+    if cascades {
+        script.cascade_to_sequence_uses(&objects);
+    }
     drop_routines_of_relations(script, &objects, cascades)
 }
 

@@ -121,6 +121,7 @@ fn build_script<'a>(parser: &mut Parser<'_>, schema: Schema<'a>) -> Result<Scrip
         command => maintenance::vacuum_or_analyze(parser, &mut script, command == "ANALYZE"),
     }?;
     parser.expect_end()?;
+    sequence::drop_cascaded_uses(&mut script)?;
     Ok(script)
 }
 

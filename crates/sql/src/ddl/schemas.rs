@@ -90,6 +90,7 @@ pub(super) fn drop_schemas(
     relations
         .iter()
         .try_for_each(|object| drop_object(script, object))?;
+    script.cascade_to_sequence_uses(&relations);
     drop_with_dependents(script, types, true)?;
     for name in names {
         drop_routines_where(script, &format!("schema \"{name}\""), cascades, |it| {

@@ -136,6 +136,8 @@ pub(super) struct Script<'a> {
     pub last_counter_number: u64,
     /// Includes every counter whose sequence the script drops.
     pub dropped_counters: Vec<String>,
+    /// The counters of the sequences that `CASCADE` has dropped, until the defaults that use them are dropped too.
+    pub cascaded_counters: Vec<String>,
     /// These run last, on the complete schema.
     pub final_statements: Vec<String>,
     pub dropped_routines: HashSet<u32>,
@@ -161,6 +163,7 @@ impl<'a> Script<'a> {
             catalog_edits: Vec::new(),
             last_counter_number: 0,
             dropped_counters: Vec::new(),
+            cascaded_counters: Vec::new(),
             final_statements: Vec::new(),
             dropped_routines: HashSet::new(),
             dropped_types: Vec::new(),

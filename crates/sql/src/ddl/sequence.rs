@@ -10,6 +10,7 @@ use super::names::{NewName, skip_owner};
 use super::script::Script;
 use super::table::TableEditor;
 use super::take_change;
+use super::types::drop_with_dependents;
 use crate::errors::create_unsupported_error;
 use crate::quoting::quote_string;
 use crate::schema::definition::{
@@ -216,17 +217,7 @@ pub(super) fn drop_sequences(
             column,
             sequence,
         } = script.schema.get_sequence(&name)?;
-        if let (true, Some(counter)) = (cascades, &sequence.counter) {
-            let usage = quote_string(&counter.name);
-            for table in script
-                .schema
-                .list_objects("type = 'table' AND instr(sql, ?1)", &[&usage])?
-            {
-                let mut editor = TableEditor::open(script, &table)?;
-                editor.drop_parts(|text| text.contains(&usage))?;
-                editor.finish()?;
-            }
-        }
+        (script.cascaded_counters).extend(sequence.counter.filter(|_| cascades).map(|it| it.name));
         match column {
             None => drop_object(script, &object)?,
             Some(column)
@@ -239,6 +230,24 @@ pub(super) fn drop_sequences(
                 ));
             }
             Some(column) => TableEditor::open(script, &object)?.drop_sequence(&column.name)?,
+        }
+    }
+    Ok(())
+}
+
+/// Drops the defaults that use a sequence which `CASCADE` has dropped. As in PostgreSQL, a domain goes with its default.
+pub(super) fn drop_cascaded_uses(script: &mut Script<'_>) -> Result<(), SqlError> {
+    while let Some(counter_name) = script.cascaded_counters.pop() {
+        let domains = script.list_domains_using(&counter_name)?;
+        drop_with_dependents(script, domains, true)?;
+        let (condition, usage) = (
+            "type = 'table' AND instr(sql, ?1)",
+            quote_string(&counter_name),
+        );
+        for table in script.pending.list_objects(condition, &[&usage])? {
+            let mut editor = TableEditor::open(script, &table)?;
+            editor.drop_parts(|text| text.contains(&usage))?;
+            editor.finish()?;
         }
     }
     Ok(())

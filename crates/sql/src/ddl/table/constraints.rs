@@ -71,6 +71,9 @@ impl TableEditor<'_, '_> {
             );
             return Err(SqlError::new(SqlState::WRONG_OBJECT_TYPE, message));
         }
+        if !name.is_empty() {
+            (self.script).rename_member(&self.object, EntryKind::Index, &index.name, &name);
+        }
         let key = Key {
             kind,
             columns: index.keys,

@@ -69,7 +69,8 @@ impl TableEditor<'_, '_> {
             });
         })?;
         self.current.table.columns[index].identity = None;
-        self.current.table.columns[index].sequence = None;
+        let counter = (self.current.table.columns[index].sequence.take()).and_then(|it| it.counter);
+        (self.script.cascaded_counters).extend(counter.filter(|_| cascades).map(|it| it.name));
         self.current.table.dropped_column = table.has_recheck().then(|| name.clone());
         self.write_changes()?;
         self.current.table.dropped_column = None;

@@ -81,6 +81,10 @@ impl TableEditor<'_, '_> {
     /// Removes the sequence from its column, with the default of a serial column.
     pub fn drop_sequence(mut self, column_name: &str) -> Result<(), SqlError> {
         let index = self.get_column_index(column_name)?;
+        let column = &self.current.table.columns[index];
+        if column.identity == Some(Identity::Serial) && column.domain.is_some() {
+            self.restore_domain_default(index)?;
+        }
         let column = &mut self.current.table.columns[index];
         column.identity.take_if(|it| *it != Identity::Rowid);
         column.sequence = None;
@@ -218,17 +222,16 @@ impl TableEditor<'_, '_> {
         else {
             return Ok(false);
         };
-        let find_uses = |name| {
-            self.script
-                .schema
-                .list_objects("instr(sql, ?1)", &[&quote_string(name)])
+        let Some(counter) = &sequence.counter else {
+            return Ok(true);
         };
-        Ok(sequence
-            .counter
-            .as_ref()
-            .map(|it| find_uses(&it.name))
-            .transpose()?
-            .is_none_or(|uses| uses.is_empty()))
+        let usage = quote_string(&counter.name);
+        Ok((self
+            .script
+            .schema
+            .list_objects("instr(sql, ?1)", &[&usage])?)
+        .is_empty()
+            && self.script.list_domains_using(&counter.name)?.is_empty())
     }
 
     /// Returns whether the stored table takes its rowids from the sequence of the column at `index`.

@@ -43,8 +43,10 @@ impl TableEditor<'_, '_> {
         let Some((user_type, domain)) = domain else {
             return Ok(());
         };
+        let provides_default =
+            column.default.is_none() && column.generated.is_none() && !column.uses_sequence();
         let copy = column.domain.insert(describe_domain(user_type, domain));
-        copy.provides_default = column.default.is_none() && column.generated.is_none();
+        copy.provides_default = provides_default;
         if copy.provides_default {
             column.default = domain.default.clone().map(|source| Expression {
                 sql: domain.default_sql.clone().unwrap_or_default(),

@@ -7,6 +7,7 @@ use tenure_protocol::{SqlError, SqlState};
 use super::drop::{Dependents, drop_with_dependents, refuse_if_used_by_other_session};
 use super::{add_type, store_definition, take_new_name};
 use crate::compile::{CompiledExpression, compile_table_expression};
+use crate::ddl::counters::format_counter_prefix;
 use crate::ddl::drop::accept_cascade;
 use crate::ddl::expressions::{SourceKind, translate_default_source};
 use crate::ddl::names::create_missing_error;
@@ -68,6 +69,15 @@ fn set_default(
 ) -> Result<(), SqlError> {
     let mut default = parser.take_default()?;
     translate_default_source(&mut default, SourceKind::New, domain.base_type, schema)?;
+    if default
+        .sql
+        .contains(&format_counter_prefix(Namespace::Temp))
+    {
+        return Err(create_unsupported_error(
+            "a domain's default that uses the sequence of a temp table",
+            "Set the default on the column.",
+        ));
+    }
     (domain.default, domain.default_sql) = (default.source, Some(default.sql));
     Ok(())
 }
