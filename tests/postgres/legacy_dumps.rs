@@ -36,8 +36,13 @@ const RESTORABLE_QUERIES: &[&str] = &[
     "SELECT UserId FROM Task WHERE task.ID = 1 ORDER BY userid",
     "SELECT s.userid + n.id AS Total FROM (SELECT userId, iD FROM task) s JOIN NOTE n ON n.Id = s.id",
     r#"SELECT note."body text" FROM note JOIN note n USING (id)"#,
+    r#"SELECT count(*) AS a, id > 1 AS "Id" FROM t GROUP BY id"#,
+    r#"SELECT -id AS "Id" FROM t ORDER BY id + 1 LIMIT 1"#,
+    r#"SELECT -id AS "Id" FROM t ORDER BY id LIMIT 1"#,
+    r#"SELECT rank() OVER (PARTITION BY id ORDER BY id) AS a, id AS "Id" FROM (SELECT id FROM t ORDER BY id LIMIT 2) s"#,
 ];
 const OTHER_QUERIES: &[&str] = &[
+    r#"SELECT "body text" FROM note JOIN (SELECT id AS "ID" FROM t) s USING (id)"#,
     "SELECT doc ->> '$.b.c' AS a FROM t",
     "SELECT CAST(price AS integer) AS a FROM t",
     "SELECT CAST(name AS varchar(2)) AS a FROM t",
@@ -98,10 +103,18 @@ async fn restored_dump_of_an_import_has_the_same_results_or_lacks_the_view() {
         run_client(command.args(["-Xq", "-f", &dump_path, &uri])).await;
         copies.push((name, connect(&uri).await));
     }
-    let probes = (0..queries.len()).map(|index| format!("TABLE v{index}"));
+    let probes = queries.iter().enumerate().flat_map(|(index, query)| {
+        let names = format!(
+            "SELECT attname FROM pg_attribute WHERE attrelid = 'v{index}'::regclass AND attnum > 0"
+        );
+        [
+            (Some(query), format!("TABLE v{index}")),
+            (Some(query), names),
+        ]
+    });
     let mut mismatches = Vec::new();
-    for (index, sql) in probes.chain(STATEMENTS.map(str::to_owned)).enumerate() {
-        let (query, expected) = (queries.get(index), query_column(&original, &sql).await);
+    for (query, sql) in probes.chain(STATEMENTS.map(|it| (None, it.to_owned()))) {
+        let expected = query_column(&original, &sql).await;
         assert!(
             query.is_none() || expected.is_ok(),
             "{query:?}: {expected:?}"

@@ -43,7 +43,7 @@ pub(crate) fn adapt_legacy_text(
             .iter()
             .flat_map(|it| list_name_edits(&source, it));
         let key_edits = list_key_edits(&source, &resolution.columns);
-        text = apply_edits(&text, &Vec::from_iter(edits.chain(key_edits)));
+        text = apply_edits(&text, &Vec::from_iter(key_edits.into_iter().chain(edits)));
     }
     add_utc_offsets(form, &text, schema)
 }
@@ -143,15 +143,23 @@ fn spell_name(source: &SourceTokens<'_>, index: usize, name: &str) -> Option<Edi
         .then(|| Edit::replace_range(token.start..token.get_end_offset(), format_name(name)))
 }
 
-/// Spells the keys of `ORDER BY` and `GROUP BY` that name one of the result `columns`.
+/// Spells the keys of the outermost `ORDER BY` that are only the name of one of the result `columns`. Anywhere else,
+/// such a name denotes an input column first.
 fn list_key_edits(source: &SourceTokens<'_>, columns: &[Column]) -> Vec<Edit> {
-    let mut edits = Vec::new();
-    for start in (0..source.tokens.len()).filter(|it| source.is_at(*it, &["BY"])) {
-        let find_next = |it: &usize| {
-            Some(source.find_end(it + 1, &[])).filter(|end| source.is_at(*end, &[","]))
-        };
-        for index in std::iter::successors(Some(start), find_next)
-            .filter(|it| !source.is_at(it + 2, &[".", "("]))
+    const KEY_TERMINATORS: [&str; 5] = [",", "ASC", "DESC", "NULLS", "LIMIT"];
+    let (mut edits, mut depth, mut is_in_keys) = (Vec::new(), 0, false);
+    for (index, token) in source.tokens.iter().enumerate() {
+        depth += i32::from(token.text == "(") - i32::from(token.text == ")");
+        if depth != 0 {
+            continue;
+        } else if token.is_any(&["ORDER", "LIMIT"]) {
+            is_in_keys = token.matches_text("ORDER");
+        } else if is_in_keys
+            && token.is_any(&["BY", ","])
+            && source
+                .tokens
+                .get(index + 2)
+                .is_none_or(|it| it.is_any(&KEY_TERMINATORS))
         {
             edits.extend(
                 columns
