@@ -12,5 +12,5 @@
 
 **Cost.** Such a declaration postpones a handoff until its first fetch.
 
-**Still open.** That repetition (`known_issue_undivided_cursor_with_a_writing_call_has_the_rows_of_its_declaration`), since a connection has one snapshot. The same holds in a session with temp objects,
+**Still open.** That repetition (`known_issue_undivided_cursor_with_a_writing_call_has_the_rows_of_its_declaration`), since a connection has one snapshot. The same holds in a session with temp objects, after any schema change,
 and for an input of over 16 MiB. Running the query at `DECLARE` would make its writes early, and refuse the commit of a cursor that is never fetched. A `40001` would hit changes that do not affect the result.

@@ -12,6 +12,9 @@ locks any other. A row that has changed since the query restarts the statement. 
 With a limit, a subquery or a volatile output, which rows pass decides the others, so a fetch that should omit a row gets `0A000`. Such a query first locked at once.
 It now does that only with `SKIP LOCKED` or several clauses: under the other policies every row passes, or the statement restarts.
 
+That caused a regression, which an independent tester of operations (a model) found: a function above the clause ran at `OPEN`, before the lock, so two sessions booked one seat.
+Such a query locks at once again if it makes any call at its `OPEN` (`call_above_a_locking_clause_follows_its_lock`).
+
 **Rejected.** Suspending the SQLite statement between fetches: it would have to survive exception blocks, schema changes and new snapshots of its routine.
 
 **Tests.** `routine_cursors`.

@@ -14,3 +14,6 @@
 
 **The `DROP TABLE`.** `475-drop-under-query.patch` destroys a tree unless the program of a running statement can open it. PostgreSQL refuses that case too. A page snapshot already
 fails a later read of a destroyed tree. The tests are in `nested_drops`.
+
+A `STABLE` function in the same select list then returned the dropped table's rows, as an independent tester of operations (a model) found. It belongs to the inner query, which is complete before the first drop.
+A query with rows and such a function gets `55006` again.

@@ -166,6 +166,19 @@ impl Plan {
             .is_some_and(|it| it.has_volatile_call || !it.steps.is_empty())
     }
 
+    /// Returns whether its own SQLite statement calls a routine, uses a sequence or notifies.
+    pub fn has_own_call(&self) -> bool {
+        self.program_use.calls_non_volatile_routine
+            || self.program_use.may_call_volatile_routine()
+            || self.effects.uses_sequence
+            || self.effects.sends_notification
+    }
+
+    /// Returns whether it reads rows, and calls a routine that can read any table at its snapshot.
+    pub fn has_reading_call_for_rows(&self) -> bool {
+        self.program_use.calls_non_volatile_routine && self.program_use.opens_read_cursor
+    }
+
     pub fn calls_set_routine(&self) -> bool {
         self.program_use.calls_set_routine
     }

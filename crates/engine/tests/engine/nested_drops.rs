@@ -7,7 +7,8 @@ const SCHEMA: &str = "CREATE TABLE names AS SELECT 'stale_' || i AS name FROM ge
         EXECUTE 'DROP TABLE ' || name;
         EXECUTE format('CREATE TABLE IF NOT EXISTS new_%s AS SELECT generate_series(1, 2000) AS id', name);
         RETURN 1;
-    END $$";
+    END $$;;
+    CREATE FUNCTION count_rows(text) RETURNS int STABLE LANGUAGE plpgsql AS 'BEGIN RETURN (SELECT count(*) FROM stale_1); END'";
 
 async fn connect_client(kind: &str) -> Client {
     let [mut client] = Fixture::create(SCHEMA).await.connect();
@@ -44,6 +45,7 @@ async fn function_cannot_drop_a_table_of_its_query() {
     for kind in ["", "TEMP"] {
         for sql in [
             "SELECT drop_table('stale_1') FROM stale_1",
+            "SELECT drop_table(name), count_rows(name) FROM names",
             "SELECT name FROM names WHERE drop_table(name) = 1 UNION ALL SELECT code FROM stale_2",
         ] {
             let mut client = connect_client(kind).await;

@@ -302,3 +302,30 @@ async fn routine_with_a_counted_move_needs_version_6() {
         assert_eq!(client.query_outcome(&sql).await, expected, "{direction}");
     }
 }
+
+#[tokio::test]
+async fn call_above_a_locking_clause_follows_its_lock() {
+    const LOCKED: &str = "(SELECT id FROM job LIMIT 1 FOR UPDATE)";
+    for query in [
+        format!("SELECT book_job(id) FROM {LOCKED} AS s"),
+        format!("SELECT book_job(id) FROM {LOCKED} AS s ORDER BY 1"),
+        format!("SELECT sum(book_job(id)) FROM {LOCKED} AS s"),
+        format!("SELECT id FROM {LOCKED} AS s WHERE book_job(id) > 0"),
+        format!("SELECT s.id FROM {LOCKED} AS s, book_job(s.id)"),
+        format!("SELECT book_job({LOCKED})"),
+    ] {
+        let [mut client, mut other] = connect_clients().await;
+        let block =
+            format!("DO $$ DECLARE item record; BEGIN FOR item IN {query} LOOP END LOOP; END $$");
+        let function = "CREATE FUNCTION book_job(job_id int) RETURNS int LANGUAGE plpgsql AS $$ BEGIN
+            INSERT INTO result SELECT job_id WHERE NOT EXISTS (SELECT FROM result); RETURN 1; END $$";
+        other.query(&format!("{function};; BEGIN;; {block}")).await;
+        {
+            let mut second_block = pin!(client.query(&block));
+            assert_blocked(second_block.as_mut()).await;
+            other.query("COMMIT").await;
+            second_block.await;
+        }
+        assert_eq!(other.query("SELECT id FROM result").await, ["1"], "{query}");
+    }
+}

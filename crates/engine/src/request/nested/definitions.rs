@@ -3,7 +3,7 @@
 use std::rc::Rc;
 
 use tenure_plpgsql::{RunOptions, StatementResult};
-use tenure_protocol::SqlError;
+use tenure_protocol::{ErrorOrigin, SqlError, SqlState};
 use tenure_sql::procedural::create_unsupported_error;
 use tenure_sql::{Translation, Value};
 
@@ -153,6 +153,19 @@ impl NestedRunner<'_> {
     ) -> Result<StatementResult> {
         if self.trigger_depth > 0 || self.is_inside_write() {
             return Err(create_nested_change_error());
+        }
+        // The query may have called such a routine for its later rows already.
+        let drops_table = |sql: &String| {
+            (sql.get(.."DROP TABLE".len())).is_some_and(|it| it.eq_ignore_ascii_case("DROP TABLE"))
+        };
+        if self.callers.iter().any(|it| it.has_reading_call_for_rows())
+            && plan.translation.statements.iter().any(drops_table)
+        {
+            let message =
+                "cannot drop a table while a query with a STABLE or IMMUTABLE function is running";
+            return Err(
+                SqlError::new(SqlState::OBJECT_IN_USE, message).with_origin(ErrorOrigin::Tenure)
+            );
         }
         let handle = self.connection.handle.clone();
         // The engine's own edits would otherwise go to the buffer.

@@ -39,7 +39,10 @@ pub(super) fn collect_locked_rows(
         // A write runs to its end at the first fetch in PostgreSQL too.
         if options.opens_cursor && plan.is_read_only {
             state.locked_rows = Some(Vec::new());
-            state.defers_locks = state.can_defer_locks() && plan.steps.is_empty();
+            // A call above the clause relies on its lock.
+            state.defers_locks = plan.steps.is_empty()
+                && state.can_defer_locks()
+                && (state.can_omit_row() || !plan.has_own_call());
         }
         inputs.borrow_mut().clause_state = Some(state);
     }
