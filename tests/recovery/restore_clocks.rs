@@ -70,16 +70,7 @@ async fn check_times_around_a_restore(offset_seconds: i32, node_ids: &[&str]) {
     for id in node_ids {
         cluster.restart_node(id).await;
     }
-    let [restored, first_after] = [record_state(&cluster).await, commit("c").await];
-    commit("d").await;
-
-    // No commit lies between the restore and the other two times, so those may be ambiguous.
-    for ((expected, time_us), is_decided) in [
-        (first, true),
-        (last_before, offset_seconds >= 0),
-        (restored, offset_seconds <= 0),
-        (first_after, true),
-    ] {
+    let check_state = async |(expected, time_us): (Value, u128), is_decided: bool| {
         let path = format!("/v1/databases/ledger/snapshot?timestamp_us={time_us}");
         let response = cluster.get(&path).await;
         if is_decided && node_ids.len() == 1
@@ -87,7 +78,18 @@ async fn check_times_around_a_restore(offset_seconds: i32, node_ids: &[&str]) {
         {
             assert_eq!(response.body, expected, "the time selects another state");
         }
-    }
+    };
+    let restored = record_state(&cluster).await;
+    // No later commit contradicts the wrong clocks yet.
+    check_state(restored.clone(), offset_seconds <= 0).await;
+    let first_after = commit("c").await;
+    commit("d").await;
+
+    // No commit lies between the restore and the other two times, so those may be ambiguous.
+    check_state(first, true).await;
+    check_state(last_before, offset_seconds >= 0).await;
+    check_state(restored, offset_seconds <= 0).await;
+    check_state(first_after, true).await;
 }
 
 #[tokio::test]
@@ -105,10 +107,22 @@ async fn every_time_around_a_restore_is_decided_if_the_clocks_agree() {
     check_times_around_a_restore(0, &["controller-1"]).await;
 }
 
-/// The two nodes then record the same time, as an earlier release did for a wrong leader.
+/// Only the store's clock then contradicts the leader's.
 #[tokio::test]
 async fn no_time_selects_the_other_side_of_a_restore_on_a_host_with_a_wrong_clock() {
     for offset_seconds in [-600, 600] {
         check_times_around_a_restore(offset_seconds, &["page-server-1", "controller-1"]).await;
     }
+}
+
+/// The store's time is then ignored, so both times are the leader's, as after a restore by an earlier release.
+#[tokio::test]
+async fn commit_contradicts_a_host_whose_clock_is_far_behind() {
+    check_times_around_a_restore(-3600, &["page-server-1", "controller-1"]).await;
+}
+
+#[tokio::test]
+#[should_panic(expected = "the time selects another state")]
+async fn known_issue_no_time_selects_the_other_side_of_a_restore_on_a_host_that_is_far_ahead() {
+    check_times_around_a_restore(3600, &["page-server-1", "controller-1"]).await;
 }

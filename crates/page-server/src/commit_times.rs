@@ -35,21 +35,23 @@ pub async fn fetch_latest_commit_time_us(
     Ok(commit_us.max(upload_us).unwrap_or(u64::MAX))
 }
 
-/// Returns `time_us`, which another node's clock showed when `object` was written, unless this node's clock and
-/// the store's both contradict it.
+/// Returns `time_us`, which another node's clock showed when `object` was written, unless the store's clock
+/// contradicts it. The two nodes may share a wrong clock, so this one only rules out a store that is far off.
 pub async fn correct_time_us(
     storage: &Storage,
     object: ObjectId,
     time_us: u64,
 ) -> Result<u64, StorageError> {
-    let mut times_us = [
-        time_us,
+    let (store_us, now_us) = (
         storage.fetch_write_time_us(object).await?,
         get_unix_time_us(),
-    ];
-    times_us.sort_unstable();
-    Ok(if times_us[1].abs_diff(time_us) > TOLERANCE_US {
-        times_us[1]
+    );
+    let other_us = match store_us.abs_diff(now_us) <= MAX_STORE_SKEW_US {
+        true => store_us,
+        false => time_us.clamp(store_us.min(now_us), store_us.max(now_us)),
+    };
+    Ok(if other_us.abs_diff(time_us) > TOLERANCE_US {
+        other_us
     } else {
         time_us
     })

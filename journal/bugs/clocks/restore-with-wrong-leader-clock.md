@@ -6,14 +6,18 @@
 
 **Cause.** The leader's time alone chose between a database and its predecessor.
 
-**Fix.** The page server gives the successor's first LSN the median of three clocks: the leader's, its own and the store's. If that time and the catalog's put the requested one on
+**Fix.** The page server gives the successor's first LSN the store's time, if that differs from the leader's. If the store is over 15 minutes from the page server, it takes the median of the three. If that time and the catalog's put the requested one on
 different sides, a commit decides: a later one of the predecessor, or an earlier one of the successor. Otherwise the call fails and names both LSNs.
-It also fails if both times agree, but a commit lies on their wrong side. That covers a host with both nodes, and restores by earlier releases, which have only the leader's time.
+It also fails if both times agree, but a commit lies on their wrong side. That covers a host with both nodes and the store, and restores by earlier releases, which have only the leader's time.
+
+**Failed attempt.** The first fix always took the median. A host with the leader and the page server outvoted the store, and while no commit followed, a time after the restore gave the replaced state.
 
 **Rejected.** Comparing only the commits misses a wrong clock while the database is idle, and would trust a writer whose clock is wrong.
 Testing the commits against the leader's time alone refused times that the page server's had decided.
 
 **Cost.** Up to five more page server calls for each restore that a time passes, and one `HEAD` request in a restore. A writer whose clock is over 5 s off can make the times
-between the two commits around a restore ambiguous. Two wrong clocks still go unnoticed if no commit lies within their error.
+between the two commits around a restore ambiguous. So can a wrong clock of the store, for the times within its error.
 
-**Test.** `time_selects_its_side_of_a_restore_whose_leader_was_behind`, and the three beside it.
+**Still open.** If no commit lies within the error, it goes unnoticed when the store shares it, or when both nodes are over 15 minutes off, which S3 refuses. Believing such a store would let one clock that is years off make every later time ambiguous.
+
+**Test.** `time_selects_its_side_of_a_restore_whose_leader_was_behind`, and those beside it. `known_issue_no_time_selects_the_other_side_of_a_restore_on_a_host_that_is_far_ahead` shows the rest.

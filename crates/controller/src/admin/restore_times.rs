@@ -1,8 +1,8 @@
 //! Decides on which side of a restore in place a time lies, although a clock may have been wrong.
 //!
-//! The catalog has the restore's time by the leader's clock. The successor's first LSN has it by the clocks of a
-//! page server and the store. Between the two, only a writer's commit decides. Those two times can also be wrong
-//! together, on one host or after a restore by an earlier release, so neither counts against a writer's commit.
+//! The catalog has the restore's time by the leader's clock. The successor's first LSN has it by the store's.
+//! Between the two, only a writer's commit decides. Those two times can also be wrong together, on one host or
+//! after a restore by an earlier release, so neither counts against a writer's commit.
 
 use std::sync::Arc;
 
