@@ -174,6 +174,7 @@ The [docs](../docs) describe the present. The bugs' causes are model-labelled. `
 - [An independent check of the changes to stored data](measurements/stored-data-check.md)
 - [A database of 10 GB](measurements/ten-gigabytes.md)
 - [300 handoffs under application traffic](measurements/three-hundred-handoffs.md)
+- [Where the time goes](measurements/where-the-time-goes.md)
 - [Worker threads and a cheaper commit path against the last release](measurements/worker-threads-comparison.md)
 - [Audit of transactions as write buffers](measurements/write-buffer-audit.md)
 - [Review of the tests that write buffers loosened](measurements/write-buffer-test-review.md)
@@ -198,9 +199,11 @@ The [docs](../docs) describe the present. The bugs' causes are model-labelled. `
 
 ## bugs/cursors-and-table-locks
 
+- [`ACCESS SHARE` on a view locked nothing](bugs/cursors-and-table-locks/access-share-on-view.md)
 - [`ACCESS SHARE` did not protect its table, and made `pg_dump` block writers](bugs/cursors-and-table-locks/access-share-permits-drop.md)
 - [A holder of ACCESS SHARE and a migration stopped all writers](bugs/cursors-and-table-locks/access-share-stops-writers.md)
 - [A function wrote for rows that were never fetched](bugs/cursors-and-table-locks/calls-for-unfetched-rows.md)
+- [A write that a `ctid` guards changed a later version, or another row](bugs/cursors-and-table-locks/ctid-matches-a-later-row.md)
 - [A cursor accepted a write inside WITH](bugs/cursors-and-table-locks/cursor-accepts-write.md)
 - [A cursor evaluated a subquery in a branch that it did not take](bugs/cursors-and-table-locks/cursor-evaluates-unchosen-subquery.md)
 - [A cursor skipped rows in a rolling upgrade](bugs/cursors-and-table-locks/cursor-moves-between-releases.md)
@@ -210,14 +213,18 @@ The [docs](../docs) describe the present. The bugs' causes are model-labelled. `
 - [A cursor on the clock or on other sessions skipped and repeated rows](bugs/cursors-and-table-locks/cursor-skips-and-repeats-rows.md)
 - [A cursor read as of its first fetch](bugs/cursors-and-table-locks/cursor-starts-at-fetch.md)
 - [A `DELETE` with `ON DELETE SET NULL` failed above the size limit](bugs/cursors-and-table-locks/delete-refused-above-size-limit.md)
-- [FETCH ignores the row limit of its execution (open)](bugs/cursors-and-table-locks/fetch-ignores-row-limit.md)
+- [FETCH ignored the row limit of its execution](bugs/cursors-and-table-locks/fetch-ignores-row-limit.md)
 - [A fetch resolved the names of its query again](bugs/cursors-and-table-locks/fetch-resolves-names-again.md)
+- [The calls of a later fetch had the settings of the first](bugs/cursors-and-table-locks/fetched-call-uses-old-settings.md)
+- [A handoff before `cluster upgrade` changed a transaction's outcome](bugs/cursors-and-table-locks/handoff-before-upgrade-drops-state.md)
 - [A held cursor failed, and its writes committed](bugs/cursors-and-table-locks/held-cursor-commits-after-error.md)
 - [The last round of `CREATE INDEX` held all writers for seconds](bugs/cursors-and-table-locks/index-last-round-blocks-writers.md)
 - [A reader's `INSERT` got `40001` after a change under `LOCK TABLE`](bugs/cursors-and-table-locks/insert-fails-after-exclusive-change.md)
 - [A locking loop got 0A000 when memory was short](bugs/cursors-and-table-locks/locking-loop-hides-memory-limit.md)
 - [A moved reader overwrote a change that was made under `LOCK TABLE`](bugs/cursors-and-table-locks/moved-reader-overwrites-exclusive-change.md)
 - [`REPEATABLE READ` referred to a parent that was newer than its snapshot](bugs/cursors-and-table-locks/newer-parent-after-key-reuse.md)
+- [A cursor with a volatile call returned rows from after its DECLARE](bugs/cursors-and-table-locks/postponed-start-sees-later-commits.md)
+- [A routine that raised `55P03` committed a write skew](bugs/cursors-and-table-locks/raised-lock-error-drops-reads.md)
 - [A reader overwrote a change that was made under `LOCK TABLE`](bugs/cursors-and-table-locks/reader-overwrites-exclusive-change.md)
 - [A routine got 40001 after it had waited for a migration](bugs/cursors-and-table-locks/restarted-routine-gets-conflict.md)
 - [A locking cursor omitted a row that a rollback had restored](bugs/cursors-and-table-locks/rollback-leaves-row-omitted.md)
@@ -227,9 +234,10 @@ The [docs](../docs) describe the present. The bugs' causes are model-labelled. `
 - [A routine overwrote a change that was made under `LOCK TABLE`](bugs/cursors-and-table-locks/routine-overwrites-exclusive-change.md)
 - [Results that depend on PostgreSQL's row versions](bugs/cursors-and-table-locks/row-versions.md)
 - [`SERIALIZABLE` committed a write skew through `SKIP LOCKED`](bugs/cursors-and-table-locks/skip-locked-commits-write-skew.md)
-- [A write skew through SKIP LOCKED and a row that both transactions write](bugs/cursors-and-table-locks/skip-locked-shared-row.md)
+- [Write skews through SKIP LOCKED and a shared row or a third transaction](bugs/cursors-and-table-locks/skip-locked-shared-row.md)
+- [A row that a write had skipped delayed a duplicate insert](bugs/cursors-and-table-locks/skipped-row-delays-insert.md)
 - [A cursor repeated rows after the statistics were cleared](bugs/cursors-and-table-locks/statistics-reorder-cursor.md)
-- [A locking loop over a temp table returns deleted rows (open)](bugs/cursors-and-table-locks/temp-loop-returns-deleted-rows.md)
+- [A locking loop over a temp table returned deleted rows](bugs/cursors-and-table-locks/temp-loop-returns-deleted-rows.md)
 - [An undone foreign key check was not validated](bugs/cursors-and-table-locks/undone-key-check-commits-write-skew.md)
 - [A write beside an unfetched locking cursor got XX000](bugs/cursors-and-table-locks/unstarted-stream-fails-write.md)
 - [A statement that found no row passed `LOCK TABLE`](bugs/cursors-and-table-locks/write-passes-table-lock.md)
@@ -240,19 +248,23 @@ The [docs](../docs) describe the present. The bugs' causes are model-labelled. `
 
 - [An earlier view kept column aliases as a row's keys](bugs/earlier-releases/aliased-whole-row.md)
 - [A new foreign key cascaded another form past a view](bugs/earlier-releases/cascaded-legacy-form.md)
+- [A loop of `COMMIT; BEGIN; SELECT` blocked a handoff from 48f26e56](bugs/earlier-releases/chained-transactions-block-handoff.md)
 - [`tenure cluster update` failed until the controllers were upgraded](bugs/earlier-releases/cluster-update-sends-new-fields.md)
 - [A definition with `current_schema()` was refused during a rolling upgrade](bugs/earlier-releases/current-schema-at-version-4.md)
 - [A new definition failed on fdb380dc before `cluster upgrade`](bugs/earlier-releases/definition-fails-after-rollback.md)
+- [The dump of an earlier domain had another default, or did not restore](bugs/earlier-releases/domain-default-in-dump.md)
 - [A definition of deaca46 took a legacy boolean stored as text for false](bugs/earlier-releases/earlier-boolean-condition.md)
 - [An earlier release's export was refused for a value without a stored form](bugs/earlier-releases/earlier-export-refused.md)
 - [`ON CONFLICT` did not find an index of deaca46 on `lower(s COLLATE "C")`](bugs/earlier-releases/earlier-index-conflict-target.md)
 - [A trigger of deaca46 with `SELECT *` stored NULL in added columns](bugs/earlier-releases/earlier-trigger-star.md)
+- [Views and triggers of fdb380dc kept ignoring `COLLATE "C"`](bugs/earlier-releases/earlier-view-ignores-collation.md)
 - [A trigger of deaca46 with `SELECT new.*` discarded a view's added column](bugs/earlier-releases/earlier-view-trigger-star.md)
 - [A check of deaca46 rejected its own rows from before 1970](bugs/earlier-releases/earlier-zone-check.md)
 - [An index of the last release missed times before 1970](bugs/earlier-releases/earlier-zone-index.md)
 - [A correct history trigger of deaca46 failed every update after the upgrade](bugs/earlier-releases/explicit-list-refused.md)
 - [An import failed or lost values for rows from before `ADD COLUMN`](bugs/earlier-releases/import-added-column-default.md)
 - [An import stored objects of cluster version 5 before the upgrade was committed](bugs/earlier-releases/import-before-version-5.md)
+- [The changelog's repair steps missed damage, or failed](bugs/earlier-releases/incomplete-repair-steps.md)
 - [A write gave every row of a legacy column the same random value](bugs/earlier-releases/legacy-check-repeats-value.md)
 - [Converting a legacy column changed its expressions and its rowids](bugs/earlier-releases/legacy-column-conversion.md)
 - [A write stored a float in a legacy JSON or integer column](bugs/earlier-releases/legacy-column-writes.md)
@@ -277,6 +289,7 @@ The [docs](../docs) describe the present. The bugs' causes are model-labelled. `
 - [Routines compared a legacy column's text instead of its value](bugs/earlier-releases/routine-reads-legacy-form.md)
 - [Functions and the catalog ignored a session's settings before `cluster upgrade`](bugs/earlier-releases/settings-at-version-4.md)
 - [A trigger kept an old key or default, or mistook a renamed table for an alias](bugs/earlier-releases/stale-trigger-text.md)
+- [A trigger could not write the child of a legacy key in another form](bugs/earlier-releases/trigger-misses-parent-form.md)
 - [`OLD` and `NEW` held a legacy column's text instead of its value](bugs/earlier-releases/trigger-reads-legacy-form.md)
 - [A trigger's `*` stopped following added columns](bugs/earlier-releases/trigger-star-stale.md)
 - [A policy depended on where the Raft snapshot ended](bugs/earlier-releases/upgrade-pin-policy.md)
@@ -304,13 +317,15 @@ The [docs](../docs) describe the present. The bugs' causes are model-labelled. `
 - [A gateway that was cut off moved a pinned writer](bugs/fleet/cut-gateway-moves-pinned-writer.md)
 - [A cut link to a spare blocked an acceptor's replacement](bugs/fleet/cut-link-blocks-acceptor-replacement.md)
 - [A follower that was cut off from the leader refused admin calls](bugs/fleet/cut-off-follower-refuses-admin-calls.md)
-- [A canceled large commit kept the object store full (partly open)](bugs/fleet/discarded-run-keeps-store-full.md)
+- [A canceled large commit kept the object store full](bugs/fleet/discarded-run-keeps-store-full.md)
 - [No database woke while its only live page server was draining](bugs/fleet/draining-page-server-is-never-used.md)
 - [A writer without autoscaling never returned to its size](bugs/fleet/fixed-size-is-not-restored.md)
 - [A former leader's probe gave a replaced acceptor its id back](bugs/fleet/former-leader-revives-replaced-node.md)
-- [A lost writer's large commit keeps the object store full (open)](bugs/fleet/lost-writer-keeps-store-full.md)
+- [A lost writer's large commit kept the object store full](bugs/fleet/lost-writer-keeps-store-full.md)
+- [Replacing a relayed gateway failed its open transactions](bugs/fleet/replaced-gateway-loses-its-relay.md)
 - [A slow link kept a drain from migrating sessions](bugs/fleet/slow-link-blocks-migrating-drain.md)
 - [`trust-disk` applied to a controller's log after it was discarded](bugs/fleet/trust-outlives-discarded-log.md)
+- [Uploads waited for up to 8 s after a full store could be freed](bugs/fleet/upload-keeps-its-retry-delay.md)
 - [An uploader that could call no controller blocked stops and branches](bugs/fleet/uploader-without-controllers.md)
 
 ## bugs/foreign-keys
@@ -321,7 +336,9 @@ The [docs](../docs) describe the present. The bugs' causes are model-labelled. `
 - [A legacy column with other forms could not be converted under a foreign key](bugs/foreign-keys/conversion-under-foreign-key.md)
 - [REPEATABLE READ committed an orphan under a deferred key](bugs/foreign-keys/deferred-check-after-head-attempt.md)
 - [A `DELETE` removed a row whose key differed only in case](bugs/foreign-keys/deletion-by-looser-collation.md)
+- [`SET CONSTRAINTS` did not find an imported foreign key](bugs/foreign-keys/legacy-key-name.md)
 - [A child whose primary key changed escaped its check](bugs/foreign-keys/moved-child.md)
+- [An insert without a parent did not wait for its duplicate](bugs/foreign-keys/orphan-insert-skips-duplicate-wait.md)
 - [Pending trigger events blocked changes of other tables](bugs/foreign-keys/pending-trigger-blocks-other-table.md)
 - [`SET CONSTRAINTS` failed with `25006` in a read-only transaction](bugs/foreign-keys/read-only-set-constraints.md)
 - [A cascade removed the row that `ON DELETE RESTRICT` should have protected](bugs/foreign-keys/restrict-after-cascade.md) (superseded)
@@ -370,9 +387,12 @@ The [docs](../docs) describe the present. The bugs' causes are model-labelled. `
 ## bugs/import-and-export
 
 - [A table with a stored function and an added column could not be exported](bugs/import-and-export/added-column-beside-routine.md)
+- [An import refused a trigger that compares whole rows](bugs/import-and-export/audit-trigger-refused.md)
+- [An import changed comparisons with a constant in the stored form](bugs/import-and-export/boundary-and-boolean-comparisons.md)
 - [An import converted a column, but not what its definitions compare it with](bugs/import-and-export/compared-column-conversion.md)
 - [An import accepted a value that violates its column's domain](bugs/import-and-export/domain-check-substitute.md)
 - [An export left its raw pages after SIGHUP](bugs/import-and-export/hangup-leaves-pages.md)
+- [SQLite could not check or write an exported table with long numbers](bugs/import-and-export/inexact-substitutes.md)
 - [A written export with an array, enum or composite value could not be imported](bugs/import-and-export/internal-forms-refused.md)
 - [An import changed a view that compares a time with a literal of minutes](bugs/import-and-export/minute-literal-taken-for-date.md)
 - [An export did not warn about two kinds of table that SQLite cannot use](bugs/import-and-export/missing-export-warnings.md)
@@ -431,6 +451,7 @@ The [docs](../docs) describe the present. The bugs' causes are model-labelled. `
 
 - [`ANALYZE` in a function made the calling write run twice](bugs/nested-statements/analyze-repeats-calling-write.md)
 - [The function of a `CHECK` corrupted the table that it wrote](bugs/nested-statements/check-function-writes-table.md)
+- [A `STABLE` function saw the earlier parts of its `COPY`](bugs/nested-statements/copy-snapshot.md)
 - [A function's schema change failed under a query](bugs/nested-statements/definition-under-a-query.md)
 - [After a routine's schema change, `FOR UPDATE` locked nothing](bugs/nested-statements/discarded-schema-disables-locks.md)
 - [A write inside `WITH` missed the rows that an earlier part's function had changed](bugs/nested-statements/later-part-misses-changed-row.md)
@@ -514,6 +535,7 @@ The [docs](../docs) describe the present. The bugs' causes are model-labelled. `
 - [A long statement got `40P01` instead of restarting](bugs/replay-and-locks/long-statement-deadlock.md)
 - [A gateway that missed a failover blocked every advisory lock call](bugs/replay-and-locks/missed-failover-blocks-advisory-locks.md)
 - [A view with a parenthesized join failed every rename](bugs/replay-and-locks/nested-join-blocks-rename.md)
+- [Notifications of many open transactions failed a handoff](bugs/replay-and-locks/notifications-fail-handoff.md)
 - [Two inserts of NULL into a unique column conflicted](bugs/replay-and-locks/null-key-read.md)
 - [A deadlock of two exclusive requests was not detected](bugs/replay-and-locks/overtaking-waiter-hid-deadlock.md)
 - [A cursor returned old rows after its transaction had moved on](bugs/replay-and-locks/page-writes-leave-cursor-behind.md)
@@ -551,6 +573,7 @@ The [docs](../docs) describe the present. The bugs' causes are model-labelled. `
 - [The result of a legacy column's scan became false](bugs/replay-and-locks/stale-scan-result.md)
 - [Short statements postponed a handoff on a busy host](bugs/replay-and-locks/stalled-step-counts-as-long.md)
 - [A handoff gave a first statement an old snapshot](bugs/replay-and-locks/suspended-first-snapshot.md)
+- [Short writes to temp tables postponed a handoff on a busy host](bugs/replay-and-locks/temp-commit-postpones-handoff.md)
 - [A trigger's DELETE ignored row locks](bugs/replay-and-locks/trigger-delete-ignores-locks.md)
 - [A trigger's query took no lock on its statement's table](bugs/replay-and-locks/trigger-query-takes-no-lock.md)
 - [An undone `DROP COLUMN` counted as a read of its table](bugs/replay-and-locks/undone-drop-column-is-a-read.md)
@@ -596,12 +619,15 @@ The [docs](../docs) describe the present. The bugs' causes are model-labelled. `
 - [Leads on definitions that led to no fix](bugs/schema-text/definition-leads.md)
 - [The deparser dropped two schemas that a dump needs](bugs/schema-text/deparser-drops-schemas.md)
 - [A write was described with a replaced parameter type](bugs/schema-text/described-with-replaced-type.md)
+- [A domain's default replaced that of a column](bugs/schema-text/domain-default-overrides-column.md)
 - [An import kept acceptors that had been retired](bugs/schema-text/drain-ignores-import.md)
 - [A dump had invalid text for some comparisons of `citext`](bugs/schema-text/dump-breaks-citext-rows.md)
+- [The dump of an imported database restored with other results](bugs/schema-text/dump-changes-legacy-meaning.md)
 - [A PostgreSQL copy compared `citext` by case](bugs/schema-text/dump-compares-citext-by-case.md)
 - [A dump confused objects with one name](bugs/schema-text/dump-confuses-namesakes.md)
 - [A dump lacked schemas, dependencies and collations](bugs/schema-text/dump-lacks-extension-schemas.md)
 - [Loading a dump removed U+FEFF from a table's first value](bugs/schema-text/dump-loses-byte-order-mark.md)
+- [A dump changed or rejected lists of `citext`, `ROW(t.*)` and namesakes](bugs/schema-text/dump-misreads-lists-and-rows.md)
 - [A dump lost a sequence of 0.1.0, and failed on one of 48f26e56](bugs/schema-text/dump-of-earlier-sequences.md)
 - [The copy of a legacy key without `AUTOINCREMENT` generated no ids](bugs/schema-text/dump-omits-legacy-key-sequence.md)
 - [The times of a legacy definition took the zone of the restore](bugs/schema-text/dump-shifts-legacy-times.md)
@@ -625,6 +651,7 @@ The [docs](../docs) describe the present. The bugs' causes are model-labelled. `
 - [An interrupted export left an empty hidden file](bugs/schema-text/interrupted-export-file.md)
 - [A missing table with a long name in a schema gave `54001`](bugs/schema-text/long-missing-name-recurses.md)
 - [A `Parse` of DDL failed against the schema of that moment](bugs/schema-text/parse-of-definition.md)
+- [A change of another column overwrote stored generated values](bugs/schema-text/rebuild-recomputes-generated-column.md)
 - [psql's `\d` failed for a table outside `public`](bugs/schema-text/regclass-of-oid.md)
 - [A rename failed under a trigger whose common table reads the written table](bugs/schema-text/rename-in-triggers-common-table.md)
 - [A view with `(table).*` could not be restored after a rename](bugs/schema-text/rename-loses-view-with-all-fields.md)
@@ -634,7 +661,7 @@ The [docs](../docs) describe the present. The bugs' causes are model-labelled. `
 - [Replacing a function left an index on a virtual column with old entries](bugs/schema-text/replaced-function-corrupts-index.md)
 - [A connection kept a schema that had been rolled back](bugs/schema-text/rolled-back-schema.md)
 - [A `BEGIN ATOMIC` body silently used other columns, tables and functions](bugs/schema-text/routine-body-binds-again.md)
-- [Three answers of the catalog differed](bugs/schema-text/small-catalog-differences.md)
+- [Some answers of the catalog differed](bugs/schema-text/small-catalog-differences.md)
 - [`DROP SCHEMA ... CASCADE` moved a table's values to other columns](bugs/schema-text/stale-definition-in-one-statement.md)
 - [A suspended schema change kept its first edit](bugs/schema-text/suspended-schema-edit.md)
 - [A table named like a PRAGMA function blocked schema changes](bugs/schema-text/table-hides-pragma-function.md)
@@ -657,6 +684,7 @@ The [docs](../docs) describe the present. The bugs' causes are model-labelled. `
 - [A sequence accepted a bound that excluded its value](bugs/sequences/bound-excludes-current-value.md)
 - [ALTER TABLE ignored options of a column with a sequence](bugs/sequences/column-options-ignored.md)
 - [A default did not find a sequence outside the first schema](bugs/sequences/default-outside-first-schema.md)
+- [A domain outlived its sequence, and `CASCADE` dropped no default](bugs/sequences/defaults-of-a-dropped-sequence.md)
 - [An explicit id moved a serial key's sequence](bugs/sequences/explicit-id-moves-serial.md)
 - [A trigger never saw an explicit NULL in a serial key](bugs/sequences/explicit-null-before-trigger.md)
 - [A failed INSERT moved a sequence past its explicit id](bugs/sequences/failed-insert-moves-sequence.md)
@@ -665,6 +693,7 @@ The [docs](../docs) describe the present. The bugs' causes are model-labelled. `
 - [`ADD GENERATED` dropped the sequence that its column owned](bugs/sequences/identity-drops-owned-sequence.md)
 - [A later action's identity numbered the existing rows](bugs/sequences/identity-fills-added-column.md)
 - [`START WITH` was ignored when one statement turned a serial column into an identity](bugs/sequences/identity-start.md)
+- [A function that a schema change called got stale and repeated ids](bugs/sequences/ids-during-schema-change.md)
 - [A new increment gave another next value than PostgreSQL](bugs/sequences/increment-change.md)
 - [Moving a primary key reset two sequences](bugs/sequences/key-moves-to-earlier-column.md)
 - [Another session's open insert changed what an INSERT stored](bugs/sequences/last-insert-rowid-in-insert.md)
@@ -677,13 +706,17 @@ The [docs](../docs) describe the present. The bugs' causes are model-labelled. `
 - [A handoff to or from 48f26e56 moved a sequence back](bugs/sequences/mixed-handoff-resets-sequence.md)
 - [`nextval` conflicted with a change of another table](bugs/sequences/nextval-conflicts-with-schema-change.md)
 - [Reading a table with a `nextval` default counted as a write](bugs/sequences/reads-counted-as-writes.md)
+- [A change of the primary key moved its sequence above the stored ids](bugs/sequences/rebuild-moves-sequence.md)
+- [A restarted statement called `setval` again with another argument](bugs/sequences/restart-repeats-setval.md)
 - [A restarted statement committed ids out of order](bugs/sequences/restart-reuses-ids-without-lock.md)
 - [A rollback took back generated ids and setval](bugs/sequences/rollback-reissues-id.md) (superseded)
 - [A rollback freed the ids of a temp table](bugs/sequences/rollback-reissues-temp-id.md) (superseded)
 - [A rollback undid a setval that lowered a sequence](bugs/sequences/rollback-undoes-lowering-setval.md) (superseded)
 - [setval renumbered its own transaction's rows](bugs/sequences/setval-renumbers-own-rows.md) (superseded)
 - [An attempt that would be undone called `setval`](bugs/sequences/stale-attempt-calls-setval.md)
+- [`last_value` was stale after any other sequence had been dropped](bugs/sequences/stale-last-value.md)
 - [A clean stop freed a shown id and undid setval](bugs/sequences/stop-aborts-floor-commit.md) (superseded)
+- [A column's type change broke its sequence and the other defaults that use it](bugs/sequences/type-change-alters-sequence.md)
 - [An upsert overwrote a row that it had just inserted](bugs/sequences/upsert-with-generated-id.md)
 
 ## bugs/session-state
@@ -812,6 +845,7 @@ The [docs](../docs) describe the present. The bugs' causes are model-labelled. `
 - [Rare forms of SQL silently differed from PostgreSQL](bugs/sql-semantics/rare-sql-forms.md)
 - [Regular expression groups, and six smaller wrong answers](bugs/sql-semantics/regexp-groups-and-records.md)
 - [A rename and an import failed without need](bugs/sql-semantics/rename-and-import-refusals.md)
+- [`CREATE TABLE AS` lost the domain of a function's result](bugs/sql-semantics/result-loses-domain.md)
 - [A routine's statements shared one snapshot](bugs/sql-semantics/routine-shares-snapshot.md)
 - [`ROW(NULL) IS DISTINCT FROM NULL` was false](bugs/sql-semantics/row-beside-null.md)
 - [A catalog query with OR returned no rows](bugs/sql-semantics/row-source-arguments-tested-again.md)
@@ -897,6 +931,7 @@ The [docs](../docs) describe the present. The bugs' causes are model-labelled. `
 - [A restore failed after a rollback of the empty controllers](bugs/store-and-disk-identity/restore-after-controller-rollback.md)
 - [A restore beside a deletion cut off all later states](bugs/store-and-disk-identity/restore-beside-deletion.md)
 - [One corrupt access record failed every restore](bugs/store-and-disk-identity/restore-corrupt-access-record.md)
+- [A restore missed that two of a log's acceptors were absent (partly open)](bugs/store-and-disk-identity/restore-counts-former-member.md)
 - [A restore counted a replaced disk that had no record](bugs/store-and-disk-identity/restore-counts-replaced-disk.md)
 - [A restore counted a replaced acceptor that had restarted](bugs/store-and-disk-identity/restore-counts-restarted-replaced-acceptor.md)
 - [A restore appended records that were never committed](bugs/store-and-disk-identity/restore-discarded-records.md)
@@ -948,10 +983,13 @@ The [docs](../docs) describe the present. The bugs' causes are model-labelled. `
 ## bugs/volatile-calls
 
 - [`AND` and `OR` made the call that they guard](bugs/volatile-calls/and-or-ignore-their-guard.md)
+- [A call beside a set-returning function ran once less for each set](bugs/volatile-calls/call-after-a-set.md)
 - [A check called its function twice](bugs/volatile-calls/check-calls-twice.md)
 - [A volatile condition ran for all rows before the first output](bugs/volatile-calls/condition-before-late-calls.md)
 - [Several translations copied a volatile operand](bugs/volatile-calls/copied-operands.md)
+- [A subquery beside a volatile call ran in spite of its guard](bugs/volatile-calls/guarded-subquery.md)
 - [A joined common table made calls beyond the limit](bugs/volatile-calls/joined-common-table.md)
+- [A joined subquery repeated its volatile calls](bugs/volatile-calls/joined-subquery-runs-again.md)
 - [`lag` evaluated its argument for every row](bugs/volatile-calls/lag-argument.md)
 - [A view's column was computed for a row that a volatile condition rejects](bugs/volatile-calls/late-condition-computes-rejected-row.md)
 - [`DISTINCT` omitted the calls of a left join](bugs/volatile-calls/omitted-left-join.md)
