@@ -19,3 +19,5 @@ The first fix also moved a condition past its query's locking clause, which then
 **Still open.** SQLite computes `row_number()` one row behind its input, so the condition runs for that next row first: `known_issue_filter_under_a_window_sees_the_previous_row_of_its_insert`.
 
 **Test.** `tests/postgres/call_order.txt`, and `volatile_call_counts.rs` in the suite `engine`.
+
+**Also open.** In the `IN` subquery of a `DELETE`, SQLite still materializes the inner query: `known_issue_subquery_of_a_delete_alternates_its_condition_and_its_output`.

@@ -113,3 +113,21 @@ async fn known_issue_subquery_under_a_volatile_guard_follows_a_schema_change() {
     let query = "SELECT CASE WHEN add_column() THEN 1 + (SELECT max(id) FROM other WHERE other.id >= task.id) END FROM task";
     assert_result(setup, query, "2").await;
 }
+
+#[tokio::test]
+#[should_panic(expected = "got <3,4>")]
+async fn known_issue_subquery_of_a_delete_alternates_its_condition_and_its_output() {
+    let setup = "CREATE TABLE t (id int PRIMARY KEY);; INSERT INTO t SELECT generate_series(1, 4);; CREATE SEQUENCE s;;
+        CREATE VIEW v AS SELECT id + 1 AS id FROM t WHERE id < 3;;
+        CREATE FUNCTION take_number(int) RETURNS int LANGUAGE plpgsql AS $$ BEGIN RETURN nextval('s'); END $$";
+    let sql = "DELETE FROM t WHERE id IN (SELECT take_number(id) FROM v WHERE take_number(id) > 0) RETURNING id";
+    assert_outcomes(setup, &[(sql, "2,4")]).await;
+}
+
+#[tokio::test]
+#[should_panic(expected = "got <ok>")]
+async fn known_issue_replaced_view_keeps_the_domain_of_its_column() {
+    let setup = "CREATE DOMAIN amount AS int;; CREATE VIEW v AS SELECT 1::amount AS n";
+    let sql = "CREATE OR REPLACE VIEW v AS SELECT 1 AS n";
+    assert_outcomes(setup, &[(sql, "42P16")]).await;
+}
