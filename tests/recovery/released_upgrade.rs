@@ -253,3 +253,29 @@ async fn unowned_sequence_of_a_release_is_readable_after_the_upgrade() {
     let value = tenure_test_support::query_integer(&session, "SELECT nextval('tickets')").await;
     assert_eq!(value.unwrap(), 3);
 }
+
+#[tokio::test]
+#[should_panic(expected = "the update has replaced the converted price")]
+async fn known_issue_reader_from_the_last_release_cannot_overwrite_an_exclusive_change() {
+    let mut cluster = TestCluster::new(&["--no-restart", "--compute", "small=2"], &[]);
+    cluster.install_executable(LAST_RELEASE_TENURE);
+    cluster.start_again().await;
+    let database = cluster.create_database("shop", json!({})).await;
+    let (reader, other) = tokio::join!(cluster.connect(&database), cluster.connect(&database));
+    for (session, sql) in [
+        (&other, "CREATE TABLE item AS SELECT 1 AS price"),
+        (&reader, "BEGIN ISOLATION LEVEL READ COMMITTED; TABLE item"),
+        (&other, "LOCK TABLE item; UPDATE item SET price = 100"),
+    ] {
+        session.batch_execute(sql).await.unwrap();
+    }
+    cluster.install_executable(TENURE);
+    for id in cluster.list_node_ids("compute") {
+        replace_process(&cluster, &id, None).await;
+    }
+    let result = reader.batch_execute("UPDATE item SET price = 2").await;
+    assert!(
+        result.is_err(),
+        "the update has replaced the converted price"
+    );
+}

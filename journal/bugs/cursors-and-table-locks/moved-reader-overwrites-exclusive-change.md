@@ -15,3 +15,5 @@ transaction from it would end `READ COMMITTED` updates in each handoff of a roll
 **Tests.** `table_locks::moved_reader_cannot_overwrite_an_exclusive_change` and `moved_reader_writes_beside_a_change_that_it_cannot_overwrite`.
 
 **Cost.** Two fields of version 6. Before `cluster upgrade`, a moved transaction also gets this `40001` for a table that it has not read.
+
+The test of the remaining case is `known_issue_reader_from_the_last_release_cannot_overwrite_an_exclusive_change`.

@@ -98,3 +98,12 @@ async fn migration_that_has_read_a_newer_parent_can_refer_to_it() {
         assert_eq!(outcome, "ok", "{insert}");
     }
 }
+
+#[tokio::test]
+#[should_panic(expected = "got <ok>")]
+async fn known_issue_orphan_that_was_written_before_its_key_is_checked_at_its_update() {
+    let setup = "CREATE TABLE person (id int PRIMARY KEY);; CREATE TABLE orphan (id int, n int)";
+    let sql = "BEGIN;; INSERT INTO orphan VALUES (7, 0);;
+        ALTER TABLE orphan ADD FOREIGN KEY (id) REFERENCES person NOT VALID;; UPDATE orphan SET n = 1;; COMMIT";
+    assert_outcomes(setup, &[(sql, "23503")]).await;
+}
