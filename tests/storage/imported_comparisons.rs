@@ -250,7 +250,14 @@ async fn import_changes_no_result_at_a_boundary_or_of_a_condition() {
     ];
     let queries = (comparisons.chain(conditions.map(|it| (2, it.to_owned()))))
         .map(|(index, it)| (index, format!("SELECT count(*) FROM parent WHERE {it}")));
-    let sums = ["sum(value)", "max(id * value)", "max(CAST(value AS int))"];
+    let sums = [
+        "sum(value)",
+        "sum(DISTINCT value)",
+        "max(round(value))",
+        "max(printf('%d', value))",
+        "max(id * value)",
+        "max(CAST(value AS int))",
+    ];
     let sums = sums.map(|it| (2, format!("SELECT CAST({it} AS int) FROM parent")));
     for (index, (type_index, query)) in queries.chain(sums).enumerate() {
         let definitions = render_definitions(&[&query], index % 2 == 0);

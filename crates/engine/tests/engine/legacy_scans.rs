@@ -221,3 +221,12 @@ async fn trigger_writes_the_form_of_a_parent_that_its_transaction_sees() {
     let forms = client.query("COMMIT;; SELECT quote(at) FROM c").await;
     assert_eq!(forms, ["'2024-05-06'", "'2024-05-07 00:00:00'"]);
 }
+
+/// SQLite's cast yields the year, and the column is described as a date.
+#[tokio::test]
+#[should_panic(expected = "got <42804>")]
+async fn known_issue_legacy_view_returns_its_cast_to_a_date() {
+    let sql = "CREATE TABLE t (at timestamp); INSERT INTO t VALUES ('2020-01-31 00:00:00'); CREATE VIEW v AS SELECT CAST(at AS date) AS a FROM t";
+    let [mut client] = open_file(&edit_file(&[], sql)).connect();
+    crate::support::assert_outcomes_equal(&[client.query_outcome("TABLE v").await], &["2020"]);
+}

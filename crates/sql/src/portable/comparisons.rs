@@ -68,7 +68,10 @@ const TIME_FUNCTIONS: [&str; 6] = [
     "strftime",
 ];
 /// They read their first argument as a number or a condition.
-const NUMERIC_FUNCTIONS: [&str; 7] = ["sum", "total", "avg", "abs", "iif", "if", "CAST"];
+const NUMERIC_FUNCTIONS: [&str; 13] = [
+    "round", "ceil", "ceiling", "floor", "trunc", "sign", "sum", "total", "avg", "abs", "iif",
+    "if", "CAST",
+];
 const ARITHMETIC_OPERATORS: [&str; 8] = ["+", "-", "*", "/", "%", "&", "|", "~"];
 /// Stands in an [`Operand::Constant`] for a time of which only the form is known.
 pub const SAMPLE_TIME: &str = "'2024-05-06 07:08:09.123'";
@@ -700,14 +703,18 @@ impl Analysis<'_> {
         for operand in items.split(|it| it.ends_operand() || it.is_operator()) {
             let range = start..start + operand.len();
             start = range.end + 1;
-            let argument = match operand {
-                [function, arguments, ..] if function.is_any(&NUMERIC_FUNCTIONS) => {
-                    split_list(&arguments.children).next()
+            let arguments = match operand {
+                [function, list, ..] if function.is_any(&["printf", "format"]) => {
+                    split_list(&list.children).collect()
                 }
-                _ => None,
+                [function, list, ..] if function.is_any(&NUMERIC_FUNCTIONS) => {
+                    let first = split_list(&list.children).next();
+                    Vec::from_iter(first.map(|it| &it[usize::from(it[0].is_any(&["DISTINCT"]))..]))
+                }
+                _ => Vec::new(),
             };
             let operand = is_read_as_number(items, range).then_some(operand);
-            for value in argument.into_iter().chain(operand) {
+            for value in arguments.into_iter().chain(operand) {
                 let operands = self.trace_operands(value, scope);
                 self.add_comparison(
                     Operator::Number,
