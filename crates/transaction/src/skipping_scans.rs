@@ -181,14 +181,22 @@ impl Scans {
 impl SkippingScans {
     /// A scan that a repeated statement makes again replaces the earlier one, so a loop that polls misses only the
     /// commits after its last iteration.
-    pub fn add_scans(&mut self, scans: Scans, skipped_keys: ReadSet) {
+    ///
+    /// An empty one stays if the transaction has written since. `buffer_length` is that at the statement's start.
+    pub fn add_scans(&mut self, mut scans: Scans, skipped_keys: ReadSet, buffer_length: usize) {
+        let statement_hash = scans.statement_hash;
+        let get_hash = |it: &Scans| {
+            let offset = if it.has_claimed_row { 0 } else { buffer_length };
+            statement_hash.map(|hash| hash.wrapping_add(offset as u64))
+        };
+        scans.statement_hash = get_hash(&scans);
         if scans.has_claimed_row {
             (self.claimed_trees).extend(scans.reads.iter().map(|read| read.tree));
         }
         self.skipped_keys.append(skipped_keys);
         if scans.statement_hash.is_some() {
             (self.statements.iter_mut())
-                .filter(|it| it.statement_hash == scans.statement_hash)
+                .filter(|it| it.statement_hash == get_hash(it))
                 .for_each(|it| it.remove_repeated_reads(&scans.reads));
             self.statements.retain(|it| !it.reads.is_empty());
         }
@@ -294,6 +302,26 @@ impl SkippingScans {
                     self.is_missed(scans, missed_writes, reads)
                         && reads.is_none_or(|it| has_read(missed_writes, it))
                 })
+        })
+    }
+
+    /// Returns whether an empty scan beside a claim has missed a commit whose other writes affect `reads`.
+    ///
+    /// An insert does not count, since a later claim through an index reads the missed row in its table.
+    pub fn has_read_missed_commit(&self, commits: &CommitIndex, reads: &ReadSet) -> bool {
+        let is_read = |it: &RowWrite| {
+            it.old_record.is_some()
+                && !self.claimed_trees.contains(&it.tree)
+                && reads.is_affected_by(it)
+        };
+        (self
+            .statements
+            .iter()
+            .filter(|it| !it.has_claimed_row && self.has_claim(it)))
+        .any(|scans| {
+            (commits.iter_commits_since(scans.valid_lsn)).any(|(_, writes, commit_reads)| {
+                self.is_missed(scans, writes, commit_reads) && writes.iter().any(is_read)
+            })
         })
     }
 

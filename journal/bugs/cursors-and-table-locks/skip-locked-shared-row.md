@@ -16,7 +16,7 @@ A worker that has claimed a row is still compared only with the commits that it 
 beside a producer and a `count(*)` of the jobs: 0 of 19 committed, against 19 of 19 before. Each attempt misses a new job, and the monitor has seen both that job and the claimed one. With the narrower rule, 17 commit in that time.
 
 **Still open.** A worker that has claimed a row can close a cycle through a third transaction (`known_issue_worker_with_a_job_cannot_close_a_cycle_through_a_third_transaction`), through its own read of a missed commit,
-or through a column that the producer's `UPDATE` has read outside its `WHERE`. Most of the tester's missed jobs sorted after the claimed one, and would not have changed its result. Limiting a sorted scan by the sort key of its last row
+or through a column that the producer's write has read with its whole row (`known_issue_worker_with_a_job_cannot_write_what_an_update_has_returned`). Most of the tester's missed jobs sorted after the claimed one, and would not have changed its result. Limiting a sorted scan by the sort key of its last row
 might make the first rule affordable. Locking the scan after a failure would give progress too, but producers would wait for whole jobs. Neither was built.
 
 **Rejected.**
@@ -34,6 +34,9 @@ might make the first rule affordable. Locking the scan after a failure would giv
 Now the settings, the tree, the filter and one end of the range must be equal too, and the statement may read no other table that its transaction has written.
 
 The same tester found that an empty scan ignored every update by another worker, also of a row that this one had not claimed. Only a scan with a claim does now.
+
+A second tester (a model) found two skews that the narrower rule had brought back: an empty poll, a write and the same poll; and an empty scan beside a claim from the same table.
+An empty scan now outlasts a write, and counts by itself (`empty_scan_counts_after_a_repetition_or_beside_a_claim`).
 
 **Tests.** `skipping_scans`, and `skipping_histories`, which searches a serial order for each of 600 generated schedules with batches and handoffs. It lets a claim that finds rows omit others.
 

@@ -373,7 +373,11 @@ impl TransactionScope<'_> {
                 || portal_lsn.is_some() && !known.get_claimed_trees().is_empty(),
             statement_hash: outcome.statement_hash,
         };
-        known.add_scans(scans, std::mem::take(&mut outcome.skipped_keys));
+        known.add_scans(
+            scans,
+            std::mem::take(&mut outcome.skipped_keys),
+            outcome.initial_buffer_length,
+        );
     }
 
     /// Runs `function` on a coroutine, where SQL sees and extends the transaction's writes. It uses

@@ -467,6 +467,7 @@ impl Attempt<'_> {
                     (scope.transaction.key_reuse_index).get_or_insert(self.attempts.buffer_length);
                 }
                 if !outcome.skipping_scans.is_empty() {
+                    outcome.initial_buffer_length = self.attempts.buffer_length;
                     outcome.statement_hash = self.compute_statement_hash(scope, &outcome);
                 }
                 observe_statement(scope, self.plan, &options, &outcome);

@@ -104,6 +104,8 @@ pub struct AccessOutcome {
     pub recording_guard: Option<RecordingGuard>,
     /// See [`Scans::statement_hash`](tenure_transaction::Scans::statement_hash).
     pub statement_hash: Option<u64>,
+    /// Set with `statement_hash`.
+    pub initial_buffer_length: usize,
     /// A clause with `SKIP LOCKED` has returned a row.
     pub has_claimed_row: bool,
     pub skipped_keys: ReadSet,

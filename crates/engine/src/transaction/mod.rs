@@ -195,8 +195,10 @@ impl Transaction {
         let no_trees = BTreeSet::new();
         let page_trees =
             (self.page_writes.as_ref()).map_or(&no_trees, |it| &it.changes.written_trees);
-        (self.get_skipping_scans())
-            .is_some_and(|it| it.has_claim_conflict(commits, changes, page_trees))
+        (self.get_skipping_scans()).is_some_and(|it| {
+            it.has_claim_conflict(commits, changes, page_trees)
+                || it.has_read_missed_commit(commits, &self.read_set)
+        })
     }
 
     /// Returns what its commit must add to the commit index.

@@ -138,6 +138,13 @@ async fn known_issue_worker_with_a_job_cannot_close_a_cycle_through_a_third_tran
 }
 
 #[tokio::test(start_paused = true)]
+#[should_panic(expected = "left: \"ok\"")]
+async fn known_issue_worker_with_a_job_cannot_write_what_an_update_has_returned() {
+    let change = format!("BEGIN;; {COUNT_JOB} RETURNING is_open;; {ADD_JOB};; COMMIT");
+    assert_worker_outcome(1, &change, CLOSE_QUEUE, "40001").await;
+}
+
+#[tokio::test(start_paused = true)]
 async fn other_worker_that_finishes_its_job_is_not_missed() {
     let claim =
         "SELECT id FROM job WHERE priority IS NULL ORDER BY -id LIMIT 1 FOR UPDATE SKIP LOCKED";
@@ -415,4 +422,29 @@ async fn worker_without_a_job_misses_one_that_another_worker_makes_ready() {
             .await,
         "40001"
     );
+}
+
+#[tokio::test(start_paused = true)]
+async fn empty_scan_counts_after_a_repetition_or_beside_a_claim() {
+    let (poll, claim) = (QUERIES[0], QUERIES[0].replace("'new'", "'paused'"));
+    let counted_job = format!("BEGIN;; {ADD_JOB};; {COUNT_JOB};; COMMIT");
+    for (start, change, end) in [
+        (format!("{poll};; {CLOSE_QUEUE}"), ADD_IF_OPEN, poll),
+        (
+            format!("{claim};; {poll}"),
+            &counted_job,
+            "UPDATE queue SET job_count = 0",
+        ),
+    ] {
+        let fixture = Fixture::create(SCHEMA).await;
+        (fixture.database).set_concurrency_control(ConcurrencyControl::Optimistic);
+        let [mut worker, mut producer] = fixture.connect();
+        worker.query(&format!("BEGIN;; {start}")).await;
+        producer.query(change).await;
+        assert_eq!(
+            worker.query_outcome(&format!("{end};; COMMIT")).await,
+            "40001",
+            "{start}"
+        );
+    }
 }
