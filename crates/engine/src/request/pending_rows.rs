@@ -133,22 +133,31 @@ pub async fn prepare_fetch(
     let may_have_own_change = pending_rows.has_new_settings
         || scope.transaction.page_writes.is_some()
         || (scope.connection.as_ref()).is_some_and(|it| it.has_private_state());
-    if let Some((translation, schema_lsn)) = &pending_rows.translation
-        && let Some(calls) = &translation.fetched_calls
-        && (may_have_own_change || *schema_lsn != scope.get_snapshot().get_version().schema_lsn)
-        // A gateway changes the text to bind its names under an earlier `search_path`.
-        && (pending_rows.execution.as_ref()).is_some_and(|it| it.sql == execution.sql)
-    {
-        prepare_plan(scope, b"", &[], &execution.settings).await?;
-        let compile = |connection: &mut Connection| {
-            connection.synchronize_schema()?;
-            calls.check_schema(connection.get_session_schema())?;
-            connection.compile_own_statement(translation, &calls.output_sql)
-        };
-        let task = &scope.context.task;
-        return scope.get_connection().run(task, compile).await.map(Rc::new);
+    let Some((translation, schema_lsn)) = &pending_rows.translation else {
+        return prepare_execution(scope, execution).await;
+    };
+    let Some(calls) = &translation.fetched_calls else {
+        return prepare_execution(scope, execution).await;
+    };
+    // A gateway changes the text to bind its names under an earlier `search_path`.
+    let has_same_text = (pending_rows.execution.as_ref()).is_some_and(|it| it.sql == execution.sql);
+    let has_same_names =
+        !may_have_own_change && *schema_lsn == scope.get_snapshot().get_version().schema_lsn;
+    if has_same_names || !has_same_text {
+        let plan = prepare_execution(scope, execution).await?;
+        // A bound name of a relation is a constant, whereas the rows have a column for its OID.
+        if has_same_text || check_pending_plan(&plan, pending_rows).is_ok() {
+            return Ok(plan);
+        }
     }
-    prepare_execution(scope, execution).await
+    prepare_plan(scope, b"", &[], &execution.settings).await?;
+    let compile = |connection: &mut Connection| {
+        connection.synchronize_schema()?;
+        calls.check_schema(connection.get_session_schema())?;
+        connection.compile_own_statement(translation, &calls.output_sql)
+    };
+    let task = &scope.context.task;
+    (scope.get_connection().run(task, compile).await).map(Rc::new)
 }
 
 /// Follows a fetch that has made calls. Once the transaction has written, it locks what it had read for their input.
