@@ -23,3 +23,6 @@ An independent tester of the engine (a model) found the last two. All three were
 | After `DROP COLUMN`, `(f(id)).b` returned another field, and a whole row reached its function with shifted values | The kept text addresses fields by position | The fetch gets `0A000` if a row type of its calls has changed, except by an added field |
 
 **Tests.** `fetch_keeps_its_sequence_after_a_rename`, `fetch_keeps_the_names_of_its_declaration`, `fetch_returns_no_other_field_after_a_change_of_its_row_type`.
+
+**Regression.** After a change of `search_path`, the gateway binds a cursor's names, which made the sequence's name a constant. That translation no longer fitted the cursor's rows, so its fetch got `0A000`.
+`cursor_has_the_path_of_its_declaration_and_routines_that_of_the_fetch` showed it. Such a fetch now uses the declaration's translation.
