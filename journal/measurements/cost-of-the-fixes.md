@@ -53,3 +53,22 @@ No load uses `concurrency_control = lock`, whose autocommit inserts are now excl
 
 No load here calls a routine. An independent tester (a model) found that such statements took ten times the CPU at both commits. That is fixed since:
 an update with a trigger takes 0.18 ms of CPU, against 0.22 ms on fdb380dc, in single runs on a busy machine.
+
+A fourth series has 42b06454. The host delayed fdb380dc's third run for 23 s of CPU time, and the others for at most 4 s.
+
+| Load | fdb380dc | 42b06454 |
+| --- | --- | --- |
+| Handoff, probes' median wait in ms | 7.6, 8.3, 17.8 | 8.5, 8.6, 7.7 |
+| Handoff, all statements' median longest wait in ms | 59, 38, 292 | 66, 53, 84 |
+| The same without a handoff | 41, 32, 344 | 71, 43, 54 |
+| Application at 3,000 commits/s, p99 in ms | 5.5, 5.7, 4.8 | 7.6, 6.7, 5.3 |
+| Application on `small`, peak commits/s | 6,659, 6,149, 7,498 | 6,043, 5,372, 6,870 |
+| Application on `large` | 6,568, 6,739, 6,975 | 6,169, 5,574, 6,036 |
+| The same, skewed | 4,433, 4,353, 4,172 | 4,120, 3,529, 4,016 |
+| The same at `READ COMMITTED` | 7,656, 7,303, 7,081 | 8,390, 5,781, 7,244 |
+| Order transactions/s | 8,747, 9,133, 9,326 | 7,925, 6,747, 7,836 |
+| Point reads/s | 141,352, 137,216, 141,162 | 128,403, 131,617, 150,688 |
+| Autocommit writes/s | 87,926, 80,200, 88,822 | 79,208, 80,667, 92,815 |
+| 100 databases, commits/s | 135,705, 147,444, 155,625 | 126,926, 141,121, 154,254 |
+
+**Serializable transactions are now slower.** By the medians, order lost 14%, the peak on `large` 10% and the skewed one 8%, and their ranges do not overlap. No profile has shown which fixes cost that.
