@@ -625,6 +625,7 @@ The [docs](../docs) describe the present. The bugs' causes are model-labelled. `
 - [The dump of an imported database restored with other results](bugs/schema-text/dump-changes-legacy-meaning.md)
 - [A PostgreSQL copy compared `citext` by case](bugs/schema-text/dump-compares-citext-by-case.md)
 - [A dump confused objects with one name](bugs/schema-text/dump-confuses-namesakes.md)
+- [The dump of a column without a type restored as `text`, without an error](bugs/schema-text/dump-gives-untyped-column-a-type.md)
 - [A dump lacked schemas, dependencies and collations](bugs/schema-text/dump-lacks-extension-schemas.md)
 - [Loading a dump removed U+FEFF from a table's first value](bugs/schema-text/dump-loses-byte-order-mark.md)
 - [A dump changed or rejected lists of `citext`, `ROW(t.*)` and namesakes](bugs/schema-text/dump-misreads-lists-and-rows.md)

@@ -181,9 +181,12 @@ async fn key_with_its_own_collation_fails_its_restore() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "the copy has a text column")]
-async fn known_issue_column_without_a_type_fails_its_restore() {
-    let [errors, _] =
-        list_restore_errors("CREATE TABLE t (a); INSERT INTO t VALUES (10), (9)").await;
-    assert!(errors.contains("ERROR"), "the copy has a text column");
+async fn only_a_tables_column_without_a_type_fails_its_restore() {
+    let schema =
+        "CREATE TABLE t (a, b text, c integer); INSERT INTO t VALUES (10, 'x', 1), (9, 'y', 2);
+        CREATE TABLE u AS SELECT NULL AS a, 'x' AS b; CREATE VIEW v AS SELECT a FROM t";
+    for errors in list_restore_errors(schema).await {
+        assert_eq!(errors.matches("ERROR").count(), 1, "{errors}");
+        assert!(errors.contains("type"), "{errors}");
+    }
 }

@@ -15,7 +15,7 @@ concatenations and comparisons by their types, and a possible difference fails t
 **Regression.** The first version spelled every name after `BY` like a result column, so `upper(name) AS "Name" ... GROUP BY name` had other groups in the copy. A tester of the
 operator's tools (a model) found that. Only a bare key of the outermost `ORDER BY` is a result column first.
 
-**Left.** A view that names a quoted alias in another letter case fails its restore. The rules are a list, and no proof. A column without a type is dumped as `text`, since clients need that type: `known_issue_column_without_a_type_fails_its_restore`.
+**Left.** A view that names a quoted alias in another letter case fails its restore. The rules are a list, and no proof.
 A lost `ON CONFLICT` clause shows as an error at the first duplicate, and failing the key's restore instead would leave no key.
 
 **Cost.** One more translation of each legacy view that the catalog shows. A view with `price / 2` fails its restore even if all prices have a fraction.

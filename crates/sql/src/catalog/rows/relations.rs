@@ -7,8 +7,7 @@ use crate::catalog::builtins::{HEAP_OID, OWNER_OID, TEMP_SCHEMA_OID, find_access
 use crate::catalog::definitions::encode_node_tree;
 use crate::catalog::objects::ConstraintBody;
 use crate::catalog::objects::{Catalog, RelationEntry, SequenceEntry};
-use crate::schema::definition::Identity;
-use crate::schema::definition::KEY_COLLATION_OPTION;
+use crate::schema::definition::{Identity, KEY_COLLATION_OPTION, UNTYPED_COLUMN_OPTION};
 use crate::schema::stored_catalog::{FIRST_USER_OID, ROW_TYPE_OFFSET};
 use crate::types::Type;
 use crate::value::Value;
@@ -108,6 +107,10 @@ pub(super) fn read_column<'a>(
         "attgenerated" if column.is_generated => "s".into(),
         "attcollation" if let Some(oid) = column.sqlite_collation_oid => oid.into(),
         "attcollation" => get_collation_oid(column.data_type, column.has_ascii_collation).into(),
+        // Clients need a type, so the column is shown as `text`. Without an option that fails the restore, its copy would sort numbers as text.
+        "attoptions" if relation.kind == "r" && column.data_type == Type::Any => {
+            create_array(1, [format!("{UNTYPED_COLUMN_OPTION}=true")])
+        }
         "attndims" => matches!(column.data_type, Type::Array(_)).into(),
         "attstattarget" | "attcacheoff" => Value::Integer(-1),
         "attislocal" => true.into(),

@@ -21,7 +21,7 @@ use crate::lexer::{Lexer, Token};
 use crate::quoting::unquote_text;
 use crate::schema::definition::{
     ColumnDefinition, Constraint, ConstraintKind, Expression, Identity, KeyKind, Parser,
-    SequenceOptions,
+    SequenceOptions, UNTYPED_COLUMN_OPTION,
 };
 use crate::schema::stored_catalog::EntryKind;
 use crate::schema::{Namespace, ObjectKind};
@@ -447,6 +447,11 @@ fn take_column_action(parser: &mut Parser<'_>) -> Result<Action, SqlError> {
                 .then(|| parser.take_expression(&[",", ";"]))
                 .transpose()?,
         }));
+    } else if parser.is_at_phrase(&format!("SET ( {UNTYPED_COLUMN_OPTION}")) {
+        return Err(create_unsupported_error(
+            "restoring a column without a type",
+            "The copy has a text column. Give the original a type, or use `tenure db export`.",
+        ));
     } else if skip_options(parser)? {
         return Ok(Action::Tune(Some(column_name)));
     } else if parser.accept_any(&["SET STATISTICS", "SET STORAGE", "SET COMPRESSION"]) {

@@ -16,6 +16,8 @@ use crate::parse::parse_expression;
 use crate::quoting::{quote_name, quote_string, unquote_text};
 use crate::types::{Type, get_type_size};
 
+/// The catalog shows this option for a table's column without a type, which PostgreSQL cannot express.
+pub(crate) const UNTYPED_COLUMN_OPTION: &str = "sqlite_untyped";
 /// Names the `CHECK` that admits only the stored form of a column's type.
 const TYPE_CHECK_NAME: &str = "tenure_type";
 

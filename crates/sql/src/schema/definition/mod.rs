@@ -23,7 +23,7 @@ use std::collections::BTreeSet;
 
 use std::fmt;
 
-pub(crate) use self::column::{ColumnDefinition, Identity};
+pub(crate) use self::column::{ColumnDefinition, Identity, UNTYPED_COLUMN_OPTION};
 pub(crate) use self::constraint::{
     Constraint, ConstraintKind, ForeignKey, KEY_COLLATION_OPTION, Key, KeyKind,
     PROVISIONAL_KEY_NAME, generate_names,
