@@ -253,6 +253,11 @@ async fn import_changes_no_result_at_a_boundary_or_of_a_condition() {
     let sums = [
         "sum(value)",
         "sum(DISTINCT value)",
+        "sum(ALL value)",
+        r#""sum"(value)"#,
+        "max(value << 1)",
+        "max(value >> 0)",
+        "max(length(substr('abc', 1, value)))",
         "max(round(value))",
         "max(printf('%d', value))",
         "max(id * value)",
@@ -287,6 +292,18 @@ async fn import_judges_a_comparison_by_its_operator_and_collation() {
         "SELECT count(*) FROM events WHERE NOT is_done AND is_done IS FALSE AND is_done <> 1",
     ];
     let definitions = definitions.to_owned() + &render_definitions(&queries, true);
+    assert!(check_queries(&cluster, "shop", 0, &definitions).await);
+}
+
+#[tokio::test]
+async fn import_takes_no_table_for_a_numeric_function() {
+    let cluster = TestCluster::start(&["--compute", "small=1"]).await;
+    let definitions = "CREATE TABLE log (is_done boolean UNIQUE); INSERT INTO log VALUES ('t');
+        CREATE INDEX by_state ON log (is_done); CREATE TABLE job (is_done boolean REFERENCES log (is_done));
+        CREATE TRIGGER copy AFTER UPDATE ON job BEGIN INSERT INTO log (is_done) VALUES (true); END;
+        CREATE VIEW states AS WITH exp (is_done) AS (SELECT is_done FROM log) SELECT count(*) FROM exp;";
+    let definitions =
+        definitions.to_owned() + &render_definitions(&["SELECT count(*) FROM log"], true);
     assert!(check_queries(&cluster, "shop", 0, &definitions).await);
 }
 

@@ -11,6 +11,8 @@ replaced every computed time by a sample that is no midnight.
 **Fix.** Each comparison with a constant is evaluated on every converted value, with its own operator and the column's affinity and collation. A boolean
 counts wherever it is read as a number or a condition. A time function of constants keeps its arguments.
 
+**Wrong guess.** That a short list of functions was enough. Two testers (models) found shifts, later arguments and quoted names, so it now has each numeric parameter of SQLite's functions.
+
 **Rejected.** Refusing every comparison with the clock. It is evaluated once, like a constant, so whether a file is refused can depend on the day.
 
 **Left.** A comparison of two typed columns, or with a time that is computed from a column, gets the type's meaning, as sorting does.

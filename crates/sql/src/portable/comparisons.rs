@@ -67,12 +67,11 @@ const TIME_FUNCTIONS: [&str; 6] = [
     "unixepoch",
     "strftime",
 ];
-/// They read their first argument as a number or a condition.
-const NUMERIC_FUNCTIONS: [&str; 13] = [
-    "round", "ceil", "ceiling", "floor", "trunc", "sign", "sum", "total", "avg", "abs", "iif",
-    "if", "CAST",
-];
-const ARITHMETIC_OPERATORS: [&str; 8] = ["+", "-", "*", "/", "%", "&", "|", "~"];
+/// They read each argument as a number.
+const NUMERIC_FUNCTIONS: &str = "abs acos acosh asin asinh atan atan2 atanh avg ceil ceiling char cos cosh degrees exp \
+    floor format ln log log10 log2 mod ntile pow power printf radians randomblob round sign sin sinh sqrt sum tan tanh \
+    total trunc zeroblob";
+const ARITHMETIC_OPERATORS: [&str; 10] = ["+", "-", "*", "/", "%", "&", "|", "~", "<<", ">>"];
 /// Stands in an [`Operand::Constant`] for a time of which only the form is known.
 pub const SAMPLE_TIME: &str = "'2024-05-06 07:08:09.123'";
 
@@ -193,6 +192,16 @@ impl Item<'_> {
 
     fn is_operator(&self) -> bool {
         self.token.kind == Kind::Symbol && !self.is_any(&["(", "."])
+    }
+}
+
+/// Returns whether SQLite's `function` reads its argument at `index` as a number or a condition.
+fn is_numeric_argument(function: &str, index: usize) -> bool {
+    match function {
+        "iif" | "if" | "cast" => index == 0,
+        "lag" | "lead" | "nth_value" => index == 1,
+        "substr" | "substring" => index > 0,
+        _ => NUMERIC_FUNCTIONS.split(' ').any(|it| it == function),
     }
 }
 
@@ -704,12 +713,12 @@ impl Analysis<'_> {
             let range = start..start + operand.len();
             start = range.end + 1;
             let arguments = match operand {
-                [function, list, ..] if function.is_any(&["printf", "format"]) => {
-                    split_list(&list.children).collect()
-                }
-                [function, list, ..] if function.is_any(&NUMERIC_FUNCTIONS) => {
-                    let first = split_list(&list.children).next();
-                    Vec::from_iter(first.map(|it| &it[usize::from(it[0].is_any(&["DISTINCT"]))..]))
+                [function, list, ..] if function.token.is_name() && !list.is_query() => {
+                    let name = function.get_name();
+                    let arguments = (split_list(&list.children).enumerate())
+                        .filter(|(index, it)| !it.is_empty() && is_numeric_argument(&name, *index))
+                        .map(|(_, it)| &it[usize::from(it[0].is_any(&["DISTINCT", "ALL"]))..]);
+                    arguments.collect()
                 }
                 _ => Vec::new(),
             };
