@@ -15,9 +15,13 @@ concatenations and comparisons by their types, and a possible difference fails t
 **Regression.** The first version spelled every name after `BY` like a result column, so `upper(name) AS "Name" ... GROUP BY name` had other groups in the copy. A tester of the
 operator's tools (a model) found that. Only a bare key of the outermost `ORDER BY` is a result column first.
 
-**Left.** A view that names a quoted alias in another letter case fails its restore. The rules are a list, and no proof.
+That repair left the keys of subqueries bound to input columns. A tester of clients (a model) found this, and older cases in which a name missed an alias in another letter case and denoted an outer column.
+Respelling uses one by one was the wrong approach. A name with several spellings in one view is now put in lower case before it is resolved, and the view's column names are added around the query.
+The respelled text must also have the same translation, or it fails the restore.
+
+**Left.** The rules are a list, and no proof.
 A lost `ON CONFLICT` clause shows as an error at the first duplicate, and failing the key's restore instead would leave no key.
 
-**Cost.** One more translation of each legacy view that the catalog shows. A view with `price / 2` fails its restore even if all prices have a fraction.
+**Cost.** Two more translations of each legacy view that the catalog shows. A view with `price / 2` fails its restore even if all prices have a fraction.
 
 **Tests.** `legacy_dumps.rs` in the suite `postgres`, and `dumped_legacy_view_quotes_a_name_with_capitals`.

@@ -489,14 +489,3 @@ async fn known_issue_catalog_shows_a_conflict_clause_and_a_generated_plain_key()
     let sql = "SELECT pg_get_constraintdef(oid) LIKE '%IGNORE%', EXISTS (SELECT FROM pg_sequence) FROM pg_constraint WHERE conname = 'k'";
     assert_outcomes(setup, &[(sql, "t|t")]).await;
 }
-
-/// The resolver takes a quoted alias exactly, so it finds no names to spell.
-#[tokio::test]
-#[should_panic(expected = "got <f>")]
-async fn known_issue_dumped_legacy_view_names_a_quoted_alias_in_another_case() {
-    let sql =
-        r#"CREATE TABLE t (n int); CREATE VIEW v AS SELECT id FROM (SELECT n AS "ID" FROM t) s"#;
-    let [mut client] = open_file(&edit_file(&[], sql)).connect();
-    let sql = "SELECT pg_get_viewdef('v') !~ 'SELECT id '";
-    assert_outcomes_equal(&client.query(sql).await, &["t"]);
-}

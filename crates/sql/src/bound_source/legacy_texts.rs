@@ -1,5 +1,7 @@
 //! A legacy definition has only SQLite's text, which a restore reads as PostgreSQL's.
 
+use std::collections::{HashMap, HashSet};
+
 use tenure_protocol::SqlError;
 
 use super::dumps::find_operand_end;
@@ -7,6 +9,7 @@ use super::edits::{Edit, SourceTokens, apply_edits};
 use super::legacy_times::add_utc_offsets;
 use super::{Form, resolve_plainly};
 use crate::cursor::Cursor;
+use crate::lexer::{Lexer, Token};
 use crate::quoting::{format_name, unquote_text};
 use crate::resolve::NameUse;
 use crate::schema::{Column, Schema};
@@ -33,19 +36,51 @@ pub(crate) fn adapt_legacy_text(
     if (is_dump || matches!(form, Form::Query(_)))
         && let Some(resolution) = resolve_plainly(form, &text, schema.with_search_path(&path))?
     {
-        if is_dump && resolution.log.has_other_legacy_meaning {
+        let log = &resolution.log;
+        if is_dump && (log.has_other_legacy_meaning || log.uses.iter().any(joins_other_spellings)) {
             return Ok(None);
         }
         let source = SourceTokens::new(&text);
-        let edits = resolution
-            .log
-            .uses
-            .iter()
-            .flat_map(|it| list_name_edits(&source, it));
+        let edits = log.uses.iter().flat_map(|it| list_name_edits(&source, it));
         let key_edits = list_key_edits(&source, &resolution.columns);
         text = apply_edits(&text, &Vec::from_iter(key_edits.into_iter().chain(edits)));
+        // A new spelling can miss an alias, and then denote something outside its subquery.
+        if is_dump
+            && resolve_plainly(form, &text, schema.with_search_path(&path))?
+                .is_none_or(|it| !it.sql.eq_ignore_ascii_case(&resolution.sql))
+        {
+            return Ok(None);
+        }
     }
     add_utc_offsets(form, &text, schema)
+}
+
+/// An alias matches in any letter case only in SQLite. Puts each name of `query` in lower case that can meet another
+/// spelling of itself, which can rename the result columns. Returns `None` if there is no such name.
+pub(crate) fn fold_ambiguous_names(query: &str) -> Option<String> {
+    let names = Vec::from_iter(
+        Lexer::new(query)
+            .filter(Token::is_name)
+            .filter_map(|token| {
+                Some((token, Cursor::new(token.text).take_identifier().ok()?.text))
+            }),
+    );
+    let mut spellings = HashMap::<_, HashSet<_>>::new();
+    for (_, name) in &names {
+        (spellings.entry(name.to_ascii_lowercase()).or_default()).insert(name);
+    }
+    let has_natural_join = names.iter().any(|(it, _)| it.matches_text("NATURAL"));
+    let edits = Vec::from_iter(names.iter().filter_map(|(token, name)| {
+        let folded = name.to_ascii_lowercase();
+        (folded != *name && (has_natural_join || spellings[&folded].len() > 1))
+            .then(|| Edit::replace_range(token.start..token.get_end_offset(), format_name(&folded)))
+    }));
+    (!edits.is_empty()).then(|| apply_edits(query, &edits))
+}
+
+/// Returns whether `name_use` is a join by a name that has another letter case on each side.
+fn joins_other_spellings(name_use: &NameUse) -> bool {
+    matches!(name_use, NameUse::Join { pairs, .. } if pairs.iter().any(|[left, right]| left.name != right.name))
 }
 
 /// `INTERSECT` binds more tightly than the other set operations only in PostgreSQL.

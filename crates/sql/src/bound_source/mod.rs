@@ -23,7 +23,7 @@ use tenure_protocol::{SqlError, SqlState};
 
 pub(crate) use self::conditions::find_current_condition;
 use self::edits::{Edit, SourceTokens, apply_edits};
-pub(crate) use self::legacy_texts::adapt_legacy_text;
+pub(crate) use self::legacy_texts::{adapt_legacy_text, fold_ambiguous_names};
 use self::literals::{ConstantFilter, has_time_pattern, list_constants, match_placeholders};
 pub(crate) use self::renames::RelationRename;
 pub(crate) use self::routine_bodies::spell_out_statement;

@@ -10,7 +10,7 @@ use super::objects::{RelationEntry, RoutineEntry};
 use super::view_text::ViewText;
 use crate::bound_source::{
     BindingFailure, BoundSource, Form, adapt_legacy_text, find_current_condition,
-    may_depend_on_session,
+    fold_ambiguous_names, may_depend_on_session,
 };
 use crate::ddl::create_value_relation;
 use crate::environment::Environment;
@@ -118,6 +118,13 @@ impl Names<'_> {
             }
             None => {
                 let (form, mut view) = (Form::Query(*namespace), ViewDefinition::clone(view));
+                if !self.is_public_schema_searched()
+                    && let Some(sql) = fold_ambiguous_names(&view.query.sql)
+                {
+                    view.query.sql = sql;
+                    view.column_names =
+                        Vec::from_iter(relation.columns.iter().map(|it| it.name.clone().into()));
+                }
                 Some(
                     match self.run_with_schema(|it| adapt_legacy_text(form, &view.query.sql, it))? {
                         Some(sql) => {
