@@ -94,6 +94,7 @@ pub(crate) fn compile_stored_query(
     let scope = schema.table_query_scope.filter(|_| stored_in.is_none());
     resolver.nested.variables = scope.map(|it| it.variables);
     let query = resolver.resolve_result_query(&*parse_query(source)?)?;
+    let query = resolver.search_query_addresses_by_rowid(query);
     // PostgreSQL takes the type modifiers of a new table from its plan.
     for branch_type in resolver.foldable_branch_types.iter().flatten() {
         if branch_type.get_modifier() >= 0

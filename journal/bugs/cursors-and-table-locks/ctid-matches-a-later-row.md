@@ -11,6 +11,9 @@
 - **Wrong guess:** that a `tid` enters a statement only through an expression. The columns of a function in `FROM`, and of an earlier write inside `WITH`, have none.
 - **Regression:** An independent tester (a model) found that a claim with `SKIP LOCKED ... RETURNING ctid` scanned and locked its table, since a subquery with a limit must not run twice.
   A subquery that can return only the statement's own `ctid` values now needs no test of the checksum. Bounds also compared differently through a subquery.
+- **Later regressions:** A tester of SQL (a model) found that a join by `ctid` in `CREATE TABLE AS` took quadratic time, since that query missed the pass (`new_table_joins_by_ctid_without_a_nested_scan`).
+  A tester of upgrades (a model) found that `cluster upgrade` changed the form within a running statement, which then deleted the wrong rows. A request and a portal now keep the form of their first `ctid`
+  (`ctid_keeps_its_form_in_a_statement_during_which_the_cluster_version_rises`).
 - **Cost:** A query that returns `ctid` reads all columns, and stays on the writer's thread. A search for outside values with a limit or a volatile call in its subquery scans the table.
 
 ## What remains

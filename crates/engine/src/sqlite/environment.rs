@@ -107,7 +107,13 @@ impl Environment for SystemEnvironment {
     }
 
     fn has_row_checksums(&self) -> Result<bool, SqlError> {
-        Ok(find_storage()?.is_none_or(|it| it.get_cluster_version() >= ClusterVersion(6)))
+        let is_enabled =
+            find_storage()?.is_none_or(|it| it.get_cluster_version() >= ClusterVersion(6));
+        let get_first_result = |task: &Task| {
+            let request_result = *(task.environment.has_row_checksums).get_or_init(|| is_enabled);
+            *(task.environment.inputs.borrow_mut().has_row_checksums).get_or_insert(request_result)
+        };
+        Ok(with_current_task(get_first_result).unwrap_or(is_enabled))
     }
 
     fn record_setting_read(&self) {

@@ -1,5 +1,7 @@
 //! `ctid`, which names a version of a row. The expected outcomes are PostgreSQL's.
 
+use std::time::Duration;
+
 use tenure_protocol::ClusterVersion;
 
 use crate::support::*;
@@ -190,6 +192,40 @@ async fn ctid_is_the_rowid_before_cluster_version_6() {
     assert_eq!(client.query_outcome(select).await, "(0,40000)");
     fixture.storage.cluster_version.set(None);
     assert_eq!(client.query_outcome(select).await, "ok");
+}
+
+#[tokio::test]
+async fn ctid_keeps_its_form_in_a_statement_during_which_the_cluster_version_rises() {
+    let setup = "CREATE TABLE job (id int, cost int);; INSERT INTO job VALUES (1, 1), (2, 1)";
+    for sql in [
+        "UPDATE job SET cost = 0 WHERE pg_sleep(0.2 * (id - 1)) IS NOT NULL AND ctid::text IN (SELECT ctid::text FROM job)",
+        "DO $$ DECLARE r record; BEGIN FOR r IN SELECT ctid FROM job ORDER BY id LOOP
+            PERFORM pg_sleep(0.2); UPDATE job SET cost = 0 WHERE ctid = r.ctid; END LOOP; END $$",
+    ] {
+        let fixture = Fixture::create(setup).await;
+        let [mut client] = fixture.connect();
+        fixture.storage.cluster_version.set(Some(ClusterVersion(5)));
+        let raise_version = async {
+            tokio::time::sleep(Duration::from_millis(100)).await;
+            fixture.storage.cluster_version.set(None);
+        };
+        tokio::join!(client.query(sql), raise_version);
+        assert_eq!(
+            client.query("SELECT sum(cost) FROM job").await,
+            ["0"],
+            "{sql}"
+        );
+    }
+}
+
+/// Without the rowid's index, the join compares 10^10 pairs.
+#[tokio::test]
+async fn new_table_joins_by_ctid_without_a_nested_scan() {
+    let setup = "CREATE TABLE job AS SELECT generate_series(1, 100000) AS id;;
+        CREATE TABLE copy AS SELECT a.id, b.ctid::text AS address FROM job a JOIN job b ON a.ctid = b.ctid";
+    let select =
+        "SELECT count(*) FROM copy JOIN job ON job.ctid = address::tid AND job.id = copy.id";
+    assert_outcomes(setup, &[(select, "100000")]).await;
 }
 
 async fn check_guard_after(key: &str, change: &str, expected: &str) {

@@ -68,6 +68,15 @@ impl Resolver<'_> {
         }
     }
 
+    pub fn search_query_addresses_by_rowid(&self, query: Query) -> Query {
+        let mut statement = Statement::Query(query.into());
+        self.search_addresses_by_rowid(&mut statement);
+        let Statement::Query(query) = statement else {
+            unreachable!("the pass keeps the kind of its statement")
+        };
+        *query
+    }
+
     /// Returns whether a `tid` can enter or leave `statement`.
     fn exchanges_addresses(&self, statement: &mut Statement) -> bool {
         let mut is_exchanged = match &*statement {
