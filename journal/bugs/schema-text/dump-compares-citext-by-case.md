@@ -8,6 +8,8 @@
 
 **Fix.** A dump has their operands as arrays, whose equality is that of the element type, and `ON` instead of `USING`. The edited text is resolved again, and is marked as not restorable if that fails.
 
+**Later find.** Two testers (models) found `ANY` and `ALL` with other operators than `=` unqualified, since the translation hides their comparison in a subquery. It is now logged where it is built.
+
 **Rejected.** Failing each such restore would stop the common trigger condition `OLD.email IS DISTINCT FROM NEW.email`. A `CASE` in place of `nullif` would evaluate an operand twice.
 
 **Tests.** `generated_dumps.rs`, `dump_rejects_a_citext_comparison_that_postgresql_would_make_by_case`.

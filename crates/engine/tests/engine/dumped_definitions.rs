@@ -482,6 +482,16 @@ async fn known_issue_dumped_view_follows_a_renamed_field_of_a_functions_result()
 }
 
 #[tokio::test]
+#[should_panic(expected = "got <NOT RESTORABLE>")]
+async fn known_issue_dumped_view_has_the_schema_of_a_type_in_a_column_definition_list() {
+    let setup = r#"CREATE TYPE mood AS ENUM ('ok');;
+        CREATE VIEW first AS SELECT m FROM jsonb_to_record('{"m": "ok"}') AS r (m mood);;
+        CREATE FUNCTION dump_view() RETURNS text SET search_path = '' LANGUAGE sql AS $$ SELECT pg_get_viewdef('public.first'::regclass) $$"#;
+    let select = "SELECT substring(dump_view() FROM 'NOT RESTORABLE|public.mood')";
+    assert_outcomes(setup, &[(select, "public.mood")]).await;
+}
+
+#[tokio::test]
 #[should_panic(expected = "got <f|f>")]
 async fn known_issue_catalog_shows_a_conflict_clause_and_a_generated_plain_key() {
     let setup =

@@ -27,7 +27,8 @@ pub(super) fn adapt_for_dump(source: &str, uses: &[NameUse]) -> Option<String> {
                 edits.push(Edit::insert_text(*offset, "public.".to_owned()))
             }
             NameUse::CaselessOperator { right_offset } => {
-                edits.push(qualify_operator(&tokens, *right_offset)?)
+                let edit = qualify_operator(&tokens, *right_offset)?;
+                edits.extend((!edits.contains(&edit)).then_some(edit));
             }
             _ if is_caseless_join(name_use) => return None,
             NameUse::DeterminedColumn { key_offset, column } => {

@@ -43,7 +43,9 @@ pub(super) fn normalize_suffix(tokens: &mut Vec<TokenWithSpan>) {
             tokens[end - 1].token = Token::make_word(ALL_FIELDS_MARKER, Some('"'));
         }
         (Token::RParen, _) => move_frame_exclusion(tokens),
-        (_, [_, _, _, Keyword::ANY | Keyword::ALL]) => remove_operator_schema(tokens),
+        (_, [_, _, _, Keyword::ANY | Keyword::SOME | Keyword::ALL]) => {
+            remove_operator_schema(tokens)
+        }
         (_, [_, _, ROW | ROWS, ONLY]) => replace_fetch_clause(tokens),
         (_, [FOR, NO, KEY, UPDATE]) => mark_key_strength(tokens, end - 3),
         (_, [_, FOR, KEY, SHARE]) => mark_key_strength(tokens, end - 2),

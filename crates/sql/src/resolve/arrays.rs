@@ -226,6 +226,7 @@ impl Resolver<'_> {
         let test = self.aggregate_query(query, |resolver, candidate| {
             let subject = resolver.copy_expression(&subject)?;
             let test = resolver.call_operator(symbol, vec![subject, candidate])?;
+            resolver.log_quantified_test(symbol, collection, &test);
             let test = resolver.apply_ascii_rules(symbol, test)?;
             let test = resolver
                 .convert_to_condition(test, "ANY or ALL")?

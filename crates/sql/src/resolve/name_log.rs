@@ -585,6 +585,23 @@ impl Resolver<'_> {
         }
     }
 
+    /// `test` compares one element of the `collection` of an `ANY` or `ALL`. The resolved whole hides it in a subquery.
+    pub(super) fn log_quantified_test(
+        &mut self,
+        symbol: &str,
+        collection: &Expr,
+        test: &Expression,
+    ) {
+        // `ILIKE` and the operators of arrays ignore case under any `search_path`.
+        let compares_arrays =
+            (test.operands.iter()).any(|it| matches!(it.data_type, Type::Array(_)));
+        if is_caseless_test(test) && !symbol.ends_with("~~*") && !compares_arrays {
+            self.log_use(collection.span(), |_, range| NameUse::CaselessOperator {
+                right_offset: range.start,
+            });
+        }
+    }
+
     fn get_source_type(&self, source: &Expr) -> Type {
         (self.name_log.as_ref()).map_or(Type::Unknown, |it| it.types.get_type(source))
     }
