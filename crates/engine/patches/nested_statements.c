@@ -106,6 +106,8 @@ static int tenureHasCompiledCall(Parse *pParse, const char *zName){
   return 0;
 }
 
+static int hasCompiledRoutineUse(Parse*);
+
 /* Returns whether pOp uses a virtual table that keeps its rows in ordinary ones. */
 static int hasShadowTables(const VdbeOp *pOp){
   const sqlite3_module *pModule = pOp->p4type==P4_VTAB && pOp->p4.pVtab ? pOp->p4.pVtab->pMod->pModule : 0;
@@ -114,7 +116,8 @@ static int hasShadowTables(const VdbeOp *pOp){
 
 /* Returns whether an INSERT must store each row of its compiled query before it computes the next, because a volatile
 ** function sees the earlier rows. Neither those rows nor the writes of pTrigger may reach the query itself. The
-** statement's snapshot hides them, except from a virtual table with shadow tables and in a trigger's program. */
+** statement's snapshot hides them, except from a virtual table with shadow tables and in a trigger's program.
+** The same goes for a query that calls nextval, whose value the row's later calls can read with currval. */
 static int tenureMustInterleaveRows(Parse *pParse, Trigger *pTrigger, int hasLateCalls, int readsTarget){
   int hasCall = hasVolatileCall(pParse) || tenureHasCompiledCall(pParse, VOLATILE_CALL_NAME), readsAnyTable = 0;
   int hasSnapshot = sqlite3IsToplevel(pParse);
@@ -123,7 +126,14 @@ static int tenureMustInterleaveRows(Parse *pParse, Trigger *pTrigger, int hasLat
     if( hasShadowTables(pOp) ) hasSnapshot = 0;
   }
   int hasTrigger = pTrigger && (pTrigger->pNext || !pTrigger->bReturning);
-  return hasCall && (hasLateCalls || hasSnapshot || !(readsTarget || (readsAnyTable && hasTrigger)));
+  int mayReadOwnWrites = readsTarget || (readsAnyTable && hasTrigger);
+  if( hasCall ) return hasLateCalls || hasSnapshot || !mayReadOwnWrites;
+  /* Only a statement that runs a routine has a snapshot. */
+  int hasFunction = 0;
+  for(Trigger *p=pTrigger; p; p=p->pNext) hasFunction |= isStub(p) && getStubTiming(p, TK_INSERT, 0, 1)==TRIGGER_BEFORE;
+  return hasSnapshot
+      && (tenureHasCompiledCall(pParse, "tenure_nextval") || tenureHasCompiledCall(pParse, "tenure_default_nextval"))
+      && (hasFunction || !(mayReadOwnWrites || hasCompiledRoutineUse(pParse)));
 }
 
 /* ---- Moving running statements to a newer snapshot ---- */

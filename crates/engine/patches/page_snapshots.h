@@ -210,5 +210,7 @@ void tenure_end_page_snapshot(sqlite3 *db, u64 iSnapshot, _Bool isOutermost){
 
 /* The statement's reads see the pages of the snapshot iSnapshot, or for 0 the current ones. */
 void tenure_set_page_snapshot(sqlite3_stmt *pStmt, u64 iSnapshot){
-  ((Vdbe*)pStmt)->iPageSnapshot = iSnapshot;
+  Vdbe *v = (Vdbe*)pStmt;
+  v->iPageSnapshot = iSnapshot;
+  v->wasExpiredAtSnapshot = v->eVdbeState==VDBE_RUN_STATE && v->expired==1;
 }

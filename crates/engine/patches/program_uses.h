@@ -44,3 +44,10 @@ static int tenureHasVolatileCallSince(Parse *pParse, int addrStart){
   findInstructionUses(pParse->pVdbe->aOp + addrStart, pParse->pVdbe->nOp - addrStart, &use);
   return use.callsVolatileRoutine;
 }
+
+/* Returns whether the instructions so far call a routine that may read a table at the statement's snapshot. */
+static int hasCompiledRoutineUse(Parse *pParse){
+  ProgramUse use = {0};
+  findInstructionUses(pParse->pVdbe->aOp, pParse->pVdbe->nOp, &use);
+  return use.callsNonVolatileRoutine || use.callsSetRoutine;
+}

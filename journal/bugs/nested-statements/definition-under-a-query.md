@@ -17,3 +17,8 @@ fails a later read of a destroyed tree. The tests are in `nested_drops`.
 
 A `STABLE` function in the same select list then returned the dropped table's rows, as an independent tester of operations (a model) found. It belongs to the inner query, which is complete before the first drop.
 A query with rows and such a function gets `55006` again.
+
+**Any later read.** `CASE WHEN add_column() THEN (SELECT ...) END` cannot be divided, and got `57014` once [its subquery stayed under its guard](../volatile-calls/guarded-subquery.md).
+So did the second term of a `UNION ALL`, on fdb380dc too. Two earlier fixes had only moved subqueries before the calls. `488-expired-queries.patch` removes the cause: an expired query
+still opens each tree that no definition has written since its page snapshot, and gets `55006` for any other, as in PostgreSQL. `DROP COLUMN` had failed under any query, and now does
+only under one that uses its table. The tests are `subquery_under_a_volatile_guard_follows_a_schema_change` and `function_cannot_rewrite_a_table_of_its_query`.

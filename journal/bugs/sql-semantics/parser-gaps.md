@@ -7,3 +7,5 @@
 **Fix.** The dialect looks past the first term for a set operator. The literal is respelled as a cast, whose precision is refused as documented.
 
 **Test.** `rare_forms.sql` in the suite `postgres`.
+
+**`INSERT INTO copies TABLE source`** got `42601`, as a developer (a model) found: `sqlparser` takes `TABLE` for an alias. The statement gets a column list that stands for none. The test is in `rare_writes.sql`.

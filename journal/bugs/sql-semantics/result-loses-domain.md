@@ -10,6 +10,8 @@
 
 **Cost.** One more field in an error's message between nodes.
 
-**Still open.** PostgreSQL does not check the values that `CREATE TABLE AS` copies, so an outer join can store NULL in a `NOT NULL` domain. Tenure refuses that row, now also for a function's result: `known_issue_table_from_an_outer_join_stores_null_in_a_not_null_domain`.
+**Still open.** PostgreSQL does not check the values that `CREATE TABLE AS` copies, so an outer join can store NULL in a `NOT NULL` domain. Tenure refuses that row: `known_issue_table_from_an_outer_join_stores_null_in_a_not_null_domain`.
+fdb380dc refused it too for a column, a view, a subquery and `lag`. It ran the statement for a field of a function's rows and for an array's element, but only because it lost the domain.
+Storing the row would break the promise that a stored value fits its column: the domain is a check of the table, so each later rewrite, and the restore of a dump, would fail on it.
 
 **Test.** `tests/postgres/cases/derived_domains.sql` and `violation_of_a_domain_names_its_data_type`.

@@ -12,6 +12,6 @@
 
 A subquery that stays fails with `57014` after a call has changed the schema, as an independent tester (a model) found. So under a `CASE` without a volatile test, it moves inwards with a copy of the tests.
 
-**Cost.** Under any other guard, a cursor makes its calls at its first fetch, and the subquery cannot follow a schema change: `known_issue_subquery_under_a_volatile_guard_follows_a_schema_change`.
+**Cost.** Under any other guard, a cursor makes its calls at its first fetch. Such a subquery failed after a schema change too, which fdb380dc had run; see [its fix](../nested-statements/definition-under-a-query.md).
 
 **Test.** `tests/postgres/call_order.txt`.

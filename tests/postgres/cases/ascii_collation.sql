@@ -47,3 +47,13 @@ INSERT INTO users VALUES ('Bob');
 CREATE VIEW emails AS SELECT string_agg(DISTINCT convert_text(email::text), ',') FROM users WHERE email ILIKE 'b%';
 RESET search_path;
 TABLE tenant.emails;
+
+CREATE TABLE "Éa" (plain text, ascii text COLLATE "C");
+INSERT INTO "Éa" VALUES ('é', 'é');
+CREATE DOMAIN uncased AS text CHECK (upper(VALUE) = VALUE);
+CREATE DOMAIN lower_case AS text CHECK (upper(VALUE) <> VALUE);
+SELECT ascii::uncased FROM "Éa";
+SELECT upper(ascii::lower_case), upper(plain::lower_case) FROM "Éa";
+SELECT lower(relname), lower(relname::text), lower(relname COLLATE "default"), relname ILIKE 'éa', relname ~ '^\w' FROM pg_class WHERE relname = 'Éa';
+SELECT lower(table_name) FROM information_schema.tables WHERE table_name = 'Éa';
+SELECT lower(label) FROM (SELECT relname || '' AS label FROM pg_class WHERE relname = 'Éa') AS labels;

@@ -101,3 +101,22 @@ UPDATE t SET n = 0;
 SELECT pg_typeof(mode() WITHIN GROUP (ORDER BY n))::text, pg_typeof(percentile_disc(0.5) WITHIN GROUP (ORDER BY n))::text FROM t;
 -- refused
 CREATE TABLE u AS SELECT array_agg(n) FROM t;
+
+CREATE DOMAIN ordered_pair AS int[] CHECK (VALUE[1] < VALUE[2]);
+CREATE DOMAIN document AS jsonb CHECK (VALUE['a'] = '1');
+CREATE DOMAIN positive AS int CHECK ("value" > 0);
+SELECT '{1,2}'::ordered_pair, '{"a":1}'::document, 1::positive;
+SELECT '{2,1}'::ordered_pair FROM (SELECT '{1,5}'::int[] AS value) AS settings;
+SELECT '{"a":2}'::document FROM (SELECT '{"a":1}'::jsonb AS value) AS settings;
+SELECT (-1)::positive FROM (SELECT 1 AS value) AS settings;
+SELECT value::positive, value FROM (SELECT 1 AS value) AS settings;
+DO $$ DECLARE value int[] := '{1,5}'; BEGIN PERFORM '{2,1}'::ordered_pair; END $$;
+
+CREATE DOMAIN seven AS int DEFAULT 7;
+CREATE DOMAIN eight AS int DEFAULT 8;
+CREATE DOMAIN word AS text DEFAULT 'a';
+CREATE TABLE items (plain int DEFAULT NULL, widened int DEFAULT NULL, own eight DEFAULT NULL, limited varchar(5) DEFAULT NULL);
+INSERT INTO items DEFAULT VALUES;
+ALTER TABLE items ADD added int DEFAULT NULL, ALTER widened TYPE numeric(5);
+ALTER TABLE items ALTER plain TYPE seven, ALTER widened TYPE seven, ALTER own TYPE seven, ALTER limited TYPE word, ALTER added TYPE seven;
+INSERT INTO items DEFAULT VALUES RETURNING *;

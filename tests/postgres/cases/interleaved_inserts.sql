@@ -58,3 +58,22 @@ ROLLBACK TO s;
 INSERT INTO t SELECT s + 1, s FROM generate_series(1, 4) s WHERE has_room(s) AND NOT EXISTS (SELECT 1 FROM t WHERE n = s + 1 OR n = s + 10) RETURNING *;
 ROLLBACK TO s;
 COMMIT;
+
+-- The later calls of a row see its own value of a sequence, and the source does not see the statement's writes.
+CREATE SEQUENCE ids;
+CREATE TABLE orders (id int DEFAULT nextval('ids') PRIMARY KEY, code text, amount int);
+CREATE TABLE amounts AS SELECT generate_series(1, 2) AS amount;
+INSERT INTO orders VALUES (DEFAULT, '', 1), (DEFAULT, '', 2) RETURNING id, lastval();
+INSERT INTO orders SELECT nextval('ids'), '', amount FROM amounts RETURNING id, currval('ids');
+INSERT INTO orders SELECT nextval('ids'), '', (SELECT count(*) FROM orders o WHERE o.id > -orders.id) FROM orders RETURNING id, amount;
+CREATE FUNCTION count_orders() RETURNS bigint STABLE LANGUAGE sql AS 'SELECT count(*) FROM orders';
+INSERT INTO orders VALUES (DEFAULT, '', count_orders()), (DEFAULT, '', count_orders()) RETURNING *;
+CREATE FUNCTION set_code() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN NEW.code := currval('ids'); UPDATE amounts SET amount = amount + 1; RETURN NEW; END $$;
+CREATE TRIGGER set_code BEFORE INSERT ON orders FOR EACH ROW EXECUTE FUNCTION set_code();
+INSERT INTO orders VALUES (DEFAULT, '', count_orders()), (DEFAULT, '', count_orders()) RETURNING *;
+INSERT INTO orders (id, amount) SELECT nextval('ids'), amount FROM amounts RETURNING *;
+INSERT INTO orders (id, amount) SELECT nextval('ids'), (SELECT count(*) FROM orders o WHERE o.id > -orders.id) FROM orders RETURNING *;
+INSERT INTO orders (amount) VALUES (5), (6) ON CONFLICT (id) DO UPDATE SET amount = excluded.amount RETURNING *;
+INSERT INTO orders (id, amount) VALUES (DEFAULT, 5), (1, 6) ON CONFLICT (id) DO UPDATE SET amount = excluded.amount RETURNING *;
+INSERT INTO orders (id, amount) VALUES (1, 5), (1, 6), (DEFAULT, 7) ON CONFLICT (id) DO UPDATE SET amount = excluded.amount;
+INSERT INTO orders (id, amount) VALUES (100, 5), (100, 6), (DEFAULT, 7) ON CONFLICT (id) DO UPDATE SET amount = excluded.amount;

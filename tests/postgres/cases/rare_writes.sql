@@ -111,3 +111,17 @@ SELECT negate(amount) FROM (SELECT * FROM amounts) s WHERE has_digits(entry);
 WITH s AS (SELECT entry, entry::int AS amount FROM inputs) SELECT negate(amount) FROM s WHERE has_digits(entry);
 SELECT negate(1), (entry::int, 1) < (5, 1) FROM inputs WHERE has_digits(entry);
 SELECT negate(1), entry FROM inputs WHERE NOT has_digits(entry) OR EXISTS (SELECT FROM generate_series(1, 5) n WHERE n = entry::int);
+
+CREATE SCHEMA other;
+CREATE TABLE sources AS SELECT 1 AS id;
+CREATE TABLE other.copies (id int UNIQUE, note text DEFAULT 'none');
+CREATE TABLE copies (id int);
+INSERT INTO copies TABLE sources;
+INSERT INTO copies (TABLE sources) RETURNING *;
+INSERT INTO copies AS target ((TABLE sources) UNION ALL TABLE sources) RETURNING target.*;
+INSERT INTO other.copies TABLE public.sources RETURNING *;
+INSERT INTO other.copies AS target TABLE sources ON CONFLICT (id) DO UPDATE SET note = target.note || '!' RETURNING *;
+WITH added AS (INSERT INTO copies TABLE sources RETURNING *) TABLE added;
+CREATE PROCEDURE copy_rows() LANGUAGE plpgsql AS 'BEGIN INSERT INTO copies TABLE sources; END';
+CALL copy_rows();
+INSERT INTO copies TABLE other.copies;

@@ -64,3 +64,17 @@ TABLE w;
 SELECT pg_sleep(0.001), int4(1.5), float8(1), hashtextextended('a', 0), hashtextextended('more than twelve bytes', -7), jsonb_exists('{"a":1}', 'a');
 SELECT date_bin('15 min', t, '2020-01-01 00:01'), make_timestamptz(2020, 7, 1, 0, 0, 0, 'Europe/Paris'), make_timestamptz(2020, 1, 1, 0, 0, 1.5) FROM (VALUES (timestamp '2019-05-06 07:08'), ('2021-01-01'), ('infinity')) v (t);
 SELECT justify_days(i), justify_hours(i), justify_interval(i) FROM (VALUES (interval '35 days 27 hours'), ('1 mon -1 hour'), ('-1 mon 45 days -50 hours'), ('1 day -25 hours')) v (i);
+
+CREATE EXTENSION citext;
+CREATE TABLE blocked (pattern citext, expression citext);
+INSERT INTO blocked VALUES ('%@spam.com', '@spam');
+SELECT 'Bob@SPAM.com' LIKE pattern, 'Bob@SPAM.com' NOT LIKE pattern, 'Bob@SPAM.com' ~ expression, 'Bob@SPAM.com' !~ expression FROM blocked;
+SELECT 'Bob@SPAM.com'::text LIKE pattern, 'Bob@SPAM.com' LIKE pattern ESCAPE '!', 'Bob@SPAM.com' SIMILAR TO pattern FROM blocked;
+SELECT 'Bob@SPAM.com' LIKE ANY (ARRAY[pattern]), 'Bob@SPAM.com' LIKE ANY (SELECT pattern FROM blocked) FROM blocked;
+PREPARE is_blocked AS SELECT count(*) FROM blocked WHERE $1 LIKE pattern;
+EXECUTE is_blocked('Bob@SPAM.com');
+SELECT replace(expression, 'SPAM', 'x'::text), expression OPERATOR(pg_catalog.||) '!' FROM blocked;
+-- refused
+SELECT replace('a', 'A', expression) FROM blocked;
+-- refused
+SELECT expression OPERATOR(pg_catalog.=) '@SPAM' FROM blocked;

@@ -78,3 +78,11 @@ TABLE lateral_rows;
 CREATE VIEW computed_fields AS SELECT (item).rank FROM (SELECT task AS item FROM task) items;
 ALTER TABLE task DROP extra CASCADE;
 TABLE computed_fields;
+
+CREATE TABLE pairs AS SELECT 1 AS a, 'x' AS b UNION ALL SELECT 2, NULL;
+CREATE TABLE singles AS SELECT 1 AS a UNION ALL SELECT NULL;
+SELECT a, ROW(p.*) IN (p, NULL), ROW(p.*) NOT IN (NULL, p), ROW(p.*) IN (NULL), ROW(p.*) IN (p) FROM pairs p ORDER BY 1;
+SELECT a, ROW(p.*) IN ((1, 'x'), NULL), (a, b) IN (NULL, (1, 'x')), (a, b) NOT IN ((3, 'z'), NULL) FROM pairs p ORDER BY 1;
+SELECT a, ROW(s.*) IN (s, NULL), ROW(s.*) IN (ROW(1), NULL) FROM singles s ORDER BY 1;
+-- refused
+SELECT (p.*) AS pair FROM pairs p;

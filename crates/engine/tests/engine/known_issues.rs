@@ -1,6 +1,8 @@
 //! Results that differ from PostgreSQL 15 without an error. `README.md` lists them.
 //! Each test asserts PostgreSQL's result, and `should_panic` names the current one.
 
+use tenure_protocol::statement::Output;
+
 use crate::support::*;
 
 async fn assert_result(setup: &str, query: &str, expected: &str) {
@@ -82,15 +84,6 @@ async fn known_issue_volatile_call_follows_the_end_of_a_set_under_distinct_on() 
 }
 
 #[tokio::test]
-#[should_panic(expected = "got <ok>")]
-async fn known_issue_write_to_a_view_checks_the_domain_of_an_array() {
-    let setup = "CREATE DOMAIN amount AS int CHECK (VALUE > 0);; CREATE VIEW lists AS SELECT ARRAY[1::amount] AS list;;
-        CREATE FUNCTION keep_row() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN RETURN NEW; END';;
-        CREATE TRIGGER keep_row INSTEAD OF INSERT ON lists FOR EACH ROW EXECUTE FUNCTION keep_row()";
-    assert_outcomes(setup, &[("INSERT INTO lists VALUES ('{-1}')", "23514")]).await;
-}
-
-#[tokio::test]
 #[should_panic(expected = "got <23502>")]
 async fn known_issue_table_from_an_outer_join_stores_null_in_a_not_null_domain() {
     let setup = "CREATE DOMAIN code AS text NOT NULL;; CREATE TABLE items (id int, code code);; INSERT INTO items VALUES (1, 'a')";
@@ -106,15 +99,6 @@ async fn known_issue_volatile_call_follows_the_end_of_a_set_under_a_limit() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "57014")]
-async fn known_issue_subquery_under_a_volatile_guard_follows_a_schema_change() {
-    let setup = "CREATE TABLE task AS SELECT 1 AS id;; CREATE TABLE other AS SELECT 1 AS id;; CREATE TABLE wide (id int);;
-        CREATE FUNCTION add_column() RETURNS bool LANGUAGE plpgsql AS 'BEGIN ALTER TABLE wide ADD size int; RETURN true; END'";
-    let query = "SELECT CASE WHEN add_column() THEN 1 + (SELECT max(id) FROM other WHERE other.id >= task.id) END FROM task";
-    assert_result(setup, query, "2").await;
-}
-
-#[tokio::test]
 #[should_panic(expected = "got <3,4>")]
 async fn known_issue_subquery_of_a_delete_alternates_its_condition_and_its_output() {
     let setup = "CREATE TABLE t (id int PRIMARY KEY);; INSERT INTO t SELECT generate_series(1, 4);; CREATE SEQUENCE s;;
@@ -125,9 +109,67 @@ async fn known_issue_subquery_of_a_delete_alternates_its_condition_and_its_outpu
 }
 
 #[tokio::test]
+#[should_panic(expected = "the result is É.")]
+async fn known_issue_parameter_has_the_collation_of_its_argument() {
+    let setup =
+        "CREATE FUNCTION convert_case(word text) RETURNS text LANGUAGE sql AS 'SELECT upper(word)'";
+    assert_result(setup, "SELECT convert_case('é' COLLATE \"C\")", "é").await;
+}
+
+#[tokio::test]
+#[should_panic(expected = "the result is É|É|É.")]
+async fn known_issue_name_has_the_c_collation_outside_the_catalog() {
+    let setup = "CREATE TABLE words (word name);; INSERT INTO words VALUES ('é');;
+        CREATE VIEW converted AS SELECT upper('é'::name) AS result";
+    assert_result(
+        setup,
+        "SELECT upper(word), result, upper('é'::name) FROM words, converted",
+        "é|é|é",
+    )
+    .await;
+}
+
+#[tokio::test]
 #[should_panic(expected = "got <ok>")]
-async fn known_issue_replaced_view_keeps_the_domain_of_its_column() {
-    let setup = "CREATE DOMAIN amount AS int;; CREATE VIEW v AS SELECT 1::amount AS n";
-    let sql = "CREATE OR REPLACE VIEW v AS SELECT 1 AS n";
+async fn known_issue_replaced_view_keeps_the_domain_of_an_array() {
+    let setup =
+        "CREATE DOMAIN amount AS int;; CREATE VIEW lists AS SELECT ARRAY[1::amount] AS list";
+    let sql = "CREATE OR REPLACE VIEW lists AS SELECT ARRAY[1] AS list";
     assert_outcomes(setup, &[(sql, "42P16")]).await;
+}
+
+#[tokio::test]
+#[should_panic(expected = "the type is 1007.")]
+async fn known_issue_array_of_a_domain_is_described_with_its_own_type() {
+    let [mut client] = Fixture::create("CREATE DOMAIN amount AS int")
+        .await
+        .connect();
+    let expected = client
+        .query_outcome("SELECT typarray FROM pg_type WHERE typname = 'amount'")
+        .await;
+    let step = create_describe_step("SELECT ARRAY[1::amount]");
+    let reply = client.send_steps(vec![step]).await.reply;
+    let Some(Output::Description(description)) = reply.outputs.first() else {
+        panic!("{reply:?}");
+    };
+    let actual = description.columns[0].type_oid.0.to_string();
+    assert_eq!(actual, expected, "the type is {actual}.");
+}
+
+#[tokio::test]
+#[should_panic(expected = "got <1|2,2|2>")]
+async fn known_issue_default_of_an_upsert_reads_the_id_of_its_own_row() {
+    let setup = "CREATE SEQUENCE ids;; CREATE FUNCTION get_id() RETURNS bigint LANGUAGE sql AS $$ SELECT currval('ids') $$;;
+        CREATE TABLE orders (id int DEFAULT nextval('ids') PRIMARY KEY, code int DEFAULT get_id(), amount int)";
+    let sql = "INSERT INTO orders (amount) VALUES (1), (2) ON CONFLICT (id) DO UPDATE SET amount = 0 RETURNING id, code";
+    assert_outcomes(setup, &[(sql, "1|1,2|2")]).await;
+}
+
+#[tokio::test]
+#[should_panic(expected = "got <2|1,3|2>")]
+async fn known_issue_call_in_several_rows_follows_the_default_of_a_serial_key() {
+    let setup = "CREATE TABLE nodes (id serial PRIMARY KEY, root_id int);;
+        CREATE FUNCTION get_id() RETURNS bigint LANGUAGE sql AS $$ SELECT currval('nodes_id_seq') $$";
+    let sql = "INSERT INTO nodes DEFAULT VALUES;; INSERT INTO nodes VALUES (DEFAULT, get_id()), (DEFAULT, get_id()) RETURNING *";
+    assert_outcomes(setup, &[(sql, "2|2,3|3")]).await;
 }

@@ -112,3 +112,14 @@ async fn known_issue_earlier_generated_column_follows_the_c_collation() {
     let sql = "INSERT INTO t VALUES (1, 'öl') RETURNING title";
     assert_outcomes_equal(&client.query(sql).await, &["öL"]);
 }
+
+#[tokio::test]
+async fn replacement_adds_the_domain_that_an_earlier_view_lacks() {
+    let definitions = "CREATE DOMAIN amount AS int;; CREATE VIEW earlier AS SELECT 1 AS n";
+    let [mut client] = create_earlier_definitions(definitions).await.connect();
+    client.query("CREATE VIEW later AS TABLE earlier").await;
+    for name in ["later", "earlier"] {
+        let sql = format!("CREATE OR REPLACE VIEW {name} AS SELECT 1::amount AS n");
+        assert_eq!(client.query_outcome(&sql).await, "ok");
+    }
+}

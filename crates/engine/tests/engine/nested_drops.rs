@@ -1,4 +1,4 @@
-//! A function drops a table while the query that calls it is running.
+//! A function drops a table, or changes the schema otherwise, while the query that calls it is running.
 
 use crate::support::*;
 
@@ -51,6 +51,76 @@ async fn function_cannot_drop_a_table_of_its_query() {
             let mut client = connect_client(kind).await;
             assert_eq!(client.query_outcome(sql).await, "55006", "{kind}: {sql}");
             assert_eq!(client.query("SELECT count(*) FROM stale_1").await, ["2000"]);
+        }
+    }
+}
+
+/// Each query reads `other` for the first time after a call that changes the schema and the rows of `other`.
+#[tokio::test]
+async fn subquery_under_a_volatile_guard_follows_a_schema_change() {
+    const SUBQUERY: &str = "(SELECT sum(id) FROM other WHERE other.id > -task.id)";
+    let queries = [
+        format!("SELECT CASE WHEN change_schema() THEN {SUBQUERY} END FROM task"),
+        format!("SELECT coalesce(nullif(change_schema(), true)::int, {SUBQUERY}) FROM task"),
+        format!("SELECT 3 * (change_schema() AND {SUBQUERY} = 3)::int FROM task"),
+        format!("SELECT {SUBQUERY} FROM task WHERE change_schema()"),
+        format!(
+            "SELECT total FROM (SELECT id FROM task WHERE NOT change_schema()) s(total) UNION ALL SELECT {SUBQUERY} FROM task"
+        ),
+    ];
+    let changes = [
+        "ALTER TABLE wide ADD column_%s int",
+        "ALTER TABLE wide ALTER id SET DEFAULT %s",
+        "ALTER TABLE wide ALTER id TYPE numeric(%s)",
+        "ALTER TABLE wide DROP id, ADD id int DEFAULT %s",
+        "CREATE TABLE table_%s (id int)",
+        "CREATE TEMP TABLE table_%s (id int)",
+        "CREATE VIEW view_%s AS TABLE other",
+        "DO ''BEGIN CREATE TABLE table_%s (id int); RAISE division_by_zero; EXCEPTION WHEN OTHERS THEN END''",
+    ];
+    for (kind, change) in ["", "TEMP"]
+        .into_iter()
+        .flat_map(|kind| changes.map(|it| (kind, it)))
+    {
+        for query in &queries {
+            let setup = format!(
+                "CREATE TABLE task AS SELECT generate_series(1, 2) AS id;; CREATE TABLE wide (id int);; CREATE SEQUENCE numbers;;
+                CREATE FUNCTION change_schema() RETURNS bool LANGUAGE plpgsql AS $$ BEGIN
+                    EXECUTE format('{change}', nextval('numbers'));
+                    INSERT INTO other SELECT max(id) + 1 FROM other;
+                    RETURN true;
+                END $$"
+            );
+            let [mut client] = Fixture::create(&setup).await.connect();
+            let sql = format!(
+                "CREATE {kind} TABLE other (id int UNIQUE);; INSERT INTO other VALUES (1), (2)"
+            );
+            client.query(&sql).await;
+            let outcome = client.query_outcome(query).await;
+            assert_eq!(outcome, "3,3", "{kind}: {change}: {query}");
+            assert_eq!(client.query("SELECT count(*) FROM other").await, ["4"]);
+        }
+    }
+}
+
+#[tokio::test]
+async fn function_cannot_rewrite_a_table_of_its_query() {
+    for change in [
+        "ALTER TABLE stale_2 DROP code",
+        "ALTER TABLE stale_2 ALTER id TYPE int2",
+    ] {
+        for kind in ["", "TEMP"] {
+            let mut client = connect_client(kind).await;
+            let sql = format!(
+                "CREATE FUNCTION change_table() RETURNS bool LANGUAGE plpgsql AS 'BEGIN ALTER TABLE stale_1 ADD n int; {change}; RETURN true; END'"
+            );
+            client.query(&sql).await;
+            let sql = "SELECT CASE WHEN change_table() THEN (SELECT max(code || id) FROM stale_2) END FROM names LIMIT 1";
+            assert_eq!(client.query_outcome(sql).await, "55006", "{kind}: {change}");
+            assert_eq!(
+                client.query("SELECT count(code) FROM stale_2").await,
+                ["2000"]
+            );
         }
     }
 }

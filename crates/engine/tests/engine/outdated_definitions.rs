@@ -271,6 +271,11 @@ async fn computed_name_and_temp_routine_conflict_with_an_added_table() {
         ("f", lookup, "40001"),
         (
             "f",
+            "IF\nto_regclass('part_' || 7) IS NULL THEN INSERT INTO log VALUES (1); END IF",
+            "40001",
+        ),
+        (
+            "f",
             "INSERT INTO log SELECT 1 WHERE 'log'::regclass IS NOT NULL",
             "",
         ),
@@ -294,6 +299,20 @@ async fn computed_name_and_temp_routine_conflict_with_an_added_table() {
         run_after_change("CREATE TABLE part_7 (n int)", sql).await,
         Err("40001".to_owned())
     );
+}
+
+#[tokio::test]
+async fn name_of_a_triggers_table_does_not_conflict_with_an_added_table() {
+    let [mut client, mut other] = Fixture::create(SETUP).await.connect();
+    client.state.isolation.database = IsolationLevel::RepeatableRead;
+    let sql = "CREATE FUNCTION audit() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN INSERT INTO log VALUES (length(TG_RELID::regclass::text)); RETURN NEW; END';;
+        CREATE TRIGGER audit AFTER INSERT ON unrelated FOR EACH ROW EXECUTE FUNCTION audit();; BEGIN;; TABLE unrelated";
+    client.query(sql).await;
+    other.query("CREATE TABLE part_7 (n int)").await;
+    client
+        .query("INSERT INTO unrelated VALUES (7);; COMMIT")
+        .await;
+    assert_eq!(client.query("TABLE log").await, ["9"]);
 }
 
 #[tokio::test]

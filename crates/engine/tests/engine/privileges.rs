@@ -99,3 +99,16 @@ async fn connect_privilege_decides_also_for_a_cached_plan() {
         }
     }
 }
+
+/// PostgreSQL gives the same answers to an owner that is no superuser.
+#[tokio::test]
+async fn owner_cannot_disable_the_triggers_of_a_foreign_key() {
+    let setup = "CREATE TABLE parents (id int PRIMARY KEY);; CREATE TABLE children (id int REFERENCES parents);; CREATE TABLE others (id int)";
+    let cases = [
+        ("ALTER TABLE parents DISABLE TRIGGER ALL", "42501"),
+        ("ALTER TABLE children DISABLE TRIGGER ALL", "42501"),
+        ("ALTER TABLE children DISABLE TRIGGER USER", "ok"),
+        ("ALTER TABLE others DISABLE TRIGGER ALL", "ok"),
+    ];
+    assert_outcomes(setup, &cases).await;
+}

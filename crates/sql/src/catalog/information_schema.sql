@@ -101,7 +101,8 @@ WHERE attrelid = conrelid AND attnum = c.x AND contype <> 'c';
 CREATE VIEW referential_constraints AS
 SELECT constraint_catalog, constraint_schema, constraint_name,
   CASE WHEN u.oid IS NOT NULL THEN constraint_catalog END AS unique_constraint_catalog,
-  nspname AS unique_constraint_schema, u.conname AS unique_constraint_name, 'NONE'::varchar AS match_option,
+  nspname AS unique_constraint_schema, u.conname AS unique_constraint_name,
+  (CASE k.confmatchtype WHEN 'f' THEN 'FULL' ELSE 'NONE' END)::varchar AS match_option,
   actions[strpos('arcnd', k.confupdtype)] AS update_rule, actions[strpos('arcnd', k.confdeltype)] AS delete_rule
 FROM information_schema._pg_constraints k
   CROSS JOIN (SELECT '{NO ACTION,RESTRICT,CASCADE,SET NULL,SET DEFAULT}'::varchar[] AS actions) a

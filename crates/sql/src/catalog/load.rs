@@ -867,16 +867,7 @@ fn describe_default(column: &ColumnDefinition, sequence_oid: Option<u32>) -> Opt
         .and_then(|it| it.strip_suffix('\''))
         .filter(|it| !it.contains('\''));
     match (literal, column.data_type) {
-        // NULL overrides the default of a domain.
-        _ if column.default.is_some()
-            && column.domain.is_none()
-            && expression
-                .sql
-                .trim_matches(['(', ')'])
-                .eq_ignore_ascii_case("NULL") =>
-        {
-            None
-        }
+        _ if column.has_redundant_default() => None,
         (Some(text), Type::Timestamptz(_)) if !column.is_legacy && !text.ends_with("infinity") => {
             from_source(quote_string(&format!("{text}+00")))
         }

@@ -12,11 +12,10 @@ use super::trigger::refresh_triggers;
 use super::types::check_row_type_name;
 use super::whole_rows::update_whole_rows;
 use crate::errors::create_unsupported_error;
-use crate::identifier::Identifier;
 use crate::schema::definition::{Expression, Parser, QualifiedName, ViewDefinition};
 use crate::schema::stored_catalog::EntryKind;
 use crate::schema::{
-    Column, Namespace, ObjectKind, Relation, RelationKind, StoredObject, join_table_schema,
+    Column, Namespace, ObjectKind, Relation, RelationKind, Schema, StoredObject, join_table_schema,
 };
 use crate::types::Type;
 
@@ -54,12 +53,18 @@ pub(super) fn create_view(
         namespace: Some(namespace),
         name: new_name.name.clone(),
     };
+    let columns = Column::list_for_view(
+        query.columns.iter().cloned(),
+        &query.ascii_columns,
+        &query.domain_oids,
+        &query.element_domain_oids,
+    );
     let mut triggers = Vec::new();
     if is_replacement && let Some(old_view) = find_object(schema, ObjectKind::View, &name, true)? {
         // Only views that were translated against a legacy view rely on its types.
         let dependents = list_dependents(schema, ObjectKind::View, &old_view)?;
         if !(old_view.is_legacy() && dependents.iter().all(StoredObject::is_legacy)) {
-            check_replacement(&*get_relation(schema, &name)?, &query.columns)?;
+            check_replacement(schema, &*get_relation(schema, &name)?, &columns)?;
         }
         triggers = list_own_triggers(schema, &old_view)?;
         drop_object(script, &old_view)?;
@@ -76,12 +81,6 @@ pub(super) fn create_view(
     }) {
         script.require_stored_catalog("a column of this type")?;
     }
-    let columns = Column::list_for_view(
-        query.columns.iter().cloned(),
-        &query.ascii_columns,
-        &query.domain_oids,
-        &query.element_domain_oids,
-    );
     let kind = RelationKind::View {
         query_sql: query.sql.clone(),
         source_sql: Some(source.to_owned()),
@@ -164,12 +163,16 @@ pub(super) fn alter_view(parser: &mut Parser<'_>, script: &mut Script<'_>) -> Re
 }
 
 /// A replacement may only append columns.
-fn check_replacement(old_view: &Relation, columns: &[(Identifier, Type)]) -> Result<(), SqlError> {
+fn check_replacement(
+    schema: Schema<'_>,
+    old_view: &Relation,
+    columns: &[Column],
+) -> Result<(), SqlError> {
     for (index, old_column) in old_view.columns.iter().enumerate() {
         let change = match columns.get(index) {
             None => "drop",
-            Some((name, _)) if !old_column.matches_name(name) => "change name of",
-            Some((_, data_type)) if *data_type != old_column.data_type => "change data type of",
+            Some(column) if !old_column.matches_name(&column.get_identifier()) => "change name of",
+            Some(column) if has_other_type(schema, old_column, column)? => "change data type of",
             Some(_) => continue,
         };
         let message = format!("cannot {change} view column \"{}\"", old_column.name);
@@ -177,4 +180,29 @@ fn check_replacement(old_view: &Relation, columns: &[(Identifier, Type)]) -> Res
             .with_hint("Drop the view and create it again."));
     }
     Ok(())
+}
+
+fn has_other_type(schema: Schema<'_>, old: &Column, new: &Column) -> Result<bool, SqlError> {
+    Ok(old.data_type != new.data_type
+        || match (old.get_domain_type(), new.get_domain_type()) {
+            (None, None) => false,
+            (Some(old_oid), Some(new_oid)) => old_oid != new_oid,
+            // An array loses its elements' domain beside a literal, as in `coalesce(list, '{}')`.
+            _ if old.element_domain_oid.or(new.element_domain_oid).is_some() => false,
+            // An earlier view may lack the domain of a column, and so do the views that read it.
+            _ => !has_earlier_view(schema)?,
+        })
+}
+
+fn has_earlier_view(schema: Schema<'_>) -> Result<bool, SqlError> {
+    let is_earlier = |object: &StoredObject| {
+        ViewDefinition::parse_stored(&object.sql).is_ok_and(|view| {
+            view.column_types.is_some()
+                && view.revision < ViewDefinition::FIRST_REVISION_WITH_ALL_DOMAINS
+        })
+    };
+    Ok(schema
+        .list_objects("type = 'view'", &[])?
+        .iter()
+        .any(is_earlier))
 }

@@ -7,6 +7,7 @@ use super::{Generator, Naming, append_clause, join_list};
 use crate::errors::create_unsupported_error;
 use crate::procedural::calls::has_volatile_call;
 use crate::quoting::quote_name;
+use crate::sequence_calls::{DEFAULT_VALUE_FUNCTION, NEXT_VALUE_FUNCTION};
 use crate::tree::{
     Action, Assignment, Change, ColumnReference, Expression, Query, QueryBody, SourceId, Target,
     Upsert,
@@ -145,10 +146,15 @@ impl Generator<'_> {
         let mut checks =
             Vec::from_iter(self.render_id_check(source, column_indexes, rows, upserts));
         let has_volatile_row = has_volatile_call(&query);
+        let shows_sequence_to_trigger = self.sources[source].relation.has_before_insert_function
+            && [NEXT_VALUE_FUNCTION, DEFAULT_VALUE_FUNCTION]
+                .iter()
+                .any(|it| query.contains(it));
         // A volatile routine must see the earlier rows, so the engine finds the duplicates as it writes them.
         if let [upsert] = upserts
             && upsert.refuses_duplicates
-            && (!(has_volatile_row || upsert.has_volatile_call) || self.stored_in.is_some())
+            && (!(has_volatile_row || upsert.has_volatile_call || shows_sequence_to_trigger)
+                || self.stored_in.is_some())
         {
             checks.push(self.render_duplicate_check(source, column_indexes, upsert));
         }

@@ -10,6 +10,8 @@ const EXCLUSION_SEPARATOR: char = '\0';
 pub(crate) const KEY_STRENGTH_MARKER: &str = "\0";
 /// The field that stands for the `*` in `(record).*`.
 pub(crate) const ALL_FIELDS_MARKER: &str = "\0";
+/// The only name in the column list of an `INSERT` that has none.
+pub(crate) const IMPLICIT_COLUMNS_MARKER: &str = "\0";
 /// Bounds the search for the start of a clause.
 const MAX_CLAUSE_TOKEN_COUNT: usize = 1000;
 
@@ -42,6 +44,7 @@ pub(super) fn normalize_suffix(tokens: &mut Vec<TokenWithSpan>) {
         {
             tokens[end - 1].token = Token::make_word(ALL_FIELDS_MARKER, Some('"'));
         }
+        (_, [_, _, _, Keyword::TABLE]) => add_column_list(tokens),
         (Token::RParen, _) => move_frame_exclusion(tokens),
         (_, [_, _, _, Keyword::ANY | Keyword::SOME | Keyword::ALL]) => {
             remove_operator_schema(tokens)
@@ -91,6 +94,34 @@ fn remove_operator_schema(tokens: &mut Vec<TokenWithSpan>) {
     {
         let (symbol, end) = (symbol.clone(), tokens.len() - 1);
         tokens.splice(end - 6..end, [symbol]);
+    }
+}
+
+/// Gives `INTO name TABLE` a column list, since `sqlparser` takes that `TABLE` for an alias, and `(TABLE` for a column.
+fn add_column_list(tokens: &mut Vec<TokenWithSpan>) {
+    let preceding = tokens.iter().rev().skip(1).take(MAX_CLAUSE_TOKEN_COUNT);
+    let start = tokens.len() - 1 - preceding.take_while(|it| it.token == Token::LParen).count();
+    let mut target = &tokens[..start];
+    if let [rest @ .., keyword, _] = target
+        && get_keyword(keyword) == Keyword::AS
+    {
+        target = rest;
+    }
+    if let [.., period, _] = target
+        && period.token == Token::Period
+    {
+        target = &target[..target.len().saturating_sub(2)];
+    }
+    if let [.., keyword, name] = target
+        && get_keyword(keyword) == Keyword::INTO
+        && matches!(name.token, Token::Word(_))
+    {
+        let (span, marker) = (
+            name.span,
+            Token::make_word(IMPLICIT_COLUMNS_MARKER, Some('"')),
+        );
+        let list = [Token::LParen, marker, Token::RParen].map(|it| TokenWithSpan::new(it, span));
+        tokens.splice(start..start, list);
     }
 }
 

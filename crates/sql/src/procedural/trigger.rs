@@ -7,6 +7,7 @@
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
+use tenure_protocol::statement::TypeOid;
 use tenure_protocol::{SqlError, SqlState};
 
 use super::calls::TRIGGER_FUNCTION;
@@ -234,8 +235,8 @@ pub struct LoadedTrigger {
     pub schema_name: String,
     /// `TG_ARGV`.
     pub arguments: Datum,
-    /// The columns with a domain whose new values the function can replace.
-    domain_indexes: Vec<usize>,
+    /// The index and the type of each column with a domain, or an array of one, whose new value the function can replace.
+    domain_columns: Vec<(usize, TypeOid)>,
     /// The legacy columns that may hold a value in another form than its stored one.
     legacy_indexes: Vec<usize>,
 }
@@ -282,12 +283,8 @@ impl LoadedTrigger {
         new_row: &[Value<'_>],
         environment: &dyn Environment,
     ) -> Result<(), SqlError> {
-        self.domain_indexes.iter().try_for_each(|&index| {
-            check_domain_value(
-                &new_row[index],
-                self.shape.fields[index].domain_oid,
-                environment,
-            )
+        (self.domain_columns.iter()).try_for_each(|&(index, oid)| {
+            check_domain_value(&new_row[index], Some(oid), environment)
         })
     }
 }
@@ -386,11 +383,13 @@ impl Schema<'_> {
             [] => Value::Null,
             texts => build_array(0, texts.iter().map(String::as_str), &NoEnvironment)?,
         };
-        let domain_indexes = (table.columns.iter().enumerate())
-            .filter(|(_, it)| it.domain_oid.is_some() && it.generation != Generation::Computed)
-            .filter_map(|(index, _)| (definition.timing != TriggerTiming::After).then_some(index));
+        let domain_columns = (table.columns.iter().enumerate())
+            .filter(|(_, it)| {
+                definition.timing != TriggerTiming::After && it.generation != Generation::Computed
+            })
+            .filter_map(|(index, it)| Some((index, it.get_domain_type()?)));
         Ok(LoadedTrigger {
-            domain_indexes: domain_indexes.collect(),
+            domain_columns: domain_columns.collect(),
             legacy_indexes: (0..table.columns.len())
                 .filter(|index| table.columns[*index].origin.is_some())
                 .collect(),

@@ -2,7 +2,7 @@
 
 use super::{Resolver, Result};
 use crate::functions::ASCII_PATTERN_PREFIX;
-use crate::schema::Column;
+use crate::schema::{Column, RelationKind};
 use crate::tree::{Expression, ExpressionKind};
 use crate::types::Type;
 use crate::value::Value;
@@ -57,8 +57,26 @@ impl Resolver<'_> {
         values
             .into_iter()
             .filter(has_strings)
-            .filter_map(derive)
+            .filter_map(|it| derive(it).or_else(|| self.derive_name_collation(it)))
             .max()
+    }
+
+    /// The type `name` has the collation. Stored definitions ignore that, and an expression on a table's column must
+    /// keep the text of its index.
+    fn derive_name_collation(&self, value: &Expression) -> Option<Derivation> {
+        // A coercion to `text` replaces the expression's own type.
+        let data_type = match &value.kind {
+            ExpressionKind::Column(reference) => self.find_definition(*reference)?.data_type,
+            ExpressionKind::Call(routine) => routine.result_type,
+            ExpressionKind::Subquery(query) => query.columns.first()?.data_type,
+            _ => value.data_type,
+        };
+        let is_table_column = |part: &Expression| {
+            let source = part.as_column().map(|it| &self.sources[it.source]);
+            source.is_some_and(|it| !it.is_derived && it.relation.kind == RelationKind::Table)
+        };
+        (data_type == Type::Name && self.stored_in.is_none() && !value.contains(is_table_column))
+            .then_some(Derivation::ImplicitAscii)
     }
 
     /// Adapts `call`, of the function or operator `name`, if an operand has the collation.

@@ -54,7 +54,7 @@ impl Resolver<'_> {
                 && list_row_fields(other).is_ok_and(|it| std::ptr::eq(it[0], other))
         };
         let is_row_beside_null = |source, other| {
-            matches!(strip_parentheses(other), Expr::Value(it) if it.value == ast::Value::Null)
+            is_null_literal(other)
                 && list_row_fields(source).is_ok_and(|it| !std::ptr::eq(it[0], source))
         };
         let (sources, is_distinct_test) = ([left, right], operator.starts_with("IS"));
@@ -209,6 +209,15 @@ impl Resolver<'_> {
 pub(super) fn is_whole_row_constructor(source: &Expr) -> bool {
     matches!(strip_parentheses(source), Expr::Function(call)
         if fold_builtin_name(&call.name) == "row" && find_whole_row_argument(call).is_some())
+}
+
+pub(super) fn is_row_constructor(source: &Expr) -> bool {
+    is_whole_row_constructor(source)
+        || list_row_fields(source).is_ok_and(|it| !std::ptr::eq(it[0], source))
+}
+
+pub(super) fn is_null_literal(source: &Expr) -> bool {
+    matches!(strip_parentheses(source), Expr::Value(it) if it.value == ast::Value::Null)
 }
 
 pub(super) fn list_row_fields(source: &Expr) -> Result<Vec<&Expr>> {

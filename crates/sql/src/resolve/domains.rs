@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use tenure_protocol::statement::TypeOid;
 
+use super::ascii_collation::UNICODE_COLLATION;
 use super::{NODE_WORK, Resolver, Result, refuse};
 use crate::ddl::translate_domain_default;
 use crate::lexer::Lexer;
@@ -95,7 +96,11 @@ impl Resolver<'_> {
             .iter()
             .flat_map(|it| it.list_violations(&user_type.name))
         {
-            let copy = self.copy_expression(&value)?;
+            let mut copy = self.copy_expression(&value)?;
+            // A check has the collation of its domain.
+            if check.is_some() && self.has_ascii_collation(&copy) {
+                copy = Expression::from_syntax(UNICODE_COLLATION, [copy], value.data_type);
+            }
             let test = match check {
                 None => Expression::from_syntax(&["(", " IS NULL)"], [copy], Type::Bool),
                 Some(check) => {

@@ -16,7 +16,6 @@ use crate::errors::{abbreviate_text, create_syntax_error};
 use crate::parse::strip_parentheses;
 use crate::routines::parse_number_literal;
 use crate::tree::{Expression, ExpressionKind, Query};
-use crate::types::DOMAIN_VALUE_NAME;
 use crate::types::Type;
 use crate::value::Value;
 
@@ -74,12 +73,6 @@ impl Resolver<'_> {
 
     fn dispatch_expression(&mut self, source: &Expr) -> Result<Expression> {
         match source {
-            Expr::Identifier(name)
-                if is_keyword(name, DOMAIN_VALUE_NAME)
-                    && let Some(value) = self.domain_value.clone() =>
-            {
-                self.copy_expression(&value)
-            }
             Expr::Identifier(name) if is_keyword_function(name) => {
                 self.call_function(&name.value.to_ascii_lowercase(), Vec::new())
             }

@@ -115,7 +115,17 @@ impl Resolver<'_> {
         let Some(source) = &insert.source else {
             return Ok((Vec::new(), create_values(vec![Vec::new()])));
         };
-        let mut indexes = self.find_target_columns(relation, &insert.columns)?;
+        let names = match &insert.columns[..] {
+            [name]
+                if name.0[0]
+                    .as_ident()
+                    .is_some_and(|it| it.value == parse::IMPLICIT_COLUMNS_MARKER) =>
+            {
+                &[]
+            }
+            names => names,
+        };
+        let mut indexes = self.find_target_columns(relation, names)?;
         if HashSet::<&usize>::from_iter(&indexes).len() < indexes.len() {
             return fail(
                 SqlState::DUPLICATE_COLUMN,

@@ -4,7 +4,10 @@ use sqlparser::ast::{BinaryOperator, Expr, InTarget};
 use tenure_protocol::SqlState;
 
 use super::coercion::list_types;
-use super::comparisons::{check_field_counts, find_comparable_types};
+use super::comparisons::{
+    check_field_counts, find_comparable_types, is_null_literal, is_row_constructor,
+    is_whole_row_constructor,
+};
 use super::expressions::ARRAY_HINT;
 use super::grouping::{is_call_at, wrap_in_select};
 use super::{NODE_WORK, Resolver, Result, fail, refuse};
@@ -36,12 +39,22 @@ pub(super) fn check_array_evaluation(subject: &Expression, array: &Expression) -
 
 impl Resolver<'_> {
     pub(super) fn resolve_in(&mut self, subject: &Expr, target: &InTarget) -> Result<Expression> {
-        let (subject_source, mut subject) = (subject, self.resolve_row(subject)?);
+        // Beside single values, the constructor is a composite value too.
+        let is_composite = is_whole_row_constructor(subject)
+            && matches!(target, InTarget::List(list) if !list.iter().any(is_row_constructor));
+        let (subject_source, mut subject) = match is_composite {
+            true => (subject, self.resolve_each([subject])?),
+            false => (subject, self.resolve_row(subject)?),
+        };
         let query = match target {
             InTarget::List(list) if list.is_empty() => {
                 return Ok(Expression::from_constant(false.into(), Type::Bool));
             }
-            InTarget::List(list) if subject.len() == 1 => {
+            InTarget::List(list)
+                if subject.len() == 1
+                    && !(is_row_constructor(subject_source)
+                        && list.iter().any(is_row_constructor)) =>
+            {
                 let candidates = self.resolve_each(list)?;
                 return match is_json_scalar(subject_source, &subject) {
                     true => self.search_json_scalar(subject.remove(0), candidates),
@@ -199,7 +212,10 @@ impl Resolver<'_> {
     fn search_rows(&mut self, subject: Vec<Expression>, list: &[Expr]) -> Result<Expression> {
         let (mut rows, mut terms) = (Vec::new(), Vec::new());
         for source in list {
-            let row = self.resolve_row(source)?;
+            let mut row = self.resolve_row(source)?;
+            if is_null_literal(source) {
+                row.resize(subject.len(), row[0].clone());
+            }
             if list.len() <= MAX_EXPANDED_ROW_COUNT {
                 let subject = self.copy_row(&subject)?;
                 terms.push(self.compare_rows(subject, "=", row)?);

@@ -5,7 +5,7 @@ use sqlparser::ast::{self, BinaryOperator, Expr, UnaryOperator};
 use super::domains::find_result_domain;
 use super::expressions::{is_keyword, resolve_number};
 use super::scope::Clause;
-use super::{Resolver, Result};
+use super::{Resolver, Result, refuse};
 use crate::parse::strip_parentheses;
 use crate::routines::resolve_operator;
 use crate::tree::{Expression, ExpressionKind};
@@ -86,13 +86,23 @@ impl Resolver<'_> {
             BinaryOperator::Match => return self.resolve_match(left, right),
             _ => get_symbol(operator),
         };
-        match COMPARISONS
+        let value = match COMPARISONS
             .into_iter()
             .find(|comparison| *comparison == symbol)
         {
             Some(comparison) => self.resolve_comparison(left, comparison, right),
             None => self.resolve_infix(&symbol, false, [left, right], None),
+        }?;
+        // That operator is the one of `text`, which does not ignore case.
+        if matches!(operator, BinaryOperator::PGCustomBinaryOperator(path) if path[0].eq_ignore_ascii_case("pg_catalog"))
+            && value.operands.iter().any(|it| it.data_type == Type::CITEXT)
+        {
+            return refuse(
+                "an operator of pg_catalog on citext",
+                "Cast the operands to text.",
+            );
         }
+        Ok(value)
     }
 
     pub(super) fn call_operator(

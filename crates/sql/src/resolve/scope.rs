@@ -17,7 +17,7 @@ use crate::schema::{Column, Namespace, Relation, RelationKind, matches_name, spl
 use crate::tree::{
     ColumnReference, Expression, ExpressionKind, ROWID_INDEX, ROWID_NAMES, Source, SourceId, Window,
 };
-use crate::types::{Type, get_array_domain};
+use crate::types::{DOMAIN_VALUE_NAME, Type};
 
 /// A result column with its value.
 #[derive(Clone)]
@@ -237,10 +237,8 @@ impl Resolver<'_> {
         let reference = ColumnReference { source, index };
         let definition = self.find_definition(reference);
         let data_type = definition.map_or(Type::Int8, |it| it.data_type);
-        Expression::new(ExpressionKind::Column(reference), Vec::new(), data_type).with_domain(
-            definition
-                .and_then(|it| (it.domain_oid).or_else(|| get_array_domain(it.element_domain_oid))),
-        )
+        Expression::new(ExpressionKind::Column(reference), Vec::new(), data_type)
+            .with_domain(definition.and_then(|it| it.get_domain_type()))
     }
 
     pub(super) fn create_rowid_reference(&self, source: SourceId) -> Option<Expression> {
@@ -319,7 +317,13 @@ impl Resolver<'_> {
     /// Resolves `column`, `table.column` or `schema.table.column`.
     pub(super) fn resolve_column(&mut self, path: &[ast::Ident]) -> Result<Output> {
         let names = Vec::from_iter(path.iter().map(fold_identifier));
-        if let Some(output) = self.resolve_variable(&names)? {
+        if let [name] = &names[..]
+            && name.text == DOMAIN_VALUE_NAME
+            && let Some(value) = self.domain_value.clone()
+        {
+            let value = self.copy_expression(&value)?;
+            return Ok(self.create_output(name, value));
+        } else if let Some(output) = self.resolve_variable(&names)? {
             self.log_parameter(path, &output);
             return Ok(output);
         }

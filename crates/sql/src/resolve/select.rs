@@ -193,6 +193,14 @@ impl Resolver<'_> {
                         outputs.push(output);
                     }
                 },
+                SelectItem::ExprWithAlias { expr, .. }
+                    if matches!(strip_parentheses(expr), Expr::QualifiedWildcard(..)) =>
+                {
+                    return refuse(
+                        "an alias for (table.*)",
+                        "Remove the alias, or for one column the .* instead.",
+                    );
+                }
                 SelectItem::ExprWithAlias { expr, alias } => {
                     let value = self.resolve_expression(expr)?;
                     if alias.quote_style == Some('[') && Self::ends_with_container(expr, &value) {

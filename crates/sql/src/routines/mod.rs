@@ -206,6 +206,11 @@ fn expand_template(template: &str, mut expand: impl FnMut(&str) -> String) -> St
 
 /// One operand selects a prefix operator. The third operand of `~~` is LIKE's escape character.
 pub fn resolve_operator(symbol: &str, operands: &[Type]) -> Result<Routine, SqlError> {
+    // `citext` also has these operators for two of its own values, so an untyped subject gets that type.
+    let operands = match (symbol.trim_start_matches('!'), operands) {
+        ("~~" | "~", [Type::Unknown, Type::CITEXT]) => &[Type::CITEXT; 2],
+        _ => operands,
+    };
     let routine = match (comparisons::find_sqlite_operator(symbol), operands) {
         (Some(operator), &[left, right]) => comparisons::resolve_comparison(operator, left, right),
         _ if symbol.starts_with("!~") => select_overload(&symbol[1..], &OPERATOR_TABLE, operands)?

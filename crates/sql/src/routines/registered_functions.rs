@@ -31,6 +31,7 @@ pub(super) static REGISTERED_FUNCTIONS: &[Signature] = &[
     define("regexp_replace", &[CITEXT, CITEXT, TEXT], TEXT, "pg_regexp_replace({0}, {1}, 'i', {2})"),
     define("regexp_replace", &[CITEXT, CITEXT, TEXT, TEXT], TEXT, "pg_regexp_replace({0}, {1}, 'i' || {3}, {2})"),
     define_refused("regexp_matches regexp_split_to_table", &[CITEXT, CITEXT, TEXT], CITEXT_HINT).variadic(),
-    define_refused("replace translate", &[CITEXT, CITEXT, TEXT], CITEXT_HINT),
+    define_refused("replace", &[CITEXT, CITEXT, CITEXT], CITEXT_HINT),
+    define_refused("translate", &[CITEXT, CITEXT, TEXT], CITEXT_HINT),
     define_refused("split_part", &[CITEXT, CITEXT, INT4], CITEXT_HINT),
 ];

@@ -53,19 +53,23 @@ fn iter_words(text: &str) -> impl Iterator<Item = String> {
 /// Returns whether `text` may look an object up by a name that it computes.
 fn has_computed_lookup(text: &str) -> bool {
     const LOOKUP_TYPES: [&str; 4] = ["regclass", "regproc", "regprocedure", "regtype"];
-    // The cast of a literal has its name as a word.
+    // The cast of a literal has its name as a word, and `tg_relid` is the OID of a table that the statement writes.
+    let text = text.to_ascii_lowercase().replace("tg_relid::regclass", "");
     iter_words(&text.replace("'::", "_"))
         .any(|word| LOOKUP_TYPES.contains(&word.trim_start_matches("to_")))
 }
 
 impl Definition {
-    /// Returns the words of its text, in which JSON may have escaped the white space of a body.
-    fn collect_words(&self) -> HashSet<String> {
-        let unescaped_text = ["\\n", "\\r", "\\t", "\\f"]
+    /// Returns its text without the escapes that JSON has for the white space of a body.
+    fn unescape_text(&self) -> String {
+        ["\\n", "\\r", "\\t", "\\f"]
             .iter()
-            .fold(self.text.clone(), |text, it| text.replace(it, " "));
+            .fold(self.text.clone(), |text, it| text.replace(it, " "))
+    }
+
+    fn collect_words(&self) -> HashSet<String> {
         iter_words(&self.text)
-            .chain(iter_words(&unescaped_text))
+            .chain(iter_words(&self.unescape_text()))
             .collect()
     }
 
@@ -106,7 +110,7 @@ impl DefinitionSet {
             for (definition, own_words) in reached {
                 if definition.routine_oid.is_some()
                     && (own_words.contains(DYNAMIC_SQL_KEYWORD)
-                        || has_computed_lookup(&definition.text))
+                        || has_computed_lookup(&definition.unescape_text()))
                 {
                     return None;
                 }

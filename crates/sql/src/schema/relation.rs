@@ -14,7 +14,7 @@ use crate::codec::{FieldNames, format_header};
 use crate::identifier::{Identifier, LookupName};
 use crate::quoting::quote_name;
 use crate::schema::definition::list_readable_names;
-use crate::types::Type;
+use crate::types::{Type, get_array_domain};
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Relation {
@@ -152,6 +152,11 @@ impl Column {
             collation: None,
             has_ascii_collation: false,
         }
+    }
+
+    /// Returns the OID of its type, if that is a domain or an array of one.
+    pub(crate) fn get_domain_type(&self) -> Option<TypeOid> {
+        (self.domain_oid).or_else(|| get_array_domain(self.element_domain_oid))
     }
 
     pub(crate) fn from_identifier(name: Identifier, data_type: Type) -> Self {

@@ -41,6 +41,7 @@ pub(super) fn read_constraint<'a>(
         }
         ("confupdtype", Foreign { key, .. }) => encode_action(key.on_update).into(),
         ("confdeltype", Foreign { key, .. }) => encode_action(key.on_delete).into(),
+        ("confmatchtype", Foreign { key, .. }) if key.is_match_full => "f".into(),
         ("confmatchtype", Foreign { .. }) => "s".into(),
         ("confupdtype" | "confdeltype" | "confmatchtype", _) => " ".into(),
         _ => return None,

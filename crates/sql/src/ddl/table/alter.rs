@@ -21,10 +21,14 @@ use crate::lexer::{Lexer, Token};
 use crate::quoting::unquote_text;
 use crate::schema::definition::{
     ColumnDefinition, Constraint, ConstraintKind, Expression, Identity, KeyKind, Parser,
-    SequenceOptions, UNTYPED_COLUMN_OPTION,
+    SequenceOptions, TypeName, UNTYPED_COLUMN_OPTION,
 };
 use crate::schema::stored_catalog::EntryKind;
 use crate::schema::{Namespace, ObjectKind};
+use crate::types::Type;
+
+/// Exists while a statement replaces all columns, since SQLite needs at least one.
+const PLACEHOLDER_COLUMN_NAME: &str = "tenure_placeholder";
 
 enum TableChange {
     Owner,
@@ -87,8 +91,9 @@ impl Action {
             ) => 0,
             Self::ChangeType(_) => 1,
             Self::AddColumn { .. } => 2,
-            Self::AdoptIndex { .. } => 3,
+            Self::AdoptIndex { .. } | Self::ChangeColumn(_, ColumnChange::SetNotNull) => 3,
             Self::AddConstraint { constraint, .. } if constraint.get_key().is_some() => 3,
+            Self::ChangeColumn(_, ColumnChange::Sequence(_) | ColumnChange::SetIdentity(_)) => 5,
             Self::AddConstraint { .. } | Self::ChangeColumn(..) => 4,
             Self::ValidateConstraint(_) | Self::SetLogged | Self::Tune(_) => 5,
         }
@@ -150,6 +155,15 @@ pub(in crate::ddl) fn alter_table(
     let mut editor = TableEditor::open(script, &table)?;
     actions.sort_by_key(Action::get_pass);
     check_dropped_operands(&actions)?;
+    let has_placeholder = editor.replaces_all_columns(&actions);
+    if has_placeholder {
+        let name = Identifier::from(PLACEHOLDER_COLUMN_NAME.to_owned());
+        editor.add_columns(vec![ColumnDefinition::new(
+            name,
+            TypeName::from_word("INT"),
+            Type::Int4,
+        )])?;
+    }
     while let Some(pass) = actions.first().map(Action::get_pass) {
         let mut deferred = DeferredChanges::default();
         for action in actions.extract_if(.., |action| action.get_pass() == pass) {
@@ -161,6 +175,9 @@ pub(in crate::ddl) fn alter_table(
             editor.record_definition_visit()?;
             editor.add_constraints(constraints)?;
         }
+    }
+    if has_placeholder {
+        editor.drop_column(editor.get_column_index(PLACEHOLDER_COLUMN_NAME)?, false)?;
     }
     editor.finish()
 }
@@ -204,6 +221,25 @@ struct DeferredChanges {
 }
 
 impl TableEditor<'_, '_> {
+    /// Returns whether `actions` add a column, and drop all present ones that are not generated.
+    fn replaces_all_columns(&self, actions: &[Action]) -> bool {
+        let dropped_indexes: HashSet<_> = (actions.iter())
+            .filter_map(|action| match action {
+                Action::Drop {
+                    name,
+                    is_constraint: false,
+                    ..
+                } => self.get_column_index(name).ok(),
+                _ => None,
+            })
+            .collect();
+        actions
+            .iter()
+            .any(|it| matches!(it, Action::AddColumn { .. }))
+            && (self.current.table.columns.iter().enumerate())
+                .all(|(index, it)| it.generated.is_some() || dropped_indexes.contains(&index))
+    }
+
     fn apply_action(
         &mut self,
         action: Action,

@@ -1,5 +1,7 @@
 //! Adds and drops constraints and indexes.
 
+use std::collections::HashSet;
+
 use tenure_protocol::statement::TypeOid;
 use tenure_protocol::{SqlError, SqlState};
 
@@ -171,13 +173,20 @@ impl TableEditor<'_, '_> {
             let message = format!("multiple primary keys for {} are not allowed", self.object);
             return Err(SqlError::new(SqlState::INVALID_TABLE_DEFINITION, message));
         }
+        let mut operands = HashSet::new();
         for column in &mut key.columns {
             let message = "a primary key or a unique constraint can contain only columns";
             let name = column
                 .get_column_name()
                 .ok_or_else(|| SqlError::new(SqlState::SYNTAX_ERROR, message))?;
-            if key.kind == KeyKind::Primary {
-                self.set_not_null(self.get_column_index(name)?);
+            let index = self.get_column_index(name)?;
+            // SQLite's syntax can repeat a column with another collation.
+            if !operands.insert((index, column.collation.clone())) {
+                let kind = key.kind.get_keywords().to_ascii_lowercase();
+                let message = format!("column \"{name}\" appears twice in {kind} constraint");
+                return Err(SqlError::new(SqlState::DUPLICATE_COLUMN, message));
+            } else if key.kind == KeyKind::Primary {
+                self.set_not_null(index);
             }
             check_operator_class(
                 "btree",

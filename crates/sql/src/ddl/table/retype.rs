@@ -85,6 +85,11 @@ impl TableEditor<'_, '_> {
             let message = format!("type \"{}\" does not exist", change.type_name);
             return Err(SqlError::new(SqlState::UNDEFINED_OBJECT, message));
         }
+        let column = &mut self.current.table.columns[index];
+        // PostgreSQL stores such a default only with the coercion to a type modifier.
+        if column.has_redundant_default() && column.data_type.get_modifier() < 0 {
+            column.default = None;
+        }
         self.set_domain(index, None)?;
         let data_type = change.type_name.resolve_type()?;
         self.retype_sequence(index, data_type)?;

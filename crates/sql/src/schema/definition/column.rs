@@ -86,6 +86,13 @@ impl ColumnDefinition {
             .is_some_and(|identity| identity != Identity::Rowid)
     }
 
+    /// Returns whether its default is NULL, and overrides no domain's.
+    pub fn has_redundant_default(&self) -> bool {
+        let is_null =
+            |it: &Expression| it.sql.trim_matches(['(', ')']).eq_ignore_ascii_case("NULL");
+        self.domain.is_none() && self.default.as_ref().is_some_and(is_null)
+    }
+
     pub fn get_max_id(&self) -> i64 {
         get_maximum(self.data_type)
     }

@@ -65,6 +65,8 @@ pub(crate) struct ForeignKey {
     pub parent: Identifier,
     /// Empty for the parent's primary key.
     pub parent_columns: Vec<Identifier>,
+    /// Only a key of one column can have `MATCH FULL`, which changes no result there.
+    pub is_match_full: bool,
     pub on_update: &'static str,
     pub on_delete: &'static str,
     pub is_deferrable: bool,
@@ -119,7 +121,7 @@ impl KeyKind {
 impl ForeignKey {
     /// Returns the clauses that follow the parent's columns, each after a space.
     pub fn render_clauses(&self) -> String {
-        let mut text = String::new();
+        let mut text = String::from_iter(self.is_match_full.then_some(" MATCH FULL"));
         for (event, action) in [("UPDATE", self.on_update), ("DELETE", self.on_delete)] {
             if action != NO_ACTION {
                 text.extend([" ON ", event, " ", action]);
@@ -340,6 +342,7 @@ impl Parser<'_> {
             parent_namespace: parent.namespace,
             parent: parent.name,
             parent_columns: self.take_optional_names()?,
+            is_match_full: false,
             on_update: NO_ACTION,
             on_delete: NO_ACTION,
             is_deferrable: false,
@@ -356,6 +359,7 @@ impl Parser<'_> {
             } else if self.is_stored && self.accept("ON INSERT") {
                 self.take_phrase(&ACTIONS)?;
             } else if self.accept("MATCH") {
+                key.is_match_full = self.is_at("FULL") && key.columns.len() == 1;
                 if self.take_name()?.text != "simple" && key.columns.len() > 1 && !self.is_stored {
                     let hint = "Add a CHECK that all of the columns or none of them are NULL.";
                     return Err(create_unsupported_error("MATCH other than SIMPLE", hint));

@@ -46,6 +46,7 @@ fn format_domains(domain_oids: &BTreeMap<usize, TypeOid>) -> Vec<(usize, String)
 
 impl ViewDefinition {
     pub const CURRENT_REVISION: u8 = 2;
+    pub const FIRST_REVISION_WITH_ALL_DOMAINS: u8 = 2;
 
     pub fn parse_stored(sql: &str) -> Result<Self, SqlError> {
         let mut parser = Parser::for_stored(sql);
