@@ -23,6 +23,10 @@ pub struct RowKey {
 }
 
 impl RowKey {
+    pub fn to_bytes(&self) -> Vec<u8> {
+        [&self.word_key[..], &[self.bit_index]].concat()
+    }
+
     /// `is_last` is true for the last field of the key.
     pub fn push_field(&mut self, value: Value<'_>, is_last: bool) {
         let mut append_field = |type_code: u8, bytes: &[u8]| {
@@ -89,6 +93,12 @@ impl ChangedRows {
     /// Returns whether the row that had `key` at the start has been updated or deleted.
     pub fn has_changed_row(&self, key: &RowKey) -> bool {
         self.clear_number.is_some() || self.has_key(false, key)
+    }
+
+    /// Yields the keys for which [`Self::has_changed_row`] holds, if all changes have a number. `None` stands for all keys.
+    pub fn iter_changed_keys(&self) -> impl Iterator<Item = Option<&RowKey>> {
+        let old_keys = self.undo_log.iter().filter(|(_, is_new, _)| !is_new);
+        (old_keys.map(|(_, _, key)| Some(key))).chain(self.clear_number.map(|_| None))
     }
 
     pub fn has_new_row(&self, key: &RowKey) -> bool {

@@ -55,6 +55,11 @@ pub struct LockingClause {
 }
 
 impl LockingClause {
+    /// Returns false if it covers only temp tables.
+    pub fn has_lock(&self) -> bool {
+        self.tables.iter().any(|table| table.lock.is_some())
+    }
+
     /// Returns whether it locks the rows of all its tables for an update, and waits for them.
     pub fn waits_to_update(&self) -> bool {
         let is_match = |lock: RowLock| {
@@ -62,7 +67,7 @@ impl LockingClause {
         };
         self.tables
             .iter()
-            .all(|table| table.lock.is_some_and(is_match))
+            .all(|table| table.is_temp || table.lock.is_some_and(is_match))
     }
 
     /// Returns whether its query must restart when it meets a changed row, which it cannot recheck or skip.
@@ -80,7 +85,7 @@ pub struct ClauseTable {
     pub key_count: usize,
     /// `None` if the query only reads the table.
     pub lock: Option<RowLock>,
-    /// The clause of a routine's cursor covers this temp table. It needs no `lock`, but a fetch omits a written row.
+    /// The clause of a cursor covers this temp table. It needs no `lock`, but a fetch omits a written row.
     pub is_temp: bool,
 }
 
@@ -176,7 +181,6 @@ impl TableLocks {
 impl RequestedLocks {
     /// Returns false if its clauses cover only temp tables.
     pub(crate) fn has_lock(&self) -> bool {
-        let mut clause_tables = self.clauses.iter().flat_map(|it| &it.tables);
-        self.locks_database || self.tables.is_some() || clause_tables.any(|it| it.lock.is_some())
+        self.locks_database || self.tables.is_some() || self.clauses.iter().any(LockingClause::has_lock)
     }
 }

@@ -202,14 +202,12 @@ impl RunningPlan {
         self.sample.len() > 1
     }
 
-    /// Returns the remaining rows, unless they exceed `max_size` bytes.
-    pub fn read_values(&mut self, max_size: usize) -> Result<Option<RowSet>, SqlError> {
-        let (mut rows, mut is_done) = (RowSet::default(), false);
-        while !is_done && rows.get_size() <= max_size {
-            is_done = self.read_sample(u64::MAX)?;
-            (self.sample.drain(..)).try_for_each(|row| rows.push_row(row, &SystemEnvironment))?;
+    /// Returns the values of the next row.
+    pub fn read_next_row(&mut self) -> Result<Option<Vec<Value<'static>>>, SqlError> {
+        if self.sample.is_empty() {
+            self.read_sample(1)?;
         }
-        Ok(is_done.then_some(rows))
+        Ok(self.sample.pop_front())
     }
 
     pub(super) fn bind_plan(plan: Rc<Plan>, execution: &Execution) -> Result<Self, SqlError> {

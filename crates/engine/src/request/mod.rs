@@ -52,6 +52,7 @@ mod snapshots;
 mod statement;
 mod step;
 mod table_locks;
+mod temp_rows;
 mod worker_batch;
 mod write;
 

@@ -13,14 +13,15 @@ use super::output::describe_plan;
 use super::portal::{
     check_settings_checksum, continue_query, create_row_limit_error, get_max_row_count, open_stream,
 };
+use super::portal_locks::{append_locks, collect_row_locks};
 use super::read_locks::lock_fetched_reads;
 use super::scope::TransactionScope;
 use super::snapshots::choose_snapshot;
 use super::statement::{StartedStatement, prepare_execution, prepare_plan};
 use crate::connection::{Connection, Plan, Progress, RunningPlan};
 use crate::pages::Snapshot;
-use crate::sqlite::{SCHEMA_TREE, VIEW_AND_TRIGGER_TREE};
-use crate::transaction::{PendingRows, Portal, PortalQuery, Stream};
+use crate::sqlite::{SCHEMA_TREE, SystemEnvironment, VIEW_AND_TRIGGER_TREE};
+use crate::transaction::{PendingRows, Portal, PortalQuery, RowLocks, Stream};
 
 /// Which rows of its result a write computes.
 #[derive(Clone, Copy)]
@@ -236,7 +237,7 @@ pub fn find_pending_execution(
 /// Precedes a write. Reads the values of each declared query on the session's connection, which could not start later.
 pub async fn read_declared_queries(scope: &mut TransactionScope<'_>) -> Result<(), SqlError> {
     let is_selected = |query: &PortalQuery| {
-        query.definition.is_private && query.definition.is_declared && !query.locks_rows()
+        query.definition.is_private && query.definition.is_declared && !query.may_take_lock()
     };
     for index in 0..scope.transaction.portals.len() {
         let portal = &mut scope.transaction.portals[index];
@@ -246,7 +247,8 @@ pub async fn read_declared_queries(scope: &mut TransactionScope<'_>) -> Result<(
         let result = read_values(scope, &mut query).await;
         let portal = &mut scope.transaction.portals[index];
         match result {
-            Ok(Some(rows)) if !query.definition.inputs.has_read_setting => {
+            Ok(Some((rows, locks))) if !query.definition.inputs.has_read_setting => {
+                append_locks(&mut portal.locks, &query, locks);
                 portal.pending_rows = Some(Box::new(PendingRows {
                     is_declared: true,
                     ..PendingRows::new(rows, None)
@@ -272,9 +274,21 @@ pub async fn read_declared_queries(scope: &mut TransactionScope<'_>) -> Result<(
 async fn read_values(
     scope: &mut TransactionScope<'_>,
     query: &mut PortalQuery,
-) -> Result<Option<RowSet>, SqlError> {
+) -> Result<Option<(RowSet, Vec<RowLocks>)>, SqlError> {
     let (mut stream, max_size) = (open_stream(scope, query).await?, scope.get_free_row_size());
-    let read_rows = || stream.plan.read_values(max_size);
+    let (context, locks_rows) = (scope.context, query.locks_rows());
+    let read_rows = || {
+        let (mut rows, mut locks) = (RowSet::default(), Vec::new());
+        while rows.get_size() <= max_size {
+            let (row, row_locks) = collect_row_locks(context, || stream.plan.read_next_row());
+            match row? {
+                Some(row) => rows.push_row(row, &SystemEnvironment)?,
+                None => return Ok(Some((rows, locks))),
+            }
+            locks.extend(locks_rows.then_some(row_locks));
+        }
+        Ok(None)
+    };
     let result = continue_query(scope, query, stream.connection.as_deref_mut(), read_rows).await;
     (scope.context.shared).close_stream(Some(Stream::Local(stream)));
     result

@@ -10,6 +10,7 @@ use tenure_sql::procedural::create_unsupported_error;
 use tenure_transaction::LockRequest;
 
 use super::scope::{RequestContext, TransactionScope};
+use super::temp_rows::has_later_temp_write;
 use crate::clause_state::LockedRow;
 use crate::connection::{Progress, RunningPlan};
 use crate::sqlite::WritePosition;
@@ -29,23 +30,37 @@ pub fn write_locked_rows(
     let Some(locks) = locks else {
         return plan.write_rows(rows, max_size, row_count, max_row_count);
     };
-    let replace_locked_rows = |locked_rows| {
-        let mut inputs = context.task.environment.inputs.borrow_mut();
-        std::mem::replace(&mut inputs.clause_state.as_mut()?.locked_rows, locked_rows)
-    };
     while *row_count < max_row_count && rows.len() <= max_size {
-        replace_locked_rows(Some(Vec::new()));
-        let progress = plan.write_rows(rows, max_size, row_count, *row_count + 1);
-        let locked_rows = replace_locked_rows(None).unwrap_or_default();
+        let write_row = || plan.write_rows(rows, max_size, row_count, *row_count + 1);
+        let (progress, row_locks) = collect_row_locks(context, write_row);
         if progress? == Progress::Done {
             return Ok(Progress::Done);
         }
-        locks.push(RowLocks {
-            rows: locked_rows.into(),
-            lsn: context.shared.store.get_head().lsn,
-        });
+        locks.push(row_locks);
     }
     Ok(Progress::Paused)
+}
+
+/// Runs `produce_row`, and also returns the rows of tables that have passed a locking clause meanwhile.
+pub fn collect_row_locks<T>(
+    context: &RequestContext<'_>,
+    produce_row: impl FnOnce() -> T,
+) -> (T, RowLocks) {
+    let replace_rows = |locked_rows| {
+        let mut inputs = context.task.environment.inputs.borrow_mut();
+        let state = inputs.clause_state.as_mut()?;
+        std::mem::replace(&mut state.locked_rows, locked_rows)
+            .map(|rows| (rows, std::mem::take(&mut state.temp_keys)))
+    };
+    replace_rows(Some(Vec::new()));
+    let output = produce_row();
+    let (rows, temp_keys) = replace_rows(None).unwrap_or_default();
+    let locks = RowLocks {
+        rows: rows.into(),
+        temp_rows: temp_keys.into_iter().map(|it| (it.1, it.2)).collect(),
+        lsn: context.shared.store.get_head().lsn,
+    };
+    (output, locks)
 }
 
 /// Adds `results`, which `query` has produced, to the locks of its portal.
@@ -67,6 +82,9 @@ pub fn append_locks(
             page_row_position: definition.page_row_position,
         },
         can_omit_row: state.can_omit_row(),
+        temp_tables: (state.clauses.iter().take(1).flat_map(|it| &it.tables))
+            .map(|it| it.is_temp.then(|| it.name.clone()))
+            .collect(),
         may_be_released: false,
         _snapshot: query.snapshot.clone(),
     });
@@ -78,20 +96,22 @@ pub async fn lock_next_row(
     scope: &TransactionScope<'_>,
     locks: &mut BufferedLocks,
 ) -> Result<bool, SqlError> {
-    let RowLocks { rows, lsn } = &locks.results[locks.next_index];
+    let (index, omit_row) = (locks.next_index, match locks.can_omit_row {
+        true => || Ok(false),
+        false => || Err(create_omission_error()),
+    });
     locks.next_index += 1;
+    if has_later_temp_write(&scope.transaction.page_rows, locks, index) {
+        return omit_row();
+    }
+    let RowLocks { rows, lsn, .. } = &locks.results[index];
     let writes = (&scope.transaction.buffer, &scope.transaction.page_rows);
     for row in rows {
-        if !locks
-            .position
-            .has_later_write(writes, row.table, &row.key)?
-            && lock_row(scope, row, *lsn, locks.may_be_released).await?
+        if (locks.position).has_later_write(writes, row.table, &row.key)?
+            || !lock_row(scope, row, *lsn, locks.may_be_released).await?
         {
-            continue;
-        } else if locks.can_omit_row {
-            return Ok(false);
+            return omit_row();
         }
-        return Err(create_omission_error());
     }
     Ok(true)
 }

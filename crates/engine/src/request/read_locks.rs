@@ -32,7 +32,7 @@ pub enum StatementKind {
 impl StatementKind {
     pub fn classify(plan: &Plan) -> Self {
         match plan.is_read_only {
-            _ if !plan.translation.locks.clauses.is_empty() => Self::LockingClause {
+            _ if (plan.translation.locks.clauses.iter()).any(LockingClause::has_lock) => Self::LockingClause {
                 is_for_update: plan
                     .translation
                     .locks

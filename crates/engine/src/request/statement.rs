@@ -44,6 +44,7 @@ use super::snapshots::{
 use super::table_locks::{
     lock_changed_tables, lock_clause_tables, lock_later_altered_tables, lock_tables,
 };
+use super::temp_rows::{TempWriteTracker, list_cursor_tables};
 use super::write::run_write;
 use crate::connection::{Connection, Plan, Progress, RunningPlan};
 use crate::foreign_keys::DeferredChecks;
@@ -730,6 +731,7 @@ impl Attempt<'_> {
         let page_changes = (scope.transaction.page_writes.as_ref())
             .filter(|_| !plan.is_row_change())
             .map(|it| it.changes.clone());
+        let (cursor_tables, mut temp_rows) = (list_cursor_tables(&scope.transaction.portals), None);
         let write = |connection: &mut Connection, checks: &mut DeferredChecks| {
             // SQLite refuses `VACUUM` in a transaction.
             if !(is_autocommit && plan.is_vacuum()) {
@@ -749,6 +751,7 @@ impl Attempt<'_> {
                 .transpose()?;
             connection.apply_execution_path(&self.execution.settings);
             let schema_version = connection.handle.get_schema_version();
+            let temp_tracker = TempWriteTracker::start(connection, &cursor_tables)?;
             let mut runner = NestedRunner::new(context, connection, permission);
             let mut result = run_write(
                 &mut runner,
@@ -761,6 +764,7 @@ impl Attempt<'_> {
                 result = runner.fire_commit_triggers(checks).and(result);
             }
             result = result.and_then(|it| runner.unfetched_writes.check_empty().map(|()| it));
+            temp_rows = Some(temp_tracker.into_log());
             newest_snapshot = runner.take_newest_snapshot();
             prerequisite = runner.prerequisite;
             if prerequisite.is_some() {
@@ -822,6 +826,7 @@ impl Attempt<'_> {
             scope.forbid_recovery();
         }
         let mut result = end_write(scope, result)?;
+        (scope.transaction.page_rows).append(temp_rows.unwrap_or_default());
         if plan.translation.parameter_source == ParameterSource::CopyRows
             && is_last_copy_execution(self.execution)
         {

@@ -237,6 +237,9 @@ async fn execute_statement(
         outputs.has_commit |= scope.context.task.is_committing();
         outputs.push_notices(&scope.context.task);
         let mut portal = statement.portal?;
+        if let Some(old_portal) = old_portal.as_ref().filter(|it| it.pending_rows.is_some()) {
+            portal.locks = portal.locks.or_else(|| old_portal.locks.clone());
+        }
         statement
             .description
             .into_iter()

@@ -1,4 +1,4 @@
-//! The rows that page writes have changed while their transaction had a locking cursor, which must omit them.
+//! The rows that page writes, and writes to temp tables, have changed while their transaction had a locking cursor, which must omit them.
 
 use rustc_hash::FxHashMap;
 use tenure_transaction::{Key, TreeId};

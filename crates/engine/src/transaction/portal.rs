@@ -8,8 +8,9 @@ use serde::{Deserialize, Serialize};
 use tenure_protocol::Lsn;
 use tenure_protocol::statement::{CursorId, Execution, SessionState};
 use tenure_sql::procedural::{InputPosition, RowSet};
-use tenure_sql::{Translation, Type};
+use tenure_sql::{LockingClause, Translation, Type};
 
+use crate::changed_rows::RowKey;
 use crate::clause_state::LockedRow;
 use crate::connection::{Connection, RunningPlan};
 use crate::pages::Snapshot;
@@ -26,7 +27,7 @@ pub struct Portal {
     pub query: Option<Box<PortalQuery>>,
     /// That of the query's first request, once it has read a setting.
     pub settings_checksum: Option<u32>,
-    /// Present if a locking clause has produced `rows` ahead of their fetch.
+    /// Present if a locking clause has produced `rows`, or the values of a declared query, ahead of their fetch.
     pub locks: Option<BufferedLocks>,
     pub origin: RowOrigin,
     /// Its query has written for rows after those of its first fetch, which count in [`super::UnfetchedWrites`].
@@ -87,6 +88,8 @@ pub enum RowOrigin {
 #[derive(Clone)]
 pub struct RowLocks {
     pub rows: Box<[LockedRow]>,
+    /// The rows of temp tables, which have no locks. Each has its index in [`BufferedLocks::temp_tables`].
+    pub temp_rows: Box<[(usize, RowKey)]>,
     /// They were locked and current at this LSN.
     pub lsn: Lsn,
 }
@@ -98,6 +101,8 @@ pub struct BufferedLocks {
     pub next_index: usize,
     pub position: WritePosition,
     pub can_omit_row: bool,
+    /// For each table of the query's first clause, its name if it is a temp table.
+    pub temp_tables: Rc<[Option<String>]>,
     /// A rollback to a savepoint has followed.
     pub may_be_released: bool,
     /// Keeps the later commits in the commit index.
@@ -198,6 +203,12 @@ impl Portal {
 impl PortalQuery {
     pub fn locks_rows(&self) -> bool {
         self.definition.inputs.clause_state.is_some()
+    }
+
+    /// Returns false if its clauses cover only temp tables.
+    pub fn may_take_lock(&self) -> bool {
+        (self.definition.inputs.clause_state.as_ref())
+            .is_some_and(|it| it.clauses.is_empty() || it.clauses.iter().any(LockingClause::has_lock))
     }
 
     /// Returns whether its produced rows depend on the clock or on other sessions.

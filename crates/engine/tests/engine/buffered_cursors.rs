@@ -46,9 +46,7 @@ async fn start_cursor(client: &mut Client, prefix: &str, sql: &str, is_declared:
     assert_eq!(run_step(client, create_opening(1, sql, 1)).await, "1");
 }
 
-#[tokio::test]
-async fn fetch_omits_exactly_the_rows_that_its_transaction_has_written() {
-    let writes = [
+const LATER_WRITES: [(&str, &str); 7] = [
         ("DELETE FROM job WHERE id = 2;; UPDATE job SET state = 1 WHERE id = 4", "3 5"),
         ("UPDATE job SET id = 9 WHERE id = 3", "2 4 5"),
         ("DELETE FROM job WHERE id = 2;; INSERT INTO job VALUES (2, 0), (6, 0)", "3 4 5"),
@@ -64,6 +62,9 @@ async fn fetch_omits_exactly_the_rows_that_its_transaction_has_written() {
             "3 4 5",
         ),
     ];
+
+#[tokio::test]
+async fn fetch_omits_exactly_the_rows_that_its_transaction_has_written() {
     let modes = [
         (NO_EFFECT, NO_EFFECT),
         (TEMP_TABLE, NO_EFFECT),
@@ -72,7 +73,7 @@ async fn fetch_omits_exactly_the_rows_that_its_transaction_has_written() {
         (TEMP_TABLE, SCHEMA_CHANGE),
     ];
     for table in TABLES {
-        for (write, expected) in writes {
+        for (write, expected) in LATER_WRITES {
             for (index, (prefix, infix)) in modes.into_iter().enumerate() {
                 let [mut client] = create_fixture(table).await.connect();
                 start_cursor(&mut client, prefix, QUERY, index % 2 == 0).await;
@@ -89,6 +90,58 @@ async fn fetch_omits_exactly_the_rows_that_its_transaction_has_written() {
             }
         }
     }
+}
+
+/// Hides `job` behind a temp table with the same rows.
+async fn connect_with_temp_job(table: &str) -> (Fixture, Client) {
+    let fixture = create_fixture(table).await;
+    let [mut client] = fixture.connect();
+    let setup = format!("CREATE TEMP TABLE {table};; INSERT INTO job SELECT * FROM public.job");
+    client.query(&setup).await;
+    (fixture, client)
+}
+
+#[tokio::test]
+async fn cursor_over_a_temp_table_omits_its_deleted_rows() {
+    let join = "SELECT id FROM job JOIN public.job AS stored USING (id) ORDER BY id FOR UPDATE";
+    let other_writes = [
+        ("DELETE FROM job", ""),
+        ("SAVEPOINT s;; DELETE FROM job;; ROLLBACK TO s", "2 3 4 5"),
+        ("INSERT OR REPLACE INTO job VALUES (4, 1)", "2 3 5"),
+        ("WITH gone AS (DELETE FROM job WHERE id = 5) TABLE note", "2 3 4"),
+    ];
+    for (table, sql) in TABLES.into_iter().flat_map(|it| [(it, QUERY), (it, join)]) {
+        for (write, expected) in LATER_WRITES.into_iter().chain(other_writes) {
+            for (prefix, is_declared) in [(NO_EFFECT, true), (SCHEMA_CHANGE, false)] {
+                let (_fixture, mut client) = connect_with_temp_job(table).await;
+                start_cursor(&mut client, prefix, sql, is_declared).await;
+                client.query(write).await;
+                let rows = fetch_rows(&mut client, 9).await;
+                assert_eq!(rows, expected, "{table}; {sql}; {prefix}; {write}");
+            }
+        }
+    }
+}
+
+#[tokio::test]
+async fn declared_cursor_over_a_temp_table_omits_the_writes_of_a_function() {
+    let (_fixture, mut client) = connect_with_temp_job(TABLES[0]).await;
+    client.query("BEGIN").await;
+    declare_cursor(&mut client, 1, QUERY).await.unwrap();
+    (client.query("DO $$ BEGIN INSERT INTO job VALUES (6, 0); PERFORM claim_job(1); END $$")).await;
+    assert_eq!(run_step(&mut client, create_opening(1, QUERY, 1)).await, "2");
+    client.query("SELECT claim_job(4)").await;
+    assert_eq!(fetch_rows(&mut client, 9).await, "3 5");
+}
+
+#[tokio::test]
+async fn cursor_over_a_temp_table_omits_a_row_that_is_deleted_after_a_handoff() {
+    let (fixture, mut client) = connect_with_temp_job(TABLES[0]).await;
+    start_cursor(&mut client, NO_EFFECT, QUERY, true).await;
+    let successor = hand_off(&fixture, [&mut client]);
+    client.query("DELETE FROM job WHERE id = 3").await;
+    assert_eq!(successor.list_blockers().len(), 1);
+    assert_eq!(fetch_rows(&mut client, 9).await, "2 4 5");
 }
 
 #[tokio::test]

@@ -416,19 +416,6 @@ async fn known_issue_undivided_cursor_with_a_writing_call_has_the_rows_of_its_de
 }
 
 #[tokio::test]
-#[should_panic(expected = "left: \"2 3 4 5\"")]
-async fn known_issue_cursor_over_a_temp_table_omits_its_deleted_rows() {
-    let (_fixture, [mut client, _]) = connect_clients().await;
-    client
-        .query("CREATE TEMP TABLE job AS TABLE job;; BEGIN")
-        .await;
-    let opening = create_opening(1, "SELECT id FROM job FOR UPDATE", 1);
-    assert_eq!(run_step(&mut client, opening).await, "1");
-    client.query("DELETE FROM job WHERE id = 2").await;
-    assert_eq!(fetch_rows(&mut client, 9).await, "3 4 5");
-}
-
-#[tokio::test]
 async fn settings_of_a_fetch_make_its_cursor_compute_no_row() {
     let (_fixture, [mut client, mut other]) = connect_clients().await;
     client

@@ -46,6 +46,7 @@ impl Resolver<'_> {
         &mut self,
         clauses: &[&ast::LockClause],
         query: &mut Query,
+        is_result_query: bool,
     ) -> Result<RowKeys> {
         if clauses.is_empty() {
             return Ok(RowKeys::default());
@@ -59,7 +60,14 @@ impl Resolver<'_> {
             .iter()
             .map(|clause| self.resolve_lock(clause))
             .collect::<Result<Vec<_>>>()?;
-        self.find_row_keys(query, &locks)
+        // A clause would keep a cursor from making the calls of its filter at each fetch.
+        self.is_at_cursor_clause = is_result_query
+            && self.nested.variables.is_none()
+            && !self.nested.has_steps
+            && !self.may_have_side_effect();
+        let row_keys = self.find_row_keys(query, &locks);
+        self.is_at_cursor_clause = false;
+        row_keys
     }
 
     fn resolve_lock(&mut self, clause: &ast::LockClause) -> Result<SourceLock> {
@@ -136,7 +144,7 @@ impl Resolver<'_> {
             (_, RelationKind::Table) if is_stored => self.add_table_keys(source, lock, row_keys),
             _ if lock.is_none() => {}
             (Origin::Relation { .. }, RelationKind::Table)
-                if relation.namespace == Namespace::Temp && self.nested.opens_cursor =>
+                if relation.namespace == Namespace::Temp && (self.nested.opens_cursor || self.is_at_cursor_clause) =>
             {
                 self.add_table_keys(source, None, row_keys)
             }

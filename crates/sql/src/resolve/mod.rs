@@ -127,6 +127,8 @@ pub(crate) struct Resolver<'a> {
     pub nested: variables::NestedState<'a>,
     /// The rows of the next query go directly to the client.
     is_at_result_query: bool,
+    /// The locking clause that is being resolved can be that of a client's cursor.
+    is_at_cursor_clause: bool,
     pub advisory_call: Option<AdvisoryCall>,
     allows_advisory_call: bool,
     inserted_row: Option<system_columns::InsertedRow>,
@@ -192,6 +194,7 @@ impl<'a> Resolver<'a> {
             requested_locks: RequestedLocks::default(),
             nested: Default::default(),
             is_at_result_query: false,
+            is_at_cursor_clause: false,
             advisory_call: None,
             allows_advisory_call: false,
             inserted_row: None,

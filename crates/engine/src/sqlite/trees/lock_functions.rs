@@ -247,7 +247,7 @@ fn list_current_keys(
     for table in &clause.tables {
         let values = keys.split_off(..table.key_count).unwrap_or_default();
         let mut location = None;
-        if let Some(tree) = hook.find_table_tree(&table.name) {
+        if let Some(tree) = hook.find_table_tree(&table.name).filter(|_| !table.is_temp) {
             let tree = hook.get_tree_schema(tree)?;
             location = hook.with_access(|it| it.locate_row(&tree, &encode_key(&tree, values)));
         }
