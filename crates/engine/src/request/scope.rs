@@ -204,7 +204,13 @@ impl TransactionScope<'_> {
             !connection.has_private_state() && self.transaction.page_writes.is_none()
         };
         match (self.connection.take_if(is_shareable), &*self.connection) {
-            (Some(connection), _) => self.context.shared.return_connection(connection),
+            (Some(connection), _) => {
+                // No statement may be running on a connection of the pool.
+                let queries = (self.transaction.portals.iter_mut()).flat_map(|it| &mut it.query);
+                (queries.filter(|it| it.definition.is_private))
+                    .for_each(|it| self.context.shared.close_stream(it.stream.take()));
+                self.context.shared.return_connection(connection)
+            }
             (None, Some(connection)) => connection.end_read(),
             (None, None) => {}
         }

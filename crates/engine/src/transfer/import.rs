@@ -204,11 +204,14 @@ impl Database {
     ) -> Result<(), EngineError> {
         let mut sessions = self.shared.sessions.borrow_mut();
         let session = get_idle_session(&mut sessions, image.session)?;
-        session.transaction = Some(Box::new(image.into_transaction(
-            &self.shared,
-            exporter_head,
-            staged,
-        )?));
+        let mut transaction = image.into_transaction(&self.shared, exporter_head, staged)?;
+        // The exporter's connection can also have been private for an SQLite transaction without changes.
+        let has_private_state = transaction.page_writes.is_some()
+            || (session.connection.as_ref()).is_some_and(|it| it.has_private_state());
+        for query in transaction.portals.iter_mut().flat_map(|it| &mut it.query) {
+            query.definition.is_private &= has_private_state;
+        }
+        session.transaction = Some(Box::new(transaction));
         Ok(())
     }
 }

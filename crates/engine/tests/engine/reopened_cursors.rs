@@ -160,3 +160,34 @@ async fn cursor_from_another_release_fails_only_if_its_order_may_differ() {
         assert_eq!(fetch_rows(&mut client, 1).await, expected, "{sql}");
     }
 }
+
+#[tokio::test]
+async fn cursor_that_follows_an_undone_change_continues_after_a_handoff() {
+    let changes = [
+        "CREATE TABLE scratch(x int)",
+        "CREATE TEMP TABLE scratch(x int)",
+        "DELETE FROM item",
+    ];
+    for (change, clause) in changes.into_iter().flat_map(|it| [(it, ""), (it, "FOR UPDATE")]) {
+        for is_started in [false, true] {
+            let setup = "CREATE TABLE item(id int PRIMARY KEY, n int);; INSERT INTO item SELECT generate_series(1, 4)";
+            let fixture = Fixture::create(setup).await;
+            let [mut client, mut other] = fixture.connect();
+            let sql = format!("SELECT id FROM item ORDER BY id {clause}");
+            (client.query(&format!("BEGIN;; SAVEPOINT s;; {change};; ROLLBACK TO s"))).await;
+            declare_cursor(&mut client, 1, &sql).await.unwrap();
+            if is_started {
+                run_step(&mut client, create_opening(1, &sql, 1)).await;
+            }
+            hand_off(&fixture, [&mut client, &mut other]);
+            if !is_started {
+                run_step(&mut client, create_opening(1, &sql, 1)).await;
+            }
+            assert_eq!(fetch_rows(&mut client, 1).await, "2", "{change}: {sql}");
+            assert_eq!(other.query(&sql.replace(clause, "")).await.len(), 4);
+            client.query("UPDATE item SET n = 1 WHERE id = 1").await;
+            assert_eq!(fetch_rows(&mut client, 9).await, "3 4", "{change}: {sql}");
+            client.query("COMMIT").await;
+        }
+    }
+}
