@@ -15,7 +15,7 @@ use crate::clause_state::LockedRow;
 use crate::connection::{Progress, RunningPlan};
 use crate::sqlite::WritePosition;
 use crate::transaction::{
-    BufferedLocks, PortalQuery, RowLocks, create_update_conflict_error, get_clause_mode,
+    BufferedLocks, PendingRows, PortalQuery, RowLocks, create_update_conflict_error, get_clause_mode,
 };
 
 /// Like [`RunningPlan::write_rows`]. If `locks` is present, it gets an element for each row.
@@ -91,6 +91,26 @@ pub fn append_locks(
     Rc::make_mut(&mut locks.results).extend(results);
 }
 
+/// Follows a query with volatile calls, which has locked the rows of all its `results`.
+pub fn create_held_locks(
+    scope: &mut TransactionScope<'_>,
+    results: Vec<RowLocks>,
+) -> Option<BufferedLocks> {
+    (!results.is_empty() && !scope.transaction.is_autocommit).then(|| BufferedLocks {
+        results: results.into(),
+        next_index: 0,
+        position: WritePosition {
+            buffer_length: scope.transaction.buffer.len(),
+            page_row_position: scope.transaction.page_rows.get_position(),
+        },
+        // A fetch could not undo the calls for that row.
+        can_omit_row: false,
+        temp_tables: Rc::default(),
+        may_be_released: false,
+        _snapshot: scope.get_snapshot(),
+    })
+}
+
 /// Locks the next row of `locks`, and returns false if the fetch must omit it.
 pub async fn lock_next_row(
     scope: &TransactionScope<'_>,
@@ -116,9 +136,29 @@ pub async fn lock_next_row(
     Ok(true)
 }
 
+/// Fails if the transaction has written one of the next `row_count` rows of `pending_rows` since its clause locked it.
+pub fn check_pending_locks(
+    scope: &TransactionScope<'_>,
+    pending_rows: &PendingRows,
+    row_count: u64,
+) -> Result<(), SqlError> {
+    let Some(locks) = &pending_rows.locks else {
+        return Ok(());
+    };
+    let writes = (&scope.transaction.buffer, &scope.transaction.page_rows);
+    let results = (locks.results.iter().skip(pending_rows.position.next_index))
+        .take(row_count.try_into().unwrap_or(usize::MAX));
+    for row in results.flat_map(|it| &it.rows) {
+        if (locks.position).has_later_write(writes, row.table, &row.key)? {
+            return Err(create_omission_error());
+        }
+    }
+    Ok(())
+}
+
 pub fn create_omission_error() -> SqlError {
     create_unsupported_error(
-        "omitting a row that a cursor has read ahead, if it has a limit or its locking clause is in a subquery,",
+        "omitting a row that a cursor has read ahead, if it has a limit, a volatile call or a locking clause in a subquery,",
         "Fetch the row before you write it or roll back to a savepoint.",
     )
 }

@@ -34,7 +34,7 @@ use super::portal::{
     INITIAL_ROWS_CAPACITY, close_outdated_streams, create_row_limit_error, finish_private_queries,
     get_max_row_count, must_lock_all_rows,
 };
-use super::portal_locks::{append_locks, write_locked_rows};
+use super::portal_locks::{append_locks, check_pending_locks, create_held_locks, write_locked_rows};
 use super::read_locks::{StatementKind, can_lock_reads, lock_attempt_reads, read_ahead};
 use super::scope::TransactionScope;
 use super::sequences::{Redefinition, enable_sequences, find_sequence_restart};
@@ -243,6 +243,7 @@ async fn run_plan(
     );
     if let Some(rows) = &attempts.pending_rows {
         check_pending_plan(&plan, rows)?;
+        check_pending_locks(scope, rows, get_max_row_count(execution.row_limit))?;
         if rows.input_types.is_none() {
             return Ok(Box::pin(encode_pending_rows(scope, (&plan, execution), rows)).await?);
         }
@@ -849,7 +850,11 @@ impl Attempt<'_> {
                 .as_ref()
                 .ok()
                 .and_then(|it| self.describe_result(&it.columns)),
-            portal: result.map(|returned| {
+            portal: result.map(|mut returned| {
+                let mut locks = create_held_locks(scope, returned.locks);
+                if let Some(rows) = returned.pending_rows.as_mut().filter(|_| locks.is_some()) {
+                    rows.locks = locks.take();
+                }
                 let change_count = returned
                     .is_row_change
                     .then(|| task.environment.state.get().change_count);
@@ -857,6 +862,7 @@ impl Attempt<'_> {
                     has_written_ahead: unfetched_count > 0,
                     settings_checksum: returned.settings_checksum,
                     pending_rows: returned.pending_rows,
+                    locks,
                     ..Portal::with_rows(scope.context.reserve_rows(returned.rows), change_count)
                 }
             }),

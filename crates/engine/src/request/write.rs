@@ -9,12 +9,14 @@ use tenure_sql::procedural::{CallTiming, FetchedCalls};
 
 use super::nested::{NestedRunner, insert_copy_parts};
 use super::pending_rows::RowSelection;
+use super::portal_locks::write_locked_rows;
+use super::scope::RequestContext;
 use super::sequences::check_read_order;
 use crate::connection::{Plan, Progress, RunningPlan};
 use crate::foreign_keys::DeferredChecks;
 use crate::sqlite::{Handle, SystemEnvironment};
 use crate::task::Task;
-use crate::transaction::{PendingRows, WriteTracker};
+use crate::transaction::{PendingRows, RowLocks, WriteTracker};
 
 /// The result of a write.
 #[derive(Default)]
@@ -32,6 +34,8 @@ pub struct ReturnedRows {
     pub is_too_large: bool,
     /// Present if the result may have more rows.
     pub pending_rows: Option<Box<PendingRows>>,
+    /// Those that a cursor's first fetch has taken for each of its `pending_rows`, or else for each of `rows`.
+    pub locks: Vec<RowLocks>,
 }
 
 /// Stops once the rows that it returns exceed `max_size` bytes.
@@ -43,6 +47,7 @@ pub fn run_write(
     (selection, max_size): (RowSelection<'_>, usize),
 ) -> Result<ReturnedRows, SqlError> {
     let (handle, translation) = (runner.connection.handle.clone(), &plan.translation);
+    let context = runner.context;
     let max_size = if plan.is_script() {
         usize::MAX
     } else {
@@ -55,12 +60,17 @@ pub fn run_write(
             _ => None,
         };
         if let Some((row_count, pending_rows)) = fetch {
-            let pending_rows = match pending_rows {
+            let input = match pending_rows {
                 None => read_input(runner, task, plan, execution)?,
-                rows => rows,
+                Some(rows) => Some((rows, Vec::new())),
             };
-            if let Some(rows) = pending_rows {
-                return run_fetch(runner, task, (plan, execution), rows, (max_size, row_count));
+            if let Some((rows, locks)) = input {
+                let mut returned =
+                    run_fetch(runner, task, (plan, execution), rows, (max_size, row_count))?;
+                if returned.pending_rows.is_some() {
+                    returned.locks = locks;
+                }
+                return Ok(returned);
             } else if matches!(selection, RowSelection::Input) {
                 // The first fetch starts the query.
                 return Ok(ReturnedRows {
@@ -70,7 +80,7 @@ pub fn run_write(
             }
         }
         runner.run_outermost(plan, execution, || {
-            let run = || run_plan(&handle, task, plan, execution, (selection, max_size));
+            let run = || run_plan(&handle, context, plan, execution, (selection, max_size));
             match plan.effects.alters_table {
                 // It checks constraints with other cursors.
                 true => handle.with_blind_page_writes(run),
@@ -114,20 +124,21 @@ fn read_input(
     task: &Task,
     plan: &Plan,
     execution: &Execution,
-) -> Result<Option<PendingRows>, SqlError> {
+) -> Result<Option<(PendingRows, Vec<RowLocks>)>, SqlError> {
     let calls = (plan.translation.fetched_calls.as_ref()).expect("the selection needs them");
     let max_size = match calls.is_projection {
         true => usize::MAX,
         false => FetchedCalls::MAX_INPUT_SIZE,
     };
     let input_plan = runner.connection.prepare_input_plan(plan, calls)?;
-    let rows = runner.read_input_rows(&input_plan, execution, max_size)?;
-    Ok((rows.get_size() <= max_size).then(|| PendingRows {
+    let (rows, locks) = runner.read_input_rows(&input_plan, execution, max_size)?;
+    let pending_rows = (rows.get_size() <= max_size).then(|| PendingRows {
         has_locks: !plan.translation.locks.clauses.is_empty(),
         input_checksum: find_settings_checksum(task),
         position: calls.get_initial_position(&rows),
         ..PendingRows::new(rows, Some(calls.input_types[..].into()))
-    }))
+    });
+    Ok(pending_rows.map(|it| (it, locks)))
 }
 
 /// Makes the calls of `plan` for `pending_rows`, until they have produced `max_row_count` rows.
@@ -145,7 +156,7 @@ fn run_fetch(
     }
     let (handle, mut execution) = (runner.connection.handle.clone(), execution.clone());
     let (input, position) = (&pending_rows.rows, &mut pending_rows.position);
-    let mut returned = ReturnedRows::default();
+    let (context, mut returned) = (runner.context, ReturnedRows::default());
     let output_plan = runner.connection.prepare_output_plan(plan, calls)?;
     let has_more = loop {
         let missing_count = max_row_count - returned.row_count;
@@ -155,7 +166,7 @@ fn run_fetch(
             max_size.saturating_sub(returned.rows.len()),
         );
         let mut part = runner.run_fetched_calls(&output_plan, batch, || {
-            run_plan(&handle, task, &output_plan, &execution, limits)
+            run_plan(&handle, context, &output_plan, &execution, limits)
         })?;
         (returned.columns, returned.is_too_large) = (part.columns, part.is_too_large);
         if position.accept_output(part.row_count) {
@@ -185,7 +196,7 @@ fn run_fetch(
 
 fn run_plan(
     handle: &Handle,
-    task: &Task,
+    context: &RequestContext<'_>,
     plan: &Rc<Plan>,
     execution: &Execution,
     (selection, max_size): (RowSelection<'_>, usize),
@@ -195,6 +206,8 @@ fn run_plan(
         RowSelection::First(row_count) => (row_count, None),
         _ => (u64::MAX, Some(WriteTracker::start())),
     };
+    let (task, mut locks) = (&*context.task, Vec::new());
+    let has_clause = !plan.translation.locks.clauses.is_empty();
     count_changes(handle, task, plan.is_row_change(), || {
         let (mut running_plan, mut rows) = (
             RunningPlan::start_with_limit(plan.clone(), execution, max_row_count)?,
@@ -219,8 +232,8 @@ fn run_plan(
             }
             (_, Some(tracker)) => loop {
                 let row_number = row_count + 1;
-                let progress =
-                    running_plan.write_rows(&mut rows, max_size, &mut row_count, row_number);
+                let output = (&mut rows, has_clause.then_some(&mut locks));
+                let progress = write_locked_rows(context, &mut running_plan, output, max_size, &mut row_count, row_number);
                 tracker.record_step(row_number);
                 if row_count < row_number {
                     break progress;
@@ -240,6 +253,7 @@ fn run_plan(
             is_row_change: plan.is_row_change(),
             is_too_large: progress? == Progress::Paused && row_count < max_row_count,
             pending_rows: (row_count == max_row_count).then(Box::default),
+            locks,
         })
     })
 }

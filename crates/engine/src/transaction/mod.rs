@@ -274,7 +274,7 @@ impl Transaction {
     /// Estimates the bytes that it has allocated. Locks, deferred checks and rows count by themselves.
     pub fn get_size(&self) -> usize {
         let queries = self.portals.iter().flat_map(|portal| &portal.query);
-        let locks = self.portals.iter().flat_map(|portal| &portal.locks);
+        let locks = self.portals.iter().flat_map(Portal::iter_locks);
         self.buffer.get_size()
             + self.read_set.get_size()
             + self.get_skipping_scans_size()

@@ -57,6 +57,8 @@ pub struct PendingRows {
     pub input_checksum: Option<u32>,
     /// A locking clause has produced `rows`.
     pub has_locks: bool,
+    /// One result for each of `rows`, if they are the input of a client's cursor with such a clause.
+    pub locks: Option<BufferedLocks>,
     /// Present if the query has not even started: the snapshot and the length of the buffer at its `DECLARE`.
     pub postponed_start: Option<(Rc<Snapshot>, usize)>,
     /// The first fetch sends its execution again.
@@ -191,7 +193,11 @@ impl Portal {
 
     /// Returns whether a later fetch may return a row of a locking clause.
     pub fn locks_rows(&self) -> bool {
-        self.locks.is_some() || self.query.as_ref().is_some_and(|it| it.locks_rows())
+        self.iter_locks().next().is_some() || self.query.as_ref().is_some_and(|it| it.locks_rows())
+    }
+
+    pub fn iter_locks(&self) -> impl Iterator<Item = &BufferedLocks> {
+        (self.locks.iter()).chain(self.pending_rows.iter().flat_map(|it| &it.locks))
     }
 
     pub fn is_declared(&self) -> bool {

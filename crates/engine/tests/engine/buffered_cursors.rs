@@ -169,6 +169,39 @@ async fn loop_that_writes_each_fetched_row_gets_all_rows() {
 }
 
 #[tokio::test]
+async fn locking_cursor_with_a_volatile_call_returns_no_row_that_its_transaction_has_written() {
+    for sql in [
+        "SELECT id + get_state(id) FROM job ORDER BY id FOR UPDATE",
+        "SELECT id + 0 * nextval('s') FROM job FOR UPDATE",
+        "SELECT id FROM job WHERE get_state(id) = 0 FOR UPDATE",
+    ] {
+        for prefix in [NO_EFFECT, TEMP_TABLE, SCHEMA_CHANGE] {
+            for (id, expected) in [(2, "3"), (3, "0A000"), (4, "3")] {
+                let [mut client] = create_fixture(TABLES[0]).await.connect();
+                client.query("CREATE SEQUENCE s").await;
+                start_cursor(&mut client, prefix, sql, id % 2 == 0).await;
+                (client.query("SELECT claim_job(1);; SAVEPOINT s;; DELETE FROM job;; ROLLBACK TO s")).await;
+                assert_eq!(fetch_rows(&mut client, 1).await, "2", "{prefix}; {sql}");
+                (client.query(&format!("DELETE FROM job WHERE id = {id}"))).await;
+                let rows = fetch_rows(&mut client, 1).await;
+                assert_eq!(rows, expected, "{prefix}; {sql}; row {id}");
+            }
+        }
+    }
+}
+
+#[tokio::test]
+#[should_panic(expected = "the cursor has returned a deleted row")]
+async fn known_issue_cursor_with_a_volatile_call_omits_the_deleted_rows_of_a_temp_table() {
+    let (_fixture, mut client) = connect_with_temp_job(TABLES[0]).await;
+    let sql = "SELECT id FROM job WHERE get_state(id) IS DISTINCT FROM 1 FOR UPDATE";
+    start_cursor(&mut client, NO_EFFECT, sql, false).await;
+    client.query("DELETE FROM job WHERE id = 2").await;
+    let rows = fetch_rows(&mut client, 1).await;
+    assert_ne!(rows, "2", "the cursor has returned a deleted row");
+}
+
+#[tokio::test]
 async fn fetch_fails_if_an_omitted_row_could_change_the_others() {
     for (prefix, sql, write) in [
         (NO_EFFECT, SUBQUERY, "DELETE FROM job WHERE id = 2"),

@@ -124,3 +124,12 @@ async fn function_cannot_rewrite_a_table_of_its_query() {
         }
     }
 }
+
+#[tokio::test]
+#[should_panic(expected = "55006")]
+async fn known_issue_function_drops_a_table_beside_a_stable_function_that_does_not_read_it() {
+    let mut client = connect_client("").await;
+    client.query("CREATE FUNCTION count_names() RETURNS int STABLE LANGUAGE plpgsql AS 'BEGIN RETURN (SELECT count(*) FROM names); END'").await;
+    let sql = "SELECT drop_table(name), count_names() FROM names";
+    assert_eq!(client.query(sql).await, ["1|3"; 3]);
+}

@@ -288,40 +288,34 @@ async fn statement_after_a_write_sees_the_previous_holder_of_its_lock() {
     ] {
         let mut pattern = String::new();
         for sql in &statements {
-            let (_fixture, [mut client, mut holder]) =
-                connect_at(IsolationLevel::ReadCommitted).await;
-            client.query(functions).await;
-            let insert_rows = async {
-                tokio::time::sleep(Duration::from_secs(5)).await;
-                holder
-                    .query(&format!("BEGIN;; {lock};; {INSERT_ROWS};; COMMIT"))
-                    .await;
-            };
-            let row_count: u32 = tokio::join!(client.query(sql), insert_rows).0[0]
-                .parse()
-                .unwrap();
+            let row_count: u32 = run_beside_lock(functions, sql, lock).await[0].parse().unwrap();
             pattern += &(row_count / 100).to_string();
         }
         assert_eq!(pattern, expected_pattern, "{lock}");
     }
 }
 
-/// Returns the rows of `t` that a query counts, whose routine writes row 1 of `other`. During the first attempt, a
-/// transaction runs `lock` and adds 100, which only a second attempt sees.
-async fn count_rows_beside_lock(lock: &str) -> Vec<String> {
+/// Runs `setup`, and returns the rows of `sql`. 5 s after its start, a transaction runs `lock` and adds 100 rows to `t`.
+async fn run_beside_lock(setup: &str, sql: &str, lock: &str) -> Vec<String> {
     let (_fixture, [mut client, mut holder]) = connect_at(IsolationLevel::ReadCommitted).await;
-    let setup = "INSERT INTO other SELECT generate_series(3, 15000);;
-        CREATE FUNCTION count_after_update() RETURNS bigint LANGUAGE plpgsql AS $$ BEGIN
-            UPDATE other SET result = 'closed' WHERE id = 1; RETURN (SELECT count(*) FROM other WHERE id = 0);
-        END $$";
     client.query(setup).await;
     let insert_rows = async {
         tokio::time::sleep(Duration::from_secs(5)).await;
         let sql = format!("BEGIN;; {lock};; {INSERT_ROWS};; COMMIT");
         holder.query(&sql).await;
     };
-    let sql = "SELECT count_after_update() + (SELECT count(*) FROM t) FROM (SELECT pg_sleep(10) FROM t WHERE id = 1) AS sleeps";
     tokio::join!(client.query(sql), insert_rows).0
+}
+
+/// Returns the rows of `t` that a query counts, whose routine writes row 1 of `other`. During the first attempt, a
+/// transaction runs `lock` and adds 100, which only a second attempt sees.
+async fn count_rows_beside_lock(lock: &str) -> Vec<String> {
+    let setup = "INSERT INTO other SELECT generate_series(3, 15000);;
+        CREATE FUNCTION count_after_update() RETURNS bigint LANGUAGE plpgsql AS $$ BEGIN
+            UPDATE other SET result = 'closed' WHERE id = 1; RETURN (SELECT count(*) FROM other WHERE id = 0);
+        END $$";
+    let sql = "SELECT count_after_update() + (SELECT count(*) FROM t) FROM (SELECT pg_sleep(10) FROM t WHERE id = 1) AS sleeps";
+    run_beside_lock(setup, sql, lock).await
 }
 
 #[tokio::test(start_paused = true)]
@@ -355,19 +349,10 @@ async fn routine_and_trigger_see_the_rows_of_the_previous_lock_holder() {
             "SELECT count_after_update() FROM (SELECT pg_sleep(10) FROM t WHERE id = 1) AS sleeps",
             "UPDATE other SET result = 'trigger' WHERE id = 1 AND (SELECT pg_sleep(10)::text FROM t WHERE id = 1) = '';; SELECT result FROM other WHERE id = 2",
         ] {
-            let (_fixture, [mut client, mut holder]) =
-                connect_at(IsolationLevel::ReadCommitted).await;
-            client.query(functions).await;
-            let insert_rows = async {
-                tokio::time::sleep(Duration::from_secs(5)).await;
-                holder
-                    .query(&format!("BEGIN;; {lock};; {INSERT_ROWS};; COMMIT"))
-                    .await;
-            };
             // An `UPDATE` has its table from its start, so that lock waits for it.
             let is_holder_later = lock.starts_with("LOCK") && sql.starts_with("UPDATE");
             assert_eq!(
-                tokio::join!(client.query(sql), insert_rows).0,
+                run_beside_lock(functions, sql, lock).await,
                 [if is_holder_later { "1" } else { "101" }],
                 "{lock}: {sql}"
             );

@@ -40,7 +40,7 @@ use super::scope::RequestContext;
 use super::sequences::check_read_order;
 use crate::connection::{Connection, Plan};
 use crate::sqlite::StatementSnapshot;
-use crate::transaction::UnfetchedWrites;
+use crate::transaction::{RowLocks, UnfetchedWrites};
 
 type Result<T> = std::result::Result<T, SqlError>;
 
@@ -59,7 +59,7 @@ struct StatementState {
 
 /// Lasts for one attempt of a client's statement, or for one fetch.
 pub struct NestedRunner<'a> {
-    context: &'a RequestContext<'a>,
+    pub context: &'a RequestContext<'a>,
     pub connection: &'a mut Connection,
     /// `None` in a query, which may stream its rows or run again.
     permission: Option<WritePermission>,
@@ -167,21 +167,36 @@ impl<'a> NestedRunner<'a> {
         self.run_at_new_snapshot(plan, &parameters, run_main)
     }
 
-    /// Runs the first plan of a client's [`FetchedCalls`], until its rows exceed `max_size` bytes.
+    /// Runs the first plan of a client's [`FetchedCalls`], until its rows exceed `max_size` bytes. If it has a locking clause,
+    /// it also returns the locks of each row.
     pub fn read_input_rows(
         &mut self,
         plan: &Rc<Plan>,
         execution: &Execution,
         max_size: usize,
-    ) -> Result<RowSet> {
+    ) -> Result<(RowSet, Vec<RowLocks>)> {
         let (context, parameters) = (self.context, plan.list_parameter_values(execution)?);
         plan.start_execution(execution)?;
         let options = RunOptions {
             max_size,
+            opens_cursor: true,
             ..steps::STEP_OPTIONS
         };
-        let collect_rows = || steps::collect_locked_rows(context, plan, &parameters, options).0;
-        (self.run_at_new_snapshot(plan, &[], collect_rows)).map(|result| result.rows)
+        let mut clause_state = None;
+        let collect_rows = || {
+            let result;
+            (result, clause_state) =
+                steps::collect_locked_rows(context, plan, &parameters, options, false);
+            result
+        };
+        let rows = self.run_at_new_snapshot(plan, &[], collect_rows)?.rows;
+        let create_locks = |rows| RowLocks {
+            rows,
+            temp_rows: Box::default(),
+            lsn: context.shared.store.get_head().lsn,
+        };
+        let results = clause_state.into_iter().flat_map(|it| it.result_locks);
+        Ok((rows, results.map(create_locks).collect()))
     }
 
     /// Runs the second plan of a client's [`FetchedCalls`] for `input_rows`.
@@ -294,7 +309,7 @@ impl<'a> NestedRunner<'a> {
         let (context, lsn, mut clause_state) = (self.context, self.connection.view.get_lsn(), None);
         let run_main = || {
             let result;
-            (result, clause_state) = steps::collect_locked_rows(context, plan, parameters, options);
+            (result, clause_state) = steps::collect_locked_rows(context, plan, parameters, options, true);
             let result = result?;
             match is_row_change {
                 true => check_read_order(task).map(|()| StatementResult {

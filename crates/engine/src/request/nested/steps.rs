@@ -22,11 +22,13 @@ pub(super) const STEP_OPTIONS: RunOptions = RunOptions {
 };
 
 /// Like [`Plan::collect_rows`], with a state of its own for the plan's locking clauses, which it also returns.
+/// `is_locked_at_fetch` is true if the fetches of the cursor that it opens can lock their rows.
 pub(super) fn collect_locked_rows(
     context: &RequestContext<'_>,
     plan: &Plan,
     parameters: &[Value<'_>],
     options: RunOptions,
+    is_locked_at_fetch: bool,
 ) -> (Result<StatementResult>, Option<Box<ClauseState>>) {
     let (inputs, clauses) = (
         &context.task.environment.inputs,
@@ -40,7 +42,7 @@ pub(super) fn collect_locked_rows(
         if options.opens_cursor && plan.is_read_only {
             state.locked_rows = Some(Vec::new());
             // A call above the clause relies on its lock.
-            state.defers_locks = plan.steps.is_empty()
+            state.defers_locks = is_locked_at_fetch && plan.steps.is_empty()
                 && state.can_defer_locks()
                 && (state.can_omit_row() || !plan.has_own_call());
         }
@@ -121,7 +123,7 @@ impl NestedRunner<'_> {
                 self.start_part(step_plan, finished);
                 step_plan.set_snapshot(self.statement.snapshot);
                 let result = self.serve_calls(|| {
-                    collect_locked_rows(context, step_plan, parameters, STEP_OPTIONS).0
+                    collect_locked_rows(context, step_plan, parameters, STEP_OPTIONS, false).0
                 })?;
                 self.statement
                     .step_rows
