@@ -11,7 +11,7 @@ use tenure_transaction::ReadSet;
 
 use super::output::describe_plan;
 use super::portal::{
-    check_settings_checksum, continue_query, create_row_limit_error, get_max_row_count, open_stream,
+    check_settings_checksum, continue_query, create_row_limit_error, get_max_row_count, open_stream, prepare_repetition,
 };
 use super::portal_locks::{append_locks, collect_row_locks};
 use super::read_locks::lock_fetched_reads;
@@ -22,6 +22,13 @@ use crate::connection::{Connection, Plan, Progress, RunningPlan};
 use crate::pages::Snapshot;
 use crate::sqlite::{SCHEMA_TREE, SystemEnvironment, VIEW_AND_TRIGGER_TREE};
 use crate::transaction::{PendingRows, Portal, PortalQuery, RowLocks, Stream};
+
+/// The errors that other transactions cause, which a later run of the same query may not get.
+const CONFLICT_STATES: [SqlState; 3] = [
+    SqlState::SERIALIZATION_FAILURE,
+    SqlState::DEADLOCK_DETECTED,
+    SqlState::LOCK_NOT_AVAILABLE,
+];
 
 /// Which rows of its result a write computes.
 #[derive(Clone, Copy)]
@@ -236,15 +243,19 @@ pub fn find_pending_execution(
 
 /// Precedes a write. Reads the values of each declared query on the session's connection, which could not start later.
 pub async fn read_declared_queries(scope: &mut TransactionScope<'_>) -> Result<(), SqlError> {
-    let is_selected = |query: &PortalQuery| {
-        query.definition.is_private && query.definition.is_declared && !query.may_take_lock()
-    };
+    let is_selected =
+        |query: &PortalQuery| query.definition.is_private && query.definition.is_declared;
+    let mut queries = scope.transaction.portals.iter().flat_map(|it| &it.query);
+    if queries.any(|it| is_selected(it) && it.locks_rows()) {
+        // A suspension would keep the rows, and could release their locks.
+        scope.context.task.keep_step()?;
+    }
     for index in 0..scope.transaction.portals.len() {
         let portal = &mut scope.transaction.portals[index];
         let Some(mut query) = portal.query.take_if(|it| is_selected(it)) else {
             continue;
         };
-        let result = read_values(scope, &mut query).await;
+        let result = read_current_values(scope, &mut query).await;
         let portal = &mut scope.transaction.portals[index];
         match result {
             Ok(Some((rows, locks))) if !query.definition.inputs.has_read_setting => {
@@ -258,16 +269,26 @@ pub async fn read_declared_queries(scope: &mut TransactionScope<'_>) -> Result<(
                 // The first fetch then starts the query again, and gets any error of its own.
                 portal.query = Some(query);
                 scope.context.task.check_interrupt()?;
-                match result {
-                    Err(error) if error.state == SqlState::SERIALIZATION_FAILURE => {
-                        return Err(error);
-                    }
-                    _ => {}
+                if let Some(error) = result.err().filter(|it| CONFLICT_STATES.contains(&it.state)) {
+                    return Err(error);
                 }
             }
         }
     }
     Ok(())
+}
+
+/// Like [`read_values`], with the newest version of each row that it locks.
+async fn read_current_values(
+    scope: &mut TransactionScope<'_>,
+    query: &mut PortalQuery,
+) -> Result<Option<(RowSet, Vec<RowLocks>)>, SqlError> {
+    loop {
+        let result = read_values(scope, query).await;
+        if !query.locks_rows() || !prepare_repetition(scope, query, result.as_ref().err()).await? {
+            return result;
+        }
+    }
 }
 
 /// Returns `None` if the rows of `query` exceed what the transaction may hold.

@@ -201,7 +201,9 @@ pub fn keep_new_portal(
         || task.progress.check_count.get() <= MAX_CLOSED_STREAM_CHECK_COUNT;
     if let Some(query) = &mut portal.query {
         let is_closed = |stream: &mut Stream| {
+            // One that has not started holds no read of its snapshot, so the session's view may be closed.
             query.definition.is_declared
+                || query.definition.is_private && query.definition.produced_row_count == 0
                 || is_cheap
                     && !query.definition.inputs.external_reads.is_incomplete()
                     && matches!(stream, Stream::Local(it) if !it.plan.get_plan().needs_write_lock)
@@ -362,20 +364,35 @@ async fn produce_rows(
     };
     loop {
         let result = advance_stream(scope, query, max_size, max_row_count).await;
-        let state = query.definition.inputs.clause_state.get_or_insert_default();
-        if result.is_ok() && state.has_changed_rows() {
-            scope.context.shared.close_stream(query.stream.take());
-            recheck_changed_rows(scope, query).await?;
-        } else if query.definition.produced_row_count == 0
-            && result.as_ref().err() == Some(&create_update_conflict_error())
-        {
-            state.truncate(0);
-            refresh_stale_snapshot(scope)?;
-            query.snapshot = scope.get_snapshot();
-        } else {
-            return result.inspect(|_| state.settle_rows());
+        if !prepare_repetition(scope, query, result.as_ref().err()).await? {
+            return result;
         }
     }
+}
+
+/// Follows a run of the locking query `query`. Returns whether it has met changed rows and must be repeated.
+pub async fn prepare_repetition(
+    scope: &mut TransactionScope<'_>,
+    query: &mut PortalQuery,
+    error: Option<&SqlError>,
+) -> Result<bool, SqlError> {
+    let state = query.definition.inputs.clause_state.get_or_insert_default();
+    if error.is_none() && state.has_changed_rows() {
+        scope.context.shared.close_stream(query.stream.take());
+        recheck_changed_rows(scope, query).await?;
+    } else if query.definition.produced_row_count == 0
+        && error == Some(&create_update_conflict_error())
+    {
+        state.truncate(0);
+        refresh_stale_snapshot(scope)?;
+        query.snapshot = scope.get_snapshot();
+    } else {
+        if error.is_none() {
+            state.settle_rows();
+        }
+        return Ok(false);
+    }
+    Ok(true)
 }
 
 /// Returns whether a later fetch could meet a changed row, and then neither fail nor restart.

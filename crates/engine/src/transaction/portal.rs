@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 use tenure_protocol::Lsn;
 use tenure_protocol::statement::{CursorId, Execution, SessionState};
 use tenure_sql::procedural::{InputPosition, RowSet};
-use tenure_sql::{LockingClause, Translation, Type};
+use tenure_sql::{Translation, Type};
 
 use crate::changed_rows::RowKey;
 use crate::clause_state::LockedRow;
@@ -209,12 +209,6 @@ impl Portal {
 impl PortalQuery {
     pub fn locks_rows(&self) -> bool {
         self.definition.inputs.clause_state.is_some()
-    }
-
-    /// Returns false if its clauses cover only temp tables.
-    pub fn may_take_lock(&self) -> bool {
-        (self.definition.inputs.clause_state.as_ref())
-            .is_some_and(|it| it.clauses.is_empty() || it.clauses.iter().any(LockingClause::has_lock))
     }
 
     /// Returns whether its produced rows depend on the clock or on other sessions.

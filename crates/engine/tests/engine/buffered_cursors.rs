@@ -135,6 +135,66 @@ async fn declared_cursor_over_a_temp_table_omits_the_writes_of_a_function() {
 }
 
 #[tokio::test]
+async fn declared_locking_cursor_sees_no_write_of_a_function() {
+    let write = "DO $$ BEGIN INSERT INTO job VALUES (6, 0); PERFORM claim_job(2); END $$";
+    for prefix in [format!("{TEMP_TABLE};; BEGIN"), format!("BEGIN;; {SCHEMA_CHANGE}")] {
+        for clause in ["", "SKIP LOCKED", "NOWAIT"] {
+            let [mut client] = create_fixture(TABLES[0]).await.connect();
+            let sql = format!("{QUERY} {clause}");
+            client.query(&prefix).await;
+            declare_cursor(&mut client, 1, &sql).await.unwrap();
+            client.query(write).await;
+            let first_rows = run_step(&mut client, create_opening(1, &sql, 2)).await;
+            client.query("SELECT claim_job(4)").await;
+            let rows = format!("{first_rows} {}", fetch_rows(&mut client, 9).await);
+            assert_eq!(rows, "1 3 5", "{prefix}; {sql}");
+        }
+    }
+}
+
+#[tokio::test]
+async fn declared_locking_cursor_that_is_read_for_a_write_has_current_and_locked_rows() {
+    let [mut client, mut other] = create_fixture(TABLES[0]).await.connect();
+    let sql = "SELECT id + state FROM job ORDER BY id FOR UPDATE";
+    client.state.isolation.database = IsolationLevel::ReadCommitted;
+    client.query(&format!("{TEMP_TABLE};; BEGIN")).await;
+    declare_cursor(&mut client, 1, sql).await.unwrap();
+    (other.query("BEGIN;; UPDATE job SET state = 20 WHERE id = 2;; DELETE FROM job WHERE id = 3")).await;
+    {
+        let mut write = pin!(client.query("SAVEPOINT s;; SELECT claim_job(5);; ROLLBACK TO s"));
+        assert_blocked(write.as_mut()).await;
+        other.query("COMMIT").await;
+        write.await;
+    }
+    assert_eq!(run_step(&mut client, create_opening(1, sql, 3)).await, "1 22 4");
+    assert_eq!(other.query(LIST_FREE_JOBS).await, ["5"]);
+    assert_eq!(fetch_rows(&mut client, 9).await, "5");
+}
+
+#[tokio::test]
+async fn cursor_on_the_connection_of_its_session_outlasts_a_statement_without_an_effect() {
+    let statements = [
+        "DROP TABLE IF EXISTS absent",
+        "INSERT INTO absent VALUES (1)",
+        "SELECT ('x' || id)::int FROM job",
+        "SELECT 1 / (id - 3) FROM job",
+    ];
+    for sql in [QUERY, "SELECT id FROM job ORDER BY id"] {
+        for (statement, row_count) in statements.into_iter().flat_map(|it| [(it, 0), (it, 1)]) {
+            let [mut client] = create_fixture(TABLES[0]).await.connect();
+            client.query(&format!("{TEMP_TABLE};; BEGIN")).await;
+            let mut rows = vec![run_step(&mut client, create_opening(1, sql, row_count)).await];
+            rows.push(fetch_rows(&mut client, row_count).await);
+            client.query("SAVEPOINT s").await;
+            client.query_outcome(statement).await;
+            client.query("ROLLBACK TO s").await;
+            rows.push(fetch_rows(&mut client, 9).await);
+            assert_eq!(rows.join(" ").trim(), "1 2 3 4 5", "{sql}; {statement}");
+        }
+    }
+}
+
+#[tokio::test]
 async fn cursor_over_a_temp_table_omits_a_row_that_is_deleted_after_a_handoff() {
     let (fixture, mut client) = connect_with_temp_job(TABLES[0]).await;
     start_cursor(&mut client, NO_EFFECT, QUERY, true).await;
