@@ -15,3 +15,6 @@ session's connection, and encodes them once the first fetch has chosen the forma
 **Tests.** `cursor_with_a_function_starts_at_its_declaration`, `cursor_beside_a_temp_table_sees_no_later_write_of_a_function` and `fetched_rows`.
 
 **Cost.** A cursor with read values postpones a handoff. One that has a locking clause and a volatile call, or must make all calls at once, still starts at its first fetch.
+
+**A missed case.** An independent tester of the core (a model) found that a `FOR UPDATE` cursor still saw a function's writes, because the writer read the values of no locking query. It now does, with their keys
+and the recheck of a fetch (`declared_locking_cursor_sees_no_write_of_a_function`). So a volatile call locks all rows of such a cursor early, as any other write does.

@@ -13,5 +13,14 @@ which the preupdate hook fills and an exception block undoes.
 
 **Cost.** About 200 bytes for each row of such a loop.
 
-**Still open.** A client's cursor returns such rows too (`known_issue_cursor_over_a_temp_table_omits_its_deleted_rows`). Its tracker would have to outlive the statement, and follow `ROLLBACK TO`
-and a handoff of the temp objects. That was not attempted.
+## A client's cursor
+
+**Fix.** The outermost clause of a client's query also collects those keys. While its portal has rows, each write has a tracker, whose keys then join the transaction's `PageRowLog`
+(`request/temp_rows.rs`). So no tracker outlives a statement, and a savepoint truncates the entries like those of page writes.
+
+**Tests.** `cursor_over_a_temp_table_omits_its_deleted_rows` (88 combinations; it was a known issue), and the tests after it in `buffered_cursors`.
+
+**Cost.** After a write, such a cursor postpones a handoff until its last row. With a limit, a fetch that should omit a row gets `0A000`.
+
+**Still open.** A query with a volatile call, or with the clause in a subquery (`known_issue_cursor_with_a_volatile_call_omits_the_deleted_rows_of_a_temp_table`). A clause keeps the translator from
+[dividing](calls-for-unfetched-rows.md) a query with a call in its filter or with `nextval`, so a partly fetched cursor that is right would get `0A000` at its commit. Whether a statement has such a call is not yet known at a subquery.
