@@ -232,3 +232,26 @@ async fn schema_that_would_precede_public_is_refused() {
     );
     client.batch_execute("CREATE SCHEMA other").await.unwrap();
 }
+
+#[tokio::test]
+async fn prepared_query_fails_once_a_column_has_another_type_modifier() {
+    let (cluster, database) = start_shop().await;
+    let client = cluster.connect(&database).await;
+    let schema = "CREATE TABLE prices (amount numeric, code varchar(5), other varchar(5))";
+    client.batch_execute(schema).await.unwrap();
+    let sql = "SELECT amount, code, coalesce(other, $1) FROM prices";
+    for (change, expected) in [
+        ("amount TYPE numeric(10, 2)", Some("0A000")),
+        ("amount TYPE numeric(12, 4)", Some("0A000")),
+        ("amount TYPE numeric(12, 4)", None),
+        ("code TYPE varchar", Some("0A000")),
+        ("other TYPE varchar(9)", None),
+    ] {
+        let query = client.prepare(sql).await.unwrap();
+        client.query(&query, &[&"x"]).await.unwrap();
+        let change = format!("ALTER TABLE prices ALTER {change}");
+        client.batch_execute(&change).await.unwrap();
+        let result = client.query(&query, &[&"x"]).await;
+        assert_eq!(get_sqlstate(&result), expected, "{change}");
+    }
+}

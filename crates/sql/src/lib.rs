@@ -42,6 +42,7 @@ pub mod procedural;
 mod quoting;
 mod redaction;
 mod resolve;
+mod result_columns;
 pub mod routines;
 mod row_source;
 pub mod schema;
@@ -105,6 +106,7 @@ pub use locking::{
 pub use open_cursors::{OpenCursor, add_open_cursors};
 pub use parse::estimate_tree_size;
 pub use redaction::{redact_names, redact_statement};
+pub use result_columns::checksum_modifiers;
 pub use row_source::{
     ROW_SOURCE_ARGUMENT_COUNT, ROW_SOURCE_TABLES, RowCursor, declare_row_source, plan_row_source,
 };

@@ -15,7 +15,7 @@ use tenure_sql::procedural::RowSet;
 use tenure_sql::procedural::Step;
 use tenure_sql::schema::{Namespace, Schema};
 use tenure_sql::sequence_calls::TARGET_LOOKUP;
-use tenure_sql::{ParameterSource, SearchPath, Translation, format_with_initial_rowid, oid};
+use tenure_sql::{ParameterSource, SearchPath, Translation, checksum_modifiers, format_with_initial_rowid, oid};
 use tenure_transaction::TreeId;
 
 use super::Connection;
@@ -55,7 +55,8 @@ pub struct Plan {
     /// A column of unknown type is described as text, which can represent any value.
     pub columns: Rc<[Column]>,
     pub(super) untyped_column_indexes: Vec<usize>,
-    pub(super) name_checksum: u32,
+    /// The [`checksum_names`] and the [`checksum_modifiers`] of `columns`.
+    pub(super) column_checksums: [u32; 2],
     pub effects: Effects,
     pub(super) program_use: ProgramUse,
     pub table_use: Rc<TableUse>,
@@ -169,7 +170,7 @@ impl Plan {
             statement: statement.map(RefCell::new),
             steps,
             fetch_plans: Default::default(),
-            name_checksum: checksum_names(&columns),
+            column_checksums: [checksum_names(&columns), checksum_modifiers(&columns)],
             columns: columns.into(),
             untyped_column_indexes,
             effects,

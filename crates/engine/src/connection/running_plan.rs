@@ -101,7 +101,7 @@ impl Plan {
         };
         if !execution.result_types.as_ref().is_none_or(has_types)
             || (execution.result_name_checksum)
-                .is_some_and(|checksum| checksum != self.name_checksum)
+                .is_some_and(|checksum| !self.column_checksums.contains(&checksum))
         {
             return Err(create_stale_plan_error(
                 "cached plan must not change result type",

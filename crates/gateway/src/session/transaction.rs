@@ -60,6 +60,7 @@ impl Transaction {
 impl Session {
     pub(super) fn get_literal_context(&self) -> LiteralContext {
         LiteralContext {
+            can_check_modifiers: self.handle.get_cluster_version() >= ClusterVersion(6),
             time_zone: self.parameters.get_time_zone(),
             transaction_number: self.transaction_number,
             transaction_time_us: self.state.transaction_time_us,
