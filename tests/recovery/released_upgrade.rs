@@ -279,3 +279,31 @@ async fn known_issue_reader_from_the_last_release_cannot_overwrite_an_exclusive_
         "the update has replaced the converted price"
     );
 }
+
+#[tokio::test]
+#[should_panic(expected = "the cursor has repeated a row")]
+async fn known_issue_cursor_from_the_last_release_repeats_no_row_after_a_wrong_filter() {
+    let mut cluster = TestCluster::new(&["--no-restart", "--compute", "small=2"], &[]);
+    cluster.install_executable(LAST_RELEASE_TENURE);
+    cluster.start_again().await;
+    let database = cluster.create_database("shop", json!({})).await;
+    let client = cluster.connect(&database).await;
+    // That release omits the row without a tag. So it has evaluated only the filter of `tagged` correctly.
+    for sql in [
+        "CREATE TABLE item(id bigint PRIMARY KEY, tag text); INSERT INTO item VALUES (1, NULL), (2, 'a'), (3, 'b')",
+        "BEGIN; DECLARE items CURSOR FOR SELECT id FROM item WHERE ROW(tag) IS DISTINCT FROM NULL ORDER BY id",
+        "DECLARE tagged CURSOR FOR SELECT id FROM item WHERE ROW(tag) IS DISTINCT FROM NULL AND id > 1 ORDER BY id",
+    ] {
+        client.batch_execute(sql).await.unwrap();
+    }
+    for sql in ["FETCH items", "FETCH tagged"] {
+        assert_eq!(query_integer(&client, sql).await.unwrap(), 2);
+    }
+    cluster.install_executable(TENURE);
+    for id in cluster.list_node_ids("compute") {
+        replace_process(&cluster, &id, None).await;
+    }
+    assert_eq!(query_integer(&client, "FETCH tagged").await.unwrap(), 3);
+    let id = query_integer(&client, "FETCH items").await.ok();
+    assert_ne!(id, Some(2), "the cursor has repeated a row");
+}

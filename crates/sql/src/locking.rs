@@ -181,6 +181,8 @@ impl TableLocks {
 impl RequestedLocks {
     /// Returns false if its clauses cover only temp tables.
     pub(crate) fn has_lock(&self) -> bool {
-        self.locks_database || self.tables.is_some() || self.clauses.iter().any(LockingClause::has_lock)
+        self.locks_database
+            || self.tables.is_some()
+            || self.clauses.iter().any(LockingClause::has_lock)
     }
 }

@@ -15,7 +15,9 @@ use tenure_sql::procedural::RowSet;
 use tenure_sql::procedural::Step;
 use tenure_sql::schema::{Namespace, Schema};
 use tenure_sql::sequence_calls::TARGET_LOOKUP;
-use tenure_sql::{ParameterSource, SearchPath, Translation, checksum_modifiers, format_with_initial_rowid, oid};
+use tenure_sql::{
+    ParameterSource, SearchPath, Translation, checksum_modifiers, format_with_initial_rowid, oid,
+};
 use tenure_transaction::TreeId;
 
 use super::Connection;

@@ -48,7 +48,11 @@ pub async fn run_deferred_work(scope: &mut TransactionScope<'_>) -> Result<(), S
     let context = scope.context;
     scope.forbid_recovery();
     scope.transaction.unfetched_writes.check_empty()?;
-    (scope.transaction.portals.drain(..)).for_each(|portal| context.shared.close_portal(portal));
+    if !scope.transaction.portals.is_empty() {
+        (scope.transaction.portals.drain(..)).for_each(|it| context.shared.close_portal(it));
+        // A query on the session's connection has kept its view from moving to the head.
+        scope.connection.iter().for_each(|it| it.end_read());
+    }
     if scope.transaction.deferred_checks.has_trigger_event() {
         Box::pin(fire_deferred_triggers(scope)).await?;
     }

@@ -11,7 +11,8 @@ use tenure_transaction::ReadSet;
 
 use super::output::describe_plan;
 use super::portal::{
-    check_settings_checksum, continue_query, create_row_limit_error, get_max_row_count, open_stream, prepare_repetition,
+    check_settings_checksum, continue_query, create_row_limit_error, get_max_row_count,
+    open_stream, prepare_repetition,
 };
 use super::portal_locks::{append_locks, collect_row_locks};
 use super::read_locks::lock_fetched_reads;
@@ -269,7 +270,10 @@ pub async fn read_declared_queries(scope: &mut TransactionScope<'_>) -> Result<(
                 // The first fetch then starts the query again, and gets any error of its own.
                 portal.query = Some(query);
                 scope.context.task.check_interrupt()?;
-                if let Some(error) = result.err().filter(|it| CONFLICT_STATES.contains(&it.state)) {
+                if let Some(error) = result
+                    .err()
+                    .filter(|it| CONFLICT_STATES.contains(&it.state))
+                {
                     return Err(error);
                 }
             }

@@ -15,7 +15,8 @@ use crate::clause_state::LockedRow;
 use crate::connection::{Progress, RunningPlan};
 use crate::sqlite::WritePosition;
 use crate::transaction::{
-    BufferedLocks, PendingRows, PortalQuery, RowLocks, create_update_conflict_error, get_clause_mode,
+    BufferedLocks, PendingRows, PortalQuery, RowLocks, create_update_conflict_error,
+    get_clause_mode,
 };
 
 /// Like [`RunningPlan::write_rows`]. If `locks` is present, it gets an element for each row.
@@ -116,10 +117,13 @@ pub async fn lock_next_row(
     scope: &TransactionScope<'_>,
     locks: &mut BufferedLocks,
 ) -> Result<bool, SqlError> {
-    let (index, omit_row) = (locks.next_index, match locks.can_omit_row {
-        true => || Ok(false),
-        false => || Err(create_omission_error()),
-    });
+    let (index, omit_row) = (
+        locks.next_index,
+        match locks.can_omit_row {
+            true => || Ok(false),
+            false => || Err(create_omission_error()),
+        },
+    );
     locks.next_index += 1;
     if has_later_temp_write(&scope.transaction.page_rows, locks, index) {
         return omit_row();

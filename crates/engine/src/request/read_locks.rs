@@ -32,14 +32,16 @@ pub enum StatementKind {
 impl StatementKind {
     pub fn classify(plan: &Plan) -> Self {
         match plan.is_read_only {
-            _ if (plan.translation.locks.clauses.iter()).any(LockingClause::has_lock) => Self::LockingClause {
-                is_for_update: plan
-                    .translation
-                    .locks
-                    .clauses
-                    .iter()
-                    .all(LockingClause::waits_to_update),
-            },
+            _ if (plan.translation.locks.clauses.iter()).any(LockingClause::has_lock) => {
+                Self::LockingClause {
+                    is_for_update: plan
+                        .translation
+                        .locks
+                        .clauses
+                        .iter()
+                        .all(LockingClause::waits_to_update),
+                }
+            }
             true => Self::PlainQuery,
             false => Self::Write,
         }

@@ -206,19 +206,14 @@ impl TransactionScope<'_> {
         match (self.connection.take_if(is_shareable), &*self.connection) {
             (Some(connection), _) => {
                 // No statement may be running on a connection of the pool.
-                self.close_private_streams();
+                let queries = (self.transaction.portals.iter_mut()).flat_map(|it| &mut it.query);
+                (queries.filter(|it| it.definition.is_private))
+                    .for_each(|it| self.context.shared.close_stream(it.stream.take()));
                 self.context.shared.return_connection(connection)
             }
             (None, Some(connection)) => connection.end_read(),
             (None, None) => {}
         }
-    }
-
-    /// Ends the statements of the portals on the session's connection. Their next fetches start them again.
-    pub fn close_private_streams(&mut self) {
-        let queries = (self.transaction.portals.iter_mut()).flat_map(|it| &mut it.query);
-        (queries.filter(|it| it.definition.is_private))
-            .for_each(|it| self.context.shared.close_stream(it.stream.take()));
     }
 
     /// Returns how many more bytes of rows the transaction may hold.

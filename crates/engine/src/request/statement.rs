@@ -34,7 +34,9 @@ use super::portal::{
     INITIAL_ROWS_CAPACITY, close_outdated_streams, create_row_limit_error, finish_private_queries,
     get_max_row_count, must_lock_all_rows,
 };
-use super::portal_locks::{append_locks, check_pending_locks, create_held_locks, write_locked_rows};
+use super::portal_locks::{
+    append_locks, check_pending_locks, create_held_locks, write_locked_rows,
+};
 use super::read_locks::{StatementKind, can_lock_reads, lock_attempt_reads, read_ahead};
 use super::scope::TransactionScope;
 use super::sequences::{Redefinition, enable_sequences, find_sequence_restart};

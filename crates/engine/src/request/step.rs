@@ -123,8 +123,6 @@ pub async fn run_step(
         // As in PostgreSQL, an error releases at once what the client's `ROLLBACK TO` would. A failure of that
         // ends the transaction.
         Err(_) => {
-            // SQLite's rollback of a failed query can abort the other statements of its connection.
-            scope.close_private_streams();
             if let Some(index) = scope.transaction.savepoints.len().checked_sub(1) {
                 let _ = roll_back_to_savepoint(scope, index);
             }

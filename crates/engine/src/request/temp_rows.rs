@@ -26,7 +26,10 @@ fn create_log_entry(table: &str, row: Option<&RowKey>) -> (TreeId, Option<Key>) 
 /// Returns whether the transaction has written a temp row of the result at `index` of `locks` since its query started.
 pub fn has_later_temp_write(log: &PageRowLog, locks: &BufferedLocks, index: usize) -> bool {
     let has_write = |table, row| {
-        log.has_write(&create_log_entry(table, row), locks.position.page_row_position)
+        log.has_write(
+            &create_log_entry(table, row),
+            locks.position.page_row_position,
+        )
     };
     (locks.results[index].temp_rows.iter()).any(|(table_index, row)| {
         (locks.temp_tables[*table_index].as_deref())
@@ -49,9 +52,14 @@ impl<'a> TempWriteTracker<'a> {
         let mut trackers = Vec::new();
         for table in tables {
             connection.handle.load_schema()?;
-            let relation = connection.get_session_schema().find_sqlite_relation(table)?;
+            let relation = connection
+                .get_session_schema()
+                .find_sqlite_relation(table)?;
             if relation.is_some_and(|it| it.namespace == Namespace::Temp) {
-                trackers.push((&**table, Tracker::start_for_cursor(&connection.handle, table)?));
+                trackers.push((
+                    &**table,
+                    Tracker::start_for_cursor(&connection.handle, table)?,
+                ));
             }
         }
         Ok(Self(trackers))

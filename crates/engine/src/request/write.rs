@@ -233,7 +233,14 @@ fn run_plan(
             (_, Some(tracker)) => loop {
                 let row_number = row_count + 1;
                 let output = (&mut rows, has_clause.then_some(&mut locks));
-                let progress = write_locked_rows(context, &mut running_plan, output, max_size, &mut row_count, row_number);
+                let progress = write_locked_rows(
+                    context,
+                    &mut running_plan,
+                    output,
+                    max_size,
+                    &mut row_count,
+                    row_number,
+                );
                 tracker.record_step(row_number);
                 if row_count < row_number {
                     break progress;

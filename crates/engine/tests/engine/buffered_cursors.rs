@@ -108,7 +108,10 @@ async fn cursor_over_a_temp_table_omits_its_deleted_rows() {
         ("DELETE FROM job", ""),
         ("SAVEPOINT s;; DELETE FROM job;; ROLLBACK TO s", "2 3 4 5"),
         ("INSERT OR REPLACE INTO job VALUES (4, 1)", "2 3 5"),
-        ("WITH gone AS (DELETE FROM job WHERE id = 5) TABLE note", "2 3 4"),
+        (
+            "WITH gone AS (DELETE FROM job WHERE id = 5) TABLE note",
+            "2 3 4",
+        ),
     ];
     for (table, sql) in TABLES.into_iter().flat_map(|it| [(it, QUERY), (it, join)]) {
         for (write, expected) in LATER_WRITES.into_iter().chain(other_writes) {
@@ -129,7 +132,10 @@ async fn declared_cursor_over_a_temp_table_omits_the_writes_of_a_function() {
     client.query("BEGIN").await;
     declare_cursor(&mut client, 1, QUERY).await.unwrap();
     (client.query("DO $$ BEGIN INSERT INTO job VALUES (6, 0); PERFORM claim_job(1); END $$")).await;
-    assert_eq!(run_step(&mut client, create_opening(1, QUERY, 1)).await, "2");
+    assert_eq!(
+        run_step(&mut client, create_opening(1, QUERY, 1)).await,
+        "2"
+    );
     client.query("SELECT claim_job(4)").await;
     assert_eq!(fetch_rows(&mut client, 9).await, "3 5");
 }
@@ -137,7 +143,10 @@ async fn declared_cursor_over_a_temp_table_omits_the_writes_of_a_function() {
 #[tokio::test]
 async fn declared_locking_cursor_sees_no_write_of_a_function() {
     let write = "DO $$ BEGIN INSERT INTO job VALUES (6, 0); PERFORM claim_job(2); END $$";
-    for prefix in [format!("{TEMP_TABLE};; BEGIN"), format!("BEGIN;; {SCHEMA_CHANGE}")] {
+    for prefix in [
+        format!("{TEMP_TABLE};; BEGIN"),
+        format!("BEGIN;; {SCHEMA_CHANGE}"),
+    ] {
         for clause in ["", "SKIP LOCKED", "NOWAIT"] {
             let [mut client] = create_fixture(TABLES[0]).await.connect();
             let sql = format!("{QUERY} {clause}");
@@ -159,14 +168,18 @@ async fn declared_locking_cursor_that_is_read_for_a_write_has_current_and_locked
     client.state.isolation.database = IsolationLevel::ReadCommitted;
     client.query(&format!("{TEMP_TABLE};; BEGIN")).await;
     declare_cursor(&mut client, 1, sql).await.unwrap();
-    (other.query("BEGIN;; UPDATE job SET state = 20 WHERE id = 2;; DELETE FROM job WHERE id = 3")).await;
+    (other.query("BEGIN;; UPDATE job SET state = 20 WHERE id = 2;; DELETE FROM job WHERE id = 3"))
+        .await;
     {
         let mut write = pin!(client.query("SAVEPOINT s;; SELECT claim_job(5);; ROLLBACK TO s"));
         assert_blocked(write.as_mut()).await;
         other.query("COMMIT").await;
         write.await;
     }
-    assert_eq!(run_step(&mut client, create_opening(1, sql, 3)).await, "1 22 4");
+    assert_eq!(
+        run_step(&mut client, create_opening(1, sql, 3)).await,
+        "1 22 4"
+    );
     assert_eq!(other.query(LIST_FREE_JOBS).await, ["5"]);
     assert_eq!(fetch_rows(&mut client, 9).await, "5");
 }
@@ -191,6 +204,37 @@ async fn cursor_on_the_connection_of_its_session_outlasts_a_statement_without_an
             rows.push(fetch_rows(&mut client, 9).await);
             assert_eq!(rows.join(" ").trim(), "1 2 3 4 5", "{sql}; {statement}");
         }
+    }
+}
+
+#[tokio::test]
+async fn query_outlasts_an_error_that_its_stable_function_catches() {
+    let [mut client] = create_fixture(TABLES[0]).await.connect();
+    let setup = "CREATE FUNCTION get_inverse(key int) RETURNS int STABLE LANGUAGE plpgsql AS
+        'BEGIN RETURN (SELECT 1 / state FROM job WHERE id = key); EXCEPTION WHEN division_by_zero THEN RETURN key; END'";
+    client.query(&format!("{setup};; BEGIN")).await;
+    let sql = "SELECT get_inverse(id) + state FROM job";
+    assert_eq!(run_step(&mut client, create_opening(1, sql, 1)).await, "1");
+    assert_eq!(fetch_rows(&mut client, 1).await, "2");
+    assert_eq!(fetch_rows(&mut client, 9).await, "3 4 5");
+}
+
+#[tokio::test]
+async fn transaction_with_temp_rows_and_an_open_cursor_commits_after_another() {
+    for level in [
+        IsolationLevel::ReadCommitted,
+        IsolationLevel::RepeatableRead,
+        IsolationLevel::Serializable,
+    ] {
+        let [mut client, mut other] = create_fixture(TABLES[0]).await.connect();
+        client.state.isolation.database = level;
+        let writes = "INSERT INTO note VALUES (1);; INSERT INTO scratch VALUES (1)";
+        (client.query(&format!("{TEMP_TABLE};; BEGIN;; {writes}"))).await;
+        run_step(&mut client, create_opening(1, "SELECT id FROM job", 1)).await;
+        assert_eq!(fetch_rows(&mut client, 1).await, "2");
+        other.query("INSERT INTO note VALUES (2)").await;
+        let sql = "COMMIT;; SELECT sum(x) + (SELECT x FROM scratch) FROM note";
+        assert_eq!(client.query(sql).await, ["4"], "{level:?}");
     }
 }
 
@@ -240,7 +284,9 @@ async fn locking_cursor_with_a_volatile_call_returns_no_row_that_its_transaction
                 let [mut client] = create_fixture(TABLES[0]).await.connect();
                 client.query("CREATE SEQUENCE s").await;
                 start_cursor(&mut client, prefix, sql, id % 2 == 0).await;
-                (client.query("SELECT claim_job(1);; SAVEPOINT s;; DELETE FROM job;; ROLLBACK TO s")).await;
+                (client
+                    .query("SELECT claim_job(1);; SAVEPOINT s;; DELETE FROM job;; ROLLBACK TO s"))
+                .await;
                 assert_eq!(fetch_rows(&mut client, 1).await, "2", "{prefix}; {sql}");
                 (client.query(&format!("DELETE FROM job WHERE id = {id}"))).await;
                 let rows = fetch_rows(&mut client, 1).await;

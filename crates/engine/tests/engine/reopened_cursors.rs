@@ -168,7 +168,10 @@ async fn cursor_that_follows_an_undone_change_continues_after_a_handoff() {
         "CREATE TEMP TABLE scratch(x int)",
         "DELETE FROM item",
     ];
-    for (change, clause) in changes.into_iter().flat_map(|it| [(it, ""), (it, "FOR UPDATE")]) {
+    for (change, clause) in changes
+        .into_iter()
+        .flat_map(|it| [(it, ""), (it, "FOR UPDATE")])
+    {
         for is_started in [false, true] {
             let setup = "CREATE TABLE item(id int PRIMARY KEY, n int);; INSERT INTO item SELECT generate_series(1, 4)";
             let fixture = Fixture::create(setup).await;

@@ -288,7 +288,9 @@ async fn statement_after_a_write_sees_the_previous_holder_of_its_lock() {
     ] {
         let mut pattern = String::new();
         for sql in &statements {
-            let row_count: u32 = run_beside_lock(functions, sql, lock).await[0].parse().unwrap();
+            let row_count: u32 = run_beside_lock(functions, sql, lock).await[0]
+                .parse()
+                .unwrap();
             pattern += &(row_count / 100).to_string();
         }
         assert_eq!(pattern, expected_pattern, "{lock}");

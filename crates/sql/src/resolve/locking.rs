@@ -144,7 +144,8 @@ impl Resolver<'_> {
             (_, RelationKind::Table) if is_stored => self.add_table_keys(source, lock, row_keys),
             _ if lock.is_none() => {}
             (Origin::Relation { .. }, RelationKind::Table)
-                if relation.namespace == Namespace::Temp && (self.nested.opens_cursor || self.is_at_cursor_clause) =>
+                if relation.namespace == Namespace::Temp
+                    && (self.nested.opens_cursor || self.is_at_cursor_clause) =>
             {
                 self.add_table_keys(source, None, row_keys)
             }

@@ -148,7 +148,8 @@ impl Resolver<'_> {
                 resolver.run_in_scope(|resolver| {
                     let mut query =
                         resolver.resolve_select(select, order, clauses.limit.is_some())?;
-                    row_keys = resolver.resolve_locks(&clauses.locks, &mut query, is_result_query)?;
+                    row_keys =
+                        resolver.resolve_locks(&clauses.locks, &mut query, is_result_query)?;
                     Ok(query)
                 })
             }

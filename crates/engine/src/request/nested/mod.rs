@@ -309,7 +309,8 @@ impl<'a> NestedRunner<'a> {
         let (context, lsn, mut clause_state) = (self.context, self.connection.view.get_lsn(), None);
         let run_main = || {
             let result;
-            (result, clause_state) = steps::collect_locked_rows(context, plan, parameters, options, true);
+            (result, clause_state) =
+                steps::collect_locked_rows(context, plan, parameters, options, true);
             let result = result?;
             match is_row_change {
                 true => check_read_order(task).map(|()| StatementResult {

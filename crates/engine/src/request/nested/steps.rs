@@ -42,7 +42,8 @@ pub(super) fn collect_locked_rows(
         if options.opens_cursor && plan.is_read_only {
             state.locked_rows = Some(Vec::new());
             // A call above the clause relies on its lock.
-            state.defers_locks = is_locked_at_fetch && plan.steps.is_empty()
+            state.defers_locks = is_locked_at_fetch
+                && plan.steps.is_empty()
                 && state.can_defer_locks()
                 && (state.can_omit_row() || !plan.has_own_call());
         }
