@@ -101,11 +101,16 @@ impl Links {
     ) -> JoinSet<()> {
         let links = Arc::clone(self);
         JoinSet::from_iter([async move {
-            let is_cut_off = |plan: &LinkPlan| plan.cut_off_peers.iter().any(&is_peer);
-            links.wait_for_plan(|plan| !is_cut_off(plan)).await;
-            links.wait_for_plan(is_cut_off).await;
+            links.wait_for_new_cut(is_peer).await;
             sender.close();
         }])
+    }
+
+    /// A cut in a process's first plan is no new one: the leader has it from the previous process.
+    async fn wait_for_new_cut(&self, is_peer: impl Fn(&Peer) -> bool) {
+        let is_cut_off = |plan: &LinkPlan| plan.cut_off_peers.iter().any(&is_peer);
+        (self.wait_for_plan(|plan| plan.leader.is_some() && !is_cut_off(plan))).await;
+        self.wait_for_plan(is_cut_off).await;
     }
 
     pub(crate) fn is_cut_off_from_all_peers(&self) -> bool {
@@ -214,5 +219,37 @@ impl Links {
         let sent_at = Instant::now();
         let remote_delay = self.clients.call(endpoint, None, &(), timeout).await.ok()?;
         Some(self.measure_round_trip(sent_at, remote_delay))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use futures::FutureExt;
+
+    use super::*;
+
+    #[tokio::test]
+    async fn connection_from_before_the_first_plan_outlasts_the_cut_in_that_plan() {
+        let [leader, peer] = ["controller", "compute"].map(|id| Peer {
+            id: id.into(),
+            address: format!("{id}:1").into(),
+        });
+        let cases = [
+            [(true, false), (false, false), (true, true)],
+            [(false, false), (false, false), (true, true)],
+        ];
+        for plans in cases {
+            let links = Links::new(&ClusterSecret::new("a secret"));
+            let mut cut = Box::pin(links.wait_for_new_cut(|it| *it == peer));
+            assert_eq!((&mut cut).now_or_never(), None);
+            for (is_cut_off, expected) in plans {
+                links.set_plan(LinkPlan {
+                    leader: Some(leader.clone()),
+                    cut_off_peers: Vec::from_iter(is_cut_off.then(|| peer.clone())),
+                    ..LinkPlan::default()
+                });
+                assert_eq!((&mut cut).now_or_never().is_some(), expected, "{plans:?}");
+            }
+        }
     }
 }
