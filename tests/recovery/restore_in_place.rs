@@ -314,6 +314,28 @@ async fn expiry_of_the_earlier_states_keeps_the_restored_one() {
     ledger.assert_complete(&cluster).await;
 }
 
+/// The backup has the longer retention period, so the predecessor's entry stays without its index.
+#[tokio::test]
+async fn expired_state_is_reported_as_not_retained_after_a_catalog_restore() {
+    let cluster = start_cluster(&["--deletion-grace-seconds", "0"]).await;
+    let mut ledger = Ledger::create(&cluster, "shop").await;
+    ledger.stop(&cluster).await;
+    create_backup(&cluster).await;
+    expect_success(&cluster, &["db", "update", "shop", "--retention", "1s"]).await;
+    let marker_path = format!("created/{}", cluster.get_database("shop").await["id"]);
+    let marker_path = get_store_path(&cluster).join(marker_path);
+    let (lsn, time_us) = (get_lsn(&cluster).await, get_unix_time_us());
+    restore_position(&cluster, json!({ "lsn": lsn })).await;
+    wait_until("the predecessor is deleted", async || !marker_path.exists()).await;
+    wipe_nodes(&cluster, "controller").await;
+    restore_backup(&cluster, ACCEPTORS).await;
+    ledger.assert_complete(&cluster).await;
+    for position in [format!("lsn={lsn}"), format!("timestamp_us={time_us}")] {
+        let path = format!("/v1/databases/shop/snapshot?{position}");
+        cluster.get(&path).await.expect_status(410);
+    }
+}
+
 #[tokio::test]
 async fn state_that_expires_during_its_restore_or_branch_is_reported_as_not_retained() {
     let cluster = start_cluster(&["--deletion-grace-seconds", "0"]).await;

@@ -8,6 +8,7 @@ use axum::extract::{Query, State};
 use serde::{Deserialize, Serialize};
 use tenure_protocol::messages::page_server::{
     LogSource, MAX_PAGES_PER_REQUEST, PageServerRequest, PageServerResponse, ReadClass,
+    StoredDatabase,
 };
 use tenure_protocol::page::PageNumber;
 use tenure_protocol::{DatabaseId, Lsn, Peer, Role};
@@ -346,6 +347,11 @@ pub(super) async fn call_any_page_server(
         peers.truncate(MAX_CALLED_PAGE_SERVER_COUNT);
         ApiResult::Ok((peers, build_request(nodes.resolve_log_source(database))))
     })?;
+    if let Some(peer) = peers.first()
+        && is_collected_predecessor(controller, peer, id).await
+    {
+        return Err(ApiError::not_retained(EXPIRED_RESTORE_MESSAGE));
+    }
     let mut result = Err(ApiError::unavailable(
         "no page server of the database is up",
     ));
@@ -356,6 +362,22 @@ pub(super) async fn call_any_page_server(
         }
     }
     result
+}
+
+/// A catalog restore starts the grace period of a predecessor over, also if its index is deleted already.
+async fn is_collected_predecessor(controller: &Controller, peer: &Peer, id: DatabaseId) -> bool {
+    let is_restored_predecessor = controller.read_catalog(|catalog| {
+        id.get_epoch() < catalog.get_revision().get_epoch()
+            && (catalog.get_history_source(id)).is_some_and(|it| {
+                it.is_in_grace_period() && it.get_lineage().deleted_lsn > Some(Lsn::ZERO)
+            })
+    });
+    let request = PageServerRequest::DescribeStoredDatabase(id);
+    is_restored_predecessor
+        && matches!(
+            call_live_page_server(controller, peer, &request, READ_TIMEOUT).await,
+            Ok(PageServerResponse::Stored(StoredDatabase::NoIndex))
+        )
 }
 
 /// Stops waiting once the catalog shows `peer` as down, so that the caller can try another.
