@@ -145,3 +145,74 @@ async fn restore_needs_no_acceptor_that_was_retired_after_the_backup() {
     restore_backup(&cluster, &acceptors[3..].join(",")).await;
     ledger.assert_complete(&cluster).await;
 }
+
+/// All three former members have the same seal, as if the two absent acceptors were spares.
+#[tokio::test]
+async fn restore_does_not_count_members_that_were_replaced_while_they_were_down() {
+    let cluster = start_cluster(&["--acceptors", "5"]).await;
+    let mut ledger = Ledger::create(&cluster, "ledger").await;
+    ledger.stop(&cluster).await;
+    let status = cluster.get_database("ledger").await;
+    let former_ids: Vec<String> = serde_json::from_value(status["acceptors"].clone()).unwrap();
+    let mut spare_ids = cluster.list_node_ids("acceptor");
+    spare_ids.retain(|id| !former_ids.contains(id));
+    create_backup(&cluster).await;
+    for id in &former_ids[..2] {
+        cluster.kill_node(id).await;
+        expect_success(&cluster, &["node", "drain", id, "--wait"]).await;
+    }
+    cluster.kill_node(&former_ids[2]).await;
+    ledger.assert_complete(&cluster).await;
+    cluster.kill_node("compute-small-1").await;
+    for id in &spare_ids {
+        cluster.kill_node(id).await;
+    }
+    wipe_nodes(&cluster, "controller").await;
+    cluster.start_node("compute-small-1");
+    former_ids.iter().for_each(|id| cluster.start_node(id));
+    expect_restore_failure_with(&cluster, &former_ids.join(","), MINORITY_ERROR).await;
+    spare_ids.iter().for_each(|id| cluster.start_node(id));
+    restore_backup(&cluster, &cluster.list_node_ids("acceptor").join(",")).await;
+    ledger.assert_complete(&cluster).await;
+}
+
+#[tokio::test]
+async fn restore_needs_no_added_acceptor_of_the_one_lost_zone() {
+    let cluster = start_cluster(&["--zones", "3", "--acceptors", "4"]).await;
+    let lost_ids = ["acceptor-1", "acceptor-4"];
+    let zones = lost_ids.map(|id| get_flag(&cluster, id, "--failure-domain"));
+    assert_eq!(zones[0], zones[1]);
+    expect_success(&cluster, &["node", "drain", "acceptor-4", "--wait"]).await;
+    remove_node(&cluster, "acceptor-4").await;
+    let mut ledger = Ledger::create(&cluster, "ledger").await;
+    ledger.stop(&cluster).await;
+    create_backup(&cluster).await;
+    // It is not up until the store has recorded its return.
+    cluster.start_node("acceptor-4");
+    cluster.wait_for_node_state("acceptor-4", "up").await;
+    for id in lost_ids {
+        cluster.kill_node(id).await;
+    }
+    wipe_nodes(&cluster, "controller").await;
+    restore_backup(&cluster, "acceptor-2,acceptor-3").await;
+    ledger.assert_complete(&cluster).await;
+}
+
+#[tokio::test]
+async fn restore_counts_removed_acceptors_that_have_returned() {
+    let cluster = start_cluster(&["--acceptors", "5"]).await;
+    Ledger::create(&cluster, "ledger").await;
+    create_backup(&cluster).await;
+    let returned_ids = ["acceptor-4", "acceptor-5"];
+    for id in returned_ids {
+        expect_success(&cluster, &["node", "drain", id, "--wait"]).await;
+        remove_node(&cluster, id).await;
+    }
+    for id in returned_ids {
+        cluster.start_node(id);
+        cluster.wait_for_node_state(id, "up").await;
+        cluster.kill_node(id).await;
+    }
+    wipe_nodes(&cluster, "controller").await;
+    expect_restore_failure(&cluster, "absent or empty are [acceptor-4, acceptor-5]").await;
+}

@@ -165,7 +165,10 @@ async fn restore_finds_a_log_that_has_left_every_acceptor_in_the_backup() {
         .wait_for_node_state(&former_members[0], "down")
         .await;
     expect_success(&cluster, &["node", "remove", &former_members[0]]).await;
-    restore_backup(&cluster, &remaining).await;
+    // The restore no longer waits for it, but nothing shows that the log has not moved back to it.
+    expect_restore_failure_with(&cluster, &remaining, MINORITY_ERROR).await;
+    cluster.start_node(&former_members[0]);
+    restore_backup(&cluster, &cluster.list_node_ids("acceptor").join(",")).await;
     ledger.assert_complete(&cluster).await;
 }
 
@@ -309,6 +312,57 @@ async fn restore_refuses_to_omit_the_only_acceptor_that_has_a_commit() {
     cluster.start_node("acceptor-3");
     restore_backup(&cluster, ACCEPTORS).await;
     ledger.assert_complete(&cluster).await;
+}
+
+/// The third acceptor has only the seal from before the commits.
+#[tokio::test]
+async fn restore_does_not_count_a_disk_that_has_lost_its_journal() {
+    let cluster = start_cluster(&[]).await;
+    let mut ledger = Ledger::create(&cluster, "ledger").await;
+    ledger.stop(&cluster).await;
+    create_backup(&cluster).await;
+    cluster.kill_node("acceptor-3").await;
+    ledger.assert_complete(&cluster).await;
+    for id in ["compute-small-1", "acceptor-1", "acceptor-2"] {
+        cluster.kill_node(id).await;
+    }
+    wipe_nodes(&cluster, "controller").await;
+    let directory = cluster.get_node("acceptor-2").data_dir.unwrap();
+    for path in fs::read_dir(directory)
+        .unwrap()
+        .map(|it| it.unwrap().path())
+    {
+        if path.extension().is_none_or(|it| it != "id") {
+            fs::remove_file(path).unwrap();
+        }
+    }
+    for id in ["compute-small-1", "acceptor-2", "acceptor-3"] {
+        cluster.start_node(id);
+    }
+    expect_restore_failure_with(&cluster, "acceptor-2,acceptor-3", MINORITY_ERROR).await;
+    cluster.start_node("acceptor-1");
+    restore_backup(&cluster, ACCEPTORS).await;
+    ledger.assert_complete(&cluster).await;
+}
+
+/// The survivor was down for the database's only writer, so it has no log.
+#[tokio::test]
+async fn restore_refuses_a_sole_survivor_without_any_log() {
+    let cluster = start_cluster(&[]).await;
+    expect_success(&cluster, &["db", "delete", "demo", "--yes"]).await;
+    let database = cluster.create_database("ledger", json!({})).await;
+    create_backup(&cluster).await;
+    cluster.kill_node("acceptor-3").await;
+    let session = cluster.connect(&database).await;
+    (session.batch_execute("CREATE TABLE items (id int)").await).unwrap();
+    for id in ["compute-small-1", "acceptor-1", "acceptor-2"] {
+        cluster.kill_node(id).await;
+    }
+    wipe_nodes(&cluster, "controller").await;
+    for id in ["compute-small-1", "acceptor-3"] {
+        cluster.start_node(id);
+    }
+    expect_restore_failure_with(&cluster, "acceptor-3", MINORITY_ERROR).await;
 }
 
 /// Only an acceptor that has restarted knows the log of a branch that has had no writer.

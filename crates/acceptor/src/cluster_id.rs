@@ -12,7 +12,8 @@ use tenure_node::{ControllerClient, Node, remove_file_durably};
 use tenure_protocol::messages::controller::{ControllerRequest, ControllerResponse};
 use tenure_protocol::{CatalogId, Epoch};
 
-use crate::disk_identity::{mark_incomplete, write_text_file};
+use crate::disk_identity::{has_torn_marker, mark_incomplete, write_text_file};
+use crate::disk_record::remove_disk_id;
 
 const FILE_NAME: &str = "cluster.id";
 const FORMAT_VERSION: u32 = 1;
@@ -36,7 +37,7 @@ pub async fn join_cluster(node: &Node, directory: &Path, log_epoch: Option<Epoch
     };
     // Without the file the next start only skips this check, so a full disk may go on.
     if stored_id != Some(catalog.cluster_id)
-        && let Err(error) = write_cluster_id(directory, catalog.cluster_id)
+        && let Err(error) = write_cluster_id(directory, catalog.cluster_id, log_epoch.is_some())
     {
         tracing::warn!(%error, "cannot write {FILE_NAME}");
         // With the previous catalog's id, the next start would refuse this one.
@@ -92,7 +93,11 @@ pub fn parse_id(text: &str) -> Option<u64> {
     (text == format_id(id)).then_some(id)
 }
 
-fn write_cluster_id(directory: &Path, id: u64) -> std::io::Result<()> {
+fn write_cluster_id(directory: &Path, id: u64, has_logs: bool) -> std::io::Result<()> {
     mark_incomplete(directory)?;
+    // It catches up with an empty catalog at once. A restore must still see that it has lost its logs.
+    if !has_logs && has_torn_marker(directory) {
+        remove_disk_id(directory)?;
+    }
     write_text_file(directory, FILE_NAME, &format_id(id))
 }

@@ -14,7 +14,7 @@ const NODE_FILE_NAME: &str = "node.id";
 const MOVED_FILE_NAME: &str = "moved.ids";
 /// An empty file. It exists from the directory's first use until all of the node's logs count.
 const INCOMPLETE_FILE_NAME: &str = "logs.incomplete";
-/// An empty file. It exists from a replay that drops a torn tail until all of the node's logs count.
+/// An empty file. It exists from a replay that drops a torn tail, or misses other entries, until all of the node's logs count.
 const TORN_FILE_NAME: &str = "logs.torn";
 
 /// Fails if `directory` has the logs of another node. Under `id` they would count for nobody.
@@ -96,7 +96,11 @@ pub fn mark_complete(directory: &Path) {
 
 /// Returns whether nothing suggests that `directory` lacks an acknowledged entry.
 pub fn is_trustable(directory: &Path) -> bool {
-    is_complete(directory) && matches!(directory.join(TORN_FILE_NAME).try_exists(), Ok(false))
+    is_complete(directory) && !has_torn_marker(directory)
+}
+
+pub fn has_torn_marker(directory: &Path) -> bool {
+    !matches!(directory.join(TORN_FILE_NAME).try_exists(), Ok(false))
 }
 
 pub fn is_complete(directory: &Path) -> bool {

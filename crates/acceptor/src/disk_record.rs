@@ -4,11 +4,11 @@
 //! acknowledged a commit is on record, and a restore refuses the earlier ones. An empty disk that neither
 //! gets a log record nor finishes its recovery replaces nothing.
 
-use std::fs;
 use std::path::Path;
 use std::time::Duration;
+use std::{fs, io};
 
-use tenure_node::Node;
+use tenure_node::{Node, remove_file_durably};
 use tenure_protocol::messages::acceptor_control::DiskStatus;
 use tenure_protocol::messages::controller::{ControllerRequest, ControllerResponse};
 use tokio::time::{sleep, timeout};
@@ -44,11 +44,20 @@ pub fn ensure_disk_id(directory: &Path) -> u64 {
     })
 }
 
+/// Makes `directory` count as a replacement from its next [`ensure_disk_id`] on.
+pub fn remove_disk_id(directory: &Path) -> io::Result<()> {
+    match remove_file_durably(&directory.join(FILE_NAME)) {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
+        result => result,
+    }
+}
+
 impl Acceptor {
     pub fn describe_disk(&self) -> DiskStatus {
         DiskStatus {
             id: self.disk_id,
             is_new: self.is_disk_new.get(),
+            is_damaged: self.state.borrow().store.journal.has_torn_tail,
         }
     }
 

@@ -85,7 +85,8 @@ pub async fn serve_acceptor(options: Options) -> Result<Infallible, Error> {
     // The lock comes first, so that a second process on the directory ends no incarnation.
     let started_at = Instant::now();
     let segment_size = options.segment_size_kib.next_multiple_of(4) << 10;
-    let (store, logs, writer) = Store::open(&options.data_dir, segment_size)?;
+    let (mut store, logs, writer) = Store::open(&options.data_dir, segment_size)?;
+    store.journal.has_torn_tail |= disk_identity::has_torn_marker(&options.data_dir);
     tracing::info!(log_count = logs.len(), elapsed = ?started_at.elapsed(), "replayed the journal");
 
     let id = NodeId::from(options.node.node_id.as_str());

@@ -11,7 +11,7 @@
 //! | 3 | Suspended databases |
 //! | 4 | Connections and calls that name the process which they are for |
 //! | 5 | Staged records. Peer directories in probes. Placements that the leader proposes. Page servers' last writes in the catalog. The stored SQL catalog, settings in statements, error diagnostics and column origins. Logins and restores in place |
-//! | 6 | The tables that a moved transaction has read. Revoked privileges, and domains in routines' signatures. Returns to a fixed size. Uploaders that reach a controller. The start of a moved `COPY`. The scans of `SKIP LOCKED` in a handoff. Startup images that end in a staged record. The list of the acceptors that the store records |
+//! | 6 | The tables that a moved transaction has read. Revoked privileges, and domains in routines' signatures. Returns to a fixed size. Uploaders that reach a controller. The start of a moved `COPY`. The scans of `SKIP LOCKED` in a handoff. Startup images that end in a staged record. The list of the acceptors that the store records, with their zones and removals. Damaged journals in a restore. Transactions that move to a gateway's next connection |
 
 use std::cell::Cell;
 use std::fmt;

@@ -1,22 +1,30 @@
-# A restore missed that two of a log's acceptors were absent (partly open)
+# A restore missed that two of a log's acceptors were absent
 
-**Found by** an independent tester of the fleet (a model). fdb380dc has it too.
+**Found by** independent testers of the fleet and of upgrades (models). fdb380dc has it too.
 
-**Symptom.** A restore succeeded without `--trust-disks` and lost acknowledged commits, although the two absent acceptors returned intact.
+**Symptom.** A restore succeeded without `--trust-disks` and lost acknowledged commits, although the absent acceptors returned intact.
 
-**Cause.** [The check](restore-from-minority.md) took any two copies of a log for a majority, also that of a member which had been replaced while it was down. And it counted only the backup's acceptors as lost.
+**Cause.** [The check](restore-from-minority.md) had five gaps:
 
-**Fix.** A copy counts if it has the newest term, or if its acceptor has joined the log since the backup. A stopped database changes its members without a term, so it needs all three copies. With fewer, the restore
-fails if the lost acceptors could be a majority of any log. Those include the ones that the store has recorded since the backup.
+- It took any two copies of a log for a majority, also that of a member which had been replaced while it was down.
+- It counted only the backup's acceptors as lost.
+- An empty replacement counted as intact for every log once its disk was recorded, which the first record of any database causes.
+- So did a disk whose journal was corrupt, missing or torn, since it keeps its id.
+- The exemption for a loss of all acceptors also covered an intact survivor that had no log.
 
-**Failed attempts.** Requiring three copies with the newest term refused a log with one lost member beside one retired acceptor, which an existing test expects to succeed.
+**Fix.** The check no longer infers a log's membership, which only the catalog has. Three copies with one seal can all be former members', and that state equals the one in which the two absent acceptors are spares.
+So the restore fails whenever two acceptors are lost, unless all lost ones are in one of three zones. They include those that the store has recorded since the backup, and each replacement or damaged disk that has not caught up. A torn tail counts only beside an absent acceptor, since a power loss can tear all of them.
+The store's record of an acceptor now has its zone and its removal, so a retired node does not count, and an added one counts with its zone. A removed node that returns stores no commit until that is recorded.
+
+**Failed attempts.** The first fix counted a copy if it had the newest term, or if its acceptor had joined since the backup, and wanted three copies of a stopped database. A member that joined and left after the backup still counted,
+and so did two that were replaced during a stop. Refusing those states refused every restore after two acceptors were retired, until the store recorded removals.
+A marker for a lost journal did not suffice: an acceptor without logs joins the empty catalog, and catches up with it at once. It now takes a new disk id then.
 And an acceptor that was removed before the backup and came back kept its old record, so it passed for removed. Its registration now renews the record.
 
-**Still open.** A member that joined after the backup and was then replaced while it was down looks like one that has only missed an election. So do two members that were replaced while their database was stopped.
-Neither a log nor the store has the membership. Refusing those states would refuse every restore after two acceptors were retired. A fix must record each membership in the store before its first commit.
+**Rejected.** Recording each log's membership in the store would name the affected databases exactly. But it must precede the membership's first commit, so no acceptor could be replaced while the store is down.
 
-**Cost.** If two acceptors of different zones are absent, a stopped database with one absent member needs `--trust-disks` too. So does it after the loss of a zone with an acceptor that the backup lacks, whose zone is unknown.
-One request and one catalog rule in cluster version 6.
+**Cost.** Two absent acceptors of different zones need `--trust-disks` even if they were spares, or drained but not removed, or removed before cluster version 6. In that version: one request, `DiskStatus::is_damaged`, format 2 of the record, and its catalog rules.
 
-**Test.** `restore_refuses_to_omit_two_added_acceptors`, `restore_needs_no_acceptor_that_was_retired_after_the_backup`, `log_lacks_a_majority_whenever_two_members_are_absent`, and
-`known_issue_member_that_joined_and_left_after_the_backup_does_not_count`.
+**Test.** `restore_does_not_count_members_that_were_replaced_while_they_were_down`, `restore_refuses_to_omit_two_added_acceptors`, `restore_does_not_count_a_disk_that_has_lost_its_journal`, `restore_refuses_a_sole_survivor_without_any_log`, `restore_counts_removed_acceptors_that_have_returned`,
+`restore_needs_no_acceptor_that_was_retired_after_the_backup` and `restore_needs_no_added_acceptor_of_the_one_lost_zone` in `tests/recovery`. The planner has `log_lacks_a_majority_whenever_two_members_may_be_absent`,
+`member_that_joined_and_left_after_the_backup_does_not_count` and `disk_that_has_not_caught_up_is_lost_unless_it_is_the_intact_first_one`.

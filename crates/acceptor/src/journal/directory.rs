@@ -93,6 +93,8 @@ impl Directory {
     /// because replay goes on to remove the evidence.
     pub(super) fn mark_incomplete(&self) -> Result<(), JournalError> {
         retry_while_disk_full(|| {
+            // A directory that has only joined another cluster is incomplete too, but has lost nothing.
+            crate::disk_identity::mark_torn_tail(&self.path).add_context("write to", &self.path)?;
             crate::disk_identity::mark_incomplete(&self.path).add_context("write to", &self.path)
         })
     }

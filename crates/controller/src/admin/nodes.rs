@@ -96,6 +96,9 @@ pub(super) async fn remove_node(
     (controller.propose_command(Command::RemoveNode(id.clone()))).await?;
     // A report outlasts its process, and would make the next restore require the node again.
     controller.refusals.remove_refusals(|peer| peer.id == id);
+    if controller.read_catalog(|it| it.get_acceptor_records().is_removed(&id)) {
+        controller.flush_acceptor_records().await;
+    }
     Ok(StatusCode::NO_CONTENT)
 }
 

@@ -324,7 +324,7 @@ fn build_acceptor_registration(peer: Peer, version: ClusterVersion) -> Registrat
     }
 }
 
-/// A restore without any surviving log is exempt: it is known to give each database's last upload.
+/// A restore without any surviving log or disk is exempt: it is known to give each database's last upload.
 fn check_majorities(
     inventory: &Inventory,
     backup: &Catalog,
@@ -333,18 +333,22 @@ fn check_majorities(
     let has_log = |id: &DatabaseId| {
         (inventory.list_logs(*id).iter()).any(|(acceptor, _)| inventory.has_complete_disk(acceptor))
     };
-    let uncertain = (databases.iter()).filter(|it| inventory.lacks_majority(backup, it));
+    let has_survivor = inventory.logs.keys().any(has_log) || inventory.has_surviving_disk(backup);
+    let lost = inventory.list_lost_acceptors(backup);
+    let uncertain = (databases.iter()).filter(|it| inventory.lacks_majority(backup, &lost, it));
     let names = Vec::from_iter(uncertain.map(|it| it.definition.name.as_str()));
-    if names.is_empty() || !inventory.logs.keys().any(has_log) {
+    if names.is_empty() || !has_survivor {
         return Ok(());
     }
-    tracing::error!(?names, "databases lack a majority of their acceptors");
+    tracing::error!(?names, "databases may lack a majority of their acceptors");
     Err(ApiError::unavailable(format!(
-        "databases that lack a majority of their acceptors: {}, such as {}. They can lose their newest \
-         commits, and get transactions that had failed. Start each acceptor that still exists on the \
-         disk that it last ran on, or accept that with --trust-disks. The leader's log lists all",
+        "databases that may lack a majority of their acceptors: {}, such as {}. They can lose their \
+         newest commits, and get transactions that had failed. The acceptors known to be absent or \
+         empty are [{}]. Start each acceptor that still exists on the disk that it last ran on, or \
+         accept that with --trust-disks. The leader's log lists all",
         names.len(),
         names[..names.len().min(MAX_REPORTED_DAMAGE_COUNT)].join(", "),
+        Vec::from_iter(lost.ids.iter().map(|id| id.as_str())).join(", "),
     )))
 }
 

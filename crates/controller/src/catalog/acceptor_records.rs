@@ -18,13 +18,18 @@ pub struct AcceptorRecords {
     pub required_ids: BTreeSet<NodeId>,
     /// The leader copies these to the object store.
     pub by_node: BTreeMap<NodeId, AcceptorRecord>,
-    /// The acceptors whose disk has replaced another, until the object store has their record.
+    /// The acceptors whose disk has replaced another, or that have returned after their removal, until
+    /// the object store has their record.
     pub unrecorded_ids: BTreeSet<NodeId>,
 }
 
 impl AcceptorRecords {
     pub fn get_disk_id(&self, id: &NodeId) -> Option<u64> {
         self.by_node.get(id)?.disk_ids.last().copied()
+    }
+
+    pub fn is_removed(&self, id: &NodeId) -> bool {
+        self.by_node.get(id).is_some_and(|record| record.is_removed)
     }
 }
 
@@ -47,7 +52,18 @@ impl Catalog {
             let record = self.acceptor_records.by_node.entry(id.clone()).or_default();
             move_to_end(&mut record.addresses, previous_address);
         }
-        self.append_current_address(id);
+        self.record_registration(id);
+    }
+
+    /// Node `id` has been removed, so a restore does not count it as lost. A catalog that is being
+    /// restored has no log yet, and cannot tell that the node has none.
+    pub(super) fn record_removal(&mut self, id: &NodeId) {
+        if self.get_version() >= ClusterVersion(6)
+            && !self.is_restoring()
+            && let Some(record) = self.acceptor_records.by_node.get_mut(id)
+        {
+            (record.revision, record.is_removed) = (self.revision, true);
+        }
     }
 
     /// Node `id` has registered after its removal. Only a newer record shows that to the restore of a
@@ -81,7 +97,7 @@ impl Catalog {
         let record = records.by_node.entry(id.clone()).or_default();
         record.revision = self.revision;
         move_to_end(&mut record.disk_ids, disk.id);
-        self.append_current_address(&id);
+        self.record_registration(&id);
         Ok(Effect::Done)
     }
 
@@ -99,17 +115,27 @@ impl Catalog {
     pub(super) fn restore_acceptor_record(&mut self, id: NodeId, mut record: AcceptorRecord) {
         record.revision = self.revision;
         self.acceptor_records.by_node.insert(id.clone(), record);
-        self.append_current_address(&id);
+        self.record_registration(&id);
     }
 
-    fn append_current_address(&mut self, id: &NodeId) {
+    /// Copies the address and zone of a running node `id` to its record, and ends a recorded removal.
+    fn record_registration(&mut self, id: &NodeId) {
+        let has_zones = self.get_version() >= ClusterVersion(6);
         if self.has_registered_in_epoch(id)
             && let Some(record) = self.acceptor_records.by_node.get_mut(id)
         {
-            let address = self.nodes[id].get_peer().address;
-            if record.addresses.last() != Some(&address) {
+            let registration = &self.nodes[id].registration;
+            if record.addresses.last() != Some(&registration.peer.address) {
                 record.revision = self.revision;
-                move_to_end(&mut record.addresses, address);
+                move_to_end(&mut record.addresses, registration.peer.address.clone());
+            }
+            if has_zones && record.zone != registration.failure_domain {
+                record.revision = self.revision;
+                record.zone.clone_from(&registration.failure_domain);
+            }
+            if std::mem::take(&mut record.is_removed) {
+                record.revision = self.revision;
+                self.acceptor_records.unrecorded_ids.insert(id.clone());
             }
         }
     }

@@ -376,6 +376,7 @@ impl Catalog {
         // A restore that failed early requires acceptors that have no entry.
         if self.nodes.get(node).is_some() || !self.acceptor_records.required_ids.contains(node) {
             self.nodes.remove(node)?;
+            self.record_removal(node);
         }
         self.acceptor_records.required_ids.remove(node);
         self.last_store_writes.remove(node);

@@ -48,7 +48,7 @@ pub(super) async fn record_acceptors(controller: Arc<Controller>) -> Infallible 
 
 impl Controller {
     /// Writes every record now, since [`record_acceptors`] may not have, and a restore asks for them.
-    /// A backup must not depend on the object store, so a failure is only logged.
+    /// A backup or a node's removal must not depend on the object store, so a failure is only logged.
     pub async fn flush_acceptor_records(self: &Arc<Self>) {
         let records = self.read_catalog(|it| it.get_acceptor_records().by_node.clone());
         let write_record = |(id, record): (NodeId, AcceptorRecord)| async move {
@@ -92,7 +92,7 @@ impl Controller {
 
     /// `inventory` must have its abandoned epoch. An acceptor that `backup` lacks and whose record is
     /// older was removed before it.
-    pub(super) async fn find_added_acceptors(
+    pub(super) async fn read_newer_acceptor_records(
         &self,
         store: &StoreEndpoint,
         backup: &Catalog,
@@ -106,13 +106,11 @@ impl Controller {
             _ => None,
         };
         let request = PageServerRequest::ListAcceptorRecords(());
-        let mut ids = self.query_store(store, request, extract_ids).await?;
-        ids.retain(|id| backup.get_nodes().get(id).is_none());
-        for id in ids {
+        for id in self.query_store(store, request, extract_ids).await? {
             let before = inventory.get_record_limit();
             let record = self.read_acceptor_record(store, &id, before).await?;
             if record.revision > backup.get_revision() {
-                inventory.added_acceptors.insert(id, record);
+                inventory.newer_acceptor_records.insert(id, record);
             }
         }
         Ok(())

@@ -238,7 +238,7 @@ impl Controller {
         }
         self.find_abandoned_epoch(store, backup, &mut inventory)
             .await?;
-        self.find_added_acceptors(store, backup, &mut inventory)
+        self.read_newer_acceptor_records(store, backup, &mut inventory)
             .await?;
         self.recover_bundles(store).await?;
         self.read_object_store(store, &mut inventory).await?;

@@ -264,6 +264,7 @@ impl CommandGenerator {
                     revision: Revision(1),
                     addresses: vec!["former:1".into()],
                     disk_ids: vec![1],
+                    ..AcceptorRecord::default()
                 };
                 RestoreStep::SetAcceptorRecord(id, record)
             }
@@ -297,6 +298,7 @@ impl CommandGenerator {
                         disk: DiskStatus {
                             id: self.draw_below(3),
                             is_new: self.draw_bool(),
+                            is_damaged: false,
                         },
                     },
                 }

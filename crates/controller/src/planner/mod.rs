@@ -52,7 +52,9 @@ pub use ownership::{
 use placement::has_effect;
 pub use placement::{Placer, Reservation, apply_placed_command, place_restored_databases};
 pub use repair_queue::RepairQueue;
-pub use restoration::{Damage, DamagedDatabase, Inventory, Restoration, plan_restoration};
+pub use restoration::{
+    Damage, DamagedDatabase, Inventory, LostAcceptors, Restoration, plan_restoration,
+};
 pub use scan_queue::ScanQueue;
 pub use zone_audit::{AUDIT_STEP_INTERVAL, ZoneAudit};
 pub use zone_report::ZoneReport;

@@ -48,14 +48,22 @@ pub struct Inventory {
     pub announced_epochs: BTreeMap<DatabaseId, Epoch>,
     /// The disk of each fenced acceptor.
     pub disks: BTreeMap<NodeId, DiskStatus>,
-    /// The acceptors that the store has recorded since the backup, which lacks them.
-    pub added_acceptors: BTreeMap<NodeId, AcceptorRecord>,
+    /// What the store has recorded about acceptors since the backup, which may lack them.
+    pub newer_acceptor_records: BTreeMap<NodeId, AcceptorRecord>,
     /// Whether any fenced acceptor has logs or a recorded disk, unlike those of a restore test.
     pub has_original_acceptor: bool,
     /// In ascending order.
     pub restore_test_epochs: Vec<Epoch>,
     /// The epoch in which a restore test took the store from these acceptors.
     pub abandoned_epoch: Option<Epoch>,
+}
+
+/// The acceptors that may have had logs, and are missing or empty.
+#[derive(Clone, Debug)]
+pub struct LostAcceptors<'a> {
+    pub ids: Vec<&'a NodeId>,
+    /// Whether they are all in one zone, and each commit is in another zone too.
+    is_one_zone: bool,
 }
 
 impl Inventory {
@@ -120,74 +128,80 @@ impl Inventory {
             || databases.iter().any(lacks_copy)
     }
 
-    /// Returns whether a majority of the acceptors of `database` may be missing or empty. They may have
-    /// made commits, or discarded records, of which no other disk knows.
-    pub fn lacks_majority(&self, backup: &Catalog, database: &RestoredDatabase) -> bool {
+    /// Omits the acceptors that were removed, since those had no log.
+    pub fn list_lost_acceptors<'a>(&'a self, backup: &'a Catalog) -> LostAcceptors<'a> {
+        let nodes = backup.get_nodes().iter_role(Role::Acceptor);
+        let mut zones = BTreeMap::from_iter(nodes.map(|node| (node.get_id(), node.get_zone())));
+        let has_zone_redundancy = backup.get_version() >= ClusterVersion(5)
+            && BTreeSet::from_iter(zones.values()).len() >= 3;
+        for (id, record) in &self.newer_acceptor_records {
+            if record.is_removed {
+                zones.remove(id);
+            } else if record.zone.is_some() || !zones.contains_key(id) {
+                zones.insert(id, record.zone.as_deref());
+            }
+        }
+        // A power loss can tear every tail, but only one can have been synced. An election with every
+        // acceptor assumes that too.
+        let has_absent = zones.keys().any(|id| !self.disks.contains_key(id));
+        let is_torn = |id| self.disks.get(id).is_some_and(|disk| disk.is_damaged);
+        zones.retain(|id, _| self.has_lost_disk(backup, id) || has_absent && is_torn(*id));
+        // The zone of an acceptor that was added before cluster version 6 is unknown.
+        let is_zone_known = |(id, zone): (&&NodeId, &Option<&str>)| {
+            zone.is_some() || backup.get_nodes().get(id).is_some()
+        };
+        LostAcceptors {
+            is_one_zone: has_zone_redundancy
+                && zones.iter().all(is_zone_known)
+                && BTreeSet::from_iter(zones.values()).len() == 1,
+            ids: Vec::from_iter(zones.into_keys()),
+        }
+    }
+
+    /// Returns whether a majority of the acceptors of `database` may be among the `lost` ones. They may
+    /// have made commits, or discarded records, of which no other disk knows.
+    ///
+    /// No number of surviving copies rules that out. A member that was replaced while it was down keeps
+    /// its copy, and nothing but the catalog has a log's membership.
+    pub fn lacks_majority(
+        &self,
+        backup: &Catalog,
+        lost: &LostAcceptors,
+        database: &RestoredDatabase,
+    ) -> bool {
         let acceptor_count = database.definition.acceptor_count;
         let mut logs = self.list_logs(database.id);
         logs.retain(|(acceptor, _)| !self.has_lost_disk(backup, acceptor));
-        if database.log.is_deleted() {
-            return false;
-        }
-        let (entry, majority) = (backup.get_database(database.id), acceptor_count.div_ceil(2));
-        let is_member = |entry: &Database, id: &NodeId| entry.iter_acceptors().any(|it| it == id);
-        let is_writers_term = |term: Term| term > database.id.get_term_epoch(term).get_first_term();
-        let has_records = |(_, log): &&(NodeId, FencedLog)| {
-            is_writers_term(log.position.term) && log.trim_lsn < log.position.lsn
-        };
-        // A member that was replaced while it was down keeps its log. That has an earlier term than
-        // the others', unless the database was stopped.
-        let is_current = |(acceptor, log): &&&(NodeId, FencedLog)| {
-            let term = log.position.term;
-            let has_joined =
-                |entry: &Database| term > entry.newest_term && !is_member(entry, acceptor);
-            term == logs[0].1.position.term || entry.is_some_and(has_joined)
-        };
-        let required_count = match logs.first().is_some_and(has_records) {
-            true => majority,
-            false => acceptor_count,
-        };
-        if logs.iter().filter(is_current).count() >= required_count {
-            return false;
-        }
         // Only the acceptors that have restarted know a seal that has had no writer, so it needs no majority.
-        if logs.len() < majority && logs.iter().any(has_records) {
-            return true;
-        }
-        let acceptors = Vec::from_iter(backup.get_nodes().iter_role(Role::Acceptor));
-        let mut lost_nodes = acceptors.clone();
-        lost_nodes.retain(|node| self.has_lost_disk(backup, node.get_id()));
-        // Once it has had a writer, the log may have moved since the backup.
-        if let Some(entry) = entry
-            && !is_writers_term(
-                logs.first()
-                    .map_or(entry.newest_term, |(_, log)| log.position.term),
-            )
-        {
-            lost_nodes.retain(|node| is_member(entry, node.get_id()));
-        }
-        let added_ids = self.added_acceptors.keys();
-        let lost_added_count = added_ids
-            .filter(|id| self.has_lost_disk(backup, id))
-            .count();
-        let count_zones =
-            |nodes: &[&NodeEntry]| BTreeSet::from_iter(nodes.iter().map(|it| it.get_zone())).len();
-        // Each commit is in two of three zones. The zone of an added acceptor is unknown.
-        let is_one_zone_lost = count_zones(&acceptors) >= 3
-            && count_zones(&lost_nodes) == 1
-            && lost_added_count == 0
-            && backup.get_version() >= ClusterVersion(5);
-        !is_one_zone_lost && lost_nodes.len() + lost_added_count > acceptor_count / 2
+        let has_records = |(_, log): &&(NodeId, FencedLog)| {
+            log.position.term > get_log_epoch(log).get_first_term()
+                && log.trim_lsn < log.position.lsn
+        };
+        let is_on_minority =
+            logs.len() < acceptor_count.div_ceil(2) && logs.iter().any(has_records);
+        let may_be_majority = !lost.is_one_zone && lost.ids.len() > acceptor_count / 2;
+        !database.log.is_deleted() && (is_on_minority || may_be_majority)
     }
 
-    /// Returns whether `acceptor` is absent, or has not caught up on another disk than the recorded one.
+    /// Returns whether an acceptor takes part with a recorded disk that has caught up, with or without logs.
+    pub fn has_surviving_disk(&self, backup: &Catalog) -> bool {
+        let is_recorded = |id, disk_id| self.list_disk_ids(backup, id).last() == Some(&disk_id);
+        (self.disks.iter()).any(|(id, disk)| !disk.is_new && is_recorded(id, disk.id))
+    }
+
+    /// Returns whether `acceptor` is absent, or has not caught up on a corrupt disk or a replacement.
+    /// A replacement is recorded with the first log record of any database, and may lack all other logs.
     fn has_lost_disk(&self, backup: &Catalog, acceptor: &NodeId) -> bool {
-        let recorded_id = match self.added_acceptors.get(acceptor) {
-            Some(record) => record.disk_ids.last().copied(),
-            None => backup.get_acceptor_records().get_disk_id(acceptor),
-        };
+        let is_first_disk = |id| id != 0 && self.list_disk_ids(backup, acceptor) == [id];
         (self.disks.get(acceptor))
-            .is_none_or(|disk| disk.is_new && (disk.id == 0 || Some(disk.id) != recorded_id))
+            .is_none_or(|disk| disk.is_new && (disk.is_damaged || !is_first_disk(disk.id)))
+    }
+
+    /// Returns the recorded disks of `acceptor`, the current one last.
+    fn list_disk_ids<'a>(&'a self, backup: &'a Catalog, acceptor: &NodeId) -> &'a [u64] {
+        let newer_record = self.newer_acceptor_records.get(acceptor);
+        let record = newer_record.or(backup.get_acceptor_records().by_node.get(acceptor));
+        record.map_or(&[], |record| &record.disk_ids)
     }
 
     /// Fails if a restore test has extended or deleted a database that has no log to show that.

@@ -8,7 +8,7 @@ use tenure_controller::planner::{
 };
 use tenure_protocol::messages::acceptor_control::{DiskStatus, FencedLog};
 use tenure_protocol::messages::append::LogPosition;
-use tenure_protocol::messages::page_server::{StoredDatabase, StoredIndex};
+use tenure_protocol::messages::page_server::{AcceptorRecord, StoredDatabase, StoredIndex};
 use tenure_protocol::{DatabaseId, Epoch, Lsn, NodeId, Seal, Term};
 
 use crate::script::{NODES, Script, build_create_command, build_registration, list_names};
@@ -124,49 +124,56 @@ fn log_is_sealed_only_if_the_object_store_has_all_of_it() {
 }
 
 /// Of five acceptors, those without an element of `logs` are absent, and `backup` may lack the last two.
-fn lacks_majority(backup: &Script, logs: [Option<Log>; 5]) -> bool {
+/// The store has `newer_records`, and a record without a zone of each other acceptor that `backup` lacks.
+fn lacks_majority(
+    backup: &Script,
+    logs: [Option<Log>; 5],
+    newer_records: &[(&str, AcceptorRecord)],
+) -> bool {
     let mut inventory = build_inventory(backup, &logs.map(|it| it.unwrap_or(REMOVED)), Some(9));
     for (number, log) in (1..).zip(logs) {
         let id = NodeId::from(format!("acceptor-{number}").as_str());
         if backup.catalog.get_nodes().get(&id).is_none() {
-            (inventory.added_acceptors).insert(id.clone(), Default::default());
+            (inventory.newer_acceptor_records).insert(id.clone(), Default::default());
         }
         let disk = DiskStatus {
             id: 1,
-            is_new: false,
+            ..DiskStatus::default()
         };
         inventory.disks.extend(log.map(|_| (id, disk)));
     }
+    for (id, record) in newer_records {
+        (inventory.newer_acceptor_records).insert((*id).into(), record.clone());
+    }
     let database = &plan_inventory(&backup.catalog, &inventory).databases[0];
-    inventory.lacks_majority(&backup.catalog, database)
+    let lost = inventory.list_lost_acceptors(&backup.catalog);
+    inventory.lacks_majority(&backup.catalog, &lost, database)
 }
 
-/// The log is on any three of five acceptors. One other may have the copy of a former member.
+/// The log is on any three of five acceptors. Each other one may have the copy of a former member.
 #[test]
-fn log_lacks_a_majority_whenever_two_members_are_absent() {
+fn log_lacks_a_majority_whenever_two_members_may_be_absent() {
     const SEALED: Log = (4, 9, 9);
-    let mut backup = Script::create_running();
-    for added_name in ["acceptor-3", "acceptor-4", "acceptor-5"] {
-        backup.register_node(added_name);
-        let masks = (0..32u32).flat_map(|absent| (0..32u32).map(move |members| (absent, members)));
-        for (absent, members) in masks.filter(|(_, members)| members.count_ones() == 3) {
-            for (member_log, former_bit) in
-                (0..6).flat_map(|bit| [(SEALED, bit), ((4, 9, 12), bit)])
-            {
-                let logs =
-                    [0, 1, 2, 3, 4].map(|bit| match (absent >> bit & 1, members >> bit & 1) {
-                        (1, _) => None,
-                        (_, 1) => Some(member_log),
-                        _ if bit == former_bit => Some((1, 0, 5)),
-                        _ => Some(REMOVED),
-                    });
-                let expected = match (absent & members).count_ones() {
-                    0 => false,
-                    // One of two sealed copies may be a former member's.
-                    1 => absent.count_ones() > 1 && member_log == SEALED,
-                    _ => true,
-                };
-                assert_eq!(lacks_majority(&backup, logs), expected, "{logs:?}");
+    const OPEN: Log = (4, 9, 12);
+    for mut backup in [Script::create_running(), Script::create_stopped()] {
+        for added_name in ["acceptor-3", "acceptor-4", "acceptor-5"] {
+            backup.register_node(added_name);
+            let masks = (0..32u32).flat_map(|absent| (0..32u32).map(move |it| (absent, it)));
+            for (absent, members) in masks.filter(|(_, members)| members.count_ones() == 3) {
+                let former_logs = [REMOVED, (1, 0, 5), SEALED, OPEN];
+                for (member_log, former_log) in former_logs
+                    .iter()
+                    .flat_map(|it| [(SEALED, *it), (OPEN, *it)])
+                {
+                    let logs =
+                        [0, 1, 2, 3, 4].map(|bit| match (absent >> bit & 1, members >> bit & 1) {
+                            (1, _) => None,
+                            (_, 1) => Some(member_log),
+                            _ => Some(former_log),
+                        });
+                    let expected = absent.count_ones() > 1;
+                    assert_eq!(lacks_majority(&backup, logs, &[]), expected, "{logs:?}");
+                }
             }
         }
     }
@@ -175,11 +182,60 @@ fn log_lacks_a_majority_whenever_two_members_are_absent() {
 /// After the backup, acceptor-4 joined, and acceptor-5 replaced it while it was down. A member that has
 /// missed an election looks the same, if acceptor-5 was a spare.
 #[test]
-#[should_panic(expected = "the former member counts")]
-fn known_issue_member_that_joined_and_left_after_the_backup_does_not_count() {
+fn member_that_joined_and_left_after_the_backup_does_not_count() {
     let logs = [Some(REMOVED), None, Some((6, 9, 12)), Some((4, 0, 5)), None];
+    assert!(lacks_majority(&Script::create_running(), logs, &[]));
+}
+
+/// The first log record of any database records a replacement, long before it has caught up.
+#[test]
+fn disk_that_has_not_caught_up_is_lost_unless_it_is_the_intact_first_one() {
     let backup = Script::create_running();
-    assert!(lacks_majority(&backup, logs), "the former member counts");
+    let ids = ["acceptor-1", "acceptor-2", "acceptor-3"].map(NodeId::from);
+    for (disk_ids, is_new, is_damaged, running_count, expected) in [
+        (vec![2], true, false, 2, false),
+        (vec![2], true, true, 3, true),
+        (vec![1, 2], true, false, 3, true),
+        (vec![1], true, false, 3, true),
+        (vec![], true, false, 3, true),
+        (vec![1, 2], false, false, 2, false),
+        // Only its tail is torn.
+        (vec![2], false, true, 3, false),
+        (vec![2], false, true, 2, true),
+    ] {
+        let record = AcceptorRecord {
+            disk_ids,
+            ..AcceptorRecord::default()
+        };
+        let running_ids = ids[..running_count].iter().cloned();
+        let mut inventory = Inventory {
+            disks: running_ids.map(|id| (id, DiskStatus::default())).collect(),
+            newer_acceptor_records: [(ids[0].clone(), record.clone())].into(),
+            ..Inventory::default()
+        };
+        let disk = DiskStatus {
+            id: 2,
+            is_new,
+            is_damaged,
+        };
+        inventory.disks.insert(ids[0].clone(), disk);
+        let lost = inventory.list_lost_acceptors(&backup.catalog);
+        assert_eq!(lost.ids.contains(&&ids[0]), expected, "{record:?} {disk:?}");
+    }
+}
+
+#[test]
+fn acceptor_that_was_removed_after_the_backup_is_not_lost() {
+    let (backup, log) = (Script::create_running(), Some((4, 9, 12)));
+    let logs = [None, None, log, log, None];
+    let record = AcceptorRecord {
+        is_removed: true,
+        ..AcceptorRecord::default()
+    };
+    let records = ["acceptor-1", "acceptor-5"].map(|id| (id, record.clone()));
+    assert!(lacks_majority(&backup, logs, &records[..1]));
+    assert!(lacks_majority(&backup, logs, &records[1..]));
+    assert!(!lacks_majority(&backup, logs, &records));
 }
 
 #[test]

@@ -1,7 +1,7 @@
 //! Small objects that only a restore reads. Each repeats a fact that its backup may be too old for.
 //!
 //! ```text
-//! acceptors/<node id>/<revision>    the acceptor's addresses and disks
+//! acceptors/<node id>/<revision>    the acceptor's addresses, disks, zone and removal
 //! branches/<database id>            the ancestors' objects that the branch's first index refers to
 //! names/<database id>               the name of a deleted database, which outlasts the removal of its tombstone
 //! rehearsals                        the epochs that a restore test has started
@@ -18,7 +18,8 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 use tenure_protocol::messages::append::TermHistory;
 use tenure_protocol::messages::page_server::{AcceptorRecord, BorrowedObject};
-use tenure_protocol::{DatabaseId, Epoch, NodeId, Revision};
+use tenure_protocol::version::with_message_version;
+use tenure_protocol::{ClusterVersion, DatabaseId, Epoch, NodeId, Revision};
 
 use super::Storage;
 use super::envelope::{Envelope, encode_envelope};
@@ -30,6 +31,8 @@ const NAME_PREFIX: &str = "names";
 const RESTORE_TESTS_NAME: &str = "rehearsals";
 const MAGIC: &[u8; 4] = b"TNRR";
 const FORMAT_VERSION: u16 = 1;
+/// The cluster version whose message encoding each format version, from 1 on, has.
+const ENCODINGS: [ClusterVersion; 2] = [ClusterVersion(5), ClusterVersion(6)];
 const MAX_CONCURRENT_READ_COUNT: usize = 32;
 
 impl Storage {
@@ -39,7 +42,8 @@ impl Storage {
         id: &NodeId,
         record: &AcceptorRecord,
     ) -> Result<(), StorageError> {
-        (self.write_cluster_record(&get_acceptor_path(id, record.revision), record)).await
+        let path = get_acceptor_path(id, record.revision);
+        (self.write_cluster_object(&path, encode_acceptor_record(record))).await
     }
 
     pub async fn list_acceptor_records(&self) -> Result<Vec<NodeId>, StorageError> {
@@ -72,10 +76,17 @@ impl Storage {
         path: &Path,
         record: &impl Serialize,
     ) -> Result<(), StorageError> {
+        (self.write_cluster_object(path, encode_envelope(MAGIC, FORMAT_VERSION, record))).await
+    }
+
+    async fn write_cluster_object(
+        &self,
+        path: &Path,
+        contents: Vec<u8>,
+    ) -> Result<(), StorageError> {
         self.ownership.check_owner().await?;
-        let contents = encode_envelope(MAGIC, FORMAT_VERSION, record).into();
         let storage = self.with_reserve();
-        (storage.write_object(path, contents, PutMode::Overwrite)).await?;
+        (storage.write_object(path, contents.into(), PutMode::Overwrite)).await?;
         self.ownership.check_owner().await
     }
 
@@ -149,8 +160,7 @@ impl Storage {
         &self,
         path: &Path,
     ) -> Result<T, StorageError> {
-        let bytes = self.client.read_object(path).await?;
-        Envelope::parse(path, &bytes, MAGIC, FORMAT_VERSION)?.decode_body()
+        decode_envelope(path, &self.client.read_object(path).await?)
     }
 
     /// Returns the default for a missing or corrupt object, since an earlier release wrote none either.
@@ -167,6 +177,21 @@ impl Storage {
             result => result,
         }
     }
+}
+
+/// Uses format version 2 only for the fields that need it, which are empty before cluster version 6.
+fn encode_acceptor_record(record: &AcceptorRecord) -> Vec<u8> {
+    let version = 1 + u16::from(record.zone.is_some() || record.is_removed);
+    with_message_version(ENCODINGS[usize::from(version) - 1], || {
+        encode_envelope(MAGIC, version, record)
+    })
+}
+
+fn decode_envelope<T: DeserializeOwned>(path: &Path, bytes: &[u8]) -> Result<T, StorageError> {
+    let envelope = Envelope::parse(path, bytes, MAGIC, ENCODINGS.len() as u16)?;
+    with_message_version(ENCODINGS[usize::from(envelope.version) - 1], || {
+        envelope.decode_body()
+    })
 }
 
 /// An object's path would escape some characters of `id`, and a directory's listing would not.
@@ -216,6 +241,28 @@ pub(super) fn list_record_paths(id: DatabaseId) -> [Path; 3] {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn acceptor_record_has_the_released_format_without_a_zone_or_removal() {
+        let released = AcceptorRecord {
+            revision: Revision(7),
+            addresses: vec!["host:1".into()],
+            disk_ids: vec![8],
+            ..AcceptorRecord::default()
+        };
+        let fields = (released.revision, &released.addresses, &released.disk_ids);
+        let expected = encode_envelope(MAGIC, 1, &fields);
+        assert_eq!(encode_acceptor_record(&released), expected);
+        for (zone, is_removed) in [(None, false), (None, true), (Some("z1".into()), false)] {
+            let record = AcceptorRecord {
+                zone,
+                is_removed,
+                ..released.clone()
+            };
+            let decoded = decode_envelope(&"record".into(), &encode_acceptor_record(&record));
+            assert_eq!(decoded.ok(), Some(record));
+        }
+    }
 
     #[test]
     fn acceptor_id_is_parsed_from_its_prefix() {

@@ -4,6 +4,7 @@ use serde::{Deserialize, Serialize};
 
 use super::append::{LogExtent, LogPosition};
 use crate::service::define_service;
+use crate::version::FieldSince;
 use crate::{DatabaseId, Lsn, NodeId, Revision, Seal, Term};
 
 define_service! {
@@ -48,12 +49,15 @@ pub enum AcceptorRequest {
 }
 
 /// An acceptor's data directory.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct DiskStatus {
     /// Random, or 0 if the directory has no space for one.
     pub id: u64,
     /// Whether it started empty, and has not caught up since.
     pub is_new: bool,
+    /// Whether a start found its journal missing, corrupt or torn, and it has not caught up since.
+    #[serde(with = "FieldSince::<6>")]
+    pub is_damaged: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -228,6 +228,11 @@ pub struct AcceptorRecord {
     pub revision: Revision,
     pub addresses: Vec<SmolStr>,
     pub disk_ids: Vec<u64>,
+    #[serde(with = "FieldSince::<6>")]
+    pub zone: Option<String>,
+    /// The operator has removed the node, which requires that it has no log.
+    #[serde(with = "FieldSince::<6>")]
+    pub is_removed: bool,
 }
 
 /// Who may log in to a database as of `revision`. The object store has it in this encoding.

@@ -148,9 +148,9 @@ store_structs! {
         idle_lease_timeout_ms since 5,
     }
     AcceptorRecords { required_ids, by_node, unrecorded_ids }
-    AcceptorRecord { revision, addresses, disk_ids }
+    AcceptorRecord { revision, addresses, disk_ids, zone since 6, is_removed since 6 }
     AccessChange { database, revision }
-    DiskStatus { id, is_new }
+    DiskStatus { id, is_new, is_damaged since 6 }
     LogEntry { command, time, placement since 5 }
     Placement { revision, previous_writer, shard, acceptors, page_servers }
     ComputeShard { node, shard }

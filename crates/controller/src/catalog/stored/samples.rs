@@ -35,7 +35,9 @@ pub fn list_commands() -> Vec<(&'static str, Command)> {
         ("set_skipped_pins", Command::SetSkippedPins { database: DatabaseId(113), borrowed_objects: vec![BORROWED_OBJECT] }),
         ("require_acceptors", Command::RequireAcceptors(vec!["a1".into()])),
         ("restore_acceptor_record", Command::Restore(Epoch(1), RestoreStep::SetAcceptorRecord("a1".into(), build_acceptor_record()))),
-        ("set_acceptor_disk", Command::SetAcceptorDisk { node: "a1".into(), incarnation: Revision(116), disk: DiskStatus { id: 117, is_new: true } }),
+        ("restore_removed_acceptor_record", Command::Restore(Epoch(1), RestoreStep::SetAcceptorRecord("a1".into(), AcceptorRecord { zone: Some("z1".into()), is_removed: true, ..build_acceptor_record() }))),
+        ("set_acceptor_disk", Command::SetAcceptorDisk { node: "a1".into(), incarnation: Revision(116), disk: DiskStatus { id: 117, is_new: true, is_damaged: false } }),
+        ("set_damaged_acceptor_disk", Command::SetAcceptorDisk { node: "a1".into(), incarnation: Revision(116), disk: DiskStatus { id: 117, is_new: true, is_damaged: true } }),
         ("finish_acceptor_record", Command::FinishAcceptorRecord("a1".into(), Revision(118))),
         ("record_layer_write", Command::RecordStoreWrite("p1".into(), StoreWrite::Layer { database: DatabaseId(1), version: (Revision(2), 3), nonce: 4 })),
         ("record_index_write", Command::RecordStoreWrite("p1".into(), StoreWrite::Index { database: DatabaseId(1), version: (Revision(2), 3) })),
@@ -200,6 +202,7 @@ fn build_acceptor_record() -> AcceptorRecord {
         revision: Revision(119),
         addresses: vec!["host:1".into(), "host:2".into()],
         disk_ids: vec![120, 121],
+        ..AcceptorRecord::default()
     }
 }
 
