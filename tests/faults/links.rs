@@ -337,23 +337,48 @@ async fn drain_nodes(cluster: &FaultCluster, node_ids: &[String]) -> u64 {
     database_count
 }
 
+/// Returns the result of `work`, which runs while a statement of `waiter` waits for a lock of `holder`.
+async fn run_during_lock_wait<T>(
+    holder: &Client,
+    waiter: &Client,
+    work: impl Future<Output = T>,
+) -> T {
+    let lock = "SELECT pg_advisory_xact_lock(1)";
+    let script = format!("SET idle_in_transaction_session_timeout = 0; BEGIN; {lock}");
+    holder.batch_execute(&script).await.unwrap();
+    let run_work = async {
+        let sql = "SELECT count(*) FROM pg_locks WHERE NOT granted";
+        let is_waiting = async || query_integer(holder, sql).await.unwrap() == 1;
+        wait_until("the statement waits for the lock", is_waiting).await;
+        let output = work.await;
+        holder.batch_execute("COMMIT").await.unwrap();
+        output
+    };
+    let (result, output) = tokio::join!(waiter.batch_execute(lock), run_work);
+    result.unwrap();
+    output
+}
+
 #[tokio::test]
 async fn busy_gateway_leaves_its_relay_before_the_drain_ends() {
-    let (cluster, proxies, _pinned, [mut open, mut idle]) = start_relayed_sessions().await;
+    let (cluster, proxies, pinned, [mut open, mut idle]) = start_relayed_sessions().await;
     let others = list_other_nodes(&cluster, &cluster.get_writer_node("relayed").await);
     let begin = "BEGIN; INSERT INTO items VALUES (1)";
-    open.batch_execute(begin).await.unwrap();
-    proxies.heal_links();
-    drain_nodes(&cluster, &others).await;
-    // The candidate of the postponed handoff would count too.
-    let has_no_handoff = async || {
-        let database = cluster.get("/v1/databases/relayed").await;
-        let handoff = &database.expect_status(200)["handoff"];
-        handoff.is_null() || !handoff["ended_at_us"].is_null()
+    let heal_and_drain = async {
+        proxies.heal_links();
+        drain_nodes(&cluster, &others).await;
+        // The candidate of the postponed handoff would count too.
+        let has_no_handoff = async || {
+            let database = cluster.get("/v1/databases/relayed").await;
+            let handoff = &database.expect_status(200)["handoff"];
+            handoff.is_null() || !handoff["ended_at_us"].is_null()
+        };
+        wait_until("no handoff is active", has_no_handoff).await;
+        open.batch_execute(begin).await.unwrap();
+        drain_nodes(&cluster, &others).await
     };
-    wait_until("no handoff is active", has_no_handoff).await;
-    let database_count = drain_nodes(&cluster, &others).await;
-    assert_ne!(database_count, 0, "the relay of a transaction is drained");
+    let database_count = run_during_lock_wait(&pinned, &idle, heal_and_drain).await;
+    assert_ne!(database_count, 0, "the relay of a statement is drained");
 
     // Each transaction begins before the previous one commits, unless the gateway holds it.
     let is_stopped = Cell::new(false);
@@ -555,19 +580,35 @@ async fn replaced_gateway_keeps_its_relay_and_its_transactions() {
     client.batch_execute("COMMIT").await.unwrap();
 }
 
-/// Only a moment without a transaction lets the gateway reconnect.
 #[tokio::test]
-#[should_panic(expected = "the relay is still in use")]
-async fn known_issue_gateway_with_an_open_transaction_leaves_its_relay() {
-    let (cluster, proxies, _pinned, [client, _]) = start_relayed_sessions().await;
+async fn gateway_with_an_open_transaction_leaves_its_relay() {
+    let (cluster, proxies, pinned, [client, _]) = start_relayed_sessions().await;
     let others = list_other_nodes(&cluster, &cluster.get_writer_node("relayed").await);
     let script = "SET idle_in_transaction_session_timeout = 0; BEGIN; INSERT INTO items VALUES (1)";
     client.batch_execute(script).await.unwrap();
     proxies.heal_links();
     let is_drained = async || drain_nodes(&cluster, &others).await == 0;
-    let drain = wait_until("the relay is drained", is_drained);
-    let result = tokio::time::timeout(Duration::from_secs(15), drain).await;
-    client.batch_execute("COMMIT").await.unwrap();
+    wait_until("the relay is drained", is_drained).await;
+    proxies.impair_links(&["gateway-2"], &others, Cut);
+    let script = "INSERT INTO items VALUES (2); COMMIT";
+    client.batch_execute(script).await.unwrap();
+    let row_count = query_integer(&pinned, "SELECT count(*) FROM items").await;
+    assert_eq!(row_count.unwrap(), 2);
+}
+
+/// Only a moment without a request lets the gateway reconnect.
+#[tokio::test]
+#[should_panic(expected = "the relay is still in use")]
+async fn known_issue_gateway_with_a_running_statement_leaves_its_relay() {
+    let (cluster, proxies, pinned, [client, _]) = start_relayed_sessions().await;
+    let others = list_other_nodes(&cluster, &cluster.get_writer_node("relayed").await);
+    let is_drained = async || drain_nodes(&cluster, &others).await == 0;
+    let heal_and_drain = async {
+        proxies.heal_links();
+        let drain = wait_until("the relay is drained", is_drained);
+        tokio::time::timeout(Duration::from_secs(15), drain).await
+    };
+    let result = run_during_lock_wait(&pinned, &client, heal_and_drain).await;
     wait_until("the relay is drained", is_drained).await;
     assert!(result.is_ok(), "the relay is still in use");
 }

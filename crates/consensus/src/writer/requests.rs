@@ -28,9 +28,10 @@ pub fn answer_for_unknown_writer(message: &GatewayMessage) -> Option<WriterMessa
             *id,
             SessionResponse::NotExecuted,
         )),
-        GatewayMessage::Session(..) | GatewayMessage::Detach | GatewayMessage::GetSettings(()) => {
-            None
-        }
+        GatewayMessage::Session(..)
+        | GatewayMessage::Detach
+        | GatewayMessage::GetSettings(())
+        | GatewayMessage::ReplaceLink(_) => None,
     }
 }
 
@@ -50,6 +51,12 @@ impl Writer {
                 self.attach_holder(link, holder, sessions, now)
             }
             GatewayMessage::GetSettings(()) => self.send_settings(link),
+            GatewayMessage::ReplaceLink(holder) => {
+                if let Some(older_link) = self.sessions.find_link(holder).filter(|it| *it < link) {
+                    self.sessions.links.remove(&older_link);
+                    self.sessions.links.insert(link, Some(holder));
+                }
+            }
             GatewayMessage::Detach => {
                 if let Some(holder) = self.sessions.links.remove(&link).flatten() {
                     self.close_sessions(self.sessions.list_sessions_of(holder), now);

@@ -147,6 +147,34 @@ fn leases_of_a_silent_gateway_end_only_on_the_controllers_word() {
     }
 }
 
+/// The old link may still deliver messages, and closes after the new one has attached.
+#[test]
+fn transaction_continues_on_a_link_that_replaces_its_own() {
+    for closes_new_link in [false, true] {
+        let mut cluster = Cluster::start();
+        assert!(cluster.is_served(OLD, 1, Work::BeginWrite));
+        let (new_link, now) = (tenure_consensus::writer::LinkId(2), cluster.now);
+        let (holder, transaction) = (HOLDER, build_transaction(1, cluster.step_count));
+        let sessions = vec![build_attached_session(1, transaction)];
+        let writer = &mut cluster.hosts[OLD].writer;
+        for (link, message) in [
+            (new_link, GatewayMessage::ReplaceLink(holder)),
+            (LINK, GatewayMessage::ReplaceLink(holder)),
+            (LINK, GatewayMessage::Detach),
+            (new_link, GatewayMessage::Attach { holder, sessions }),
+        ] {
+            writer.handle_gateway_message(link, message, now);
+        }
+        writer.handle_link_closed(if closes_new_link { new_link } else { LINK }, now);
+        cluster.run_until_idle();
+        let aborted_sessions = &cluster.hosts[OLD].aborted_sessions;
+        assert_eq!(
+            aborted_sessions.contains(&build_session(1)),
+            closes_new_link
+        );
+    }
+}
+
 /// Counterexample: the next statement of a rolled-back transaction runs outside it.
 #[test]
 fn transaction_of_a_closed_link_cannot_continue() {

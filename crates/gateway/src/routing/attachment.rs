@@ -14,8 +14,8 @@ use super::{Recipient, Router};
 pub(super) struct Attachment {
     pub route: Route,
     pub phase: Phase,
-    /// Whether the writer has ever answered an `Attach` under this route.
-    has_answered: bool,
+    /// Whether the writer has answered an `Attach` under this route, since any planned reconnection.
+    pub has_answered: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -173,6 +173,9 @@ impl Router {
                 })
                 .collect(),
         };
+        if self.writer_with_old_link == Some(recipient.writer) {
+            self.send_message(recipient.clone(), GatewayMessage::ReplaceLink(self.holder));
+        }
         self.send_message(recipient.clone(), message);
         if self.settings != GatewaySettings::default() {
             self.send_message(recipient, GatewayMessage::GetSettings(()));
@@ -183,6 +186,7 @@ impl Router {
     }
 
     pub(super) fn detach(&mut self) {
+        self.writer_with_old_link = None;
         if let Some(recipient) = self.get_attached_recipient() {
             self.send_message(recipient, GatewayMessage::Detach);
         }
@@ -215,7 +219,7 @@ impl Router {
         if attachment.route.writer.id != writer || attachment.phase == Phase::Detached {
             return;
         }
-        attachment.has_answered = true;
+        (attachment.has_answered, self.writer_with_old_link) = (true, None);
         (self.unanswered_since, self.idle_lookup_at) = (None, Duration::ZERO);
         let previous_phase = std::mem::replace(&mut attachment.phase, phase);
         self.release_held_commands(now);

@@ -102,6 +102,8 @@ pub struct Router {
     quiescence: Option<Quiescence>,
     /// Until then, commands outside a transaction wait for a planned reconnection.
     reconnection_deadline: Duration,
+    /// The writer that has this router's transactions on a previous connection, until an `Attach` is answered.
+    writer_with_old_link: Option<WriterId>,
     /// As the current writer, or else its predecessor, last stated them.
     settings: GatewaySettings,
     is_lookup_in_flight: bool,
@@ -131,6 +133,7 @@ impl Router {
             successor: None,
             quiescence: None,
             reconnection_deadline: Duration::ZERO,
+            writer_with_old_link: None,
             settings: GatewaySettings::default(),
             is_lookup_in_flight: false,
             lookup_backoff: Backoff::LOOKUP,

@@ -1,6 +1,7 @@
 //! The connection from this shard to one compute shard, shared by all databases there.
 
 use std::convert::Infallible;
+use std::pin::pin;
 use std::rc::Rc;
 use std::time::Duration;
 
@@ -11,7 +12,7 @@ use tenure_protocol::{DatabaseId, WriterId};
 use tenure_rpc::{Endpoint, FairSender, RpcError, connect_with_relay};
 
 use super::Shard;
-use crate::routing::Envelope;
+use crate::routing::{Envelope, HOLD_TIMEOUT, Router};
 
 const RELAY_CHECK_INTERVAL: Duration = Duration::from_millis(100);
 const IDLE_CHECK_INTERVAL: Duration = Duration::from_millis(5);
@@ -49,18 +50,45 @@ impl Link {
 
 async fn run_link(shard: Rc<Shard>, endpoint: Endpoint) {
     let path = shard.node.get_links().get_path(&endpoint.address);
-    let error = tokio::select! {
+    // The connection stays open until this future is dropped.
+    let mut dispatch = pin!(dispatch_messages(&shard, &endpoint, &path));
+    tokio::select! {
         biased;
-        Err(error) = dispatch_messages(&shard, &endpoint, &path) => error,
-        () = wait_until_relay_is_unneeded(&shard, &endpoint, &path), if path.relay.is_some() => RpcError::Closed,
+        Err(error) = &mut dispatch => {
+            tracing::debug!(?endpoint, %error, "no connection to a compute shard");
+            remove_link(&shard, &endpoint, Router::handle_disconnect);
+        }
+        () = wait_until_relay_is_unneeded(&shard, &endpoint, &path), if path.relay.is_some() => {
+            tracing::debug!(?endpoint, "leaving the relay to a compute shard");
+            let databases = remove_link(&shard, &endpoint, Router::reconnect);
+            let _ = tokio::time::timeout(HOLD_TIMEOUT, wait_for_attachments(&shard, databases)).await;
+        }
+    }
+}
+
+/// Returns the link's databases. There is no await in it, so each router has its `event` before it sends again.
+fn remove_link(
+    shard: &Rc<Shard>,
+    endpoint: &Endpoint,
+    event: fn(&mut Router, &Endpoint, Duration),
+) -> FxHashSet<DatabaseId> {
+    let link = shard.state.borrow_mut().links.remove(endpoint);
+    let databases = link.map(|link| link.databases).unwrap_or_default();
+    for database in &databases {
+        shard.update_router(*database, |router, now| event(router, endpoint, now));
+    }
+    databases
+}
+
+/// Returns once the transactions of `databases` have moved to the next connection.
+async fn wait_for_attachments(shard: &Shard, databases: FxHashSet<DatabaseId>) {
+    let needs_old_link = |id: &DatabaseId| {
+        (shard.state.borrow().databases.get(id)).is_some_and(|it| it.router.needs_old_link())
     };
-    tracing::debug!(?endpoint, %error, "no connection to a compute shard");
-    // There is no await from here on, so every router learns of the loss before it sends again.
-    let link = shard.state.borrow_mut().links.remove(&endpoint);
-    for database in link.into_iter().flat_map(|link| link.databases) {
-        shard.update_router(database, |router, now| {
-            router.handle_disconnect(&endpoint, now)
-        });
+    for id in databases {
+        while needs_old_link(&id) {
+            tokio::time::sleep(IDLE_CHECK_INTERVAL).await;
+        }
     }
 }
 
@@ -92,11 +120,11 @@ async fn wait_until_relay_is_unneeded(shard: &Shard, endpoint: &Endpoint, path: 
             hold_interval = (hold_interval * 2).min(MAX_HOLD_INTERVAL);
         }
         let state = &mut *shard.state.borrow_mut();
-        let mut can_reconnect = true;
+        let (mut can_reconnect, version) = (true, shard.node.get_secret().get_cluster_version());
         for id in (state.links.get(endpoint).into_iter()).flat_map(|it| &it.databases) {
             if let Some(database) = state.databases.get_mut(id) {
                 (database.router).prepare_reconnection(endpoint, hold_deadline);
-                can_reconnect &= database.router.can_reconnect(endpoint);
+                can_reconnect &= database.router.can_reconnect(endpoint, version);
             }
         }
         if can_reconnect {

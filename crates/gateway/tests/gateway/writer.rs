@@ -156,7 +156,9 @@ impl State {
                 self.leases.extend(leases);
                 self.notice.clone().map(WriterMessage::Notice)
             }
-            GatewayMessage::Detach | GatewayMessage::GetSettings(()) => None,
+            GatewayMessage::Detach
+            | GatewayMessage::GetSettings(())
+            | GatewayMessage::ReplaceLink(_) => None,
             GatewayMessage::Session(session, command) => (self.handle_command(session, command))
                 .map(|(id, response)| WriterMessage::Response(session, id, response)),
         };

@@ -5,6 +5,7 @@ mod idle_leases;
 mod partial_results;
 mod quiescence;
 mod random;
+mod reconnection;
 mod resumption;
 mod script;
 mod statement_timeouts;

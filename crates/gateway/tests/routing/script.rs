@@ -14,7 +14,9 @@ use tenure_protocol::messages::session::{
 use tenure_protocol::statement::{
     Execution, Reply, Request, SessionState, StateId, Step, Timeouts,
 };
-use tenure_protocol::{Peer, Revision, Route, SessionId, Term, WriterId, WriterLocation};
+use tenure_protocol::{
+    ClusterVersion, Peer, Revision, Route, SessionId, Term, WriterId, WriterLocation,
+};
 use tenure_rpc::Endpoint;
 
 pub struct Script {
@@ -190,6 +192,18 @@ impl Script {
         self.drain_actions()
     }
 
+    /// Returns `None` if the router cannot leave its connection to `writer` in cluster `version`.
+    pub fn reconnect_writer(&mut self, writer: u64, version: u16) -> Option<String> {
+        let endpoint = Endpoint::from(&create_location(writer));
+        (self
+            .router
+            .can_reconnect(&endpoint, ClusterVersion(version)))
+        .then(|| {
+            self.router.reconnect(&endpoint, self.now);
+            self.drain_actions()
+        })
+    }
+
     /// Lets time pass, calling the router only at the deadlines that it asks for.
     pub fn advance_ms(&mut self, milliseconds: u64) -> String {
         let end = self.now + Duration::from_millis(milliseconds);
@@ -278,6 +292,7 @@ impl Script {
             GatewayMessage::Watch => return "watch".to_owned(),
             GatewayMessage::Detach => return "detach".to_owned(),
             GatewayMessage::GetSettings(()) => return "getsettings".to_owned(),
+            GatewayMessage::ReplaceLink(_) => return "replacelink".to_owned(),
             GatewayMessage::Attach { sessions, .. } => {
                 let names = sessions.iter().map(|session| {
                     let pin = if session.pins.has_temp_object {

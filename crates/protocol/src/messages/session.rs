@@ -130,6 +130,10 @@ pub enum GatewayMessage {
     /// Follows the `Attach` of a holder that knows other settings than the default ones.
     #[serde(with = "VariantSince::<5>")]
     GetSettings(()),
+    /// Precedes the `Attach` of a holder whose previous connection is still open, and has no request in
+    /// progress. Its transactions continue on this one, where an `Attach` alone would roll them back.
+    #[serde(with = "VariantSince::<6>")]
+    ReplaceLink(LeaseHolder),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
