@@ -398,8 +398,8 @@ impl Session {
     fn push_commit(&mut self, output: StepOutput) {
         let previous = std::mem::replace(&mut self.transaction, Transaction::Idle);
         self.transaction_number = self.transaction_number.wrapping_add(1);
-        if matches!(previous, Transaction::Declared(_)) {
-            // An empty block commits even without a lease.
+        if matches!(previous, Transaction::Declared(_)) && self.batch.steps.is_empty() {
+            // An empty block commits even without a lease. Any step is that of an earlier block, which must still fail.
             self.transaction_loss = None;
         }
         if matches!(previous, Transaction::Implicit | Transaction::Open) {

@@ -40,6 +40,39 @@ async fn lost_transaction_accepts_cleanup_and_refuses_statements_and_commit() {
 }
 
 #[tokio::test]
+async fn no_script_commits_a_part_of_a_lost_transaction() {
+    const STATEMENTS: [&str; 5] = [
+        "COMMIT",
+        "COMMIT AND CHAIN",
+        "BEGIN",
+        "UPDATE b",
+        "SAVEPOINT b",
+    ];
+    let cluster = Cluster::start().await;
+    let mut client = cluster.connect_raw().await;
+    for case_index in 0..STATEMENTS.len().pow(3) {
+        let get_statement =
+            |it| STATEMENTS[case_index / STATEMENTS.len().pow(it) % STATEMENTS.len()];
+        let script = [0, 1, 2].map(get_statement).join("; ") + "; COMMIT";
+        client.run_query("ROLLBACK").await;
+        client.run_query("BEGIN; UPDATE a; SAVEPOINT a").await;
+        cluster.writer.lock_state().has_dropped_state = true;
+        assert_eq!(
+            client.run_query("RELEASE a").await,
+            "N(40001) C(RELEASE) Z(T)"
+        );
+        cluster.writer.take_steps();
+        let (transcript, steps) = (client.run_query(&script).await, cluster.writer.take_steps());
+        assert!(
+            transcript.contains("E(40001)")
+                && !transcript.contains("C(COMMIT)")
+                && steps.is_empty(),
+            "{script}: {transcript}, after {steps}"
+        );
+    }
+}
+
+#[tokio::test]
 async fn failed_rollback_to_a_savepoint_fails_the_commit() {
     let cluster = Cluster::start().await;
     let mut client = cluster.connect_raw().await;
