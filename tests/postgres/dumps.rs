@@ -1,5 +1,7 @@
 //! `pg_dump` from Tenure into PostgreSQL, and back.
 
+use std::collections::{BTreeMap, BTreeSet};
+
 use tokio::process::Command;
 
 use crate::support::{PostgresServer, TestCluster, run_client};
@@ -87,6 +89,66 @@ async fn dump_restores_the_same_schema_and_rows_in_postgresql() {
         run_program("pg_dump", &["-O", &restored]).await,
         run_program("pg_dump", &["-O", &reference]).await
     );
+}
+
+/// Returns, for each entry of the dump of `uri`, all those that a parallel restore completes before it.
+async fn list_restore_predecessors(uri: &str, path: &str) -> BTreeMap<String, BTreeSet<String>> {
+    run_program("pg_dump", &["-Fc", "-f", path, uri]).await;
+    let listing = run_program("pg_restore", &["-lv", path]).await;
+    let (mut names, mut dependencies) = (BTreeMap::new(), BTreeMap::new());
+    let mut id = "";
+    for line in listing.lines() {
+        if let Some(ids) = line.strip_prefix(";\tdepends on: ") {
+            dependencies.insert(id, Vec::from_iter(ids.split(' ')));
+        } else if let [first, _class_oid, _oid, name @ .., _owner] =
+            &Vec::from_iter(line.split(' '))[..]
+            && *first != ";"
+        {
+            id = first.trim_end_matches(';');
+            names.insert(id, name.join(" "));
+        }
+    }
+    let list_predecessors = |id: &str| {
+        let (mut found, mut pending) = (BTreeSet::new(), vec![id]);
+        while let Some(id) = pending.pop() {
+            pending.extend(
+                (dependencies.get(id).into_iter().flatten()).filter(|it| found.insert(**it)),
+            );
+        }
+        BTreeSet::from_iter(found.iter().filter_map(|it| names.get(it).cloned()))
+    };
+    BTreeMap::from_iter(
+        names
+            .iter()
+            .map(|(id, name)| (name.clone(), list_predecessors(id))),
+    )
+}
+
+#[tokio::test]
+async fn parallel_restore_has_every_order_of_postgresql() {
+    let (cluster, server) = tokio::join!(TestCluster::start(&[]), PostgresServer::start());
+    let schema = format!(
+        "{SCHEMA}; RESET search_path; ALTER TABLE counted ADD CHECK (1 < 2) NOT VALID;
+        CREATE UNIQUE INDEX ON counted (n); CREATE TABLE child (n int REFERENCES counted (n));
+        CREATE TYPE state AS ENUM ('new'); CREATE DOMAIN checked AS text CHECK (VALUE::state IS NOT NULL);
+        CREATE DOMAIN label AS text DEFAULT 'new'::state::text;
+        CREATE TRIGGER third INSTEAD OF INSERT ON v FOR EACH ROW EXECUTE FUNCTION increment_value()"
+    );
+    let path = cluster.get_data_path().join("dump").display().to_string();
+    let source = (cluster.create_database("source", serde_json::json!({}))).await;
+    let mut orders = Vec::new();
+    for uri in [server.create_database("reference").await.1.uri, source.uri] {
+        run_program("psql", &["-Xc", &schema, &uri]).await;
+        orders.push(list_restore_predecessors(&uri, &path).await);
+    }
+    assert!(orders[0]["TRIGGER public counted first"].contains("TABLE public counted"));
+    let mut missing = Vec::new();
+    for (entry, expected) in orders[0].iter().filter(|it| !it.1.is_empty()) {
+        missing.extend(
+            (expected.difference(&orders[1][entry])).map(|it| format!("{entry} after {it}")),
+        );
+    }
+    assert!(missing.is_empty(), "{missing:#?}");
 }
 
 #[tokio::test]

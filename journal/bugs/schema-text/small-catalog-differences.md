@@ -10,6 +10,6 @@
 
 **Cost.** None. An object of an earlier release lacks the clauses.
 
-**Still open.** Columns are renumbered after a drop: `known_issue_dropped_column_keeps_its_number`. A `tid` accepts a block number beyond 32 bits, since a `ctid` has its rowid there: `known_issue_tid_refuses_a_block_number_of_over_32_bits`.
+**Still open.** A `tid` accepts a block number beyond 32 bits, since a `ctid` has its rowid there: `known_issue_tid_refuses_a_block_number_of_over_32_bits`.
 
 **Test.** The last three cases of `tests/postgres/cases/catalog.sql`, and `tests/postgres/cases/invalid_input.sql`.

@@ -103,3 +103,24 @@ CREATE TABLE note (id int);
 CREATE TABLE _note (id int);
 SELECT element.typname, list.typname FROM pg_type element JOIN pg_type list ON list.oid = element.typarray WHERE element.typnamespace = 2200;
 SELECT '_state'::regtype::text, 'state[]'::regtype::text, '_state[]'::regtype::text;
+
+-- A dropped column keeps its number from the others.
+CREATE TABLE parent (gap int, id int PRIMARY KEY);
+CREATE TABLE t (a int, id serial UNIQUE, b int, parent_id int REFERENCES parent, c int, size int DEFAULT 1 CHECK (size > 0), n int GENERATED ALWAYS AS IDENTITY, d int, e int GENERATED ALWAYS AS (d + 1) STORED);
+CREATE INDEX by_size ON t (size, abs(id)) INCLUDE (n);
+COMMENT ON COLUMN t.size IS 'in bytes';
+CREATE FUNCTION keep_row() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN RETURN NEW; END';
+CREATE TRIGGER watch BEFORE UPDATE OF size ON t FOR EACH ROW EXECUTE FUNCTION keep_row();
+ALTER TABLE parent DROP gap;
+ALTER TABLE t DROP c, DROP a;
+ALTER TABLE t DROP d CASCADE, ADD note text, DROP b;
+ALTER TABLE t ALTER size TYPE bigint USING size + 1, ALTER note TYPE int USING 1;
+ALTER TABLE t RENAME TO u;
+SELECT attname, attnum, attisdropped, atttypid, atthasdef, col_description(attrelid, attnum), has_column_privilege(attrelid, attnum, 'SELECT') FROM pg_attribute WHERE attrelid = 'u'::regclass AND attnum > 0;
+SELECT relnatts, pg_get_serial_sequence('u', 'id'), (SELECT array_agg(adnum ORDER BY adnum) FROM pg_attrdef WHERE adrelid = c.oid) FROM pg_class c WHERE relname = 'u';
+SELECT conname, conkey, confkey, pg_get_constraintdef(oid) FROM pg_constraint WHERE conrelid = 'u'::regclass;
+SELECT indkey::text, pg_get_indexdef(indexrelid), pg_get_indexdef(indexrelid, 1, true) FROM pg_index WHERE indrelid = 'u'::regclass;
+SELECT tgattr::text FROM pg_trigger WHERE tgname = 'watch';
+SELECT relname, refobjsubid FROM pg_depend JOIN pg_class c ON c.oid = objid WHERE relkind = 'S' AND refobjid = 'u'::regclass;
+SELECT column_name, ordinal_position, is_identity::text, identity_start FROM information_schema.columns WHERE table_name = 'u';
+SELECT column_name, ordinal_position FROM information_schema.key_column_usage WHERE table_name = 'u';

@@ -63,14 +63,6 @@ async fn known_issue_view_with_a_field_of_a_row_from_a_subquery_survives_a_dropp
 }
 
 #[tokio::test]
-#[should_panic(expected = "the result is 1|t.")]
-async fn known_issue_dropped_column_keeps_its_number() {
-    let setup = "CREATE TABLE t (a int, b int);; ALTER TABLE t DROP a";
-    let query = "SELECT attnum, has_column_privilege('t', 1::int2, 'SELECT')::text::char FROM pg_attribute WHERE attrelid = 't'::regclass AND attname = 'b'";
-    assert_result(setup, query, "2|NULL").await;
-}
-
-#[tokio::test]
 #[should_panic(expected = "got <(4294967296,1)>")]
 async fn known_issue_tid_refuses_a_block_number_of_over_32_bits() {
     assert_outcomes("", &[("SELECT '(4294967296,1)'::tid::text", "22P02")]).await;

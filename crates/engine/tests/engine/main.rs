@@ -6,6 +6,7 @@ mod advisory_locks;
 mod batches;
 mod buffered_cursors;
 mod caching;
+mod column_numbers;
 mod commit_batches;
 mod committed_writes;
 mod common_table_collations;

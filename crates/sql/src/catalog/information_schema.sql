@@ -57,7 +57,7 @@ FROM pg_attribute JOIN pg_class c ON c.oid = attrelid JOIN pg_namespace n ON n.o
   LEFT JOIN pg_attrdef ON adrelid = attrelid AND adnum = attnum
   LEFT JOIN pg_depend ON refobjid = (CASE WHEN attidentity <> '' THEN attrelid END) AND refobjsubid = attnum AND deptype = 'i'
   LEFT JOIN pg_sequence ON seqrelid = objid
-WHERE relkind IN ('r', 'v');
+WHERE relkind IN ('r', 'v') AND NOT attisdropped;
 
 CREATE VIEW constraint_column_usage AS
 SELECT k.table_catalog, nspname AS table_schema, relname AS table_name, attname AS column_name,

@@ -1,6 +1,7 @@
 //! Builds a [`Catalog`] from the definitions in `sqlite_schema` and the stored catalog.
 
-mod literal_dependencies;
+mod dropped_columns;
+mod dump_order;
 mod user_types;
 
 use std::collections::{BTreeSet, HashMap, HashSet};
@@ -73,6 +74,8 @@ pub(super) fn load_objects(schema: Schema<'_>) -> Result<Catalog, SqlError> {
     loader.resolve_sequence_uses();
     loader.resolve_view_references();
     loader.add_literal_dependencies();
+    loader.add_table_dependencies();
+    loader.insert_dropped_columns();
     loader.catalog.comments.sort();
     Ok(loader.catalog)
 }
@@ -630,6 +633,7 @@ impl Loader<'_> {
         );
         let table_index = self.add_table_or_view(object, table.ignores_case, columns);
         self.catalog.relations[table_index].is_unlogged = table.is_unlogged;
+        self.catalog.relations[table_index].dropped_numbers = table.dropped_numbers.clone();
         let table_oid = self.catalog.relations[table_index].oid;
         if list_implicit_sequences(&table).is_some() {
             self.legacy_tables

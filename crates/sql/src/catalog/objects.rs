@@ -96,6 +96,8 @@ pub(super) struct RelationEntry {
     /// Where SQLite has it, and under which name.
     pub storage: Option<(Namespace, String)>,
     pub columns: Vec<ColumnEntry>,
+    /// `columns` gets their entries when all objects are loaded.
+    pub dropped_numbers: Vec<usize>,
     pub check_count: usize,
     pub index_oids: Vec<u32>,
     /// As in PostgreSQL, a foreign key counts as a trigger on both of its tables.

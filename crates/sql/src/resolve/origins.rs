@@ -5,6 +5,7 @@ use std::collections::HashMap;
 use tenure_protocol::statement::ColumnOrigin;
 
 use super::{Resolver, Result};
+use crate::schema::definition::get_column_number;
 use crate::tree::{
     CommonTable, Expression, FromItem, Origin, Query, QueryBody, SourceId, Statement,
 };
@@ -69,7 +70,8 @@ impl Resolver<'_> {
                 .find_relation_oid(source.relation.namespace, &source.relation.name)?;
             Ok(table_oid.map(|table_oid| ColumnOrigin {
                 table_oid,
-                column_number: column.index as u16 + 1,
+                column_number: get_column_number(&source.relation.dropped_numbers, column.index)
+                    as u16,
             }))
         };
         outputs

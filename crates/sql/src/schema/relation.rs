@@ -27,6 +27,8 @@ pub struct Relation {
     pub kind: RelationKind,
     pub is_legacy: bool,
     pub columns: Vec<Column>,
+    /// The former `attnum` of each dropped column, in ascending order.
+    pub dropped_numbers: Vec<usize>,
     pub unique_keys: Vec<UniqueKey>,
     /// The leading plain columns of each index that is not partial.
     pub indexes: Vec<Vec<IndexColumn>>,
@@ -231,6 +233,7 @@ impl Relation {
             is_legacy: false,
             ignores_case: false,
             columns,
+            dropped_numbers: Vec::new(),
             unique_keys: Vec::new(),
             indexes: Vec::new(),
             translated_expressions: Vec::new(),
@@ -318,6 +321,7 @@ impl Relation {
             unique_keys: (indexes.filter(|index| index.is_unique).map(create_key)).collect(),
             translated_expressions,
             has_rowid: table.has_rowid,
+            dropped_numbers: table.dropped_numbers.clone(),
             ..Self::new(namespace, &table.name, RelationKind::Table, columns)
         }
     }

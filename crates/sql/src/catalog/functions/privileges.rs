@@ -131,6 +131,7 @@ fn find_object(
             (Some(relation), Some(Value::Integer(number)))
                 if *number == 0
                     || *number < -SYSTEM_COLUMN_COUNT
+                    || relation.dropped_numbers.contains(&(*number as usize))
                     || *number > relation.columns.len() as i64 =>
             {
                 None

@@ -91,6 +91,8 @@ pub(super) fn read_column<'a>(
         "attrelid" | "adrelid" => relation.oid.into(),
         "attname" => column.name.as_str().into(),
         "attnum" | "adnum" => (index + 1).into(),
+        "attisdropped" => relation.dropped_numbers.contains(&(index + 1)).into(),
+        "atttypid" if relation.dropped_numbers.contains(&(index + 1)) => Value::Integer(0),
         "atttypid" => column
             .domain_oid
             .unwrap_or(column.data_type.get_oid().0)

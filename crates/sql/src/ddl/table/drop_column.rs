@@ -72,6 +72,7 @@ impl TableEditor<'_, '_> {
         let counter = (self.current.table.columns[index].sequence.take()).and_then(|it| it.counter);
         (self.script.cascaded_counters).extend(counter.filter(|_| cascades).map(|it| it.name));
         self.current.table.dropped_column = table.has_recheck().then(|| name.clone());
+        self.current.table.reserve_column_number(index);
         self.write_changes()?;
         self.current.table.dropped_column = None;
         self.current.table.columns.remove(index);

@@ -78,6 +78,9 @@ pub(crate) struct Marker {
     /// After a table's name.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub is_unlogged: bool,
+    /// Before a table's first column: see [`super::TableDefinition::dropped_numbers`].
+    #[serde(rename = "dropped", default, skip_serializing_if = "Vec::is_empty")]
+    pub dropped_numbers: Vec<usize>,
     /// After `FOREIGN KEY`: see [`super::ForeignKey::creation_number`].
     #[serde(rename = "created", skip_serializing_if = "Option::is_none")]
     pub creation_number: Option<u32>,

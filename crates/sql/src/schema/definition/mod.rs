@@ -36,7 +36,7 @@ pub(crate) use self::missing_value::MissingValue;
 pub(crate) use self::operands::{has_operand, list_operand_indexes};
 pub(crate) use self::parser::{Parser, QualifiedName};
 pub(crate) use self::sequence::{Counter, Sequence, SequenceOptions};
-pub(crate) use self::table::{RECHECK_PREFIX, TableDefinition};
+pub(crate) use self::table::{RECHECK_PREFIX, TableDefinition, get_column_number};
 pub(crate) use self::trigger::{Rename, TriggerDefinition};
 pub(crate) use self::type_name::{TypeName, encode_type};
 pub(crate) use self::view::ViewDefinition;

@@ -16,6 +16,8 @@ use crate::quoting::{quote_name, unquote_text};
 
 /// Starts the name of a generated copy of a check.
 pub(crate) const RECHECK_PREFIX: &str = "tenure_recheck ";
+/// PostgreSQL allows no more columns in a table's lifetime.
+const MAX_DROPPED_NUMBER_COUNT: usize = 1600;
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub(crate) struct TableDefinition {
@@ -32,6 +34,13 @@ pub(crate) struct TableDefinition {
     pub is_unlogged: bool,
     /// The column that SQLite is about to drop, which no generated check may name.
     pub dropped_column: Option<String>,
+    /// The former `attnum` of each dropped column, in ascending order. Drivers cache a column's name by its number.
+    pub dropped_numbers: Vec<usize>,
+}
+
+/// Returns the `attnum` of the column at `index`, in a table with these [`TableDefinition::dropped_numbers`].
+pub(crate) fn get_column_number(dropped_numbers: &[usize], index: usize) -> usize {
+    (dropped_numbers.iter()).fold(index + 1, |number, it| number + usize::from(*it <= number))
 }
 
 impl TableDefinition {
@@ -46,6 +55,7 @@ impl TableDefinition {
             is_strict: false,
             is_unlogged: false,
             dropped_column: None,
+            dropped_numbers: Vec::new(),
         }
     }
 
@@ -61,6 +71,11 @@ impl TableDefinition {
         table.is_legacy = marker.is_none();
         table.is_unlogged = marker.as_ref().is_some_and(|it| it.is_unlogged);
         table.ignores_case = marker.is_none_or(|marker| marker.ignores_case);
+        let mut body = parser.clone();
+        if let Some(marker) = body.accept("(").then(|| body.peek_marker()).flatten() {
+            let numbers = marker.dropped_numbers.into_iter();
+            table.dropped_numbers = numbers.take(MAX_DROPPED_NUMBER_COUNT).collect();
+        }
         parser.take_table_body(&mut table)?;
         (table.constraints).retain(|constraint| !constraint.name.starts_with(RECHECK_PREFIX));
         if let Some(index) = table.find_rowid_column()
@@ -77,6 +92,15 @@ impl TableDefinition {
             }
         }
         Ok(Some(table))
+    }
+
+    /// Keeps the number of the column at `index`, which is about to be dropped, from any other column.
+    pub fn reserve_column_number(&mut self, index: usize) {
+        if self.dropped_numbers.len() < MAX_DROPPED_NUMBER_COUNT {
+            let number = get_column_number(&self.dropped_numbers, index);
+            self.dropped_numbers.push(number);
+            self.dropped_numbers.sort_unstable();
+        }
     }
 
     /// Finds a column as SQLite does, ignoring ASCII case.
@@ -241,6 +265,11 @@ impl TableDefinition {
             ..Marker::default()
         };
         let marker = (!self.is_legacy).then(|| format!("{marker} "));
+        // A legacy table has no marker after its name.
+        let body_marker = (!self.dropped_numbers.is_empty()).then(|| Marker {
+            dropped_numbers: self.dropped_numbers.clone(),
+            ..Marker::default()
+        });
         let options = match (self.is_strict, self.has_rowid) {
             (false, true) => "",
             (false, false) => " WITHOUT ROWID",
@@ -248,9 +277,10 @@ impl TableDefinition {
             (true, false) => " STRICT, WITHOUT ROWID",
         };
         format!(
-            "CREATE TABLE {qualifier}{} {}(\n  {}\n){options}",
+            "CREATE TABLE {qualifier}{} {}({}\n  {}\n){options}",
             quote_name(&self.name),
             marker.unwrap_or_default(),
+            body_marker.map(|it| it.to_string()).unwrap_or_default(),
             Vec::from_iter(items).join(",\n  ")
         )
     }

@@ -1,4 +1,4 @@
-//! Adds the dependencies that only the text of a definition shows. `pg_dump` orders its objects by them.
+//! Adds the dependencies that only order a dump. A parallel `pg_restore` follows no other order.
 
 use super::Loader;
 use crate::bound_names::iter_bound_names;
@@ -7,6 +7,7 @@ use crate::catalog::objects::{Catalog, ConstraintBody};
 use crate::lexer::Lexer;
 use crate::quoting::unquote_text;
 use crate::search_path::parse_names;
+use crate::types::iter_used_types;
 
 type ObjectId = (&'static str, u32);
 
@@ -72,8 +73,55 @@ impl Loader<'_> {
             let objects = defaults.flat_map(|it| catalog.list_default_references(it));
             pairs.extend(objects.map(|it| (("pg_proc", routine.oid), it)));
         }
+        for sequence in catalog.relations.iter().filter(|it| it.kind == "S") {
+            pairs.push((
+                ("pg_class", sequence.oid),
+                ("pg_namespace", sequence.schema_oid),
+            ));
+        }
+        for user_type in &catalog.declared_types {
+            let texts = user_type.as_domain().into_iter().flat_map(|domain| {
+                (domain.checks.iter().map(|it| &it.sql)).chain(&domain.default_sql)
+            });
+            let oids = (texts.flat_map(|it| iter_used_types(it)))
+                .filter(|oid| catalog.declared_types.iter().any(|it| it.oid == *oid));
+            pairs.extend(oids.map(|oid| (("pg_type", user_type.oid.0), ("pg_type", oid.0))));
+        }
         for (dependent, referenced) in pairs.into_iter().filter(|it| it.0 != it.1) {
             self.add_dependency(dependent, referenced, 0, "n");
+        }
+    }
+
+    /// Makes each trigger and constraint follow its table, and each foreign key its parent and that one's index.
+    pub(super) fn add_table_dependencies(&mut self) {
+        let (catalog, mut dependencies) = (&self.catalog, Vec::new());
+        for trigger in catalog.triggers.iter() {
+            dependencies.push((("pg_trigger", trigger.oid), trigger.table_oid, 0, "a"));
+        }
+        for constraint in catalog.constraints.iter() {
+            let dependent = ("pg_constraint", constraint.oid);
+            if constraint.column_numbers.is_empty() {
+                dependencies.push((
+                    dependent,
+                    catalog.relations[constraint.table_index].oid,
+                    0,
+                    "a",
+                ));
+            }
+            if let ConstraintBody::Foreign {
+                parent_oid,
+                parent_numbers,
+                ..
+            } = &constraint.body
+            {
+                dependencies
+                    .extend((parent_numbers.iter()).map(|it| (dependent, *parent_oid, *it, "n")));
+                dependencies.push((dependent, constraint.index_oid, 0, "n"));
+            }
+        }
+        // The parent of a legacy key, or its index, can be missing.
+        for (dependent, oid, number, kind) in dependencies.into_iter().filter(|it| it.1 != 0) {
+            self.add_dependency(dependent, ("pg_class", oid), number, kind);
         }
     }
 }

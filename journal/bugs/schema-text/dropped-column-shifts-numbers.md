@@ -1,0 +1,19 @@
+# After `DROP COLUMN`, pgJDBC's `updateRow` wrote to another column
+
+**Found by** an independent tester of clients (a model).
+
+**Symptom.** A connection that had read the table's metadata before the drop committed `updateString("email", ...)` to the column `name`.
+
+**Cause.** A column's `attnum` was its position, so the later ones were renumbered. pgJDBC caches names by table OID and number for the life of a connection.
+
+**Wrong guess.** The renumbering was known, and listed as a difference of the catalog that changes no data.
+
+**Fix.** The table's definition keeps the dropped numbers, in a marker before its first column, which a legacy table can have too. A `RowDescription` skips them. The catalog is
+loaded with positions, and one last pass renumbers them and adds the rows with `attisdropped` that `pg_dump` requires.
+
+**Rejected.** Reporting no origin for a shifted column needs the same record, and fails `updateRow` on new connections too.
+
+**Tests.** `no_column_gets_the_number_of_a_dropped_one`, and the last case of `tests/postgres/cases/catalog.sql`. The former known-issue test showed the bug.
+
+**Cost.** A drop rewrites the table's stored text. fdb380dc ignores the marker and removes it at its own changes, so the fix is certain only once all compute nodes are replaced.
+After 1,600 drops from one table, more than PostgreSQL allows, numbers shift again.
