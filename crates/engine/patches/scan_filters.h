@@ -137,8 +137,8 @@ static void codeScanFilter(WhereInfo *pWInfo, WhereLevel *pLevel, int iCursor, I
   u64 fields = ALLBITS;
   int i, iField;
   if( pIndex==0 && !HasRowid(pTab) ) pIndex = sqlite3PrimaryKeyIndex(pTab);
-  /* An UPDATE or DELETE reads more columns than its text names. The result has those of its WHERE. */
-  if( (pWInfo->pSelect || !isUnvalidated) && (pItem->colUsed & TOPBIT)==0 && (pIndex==0 || !pIndex->bHasExpr)
+  /* An UPDATE or DELETE reads more columns than its text names. */
+  if( pWInfo->pSelect && (pItem->colUsed & TOPBIT)==0 && (pIndex==0 || !pIndex->bHasExpr)
    && (pTab->tabFlags & TF_HasVirtual)==0
   ){
     for(i=0, fields=0; i<pTab->nCol && i<BMS; i++){
@@ -148,8 +148,8 @@ static void codeScanFilter(WhereInfo *pWInfo, WhereLevel *pLevel, int iCursor, I
   }
   if( fields!=ALLBITS || isUnvalidated ){
     sqlite3VdbeAddOp3(pParse->pVdbe, OP_ColumnsUsed, iCursor, LOWER32(fields), UPPER32(fields));
-    sqlite3VdbeChangeP5(pParse->pVdbe, isChildSearch(pParse) ? SCAN_CHILD_SEARCH
-        : isUnvalidated ? SCAN_SKIP_LOCKED : pWInfo->pSelect ? SCAN_ORDINARY : SCAN_WRITE_TARGET);
+    sqlite3VdbeChangeP5(pParse->pVdbe,
+        isChildSearch(pParse) ? SCAN_CHILD_SEARCH : isUnvalidated ? SCAN_SKIP_LOCKED : SCAN_ORDINARY);
   }
   /* The cursor of a single row's UPDATE also checks its new key. A RIGHT JOIN returns rows that fail. */
   if( isChildSearch(pParse)

@@ -31,7 +31,7 @@ enum CursorOperation {
 enum FilterHint { FILTER_START, FILTER_EQUAL, FILTER_LESS, FILTER_AT_MOST, FILTER_GREATER, FILTER_AT_LEAST };
 #define MAX_FILTER_VALUE_COUNT 1024
 enum EntryUse { ENTRY_PARENT, ENTRY_DELETED, ENTRY_UPDATED };
-enum ScanPurpose { SCAN_ORDINARY, SCAN_SKIP_LOCKED, SCAN_CHILD_SEARCH, SCAN_WRITE_TARGET };
+enum ScanPurpose { SCAN_ORDINARY, SCAN_SKIP_LOCKED, SCAN_CHILD_SEARCH };
 enum HookMode { HOOK_NONE, HOOK_BUFFER, HOOK_PAGES, HOOK_CHECKED_PAGES };
 
 int tenure_open_cursor(void *pHook, Pgno, int isWrite, BtCursor *pStored, void **ppState);

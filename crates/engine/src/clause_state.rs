@@ -7,6 +7,7 @@ use std::cell::{Cell, OnceCell};
 use std::collections::{BTreeMap, BTreeSet};
 use std::hash::BuildHasher;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
 
 use rustc_hash::{FxBuildHasher, FxHashMap};
 use serde::{Deserialize, Serialize};
@@ -61,6 +62,30 @@ impl CursorKeys {
     }
 }
 
+/// Identifies a [`Claim`] in the process.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub struct ClaimId(u64);
+
+/// The run of a query that has a [`LockingClause::claim_order`].
+#[derive(Clone)]
+pub struct Claim {
+    pub id: ClaimId,
+    pub table: TreeId,
+    /// The rows until its limit. `None` if it has no limit, or has run twice.
+    pub remaining_count: Option<u64>,
+}
+
+impl Claim {
+    pub fn new(table: TreeId, limit: Option<u64>) -> Self {
+        static NEXT_ID: AtomicU64 = AtomicU64::new(0);
+        Self {
+            id: ClaimId(NEXT_ID.fetch_add(1, Ordering::Relaxed)),
+            table,
+            remaining_count: limit,
+        }
+    }
+}
+
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub struct ClauseState {
     #[serde(skip)]
@@ -91,6 +116,9 @@ pub struct ClauseState {
     /// Every row passes, and its fetch locks it.
     #[serde(skip)]
     pub defers_locks: bool,
+    /// By the index of their clause. No other clause of the statement has `SKIP LOCKED` for one of their tables.
+    #[serde(skip)]
+    pub claims: BTreeMap<usize, Claim>,
 }
 
 impl ClauseState {
@@ -98,6 +126,7 @@ impl ClauseState {
         (self.clauses, self.row_count) = (clauses.clone(), 0);
         self.skipped_rows.split_off(&self.settled_count);
         self.changed_rows.clear();
+        self.claims.clear();
     }
 
     /// Moves to the next row, and returns whether it passes if that is known already.

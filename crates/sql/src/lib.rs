@@ -100,8 +100,9 @@ pub use insert::{
 pub use jiff::tz::TimeZone;
 pub use lexer::check_token_count;
 pub use locking::{
-    ClauseTable, IS_RECHECKED_FUNCTION, LOCK_ROWS_FUNCTION, LockStrength, LockingClause,
-    RECHECK_VALUE_FUNCTION, RequestedLocks, RowLock, TableLocks, WaitPolicy,
+    ClaimOrder, ClauseTable, IS_RECHECKED_FUNCTION, LOCK_ROWS_FUNCTION, LockStrength,
+    LockingClause, RECHECK_VALUE_FUNCTION, RequestedLocks, RowLock, START_CLAIM_FUNCTION,
+    TableLocks, WaitPolicy,
 };
 pub use open_cursors::{OpenCursor, add_open_cursors};
 pub use parse::estimate_tree_size;

@@ -6,7 +6,7 @@
 use std::sync::Arc;
 
 use tenure_protocol::SqlError;
-use tenure_transaction::TableMode;
+use tenure_transaction::{SortOrder, TableMode};
 
 use crate::ddl::{get_relation, list_view_sources};
 use crate::errors::create_unsupported_error;
@@ -14,8 +14,11 @@ use crate::schema::definition::Parser;
 use crate::schema::{Namespace, RelationKind, Schema};
 
 /// `tenure_lock_rows(clause_index, key, ...)` locks one row of each table of a [`LockingClause`]. It is
-/// false if the clause leaves them out.
+/// false if the clause leaves them out. The values of the fields of a [`ClaimOrder`] follow the keys.
 pub const LOCK_ROWS_FUNCTION: &str = "tenure_lock_rows";
+/// `tenure_start_claim(clause_index, limit)` is the `OFFSET` of a query with a [`ClaimOrder`], and so precedes each
+/// of its runs. It is zero.
+pub const START_CLAIM_FUNCTION: &str = "tenure_start_claim";
 /// `tenure_is_rechecked()` is true if [`LockingClause::recheck_query`] has replaced the last locked rows.
 pub const IS_RECHECKED_FUNCTION: &str = "tenure_is_rechecked";
 /// `tenure_recheck_value(index)` is a column of that replacement. Within that query, it is a key.
@@ -52,6 +55,15 @@ pub struct LockingClause {
     pub recheck_query: Option<String>,
     /// A `LIMIT` or an `OFFSET` counts the rows that pass it.
     pub has_limit: bool,
+    pub claim_order: Option<ClaimOrder>,
+}
+
+/// Once its query has reached its limit, only a row of this table that precedes the last one could change the result.
+#[derive(Clone, Debug, PartialEq)]
+pub struct ClaimOrder {
+    /// The stored name of a table with `SKIP LOCKED`.
+    pub table_name: String,
+    pub order: SortOrder,
 }
 
 impl LockingClause {

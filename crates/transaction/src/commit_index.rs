@@ -4,7 +4,7 @@
 //! a statement has locked is newer. Where it has dropped the details, it reports a change.
 
 use std::cell::Cell;
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::{BTreeMap, VecDeque};
 use std::ops::Bound;
 use std::sync::Arc;
 
@@ -297,11 +297,8 @@ impl CommitIndex {
             .map(|Entry { commit, lsn, .. }| (*lsn, &commit.writes[..], commit.reads.as_deref()))
     }
 
-    /// Iterates over the commits that the snapshot `lsn` lacks, although their serial LSN precedes it.
-    pub fn iter_commits_reordered_before(
-        &self,
-        lsn: Lsn,
-    ) -> impl Iterator<Item = (&[RowWrite], Option<&CommitReads>)> {
+    /// Iterates over the writes of the commits that the snapshot `lsn` lacks, although their serial LSN precedes it.
+    pub fn iter_commits_reordered_before(&self, lsn: Lsn) -> impl Iterator<Item = &[RowWrite]> {
         let commits = (self.last_reordered_lsn > lsn).then(|| self.iter_commits_since(lsn));
         (commits.into_iter().flatten())
             .filter(move |(.., reads)| {
@@ -309,21 +306,15 @@ impl CommitIndex {
                     .and_then(|it| it.serial_lsn)
                     .is_some_and(|it| it < lsn)
             })
-            .map(|(_, writes, reads)| (writes, reads))
+            .map(|(_, writes, _)| writes)
     }
 
-    /// Returns whether a commit after `serial_lsn` may have read one of `writes`. Those are sorted by tree and key,
-    /// and their transaction has claimed rows in `claimed_trees`.
-    pub fn has_read_since(
-        &self,
-        serial_lsn: Lsn,
-        writes: &[RowWrite],
-        claimed_trees: &BTreeSet<TreeId>,
-    ) -> bool {
+    /// Returns whether a commit after `serial_lsn` may have read one of `writes`. Those are sorted by tree and key.
+    pub fn has_read_since(&self, serial_lsn: Lsn, writes: &[RowWrite]) -> bool {
         // The reads of a commit that has written pages, or that has been evicted, are unknown.
         self.floor_lsn.max(self.last_tree_change_lsn) > serial_lsn
             || (self.iter_commits_since(serial_lsn))
-                .any(|(.., reads)| reads.is_none_or(|it| it.is_affected_by(writes, claimed_trees)))
+                .any(|(.., reads)| reads.is_none_or(|it| it.is_affected_by(writes)))
     }
 
     /// Returns the LSN of the last commit that it has.

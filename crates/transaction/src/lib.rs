@@ -23,6 +23,7 @@ mod row_filter;
 mod row_write;
 mod scan;
 mod skipping_scans;
+mod sort_bound;
 mod tree_schema;
 
 pub use self::notifications::{
@@ -46,5 +47,6 @@ pub use removals::{Removal, RemovalHistory, RemovedRow, RowLocation};
 pub use row_filter::{FieldCondition, FieldSet, RowFilter};
 pub use row_write::RowWrite;
 pub use scan::Scan;
-pub use skipping_scans::{CommitReads, Scans, SkippingScans};
+pub use skipping_scans::{CommitReads, Scans, SkippedRows, SkippingScans};
+pub use sort_bound::{SortBound, SortField, SortOrder};
 pub use tree_schema::TreeSchema;

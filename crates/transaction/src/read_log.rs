@@ -2,7 +2,7 @@
 //!
 //! See [`SkippingScans`](crate::SkippingScans). Where it has dropped the details, it reports a read.
 
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::VecDeque;
 
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
@@ -61,22 +61,15 @@ impl ReadLog {
         (self.entries, self.size) = (VecDeque::new(), 0);
     }
 
-    /// Returns whether a snapshot after `serial_lsn` may have read one of `writes`. Those are sorted by tree and key,
-    /// and their transaction has claimed rows in `claimed_trees`.
-    pub fn has_read_since(
-        &self,
-        serial_lsn: Lsn,
-        writes: &[RowWrite],
-        claimed_trees: &BTreeSet<TreeId>,
-    ) -> bool {
+    /// Returns whether a snapshot after `serial_lsn` may have read one of `writes`. Those are sorted by tree and key.
+    pub fn has_read_since(&self, serial_lsn: Lsn, writes: &[RowWrite]) -> bool {
         let is_tree_read = |write: &RowWrite| {
             (self.tree_read_lsns.get(&write.tree)).is_some_and(|lsn| *lsn > serial_lsn)
         };
         self.unknown_read_lsn > serial_lsn
             || writes.iter().any(is_tree_read)
-            || (self.entries.iter()).any(|(lsn, reads)| {
-                *lsn > serial_lsn && reads.is_affected_by(writes, claimed_trees)
-            })
+            || (self.entries.iter())
+                .any(|(lsn, reads)| *lsn > serial_lsn && reads.is_affected_by(writes))
     }
 
     /// Replaces the log by that of the previous writer.

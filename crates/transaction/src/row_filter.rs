@@ -18,17 +18,6 @@ impl FieldSet {
         self.0 |= 1 << field_index.min(63);
     }
 
-    /// Returns those of its fields in which the two records do not differ.
-    #[must_use]
-    pub fn select_equal_fields(self, old_record: &[u8], new_record: &[u8]) -> Self {
-        let fields = (0..u64::BITS).map(|index| self.0 & 1 << index);
-        Self(
-            fields
-                .filter(|it| !Self(*it).has_difference(old_record, new_record))
-                .sum(),
-        )
-    }
-
     /// A field that either record lacks counts as different.
     pub fn has_difference(self, old_record: &[u8], new_record: &[u8]) -> bool {
         let [mut old_fields, mut new_fields] = [old_record, new_record].map(RecordFields::new);

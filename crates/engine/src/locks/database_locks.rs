@@ -10,6 +10,7 @@ use tenure_transaction::{
     TableMode, WriteBuffer,
 };
 
+use super::scan_locks::ScanLocks;
 use super::state::LockState;
 use super::table_changes::TableChanges;
 use super::unwritten_locks::UnwrittenLocks;
@@ -29,6 +30,7 @@ pub struct Locks {
     pub(super) state: RefCell<LockState>,
     pub commits: RefCell<CommitIndex>,
     pub read_recorder: ReadRecorder,
+    pub scan_locks: RefCell<ScanLocks>,
     pub write_lock: Rc<WriteLock>,
     /// See `request/marks.rs`. It is taken before `write_lock`, except by a holder that can be bypassed.
     pub mark_lock: Rc<WriteLock>,
@@ -59,6 +61,7 @@ impl Locks {
             }),
             commits: RefCell::default(),
             read_recorder: ReadRecorder::default(),
+            scan_locks: RefCell::default(),
             write_lock: Rc::default(),
             mark_lock: Rc::default(),
             predictions: RefCell::default(),
@@ -248,6 +251,7 @@ impl Locks {
     /// A suspended step that started its transaction keeps its locks, since it starts another one.
     pub fn release_transaction_locks(&self, session: SessionId) {
         self.learn_from_unwritten_reads(session);
+        self.scan_locks.borrow_mut().end_transaction(session);
         if !self.read_recorder.is_recording() {
             self.read_recorder.log.borrow_mut().clear();
         }

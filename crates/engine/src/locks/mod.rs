@@ -9,6 +9,7 @@ mod predictions;
 mod read_recorder;
 mod reads;
 mod release_history;
+mod scan_locks;
 mod state;
 mod status;
 mod table_changes;

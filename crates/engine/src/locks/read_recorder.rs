@@ -1,6 +1,6 @@
 //! Keeps the reads of serializable transactions while one that has used `SKIP LOCKED` is open.
 
-use std::cell::{Cell, RefCell};
+use std::cell::RefCell;
 use std::rc::Rc;
 
 use tenure_protocol::Lsn;
@@ -10,8 +10,6 @@ use tenure_transaction::ReadLog;
 pub struct ReadRecorder {
     /// The commit index has the reads of those that have written.
     pub log: RefCell<ReadLog>,
-    /// A transaction that is open may then commit during a later recording.
-    pub has_recorded: Cell<bool>,
     guard: RecordingGuard,
 }
 
@@ -29,7 +27,6 @@ impl ReadRecorder {
         if !self.is_recording() {
             self.log.borrow_mut().record_unknown_reads(unrecorded_lsn);
         }
-        self.has_recorded.set(true);
         self.guard.clone()
     }
 }

@@ -245,7 +245,9 @@ impl Batch<'_> {
             Vec::from_iter(access.buffer.borrow().iter_changes()),
         );
         let sessions = Vec::from_iter(writes.iter().map(|it| it.session));
-        if changes.is_empty() && !self.sequence_uses.iter().any(|it| it.has_unlogged_value) {
+        if (shared.get_locks().find_scan_lock(session, &changes)).is_some() {
+            return None;
+        } else if changes.is_empty() && !self.sequence_uses.iter().any(|it| it.has_unlogged_value) {
             shared.confirm_sequences(&sessions, Marks::default());
         } else if !try_commit_changes(shared, self.connection, &sessions, &changes) {
             return None;
@@ -399,10 +401,6 @@ impl TreeAccess for BatchAccess<'_> {
     }
 
     fn records_reads(&self) -> bool {
-        self.reads.is_some()
-    }
-
-    fn records_condition_reads(&self) -> bool {
         self.reads.is_some()
     }
 

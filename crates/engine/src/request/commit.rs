@@ -10,7 +10,7 @@ use tenure_protocol::SqlError;
 use tenure_protocol::statement::Execution;
 use tenure_sql::schema::Namespace;
 use tenure_transaction::{LockRequest, RowWrite};
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, timeout_at};
 
 use super::attempts::Attempts;
 use super::marks::write_private_marks;
@@ -96,7 +96,7 @@ pub async fn commit_transaction(
         (scope.transaction.page_writes.as_ref()).map(|it| it.changes.clone())
     {
         // The rows that it has read and written in pages are unknown.
-        if scope.has_missed_commit() || has_claim_conflict(scope, &changes) {
+        if scope.has_missed_commit() {
             return Err(abort_for_conflict(scope));
         }
         Box::pin(commit_pages(scope, &page_changes, &changes)).await?;
@@ -134,8 +134,18 @@ fn confirm_marks(context: &RequestContext<'_>, marks: Marks) {
         .for_each(|it| it.has_unlogged_value = false);
 }
 
-fn has_claim_conflict(scope: &TransactionScope<'_>, changes: &[RowWrite]) -> bool {
-    (scope.transaction).has_claim_conflict(&scope.context.get_locks().commits.borrow(), changes)
+/// Waits for a transaction that has locked its scans, until `deadline` at most.
+async fn wait_for_scan_lock(
+    context: &RequestContext<'_>,
+    (request, deadline): (LockRequest, Instant),
+) -> Result<(), SqlError> {
+    let RequestContext { task, waiter, .. } = context;
+    waiter.finish_step(context.get_locks(), None);
+    (timeout_at(deadline, waiter.wait_before_restart(task, &request)).await).unwrap_or_else(|_| {
+        task.progress.is_waiting_for_lock.set(false);
+        waiter.finish_step(context.get_locks(), None);
+        Ok(())
+    })
 }
 
 /// Returns whether `changes` remove entries and enlarge no tree's contents. That includes `ON DELETE SET NULL`, which
@@ -179,9 +189,7 @@ async fn commit_buffer(
         context.wait_for_log_capacity().await?;
         if context.get_locks().get_table().is_overtaken(*session) {
             continue;
-        } else if scope.transaction.is_serializable() && !are_reads_current(scope)
-            || has_claim_conflict(scope, changes)
-        {
+        } else if scope.transaction.is_serializable() && !are_reads_current(scope) {
             return Ok(CommitOutcome::Conflict);
         } else if let Some(request) = context.get_locks().find_commit_conflict(*session, changes) {
             drop(write_guard);
@@ -189,6 +197,11 @@ async fn commit_buffer(
             // No deadlock may take away the locks of an autocommit statement now.
             waiter.finish_step(context.get_locks(), None);
             Box::pin(waiter.wait_before_restart(task, &request)).await?;
+            continue;
+        } else if let Some(lock) = context.get_locks().find_scan_lock(*session, changes) {
+            drop(write_guard);
+            scope.release_connection();
+            Box::pin(wait_for_scan_lock(context, lock)).await?;
             continue;
         }
         let Ok(reordered) = ReorderedCommit::prepare(scope, changes) else {

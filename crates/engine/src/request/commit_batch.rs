@@ -82,12 +82,9 @@ fn find_changes(
                 .commits
                 .borrow()
                 .has_changed(reads, it.get_version().lsn)
-        }) || earlier_changes.iter().any(|change| {
-            reads.is_affected_by(change)
-                || transaction
-                    .get_skipping_scans()
-                    .is_some_and(|it| it.may_miss_write(change))
-        })
+        }) || earlier_changes.iter().any(|it| reads.is_affected_by(it))
+            || (transaction.get_skipping_scans())
+                .is_some_and(|it| it.may_miss_writes(earlier_changes))
     };
     let is_batchable = (Some(transaction.id), transaction.step_count)
         == (state.transaction, state.step_count)
@@ -109,7 +106,7 @@ fn find_changes(
     if transaction
         .find_serial_lsn(&locks.commits.borrow())
         .is_some()
-        || transaction.has_claim_conflict(&locks.commits.borrow(), &changes)
+        || locks.find_scan_lock(*id, &changes).is_some()
         || locks.find_commit_conflict(*id, &changes).is_some()
     {
         return None;

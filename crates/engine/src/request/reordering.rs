@@ -1,14 +1,13 @@
-//! Commits a transaction before a commit that its empty result of `SKIP LOCKED` has missed.
+//! Commits a transaction before a commit that its query with `SKIP LOCKED` has missed.
 //!
 //! [`SkippingScans`](tenure_transaction::SkippingScans) has the rule. No snapshot between the serial LSN and the commit
 //! may show a row that the transaction writes. A transaction that only reads must not fail, so the commit moves those
 //! at such a snapshot to the head, or waits for them and then fails. One that locks rows is checked at its own commit instead.
 
-use std::collections::BTreeSet;
 use std::rc::Rc;
 
 use tenure_protocol::{Lsn, SessionId, SqlError};
-use tenure_transaction::{LockMode, LockTarget, RowWrite, TreeId};
+use tenure_transaction::{LockMode, LockTarget, RowWrite};
 
 use super::scope::TransactionScope;
 use crate::pages::Snapshot;
@@ -22,7 +21,6 @@ pub struct ReorderedCommit {
     session: SessionId,
     pub serial_lsn: Lsn,
     changes: Vec<RowWrite>,
-    claimed_trees: BTreeSet<TreeId>,
 }
 
 /// Returns whether a transaction without changes has results that no single LSN of the serial order gives.
@@ -39,7 +37,7 @@ pub fn has_inconsistent_reads(scope: &TransactionScope<'_>) -> bool {
     let lsn = serial_lsn.unwrap_or(snapshot_lsn);
     serial_lsn.is_some_and(|lsn| commits.has_changed(reads, lsn))
         || (commits.iter_commits_reordered_before(lsn))
-            .any(|(writes, _)| writes.iter().any(|write| reads.is_affected_by(write)))
+            .any(|writes| writes.iter().any(|write| reads.is_affected_by(write)))
         || (transaction.get_skipping_scans())
             .is_some_and(|scans| scans.has_missed_earlier_commit(&commits, lsn))
 }
@@ -82,7 +80,7 @@ impl ReorderedCommit {
         if commits.has_changed(&transaction.read_set, serial_lsn)
             || commits.has_changed(scans.get_check_reads(), serial_lsn)
             || table.iter_transaction_locks(context.session).any(is_stale)
-            || commits.has_read_since(serial_lsn, changes, scans.get_claimed_trees())
+            || commits.has_read_since(serial_lsn, changes)
             || scans.has_missed_earlier_commit(&commits, serial_lsn)
         {
             return Err(create_conflict_error());
@@ -92,7 +90,6 @@ impl ReorderedCommit {
             session: context.session,
             serial_lsn,
             changes: changes.to_vec(),
-            claimed_trees: scans.get_claimed_trees().clone(),
         })))
     }
 
@@ -112,7 +109,7 @@ impl ReorderedCommit {
 
     fn has_finished_reader(&self) -> bool {
         let log = self.shared.get_locks().read_recorder.log.borrow();
-        log.has_read_since(self.serial_lsn, &self.changes, &self.claimed_trees)
+        log.has_read_since(self.serial_lsn, &self.changes)
     }
 
     fn has_open_reader(&self) -> bool {

@@ -7,7 +7,7 @@ use std::rc::Rc;
 use bytes::Bytes;
 use tenure_protocol::statement::Step;
 use tenure_protocol::{IsolationLevel, Lsn, SessionId, SqlError, SqlState};
-use tenure_transaction::{Scans, SkippingScans};
+use tenure_transaction::SkippingScans;
 
 use crate::connection::Connection;
 use crate::foreign_keys::DeferredChecks;
@@ -342,7 +342,7 @@ impl TransactionScope<'_> {
         })
     }
 
-    /// Returns whether a query with `SKIP LOCKED` that returned no row has missed a commit.
+    /// Returns whether a query with `SKIP LOCKED` has missed a commit.
     pub fn has_missed_commit(&mut self) -> bool {
         let (store, has_portal) = (
             &self.context.shared.store,
@@ -361,7 +361,7 @@ impl TransactionScope<'_> {
         if !has_miss && !has_portal {
             state.snapshot = Snapshot::open(store, snapshot.get_version());
         }
-        has_miss && state.scans.find_serial_lsn(&commits).is_some()
+        has_miss
     }
 
     /// `portal_lsn` is the snapshot of a portal whose query has continued.
@@ -369,21 +369,11 @@ impl TransactionScope<'_> {
         if outcome.skipping_scans.is_empty() {
             return;
         }
-        let lsn = self.get_snapshot().get_version().lsn;
+        let (context, lsn) = (self.context, self.get_snapshot().get_version().lsn);
         let known = &mut self.start_skipping_scans().scans;
-        let scans = Scans {
-            reads: std::mem::take(&mut outcome.skipping_scans),
-            valid_lsn: portal_lsn.unwrap_or(lsn),
-            // The last fetch of any cursor finds no row.
-            has_claimed_row: outcome.has_claimed_row
-                || portal_lsn.is_some() && !known.get_claimed_trees().is_empty(),
-            statement_hash: outcome.statement_hash,
-        };
-        known.add_scans(
-            scans,
-            std::mem::take(&mut outcome.skipped_keys),
-            outcome.initial_buffer_length,
-        );
+        (std::mem::take(&mut outcome.skipping_scans).into_scans(portal_lsn.unwrap_or(lsn)))
+            .for_each(|scans| known.add_scans(scans));
+        (context.get_locks().scan_locks.borrow_mut()).update_lock(context.session, known);
     }
 
     /// Runs `function` on a coroutine, where SQL sees and extends the transaction's writes. It uses

@@ -47,6 +47,10 @@ pub fn abort_for_conflict(scope: &mut TransactionScope<'_>) -> SqlError {
     let snapshot_lsn = scope.get_snapshot().get_version().lsn;
     (scope.context.get_locks()).learn_from_conflict(scope.context.session, snapshot_lsn);
     scope.forbid_recovery();
+    let has_missed_commit = scope.has_missed_commit();
+    if has_missed_commit {
+        (scope.context.get_locks().scan_locks.borrow_mut()).record_failure(scope.context.session);
+    }
     if scope
         .context
         .get_locks()
@@ -57,7 +61,7 @@ pub fn abort_for_conflict(scope: &mut TransactionScope<'_>) -> SqlError {
         return SqlError::new(SqlState::SERIALIZATION_FAILURE, message)
             .with_hint("Retry the transaction. Access rows in one order to avoid deadlocks.");
     }
-    if scope.has_missed_commit() {
+    if has_missed_commit {
         let message = "could not serialize access: another transaction added a row that SKIP LOCKED has missed";
         return SqlError::new(SqlState::SERIALIZATION_FAILURE, message)
             .with_hint("Retry the transaction.");

@@ -1,16 +1,13 @@
 //! Describes a statement, or runs it until its first rows can be sent.
 
-use std::hash::BuildHasher;
-use std::ops::Bound;
 use std::rc::Rc;
 
-use rustc_hash::FxBuildHasher;
 use tenure_protocol::statement::{
     Column, Description, Execution, Output, SessionState, Settings, Step, TypeOid,
 };
 use tenure_protocol::{ConcurrencyControl, IsolationLevel, Lsn, SqlError};
 use tenure_sql::{CommandTag, ParameterSource, WaitPolicy};
-use tenure_transaction::{Direction, KeyRange, LockRequest, Read, TreeId};
+use tenure_transaction::{KeyRange, LockRequest, TreeId};
 
 use super::advisory::run_advisory_call;
 use super::attempts::{Attempts, Stop};
@@ -38,10 +35,11 @@ use super::portal_locks::{
     append_locks, check_pending_locks, create_held_locks, write_locked_rows,
 };
 use super::read_locks::{StatementKind, can_lock_reads, lock_attempt_reads, read_ahead};
+use super::reordering::has_inconsistent_reads;
 use super::scope::TransactionScope;
 use super::sequences::{Redefinition, enable_sequences, find_sequence_restart};
 use super::snapshots::{
-    advance_snapshot, choose_snapshot, try_advance_reader, try_advance_snapshot,
+    abort_for_conflict, advance_snapshot, choose_snapshot, try_advance_reader, try_advance_snapshot,
 };
 use super::table_locks::{
     lock_changed_tables, lock_clause_tables, lock_later_altered_tables, lock_tables,
@@ -470,45 +468,26 @@ impl Attempt<'_> {
                 if outcome.has_reused_key {
                     (scope.transaction.key_reuse_index).get_or_insert(self.attempts.buffer_length);
                 }
-                if !outcome.skipping_scans.is_empty() {
-                    outcome.initial_buffer_length = self.attempts.buffer_length;
-                    outcome.statement_hash = self.compute_statement_hash(scope, &outcome);
+                let claimed_row = (outcome.skipping_scans.first_claimed_row.as_ref())
+                    .filter(|_| !is_autocommit && scope.transaction.is_serializable());
+                let has_claimed_row = claimed_row.is_some();
+                if let Some(row) = claimed_row {
+                    let scan_locks = &mut scope.context.get_locks().scan_locks.borrow_mut();
+                    scan_locks.record_claim(scope.context.session, &self.execution.sql, row);
                 }
                 observe_statement(scope, self.plan, &options, &outcome);
                 scope.record_outcome(outcome, &result);
+                // It fails before its client runs a job that it could not commit.
+                if has_claimed_row
+                    && result.is_ok()
+                    && scope.has_missed_commit()
+                    && has_inconsistent_reads(scope)
+                {
+                    return Err(abort_for_conflict(scope).into());
+                }
                 Ok(result?)
             }
         }
-    }
-
-    /// Returns `None` if the transaction's own writes may have chosen what its query with `SKIP LOCKED` selects.
-    fn compute_statement_hash(
-        &self,
-        scope: &TransactionScope<'_>,
-        outcome: &AccessOutcome,
-    ) -> Option<u64> {
-        let (buffer, state) = (
-            &scope.transaction.buffer,
-            scope.context.task.environment.state.get(),
-        );
-        let reads_own_write = |read: &Read| {
-            let writes = buffer.view_tree(read.tree, self.attempts.buffer_length);
-            writes
-                .find_next_write(Bound::Unbounded, Direction::Forward)
-                .is_some()
-                && !outcome
-                    .skipping_scans
-                    .iter()
-                    .any(|scan| scan.tree == read.tree)
-        };
-        let has_temp_objects = (scope.connection.as_ref()).is_some_and(|it| it.has_private_state());
-        (!has_temp_objects && !outcome.reads.iter().any(reads_own_write)).then(|| {
-            FxBuildHasher.hash_one((
-                &self.execution.sql,
-                &self.execution.parameters,
-                state.settings_checksum,
-            ))
-        })
     }
 
     async fn start_query(

@@ -9,12 +9,12 @@ use tenure_protocol::{ErrorOrigin, IsolationLevel, Lsn, SessionId, SqlError, Sql
 use tenure_sql::{LockStrength, WaitPolicy};
 use tenure_transaction::{
     Key, KeyRange, LockMode, LockRequest, Read, ReadSet, RemovedRow, RowLocation, RowWrite,
-    TableMode, TreeId, TreeSchema, WriteBuffer,
+    SortBound, TableMode, TreeId, TreeSchema, WriteBuffer,
 };
 
 use super::table_reads::create_overwrite_error;
-use super::{PageRemovals, PageRowLog, TableReads, create_update_conflict_error};
-use crate::clause_state::CursorKeys;
+use super::{PageRemovals, PageRowLog, StatementScans, TableReads, create_update_conflict_error};
+use crate::clause_state::{ClaimId, CursorKeys};
 use crate::coroutine::{block_on, record_work};
 use crate::locks::{LockWaiter, RecordingGuard};
 use crate::memory::{MIN_RESERVED_SIZE, Reservation};
@@ -26,8 +26,6 @@ use crate::task::{Task, create_stop_error};
 /// The cost of a lock and a buffer entry, in the unit of [`record_work`].
 const WRITE_COST: usize = 2048;
 const MAX_LOOKUP_COUNT: usize = 16;
-/// Each further scan of a statement with `SKIP LOCKED` counts as one of its whole tree.
-const MAX_SKIPPING_SCAN_COUNT: usize = 128;
 
 /// Why an attempt of a statement must be undone, and what precedes the next one.
 pub enum Restart {
@@ -99,16 +97,9 @@ pub struct AccessOutcome {
     pub read_tables: TableReads,
     pub check_reads: Vec<Read>,
     /// Empty unless the transaction is serializable.
-    pub skipping_scans: ReadSet,
+    pub skipping_scans: StatementScans,
     /// Present with `skipping_scans`.
     pub recording_guard: Option<RecordingGuard>,
-    /// See [`Scans::statement_hash`](tenure_transaction::Scans::statement_hash).
-    pub statement_hash: Option<u64>,
-    /// Set with `statement_hash`.
-    pub initial_buffer_length: usize,
-    /// A clause with `SKIP LOCKED` has returned a row.
-    pub has_claimed_row: bool,
-    pub skipped_keys: ReadSet,
     /// Beyond `reads`, it may depend on a commit after [`AccessOptions::durable_lsn`].
     pub has_undurable_dependency: bool,
     /// A foreign key check has found a row that has changed since a snapshot which cannot advance.
@@ -522,8 +513,7 @@ impl<'a> StatementAccess<'a> {
             }
             WaitPolicy::SkipLocked => {
                 if self.options.isolation == IsolationLevel::Serializable {
-                    let skipped_keys = &mut self.outcome.borrow_mut().skipped_keys;
-                    skipped_keys.add_range(tree, KeyRange::with_prefix(key));
+                    (self.outcome.borrow_mut().skipping_scans).add_skipped_row(tree, key);
                 }
                 return Ok(ClauseOutcome::Skipped);
             }
@@ -543,7 +533,8 @@ impl<'a> StatementAccess<'a> {
             if row.lock.wait_policy == WaitPolicy::SkipLocked {
                 // A rollback to a savepoint ends the lock, but not what the client knows.
                 self.record_read(Read::new(tree, KeyRange::with_prefix(key)));
-                self.outcome.borrow_mut().has_claimed_row = true;
+                (self.outcome.borrow_mut().skipping_scans.first_claimed_row)
+                    .get_or_insert_with(|| (tree, key.clone()));
             }
             return Ok(ClauseOutcome::Locked);
         }
@@ -556,6 +547,14 @@ impl<'a> StatementAccess<'a> {
                 Ok(ClauseOutcome::Skipped)
             }
             _ => self.mark_stale().map(|()| ClauseOutcome::Locked),
+        }
+    }
+
+    fn update_skipping_scans(&self, change: impl FnOnce(&mut StatementScans)) {
+        if self.options.isolation == IsolationLevel::Serializable {
+            let mut outcome = self.outcome.borrow_mut();
+            outcome.recording_guard = Some(self.task.context.locks.start_recording_reads());
+            change(&mut outcome.skipping_scans);
         }
     }
 
@@ -633,26 +632,22 @@ impl TreeAccess for StatementAccess<'_> {
         self.lookups.borrow_mut().push(read);
     }
 
-    fn records_condition_reads(&self) -> bool {
-        self.task.context.locks.read_recorder.has_recorded.get()
-    }
-
     fn record_check_read(&self, read: Read) {
         if self.options.records_check_reads {
             self.outcome.borrow_mut().check_reads.push(read);
         }
     }
 
-    fn record_skipping_scan(&self, read: Read) {
-        if self.options.isolation == IsolationLevel::Serializable {
-            let mut outcome = self.outcome.borrow_mut();
-            outcome.recording_guard = Some(self.task.context.locks.start_recording_reads());
-            let scans = &mut outcome.skipping_scans;
-            match scans.len() < MAX_SKIPPING_SCAN_COUNT {
-                true => scans.add_read(read),
-                false => scans.add_range(read.tree, KeyRange::all()),
-            }
-        }
+    fn record_skipping_scan(&self, claim: Option<ClaimId>, read: Read) {
+        self.update_skipping_scans(|scans| scans.add_read(claim, read));
+    }
+
+    fn set_scan_bound(&self, claim: ClaimId, bound: SortBound) {
+        self.update_skipping_scans(|scans| scans.set_bound(claim, bound));
+    }
+
+    fn remove_scan_bound(&self, claim: ClaimId, table: TreeId) {
+        self.update_skipping_scans(|scans| scans.remove_bound(claim, table));
     }
 
     fn records_tables(&self) -> bool {

@@ -10,10 +10,10 @@ mod page_removals;
 mod page_row_log;
 mod page_writes;
 mod portal;
+mod statement_scans;
 mod table_reads;
 mod unfetched_writes;
 
-use std::collections::BTreeSet;
 use std::rc::Rc;
 use std::sync::Arc;
 
@@ -21,7 +21,7 @@ use serde::{Deserialize, Serialize};
 use tenure_protocol::statement::{CursorId, StateId};
 use tenure_protocol::{ConcurrencyControl, IsolationLevel, Lsn};
 use tenure_transaction::{
-    ChannelActions, CommitIndex, CommitReads, LockPosition, Read, ReadSet, RemovedRow, RowWrite,
+    ChannelActions, CommitIndex, CommitReads, LockPosition, Read, ReadSet, RemovedRow,
     SkippingScans, WriteBuffer,
 };
 
@@ -37,6 +37,7 @@ pub use self::portal::{
     BufferedLocks, LocalStream, PendingRows, Portal, PortalQuery, QueryDefinition, RowLocks,
     RowOrigin, Stream,
 };
+pub use self::statement_scans::StatementScans;
 pub use self::table_reads::TableReads;
 pub use self::unfetched_writes::{UnfetchedWrites, WriteTracker};
 use crate::foreign_keys::{DeferredChecks, DeferredPosition};
@@ -185,20 +186,9 @@ impl Transaction {
         self.skipping_scans.as_ref().map(|it| &it.scans)
     }
 
-    /// Returns `None` unless a query with `SKIP LOCKED` that returned no row has missed a commit.
+    /// Returns `None` unless a query with `SKIP LOCKED` has missed a commit.
     pub fn find_serial_lsn(&self, commits: &CommitIndex) -> Option<Lsn> {
         self.get_skipping_scans()?.find_serial_lsn(commits)
-    }
-
-    /// Returns whether a row that it has claimed with `SKIP LOCKED` forbids its commit. `changes` are those of the buffer.
-    pub fn has_claim_conflict(&self, commits: &CommitIndex, changes: &[RowWrite]) -> bool {
-        let no_trees = BTreeSet::new();
-        let page_trees =
-            (self.page_writes.as_ref()).map_or(&no_trees, |it| &it.changes.written_trees);
-        (self.get_skipping_scans()).is_some_and(|it| {
-            it.has_claim_conflict(commits, changes, page_trees)
-                || it.has_read_missed_commit(commits, &self.read_set)
-        })
     }
 
     /// Returns what its commit must add to the commit index.

@@ -9,7 +9,7 @@ use tenure_protocol::{ConcurrencyControl, SqlState};
 use crate::moves::hand_off;
 use crate::support::*;
 
-const SCHEMA: &str = "CREATE TABLE job (id serial PRIMARY KEY, queue int);;
+const SCHEMA: &str = "CREATE TABLE job (id serial PRIMARY KEY, queue int, priority int DEFAULT 0);;
     CREATE TABLE flag (id int PRIMARY KEY, value int);; INSERT INTO flag VALUES (0, 0), (1, 0)";
 const SESSION_COUNT: usize = 3;
 const TRANSACTION_COUNT: usize = 8;
@@ -20,6 +20,10 @@ enum Operation {
     ClaimJobs(usize),
     CountJobs(usize),
     AddJob(usize),
+    /// Returns the lowest priority.
+    ClaimFirstJob(usize),
+    /// Also has a priority.
+    AddSortedJob(usize, usize),
     ReadFlag(usize),
     IncrementFlag(usize),
 }
@@ -28,6 +32,7 @@ enum Operation {
 struct Model {
     job_counts: [usize; 2],
     flags: [usize; 2],
+    min_priorities: [Option<usize>; 2],
 }
 
 #[derive(Debug, Default)]
@@ -48,6 +53,12 @@ impl Operation {
             }
             Self::CountJobs(index) => format!("SELECT count(*) FROM job WHERE queue = {index}"),
             Self::AddJob(index) => format!("INSERT INTO job (queue) VALUES ({index})"),
+            Self::ClaimFirstJob(index) => format!(
+                "SELECT priority FROM job WHERE queue = {index} ORDER BY priority LIMIT 1 FOR SHARE SKIP LOCKED"
+            ),
+            Self::AddSortedJob(index, priority) => {
+                format!("INSERT INTO job (queue, priority) VALUES ({index}, {priority})")
+            }
             Self::ReadFlag(index) => format!("SELECT value FROM flag WHERE id = {index}"),
             Self::IncrementFlag(index) => {
                 format!("UPDATE flag SET value = value + 1 WHERE id = {index}")
@@ -61,13 +72,19 @@ impl Operation {
             Self::ClaimJobs(index) | Self::CountJobs(index) => return model.job_counts[index],
             Self::ReadFlag(index) => return model.flags[index],
             Self::AddJob(index) => model.job_counts[index] += 1,
+            Self::ClaimFirstJob(index) => return model.min_priorities[index].unwrap_or(0),
+            Self::AddSortedJob(index, priority) => {
+                let min_priority = model.min_priorities[index].get_or_insert(priority);
+                *min_priority = priority.min(*min_priority);
+                model.job_counts[index] += 1;
+            }
             Self::IncrementFlag(index) => model.flags[index] += 1,
         }
         0
     }
 }
 
-fn generate_transaction(random: &mut SmallRng, start_time: usize) -> Transaction {
+fn generate_transaction(random: &mut SmallRng, start_time: usize, is_sorted: bool) -> Transaction {
     use Operation::*;
     type Kinds = &'static [fn(usize) -> Operation];
     let kinds: [Kinds; 3] = [
@@ -82,6 +99,21 @@ fn generate_transaction(random: &mut SmallRng, start_time: usize) -> Transaction
             random.random_range(0..2),
         ));
     }
+    if is_sorted {
+        let second_claim =
+            (role == 2 && random.random_ratio(1, 4)).then(|| ClaimJobs(random.random_range(0..2)));
+        operations.extend(second_claim);
+        for operation in &mut operations {
+            *operation = match *operation {
+                ClaimJobs(index) => ClaimFirstJob(index),
+                // Later jobs tend to precede earlier ones.
+                AddJob(index) => {
+                    AddSortedJob(index, 1000 - start_time + random.random_range(0..20))
+                }
+                other => other,
+            };
+        }
+    }
     Transaction {
         start_time,
         is_autocommit: operations.len() == 1,
@@ -95,15 +127,8 @@ fn has_serial_order(transactions: &[&Transaction], model: Model) -> bool {
         let (mut others, mut model) = (transactions.to_vec(), model);
         let first = others.swap_remove(index);
         others.iter().all(|it| it.end_time > first.start_time)
-            && (first.operations.iter().zip(&first.results)).all(|(operation, result)| {
-                match operation {
-                    // A claim may omit the jobs of concurrent transactions, unless it finds none.
-                    Operation::ClaimJobs(_) if *result > 0 => {
-                        operation.apply_to(&mut model) >= *result
-                    }
-                    _ => operation.apply_to(&mut model) == *result,
-                }
-            })
+            && (first.operations.iter().zip(&first.results))
+                .all(|(operation, result)| operation.apply_to(&mut model) == *result)
             && has_serial_order(&others, model)
     };
     transactions.is_empty() || (0..transactions.len()).any(can_be_first)
@@ -135,7 +160,7 @@ async fn run_request(client: &mut Client, sql: &str, tries_batch: bool) -> Resul
 }
 
 /// Returns the committed transactions.
-async fn run_history(seed: u64) -> Vec<Transaction> {
+async fn run_history(seed: u64, is_sorted: bool) -> Vec<Transaction> {
     let (random, fixture) = (
         &mut SmallRng::seed_from_u64(seed),
         Fixture::create(SCHEMA).await,
@@ -144,6 +169,14 @@ async fn run_history(seed: u64) -> Vec<Transaction> {
         (fixture.database).set_concurrency_control(ConcurrencyControl::Optimistic);
     }
     let mut clients = fixture.connect::<SESSION_COUNT>();
+    if is_sorted {
+        let indexes = [
+            "SELECT 1",
+            "CREATE INDEX ON job (queue)",
+            "CREATE INDEX ON job (queue, priority)",
+        ];
+        clients[0].query(indexes.choose(random).unwrap()).await;
+    }
     clients.iter_mut().for_each(|it| it.timeouts.lock_ms = 1000);
     let (mut open, mut committed) = ([const { None }; SESSION_COUNT], Vec::new());
     for time in 0.. {
@@ -160,7 +193,7 @@ async fn run_history(seed: u64) -> Vec<Transaction> {
             continue;
         }
         let mut transaction =
-            (open[index].take()).unwrap_or_else(|| generate_transaction(random, time));
+            (open[index].take()).unwrap_or_else(|| generate_transaction(random, time, is_sorted));
         let operation = transaction.operations.get(transaction.results.len());
         let sql = match operation.map(|it| it.format_sql()) {
             Some(sql) if transaction.results.is_empty() && !transaction.is_autocommit => {
@@ -199,11 +232,11 @@ async fn run_history(seed: u64) -> Vec<Transaction> {
     committed
 }
 
-#[tokio::test(start_paused = true)]
-async fn generated_histories_are_strictly_serializable() {
-    let mut reordered_count = 0;
+async fn check_histories(is_sorted: bool) {
+    // By whether the claim has found a row.
+    let mut reordered_counts = [0; 2];
     for seed in 0..600 {
-        let history = run_history(seed).await;
+        let history = run_history(seed, is_sorted).await;
         assert!(
             has_serial_order(&Vec::from_iter(&history), Model::default()),
             "seed {seed}: {history:#?}"
@@ -212,17 +245,30 @@ async fn generated_histories_are_strictly_serializable() {
         for transaction in &history {
             let results =
                 Vec::from_iter(transaction.operations.iter().map(|it| it.apply_to(model)));
-            reordered_count += usize::from(
+            reordered_counts[usize::from(transaction.results[0] > 0)] += usize::from(
                 matches!(
                     transaction.operations[..],
-                    [Operation::ClaimJobs(_), .., Operation::IncrementFlag(_)]
-                ) && transaction.results[0] == 0
-                    && results[0] > 0,
+                    [
+                        Operation::ClaimJobs(_) | Operation::ClaimFirstJob(_),
+                        ..,
+                        Operation::IncrementFlag(_)
+                    ]
+                ) && transaction.results[0] != results[0],
             );
         }
     }
     assert!(
-        reordered_count > 10,
-        "only {reordered_count} workers have committed after a missed job"
+        reordered_counts[0] > 10 && reordered_counts[1] > 0,
+        "only {reordered_counts:?} workers have committed after a missed job"
     );
+}
+
+#[tokio::test(start_paused = true)]
+async fn generated_histories_are_strictly_serializable() {
+    check_histories(false).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn generated_histories_of_sorted_queues_are_strictly_serializable() {
+    check_histories(true).await;
 }

@@ -22,6 +22,8 @@ const QUERIES: [&str; 4] = [
     "UPDATE job SET state = 'done' WHERE id IN (SELECT id FROM job WHERE state = 'new' FOR UPDATE SKIP LOCKED)",
     "SELECT claim_job()",
 ];
+const SORTED_CLAIM: &str =
+    "SELECT id FROM job WHERE state = 'new' ORDER BY priority, id LIMIT 1 FOR UPDATE SKIP LOCKED";
 const ADD_JOB: &str = "INSERT INTO job (state) VALUES ('new')";
 const ADD_IF_OPEN: &str = "INSERT INTO job (state) SELECT 'new' FROM queue WHERE is_open";
 const CLOSE_QUEUE: &str = "UPDATE queue SET is_open = false";
@@ -29,9 +31,18 @@ const COUNT_JOB: &str = "UPDATE queue SET job_count = job_count + 1";
 
 /// Asserts the outcome of a worker that runs a query, and `write` after another session's `change`.
 async fn assert_worker_outcome(job_count: usize, change: &str, write: &str, expected: &str) {
+    assert_outcome_of_queries(&QUERIES, job_count, (change, write), expected).await;
+}
+
+async fn assert_outcome_of_queries(
+    queries: &[&str],
+    job_count: usize,
+    (change, write): (&str, &str),
+    expected: &str,
+) {
     for (index, query) in INDEXES
         .iter()
-        .flat_map(|index| QUERIES.map(|query| (index, query)))
+        .flat_map(|index| queries.iter().map(move |query| (index, query)))
     {
         for move_index in 0..3 {
             let jobs = format!(
@@ -94,52 +105,68 @@ async fn worker_commits_beside_producers_and_other_workers() {
         assert_worker_outcome(job_count, ADD_JOB, CLOSE_QUEUE, "ok").await;
         assert_worker_outcome(job_count, other_job, CLOSE_QUEUE, "ok").await;
     }
-    assert_worker_outcome(0, ADD_JOB, QUERIES[2], "ok").await;
 }
 
 #[tokio::test(start_paused = true)]
-async fn worker_that_repeats_its_query_misses_no_earlier_commit() {
+async fn worker_fails_as_soon_as_it_claims_a_job_that_it_has_missed() {
     for query in QUERIES {
         let [mut worker, mut producer] = Fixture::create(SCHEMA).await.connect();
-        worker.query("BEGIN").await;
-        for _ in 0..3 {
-            worker.query(query).await;
-            producer.query(&format!("{ADD_JOB};; {COUNT_JOB}")).await;
-        }
-        let sql = format!("{query};; {CLOSE_QUEUE};; COMMIT");
-        worker.query(&sql).await;
+        worker.query(&format!("BEGIN;; {query};; {query}")).await;
+        producer.query(ADD_JOB).await;
+        assert_eq!(worker.query_outcome(query).await, "40001", "{query}");
+        let retry = format!("BEGIN;; {query};; {CLOSE_QUEUE};; COMMIT");
+        worker.query(&retry).await;
+    }
+    assert_worker_outcome(0, ADD_JOB, QUERIES[2], "40001").await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn worker_cannot_write_a_row_that_has_changed_since_a_missed_commit() {
+    for job_count in [0, 1] {
+        assert_worker_outcome(
+            job_count,
+            &format!("{ADD_JOB};; {COUNT_JOB}"),
+            COUNT_JOB,
+            "40001",
+        )
+        .await;
+        assert_worker_outcome(
+            job_count,
+            &format!("{COUNT_JOB};; {ADD_JOB}"),
+            COUNT_JOB,
+            "ok",
+        )
+        .await;
     }
 }
 
 #[tokio::test(start_paused = true)]
-async fn worker_without_a_job_cannot_write_a_row_that_has_changed_since_a_missed_commit() {
-    assert_worker_outcome(0, &format!("{ADD_JOB};; {COUNT_JOB}"), COUNT_JOB, "40001").await;
-    assert_worker_outcome(0, &format!("{COUNT_JOB};; {ADD_JOB}"), COUNT_JOB, "ok").await;
-}
-
-#[tokio::test(start_paused = true)]
-async fn worker_with_a_job_commits_beside_counters_and_monitors() {
+async fn worker_of_a_sorted_queue_commits_beside_counters_and_monitors() {
     let producer = format!("BEGIN;; {ADD_JOB};; {COUNT_JOB};; COMMIT");
-    assert_worker_outcome(1, &producer, COUNT_JOB, "ok").await;
-    assert_worker_outcome(1, &producer, CLOSE_QUEUE, "ok").await;
     let claim = QUERIES[2].replace("'new'", "'paused'");
     let worker = format!("BEGIN;; {claim};; {ADD_JOB};; {COUNT_JOB};; COMMIT");
-    assert_worker_outcome(2, &worker, &format!("{ADD_JOB};; {COUNT_JOB}"), "ok").await;
     let monitor = format!("{ADD_JOB};; SELECT count(*) FROM job WHERE state = 'new';; TABLE log");
     let finish = "DELETE FROM job WHERE id = 2;; INSERT INTO log VALUES (2)";
-    assert_worker_outcome(1, &monitor, finish, "ok").await;
+    for (change, write) in [
+        (&*producer, COUNT_JOB),
+        (&producer, CLOSE_QUEUE),
+        (&worker, &format!("{ADD_JOB};; {COUNT_JOB}")),
+        (&monitor, finish),
+    ] {
+        assert_outcome_of_queries(&[SORTED_CLAIM], 1, (change, write), "ok").await;
+        // With the missed job, these have no serial order.
+        assert_worker_outcome(1, change, write, "40001").await;
+    }
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "left: \"ok\"")]
-async fn known_issue_worker_with_a_job_cannot_close_a_cycle_through_a_third_transaction() {
+async fn worker_with_a_job_cannot_close_a_cycle_through_a_third_transaction() {
     let observer = "INSERT INTO log SELECT count(*) FROM job, queue WHERE is_open";
     assert_worker_outcome(1, &format!("{ADD_JOB};; {observer}"), CLOSE_QUEUE, "40001").await;
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "left: \"ok\"")]
-async fn known_issue_worker_with_a_job_cannot_write_what_an_update_has_returned() {
+async fn worker_with_a_job_cannot_write_what_an_update_has_returned() {
     let change = format!("BEGIN;; {COUNT_JOB} RETURNING is_open;; {ADD_JOB};; COMMIT");
     assert_worker_outcome(1, &change, CLOSE_QUEUE, "40001").await;
 }
@@ -375,9 +402,11 @@ async fn repeated_text_that_selects_other_rows_keeps_its_earlier_scan() {
 async fn worker_drains_a_sorted_queue_beside_a_producer() {
     let [mut worker, mut producer] = Fixture::create(SCHEMA).await.connect();
     worker.query("BEGIN").await;
-    for _ in 0..3 {
-        producer.query(ADD_JOB).await;
-        let id = worker.query(QUERIES[1]).await.remove(0);
+    producer.query(ADD_JOB).await;
+    // The scans of the first claims are merged.
+    for _ in 0..40 {
+        producer.query(&format!("{ADD_JOB};; TABLE job")).await;
+        let id = worker.query(SORTED_CLAIM).await.remove(0);
         worker
             .query(&format!(
                 "DELETE FROM job WHERE id = {id};; INSERT INTO log VALUES ({id})"
@@ -428,8 +457,14 @@ async fn worker_without_a_job_misses_one_that_another_worker_makes_ready() {
 async fn empty_scan_counts_after_a_repetition_or_beside_a_claim() {
     let (poll, claim) = (QUERIES[0], QUERIES[0].replace("'new'", "'paused'"));
     let counted_job = format!("BEGIN;; {ADD_JOB};; {COUNT_JOB};; COMMIT");
+    let both_queues = format!("SELECT ({claim}), ({poll})");
+    let undone_poll = format!(
+        "SAVEPOINT a;; INSERT INTO log VALUES (1);; {poll};; ROLLBACK TO a;; {CLOSE_QUEUE}"
+    );
     for (start, change, end) in [
         (format!("{poll};; {CLOSE_QUEUE}"), ADD_IF_OPEN, poll),
+        (undone_poll, ADD_IF_OPEN, poll),
+        (both_queues, &counted_job, "UPDATE queue SET job_count = 0"),
         (
             format!("{claim};; {poll}"),
             &counted_job,
@@ -446,5 +481,25 @@ async fn empty_scan_counts_after_a_repetition_or_beside_a_claim() {
             "40001",
             "{start}"
         );
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn delete_from_the_nullable_side_of_a_join_can_add_a_job() {
+    for source in ["log", "(SELECT * FROM log) AS log"] {
+        let setup = format!("{SCHEMA};; INSERT INTO log VALUES (1)");
+        let [mut worker, mut other] = Fixture::create(&setup).await.connect();
+        let sql = format!(
+            "BEGIN;; SELECT id FROM job LEFT JOIN {source} ON n = id WHERE n IS NULL FOR UPDATE SKIP LOCKED"
+        );
+        worker.query(&sql).await;
+        other.timeouts.lock_ms = 1000;
+        let delete = other
+            .query_outcome("DELETE FROM log WHERE (SELECT is_open FROM queue)")
+            .await;
+        let close = worker
+            .query_outcome(&format!("{CLOSE_QUEUE};; COMMIT"))
+            .await;
+        assert_eq!((&*delete, &*close), ("55P03", "ok"), "{source}");
     }
 }

@@ -5,7 +5,8 @@
 //! WHERE tenure_lock_rows(clause_index, keys) LIMIT ... OFFSET ...
 //! ```
 //!
-//! SQLite runs the subquery as a coroutine, so it locks no row beyond the last one that is fetched.
+//! SQLite runs the subquery as a coroutine, so it locks no row beyond the last one that is fetched. A query with a
+//! [`ClaimOrder`] also reports its limit and its sort keys.
 
 use std::sync::Arc;
 
@@ -15,13 +16,16 @@ use super::names::fold_path;
 use super::{Resolver, Result, refuse};
 use crate::compile::compile_stored_query;
 use crate::generate::Naming;
-use crate::locking::{ClauseTable, LockStrength, LockingClause, RowLock, WaitPolicy};
+use crate::locking::{
+    ClaimOrder, ClauseTable, LOCK_ROWS_FUNCTION, LockStrength, LockingClause, RowLock,
+    START_CLAIM_FUNCTION, WaitPolicy,
+};
 use crate::parse::{KEY_STRENGTH_MARKER, parse_query};
 use crate::quoting::quote_name;
 use crate::routines::{Routine, Volatility};
 use crate::schema::{Column, Namespace, RelationKind};
 use crate::tree::{
-    Expression, ExpressionKind, FromItem, Origin, Query, QueryBody, Select, SourceId,
+    Expression, ExpressionKind, FromItem, JoinKind, Origin, Query, QueryBody, Select, SourceId,
 };
 use crate::types::Type;
 use crate::value::Value;
@@ -38,6 +42,12 @@ type SourceLock = (Option<Vec<SourceId>>, RowLock);
 pub(super) struct RowKeys {
     tables: Vec<ClauseTable>,
     keys: Vec<Expression>,
+    /// Those of the query's own tables that have an [`UNVALIDATED_ALIAS_PREFIX`].
+    skipping_sources: Vec<SourceId>,
+    /// Present if the values of its fields are the last of `keys`.
+    claim_order: Option<ClaimOrder>,
+    /// An outer join can replace the current source by NULL. Its deletes then add rows too, so its reads are validated.
+    is_nullable: bool,
 }
 
 impl Resolver<'_> {
@@ -65,7 +75,7 @@ impl Resolver<'_> {
             && self.nested.variables.is_none()
             && !self.nested.has_steps
             && !self.may_have_side_effect();
-        let row_keys = self.find_row_keys(query, &locks);
+        let row_keys = self.find_row_keys(query, &locks, false);
         self.is_at_cursor_clause = false;
         row_keys
     }
@@ -97,22 +107,32 @@ impl Resolver<'_> {
     }
 
     /// Returns the keys for the caller to lock. Rows that `query` merges are locked as it reads them.
-    fn find_row_keys(&mut self, query: &mut Query, locks: &[SourceLock]) -> Result<RowKeys> {
+    fn find_row_keys(
+        &mut self,
+        query: &mut Query,
+        locks: &[SourceLock],
+        is_nullable: bool,
+    ) -> Result<RowKeys> {
         let mut row_keys = RowKeys::default();
         match &mut query.body {
             QueryBody::Values(_) => {}
             QueryBody::SetOperation(_, operands) => {
                 require_waiting(locks, "a set operation")?;
                 for operand in operands.iter_mut() {
-                    let operand_keys = self.find_row_keys(operand, locks)?;
+                    let operand_keys = self.find_row_keys(operand, locks, is_nullable)?;
                     if let QueryBody::Select(select) = &mut operand.body {
                         self.add_lock_condition(select, operand_keys, None, false);
                     }
                 }
             }
             QueryBody::Select(select) => {
+                let mut required_sources = Vec::new();
+                if let Some(from) = select.from.as_ref().filter(|_| !is_nullable) {
+                    list_required_sources(from, &mut required_sources);
+                }
                 for (source, origin) in select.from.iter_mut().flat_map(FromItem::list_sources_mut)
                 {
+                    row_keys.is_nullable = !required_sources.contains(&source);
                     self.add_source_keys(
                         source,
                         origin,
@@ -177,8 +197,11 @@ impl Resolver<'_> {
     }
 
     fn add_table_keys(&mut self, source: SourceId, lock: Option<RowLock>, row_keys: &mut RowKeys) {
-        if lock.is_some_and(|lock| lock.wait_policy == WaitPolicy::SkipLocked) {
+        if !row_keys.is_nullable
+            && lock.is_some_and(|lock| lock.wait_policy == WaitPolicy::SkipLocked)
+        {
             self.sources[source].qualifier = Some(format!("{UNVALIDATED_ALIAS_PREFIX}{source}"));
+            row_keys.skipping_sources.push(source);
         }
         let keys = self.list_stored_keys(source);
         row_keys.tables.push(ClauseTable {
@@ -227,7 +250,7 @@ impl Resolver<'_> {
         locks: &[SourceLock],
         row_keys: &mut RowKeys,
     ) -> Result<()> {
-        let inner_keys = self.find_row_keys(subquery, locks)?;
+        let inner_keys = self.find_row_keys(subquery, locks, row_keys.is_nullable)?;
         if subquery.limit.is_some() || subquery.offset.is_some() {
             return self.lock_result_rows(subquery, inner_keys, false);
         }
@@ -308,16 +331,31 @@ impl Resolver<'_> {
         if !row_keys.tables.iter().any(ClauseTable::is_checked) {
             return Ok(());
         }
+        let (claim_order, sort_values) = self
+            .find_claim_order(query, &row_keys.skipping_sources)
+            .unzip();
         let (columns, limit) = (query.columns.clone(), query.limit.take());
         // SQLite neither merges a query that has an offset into its reader, nor moves conditions into it.
-        let offset = query.offset.replace(create_integer(0));
+        let mut offset = query.offset.replace(create_integer(0));
         query.stage_starts.clear();
         let source = self.add_derived_source("locked", columns.clone())?;
         let outputs = self.forward_outputs(source, query, can_recheck);
         let recheck_query = can_recheck
             .then(|| self.generate_recheck_query(query, &row_keys.keys))
             .transpose()?;
-        let keys = self.append_columns(source, query, row_keys.keys);
+        if let (Some(limit), Some(_)) = (&limit, &claim_order) {
+            let operands = vec![
+                create_integer(self.requested_locks.clauses.len()),
+                self.copy_expression(limit)?,
+            ];
+            offset = Some(create_engine_call(
+                START_CLAIM_FUNCTION,
+                operands,
+                Type::Int8,
+            ));
+        }
+        let values = [row_keys.keys, sort_values.unwrap_or_default()].concat();
+        let keys = self.append_columns(source, query, values);
         let inner = std::mem::replace(query, Query::from_select(Select::default(), columns));
         let from = Some(FromItem::Source(
             source,
@@ -331,8 +369,9 @@ impl Resolver<'_> {
         self.add_lock_condition(
             &mut select,
             RowKeys {
-                tables: row_keys.tables,
                 keys,
+                claim_order,
+                ..row_keys
             },
             recheck_query,
             limit.is_some() || offset.is_some(),
@@ -404,27 +443,50 @@ impl Resolver<'_> {
     fn add_lock_condition(
         &mut self,
         select: &mut Select,
-        RowKeys { tables, keys }: RowKeys,
+        RowKeys {
+            tables,
+            keys,
+            claim_order,
+            ..
+        }: RowKeys,
         recheck_query: Option<String>,
         has_limit: bool,
     ) {
         let clauses = Arc::make_mut(&mut self.requested_locks.clauses);
         if tables.iter().any(ClauseTable::is_checked) {
             let operands = Vec::from_iter([create_integer(clauses.len())].into_iter().chain(keys));
-            let placeholders =
-                Vec::from_iter((0..operands.len()).map(|index| format!("{{{index}}}")));
-            let template = format!("tenure_lock_rows({})", placeholders.join(", "));
-            let mut routine = Routine::new(vec![Type::Any; operands.len()], Type::Bool, template);
-            routine.volatility = Volatility::Volatile;
             add_condition(
                 select,
-                Expression::new(ExpressionKind::Call(routine.into()), operands, Type::Bool),
+                create_engine_call(LOCK_ROWS_FUNCTION, operands, Type::Bool),
             );
             clauses.push(LockingClause {
                 tables,
                 recheck_query,
                 has_limit,
+                claim_order,
             });
+        }
+    }
+}
+
+fn create_engine_call(name: &str, operands: Vec<Expression>, result_type: Type) -> Expression {
+    let placeholders = Vec::from_iter((0..operands.len()).map(|index| format!("{{{index}}}")));
+    let template = format!("{name}({})", placeholders.join(", "));
+    let mut routine = Routine::new(vec![Type::Any; operands.len()], result_type, template);
+    routine.volatility = Volatility::Volatile;
+    Expression::new(ExpressionKind::Call(routine.into()), operands, result_type)
+}
+
+/// Appends the sources of `item` that no outer join replaces by NULL.
+fn list_required_sources(item: &FromItem, sources: &mut Vec<SourceId>) {
+    match item {
+        FromItem::Source(source, _) => sources.push(*source),
+        FromItem::Join(join) => {
+            for (side, kind) in [(&join.left, JoinKind::Left), (&join.right, JoinKind::Right)] {
+                if [JoinKind::Inner, kind].contains(&join.kind) {
+                    list_required_sources(side, sources);
+                }
+            }
         }
     }
 }

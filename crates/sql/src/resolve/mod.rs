@@ -14,6 +14,7 @@ mod calls;
 mod candidate_rows;
 mod casts;
 mod changes;
+mod claim_order;
 mod coercion;
 mod common_tables;
 mod comparisons;

@@ -104,6 +104,7 @@ impl Database {
         // With one session, every lock is granted and no locked row has changed.
         for (name, result) in [
             (tenure_sql::LOCK_ROWS_FUNCTION, Some(true)),
+            (tenure_sql::START_CLAIM_FUNCTION, Some(false)),
             (tenure_sql::IS_RECHECKED_FUNCTION, Some(false)),
             (tenure_sql::RECHECK_VALUE_FUNCTION, None),
         ] {

@@ -17,6 +17,7 @@ use tenure_transaction::{
     StoredCursor, TreeId, TreeSchema,
 };
 
+use super::claims::find_claim;
 use super::cursor::{TreeCursor, report_access_error};
 use super::ffi::{
     BtCursor, CursorOperation, EntryUse, KEY_SHARE_HINT, MergedEntry, SEEK_EQUAL_HINT,
@@ -199,6 +200,9 @@ extern "C" fn tenure_set_filter_fields(
     fields: u64,
     purpose: ScanPurpose,
 ) {
+    if matches!(purpose, ScanPurpose::SkipLocked) {
+        state.cursor.filter.claim = find_claim(state.cursor.get_table());
+    }
     let filter = &mut state.cursor.filter;
     (filter.rows.fields, filter.purpose) = (FieldSet(fields), purpose);
 }

@@ -2,9 +2,10 @@
 
 use std::sync::Arc;
 
-use tenure_transaction::{FieldCondition, FieldSet, Key, KeyRange, Read, RowFilter, TreeId};
+use tenure_transaction::{FieldCondition, Key, KeyRange, Read, RowFilter, TreeId};
 
 use super::TreeAccess;
+use crate::clause_state::ClaimId;
 
 /// A condition with more values accepts every row. The C side has the same constant.
 const MAX_FILTER_VALUE_COUNT: usize = 1024;
@@ -33,34 +34,26 @@ pub enum ScanPurpose {
     SkipLocked,
     /// It searches the children of a removed parent, whose lock excludes new ones.
     ChildSearch,
-    /// It finds the rows of an `UPDATE` or `DELETE`, which reads all their fields. The filter has those of its `WHERE`.
-    WriteTarget,
 }
 
 #[derive(Default)]
 pub struct CursorFilter {
     pub rows: RowFilter,
     pub purpose: ScanPurpose,
+    pub claim: Option<ClaimId>,
 }
 
 impl CursorFilter {
     pub fn record_read(&self, access: &dyn TreeAccess, tree: TreeId, range: KeyRange) {
-        let mut read = Read {
+        let read = Read {
             tree,
             range,
             filter: self.rows.clone(),
         };
         match self.purpose {
             ScanPurpose::Ordinary => access.record_read(read),
-            ScanPurpose::SkipLocked => access.record_skipping_scan(read),
+            ScanPurpose::SkipLocked => access.record_skipping_scan(self.claim, read),
             ScanPurpose::ChildSearch => access.record_check_read(read),
-            ScanPurpose::WriteTarget => {
-                if access.records_condition_reads() {
-                    access.record_read(read.clone());
-                }
-                read.filter.fields = FieldSet::ALL;
-                access.record_read(read);
-            }
         }
     }
 

@@ -10,10 +10,11 @@ use tenure_sql::procedural::EARLIER_CHANGE_FUNCTION;
 use tenure_sql::schema::Namespace;
 use tenure_sql::{
     ClauseTable, IS_RECHECKED_FUNCTION, LOCK_ROWS_FUNCTION, LockingClause, RECHECK_VALUE_FUNCTION,
-    RowLock, Value,
+    RowLock, START_CLAIM_FUNCTION, Value,
 };
 use tenure_transaction::{Key, KeyValue, RecordFields, RowLocation, TreeSchema, encode_field};
 
+use super::claims::{count_claimed_row, start_claim};
 use super::earlier_parts::{create_row_key, find_earlier_change};
 use super::hook::TreeHook;
 use crate::clause_state::{ClauseState, LockedRow};
@@ -70,8 +71,17 @@ pub unsafe fn register_lock_functions(
         let is_passed = decide_row(hook, clause_index, context).map_err(encode_error)?;
         if is_passed {
             record_locked_rows(hook, clause_index, context).map_err(encode_error)?;
+            count_claimed_row(hook, clause_index, context);
         }
         Ok(is_passed)
+    })?;
+    connection.create_scalar_function(START_CLAIM_FUNCTION, 2, flags, move |context| {
+        start_claim(
+            hook.get_hook(),
+            context.get::<u32>(0)? as usize,
+            context.get(1).ok(),
+        );
+        Ok(0)
     })?;
     connection.create_scalar_function(EARLIER_CHANGE_FUNCTION, -1, flags, move |context| {
         load_arguments(context)?;
@@ -98,7 +108,7 @@ pub unsafe fn register_lock_functions(
     })
 }
 
-fn with_clause_state<T>(function: impl FnOnce(&mut ClauseState) -> T) -> Option<T> {
+pub(super) fn with_clause_state<T>(function: impl FnOnce(&mut ClauseState) -> T) -> Option<T> {
     with_current_task(|task| {
         task.environment
             .inputs
@@ -274,20 +284,23 @@ fn convert_field(field: KeyValue<'_>) -> ValueRef<'_> {
     }
 }
 
+pub(super) fn convert_key_value(value: ValueRef<'_>) -> KeyValue<'_> {
+    match value {
+        ValueRef::Null => KeyValue::Null,
+        ValueRef::Integer(integer) => KeyValue::Integer(integer),
+        ValueRef::Real(real) => KeyValue::Real(real),
+        ValueRef::Text(text) => KeyValue::Text(text),
+        ValueRef::Blob(blob) => KeyValue::Blob(blob),
+    }
+}
+
 fn encode_key(tree: &TreeSchema, values: &[ValueRef<'_>]) -> Key {
     if let (&[ValueRef::Integer(rowid)], true) = (values, tree.has_rowid_keys()) {
         return Key::from_rowid(rowid);
     }
     let mut key = Vec::new();
     for (value, format) in values.iter().zip(&tree.key_fields) {
-        let value = match *value {
-            ValueRef::Null => KeyValue::Null,
-            ValueRef::Integer(integer) => KeyValue::Integer(integer),
-            ValueRef::Real(real) => KeyValue::Real(real),
-            ValueRef::Text(text) => KeyValue::Text(text),
-            ValueRef::Blob(blob) => KeyValue::Blob(blob),
-        };
-        encode_field(&mut key, value, *format);
+        encode_field(&mut key, convert_key_value(*value), *format);
     }
     key[..].into()
 }

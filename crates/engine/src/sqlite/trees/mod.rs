@@ -6,6 +6,7 @@
 
 mod apply;
 mod callbacks;
+mod claims;
 mod cursor;
 mod earlier_parts;
 mod ffi;
@@ -21,14 +22,15 @@ use std::rc::{Rc, Weak};
 
 use tenure_protocol::{Lsn, SqlError, SqlState};
 use tenure_transaction::{
-    Key, LockMode, Read, RemovedRow, RowLocation, RowWrite, TreeId, TreeSchema, WriteBuffer,
+    Key, LockMode, Read, RemovedRow, RowLocation, RowWrite, SortBound, TreeId, TreeSchema,
+    WriteBuffer,
 };
 
 pub use self::earlier_parts::Tracker;
 pub(super) use self::hook::{TreeHook, find_collation};
 pub(super) use self::lock_functions::register_lock_functions;
 pub use self::lock_functions::{ClauseOutcome, ClauseRow};
-use crate::clause_state::CursorKeys;
+use crate::clause_state::{ClaimId, CursorKeys};
 
 /// The tree of `sqlite_schema`.
 pub const SCHEMA_TREE: TreeId = TreeId(1);
@@ -114,16 +116,17 @@ pub trait TreeAccess {
 
     fn record_read(&self, read: Read);
 
-    /// Returns whether a write must also report the fields of its `WHERE`, as a further read.
-    fn records_condition_reads(&self) -> bool {
-        false
-    }
-
     /// Reports a read of a foreign key's check, for which a lock of the statement stands.
     fn record_check_read(&self, _read: Read) {}
 
     /// Reports a read of a table that has a clause with `SKIP LOCKED`.
-    fn record_skipping_scan(&self, _read: Read) {}
+    fn record_skipping_scan(&self, _claim: Option<ClaimId>, _read: Read) {}
+
+    /// Reports the row at which `_claim` has reached its limit.
+    fn set_scan_bound(&self, _claim: ClaimId, _bound: SortBound) {}
+
+    /// Undoes [`Self::set_scan_bound`], since that query of `_table` runs again.
+    fn remove_scan_bound(&self, _claim: ClaimId, _table: TreeId) {}
 
     /// Returns whether the statement needs [`Self::record_table_read`].
     fn records_tables(&self) -> bool {
