@@ -204,6 +204,8 @@ fn map_generic_error(message: &str) -> SqlError {
             | SqlState::INVALID_COLUMN_REFERENCE
             | SqlState::GROUPING_ERROR => error.with_origin(ErrorOrigin::Unknown),
             SqlState::FOREIGN_KEY_VIOLATION => error.with_origin(ErrorOrigin::Tenure),
+            // SQLite's function has got a path in PostgreSQL's form.
+            _ if message.starts_with("bad JSON path: '{") => error.with_origin(ErrorOrigin::Tenure),
             _ => error,
         }
     })
@@ -315,7 +317,7 @@ pub(crate) fn create_type_error(name: &str) -> SqlError {
     .with_origin(ErrorOrigin::for_rejected_input(is_postgres_type(name)))
 }
 
-fn is_postgres_type(name: &str) -> bool {
+pub(crate) fn is_postgres_type(name: &str) -> bool {
     let name = name.strip_prefix("pg_catalog.").unwrap_or(name);
     let name = name.strip_prefix('_').unwrap_or(name);
     name.starts_with("information_schema.") || BUILTIN_TYPES.iter().any(|it| it.name == name)

@@ -89,6 +89,8 @@ pub(crate) struct Lexer<'a> {
     sql: &'a str,
     offset: usize,
     previous: (Kind, &'a str),
+    /// How many brackets of arrays and subscripts are open.
+    bracket_depth: usize,
     is_stored: bool,
 }
 
@@ -98,6 +100,7 @@ impl<'a> Lexer<'a> {
             sql,
             offset: 0,
             previous: (Kind::Symbol, ""),
+            bracket_depth: 0,
             is_stored: false,
         }
     }
@@ -113,6 +116,7 @@ impl<'a> Lexer<'a> {
     /// Continues after the bracket that starts `token`, which turns out to be a subscript and not a quoted name.
     pub fn enter_brackets(&mut self, token: &Token<'a>) -> Token<'a> {
         (self.offset, self.previous) = (token.start + 1, (Kind::Symbol, "["));
+        self.bracket_depth += usize::from(token.kind == Kind::QuotedName);
         Token {
             kind: Kind::Symbol,
             text: "[",
@@ -148,6 +152,27 @@ impl<'a> Lexer<'a> {
         }
     }
 
+    /// Returns whether `token`, which has the form of SQLite's quoted name, starts a row of an array or a subscript that
+    /// may end at a later bracket.
+    #[cold]
+    fn is_nested_bracket(&self, token: &str) -> bool {
+        let is_adjacent = !self.sql[..self.offset].ends_with(char::is_whitespace);
+        token[1..].contains(['[', '\'', '"', '$'])
+            && match self.previous {
+                (Kind::Symbol, "," | "[") => self.bracket_depth > 0,
+                (Kind::Symbol, text) if text.ends_with('[') => true,
+                (Kind::Word, text) if text.eq_ignore_ascii_case("ARRAY") => true,
+                (Kind::Word, text)
+                    if ["AS", "TABLE"]
+                        .iter()
+                        .any(|it| it.eq_ignore_ascii_case(text)) =>
+                {
+                    false
+                }
+                _ => is_adjacent && self.is_after_operand(),
+            }
+    }
+
     fn skip_whitespace_and_comments(&mut self) {
         loop {
             let rest = &self.sql[self.offset..];
@@ -179,10 +204,22 @@ impl<'a> Iterator for Lexer<'a> {
         if rest.is_empty() {
             return None;
         }
-        let (kind, length) = match scan_postfix_symbol(rest.as_bytes()) {
+        let (mut kind, mut length) = match scan_postfix_symbol(rest.as_bytes()) {
             Some(length) if !self.is_stored && self.is_after_operand() => (Kind::Symbol, length),
             _ => scan_token(rest).unwrap_or((Kind::Unterminated, rest.len())),
         };
+        if rest.starts_with('[')
+            && kind == Kind::QuotedName
+            && !self.is_stored
+            && self.is_nested_bracket(&rest[..length])
+        {
+            (kind, length) = (Kind::Symbol, 1);
+        }
+        match (kind, rest.as_bytes()[length - 1]) {
+            (Kind::Symbol, b'[') => self.bracket_depth += 1,
+            (Kind::Symbol, b']') => self.bracket_depth = self.bracket_depth.saturating_sub(1),
+            _ => {}
+        }
         self.previous = (kind, &rest[..length]);
         self.offset += length;
         Some(Token {

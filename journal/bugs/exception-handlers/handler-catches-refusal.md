@@ -21,3 +21,14 @@ Adding `0A000` to the list was the first idea. It would have made `RAISE feature
 with wrong arguments, or an invalid date that resembles another format. The origin is not sent, so no format changes.
 
 **Tests.** `tests/postgres/handlers.rs`, and `refusal_reaches_the_client_through_every_handler` in `crates/engine/tests/engine/exception_handlers.rs`.
+
+## Further cases
+
+An independent tester of SQL (a model) ran the 5,025 statements of PostgreSQL's regression tests that only Tenure refuses, and `WHEN OTHERS` still caught 285.
+Their errors had the default origin. The likely ones now have their own: units such as `decade`, further separators in `to_date`, system columns, functions that are casts or
+ordered-set aggregates, PostgreSQL's paths in `jsonb_insert`, short or padded addresses, collations, and `ALTER TABLE` of a view.
+
+**Cost.** `WHEN OTHERS` no longer catches an unknown collation, `ALTER TABLE` of another kind of relation, or a system column's name that is really missing.
+
+**Still open.** The rest, above all `CHECK ... NOT VALID` over violating rows and a date under `DateStyle` `DMY`: `known_issue_no_handler_catches_the_refusal_of_a_check_that_is_not_valid`.
+Each shares its error with a real mistake that handlers must catch, such as `31/12/2024` under `MDY`. No fix of those was tried.

@@ -9,3 +9,6 @@
 **Test.** `rare_forms.sql` in the suite `postgres`.
 
 **`INSERT INTO copies TABLE source`** got `42601`, as a developer (a model) found: `sqlparser` takes `TABLE` for an alias. The statement gets a column list that stands for none. The test is in `rare_writes.sql`.
+
+**`pg_dump --table`** and its exclusions got `42601`, as an independent tester of clients (a model) found, for `relkind OPERATOR(pg_catalog.=) ANY (...)`. After a column, that is respelled
+without the schema, and refused for `citext`, whose result would differ. The test is in `registered_types.sql`.

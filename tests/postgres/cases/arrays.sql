@@ -42,3 +42,10 @@ SELECT json_agg(u ORDER BY t.id)::jsonb, count(u), count(u.*) FROM t LEFT JOIN t
 SELECT json_build_object('row', s) FROM (SELECT id, ARRAY[id] AS ids FROM t) s;
 SELECT (t).missing FROM t;
 SELECT t FROM t;
+
+CREATE TABLE grids (cells int[] DEFAULT ARRAY[[[1]]], indexes int[] DEFAULT '{1}', labels text[] DEFAULT ARRAY[['a]'], ['[b']]);
+INSERT INTO grids DEFAULT VALUES RETURNING *;
+CREATE VIEW nested AS SELECT indexes[indexes[1]] AS a, ARRAY [[[1], [2]], [[3], [4]]] AS b, indexes[length(']')] AS c, labels[indexes[1]][indexes[1]:1] AS d FROM grids;
+TABLE nested;
+PREPARE read_nested AS SELECT indexes[indexes[$1]], indexes[1:$1], ARRAY[[indexes[1]], [$1]] FROM grids;
+EXECUTE read_nested(1);

@@ -78,3 +78,6 @@ SELECT replace(expression, 'SPAM', 'x'::text), expression OPERATOR(pg_catalog.||
 SELECT replace('a', 'A', expression) FROM blocked;
 -- refused
 SELECT expression OPERATOR(pg_catalog.=) '@SPAM' FROM blocked;
+-- refused
+SELECT expression OPERATOR(pg_catalog.=) ANY (ARRAY['@SPAM']) FROM blocked;
+SELECT c.relname FROM pg_class c WHERE c.relkind OPERATOR(pg_catalog.=) ANY (array['r', 'v']) AND relname OPERATOR(pg_catalog.~) '^(blocked)$' COLLATE pg_catalog.default;

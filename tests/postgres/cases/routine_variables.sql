@@ -58,3 +58,12 @@ SELECT s::text, pg_typeof(s)::text, to_json(s)::text, x, s = get_span() FROM get
 SELECT r::text, pg_typeof(r)::text, r IS NULL, (r).b FROM t JOIN list_rows() r ON r.a = t.a + 1;
 SELECT to_json(r)::text FROM list_rows() WITH ORDINALITY r;
 SELECT json_agg(r ORDER BY a)::text, array_agg(r ORDER BY a)::text FROM list_rows() r;
+
+CREATE TABLE users (id int);
+INSERT INTO users VALUES (1);
+CREATE FUNCTION get_user(u int) RETURNS text LANGUAGE sql AS 'SELECT to_json(u)::text FROM users AS u WHERE id = $1';
+SELECT get_user(1);
+CREATE FUNCTION add_user(users int) RETURNS int LANGUAGE sql AS 'INSERT INTO users VALUES (users); INSERT INTO users SELECT users + 1 RETURNING id';
+SELECT add_user(2);
+CREATE FUNCTION sum_items(items int[]) RETURNS bigint LANGUAGE sql AS 'SELECT sum(items.n + other.size) FROM unnest(items) AS items(n), (SELECT cardinality(items) AS size) AS other';
+SELECT sum_items('{1,2}');

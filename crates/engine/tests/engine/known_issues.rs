@@ -165,3 +165,21 @@ async fn known_issue_call_in_several_rows_follows_the_default_of_a_serial_key() 
     let sql = "INSERT INTO nodes DEFAULT VALUES;; INSERT INTO nodes VALUES (DEFAULT, get_id()), (DEFAULT, get_id()) RETURNING *";
     assert_outcomes(setup, &[(sql, "2|2,3|3")]).await;
 }
+
+#[tokio::test]
+#[should_panic(expected = "the result is caught.")]
+async fn known_issue_no_handler_catches_the_refusal_of_a_check_that_is_not_valid() {
+    let setup = "CREATE TABLE items AS SELECT 1 AS id;;
+        CREATE FUNCTION add_check() RETURNS text LANGUAGE plpgsql AS $$ BEGIN
+            ALTER TABLE items ADD CHECK (id < 0) NOT VALID; RETURN 'added';
+        EXCEPTION WHEN OTHERS THEN RETURN 'caught'; END $$";
+    assert_result(setup, "SELECT add_check()", "added").await;
+}
+
+#[tokio::test]
+#[should_panic(expected = "got <1>")]
+async fn known_issue_standard_body_binds_to_a_temp_table() {
+    let sql = "CREATE TEMP TABLE items (id int);;
+        CREATE FUNCTION count_items() RETURNS bigint LANGUAGE sql RETURN (SELECT count(*) FROM items);; SELECT count_items()";
+    assert_outcomes("CREATE TABLE items AS SELECT 1 AS id", &[(sql, "0")]).await;
+}

@@ -2,7 +2,7 @@
 
 use std::net::{IpAddr, Ipv4Addr, Ipv6Addr};
 
-use tenure_protocol::SqlError;
+use tenure_protocol::{ErrorOrigin, SqlError};
 
 use crate::errors::create_input_error;
 use crate::types::Type;
@@ -49,7 +49,16 @@ impl Network {
             })?;
             Some(network).filter(|it| data_type != Type::CIDR || it.bits & !it.get_mask() == 0)
         };
-        parse().ok_or_else(|| create_input_error(text, data_type))
+        parse().ok_or_else(|| {
+            // PostgreSQL also reads leading zeros, and a `cidr` that has neither all octets nor a mask.
+            let octets = || address.split('.');
+            let may_be_valid = octets().count() <= 4
+                && octets().all(|it| it.parse::<u8>().is_ok())
+                && (octets().any(|it| it.len() > 1 && it.starts_with('0'))
+                    || data_type == Type::CIDR && mask.is_none());
+            create_input_error(text, data_type)
+                .with_origin(ErrorOrigin::for_rejected_input(may_be_valid))
+        })
     }
 
     fn from_address(address: IpAddr) -> Self {

@@ -6,7 +6,7 @@ use tenure_protocol::{ErrorOrigin, SqlError};
 use super::{FunctionResult, get_type_argument};
 use crate::codec::format_value;
 use crate::datetime::{
-    EPOCH_UNIX_MICROS, FINITE_RANGE, MICROS_PER_DAY, MICROS_PER_SECOND, add_zone_offset,
+    EPOCH_UNIX_MICROS, FINITE_RANGE, MICROS_PER_DAY, MICROS_PER_SECOND, Unit, add_zone_offset,
     convert_to_civil, convert_to_local, create_overflow_error, create_value, find_named_zone,
     is_finite, may_be_postgres_zone, parse_stored, subtract_zone_offset,
 };
@@ -94,7 +94,12 @@ fn extract_field(
         match get_time_field(&name, 0).is_some() || get_date_field(&name, datetime).is_some() {
             true => create_unsupported_error(&unit, "Cast the value to timestamp."),
             false => {
-                create_argument_error(format!("{unit} is not recognized")).with_hint(FIELD_HINT)
+                let is_postgres_unit = Unit::from_name(&name).is_some()
+                    || name.starts_with("timezone")
+                    || ["j", "jd", "julian", "mm"].contains(&&*name);
+                create_argument_error(format!("{unit} is not recognized"))
+                    .with_hint(FIELD_HINT)
+                    .with_origin(ErrorOrigin::for_rejected_input(is_postgres_unit))
             }
         }
     })?;

@@ -1,7 +1,7 @@
 //! `to_char`, `to_date` and `to_timestamp` with a template.
 
 use jiff::civil::DateTime;
-use tenure_protocol::{SqlError, SqlState};
+use tenure_protocol::{ErrorOrigin, SqlError, SqlState};
 
 use super::calendar::combine_fields;
 use super::{FunctionResult, get_type_argument};
@@ -223,10 +223,16 @@ pub(super) fn parse_time(arguments: &[Value<'_>], environment: &dyn Environment)
             .filter(|_| unit != 0 || digits.len() <= width)
             .filter(|_| !has_fixed_width || digits.len() == width)
             .ok_or_else(|| {
+                // PostgreSQL skips further separators, and reads a sign.
+                let may_be_valid = digits.is_empty()
+                    && (input
+                        .trim_start_matches(|it: char| it == ' ' || it.is_ascii_punctuation()))
+                    .starts_with(|it: char| it.is_ascii_digit());
                 SqlError::new(
                     SqlState::INVALID_DATETIME_FORMAT,
                     format!("\"{}\" does not match its template", abbreviate_text(&text)),
                 )
+                .with_origin(ErrorOrigin::for_rejected_input(may_be_valid))
             })?;
         // As in PostgreSQL, a month or a day of 0 is the first.
         fields[index] = match (index, unit) {

@@ -12,6 +12,8 @@ pub(crate) const KEY_STRENGTH_MARKER: &str = "\0";
 pub(crate) const ALL_FIELDS_MARKER: &str = "\0";
 /// The only name in the column list of an `INSERT` that has none.
 pub(crate) const IMPLICIT_COLUMNS_MARKER: &str = "\0";
+/// The collation of an operand whose operator had the schema `pg_catalog`.
+pub(crate) const CATALOG_OPERAND_MARKER: &str = "\0";
 /// Bounds the search for the start of a clause.
 const MAX_CLAUSE_TOKEN_COUNT: usize = 1000;
 
@@ -85,16 +87,46 @@ fn get_last_keywords<const COUNT: usize>(tokens: &[TokenWithSpan]) -> [Keyword; 
     })
 }
 
-/// `OPERATOR(public.=) ANY`, as a dump spells an operator of `citext`, becomes `= ANY`.
+/// `OPERATOR(public.=) ANY`, as a dump spells an operator of `citext`, becomes `= ANY`. With `pg_catalog`, as in the
+/// queries of `pg_dump`, the column before it gets [`CATALOG_OPERAND_MARKER`].
 fn remove_operator_schema(tokens: &mut Vec<TokenWithSpan>) {
-    if let [.., keyword, open, schema, period, symbol, close, _] = &tokens[..]
-        && [keyword, schema].map(get_keyword) == [Keyword::OPERATOR, Keyword::PUBLIC]
-        && [&open.token, &period.token, &close.token]
-            == [&Token::LParen, &Token::Period, &Token::RParen]
+    let [
+        preceding @ ..,
+        keyword,
+        open,
+        schema,
+        period,
+        symbol,
+        close,
+        _,
+    ] = &tokens[..]
+    else {
+        return;
+    };
+    if get_keyword(keyword) != Keyword::OPERATOR
+        || [&open.token, &period.token, &close.token]
+            != [&Token::LParen, &Token::Period, &Token::RParen]
     {
-        let (symbol, end) = (symbol.clone(), tokens.len() - 1);
-        tokens.splice(end - 6..end, [symbol]);
+        return;
     }
+    let mut replacement = vec![symbol.clone()];
+    match (&schema.token, preceding) {
+        _ if get_keyword(schema) == Keyword::PUBLIC => {}
+        (Token::Word(name), [.., before, operand])
+            if name.value.eq_ignore_ascii_case("pg_catalog")
+                && matches!(operand.token, Token::Word(_))
+                && before.token != Token::DoubleColon =>
+        {
+            let marker = [
+                Token::make_keyword("COLLATE"),
+                Token::make_word(CATALOG_OPERAND_MARKER, Some('"')),
+            ];
+            replacement.splice(..0, marker.map(|it| TokenWithSpan::new(it, keyword.span)));
+        }
+        _ => return,
+    }
+    let end = tokens.len() - 1;
+    tokens.splice(end - 6..end, replacement);
 }
 
 /// Gives `INTO name TABLE` a column list, since `sqlparser` takes that `TABLE` for an alias, and `(TABLE` for a column.

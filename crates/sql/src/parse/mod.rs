@@ -21,7 +21,8 @@ pub(crate) use self::depth::create_depth_error;
 use self::depth::{MAX_NESTING_DEPTH, create_nesting_error};
 use self::dialect::UnionDialect;
 pub(crate) use self::gaps::{
-    ALL_FIELDS_MARKER, IMPLICIT_COLUMNS_MARKER, KEY_STRENGTH_MARKER, split_window_name,
+    ALL_FIELDS_MARKER, CATALOG_OPERAND_MARKER, IMPLICIT_COLUMNS_MARKER, KEY_STRENGTH_MARKER,
+    split_window_name,
 };
 pub(crate) use self::partial_targets::PART_VALUE_MARKER;
 pub(crate) use self::tokens::VARIADIC_MARKER;

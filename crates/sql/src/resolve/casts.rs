@@ -8,8 +8,10 @@ use tenure_protocol::statement::TypeOid;
 
 use super::ascii_collation::{ASCII_COLLATION, UNICODE_COLLATION};
 use super::names::fold_builtin_name;
+use super::operators::check_catalog_operands;
 use super::{Binding, Resolver, Result, fail, refuse};
 use crate::errors::abbreviate_text;
+use crate::parse::CATALOG_OPERAND_MARKER;
 use crate::routines::CastContext;
 use crate::tree::{Expression, ExpressionKind};
 use crate::types::{Type, TypeBody, UserType, is_ascii_collation, split_user_oid};
@@ -109,6 +111,9 @@ impl Resolver<'_> {
         collation: &ast::ObjectName,
     ) -> Result<Expression> {
         let operand = self.resolve_expression(operand)?;
+        if fold_builtin_name(collation) == CATALOG_OPERAND_MARKER {
+            return check_catalog_operands(std::slice::from_ref(&operand)).map(|()| operand);
+        }
         self.apply_collation(operand, collation)
     }
 

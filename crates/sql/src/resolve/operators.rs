@@ -93,14 +93,9 @@ impl Resolver<'_> {
             Some(comparison) => self.resolve_comparison(left, comparison, right),
             None => self.resolve_infix(&symbol, false, [left, right], None),
         }?;
-        // That operator is the one of `text`, which does not ignore case.
         if matches!(operator, BinaryOperator::PGCustomBinaryOperator(path) if path[0].eq_ignore_ascii_case("pg_catalog"))
-            && value.operands.iter().any(|it| it.data_type == Type::CITEXT)
         {
-            return refuse(
-                "an operator of pg_catalog on citext",
-                "Cast the operands to text.",
-            );
+            check_catalog_operands(&value.operands)?;
         }
         Ok(value)
     }
@@ -209,6 +204,17 @@ impl Resolver<'_> {
         }
         terms.push(test);
         Ok(Expression::from_terms(ExpressionKind::And, terms))
+    }
+}
+
+/// For `citext`, an operator with the schema `pg_catalog` is that of `text`, which does not ignore case.
+pub(super) fn check_catalog_operands(operands: &[Expression]) -> Result<()> {
+    match operands.iter().any(|it| it.data_type == Type::CITEXT) {
+        true => refuse(
+            "an operator of pg_catalog on citext",
+            "Cast the operands to text.",
+        ),
+        false => Ok(()),
     }
 }
 

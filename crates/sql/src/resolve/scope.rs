@@ -5,10 +5,11 @@ use std::rc::Rc;
 use std::sync::Arc;
 
 use sqlparser::ast;
-use tenure_protocol::{SqlError, SqlState};
+use tenure_protocol::{ErrorOrigin, SqlError, SqlState};
 
 use super::domains::get_element_domain;
 use super::set_functions::SetCalls;
+use super::system_columns::SYSTEM_COLUMN_NAMES;
 use super::{Binding, NODE_WORK, Resolver, Result, fail};
 use crate::errors::abbreviate_text;
 use crate::identifier::{Identifier, join_path};
@@ -349,7 +350,10 @@ impl Resolver<'_> {
                 "column \"{}\" does not exist",
                 abbreviate_text(&join_path(&names))
             );
-            let error = SqlError::new(SqlState::UNDEFINED_COLUMN, message);
+            let mut error = SqlError::new(SqlState::UNDEFINED_COLUMN, message);
+            if SYSTEM_COLUMN_NAMES.contains(&&*name.text) {
+                error = error.with_origin(ErrorOrigin::Unknown);
+            }
             let columns = self.scopes.iter().flat_map(Scope::get_visible_columns);
             let mut names = columns.map(|column| &self.get_definition(column).name);
             match names.find(|other| **other != name.text && other.eq_ignore_ascii_case(name)) {
@@ -413,7 +417,9 @@ impl Resolver<'_> {
                 [source] if let Some(output) = self.find_system_column(source, name) => {
                     return Ok(Some(output));
                 }
-                [_, ..] if name.text == "ctid" => return Err(create_ambiguity_error(name)),
+                [_, ..] if name.text == "ctid" => {
+                    return Err(create_ambiguity_error(name).with_origin(ErrorOrigin::Unknown));
+                }
                 _ => {}
             }
             let tables = self.scopes[level].get_visible_tables().iter();

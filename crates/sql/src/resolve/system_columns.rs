@@ -7,6 +7,10 @@ use crate::routines::{Routine, Volatility};
 use crate::tree::{Action, Expression, ExpressionKind, SourceId};
 use crate::types::Type;
 
+/// Those that each table has in PostgreSQL.
+pub(super) const SYSTEM_COLUMN_NAMES: [&str; 6] =
+    ["cmax", "cmin", "ctid", "tableoid", "xmax", "xmin"];
+
 /// The `RETURNING` clause of an `INSERT`.
 pub(super) struct InsertedRow {
     pub source: SourceId,

@@ -66,6 +66,12 @@ impl<'a> Resolver<'a> {
         };
         match variables.get_conflict_policy() {
             ConflictPolicy::UseVariable if field.is_ok() => {}
+            // The name of a table denotes its row.
+            ConflictPolicy::UseColumn
+                if path.len() == 1 && self.resolve_qualifier(path).is_ok() =>
+            {
+                return Ok(None);
+            }
             _ if !self.has_column(path)? => {}
             ConflictPolicy::Error if field.is_ok() => {
                 let error = super::scope::create_ambiguity_error(&join_path(path));

@@ -2,7 +2,7 @@
 
 use tenure_protocol::{ErrorOrigin, SqlError, SqlState};
 
-use crate::errors::{abbreviate_text, create_unsupported_error, matches_pattern};
+use crate::errors::{abbreviate_text, create_unsupported_error, is_postgres_type, matches_pattern};
 use crate::types::Type;
 
 /// PostgreSQL's functions that Tenure lacks. A name may contain the wildcard `*`.
@@ -38,7 +38,13 @@ pub(crate) fn create_function_error(name: &str, arguments: &[Type]) -> SqlError 
 
 /// Tenure may lack a function of PostgreSQL or of an extension, or only some of its overloads.
 pub(super) fn get_missing_function_origin(name: &str) -> ErrorOrigin {
-    ErrorOrigin::for_rejected_input(is_postgres_function(name))
+    ErrorOrigin::for_rejected_input(
+        // A call can also be a cast, a keyword, or an ordered-set aggregate under its internal name.
+        is_postgres_function(name)
+            || is_postgres_type(name)
+            || name == "grouping"
+            || name.starts_with("tenure_"),
+    )
 }
 
 pub(crate) fn is_postgres_function(name: &str) -> bool {

@@ -7,6 +7,18 @@ fn splits_statements() {
     let cases = [
         ("", ""),
         (" ;; -- a\n /* ; */ ", ""),
+        (
+            "SELECT ARRAY[['a]']] -- it's; DELETE FROM t",
+            "SELECT ARRAY[['a]']]",
+        ),
+        (
+            "SELECT a[f(']')], ARRAY [[1], ['];']]; END",
+            "SELECT a[f(']')], ARRAY [[1], ['];']]|END",
+        ),
+        (
+            "SELECT [it's], a AS[b's], t.[c's] FROM[d's]; END",
+            "SELECT [it's], a AS[b's], t.[c's] FROM[d's]|END",
+        ),
         ("SELECT 1; ; -- second\nSELECT 2;\n", "SELECT 1|SELECT 2"),
         (
             "SELECT ';', \";\", [;], `;`, E'\\';', $$;$$, $a$;$$;$a$; END",

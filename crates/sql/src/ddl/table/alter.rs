@@ -2,7 +2,7 @@
 
 use std::collections::HashSet;
 
-use tenure_protocol::{SqlError, SqlState};
+use tenure_protocol::{ErrorOrigin, SqlError, SqlState};
 
 use super::TableEditor;
 use super::constraints::create_missing_constraint_error;
@@ -130,7 +130,14 @@ pub(in crate::ddl) fn alter_table(
     {
         return rename_sequence(script, sequence, new_name.text.clone());
     }
-    let Some(table) = find_object(script.schema, ObjectKind::Table, &name, is_optional)? else {
+    // PostgreSQL has some of these actions for views, indexes and sequences too.
+    let mark_kind_error = |error: SqlError| match error.state {
+        SqlState::WRONG_OBJECT_TYPE => error.with_origin(ErrorOrigin::Unknown),
+        _ => error,
+    };
+    let Some(table) = find_object(script.schema, ObjectKind::Table, &name, is_optional)
+        .map_err(mark_kind_error)?
+    else {
         return Ok(());
     };
     let mut actions = match change? {

@@ -2,7 +2,7 @@
 
 use std::ops::{Deref, DerefMut};
 
-use tenure_protocol::{SqlError, SqlState};
+use tenure_protocol::{ErrorOrigin, SqlError, SqlState};
 
 use super::{Expression, Marker};
 use crate::cursor::Cursor;
@@ -275,6 +275,7 @@ impl<'a> Parser<'a> {
             _ => {
                 let message = format!("collation \"{}\" does not exist", abbreviate_text(&name));
                 Err(SqlError::new(SqlState::UNDEFINED_OBJECT, message)
+                    .with_origin(ErrorOrigin::Unknown)
                     .with_hint("The collations are \"C\", NOCASE and RTRIM."))
             }
         }
