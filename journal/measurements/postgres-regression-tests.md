@@ -49,7 +49,7 @@ These are the rows "Only PostgreSQL fails" and "Other rows". The groups of catal
 | A key's change from -0 to 0 | 1 | 0 | [Fixed](../bugs/foreign-keys/sign-of-zero-key.md) |
 | A variable of an altered row type | 1 | 0 | [Fixed or refused](../bugs/routines/variable-of-altered-type.md) |
 | `pg_lsn`, `xid` and `tid` as unchecked text | 4 | 1 | [Refused](../bugs/sql-semantics/log-position-sorts-as-text.md). A `tid` must hold any rowid, also a negative one. That is a [known issue](../bugs/schema-text/small-catalog-differences.md) |
-| `has_column_privilege` for the number of a dropped column | 2 | 2 | Columns are renumbered, so the next one has that number. That is a [known issue](../bugs/schema-text/small-catalog-differences.md) |
+| `has_column_privilege` for the number of a dropped column | 2 | 2 | Columns were renumbered, so the next one had that number. That was [fixed later](../bugs/schema-text/dropped-column-shifts-numbers.md) |
 | Details of the catalog | 12 | 11 | [Two rules were added](../bugs/schema-text/small-catalog-differences.md). `UNLOGGED` (3), `NO INHERIT` (4) and the name of an array type after a collision (2) were fixed after this run, which was not repeated. Two results differ only in their order by OID, which is unspecified |
 | **Data that only PostgreSQL rejects** | | | |
 | Invalid input of functions and casts | 12 | 1 | [Fixed](../bugs/sql-semantics/invalid-input-accepted.md), but for the range of a `tid` |
@@ -77,3 +77,30 @@ The developer read most of the invalid statements, and tried those that might st
 their first use. Four comparisons of rows of different types, and four ordering comparisons of `xid`, return a result that has no meaning. A recursive reference in an outer join has SQLite's meaning.
 
 The repeated run found one more bug, which a fix had added since: [a composite result skipped its domain's check](../bugs/routines/composite-result-skips-domain.md).
+
+## From fdb380dc to 49648f57
+
+Another tester (a model) ran a shorter list of files, with PostgreSQL 15.18.
+
+| Of 19,110 statements | fdb380dc | 49648f57 |
+| --- | --- | --- |
+| Same result or error | 13,520 | 13,582 |
+| Another error | 1,475 | 1,462 |
+| Only Tenure refuses | 3,756 | 3,753 |
+| Only PostgreSQL refuses | 143 | 102 |
+| Timeout of 12 s | 7 | 7 |
+| Silent difference | 209 | 204 |
+
+| Silent differences | fdb380dc | 49648f57 | Explanation |
+| --- | --- | --- | --- |
+| Catalog | 132 | 132 | Documented, but for six views with `FULL JOIN ... USING` that are marked as not restorable after a rename or a new column |
+| Open order | 28 | 28 | Ties in windows, and `DISTINCT ON` without `ORDER BY` |
+| `ctid` | 8 | 26 | Its numbers are documented to differ, and now have a checksum |
+| The runner | 17 | 17 | A refused statement had moved only PostgreSQL's cursor or sequence |
+| A sequence's `log_cnt` | 1 | 1 | An internal counter |
+| Fixed | 23 | 0 | |
+
+Besides 18 with a `ctid`, four statements were right on fdb380dc and are refused now: `json_populate_recordset` of a domain with a check. The changelog has both.
+An earlier run of fdb380dc counted 222 of 19,176. That gap was not examined.
+
+The tests themselves showed no new bug. The same statements as cursors, in `CREATE TABLE AS`, under `WHEN OTHERS` and in dumps showed several, which have their own entries.
