@@ -155,6 +155,29 @@ async fn cursor_has_the_path_of_its_declaration_and_routines_that_of_the_fetch()
 }
 
 #[tokio::test]
+async fn cursor_keeps_its_sequence_after_a_change_of_search_path_and_a_write() {
+    let (cluster, database) = start_default_shop().await;
+    let client = cluster.connect(&database).await;
+    client.batch_execute(TENANTS).await.unwrap();
+    let script = "CREATE SEQUENCE a.s START 1; CREATE SEQUENCE b.s START 2; COMMIT; BEGIN; SET LOCAL search_path = a;
+        DECLARE c CURSOR FOR SELECT n * 10 + nextval('s') FROM t; SET LOCAL search_path = b; DELETE FROM a.t";
+    client.batch_execute(script).await.unwrap();
+    let messages = client.simple_query("FETCH c").await.unwrap();
+    assert!(matches!(&messages[1], SimpleQueryMessage::Row(row) if row.get(0) == Some("11")));
+}
+
+#[tokio::test]
+async fn declared_cursor_that_reads_a_setting_sees_no_write_of_a_function() {
+    let (cluster, database) = start_default_shop().await;
+    let client = cluster.connect(&database).await;
+    let script = "CREATE TEMP TABLE tally AS SELECT 1 AS n; SET app.tenant = 'a';
+        CREATE FUNCTION add_row() RETURNS void LANGUAGE plpgsql AS 'BEGIN INSERT INTO tally VALUES (2); END'; COMMIT; BEGIN;
+        DECLARE c CURSOR FOR SELECT count(*) FROM tally WHERE current_setting('app.tenant') = 'a'; SELECT add_row()";
+    client.batch_execute(script).await.unwrap();
+    assert_eq!(query_integer(&client, "FETCH c").await.unwrap(), 1);
+}
+
+#[tokio::test]
 async fn bound_write_runs_after_a_change_of_search_path() {
     let (cluster, database) = start_default_shop().await;
     let mut client = cluster.connect(&database).await;

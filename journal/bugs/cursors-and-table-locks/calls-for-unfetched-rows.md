@@ -34,6 +34,9 @@ makes its calls one group at a time.
 `SELECT id, (SELECT f(1)) FROM t ORDER BY id` was refused. And the input resolved a name of type `text` that a `CASE` guarded. By reading: an autocommit query with an untyped column still made calls beyond its row limit,
 to choose that type.
 
+**A missed shape.** An independent tester of the core (a model) found that SQLite's window reads its input ahead, so one fetch of `row_number() OVER ()` or `rank() OVER ()` committed the writes of later rows.
+Unsorted windows that PostgreSQL computes on demand now count as a completed table.
+
 **Rejected.** Dividing a filter under a `LIMIT`: the input would read the whole table for `LIMIT 1`, and never end for an unbounded recursion. Refusing at `CLOSE`: a `ROLLBACK TO` could then keep the writes.
 
 **Tests.** `unfetched_writes`, whose expected calls come from PostgreSQL 15. They failed or were known issues before.

@@ -26,3 +26,4 @@ An independent tester of the engine (a model) found the last two. All three were
 
 **Regression.** After a change of `search_path`, the gateway binds a cursor's names, which made the sequence's name a constant. That translation no longer fitted the cursor's rows, so its fetch got `0A000`.
 `cursor_has_the_path_of_its_declaration_and_routines_that_of_the_fetch` showed it. Such a fetch now uses the declaration's translation.
+It first missed a cursor that a write had started with the bound text, as an independent tester of the core (a model) found (`cursor_keeps_its_sequence_after_a_change_of_search_path_and_a_write`).

@@ -9,6 +9,8 @@ in SQLite's open transaction, so the view could not move to the head.
 
 **Fix.** A portal keeps no such statement before its first row. The commit ends the read after it has closed the portals.
 
-**Tests.** `cursor_on_the_connection_of_its_session_outlasts_a_statement_without_an_effect` and `transaction_with_temp_rows_and_an_open_cursor_commits_after_another`.
+That missed a started query without a table, whose function reads one. Each fetch now opens the view again unless a statement holds it.
+
+**Tests.** `cursor_without_a_table_calls_a_function_that_reads_one`, `cursor_on_the_connection_of_its_session_outlasts_a_statement_without_an_effect` and `transaction_with_temp_rows_and_an_open_cursor_commits_after_another`.
 
 **Cost.** None.

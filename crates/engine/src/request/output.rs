@@ -53,6 +53,15 @@ impl<'a, S: OutputSink> OutputBuffer<'a, S> {
             .for_each(|it| self.push(it));
     }
 
+    /// Follows a step that has succeeded. Its last output ends it, so the notices must precede that.
+    pub fn insert_notices(&mut self, task: &Task) {
+        let position = self.outputs.len().saturating_sub(1);
+        self.push_notices(task);
+        if self.outputs.len() > position {
+            self.outputs[position..].rotate_left(1);
+        }
+    }
+
     pub fn get_free_size(&self) -> usize {
         PARTIAL_SIZE.saturating_sub(self.size)
     }

@@ -155,7 +155,7 @@ pub async fn prepare_fetch(
     if has_same_names || !has_same_text {
         let plan = prepare_execution(scope, execution).await?;
         // A bound name of a relation is a constant, whereas the rows have a column for its OID.
-        if has_same_text || check_pending_plan(&plan, pending_rows).is_ok() {
+        if check_pending_plan(&plan, pending_rows).is_ok() {
             return Ok(plan);
         }
     }
@@ -259,10 +259,11 @@ pub async fn read_declared_queries(scope: &mut TransactionScope<'_>) -> Result<(
         let result = read_current_values(scope, &mut query).await;
         let portal = &mut scope.transaction.portals[index];
         match result {
-            Ok(Some((rows, locks))) if !query.definition.inputs.has_read_setting => {
+            Ok(Some((rows, locks))) => {
                 append_locks(&mut portal.locks, &query, locks);
                 portal.pending_rows = Some(Box::new(PendingRows {
                     is_declared: true,
+                    input_checksum: query.find_settings_checksum(),
                     ..PendingRows::new(rows, None)
                 }));
             }

@@ -74,6 +74,7 @@ pub async fn send_rows(
                 portal.origin = RowOrigin::AfterSavepoint(index);
             }
         }
+        outputs.push_notices(&scope.context.task);
         check_settings(scope, portal)?;
         check_origin(portal)?;
         outputs.push_rows(match portal.locks {
@@ -201,7 +202,7 @@ pub fn keep_new_portal(
         || task.progress.check_count.get() <= MAX_CLOSED_STREAM_CHECK_COUNT;
     if let Some(query) = &mut portal.query {
         let is_closed = |stream: &mut Stream| {
-            // One that has not started holds no read of its snapshot, so the session's view may be closed.
+            // One that has not started holds no read of its snapshot, and is cheap to start again.
             query.definition.is_declared
                 || query.definition.is_private && query.definition.produced_row_count == 0
                 || is_cheap
@@ -317,10 +318,6 @@ async fn buffer_queries(
         else {
             continue;
         };
-        // A stream that has not started holds no read of its snapshot, so its view may be closed.
-        if query.definition.is_private && query.definition.produced_row_count == 0 {
-            scope.context.shared.close_stream(query.stream.take());
-        }
         let mut result = produce_rows(scope, &mut query, scope.get_free_row_size(), u64::MAX).await;
         scope.context.shared.close_stream(query.stream.take());
         let portal = &mut scope.transaction.portals[index];
@@ -409,7 +406,13 @@ async fn advance_stream(
     max_row_count: u64,
 ) -> Result<(Bytes, Vec<RowLocks>, bool), SqlError> {
     let mut stream = match query.stream.take() {
-        Some(Stream::Local(stream)) => stream,
+        Some(Stream::Local(stream)) => {
+            // A query that has read no table holds no read, so the end of a step closes the session's view.
+            if stream.connection.is_none() && !scope.get_connection().view.is_locked() {
+                (scope.open_portal_connection(&query.snapshot, true, &mut None)).await?;
+            }
+            stream
+        }
         other_stream => {
             if let Some(Stream::Worker(stream)) = other_stream
                 && let Some((rows, is_done)) =
@@ -568,7 +571,13 @@ async fn restart_query(
         }
         Ok(plan)
     };
+    let record = &context.task.environment.nested;
+    let notice_count = record.borrow().count_notices();
     let result = continue_query(scope, query, own_connection.as_deref_mut(), start).await;
+    if skipped_count > 0 {
+        // The client has got those of the skipped rows.
+        record.borrow_mut().truncate_notices(notice_count);
+    }
     let reads = &mut query.definition.inputs.external_reads;
     if skipped_count == 0 || context.task.check_interrupt().is_err() || reads.finish_replay() {
         return result;

@@ -101,13 +101,14 @@ pub async fn run_step(
                 outputs.push(Output::Done { row_count: 0 });
             },
         ),
-        _ => (Box::pin(run_control_step(scope, step, is_first_step)).await).map(|()| {
-            outputs.push_notices(&context.task);
-            outputs.push(Output::Done { row_count: 0 });
-        }),
+        _ => (Box::pin(run_control_step(scope, step, is_first_step)).await)
+            .map(|()| outputs.push(Output::Done { row_count: 0 })),
     };
     outputs.has_savepoint = false;
-    outputs.push_notices(&context.task);
+    match (&result, phase) {
+        (Ok(()), StepPhase::Main) => outputs.insert_notices(&context.task),
+        _ => outputs.push_notices(&context.task),
+    }
     outputs.has_commit |= context.task.is_committing();
     match &result {
         Ok(()) => {}

@@ -47,6 +47,15 @@ impl NestedRecord {
         }
     }
 
+    pub fn count_notices(&self) -> usize {
+        self.notices.len()
+    }
+
+    pub fn truncate_notices(&mut self, count: usize) {
+        self.notices.truncate(count);
+        self.notices_size = self.notices.iter().map(Output::get_size).sum();
+    }
+
     pub fn take_notices(&mut self) -> Vec<Output> {
         self.notices_size = 0;
         std::mem::take(&mut self.notices)

@@ -208,6 +208,25 @@ async fn cursor_on_the_connection_of_its_session_outlasts_a_statement_without_an
 }
 
 #[tokio::test]
+async fn cursor_without_a_table_calls_a_function_that_reads_one() {
+    let function = "CREATE FUNCTION count_jobs(int) RETURNS bigint STABLE LANGUAGE plpgsql AS
+        'BEGIN RETURN (SELECT count(*) FROM job WHERE id <= $1); END'";
+    let sql = "SELECT count_jobs(n) FROM generate_series(1, 5) AS n";
+    for prefix in [TEMP_TABLE, SCHEMA_CHANGE] {
+        for event in ["SAVEPOINT s", "SELECT count(*) FROM job", "DELETE FROM job"] {
+            let [mut client] = create_fixture(TABLES[0]).await.connect();
+            client.query(function).await;
+            start_cursor(&mut client, prefix, sql, true).await;
+            for expected in ["2", "3", "4"] {
+                assert_eq!(fetch_rows(&mut client, 1).await, expected, "{prefix}");
+            }
+            client.query(event).await;
+            assert_eq!(fetch_rows(&mut client, 9).await, "5", "{prefix}; {event}");
+        }
+    }
+}
+
+#[tokio::test]
 async fn query_outlasts_an_error_that_its_stable_function_catches() {
     let [mut client] = create_fixture(TABLES[0]).await.connect();
     let setup = "CREATE FUNCTION get_inverse(key int) RETURNS int STABLE LANGUAGE plpgsql AS

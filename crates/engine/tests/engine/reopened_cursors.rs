@@ -2,6 +2,7 @@
 
 use tenure_engine::TransferFormat;
 use tenure_protocol::IsolationLevel;
+use tenure_protocol::statement::{CursorId, Output, RowLimit, Step};
 
 use crate::cursor_snapshots::{create_opening, declare_cursor};
 use crate::locking_cursors::{fetch_rows, run_step};
@@ -191,6 +192,51 @@ async fn cursor_that_follows_an_undone_change_continues_after_a_handoff() {
             client.query("UPDATE item SET n = 1 WHERE id = 1").await;
             assert_eq!(fetch_rows(&mut client, 9).await, "3 4", "{change}: {sql}");
             client.query("COMMIT").await;
+        }
+    }
+}
+
+/// Runs `step`, and returns the messages of its notices, none of which may follow its end.
+async fn list_notices(client: &mut Client, step: Step) -> String {
+    let outputs = client.send_steps(vec![step]).await.reply.outputs;
+    let last_output = outputs.last();
+    assert!(
+        matches!(last_output, Some(Output::Done { .. } | Output::Suspended)),
+        "{last_output:?}"
+    );
+    let messages = outputs.iter().filter_map(|it| match it {
+        Output::Notice((_, notice)) => Some(notice.message.to_string()),
+        _ => None,
+    });
+    messages.collect()
+}
+
+#[tokio::test]
+async fn fetch_sends_the_notice_of_each_row_once_and_before_its_end() {
+    let setup = "CREATE TABLE item AS SELECT generate_series(1, 5) AS id;;
+        CREATE FUNCTION log_id(id int) RETURNS int STABLE LANGUAGE plpgsql AS $$ BEGIN RAISE NOTICE '%', id; RETURN id; END $$";
+    let fetch = |row_count| {
+        Step::Fetch(RowLimit {
+            cursor: CursorId(1),
+            row_count,
+        })
+    };
+    for prefix in ["SELECT 1", "CREATE TEMP TABLE scratch(x int)"] {
+        for (clause, is_declared) in [("", false), ("", true), ("FOR UPDATE", true)] {
+            let fixture = Fixture::create(setup).await;
+            let [mut client] = fixture.connect();
+            let sql = format!("SELECT log_id(id) FROM item {clause}");
+            client.query(&format!("{prefix};; BEGIN")).await;
+            if is_declared {
+                declare_cursor(&mut client, 1, &sql).await.unwrap();
+            }
+            assert_eq!(
+                list_notices(&mut client, create_opening(1, &sql, 1)).await,
+                "1"
+            );
+            assert_eq!(list_notices(&mut client, fetch(2)).await, "23");
+            hand_off(&fixture, [&mut client]);
+            assert_eq!(list_notices(&mut client, fetch(9)).await, "45", "{sql}");
         }
     }
 }

@@ -72,7 +72,23 @@ const DIVIDED_CASES: [Case; 16] = [
     ("SELECT f(id) FROM job FOR UPDATE", "1>1 2>2 3>3 4>4 >"),
     ("SELECT f(7)", "7>7 >"),
 ];
-const UNDIVIDED_CASES: [Case; 18] = [
+const UNDIVIDED_CASES: [Case; 22] = [
+    (
+        "SELECT row_number() OVER () FROM (SELECT f(id) FROM job WHERE id < 3) AS s",
+        "1>1 2>2 >",
+    ),
+    (
+        "SELECT id * rank() OVER () FROM job WHERE f(id) > 0",
+        "1>1 2>2 3>3 4>4 >",
+    ),
+    (
+        "SELECT first_value(n) OVER () FROM (SELECT f(id) AS n FROM job) AS s",
+        "1>1 2>1 3>1 4>1 >",
+    ),
+    (
+        "SELECT count(*) OVER () FROM (SELECT f(id) FROM job) AS s",
+        "1,2,3,4>4 >4 >4 >4 >",
+    ),
     (
         "SELECT id + (SELECT f(0)) FROM job ORDER BY id",
         "0>1 >2 >3 >4 >",

@@ -2,7 +2,7 @@
 
 use super::late_calls::is_late_input;
 use crate::procedural::CallTiming;
-use crate::tree::{Expression, FromItem, Origin, Query, QueryBody};
+use crate::tree::{Expression, ExpressionKind, FromItem, Origin, Query, QueryBody, Select};
 use crate::value::Value;
 
 fn has_single_row(query: &Query) -> bool {
@@ -10,6 +10,41 @@ fn has_single_row(query: &Query) -> bool {
         || query.limit.as_ref().and_then(Expression::as_constant) == Some(&Value::Integer(1))
         || (query.common_tables.last())
             .is_some_and(|it| is_late_input(it) && has_single_row(&it.query))
+}
+
+/// The window functions for which PostgreSQL reads no whole partition.
+const STREAMING_FUNCTIONS: [&str; 7] = [
+    "row_number",
+    "rank",
+    "dense_rank",
+    "lag",
+    "lead",
+    "first_value",
+    "nth_value",
+];
+
+/// Returns whether `select` has windows whose input PostgreSQL reads on demand. SQLite reads ahead.
+fn has_streaming_windows(select: &Select) -> bool {
+    let mut results = Vec::new();
+    for output in &select.outputs {
+        output.visit(&mut |part| {
+            if let ExpressionKind::Aggregate(call) = &part.kind {
+                results.push(call.window.as_ref().is_some_and(|window| {
+                    let has_bounded_frame = (window.frame.as_ref()).is_some_and(|it| {
+                        it.units == "ROWS" && it.bounds[1].1 != "UNBOUNDED FOLLOWING"
+                    });
+                    window.partition.is_empty()
+                        && window.order.is_empty()
+                        && (has_bounded_frame
+                            || STREAMING_FUNCTIONS
+                                .iter()
+                                .any(|it| call.routine.is_call_of(it)))
+                }));
+            }
+            !matches!(part.kind, ExpressionKind::Subquery(_))
+        });
+    }
+    !results.is_empty() && results.into_iter().all(|it| it)
 }
 
 impl CallTiming {
@@ -27,6 +62,8 @@ impl CallTiming {
                 }
                 let is_join = matches!(select.from, Some(FromItem::Join(_)));
                 let sources = select.from.iter().flat_map(FromItem::list_sources);
+                let has_subquery = (select.from.iter().flat_map(FromItem::list_sources))
+                    .any(|(_, origin)| matches!(origin, Origin::Subquery(_)));
                 let source_timings = sources.map(|(_, origin)| match origin {
                     Origin::Subquery(subquery) if is_join => Self::for_table(subquery),
                     Origin::Subquery(subquery) => Self::for_query(subquery),
@@ -42,7 +79,13 @@ impl CallTiming {
                         .chain(&select.having))
                     .any(Expression::has_side_effect);
                 let own_timing = has_own_call.then_some(Self::SameRow);
-                source_timings.chain(own_timing).max()
+                let source_timing = source_timings.max();
+                let has_input_call = select.filter.iter().any(Expression::has_side_effect)
+                    || has_subquery && source_timing > Some(Self::FirstRow);
+                match has_input_call && query.order.is_empty() && has_streaming_windows(select) {
+                    true => Some(Self::LaterRow),
+                    false => source_timing.max(own_timing),
+                }
             }
             QueryBody::SetOperation("UNION ALL", operands) => {
                 (operands.iter().map(Self::for_query).chain([Self::SameRow])).max()
