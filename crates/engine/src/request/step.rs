@@ -284,9 +284,10 @@ async fn execute_statement(
         }
         keep_new_portal(scope, portal)
     };
-    // After a freeze the step runs again.
+    // After a freeze the step runs again. So does one that only starts a declared cursor, after a timeout or a cancel.
     let result = run_statement.await;
-    if result.as_ref().is_err_and(is_suspension_error) {
+    let is_opening = !is_fetch && get_max_row_count(execution.row_limit) == 0;
+    if (result.as_ref()).is_err_and(|it| is_opening || is_suspension_error(it)) {
         scope.transaction.portals.extend(old_portal);
     }
     result

@@ -372,6 +372,28 @@ async fn fetch_returns_no_other_field_after_a_change_of_its_row_type() {
     }
 }
 
+#[tokio::test]
+async fn cursor_keeps_its_declaration_after_an_error_before_its_first_fetch() {
+    for sql in ["SELECT id FROM job", "SELECT log_call(id) FROM job"] {
+        let (_fixture, [mut client, mut other]) = connect_clients().await;
+        client.query("BEGIN").await;
+        declare_cursor(&mut client, 1, sql).await.unwrap();
+        other.query("INSERT INTO job VALUES (6, 0)").await;
+        client.query("SAVEPOINT s").await;
+        let Step::Execute(mut execution) = create_opening(1, sql, 0) else {
+            unreachable!();
+        };
+        execution.result_types = Some(Vec::new());
+        assert_eq!(
+            run_step(&mut client, Step::Execute(execution)).await,
+            "0A000"
+        );
+        client.query("ROLLBACK TO s").await;
+        let rows = run_step(&mut client, create_opening(1, sql, 9)).await;
+        assert_eq!(rows, "1 2 3 4 5", "{sql}");
+    }
+}
+
 /// Returns the rows of `sql`, whose table gets a further row between its declaration and its first fetch.
 async fn fetch_after_insert(sql: &str) -> String {
     let (_fixture, [mut client, mut other]) = connect_clients().await;
