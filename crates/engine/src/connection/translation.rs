@@ -1,5 +1,5 @@
-//! Translates on a background thread: long statements, because translation cannot yield, and a
-//! candidate's many statements, so that its own thread can install pages meanwhile.
+//! Translates on a background thread: long statements and changes beside a long view, because
+//! translation cannot yield, and a candidate's many statements, so that its own thread can install pages meanwhile.
 //!
 //! The schema belongs to the connection's thread, so the statement's coroutine runs the queries on it.
 
@@ -21,6 +21,8 @@ use crate::memory::{MIN_RESERVED_SIZE, MemoryAccount, Reservation};
 /// A shorter statement takes neither a time slice nor a deep stack.
 const MIN_UNDIVIDED_SQL_SIZE: usize = 128;
 const MIN_BACKGROUND_SQL_SIZE: usize = 16 << 10;
+/// For the stored text of a view, which has its source too. A rename resolves it several times.
+const MIN_BACKGROUND_VIEW_SIZE: usize = 64 << 10;
 /// The copies of the text take at most about this much.
 const TRANSLATION_BYTES_PER_BYTE: usize = 8;
 /// For the whole process, since a drain starts hundreds of candidates.
@@ -108,8 +110,9 @@ pub(super) fn translate_statement(
     source: &dyn SchemaSource,
     cache: &SchemaCache,
 ) -> Result<(Translation, Option<Reservation>), SqlError> {
-    let context = (sql.len() >= MIN_BACKGROUND_SQL_SIZE)
-        .then(|| with_current_task(|task| task.context.clone()));
+    let is_long = sql.len() >= MIN_BACKGROUND_SQL_SIZE
+        || Schema::new(source, cache).may_resolve_view(sql, MIN_BACKGROUND_VIEW_SIZE)?;
+    let context = is_long.then(|| with_current_task(|task| task.context.clone()));
     let Some(context) = context.flatten() else {
         let translate_inline = || {
             translate(

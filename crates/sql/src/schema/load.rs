@@ -74,6 +74,17 @@ impl Schema<'_> {
         Ok(relations)
     }
 
+    /// Returns whether translating `sql` may resolve a view whose stored text has at least `min_size` bytes.
+    pub fn may_resolve_view(self, sql: &str, min_size: usize) -> Result<bool, SqlError> {
+        if !crate::cursor::Cursor::new(sql).accept("ALTER") {
+            return Ok(false);
+        }
+        let query = format!(
+            "SELECT 1 FROM main.sqlite_schema WHERE type = 'view' AND octet_length(sql) >= {min_size} LIMIT 1"
+        );
+        Ok(!self.source.query_rows(&query, &[])?.is_empty())
+    }
+
     /// Reads `sqlite_schema` into the cache, so that loading a relation needs no query.
     pub fn read_all_objects(&self) -> Result<(), SqlError> {
         let mut objects = HashMap::<_, Vec<_>>::new();
