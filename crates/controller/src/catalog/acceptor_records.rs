@@ -76,6 +76,15 @@ impl Catalog {
         }
     }
 
+    /// Adds the zones, removals and returns that cluster versions before 6 did not record.
+    pub(super) fn renew_acceptor_records(&mut self) {
+        for (id, record) in &mut self.acceptor_records.by_node {
+            let node = self.nodes.get(id);
+            (record.revision, record.is_removed) = (self.revision, node.is_none());
+            record.zone = node.and_then(|it| it.registration.failure_domain.clone());
+        }
+    }
+
     pub(super) fn set_acceptor_disk(
         &mut self,
         id: NodeId,

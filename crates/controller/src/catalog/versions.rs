@@ -115,6 +115,9 @@ impl Catalog {
             );
         }
         self.version = Some(version);
+        if actual < ClusterVersion(6) && version >= ClusterVersion(6) {
+            self.renew_acceptor_records();
+        }
         Ok(Effect::Done)
     }
 }

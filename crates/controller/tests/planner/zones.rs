@@ -10,6 +10,7 @@ use tenure_controller::catalog::{
 use tenure_controller::planner::{
     AUDIT_STEP_INTERVAL, RepairQueue, ZoneAudit, place_restored_databases,
 };
+use tenure_protocol::messages::acceptor_control::DiskStatus;
 use tenure_protocol::messages::controller::WriterRequest;
 use tenure_protocol::{ClusterVersion, DatabaseId, Lsn, NodeId, Role, Term, VersionRange};
 
@@ -623,4 +624,38 @@ fn loss_of_a_third_of_the_acceptors_copies_a_bounded_number_of_awake_logs_at_onc
     let mut members = fleet.catalog.iter_entries().flat_map(|it| &it.acceptors);
     assert!(members.all(|id| !lost_ids.contains(id)));
     assert_eq!(queue.get_deadline(), None);
+}
+
+/// A restore takes an acceptor that its backup lacks for removed, unless the record is newer.
+#[test]
+fn upgrade_to_version_6_records_the_zones_removals_and_returns_of_acceptors() {
+    let mut fleet = Fleet::with_version("a1 b1", ClusterVersion(5));
+    let ids = list_ids("acceptor", "a1 b1");
+    for (node, id) in ids.iter().cloned().zip(1..) {
+        let incarnation = fleet.catalog.get_nodes()[&node].incarnation;
+        let disk = DiskStatus {
+            id,
+            ..DiskStatus::default()
+        };
+        fleet.apply_command(Command::SetAcceptorDisk {
+            node,
+            incarnation,
+            disk,
+        });
+    }
+    fleet.expire_acceptors("a1 b1");
+    for id in &ids {
+        fleet.apply_command(Command::RemoveNode(id.clone()));
+    }
+    let backup_revision = fleet.catalog.get_revision();
+    fleet.register_nodes("acceptor", "a1");
+    fleet.apply_command(Command::RaiseVersion(ClusterVersion(6)));
+    let records = &fleet.catalog.get_acceptor_records().by_node;
+    let [returned, removed] = [&records[&ids[0]], &records[&ids[1]]];
+    assert!(returned.revision > backup_revision);
+    assert_eq!(
+        (returned.zone.as_deref(), returned.is_removed),
+        (Some("a"), false)
+    );
+    assert!(removed.is_removed);
 }
