@@ -132,15 +132,20 @@ impl Inventory {
     pub fn list_lost_acceptors<'a>(&'a self, backup: &'a Catalog) -> LostAcceptors<'a> {
         let nodes = backup.get_nodes().iter_role(Role::Acceptor);
         let mut zones = BTreeMap::from_iter(nodes.map(|node| (node.get_id(), node.get_zone())));
-        let has_zone_redundancy = backup.get_version() >= ClusterVersion(5)
-            && BTreeSet::from_iter(zones.values()).len() >= 3;
+        let has_three_zones =
+            |zones: &BTreeMap<_, _>| BTreeSet::from_iter(zones.values()).len() >= 3;
+        let mut has_zone_redundancy =
+            backup.get_version() >= ClusterVersion(5) && has_three_zones(&zones);
         for (id, record) in &self.newer_acceptor_records {
             if record.is_removed {
                 zones.remove(id);
             } else if record.zone.is_some() || !zones.contains_key(id) {
-                zones.insert(id, record.zone.as_deref());
+                let zone = record.zone.as_deref();
+                // A log can have two members in one zone after an acceptor has changed its zone.
+                has_zone_redundancy &= zones.insert(id, zone).is_none_or(|it| it == zone);
             }
         }
+        has_zone_redundancy &= has_three_zones(&zones);
         // A power loss can tear every tail, but only one can have been synced. An election with every
         // acceptor assumes that too.
         let has_absent = zones.keys().any(|id| !self.disks.contains_key(id));

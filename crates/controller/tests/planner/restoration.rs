@@ -224,6 +224,36 @@ fn disk_that_has_not_caught_up_is_lost_unless_it_is_the_intact_first_one() {
     }
 }
 
+/// Zone `a` is lost, with acceptor-1 and acceptor-4.
+#[test]
+fn lost_zone_is_a_minority_only_while_three_zones_have_remained() {
+    let mut backup = Script::create_running();
+    for (number, zone) in (1..).zip(["a", "b", "c", "a", "c"]) {
+        let mut registration = build_registration(&format!("acceptor-{number}"), u64::MAX - 1);
+        registration.failure_domain = Some(zone.to_owned());
+        backup
+            .apply_command(Command::Register(registration))
+            .unwrap();
+    }
+    let log = Some((4, 9, 12));
+    for (id, zone, is_removed, is_third_lost, expected) in [
+        ("acceptor-3", "c", false, false, false),
+        ("acceptor-3", "c", true, true, false),
+        ("acceptor-3", "a", false, true, true),
+        ("acceptor-2", "a", false, false, true),
+        ("acceptor-2", "b", true, false, true),
+    ] {
+        let record = AcceptorRecord {
+            zone: Some(zone.to_owned()),
+            is_removed,
+            ..AcceptorRecord::default()
+        };
+        let logs = [None, log, log.filter(|_| !is_third_lost), None, log];
+        let actual = lacks_majority(&backup, logs, &[(id, record)]);
+        assert_eq!(actual, expected, "{id} {zone} {is_removed}");
+    }
+}
+
 #[test]
 fn acceptor_that_was_removed_after_the_backup_is_not_lost() {
     let (backup, log) = (Script::create_running(), Some((4, 9, 12)));
