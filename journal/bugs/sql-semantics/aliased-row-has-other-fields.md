@@ -9,3 +9,6 @@
 **Fix.** A row whose fields are selected directly has the aliases as its names. No cost.
 
 **Test.** `whole_rows.sql` in the suite `postgres`.
+
+**Still open.** An independent tester of SQL (a model) found that such a view keeps its fields after `RENAME` or `ADD COLUMN`: `known_issue_view_with_column_aliases_follows_its_whole_row`.
+Its text has a plain record, which `ALTER TABLE` does not edit. No fix was tried.

@@ -12,6 +12,8 @@
 
 **Cost.** The same discarded calls as in PostgreSQL, and so the same gaps in a sequence.
 
-**Still open.** Views, recursive terms, and queries with a limit or `DISTINCT ON` lack the call: `known_issue_volatile_call_follows_the_end_of_a_set_under_distinct_on` and `known_issue_volatile_call_follows_the_end_of_a_set_under_a_limit`. An earlier writer could not read such a view, and `DISTINCT ON` has chosen its rows before the end rows could be removed.
+`DISTINCT ON` removes those rows before it chooses its own.
+
+**Still open.** Views, recursive terms and queries with a limit lack the call: `known_issue_volatile_call_follows_the_end_of_a_set_under_a_limit`. An earlier writer could not read such a view.
 
 **Test.** `volatile_call_follows_the_end_of_a_set` and `tests/postgres/call_order.txt`.

@@ -69,8 +69,7 @@ async fn known_issue_tid_refuses_a_block_number_of_over_32_bits() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "the result is 3.")]
-async fn known_issue_volatile_call_follows_the_end_of_a_set_under_distinct_on() {
+async fn volatile_call_follows_the_end_of_a_set_under_distinct_on() {
     let query = "SELECT DISTINCT ON (2) nextval('s'), generate_series(1, 2);; SELECT nextval('s')";
     assert_result("CREATE SEQUENCE s", query, "4").await;
 }
@@ -91,8 +90,7 @@ async fn known_issue_volatile_call_follows_the_end_of_a_set_under_a_limit() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "got <3,4>")]
-async fn known_issue_subquery_of_a_delete_alternates_its_condition_and_its_output() {
+async fn subquery_of_a_delete_alternates_its_condition_and_its_output() {
     let setup = "CREATE TABLE t (id int PRIMARY KEY);; INSERT INTO t SELECT generate_series(1, 4);; CREATE SEQUENCE s;;
         CREATE VIEW v AS SELECT id + 1 AS id FROM t WHERE id < 3;;
         CREATE FUNCTION take_number(int) RETURNS int LANGUAGE plpgsql AS $$ BEGIN RETURN nextval('s'); END $$";
@@ -182,4 +180,12 @@ async fn known_issue_standard_body_binds_to_a_temp_table() {
     let sql = "CREATE TEMP TABLE items (id int);;
         CREATE FUNCTION count_items() RETURNS bigint LANGUAGE sql RETURN (SELECT count(*) FROM items);; SELECT count_items()";
     assert_outcomes("CREATE TABLE items AS SELECT 1 AS id", &[(sql, "0")]).await;
+}
+
+#[tokio::test]
+#[should_panic(expected = "the result is {\"x\":1}.")]
+async fn known_issue_view_with_column_aliases_follows_its_whole_row() {
+    let setup = "CREATE TABLE items AS SELECT 1 AS x;; CREATE VIEW documents AS SELECT row_to_json(i)::text FROM items AS i(c);;
+        ALTER TABLE items RENAME x TO z";
+    assert_result(setup, "TABLE documents", r#"{"z":1}"#).await;
 }

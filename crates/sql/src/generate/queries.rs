@@ -5,6 +5,7 @@ use tenure_protocol::SqlState;
 use super::{Generator, append_clause, format_derived_name, join_list};
 use crate::procedural::calls::iter_routine_ids;
 use crate::quoting::quote_name;
+use crate::resolve::is_late_input;
 use crate::routines::{Routine, Volatility};
 use crate::row_source::SELECT_LIST_SOURCE;
 use crate::row_source::choose_row_source;
@@ -91,6 +92,8 @@ impl Generator<'_> {
             let hint = match table.is_materialized {
                 Some(true) => "MATERIALIZED ",
                 Some(false) => "NOT MATERIALIZED ",
+                // SQLite would count each copy of a write's condition as a further reader.
+                None if self.stored_in.is_none() && is_late_input(table) => "NOT MATERIALIZED ",
                 None => "",
             };
             let query = self.render_query(&table.query, Naming::Positional);

@@ -118,6 +118,10 @@ impl Resolver<'_> {
             false => self.take_late_outputs(&mut query, [&order, &keys], has_limit),
         };
 
+        if let Some(clauses) = self.mark_end_rows(&mut query) {
+            query = self.remove_end_rows(query, clauses)?;
+        }
+
         let mut numbered = self.wrap_query(query)?;
         let select = get_select(&mut numbered);
         let window = Window {

@@ -503,7 +503,7 @@ pub(super) fn create_zero_offset() -> Expression {
 }
 
 /// Returns whether `table` is an inner query, whose only reader is its outer one.
-pub(super) fn is_late_input(table: &CommonTable) -> bool {
+pub(crate) fn is_late_input(table: &CommonTable) -> bool {
     table.name.starts_with(INPUT_NAME_PREFIX)
 }
 

@@ -73,6 +73,7 @@ use tenure_protocol::{SqlError, SqlState};
 
 pub(crate) use self::bindings::{Binding, RoutineScope, list_routine_oids};
 use self::common_tables::CommonTableEntry;
+pub(crate) use self::late_calls::is_late_input;
 pub(crate) use self::name_log::{
     ColumnUse, EqualitySyntax, LiteralKey, NameLog, NameUse, OperandStart, Placeholders,
     format_placeholder,

@@ -85,7 +85,20 @@ impl Resolver<'_> {
                 if matches!(expr, Expr::CompoundFieldAccess { root, .. } if matches!(strip_parentheses(root), Expr::Function(_))))
         });
         // A cursor could not apply a limit to the other rows before its fetches make the calls.
-        let allows_end_rows = !has_limit && distinct_keys.is_none() && !selects_field;
+        let allows_end_rows = !selects_field
+            && match &distinct_keys {
+                None => !has_limit,
+                // Without `ORDER BY`, PostgreSQL computes the select list for all rows first.
+                Some(keys) => {
+                    order.is_empty()
+                        && keys.iter().all(|it| {
+                            matches!(
+                                it.key.kind,
+                                ExpressionKind::Output(_) | ExpressionKind::Column(_)
+                            )
+                        })
+                }
+            };
         self.join_set_calls(
             &mut select,
             set_calls,

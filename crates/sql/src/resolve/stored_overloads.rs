@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use sqlparser::ast::{self, Expr, FunctionArg, FunctionArgExpr};
+use tenure_protocol::statement::TypeOid;
 use tenure_protocol::{ErrorOrigin, SqlError, SqlState};
 
 use super::coercion::list_types;
@@ -74,6 +75,20 @@ impl<'r> Candidate<'r> {
             .iter()
             .map(|index| self.get_target_type(*index))
             .collect()
+    }
+
+    fn iter_domains(&self) -> impl Iterator<Item = Option<TypeOid>> {
+        (self.indexes.iter()).map(|index| self.parameters[*index].domain_oid)
+    }
+
+    /// Returns whether it takes a domain, and `values` have exactly its types.
+    fn matches_domains(&self, values: &[Expression]) -> bool {
+        let types = values.iter().map(|it| it.data_type.without_modifier());
+        self.iter_domains().any(|it| it.is_some())
+            && self
+                .iter_domains()
+                .eq(values.iter().map(|it| it.domain_oid))
+            && types.eq(self.list_target_types())
     }
 
     fn get_target_type(&self, index: usize) -> Type {
@@ -156,9 +171,12 @@ impl Resolver<'_> {
             .map(resolve_argument)
             .collect::<Result<_>>()?;
         let types = list_types(&values);
+        let has_exact_domains = candidates.iter().any(|it| it.matches_domains(&values));
+        candidates.retain(|it| !has_exact_domains || it.matches_domains(&values));
         let overloads = Vec::from_iter(candidates.iter().map(|it| {
             StoredOverload {
                 types: it.list_target_types(),
+                domain_flags: Vec::from_iter(it.iter_domains().map(|it| it.is_some())),
                 precedes_catalog: (self.schema.search_path).precedes_catalog(
                     it.routine
                         .definition
@@ -172,7 +190,7 @@ impl Resolver<'_> {
             name,
             &overloads,
             &types,
-            builtin_name.is_some() && names.iter().all(Option::is_none),
+            builtin_name.is_some() && names.iter().all(Option::is_none) && !has_exact_domains,
         )?
         else {
             // The caller resolves the arguments again.

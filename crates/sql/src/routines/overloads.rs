@@ -55,6 +55,8 @@ const EXTENSION_FUNCTIONS: [&str; 2] = ["digest", "uuid_generate_v4"];
 pub(crate) struct StoredOverload {
     /// One for each argument.
     pub types: Vec<Type>,
+    /// Whether each of those is the base type of a domain.
+    pub domain_flags: Vec<bool>,
     /// Its schema is searched before `pg_catalog`.
     pub precedes_catalog: bool,
 }
@@ -89,6 +91,7 @@ pub(crate) fn choose_stored_overload(
         // Of two functions with equal parameter types, only the one that is found first is visible.
         let is_equal_builtin = |candidate: &Candidate<'_>| {
             matches!(candidate, Candidate::Builtin(_))
+                && !overload.domain_flags.contains(&true)
                 && count_matches(candidate, &overload.types, is_exact_match) == operands.len()
         };
         if !operands.iter().zip(&overload.types).all(accepts) {
@@ -129,6 +132,11 @@ pub(crate) fn choose_stored_overload(
 
 trait Overload {
     fn get_parameter(&self, index: usize) -> Pattern;
+
+    /// A domain is neither a preferred type nor an exact match for its base type.
+    fn is_domain(&self, _index: usize) -> bool {
+        false
+    }
 }
 
 impl Overload for Signature {
@@ -144,6 +152,10 @@ impl Overload for Candidate<'_> {
             Self::Builtin(signature) => signature.get_parameter(index),
         }
     }
+
+    fn is_domain(&self, index: usize) -> bool {
+        matches!(self, Self::Stored(_, overload) if overload.domain_flags[index])
+    }
 }
 
 fn count_matches(
@@ -152,7 +164,10 @@ fn count_matches(
     is_match: impl Fn(Pattern, Type) -> bool,
 ) -> usize {
     (0..arguments.len())
-        .filter(|index| is_match(signature.get_parameter(*index), arguments[*index]))
+        .filter(|index| {
+            !signature.is_domain(*index)
+                && is_match(signature.get_parameter(*index), arguments[*index])
+        })
         .count()
 }
 
@@ -258,7 +273,9 @@ fn narrow_by_category<T: Overload>(candidates: &mut Vec<&T>, index: usize, has_t
     let category = get_category(get_type(candidates[0]));
     let is_unique = (candidates.iter()).all(|it| get_category(get_type(it)) == category);
     if is_unique {
-        keep_best(candidates, |signature| is_preferred(get_type(signature)));
+        keep_best(candidates, |signature| {
+            !signature.is_domain(index) && is_preferred(get_type(signature))
+        });
     }
     is_unique
 }
