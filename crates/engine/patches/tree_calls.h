@@ -65,6 +65,21 @@ Pgno tenure_find_table_root(sqlite3 *db, const char *zName){
   return pTable && IsOrdinaryTable(pTable) ? pTable->tnum : 0;
 }
 
+/* Returns 0 unless zName is an ordinary temp table. */
+Pgno tenure_find_temp_root(sqlite3 *db, const char *zName){
+  Table *pTable = sqlite3HashFind(&db->aDb[1].pSchema->tblHash, zName);
+  return pTable && IsOrdinaryTable(pTable) ? pTable->tnum : 0;
+}
+
+/* Returns 0 unless an ordinary temp table is at iRoot. */
+const char *tenure_find_temp_name(sqlite3 *db, Pgno iRoot){
+  for(HashElem *pElem=sqliteHashFirst(&db->aDb[1].pSchema->tblHash); pElem; pElem=sqliteHashNext(pElem)){
+    Table *pTable = sqliteHashData(pElem);
+    if( IsOrdinaryTable(pTable) && pTable->tnum==iRoot ) return pTable->zName;
+  }
+  return 0;
+}
+
 /* ---- Cursors ---- */
 
 /* Tests the flags in the order of sqlite3VdbeRecordCompare(). */

@@ -26,6 +26,9 @@ pub struct LockedRow {
     pub lock: RowLock,
 }
 
+/// The tree of a table in the temp database, which a rename keeps, and the key of its row.
+pub type TempRow = (TreeId, RowKey);
+
 /// The rows of tables that the fetches of a routine's cursor must check.
 pub struct CursorKeys {
     /// For each row of its result.
@@ -110,9 +113,9 @@ pub struct ClauseState {
     #[serde(skip)]
     pub result_locks: Vec<Box<[LockedRow]>>,
     /// The same for temp tables, whose rows have no locks: the index of the result's row, that in
-    /// [`LockingClause::tables`], and the key.
+    /// [`LockingClause::tables`], and the row.
     #[serde(skip)]
-    pub temp_keys: Vec<(usize, usize, RowKey)>,
+    pub temp_keys: Vec<(usize, usize, TempRow)>,
     /// Every row passes, and its fetch locks it.
     #[serde(skip)]
     pub defers_locks: bool,

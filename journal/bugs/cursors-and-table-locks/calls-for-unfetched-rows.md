@@ -46,3 +46,7 @@ although PostgreSQL sorts a small table and then makes them all. Unfetched write
 
 **Still open.** The refusal (`known_issue_cursor_with_a_call_under_a_limit_commits_its_fetched_rows`).
 An undivided query also calls `nextval` and `setval` for all rows, which no refusal could undo (`known_issue_undivided_cursor_changes_a_sequence_only_for_fetched_rows`).
+
+**Failed attempt.** The division under a `LIMIT` was then built: the input carries the limit as it does an offset, and the fetches stop there. That commits the fetched rows, and gives a declared cursor its snapshot.
+But the input no longer stops at the limit, and every function is volatile by default. With a function that only reads, a loop with `LIMIT 3` over 300,000 rows took 37 to 64 ms instead of 3 to 12 (a debug build on a busy host).
+A serializable transaction with such a cursor got `40001` for another's insert far beyond its rows, where it had committed. `setval` directly in the filter was still not divided, nor were joins and subqueries. It was not kept.

@@ -15,4 +15,8 @@
 **Cost.** That error, also if an `ORDER BY` would have kept the order. The next release must list its own changes of order in `check_released_row_order`.
 
 **A missed case.** An independent tester of the fleet (a model) moved a cursor over a stored set-returning function, whose own query had such a plan. The check read only the outer plan, and now
-also refuses any call of such a function. A filter that fdb380dc evaluated wrongly still continues at the same row number: the old rows were wrong already, and nothing identifies them.
+also refuses any call of such a function.
+
+**Still open.** A filter that fdb380dc evaluated wrongly continues at the same row number of the right result (`known_issue_cursor_from_the_last_release_repeats_no_row_after_a_wrong_filter`).
+That release transfers the query, its snapshot and a count, and nothing about the rows. The test has two cursors with the same wrong construct and the same count, of which only one has passed a row on which
+the builds differ. So a check of the text or the plan also refuses the right one. To tell them apart, this build would have to evaluate the skipped rows as fdb380dc did, with its translator, routines and SQLite.

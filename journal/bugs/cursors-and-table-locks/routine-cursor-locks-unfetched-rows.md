@@ -23,3 +23,6 @@ Such a query locks at once again if it makes any call at its `OPEN` (`call_above
 
 **Still open.** A query that locks at once also locks rows that are never fetched (`known_issue_routine_skips_and_locks_only_fetched_rows_within_a_limit`). Deferring its locks would restart the whole statement
 whenever another worker takes one of its rows first, which is the normal case in a job queue.
+
+**Failed attempt.** `OPEN` released its row locks after the query, each fetch took its own, and a row that another worker had taken restarted the statement once, with the locks at `OPEN`. That passed the test.
+But with two workers of 20 jobs of 50 ms each, the second took the first one's next row, and the first repeated all its jobs so far: 1.87 s instead of 1.05 s. PostgreSQL repeats none. That is the usual use of such a cursor, so it was not kept.

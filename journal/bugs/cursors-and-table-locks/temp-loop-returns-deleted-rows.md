@@ -20,6 +20,10 @@ which the preupdate hook fills and an exception block undoes.
 
 **Tests.** `cursor_over_a_temp_table_omits_its_deleted_rows` (88 combinations; it was a known issue), and the tests after it in `buffered_cursors`.
 
+**Regressions.** An independent tester of the fix (a model) made the node panic with `currval` in such a query. It then runs as a write, whose portal had the keys but no list of their tables
+(`cursor_over_a_temp_table_checks_its_rows_if_it_runs_as_a_write`). That list had names, so after a rename the writes to a new table of the same name emptied the cursor
+(`cursor_over_a_temp_table_follows_its_rename`). Each key now carries its table's root page.
+
 **Cost.** After a write, such a cursor postpones a handoff until its last row. With a limit, a fetch that should omit a row gets `0A000`.
 
 **Still open.** A query with a volatile call, or with the clause in a subquery (`known_issue_cursor_with_a_volatile_call_omits_the_deleted_rows_of_a_temp_table`). A clause keeps the translator from

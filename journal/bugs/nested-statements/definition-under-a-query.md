@@ -16,7 +16,8 @@
 fails a later read of a destroyed tree. The tests are in `nested_drops`.
 
 A `STABLE` function in the same select list then returned the dropped table's rows, as an independent tester of operations (a model) found. It belongs to the inner query, which is complete before the first drop.
-A query with rows and such a function gets `55006` again.
+A query with rows and such a function gets `55006` again. PostgreSQL runs it unless that function then reads the dropped table, so this stays open
+(`known_issue_function_drops_a_table_beside_a_stable_function_that_does_not_read_it`). A fix needs those calls to alternate with the drops.
 
 **Any later read.** `CASE WHEN add_column() THEN (SELECT ...) END` cannot be divided, and got `57014` once [its subquery stayed under its guard](../volatile-calls/guarded-subquery.md).
 So did the second term of a `UNION ALL`, on fdb380dc too. Two earlier fixes had only moved subqueries before the calls. `488-expired-queries.patch` removes the cause: an expired query

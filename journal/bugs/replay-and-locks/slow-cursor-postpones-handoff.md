@@ -16,7 +16,9 @@
   transaction that writes, each alternative to postponing is an error or a wait of over 10 s.
   That includes every transaction without `READ ONLY`, since the writer cannot know whether it will write. Nor can it force a gap between such
   transactions: it would have to delay a new one for as long as the others run, which again exceeds 10 s.
+- **Failed attempt:** The second choice, for `READ ONLY` transactions only. The test passed, and the handoff completed. But a cursor that had run for 12 s then took 21.5 s for its next fetch, instead of about 1 s
+  (a debug build on a busy host). So the handoff stalled a client that postponing serves, and the change was not kept.
 - **Possible, but no code was attempted:** The last choice would do for `READ ONLY` transactions. Gateways would have to route a session to a deposed
   writer across requests, also through their own replacement, and the old node would stay in use just as long. Running the cursor ahead on the
   candidate is not enough, since overlapping cursors always include one that has just started.
-- **Test:** `known_issue_transaction_with_a_slow_cursor_can_move` in `crates/engine/tests/engine/rebuilds.rs`.
+- **Test:** `known_issue_transaction_with_a_slow_cursor_can_move` in `crates/engine/tests/engine/large_moves.rs`.

@@ -2,12 +2,13 @@
 //!
 //! Since then the transaction may have written the row, or released its lock.
 
+use std::collections::BTreeSet;
 use std::rc::Rc;
 
 use tenure_protocol::{IsolationLevel, Lsn, SqlError, SqlState};
 use tenure_sql::WaitPolicy;
 use tenure_sql::procedural::create_unsupported_error;
-use tenure_transaction::LockRequest;
+use tenure_transaction::{LockRequest, TreeId};
 
 use super::scope::{RequestContext, TransactionScope};
 use super::temp_rows::has_later_temp_write;
@@ -58,10 +59,14 @@ pub fn collect_row_locks<T>(
     let (rows, temp_keys) = replace_rows(None).unwrap_or_default();
     let locks = RowLocks {
         rows: rows.into(),
-        temp_rows: temp_keys.into_iter().map(|it| (it.1, it.2)).collect(),
+        temp_rows: temp_keys.into_iter().map(|it| it.2).collect(),
         lsn: context.shared.store.get_head().lsn,
     };
     (output, locks)
+}
+
+fn iter_temp_trees(results: &[RowLocks]) -> impl Iterator<Item = TreeId> {
+    results.iter().flat_map(|it| &it.temp_rows).map(|it| it.0)
 }
 
 /// Adds `results`, which `query` has produced, to the locks of its portal.
@@ -83,21 +88,21 @@ pub fn append_locks(
             page_row_position: definition.page_row_position,
         },
         can_omit_row: state.can_omit_row(),
-        temp_tables: (state.clauses.iter().take(1).flat_map(|it| &it.tables))
-            .map(|it| it.is_temp.then(|| it.name.clone()))
-            .collect(),
+        temp_trees: BTreeSet::new(),
         may_be_released: false,
         _snapshot: query.snapshot.clone(),
     });
+    locks.temp_trees.extend(iter_temp_trees(&results));
     Rc::make_mut(&mut locks.results).extend(results);
 }
 
-/// Follows a query with volatile calls, which has locked the rows of all its `results`.
+/// Follows a query that runs as a write, and has locked the rows of all its `results`.
 pub fn create_held_locks(
     scope: &mut TransactionScope<'_>,
     results: Vec<RowLocks>,
 ) -> Option<BufferedLocks> {
     (!results.is_empty() && !scope.transaction.is_autocommit).then(|| BufferedLocks {
+        temp_trees: iter_temp_trees(&results).collect(),
         results: results.into(),
         next_index: 0,
         position: WritePosition {
@@ -106,7 +111,6 @@ pub fn create_held_locks(
         },
         // A fetch could not undo the calls for that row.
         can_omit_row: false,
-        temp_tables: Rc::default(),
         may_be_released: false,
         _snapshot: scope.get_snapshot(),
     })

@@ -733,7 +733,7 @@ impl Attempt<'_> {
                 .transpose()?;
             connection.apply_execution_path(&self.execution.settings);
             let schema_version = connection.handle.get_schema_version();
-            let temp_tracker = TempWriteTracker::start(connection, &cursor_tables)?;
+            let temp_tracker = TempWriteTracker::start(&connection.handle, &cursor_tables)?;
             let mut runner = NestedRunner::new(context, connection, permission);
             let mut result = run_write(
                 &mut runner,

@@ -1,5 +1,6 @@
 //! The rows of a statement that its client has yet to fetch.
 
+use std::collections::BTreeSet;
 use std::rc::Rc;
 use std::time::Duration;
 
@@ -9,9 +10,9 @@ use tenure_protocol::Lsn;
 use tenure_protocol::statement::{CursorId, Execution, SessionState};
 use tenure_sql::procedural::{InputPosition, RowSet};
 use tenure_sql::{Translation, Type};
+use tenure_transaction::TreeId;
 
-use crate::changed_rows::RowKey;
-use crate::clause_state::LockedRow;
+use crate::clause_state::{LockedRow, TempRow};
 use crate::connection::{Connection, RunningPlan};
 use crate::pages::Snapshot;
 use crate::sqlite::WritePosition;
@@ -90,8 +91,8 @@ pub enum RowOrigin {
 #[derive(Clone)]
 pub struct RowLocks {
     pub rows: Box<[LockedRow]>,
-    /// The rows of temp tables, which have no locks. Each has its index in [`BufferedLocks::temp_tables`].
-    pub temp_rows: Box<[(usize, RowKey)]>,
+    /// The rows of temp tables, which have no locks.
+    pub temp_rows: Box<[TempRow]>,
     /// They were locked and current at this LSN.
     pub lsn: Lsn,
 }
@@ -103,8 +104,8 @@ pub struct BufferedLocks {
     pub next_index: usize,
     pub position: WritePosition,
     pub can_omit_row: bool,
-    /// For each table of the query's first clause, its name if it is a temp table.
-    pub temp_tables: Rc<[Option<String>]>,
+    /// Those of all [`RowLocks::temp_rows`].
+    pub temp_trees: BTreeSet<TreeId>,
     /// A rollback to a savepoint has followed.
     pub may_be_released: bool,
     /// Keeps the later commits in the commit index.

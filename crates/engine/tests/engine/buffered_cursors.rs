@@ -127,6 +127,53 @@ async fn cursor_over_a_temp_table_omits_its_deleted_rows() {
 }
 
 #[tokio::test]
+async fn cursor_over_a_temp_table_checks_its_rows_if_it_runs_as_a_write() {
+    for sql in [
+        "SELECT id * currval('s') FROM job FOR UPDATE",
+        "SELECT id FROM job LIMIT get_state(1) + 9 FOR UPDATE",
+        "SELECT id FROM job OFFSET get_state(1) FOR UPDATE",
+        "SELECT id FROM job LIMIT nextval('s') + 9 FOR UPDATE",
+    ] {
+        for is_declared in [false, true] {
+            let (_fixture, mut client) = connect_with_temp_job(TABLES[0]).await;
+            client
+                .query("CREATE SEQUENCE s;; SELECT nextval('s')")
+                .await;
+            start_cursor(&mut client, NO_EFFECT, sql, is_declared).await;
+            client.query("DELETE FROM job WHERE id IN (1, 4)").await;
+            assert_eq!(fetch_rows(&mut client, 2).await, "2 3", "{sql}");
+            assert_eq!(fetch_rows(&mut client, 1).await, "0A000", "{sql}");
+        }
+    }
+}
+
+#[tokio::test]
+async fn cursor_over_a_temp_table_follows_its_rename() {
+    for table in TABLES {
+        let (_fixture, mut client) = connect_with_temp_job(table).await;
+        start_cursor(&mut client, NO_EFFECT, QUERY, false).await;
+        let script = "ALTER TABLE job RENAME TO old_job;; CREATE TEMP TABLE job AS TABLE old_job;;
+            UPDATE job SET state = 1;; DELETE FROM old_job WHERE id = 4";
+        client.query(script).await;
+        assert_eq!(fetch_rows(&mut client, 9).await, "2 3 5", "{table}");
+    }
+}
+
+#[tokio::test]
+#[should_panic(expected = "the cursor has a later row")]
+async fn known_issue_declared_locking_cursor_with_a_volatile_call_sees_no_write_of_a_function() {
+    let [mut client] = create_fixture(TABLES[0]).await.connect();
+    let sql = "SELECT id + get_state(id) FROM job ORDER BY id FOR UPDATE";
+    client.query("BEGIN").await;
+    declare_cursor(&mut client, 1, sql).await.unwrap();
+    client
+        .query("DO $$ BEGIN INSERT INTO job VALUES (0, 0); END $$")
+        .await;
+    let row = run_step(&mut client, create_opening(1, sql, 1)).await;
+    assert_ne!(row, "0", "the cursor has a later row");
+}
+
+#[tokio::test]
 async fn declared_cursor_over_a_temp_table_omits_the_writes_of_a_function() {
     let (_fixture, mut client) = connect_with_temp_job(TABLES[0]).await;
     client.query("BEGIN").await;

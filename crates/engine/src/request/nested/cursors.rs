@@ -65,7 +65,7 @@ impl NestedRunner<'_> {
         let keys = &cursor.state.temp_keys;
         let is_changed = (keys[keys.partition_point(|it| it.0 < index)..].iter())
             .take_while(|it| it.0 == index)
-            .any(|(_, table_index, key)| {
+            .any(|(_, table_index, (_, key))| {
                 (cursor.temp_trackers[*table_index].as_ref())
                     .is_some_and(|it| it.get_rows().has_changed_row(key))
             });

@@ -1,6 +1,6 @@
 //! Implements [`tenure_sql::procedural::EARLIER_CHANGE_FUNCTION`], with the trackers of `patches/changed_rows.c`.
 
-use std::ffi::{CString, c_char, c_int, c_void};
+use std::ffi::{CStr, CString, c_char, c_int, c_void};
 use std::ptr::NonNull;
 
 use rusqlite::ffi;
@@ -10,6 +10,7 @@ use tenure_protocol::SqlError;
 use tenure_sql::map_error;
 use tenure_sql::procedural::EarlierChange;
 use tenure_sql::schema::Namespace;
+use tenure_transaction::TreeId;
 
 use super::hook::TreeHook;
 use crate::changed_rows::{ChangedRows, RowKey};
@@ -52,6 +53,16 @@ impl Tracker {
         let tracker = Self::start(handle, &(Namespace::Temp, name.to_owned()), true)?;
         unsafe { tenure_track_all_changes(tracker.0) };
         Ok(tracker)
+    }
+
+    /// Like [`Self::start_for_cursor`], for the temp table at `tree` if there is one.
+    pub fn start_for_tree(handle: &Handle, tree: TreeId) -> Result<Option<Self>, SqlError> {
+        handle.load_schema()?;
+        let name = unsafe { super::ffi::tenure_find_temp_name(handle.get_raw(), tree.0) };
+        // SAFETY: the name is a C string, and the schema does not change during its use.
+        let name = (!name.is_null()).then(|| unsafe { CStr::from_ptr(name) }.to_string_lossy());
+        name.map(|it| Self::start_for_cursor(handle, &it))
+            .transpose()
     }
 
     /// No statement may write during the borrow.

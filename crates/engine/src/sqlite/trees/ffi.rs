@@ -92,6 +92,8 @@ unsafe extern "C" {
         root: u32,
         description: *mut TreeDescription,
     ) -> c_int;
+    pub fn tenure_find_temp_root(connection: *mut sqlite3, name: *const c_char) -> u32;
+    pub fn tenure_find_temp_name(connection: *mut sqlite3, root: u32) -> *const c_char;
     pub fn tenure_find_table_root(connection: *mut sqlite3, name: *const c_char) -> u32;
     pub fn tenure_read_key_field(key: *mut UnpackedRecord, index: c_int, field: *mut KeyField);
     pub fn tenure_rewind_stored(cursor: *mut BtCursor, is_forward: c_int) -> c_int;

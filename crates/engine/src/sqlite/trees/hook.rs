@@ -103,6 +103,13 @@ impl TreeHook {
         (root != 0).then_some(TreeId(root))
     }
 
+    pub(super) fn find_temp_tree(&self, name: &str) -> Option<TreeId> {
+        let name = CString::new(name).ok()?;
+        // SAFETY: the connection is open, and `name` is a C string.
+        let root = unsafe { ffi::tenure_find_temp_root(self.connection, name.as_ptr()) };
+        (root != 0).then_some(TreeId(root))
+    }
+
     fn load_tree(&self, tree: TreeId) -> Option<KnownTree> {
         let mut description = TreeDescription::default();
         if unsafe { ffi::tenure_describe_tree(self.connection, tree.0, &mut description) } == 0 {

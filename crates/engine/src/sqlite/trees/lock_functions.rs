@@ -159,12 +159,16 @@ fn record_locked_rows(
     let mut arguments = (1..context.len()).map(|index| context.get_raw(index));
     for (table_index, table) in clauses[clause_index].tables.iter().enumerate() {
         let values = Vec::from_iter(arguments.by_ref().take(table.key_count));
-        if table.is_temp && clause_index == 0 && !values.contains(&ValueRef::Null) {
+        if table.is_temp
+            && clause_index == 0
+            && !values.contains(&ValueRef::Null)
+            && let Some(tree) = hook.find_temp_tree(&table.name)
+        {
             let key = create_row_key(values.into_iter())?;
             with_clause_state(|state| {
                 state
                     .temp_keys
-                    .push((state.result_locks.len(), table_index, key))
+                    .push((state.result_locks.len(), table_index, (tree, key)))
             });
         } else if let Some(lock) = table.lock.filter(|_| !values.contains(&ValueRef::Null))
             && let Some(tree) = hook.find_table_tree(&table.name)
