@@ -144,6 +144,11 @@ async fn restore_needs_no_acceptor_that_was_retired_after_the_backup() {
     wipe_nodes(&cluster, "controller").await;
     restore_backup(&cluster, &acceptors[3..].join(",")).await;
     ledger.assert_complete(&cluster).await;
+    // The restored catalog has the retired acceptors again.
+    create_backup(&cluster).await;
+    wipe_nodes(&cluster, "controller").await;
+    restore_backup(&cluster, &acceptors[3..].join(",")).await;
+    ledger.assert_complete(&cluster).await;
 }
 
 /// All three former members have the same seal, as if the two absent acceptors were spares.

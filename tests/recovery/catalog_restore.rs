@@ -114,6 +114,15 @@ async fn second_restore_of_one_backup_reuses_no_id() {
 
 #[tokio::test]
 async fn restore_finds_a_log_that_has_left_every_acceptor_in_the_backup() {
+    restore_moved_log(false).await;
+}
+
+#[tokio::test]
+async fn trusting_restore_finishes_without_an_acceptor_that_was_removed_after_a_failed_one() {
+    restore_moved_log(true).await;
+}
+
+async fn restore_moved_log(trusts_disks: bool) {
     let cluster = start_cluster(&["--acceptors", "6"]).await;
     let mut ledger = Ledger::create(&cluster, "ledger").await;
     create_backup(&cluster).await;
@@ -167,8 +176,12 @@ async fn restore_finds_a_log_that_has_left_every_acceptor_in_the_backup() {
     expect_success(&cluster, &["node", "remove", &former_members[0]]).await;
     // The restore no longer waits for it, but nothing shows that the log has not moved back to it.
     expect_restore_failure_with(&cluster, &remaining, MINORITY_ERROR).await;
-    cluster.start_node(&former_members[0]);
-    restore_backup(&cluster, &cluster.list_node_ids("acceptor").join(",")).await;
+    if trusts_disks {
+        restore_with_trusted_disks(&cluster, &remaining).await;
+    } else {
+        cluster.start_node(&former_members[0]);
+        restore_backup(&cluster, &cluster.list_node_ids("acceptor").join(",")).await;
+    }
     ledger.assert_complete(&cluster).await;
 }
 
@@ -348,8 +361,20 @@ async fn restore_does_not_count_a_disk_that_has_lost_its_journal() {
 /// The survivor was down for the database's only writer, so it has no log.
 #[tokio::test]
 async fn restore_refuses_a_sole_survivor_without_any_log() {
+    check_survivor_without_logs(true).await;
+}
+
+/// Without the tombstone of a deleted database, it has nothing that ties it to its catalog.
+#[tokio::test]
+async fn restore_refuses_a_sole_survivor_that_has_joined_the_empty_catalog() {
+    check_survivor_without_logs(false).await;
+}
+
+async fn check_survivor_without_logs(has_tombstone: bool) {
     let cluster = start_cluster(&[]).await;
-    expect_success(&cluster, &["db", "delete", "demo", "--yes"]).await;
+    if has_tombstone {
+        expect_success(&cluster, &["db", "delete", "demo", "--yes"]).await;
+    }
     let database = cluster.create_database("ledger", json!({})).await;
     create_backup(&cluster).await;
     cluster.kill_node("acceptor-3").await;

@@ -136,6 +136,8 @@ impl Inventory {
             |zones: &BTreeMap<_, _>| BTreeSet::from_iter(zones.values()).len() >= 3;
         let mut has_zone_redundancy =
             backup.get_version() >= ClusterVersion(5) && has_three_zones(&zones);
+        // A restore gives a removed acceptor of its backup an entry again.
+        zones.retain(|id, _| !backup.get_acceptor_records().is_removed(id));
         for (id, record) in &self.newer_acceptor_records {
             if record.is_removed {
                 zones.remove(id);
@@ -188,25 +190,25 @@ impl Inventory {
         !database.log.is_deleted() && (is_on_minority || may_be_majority)
     }
 
-    /// Returns whether an acceptor takes part with a recorded disk that has caught up, with or without logs.
+    /// Returns whether an acceptor takes part with its recorded disk, with or without logs.
     pub fn has_surviving_disk(&self, backup: &Catalog) -> bool {
-        let is_recorded = |id, disk_id| self.list_disk_ids(backup, id).last() == Some(&disk_id);
-        (self.disks.iter()).any(|(id, disk)| !disk.is_new && is_recorded(id, disk.id))
+        (self.disks.keys())
+            .any(|id| self.has_recorded_disk(backup, id) && !self.has_lost_disk(backup, id))
     }
 
-    /// Returns whether `acceptor` is absent, or has not caught up on a corrupt disk or a replacement.
-    /// A replacement is recorded with the first log record of any database, and may lack all other logs.
+    /// Returns whether `acceptor` is absent, or has not caught up since it started empty or corrupt. An
+    /// intact disk without logs has to catch up too, because it has joined the empty catalog.
     fn has_lost_disk(&self, backup: &Catalog, acceptor: &NodeId) -> bool {
-        let is_first_disk = |id| id != 0 && self.list_disk_ids(backup, acceptor) == [id];
-        (self.disks.get(acceptor))
-            .is_none_or(|disk| disk.is_new && (disk.is_damaged || !is_first_disk(disk.id)))
+        (self.disks.get(acceptor)).is_none_or(|disk| {
+            disk.is_new && (disk.is_damaged || !self.has_recorded_disk(backup, acceptor))
+        })
     }
 
-    /// Returns the recorded disks of `acceptor`, the current one last.
-    fn list_disk_ids<'a>(&'a self, backup: &'a Catalog, acceptor: &NodeId) -> &'a [u64] {
+    fn has_recorded_disk(&self, backup: &Catalog, acceptor: &NodeId) -> bool {
         let newer_record = self.newer_acceptor_records.get(acceptor);
         let record = newer_record.or(backup.get_acceptor_records().by_node.get(acceptor));
-        record.map_or(&[], |record| &record.disk_ids)
+        (record.zip(self.disks.get(acceptor)))
+            .is_some_and(|(record, disk)| disk.id != 0 && record.disk_ids.last() == Some(&disk.id))
     }
 
     /// Fails if a restore test has extended or deleted a database that has no log to show that.

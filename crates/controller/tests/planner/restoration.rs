@@ -189,13 +189,16 @@ fn member_that_joined_and_left_after_the_backup_does_not_count() {
 
 /// The first log record of any database records a replacement, long before it has caught up.
 #[test]
-fn disk_that_has_not_caught_up_is_lost_unless_it_is_the_intact_first_one() {
+fn disk_that_has_not_caught_up_is_lost_unless_it_is_intact_and_recorded() {
     let backup = Script::create_running();
     let ids = ["acceptor-1", "acceptor-2", "acceptor-3"].map(NodeId::from);
     for (disk_ids, is_new, is_damaged, running_count, expected) in [
         (vec![2], true, false, 2, false),
         (vec![2], true, true, 3, true),
-        (vec![1, 2], true, false, 3, true),
+        (vec![1, 2], true, true, 3, true),
+        // It had caught up, and has joined the empty catalog.
+        (vec![1, 2], true, false, 3, false),
+        (vec![2, 1], true, false, 3, true),
         (vec![1], true, false, 3, true),
         (vec![], true, false, 3, true),
         (vec![1, 2], false, false, 2, false),
