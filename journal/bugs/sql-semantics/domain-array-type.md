@@ -13,7 +13,8 @@ Subscripts and `unnest` pass on the elements' domain, as do the functions that c
 
 **Cost.** `CREATE TABLE AS` with such an array gets `0A000`, as does `pg_typeof` of another array in a statement that has one. A view of an earlier release has the base type until it is replaced.
 
-A write to such a view's column gave its trigger unchecked elements. The trigger's check of its new row now covers them.
+A write to such a view's column gave its trigger unchecked elements. The trigger's check of its new row now covers them, unless an `UPDATE` keeps the array.
+The first version lacked that exception, and refused the NULL of an outer join there, as an independent tester of SQL (a model) found.
 
 **Still open.** Such a result column is described with the base type's array: `known_issue_array_of_a_domain_is_described_with_its_own_type`. No fix was tried. The binary
 form of an array has its elements' OID, which the codec takes from the base type, and drivers that return a list today would return the text of an unknown type.

@@ -251,7 +251,7 @@ INSERT INTO replaced DEFAULT VALUES RETURNING *;
 ALTER TABLE replaced DROP n, DROP day, ADD n int DEFAULT 1 UNIQUE;
 ALTER TABLE replaced DROP n, DROP day, ADD n bigserial, ALTER n SET NOT NULL;
 SELECT * FROM whole ORDER BY 1;
-SELECT attname FROM pg_attribute WHERE attrelid = 'replaced'::regclass AND attnum > 0 AND NOT attisdropped;
+SELECT attname, attnum FROM pg_attribute WHERE attrelid = 'replaced'::regclass AND attnum > 0 AND NOT attisdropped;
 SELECT relname FROM pg_class WHERE relname LIKE 'replaced%' ORDER BY 1;
 
 CREATE TABLE parents (id int PRIMARY KEY);

@@ -124,4 +124,6 @@ INSERT INTO other.copies AS target TABLE sources ON CONFLICT (id) DO UPDATE SET 
 WITH added AS (INSERT INTO copies TABLE sources RETURNING *) TABLE added;
 CREATE PROCEDURE copy_rows() LANGUAGE plpgsql AS 'BEGIN INSERT INTO copies TABLE sources; END';
 CALL copy_rows();
+-- refused
+SELECT * INTO TEMP TABLE saved FROM sources;
 INSERT INTO copies TABLE other.copies;

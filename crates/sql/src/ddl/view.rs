@@ -12,6 +12,7 @@ use super::trigger::refresh_triggers;
 use super::types::check_row_type_name;
 use super::whole_rows::update_whole_rows;
 use crate::errors::create_unsupported_error;
+use crate::lexer::Lexer;
 use crate::schema::definition::{Expression, Parser, QualifiedName, ViewDefinition};
 use crate::schema::stored_catalog::EntryKind;
 use crate::schema::{
@@ -64,7 +65,7 @@ pub(super) fn create_view(
         // Only views that were translated against a legacy view rely on its types.
         let dependents = list_dependents(schema, ObjectKind::View, &old_view)?;
         if !(old_view.is_legacy() && dependents.iter().all(StoredObject::is_legacy)) {
-            check_replacement(schema, &*get_relation(schema, &name)?, &columns)?;
+            check_replacement(schema, &*get_relation(schema, &name)?, source, &columns)?;
         }
         triggers = list_own_triggers(schema, &old_view)?;
         drop_object(script, &old_view)?;
@@ -162,17 +163,22 @@ pub(super) fn alter_view(parser: &mut Parser<'_>, script: &mut Script<'_>) -> Re
     script.add_statement(view.render_statement(&get_qualifier(object.namespace)))
 }
 
-/// A replacement may only append columns.
+/// A replacement, whose query is `source`, may only append columns.
 fn check_replacement(
     schema: Schema<'_>,
     old_view: &Relation,
+    source: &str,
     columns: &[Column],
 ) -> Result<(), SqlError> {
+    let has_exact_domains = !may_lose_domain(source)
+        && !matches!(&old_view.kind, RelationKind::View { source_sql: Some(it), .. } if may_lose_domain(it));
     for (index, old_column) in old_view.columns.iter().enumerate() {
         let change = match columns.get(index) {
             None => "drop",
             Some(column) if !old_column.matches_name(&column.get_identifier()) => "change name of",
-            Some(column) if has_other_type(schema, old_column, column)? => "change data type of",
+            Some(column) if has_other_type(schema, old_column, column, has_exact_domains)? => {
+                "change data type of"
+            }
             Some(_) => continue,
         };
         let message = format!("cannot {change} view column \"{}\"", old_column.name);
@@ -182,13 +188,27 @@ fn check_replacement(
     Ok(())
 }
 
-fn has_other_type(schema: Schema<'_>, old: &Column, new: &Column) -> Result<bool, SqlError> {
+/// An array, or `lag`, loses a domain beside a literal, as in `array_remove(list, NULL)`, and so do its elements.
+fn may_lose_domain(source: &str) -> bool {
+    Lexer::new(source)
+        .any(|token| token.text.starts_with('[') || token.is_any(&["unnest", "lag", "lead"]))
+}
+
+fn has_other_type(
+    schema: Schema<'_>,
+    old: &Column,
+    new: &Column,
+    has_exact_domains: bool,
+) -> Result<bool, SqlError> {
     Ok(old.data_type != new.data_type
         || match (old.get_domain_type(), new.get_domain_type()) {
             (None, None) => false,
             (Some(old_oid), Some(new_oid)) => old_oid != new_oid,
-            // An array loses its elements' domain beside a literal, as in `coalesce(list, '{}')`.
-            _ if old.element_domain_oid.or(new.element_domain_oid).is_some() => false,
+            _ if !has_exact_domains
+                || old.element_domain_oid.or(new.element_domain_oid).is_some() =>
+            {
+                false
+            }
             // An earlier view may lack the domain of a column, and so do the views that read it.
             _ => !has_earlier_view(schema)?,
         })

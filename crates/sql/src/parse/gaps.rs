@@ -129,7 +129,7 @@ fn remove_operator_schema(tokens: &mut Vec<TokenWithSpan>) {
     tokens.splice(end - 6..end, replacement);
 }
 
-/// Gives `INTO name TABLE` a column list, since `sqlparser` takes that `TABLE` for an alias, and `(TABLE` for a column.
+/// Gives `INSERT INTO name TABLE` a column list, since `sqlparser` takes that `TABLE` for an alias, and `(TABLE` for a column.
 fn add_column_list(tokens: &mut Vec<TokenWithSpan>) {
     let preceding = tokens.iter().rev().skip(1).take(MAX_CLAUSE_TOKEN_COUNT);
     let start = tokens.len() - 1 - preceding.take_while(|it| it.token == Token::LParen).count();
@@ -144,8 +144,8 @@ fn add_column_list(tokens: &mut Vec<TokenWithSpan>) {
     {
         target = &target[..target.len().saturating_sub(2)];
     }
-    if let [.., keyword, name] = target
-        && get_keyword(keyword) == Keyword::INTO
+    if let [.., command, keyword, name] = target
+        && [command, keyword].map(get_keyword) == [Keyword::INSERT, Keyword::INTO]
         && matches!(name.token, Token::Word(_))
     {
         let (span, marker) = (

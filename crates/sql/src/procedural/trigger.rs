@@ -23,7 +23,7 @@ use crate::routines::Volatility;
 use crate::schema::definition::{Marker, Parser};
 use crate::schema::{Generation, Namespace, Schema, StoredObject, split_stored_name};
 use crate::search_path::PUBLIC_SCHEMA;
-use crate::types::Type;
+use crate::types::{Type, split_user_oid};
 use crate::value::{Row, Value};
 
 /// A stub's name continues with the type in 3 digits, a unique number in 9 and the trigger's name, after a space each.
@@ -280,12 +280,20 @@ impl LoadedTrigger {
     /// PostgreSQL checks a value's domain before the triggers, and the table's definition only after them.
     pub fn check_domains(
         &self,
+        old_row: Option<&[Value<'_>]>,
         new_row: &[Value<'_>],
         environment: &dyn Environment,
     ) -> Result<(), SqlError> {
-        (self.domain_columns.iter()).try_for_each(|&(index, oid)| {
-            check_domain_value(&new_row[index], Some(oid), environment)
-        })
+        // A view's array can have the NULL of an outer join, which an `UPDATE` of other columns keeps.
+        let is_kept_array = |index: usize, oid| {
+            matches!(split_user_oid(oid), Some((_, true)))
+                && old_row.is_some_and(|it| it[index] == new_row[index])
+        };
+        (self.domain_columns.iter())
+            .filter(|&&(index, oid)| !is_kept_array(index, oid))
+            .try_for_each(|&(index, oid)| {
+                check_domain_value(&new_row[index], Some(oid), environment)
+            })
     }
 }
 

@@ -109,7 +109,7 @@ impl NestedRunner<'_> {
             |values: &[Value<'_>]| Row::from_iter(values.iter().map(|it| it.clone().into_owned()));
         let [old_values, new_values] = call.split_rows(trigger)?;
         if let Some(values) = new_values {
-            self.serve_calls(|| trigger.check_domains(values, &SystemEnvironment))?;
+            self.serve_calls(|| trigger.check_domains(old_values, values, &SystemEnvironment))?;
         }
         let event = TriggerEvent {
             trigger,

@@ -184,7 +184,10 @@ pub(in crate::ddl) fn alter_table(
         }
     }
     if has_placeholder {
+        // The first added column takes its number.
+        let dropped_numbers = editor.current.table.dropped_numbers.clone();
         editor.drop_column(editor.get_column_index(PLACEHOLDER_COLUMN_NAME)?, false)?;
+        editor.current.table.dropped_numbers = dropped_numbers;
     }
     editor.finish()
 }
