@@ -131,6 +131,7 @@ async fn parallel_restore_has_every_order_of_postgresql() {
         "{SCHEMA}; RESET search_path; ALTER TABLE counted ADD CHECK (1 < 2) NOT VALID;
         CREATE UNIQUE INDEX ON counted (n); CREATE TABLE child (n int REFERENCES counted (n));
         CREATE TYPE state AS ENUM ('new'); CREATE DOMAIN checked AS text CHECK (VALUE::state IS NOT NULL);
+        CREATE DOMAIN base AS text CHECK (VALUE::checked <> '');
         CREATE DOMAIN label AS text DEFAULT 'new'::state::text;
         CREATE TRIGGER third INSTEAD OF INSERT ON v FOR EACH ROW EXECUTE FUNCTION increment_value()"
     );

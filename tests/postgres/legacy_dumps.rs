@@ -14,6 +14,7 @@ const TABLES: &str = r#"
         (4, 'Bo\b', 3, 1.5, 0, '{}', '2020-01-01', '2020-01-30 10:00:00', '2020-01-02 00:00:00');
     CREATE TABLE Task (Id integer, UserId integer CHECK (userid > 0)); INSERT INTO Task VALUES (1, 2), (2, 4);
     CREATE TABLE Note (ID integer, "Body Text" text); INSERT INTO Note VALUES (1, 'a');
+    CREATE TABLE änderung (day date, n integer, id integer); INSERT INTO änderung VALUES ('2020-01-31', 7, 1), (NULL, 8, 2);
     CREATE TABLE login (name text CHECK (name NOT LIKE 'admin%'), doc json, since date DEFAULT (date('now')));
     CREATE UNIQUE INDEX by_key ON login (doc ->> '$.a'); CREATE UNIQUE INDEX by_name ON login (lower(name));"#;
 
@@ -49,10 +50,21 @@ const RESTORABLE_QUERIES: &[&str] = &[
     r#"SELECT count(*) AS "Total", id % 2 AS "Bucket" FROM t GROUP BY bucket ORDER BY total LIMIT 1"#,
     r#"SELECT -userid AS "UserId" FROM Task ORDER BY userid LIMIT 1"#,
     r#"SELECT count(*) AS a FROM t NATURAL JOIN (SELECT 2 AS "ID") s"#,
+    "SELECT * FROM (SELECT n, id FROM änderung) s JOIN (SELECT id, name FROM t) o USING (id)",
+    "SELECT n FROM (SELECT * FROM änderung NATURAL JOIN (SELECT id, day FROM t) o) s",
+    "SELECT * FROM (SELECT n, id FROM änderung) s LEFT JOIN (SELECT id FROM t) o USING (id) UNION SELECT 5, 6",
+    "SELECT id & (1 << 2) AS a FROM t WHERE coalesce(ratio, 0) / 2 < 1",
 ];
 const OTHER_QUERIES: &[&str] = &[
     r#"SELECT "body text" FROM note JOIN (SELECT id AS "ID" FROM t) s USING (id)"#,
     "SELECT count(*) AS a FROM t NATURAL JOIN Task",
+    "SELECT count(*) AS a FROM t, (SELECT 1 AS one) s NATURAL JOIN änderung",
+    "SELECT count(*) AS a FROM t, (SELECT 7 AS one) s RIGHT JOIN änderung ON n = one",
+    "SELECT id & (1 << 32) AS a FROM t",
+    "SELECT ~id + 1 AS a FROM t",
+    "SELECT x'41' AS a",
+    "SELECT id FROM t WHERE coalesce(id, ratio) / 2 = 0",
+    "SELECT id FROM t WHERE CASE WHEN id = 1 THEN id ELSE ratio END / 2 = 0",
     "SELECT userid FROM Task WHERE EXISTS (SELECT 1 FROM note AS task WHERE task.id = 2)",
     "SELECT doc ->> '$.b.c' AS a FROM t",
     "SELECT CAST(price AS integer) AS a FROM t",

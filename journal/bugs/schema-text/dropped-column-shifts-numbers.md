@@ -15,5 +15,8 @@ loaded with positions, and one last pass renumbers them and adds the rows with `
 
 **Tests.** `no_column_gets_the_number_of_a_dropped_one`, and the last case of `tests/postgres/cases/catalog.sql`. The former known-issue test showed the bug.
 
-**Cost.** A drop rewrites the table's stored text. fdb380dc ignores the marker and removes it at its own changes, so the fix is certain only once all compute nodes are replaced.
+**Regression.** The first version wrote the marker at any cluster version. fdb380dc ignores it, so a handoff between the builds changed the numbers, and `updateRow` again wrote to
+another column. A tester of SQL (a model) found that. It is now written only from version 6 (`columns_have_the_numbers_of_the_last_release_before_cluster_version_6`).
+
+**Cost.** A drop rewrites the table's stored text. Before version 6 it still renumbers.
 After 1,600 drops from one table, more than PostgreSQL allows, numbers shift again.

@@ -19,6 +19,9 @@ That repair left the keys of subqueries bound to input columns. A tester of clie
 Respelling uses one by one was the wrong approach. A name with several spellings in one view is now put in lower case before it is resolved, and the view's column names are added around the query.
 The respelled text must also have the same translation, or it fails the restore.
 
+A tester of SQL (a model) then found `SELECT * FROM orders JOIN cities USING (city_id)` restored with two columns swapped: only PostgreSQL puts the key first. A dump now resolves such a join in
+SQLite's order and expands the `*`. Joins after a comma, shifts, `~`, blob literals and branches that mix integers with reals were added to the rules.
+
 **Left.** The rules are a list, and no proof.
 A lost `ON CONFLICT` clause shows as an error at the first duplicate, and failing the key's restore instead would leave no key.
 

@@ -7,11 +7,11 @@ use tenure_protocol::SqlError;
 use super::dumps::find_operand_end;
 use super::edits::{Edit, SourceTokens, apply_edits};
 use super::legacy_times::add_utc_offsets;
-use super::{Form, resolve_plainly};
+use super::{Form, RoutineScope, resolve_plainly, resolve_source};
 use crate::cursor::Cursor;
 use crate::lexer::{Lexer, Token};
 use crate::quoting::{format_name, unquote_text};
-use crate::resolve::NameUse;
+use crate::resolve::{NameLog, NameUse};
 use crate::schema::{Column, Schema};
 use crate::search_path::{PUBLIC_SCHEMA, SearchPath};
 
@@ -33,20 +33,30 @@ pub(crate) fn adapt_legacy_text(
         text = apply_edits(sql, &Vec::from_iter(edits));
     }
     let path = SearchPath::default();
+    let (default_schema, mut log) = (schema.with_search_path(&path), NameLog::new(&text));
+    log.keeps_key_positions = is_dump;
     if (is_dump || matches!(form, Form::Query(_)))
-        && let Some(resolution) = resolve_plainly(form, &text, schema.with_search_path(&path))?
+        && let Ok(resolution) =
+            resolve_source(form, &text, default_schema, RoutineScope::SearchPath, log)?
     {
         let log = &resolution.log;
         if is_dump && (log.has_other_legacy_meaning || log.uses.iter().any(joins_other_spellings)) {
             return Ok(None);
         }
         let source = SourceTokens::new(&text);
-        let edits = log.uses.iter().flat_map(|it| list_name_edits(&source, it));
+        // The columns of `*` have another order after such a join.
+        let expands_stars = is_dump && log.uses.iter().any(|it| matches!(it, NameUse::Join { .. }));
+        let edits = log.uses.iter().flat_map(|it| match it {
+            NameUse::Star { range, .. } if expands_stars && text[range.clone()] == *"*" => {
+                Vec::from_iter(source.spell_out_columns(it))
+            }
+            _ => list_name_edits(&source, it),
+        });
         let key_edits = list_key_edits(&source, &resolution.columns);
         text = apply_edits(&text, &Vec::from_iter(key_edits.into_iter().chain(edits)));
         // A new spelling can miss an alias, and then denote something outside its subquery.
         if is_dump
-            && resolve_plainly(form, &text, schema.with_search_path(&path))?
+            && resolve_plainly(form, &text, default_schema)?
                 .is_none_or(|it| !it.sql.eq_ignore_ascii_case(&resolution.sql))
         {
             return Ok(None);

@@ -7,6 +7,7 @@ use super::calls::find_whole_row_argument;
 use super::calls::list_plain_arguments;
 use super::membership::is_json_scalar;
 use super::names::fold_builtin_name;
+use super::operands::FIRST_CHARACTER;
 use super::select::split_outputs;
 use super::{Resolver, Result, fail};
 use crate::parse::strip_parentheses;
@@ -164,7 +165,19 @@ impl Resolver<'_> {
         operator: &'static str,
         right: Expression,
     ) -> Result<Expression> {
-        let left = self.adapt_flag(left, right.data_type)?;
+        // A `"char"` holds only ASCII, which equals no other first byte. `pg_dump` compares that of each type's name.
+        let left = match (&left.operands[..], left.data_type, operator) {
+            ([character], Type::BYTE, "=")
+                if character.kind == ExpressionKind::Syntax(FIRST_CHARACTER) =>
+            {
+                Expression::new(
+                    character.kind.clone(),
+                    character.operands.clone(),
+                    Type::BYTE,
+                )
+            }
+            _ => self.adapt_flag(left, right.data_type)?,
+        };
         let right = self.adapt_flag(right, left.data_type)?;
         let routine = resolve_operator(operator, &[left.data_type, right.data_type])?;
         let operands = self.coerce_arguments(&routine, vec![left, right])?;

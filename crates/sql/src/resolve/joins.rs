@@ -16,6 +16,15 @@ use crate::types::Type;
 /// SQLite's limit.
 const MAX_JOINED_TABLE_COUNT: usize = 64;
 
+fn depends_on_whole_left_side(join: &ast::Join) -> bool {
+    use JoinOperator::{CrossJoin, Inner, Join, Left, LeftOuter};
+    !matches!(
+        &join.join_operator,
+        Join(it) | Inner(it) | CrossJoin(it) | Left(it) | LeftOuter(it)
+            if matches!(it, JoinConstraint::On(_) | JoinConstraint::None)
+    )
+}
+
 impl Resolver<'_> {
     pub(super) fn resolve_from(
         &mut self,
@@ -24,6 +33,10 @@ impl Resolver<'_> {
         self.set_clause(Clause::Scalar("FROM"));
         let mut from = None;
         for item in items {
+            // In SQLite, a join after a comma has all earlier items as its left side.
+            if let (Some(log), Some(_)) = (&mut self.name_log, &from) {
+                log.has_other_legacy_meaning |= item.joins.iter().any(depends_on_whole_left_side);
+            }
             let right = self.resolve_joins(item)?;
             from = Some(match from {
                 Some(left) => check_table_count(create_cross_join(left, right))?,
@@ -128,7 +141,7 @@ impl Resolver<'_> {
                 .collect(),
             None => self.list_common_names(&left, &right)?,
         };
-        let mut terms = Vec::new();
+        let (mut terms, mut keys) = (Vec::new(), Vec::new());
         for name in names {
             let mut take_column = |columns: &mut Vec<ScopeColumn>| {
                 self.charge_work(columns.len())?;
@@ -138,9 +151,10 @@ impl Resolver<'_> {
                         format!("column \"{name}\" in USING does not exist in both tables");
                     return fail(SqlState::UNDEFINED_COLUMN, message);
                 };
-                self.read_column(&columns.remove(index))
+                Ok((index, self.read_column(&columns.remove(index))?))
             };
-            let (mut merged, other) = (take_column(&mut left)?, take_column(&mut right)?);
+            let ((left_index, mut merged), (_, other)) =
+                (take_column(&mut left)?, take_column(&mut right)?);
             pairs.extend((self.name_log.is_some()).then(|| [merged.clone(), other.clone()]));
             terms.push(self.compare_values(merged.value.clone(), "=", other.value.clone())?);
             let types = [merged.value.data_type, other.value.data_type];
@@ -159,9 +173,11 @@ impl Resolver<'_> {
                         .with_domain(domain_oid)
                 }
             };
-            self.get_scope()
-                .columns
-                .push(ScopeColumn::Merged(Rc::new(merged)));
+            let key = ScopeColumn::Merged(Rc::new(merged));
+            match (self.name_log.as_ref()).is_some_and(|it| it.keeps_key_positions) {
+                true => left.insert(left_index, key),
+                false => keys.push(key),
+            }
         }
         self.log_join(join, is_natural, &pairs);
         // The text that spells this join out has `ON true`, and must have the same translation.
@@ -170,7 +186,7 @@ impl Resolver<'_> {
         }
         self.get_scope()
             .columns
-            .extend(left.into_iter().chain(right));
+            .extend(keys.into_iter().chain(left).chain(right));
         Ok((!terms.is_empty()).then(|| Expression::from_terms(ExpressionKind::And, terms)))
     }
 

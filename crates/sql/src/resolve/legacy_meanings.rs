@@ -7,6 +7,7 @@ use std::collections::HashMap;
 use sqlparser::ast::{self, BinaryOperator, Expr};
 
 use super::calls::list_plain_arguments;
+use super::comparisons::is_null_literal;
 use super::names::fold_builtin_name;
 use crate::environment::NoEnvironment;
 use crate::functions::cast_value;
@@ -60,6 +61,13 @@ impl SourceTypes {
                         !are_integers && !operands.iter().any(|it| self.is_real(it))
                     }
                     Operator::Modulo => !are_integers,
+                    // SQLite always shifts 64 bits.
+                    Operator::PGBitwiseShiftLeft | Operator::PGBitwiseShiftRight => {
+                        let is_small = |it: &Expr| {
+                            find_number(it).is_some_and(|it| it.parse().is_ok_and(|it: u8| it < 24))
+                        };
+                        types[0] != Type::Int8 && !(is_small(left) && is_small(right))
+                    }
                     _ if is_arithmetic(op) => types.iter().any(|it| it.is_temporal()),
                     // It binds more tightly than arithmetic in SQLite.
                     Operator::StringConcat => operands.iter().any(|it| {
@@ -76,6 +84,13 @@ impl SourceTypes {
                     _ => false,
                 }
             }
+            // It binds more tightly than arithmetic in SQLite.
+            Expr::UnaryOp {
+                op: ast::UnaryOperator::BitwiseNot,
+                expr,
+            } => matches!(**expr, Expr::BinaryOp { .. }),
+            // PostgreSQL takes it for a bit string.
+            Expr::Value(it) => matches!(it.value, ast::Value::HexStringLiteral(_)),
             Expr::IsDistinctFrom(left, right) | Expr::IsNotDistinctFrom(left, right) => {
                 !self.is_same_comparison(left, right, None)
             }
@@ -119,8 +134,25 @@ impl SourceTypes {
 
     /// Returns whether SQLite never has an integer for `source`, which it would divide without a fraction.
     fn is_real(&self, source: &Expr) -> bool {
+        // SQLite does not convert the branches to a common type.
+        let are_real = |branches: &[&Expr]| {
+            (branches.iter())
+                .all(|it| self.is_real(it) || find_number(it) == Some("0") || is_null_literal(it))
+        };
+        let is_float = self.get_type(source).is_float();
         match strip_parentheses(source) {
-            _ if self.get_type(source).is_float() => true,
+            Expr::Function(call) if is_float && fold_builtin_name(&call.name) == "coalesce" => {
+                are_real(&list_plain_arguments(call).unwrap_or_default())
+            }
+            Expr::Case {
+                conditions,
+                else_result,
+                ..
+            } if is_float => {
+                let results = conditions.iter().map(|it| &it.result);
+                are_real(&Vec::from_iter(results.chain(else_result.as_deref())))
+            }
+            _ if is_float => true,
             Expr::BinaryOp { left, op, right } => {
                 is_arithmetic(op) && (self.is_real(left) || self.is_real(right))
             }
@@ -131,6 +163,7 @@ impl SourceTypes {
 
     fn has_same_text(&self, source: &Expr) -> bool {
         !self.is_real(source)
+            && !self.get_type(source).is_float()
             && !matches!(
                 self.get_type(source),
                 Type::Bool | Type::Bytea | Type::Jsonb | Type::Timestamptz(_)

@@ -44,6 +44,8 @@ pub(crate) struct NameLog {
     /// These literals have these values, whatever their texts denote by now.
     pub literal_values: HashMap<LiteralKey, Value<'static>>,
     pub placeholders: Placeholders,
+    /// As in SQLite, a key of `USING` stays among the columns of the left side, instead of preceding them.
+    pub keeps_key_positions: bool,
     /// The literals whose values depend on the session or the schema. That of a `regclass` is its qualified name.
     pub literals: Vec<(LiteralKey, Value<'static>)>,
     pub uses: Vec<NameUse>,

@@ -11,6 +11,9 @@ use crate::routines::CastContext;
 use crate::tree::Expression;
 use crate::types::Type;
 
+/// The operand of the cast that yields the first byte of a name.
+pub(super) const FIRST_CHARACTER: &[&str] = &["substr(", ", 1, 1)"];
+
 impl Resolver<'_> {
     /// Also accepts `INTERVAL '1' DAY`, whose type modifier does not
     /// reach an operator's result.
@@ -104,7 +107,8 @@ impl Resolver<'_> {
                     _,
                 ) if document.data_type == Type::Name && index.to_string() == "0" => {
                     let text = self.coerce_expression(document, Type::Text)?;
-                    self.cast_expression(text, Type::BYTE, CastContext::Explicit)?
+                    let character = Expression::from_syntax(FIRST_CHARACTER, [text], Type::Text);
+                    self.cast_expression(character, Type::BYTE, CastContext::Explicit)?
                 }
                 _ => break,
             };

@@ -81,7 +81,8 @@ impl Loader<'_> {
         }
         for user_type in &catalog.declared_types {
             let texts = user_type.as_domain().into_iter().flat_map(|domain| {
-                (domain.checks.iter().map(|it| &it.sql)).chain(&domain.default_sql)
+                let checks = domain.checks.iter().flat_map(|it| [&it.source, &it.sql]);
+                checks.chain(&domain.default).chain(&domain.default_sql)
             });
             let oids = (texts.flat_map(|it| iter_used_types(it)))
                 .filter(|oid| catalog.declared_types.iter().any(|it| it.oid == *oid));
