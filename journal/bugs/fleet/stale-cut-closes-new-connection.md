@@ -13,4 +13,4 @@ and closed the connection.
 
 **Cost.** None.
 
-**Test.** `connection_from_before_the_first_plan_outlasts_the_cut_in_that_plan`.
+**Test.** `connection_from_before_the_first_plan_outlasts_the_cut_in_that_plan`. The tester's script had errors in 8 of 10 replacements before, on a busy host, and in none of 10 afterwards, on a quiet one.

@@ -12,6 +12,9 @@
 
 **Failed attempt.** For a database that the backup lacks, the first version counted the lost disks of the whole cluster. Another tester showed that this refused a restore after the loss of one zone with two acceptors. One zone of three now counts as a minority.
 
+**Later.** `repeated_restore_does_not_append_the_log_of_a_copy_to_the_original` failed once on two cores. The catalog was lost 0.2 s after a restore onto new disks. One disk had taken commits without having caught up,
+and only the backup's record was compared with its id. Another was not recorded yet, so two counted as lost. [The store's newer record](restore-counts-former-member.md) now decides, and a commit needs two recorded disks.
+
 **Test.** `restore_accepts_a_newer_branch_after_the_loss_of_one_zone`, `restore_accepts_an_unstarted_branch_after_a_restart_of_one_acceptor`, `restore_counts_an_original_disk_that_has_not_caught_up` and `restore_refuses_a_database_whose_acceptors_have_all_started_empty`.
 
 **Cost.** None.
