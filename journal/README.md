@@ -221,6 +221,7 @@ The [docs](../docs) describe the present. The bugs' causes are model-labelled. `
 - [The last round of `CREATE INDEX` held all writers for seconds](bugs/cursors-and-table-locks/index-last-round-blocks-writers.md)
 - [A reader's `INSERT` got `40001` after a change under `LOCK TABLE`](bugs/cursors-and-table-locks/insert-fails-after-exclusive-change.md)
 - [A locking loop got 0A000 when memory was short](bugs/cursors-and-table-locks/locking-loop-hides-memory-limit.md)
+- [A moved cursor ended its compute node](bugs/cursors-and-table-locks/moved-cursor-on-pooled-connection.md)
 - [A moved reader overwrote a change that was made under `LOCK TABLE`](bugs/cursors-and-table-locks/moved-reader-overwrites-exclusive-change.md)
 - [`REPEATABLE READ` referred to a parent that was newer than its snapshot](bugs/cursors-and-table-locks/newer-parent-after-key-reuse.md)
 - [A cursor with a volatile call returned rows from after its DECLARE](bugs/cursors-and-table-locks/postponed-start-sees-later-commits.md)
@@ -236,8 +237,10 @@ The [docs](../docs) describe the present. The bugs' causes are model-labelled. `
 - [`SERIALIZABLE` committed a write skew through `SKIP LOCKED`](bugs/cursors-and-table-locks/skip-locked-commits-write-skew.md)
 - [Write skews through SKIP LOCKED and a shared row or a third transaction](bugs/cursors-and-table-locks/skip-locked-shared-row.md)
 - [A row that a write had skipped delayed a duplicate insert](bugs/cursors-and-table-locks/skipped-row-delays-insert.md)
+- [A cursor beside a temp table failed after a statement without an effect, or failed its commit](bugs/cursors-and-table-locks/statement-aborts-private-cursor.md)
 - [A cursor repeated rows after the statistics were cleared](bugs/cursors-and-table-locks/statistics-reorder-cursor.md)
 - [A locking loop over a temp table returned deleted rows](bugs/cursors-and-table-locks/temp-loop-returns-deleted-rows.md)
+- [A timeout gave a declared cursor a newer snapshot](bugs/cursors-and-table-locks/timeout-moves-cursor-snapshot.md)
 - [An undone foreign key check was not validated](bugs/cursors-and-table-locks/undone-key-check-commits-write-skew.md)
 - [A write beside an unfetched locking cursor got XX000](bugs/cursors-and-table-locks/unstarted-stream-fails-write.md)
 - [A statement that found no row passed `LOCK TABLE`](bugs/cursors-and-table-locks/write-passes-table-lock.md)
@@ -298,6 +301,7 @@ The [docs](../docs) describe the present. The bugs' causes are model-labelled. `
 ## bugs/exception-handlers
 
 - [A handler caught an error of a row that its cursor never fetched](bugs/exception-handlers/cursor-fails-at-open.md)
+- [A failed query aborted the other queries of its connection](bugs/exception-handlers/failed-query-aborts-others.md)
 - [A transaction went on after half of a rollback](bugs/exception-handlers/failed-rollback-goes-on.md)
 - [A handler undid writes from before its block](bugs/exception-handlers/full-text-write-reopens-savepoint.md)
 - [An exception handler caught a foreign key violation that did not exist](bugs/exception-handlers/handler-catches-false-key-violation.md)
@@ -324,6 +328,7 @@ The [docs](../docs) describe the present. The bugs' causes are model-labelled. `
 - [A lost writer's large commit kept the object store full](bugs/fleet/lost-writer-keeps-store-full.md)
 - [Replacing a relayed gateway failed its open transactions](bugs/fleet/replaced-gateway-loses-its-relay.md)
 - [A slow link kept a drain from migrating sessions](bugs/fleet/slow-link-blocks-migrating-drain.md)
+- [A gateway that was replaced just after a cut had healed failed its transactions](bugs/fleet/stale-cut-closes-new-connection.md)
 - [`trust-disk` applied to a controller's log after it was discarded](bugs/fleet/trust-outlives-discarded-log.md)
 - [Uploads waited for up to 8 s after a full store could be freed](bugs/fleet/upload-keeps-its-retry-delay.md)
 - [An uploader that could call no controller blocked stops and branches](bugs/fleet/uploader-without-controllers.md)
@@ -358,6 +363,7 @@ The [docs](../docs) describe the present. The bugs' causes are model-labelled. `
 - [A custom parameter was NULL after its scope](bugs/gateway/custom-parameter-after-scope.md)
 - [A binary `COPY` dropped all data after its trailer](bugs/gateway/data-after-binary-trailer.md)
 - [A statement got the parameter types of another schema](bugs/gateway/description-of-other-search-path.md)
+- [An empty block after a lost transaction's `COMMIT` confirmed it](bugs/gateway/empty-block-confirms-lost-commit.md)
 - [A write committed after its `BEGIN` had failed](bugs/gateway/failed-begin.md)
 - [An idle listener got nothing after psycopg's `executemany`](bugs/gateway/flush-after-sync.md)
 - [A timeout during a handoff rolled back a transaction at `ROLLBACK TO`](bugs/gateway/held-savepoint-step.md)
@@ -368,10 +374,12 @@ The [docs](../docs) describe the present. The bugs' causes are model-labelled. `
 - [A failed replacement left sessions without their leases](bugs/gateway/lease-after-failed-replacement.md)
 - [A confirmed `LISTEN` was forgotten](bugs/gateway/listen-in-partial-result.md)
 - [pgJDBC's ping postponed every handoff](bugs/gateway/named-ping.md)
+- [A notice of a cursor's function closed the connection](bugs/gateway/notice-after-fetch.md)
 - [A notification arrived after its channel's `UNLISTEN`](bugs/gateway/notification-after-unlisten.md)
 - [A busy listener got no notification](bugs/gateway/notifications-withheld-by-text.md)
 - [The next writer reused the OID of a type that was rolled back](bugs/gateway/oid-reused-by-next-writer.md)
 - [A cursor read another schema's table](bugs/gateway/portal-with-later-search-path.md)
+- [A prepared query kept a column's former scale](bugs/gateway/prepared-query-keeps-modifier.md)
 - [`pg_catalog.pg_notify` was delivered in spite of `40001`](bugs/gateway/qualified-notify.md)
 - [A write after an error committed before the `Sync`](bugs/gateway/query-after-failed-execute.md)
 - [`UNLISTEN *; LISTEN` in one transaction lost notifications](bugs/gateway/renewed-listen.md)
@@ -599,6 +607,8 @@ The [docs](../docs) describe the present. The bugs' causes are model-labelled. `
 - [`plpgsql.extra_errors` was ignored](bugs/routines/extra-errors-ignored.md)
 - [A function in an INSERT did not see the statement's earlier rows](bugs/routines/insert-calls-miss-earlier-rows.md)
 - [PL/pgSQL's `MOVE FORWARD n` was a syntax error](bugs/routines/move-with-count.md)
+- [The choice among overloads took a domain for its base type](bugs/routines/overload-ignores-domain.md)
+- [A parameter hid the row of a table with its name](bugs/routines/parameter-hides-whole-row.md)
 - [A write with a trigger ran again for locks on other rows](bugs/routines/repetition-for-unrelated-row-lock.md)
 - [A routine's signature forgot its domains](bugs/routines/signature-without-domains.md)
 - [A routine missed the commit whose lock its UPDATE had taken over](bugs/routines/snapshot-after-write-lock.md)
@@ -608,6 +618,7 @@ The [docs](../docs) describe the present. The bugs' causes are model-labelled. `
 
 ## bugs/schema-text
 
+- [Five rare definitions differed from PostgreSQL](bugs/schema-text/alter-table-differences.md)
 - [SQLAlchemy reflected no key or index through asyncpg](bugs/schema-text/asyncpg-reflection.md)
 - [A `BEGIN ATOMIC` body made harmless migrations fail](bugs/schema-text/body-refuses-harmless-change.md)
 - [Three regressions of the fixes for ORMs](bugs/schema-text/catalog-compatibility-regressions.md)
@@ -621,16 +632,19 @@ The [docs](../docs) describe the present. The bugs' causes are model-labelled. `
 - [A write was described with a replaced parameter type](bugs/schema-text/described-with-replaced-type.md)
 - [A domain's default replaced that of a column](bugs/schema-text/domain-default-overrides-column.md)
 - [An import kept acceptors that had been retired](bugs/schema-text/drain-ignores-import.md)
+- [After `DROP COLUMN`, pgJDBC's `updateRow` wrote to another column](bugs/schema-text/dropped-column-shifts-numbers.md)
 - [A dump had invalid text for some comparisons of `citext`](bugs/schema-text/dump-breaks-citext-rows.md)
 - [The dump of an imported database restored with other results](bugs/schema-text/dump-changes-legacy-meaning.md)
 - [A PostgreSQL copy compared `citext` by case](bugs/schema-text/dump-compares-citext-by-case.md)
 - [A dump confused objects with one name](bugs/schema-text/dump-confuses-namesakes.md)
+- [`pg_dump` failed for a table whose name starts with a non-ASCII letter](bugs/schema-text/dump-fails-on-non-ascii-name.md)
 - [The dump of a column without a type restored as `text`, without an error](bugs/schema-text/dump-gives-untyped-column-a-type.md)
 - [A dump lacked schemas, dependencies and collations](bugs/schema-text/dump-lacks-extension-schemas.md)
 - [Loading a dump removed U+FEFF from a table's first value](bugs/schema-text/dump-loses-byte-order-mark.md)
 - [A dump changed or rejected lists of `citext`, `ROW(t.*)` and namesakes](bugs/schema-text/dump-misreads-lists-and-rows.md)
 - [A dump lost a sequence of 0.1.0, and failed on one of 48f26e56](bugs/schema-text/dump-of-earlier-sequences.md)
 - [The copy of a legacy key without `AUTOINCREMENT` generated no ids](bugs/schema-text/dump-omits-legacy-key-sequence.md)
+- [A view with a user's type in a column definition list fails its restore](bugs/schema-text/dump-omits-schema-in-column-list.md)
 - [The times of a legacy definition took the zone of the restore](bugs/schema-text/dump-shifts-legacy-times.md)
 - [A dumped trigger with a whole row tested another column](bugs/schema-text/dump-shifts-trigger-columns.md)
 - [A dump restored without an error, but as another database](bugs/schema-text/dump-shows-stale-source.md)
@@ -651,6 +665,7 @@ The [docs](../docs) describe the present. The bugs' causes are model-labelled. `
 - [A new `BEFORE INSERT` trigger outdated a trigger in SQLite's syntax](bugs/schema-text/insert-function-outdates-trigger.md)
 - [An interrupted export left an empty hidden file](bugs/schema-text/interrupted-export-file.md)
 - [A missing table with a long name in a schema gave `54001`](bugs/schema-text/long-missing-name-recurses.md)
+- [A parallel restore fired triggers for the restored rows](bugs/schema-text/parallel-restore-fires-triggers.md)
 - [A `Parse` of DDL failed against the schema of that moment](bugs/schema-text/parse-of-definition.md)
 - [A change of another column overwrote stored generated values](bugs/schema-text/rebuild-recomputes-generated-column.md)
 - [psql's `\d` failed for a table outside `public`](bugs/schema-text/regclass-of-oid.md)
@@ -785,6 +800,7 @@ The [docs](../docs) describe the present. The bugs' causes are model-labelled. `
 - [Cached plans filled a compute node's working memory](bugs/shared-resources/plan-cache-fills-memory.md)
 - [Each raised SQLSTATE became a series of the gateway's metrics](bugs/shared-resources/raised-codes-in-metrics.md)
 - [One database could take all of a gateway's connections](bugs/shared-resources/released-sessions-fill-gateway.md)
+- [A rename under a large view held its writer's thread](bugs/shared-resources/rename-holds-the-thread.md)
 - [Parsed routines did not count](bugs/shared-resources/routine-programs.md)
 - [Values outside variables did not count in routines](bugs/shared-resources/routine-values.md)
 - [One database's regular expressions delayed another's for minutes](bugs/shared-resources/slow-function-queue.md)
@@ -807,6 +823,7 @@ The [docs](../docs) describe the present. The bugs' causes are model-labelled. `
 - [Correct patterns under `COLLATE "C"` were refused](bugs/sql-semantics/ascii-collation-refuses-correct-patterns.md)
 - [A built-in function hid a stored one](bugs/sql-semantics/built-in-hides-stored-function.md)
 - [`'\101'::"char"` was a backslash](bugs/sql-semantics/char-octal-escape.md)
+- [`$1 LIKE pattern` did not ignore the case of a `citext` pattern](bugs/sql-semantics/citext-pattern-keeps-case.md)
 - [A collation hid a subquery from SQLite's planner](bugs/sql-semantics/collate-hides-subquery.md)
 - [`COLLATE NOCASE` was lost in a `WITH` that has a write](bugs/sql-semantics/collation-beside-write.md)
 - [Column aliases renamed the fields of a whole row](bugs/sql-semantics/column-aliases-rename-fields.md)
@@ -823,9 +840,11 @@ The [docs](../docs) describe the present. The bugs' causes are model-labelled. `
 - [`DELETE ... USING` fired a view's trigger once for several matches](bugs/sql-semantics/delete-using-view.md)
 - [`pg_typeof` named the base type for an array of a domain](bugs/sql-semantics/domain-array-type.md)
 - [`information_schema.check_constraints` omitted domains](bugs/sql-semantics/domain-check-constraints.md)
+- [A cast to a domain checked another value](bugs/sql-semantics/domain-check-reads-outer-column.md)
 - [A parameter that is cast to a domain was truncated](bugs/sql-semantics/domain-parameter-truncated.md)
 - [An argument of `EXECUTE` could name a column](bugs/sql-semantics/execute-argument-scope.md)
 - [Five rare forms had other results](bugs/sql-semantics/five-rare-results.md)
+- [Names and parameters lacked the `"C"` collation](bugs/sql-semantics/implicit-ascii-collation.md)
 - [A handoff revealed an error that a handler catches](bugs/sql-semantics/interrupt-reveals-handled-error.md)
 - [The interval `1_` was refused](bugs/sql-semantics/interval-punctuation.md)
 - [Functions and casts accepted input that PostgreSQL rejects](bugs/sql-semantics/invalid-input-accepted.md)
@@ -837,6 +856,7 @@ The [docs](../docs) describe the present. The bugs' causes are model-labelled. `
 - [An added column's default of -0 read as 0](bugs/sql-semantics/missing-value-loses-sign.md)
 - [`greatest` of a `char(n)` and a `name` kept the padding](bugs/sql-semantics/name-common-type.md)
 - [`f = 0 AND f::text = '-0'` missed its row](bugs/sql-semantics/negative-zero-propagation.md)
+- [The text of a comment ran as a statement after `ARRAY[['a]']]`](bugs/sql-semantics/nested-bracket-read-as-name.md)
 - [Statistics changed where NULL sorts](bugs/sql-semantics/null-order-after-analyze.md)
 - [A subquery that starts with a parenthesis was refused, and `interval(0) '...'` ignored its precision](bugs/sql-semantics/parser-gaps.md)
 - [`json_populate_record` skipped the check of a domain](bugs/sql-semantics/populated-record-skips-domain.md)
@@ -846,6 +866,7 @@ The [docs](../docs) describe the present. The bugs' causes are model-labelled. `
 - [Rare forms of SQL silently differed from PostgreSQL](bugs/sql-semantics/rare-sql-forms.md)
 - [Regular expression groups, and six smaller wrong answers](bugs/sql-semantics/regexp-groups-and-records.md)
 - [A rename and an import failed without need](bugs/sql-semantics/rename-and-import-refusals.md)
+- [`CREATE OR REPLACE VIEW` changed the domain of a column](bugs/sql-semantics/replaced-view-changes-domain.md)
 - [`CREATE TABLE AS` lost the domain of a function's result](bugs/sql-semantics/result-loses-domain.md)
 - [A routine's statements shared one snapshot](bugs/sql-semantics/routine-shares-snapshot.md)
 - [`ROW(NULL) IS DISTINCT FROM NULL` was false](bugs/sql-semantics/row-beside-null.md)
@@ -892,6 +913,7 @@ The [docs](../docs) describe the present. The bugs' causes are model-labelled. `
 - [Empty logs counted as a second history](bugs/store-and-disk-identity/empty-logs-as-second-history.md)
 - [A start on empty mount points made a restore refuse the original disks](bugs/store-and-disk-identity/empty-mount-replaces-disk.md)
 - [An empty staged record stopped a database's uploads](bugs/store-and-disk-identity/empty-staged-layer.md)
+- [An expired state got 503 after a catalog restore](bugs/store-and-disk-identity/expired-state-after-catalog-restore.md)
 - [A cluster waited after a failed restore without saying why](bugs/store-and-disk-identity/failed-restore-without-notice.md)
 - [Empty controllers committed a rolling upgrade](bugs/store-and-disk-identity/foreign-cluster-version.md)
 - [A full bucket kept restarted page servers down](bugs/store-and-disk-identity/full-bucket-registration.md)
@@ -932,7 +954,7 @@ The [docs](../docs) describe the present. The bugs' causes are model-labelled. `
 - [A restore failed after a rollback of the empty controllers](bugs/store-and-disk-identity/restore-after-controller-rollback.md)
 - [A restore beside a deletion cut off all later states](bugs/store-and-disk-identity/restore-beside-deletion.md)
 - [One corrupt access record failed every restore](bugs/store-and-disk-identity/restore-corrupt-access-record.md)
-- [A restore missed that two of a log's acceptors were absent (partly open)](bugs/store-and-disk-identity/restore-counts-former-member.md)
+- [A restore missed that two of a log's acceptors were absent](bugs/store-and-disk-identity/restore-counts-former-member.md)
 - [A restore counted a replaced disk that had no record](bugs/store-and-disk-identity/restore-counts-replaced-disk.md)
 - [A restore counted a replaced acceptor that had restarted](bugs/store-and-disk-identity/restore-counts-restarted-replaced-acceptor.md)
 - [A restore appended records that were never committed](bugs/store-and-disk-identity/restore-discarded-records.md)
@@ -988,6 +1010,7 @@ The [docs](../docs) describe the present. The bugs' causes are model-labelled. `
 - [A check called its function twice](bugs/volatile-calls/check-calls-twice.md)
 - [A volatile condition ran for all rows before the first output](bugs/volatile-calls/condition-before-late-calls.md)
 - [Several translations copied a volatile operand](bugs/volatile-calls/copied-operands.md)
+- [A trigger read the last row's `currval` in every row](bugs/volatile-calls/currval-of-the-last-row.md)
 - [A subquery beside a volatile call ran in spite of its guard](bugs/volatile-calls/guarded-subquery.md)
 - [A joined common table made calls beyond the limit](bugs/volatile-calls/joined-common-table.md)
 - [A joined subquery repeated its volatile calls](bugs/volatile-calls/joined-subquery-runs-again.md)
