@@ -279,7 +279,15 @@ impl<'a> StatementAccess<'a> {
         let locks = &self.task.context.locks;
         let request = LockRequest::for_key(tree.table, tree.id, key.clone(), mode);
         if !locks.try_acquire(self.session, &request) && !self.must_fail_at(tree.id, &key, mode) {
+            let position = locks.get_position(self.session);
             self.wait_for_lock(request)?;
+            // The next attempt may find a duplicate. As after a short one, it then has no lock that delays other inserts.
+            if mode == LockMode::Insert
+                && self.options.can_restart
+                && self.is_stale(tree.id, &key, mode, self.snapshot_lsn.get())
+            {
+                locks.release_after(self.session, position);
+            }
         }
         locks
             .check_memory(self.session)

@@ -1,5 +1,10 @@
 //! The anomalies that each isolation level prevents, by Adya's names, and how writes exclude each other.
 
+use std::time::Duration;
+
+use tenure_engine::DatabaseConfig;
+use tokio::time::sleep;
+
 use crate::support::*;
 
 const ROWS: &str = "CREATE TABLE t(id INTEGER PRIMARY KEY, value INTEGER);; INSERT INTO t VALUES (1, 10), (2, 20);;\
@@ -187,6 +192,33 @@ async fn failed_and_undone_statements_count_as_reads() {
             ),
         )
         .await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn long_insert_that_has_waited_for_its_duplicate_keeps_no_lock() {
+    for definition in ["id INTEGER PRIMARY KEY", "id int UNIQUE"] {
+        // Every attempt is long, and so waits for a lock without being undone.
+        let config = DatabaseConfig {
+            time_slice: Duration::from_nanos(1),
+            ..DatabaseConfig::default()
+        };
+        let fixture =
+            Fixture::create_with_config(config, &format!("CREATE TABLE t({definition})")).await;
+        let [mut holder, mut waiter, mut other] = fixture.connect();
+        holder.query("BEGIN;; INSERT INTO t VALUES (1)").await;
+        let commit = async {
+            sleep(Duration::from_secs(1)).await;
+            holder.query("COMMIT").await
+        };
+        let insert = "BEGIN;; INSERT INTO t SELECT 1 + n / 10000 FROM generate_series(1, 5000) AS n WHERE n + 0 = 5000 ON CONFLICT DO NOTHING";
+        tokio::join!(waiter.query(insert), commit);
+        other.timeouts.lock_ms = 1000;
+        assert_eq!(
+            other.query_outcome("INSERT INTO t VALUES (1)").await,
+            "23505",
+            "{definition}"
+        );
     }
 }
 
