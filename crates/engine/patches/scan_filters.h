@@ -70,6 +70,11 @@ static int isFilterTerm(WhereInfo *pWInfo, WhereLevel *pLevel, WhereTerm *pTerm)
   ){
     return 0;
   }
+  /* The registers of a removed parent are loaded before the search for its children. */
+  if( pExpr->op==TK_EQ && isChildSearch(pWInfo->pParse) && !mustBeStatic ){
+    const Expr *pValue = sqlite3ExprSkipCollate(pExpr->pRight);
+    return pValue->op==TK_REGISTER || isFilterValue(pValue, 0);
+  }
   if( pExpr->op!=TK_IN ) return pExpr->pRight && isFilterValue(pExpr->pRight, mustBeStatic);
   if( ExprUseXSelect(pExpr) ) return !ExprHasProperty(pExpr, EP_VarSelect) && isArrayParameter(pExpr->x.pSelect);
   for(i=0; i<pExpr->x.pList->nExpr; i++){
@@ -152,8 +157,7 @@ static void codeScanFilter(WhereInfo *pWInfo, WhereLevel *pLevel, int iCursor, I
         isChildSearch(pParse) ? SCAN_CHILD_SEARCH : isUnvalidated ? SCAN_SKIP_LOCKED : SCAN_ORDINARY);
   }
   /* The cursor of a single row's UPDATE also checks its new key. A RIGHT JOIN returns rows that fail. */
-  if( isChildSearch(pParse)
-   || (pLevel->pWLoop->wsFlags & WHERE_ONEROW && pWInfo->nLevel==1)
+  if( (pLevel->pWLoop->wsFlags & WHERE_ONEROW && pWInfo->nLevel==1)
    || (pWInfo->wctrlFlags & WHERE_OR_SUBCLAUSE)
    || (pWInfo->pTabList->a[0].fg.jointype & JT_LTORJ)
   ){

@@ -127,6 +127,12 @@ pub fn roll_back_to_savepoint(
     if let Some(page_writes) = &mut transaction.page_writes {
         (page_writes.changes.removals).truncate(savepoint.page_removal_count);
     }
+    let mut reads = Vec::new();
+    if must_lock_reads(scope) {
+        // No key of a lock names the search for a parent's children.
+        let check_reads = scope.transaction.check_reads.iter();
+        reads.extend(check_reads.skip(savepoint.check_read_count).cloned());
+    }
     if scope.transaction.is_serializable() {
         record_undone_inserts(scope, savepoint.lock_position);
         scope
@@ -135,7 +141,7 @@ pub fn roll_back_to_savepoint(
     }
     let (locks, session) = (scope.context.get_locks(), scope.context.session);
     let was_exclusive = locks.holds_database_lock(session, true);
-    let mut reads = list_protected_reads(scope, savepoint.lock_position);
+    reads.extend(list_protected_reads(scope, savepoint.lock_position));
     release_locks_after(scope, savepoint.lock_position);
     // The exclusive lock has protected every read.
     if was_exclusive && must_lock_reads(scope) && scope.context.has_started_locking() {

@@ -19,6 +19,7 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 use tenure_protocol::statement::{CursorId, StateId};
+use tenure_protocol::version::FieldSince;
 use tenure_protocol::{ConcurrencyControl, IsolationLevel, Lsn};
 use tenure_transaction::{
     ChannelActions, CommitIndex, CommitReads, LockPosition, Read, ReadSet, RemovedRow,
@@ -60,8 +61,8 @@ pub struct Savepoint {
     /// A handoff empties [`Transaction::page_rows`].
     #[serde(skip)]
     pub page_row_position: usize,
-    /// A handoff empties [`Transaction::check_reads`].
-    #[serde(skip)]
+    /// Before that version, a handoff empties [`Transaction::check_reads`].
+    #[serde(with = "FieldSince::<6>")]
     pub check_read_count: usize,
     /// A handoff is postponed unless this is empty.
     #[serde(skip)]

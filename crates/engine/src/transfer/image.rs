@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 use tenure_protocol::statement::{CursorId, StateId};
 use tenure_protocol::version::FieldSince;
 use tenure_protocol::{ClusterVersion, ConcurrencyControl, IsolationLevel, Lsn, SessionId};
-use tenure_transaction::{ChannelActions, KeyRange, SkippingScans};
+use tenure_transaction::{ChannelActions, KeyRange, Read, SkippingScans};
 
 use super::delta::{SentTransaction, StagedTransaction, TransactionDelta};
 use super::page_delta::list_stamps;
@@ -42,6 +42,9 @@ pub(super) struct TransactionImage {
     /// Before that version, the read set has the scans that returned no row.
     #[serde(with = "FieldSince::<6>")]
     skipping_scans: Option<(SkippingScans, Version)>,
+    /// Before that version, the read set has them.
+    #[serde(with = "FieldSince::<6>")]
+    check_reads: Vec<Read>,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -64,8 +67,8 @@ impl TransactionImage {
         sent: Option<SentTransaction>,
     ) -> Self {
         let mut sent = sent.unwrap_or_else(|| SentTransaction::new(transaction.id));
-        transaction.validate_check_reads(0);
         if version < ClusterVersion(6) {
+            transaction.validate_check_reads(0);
             let changes = &shared.get_locks().table_changes;
             for table in transaction.read_tables.list_outdated_tables(changes) {
                 transaction.read_set.add_range(table, KeyRange::all());
@@ -95,7 +98,7 @@ impl TransactionImage {
             read_set: _,
             ref read_tables,
             ref skipping_scans,
-            check_reads: _,
+            ref check_reads,
             ref deferred_checks,
             ref channel_actions,
             ref page_writes,
@@ -140,6 +143,7 @@ impl TransactionImage {
             savepoints: savepoints.clone(),
             portals: portals.iter().map(copy_portal).collect(),
             read_tables: Some(read_tables.clone()),
+            check_reads: check_reads.clone(),
             skipping_scans: (skipping_scans.as_ref())
                 .map(|it| (it.scans.clone(), it.snapshot.get_version())),
         }
@@ -246,6 +250,7 @@ impl TransactionImage {
             key_reuse_index: self.key_reuse_index,
             buffer: staged.buffer,
             read_set: staged.read_set,
+            check_reads: self.check_reads,
             deferred_checks: self.deferred_checks,
             channel_actions: self.channel_actions,
             page_writes,

@@ -72,13 +72,90 @@ async fn check_conflicts_with_no_other_write() {
                 format!("{DELETE_PARENT};; SAVEPOINT b;; ROLLBACK TO b"),
                 "INSERT INTO child VALUES (5)",
             ),
+            (
+                format!("{DELETE_PARENT};; ROLLBACK TO a"),
+                "INSERT INTO child VALUES (5)",
+            ),
+            (
+                format!("{CHANGE_KEY};; ROLLBACK TO a"),
+                "INSERT INTO child VALUES (5), (NULL)",
+            ),
         ] {
-            assert!(
-                can_commit_after(parent, &trial, write, false).await,
-                "{parent}; {trial}; {write}"
-            );
+            for has_handoff in [false, true] {
+                assert!(
+                    can_commit_after(parent, &trial, write, has_handoff).await,
+                    "{parent}; {trial}; {write}; {has_handoff}"
+                );
+            }
         }
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn undone_delete_delays_only_the_children_of_its_parent() {
+    // The key of the deleted parent, an equal value, and another parent's key.
+    for (types, [key, equal_key, other_key]) in [
+        (["int", "bigint"], ["1", "1", "2"]),
+        (["bigint", "int"], ["1", "1", "2"]),
+        (["text", "varchar(9)"], ["'1'", "'1'", "'01'"]),
+        (["float8", "int"], ["1.0", "1", "2"]),
+        (["numeric", "numeric"], ["1.0", "1.00", "2"]),
+        (["text COLLATE NOCASE", "text"], ["'a'", "'A'", "'b'"]),
+    ] {
+        for action in ["NO ACTION", "RESTRICT", "CASCADE", "SET NULL"] {
+            for has_handoff in [false, true] {
+                let ([parent_type, child_type], case) =
+                    (types, format!("{types:?}; {action}; {has_handoff}"));
+                let fixture = Fixture::create(&format!(
+                    "CREATE TABLE parent (id {parent_type} PRIMARY KEY);; INSERT INTO parent VALUES ({key}), ({other_key});;
+                    CREATE TABLE child (n int, id {child_type} REFERENCES parent ON DELETE {action});; CREATE TABLE note (x int)"
+                ))
+                .await;
+                let [mut client, mut other] = fixture.connect();
+                other.timeouts.lock_ms = 1000;
+                let trial = format!(
+                    "BEGIN;; INSERT INTO note VALUES (1);; SAVEPOINT a;; DELETE FROM parent WHERE id = {key}"
+                );
+                client.query(&trial).await;
+                if has_handoff {
+                    hand_off(&fixture, [&mut client, &mut other]);
+                }
+                client.query("ROLLBACK TO a").await;
+                let insert = |key| format!("INSERT INTO child VALUES (0, {key})");
+                assert_eq!(
+                    other.query_outcome(&insert(equal_key)).await,
+                    "55P03",
+                    "{case}"
+                );
+                // A filter compares only values that are stored in one form.
+                if key == equal_key {
+                    assert_eq!(
+                        other.query_outcome(&insert(other_key)).await,
+                        "ok",
+                        "{case}"
+                    );
+                }
+                assert_eq!(client.query_outcome("COMMIT").await, "ok", "{case}");
+            }
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn handoff_does_not_validate_a_check_whose_lock_stays() {
+    let fixture = Fixture::create(
+        "CREATE TABLE parent (id numeric PRIMARY KEY);; INSERT INTO parent VALUES (1), (5);;
+        CREATE TABLE child (id numeric REFERENCES parent)",
+    )
+    .await;
+    let [mut client, mut other] = fixture.connect();
+    (client.query(&format!(
+        "BEGIN;; SAVEPOINT a;; {DELETE_PARENT};; SAVEPOINT b"
+    )))
+    .await;
+    hand_off(&fixture, [&mut client, &mut other]);
+    other.query("INSERT INTO child VALUES (5)").await;
+    client.query("ROLLBACK TO b;; RELEASE a;; COMMIT").await;
 }
 
 #[tokio::test(start_paused = true)]
