@@ -9,7 +9,7 @@ use std::ops::Bound;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use rustc_hash::FxHashMap;
+use rustc_hash::{FxHashMap, FxHashSet};
 use serde::{Deserialize, Serialize};
 use tenure_protocol::Lsn;
 use tenure_protocol::version::FieldSince;
@@ -25,6 +25,8 @@ use crate::{
 const MAX_SIZE: usize = 32 << 20;
 /// A filter takes the fields after this many bytes of a record as changed.
 const MAX_RECORD_SIZE: usize = 2048;
+/// The same for a new record of a job queue, whose sort keys often follow a payload.
+const MAX_SCANNED_RECORD_SIZE: usize = 64 << 10;
 /// Adding a key to the ordered index and removing it costs as much as comparing this many with a read set.
 const INDEXING_COST: u64 = 16;
 /// Each commit indexes older ones only until they have this many keys, which bounds its time.
@@ -88,6 +90,8 @@ pub struct CommitIndex {
     pub removals: RemovalHistory,
     /// That of the last commit with a [`CommitReads::serial_lsn`].
     last_reordered_lsn: Lsn,
+    /// Those that a serializable query has scanned with `SKIP LOCKED`.
+    pub scanned_trees: FxHashSet<TreeId>,
 }
 
 impl Commit {
@@ -107,37 +111,13 @@ impl Commit {
         let key_sizes = self
             .iter_keys()
             .map(|(_, key, _)| 2 * (size_of::<RowWrite>() + key.get_heap_size()));
-        let record_sizes = self.writes.iter().flat_map(iter_records).map(<[u8]>::len);
+        let record_sizes = (self.writes.iter())
+            .flat_map(|it| it.old_record.iter().chain(&it.new_record))
+            .map(Bytes::len);
         size_of::<Self>()
             + record_sizes.chain(key_sizes).sum::<usize>()
             + self.reads.as_ref().map_or(0, |it| it.get_size())
     }
-}
-
-fn truncate_record(record: &[u8]) -> &[u8] {
-    &record[..record.len().min(MAX_RECORD_SIZE)]
-}
-
-fn iter_records(write: &RowWrite) -> impl Iterator<Item = &[u8]> + Clone {
-    (write.old_record.iter().chain(&write.new_record)).map(|record| truncate_record(record))
-}
-
-/// The copies share one allocation for their records, since freeing each block later would miss the
-/// processor's cache.
-fn copy_writes<'a>(writes: impl Iterator<Item = &'a RowWrite> + Clone) -> Vec<RowWrite> {
-    let records = writes.clone().flat_map(iter_records);
-    let mut buffer = Vec::with_capacity(records.clone().map(<[u8]>::len).sum());
-    records.for_each(|record| buffer.extend_from_slice(record));
-    let mut buffer = Bytes::from(buffer);
-    let mut take_copy = |record: &[u8]| buffer.split_to(truncate_record(record).len());
-    let copy_write = |write: &RowWrite| RowWrite {
-        tree: write.tree,
-        key: write.key.clone(),
-        old_record: write.old_record.as_deref().map(&mut take_copy),
-        new_record: write.new_record.as_deref().map(&mut take_copy),
-        removal: None,
-    };
-    writes.map(copy_write).collect()
 }
 
 /// Returns the uses of a key that a statement must see before it may lock the key in `mode`.
@@ -151,6 +131,45 @@ fn list_required_uses(mode: LockMode) -> &'static [KeyUse] {
 }
 
 impl CommitIndex {
+    /// Returns what it keeps of the old and the new record.
+    fn truncate_records<'a>(&self, write: &'a RowWrite) -> [Option<&'a [u8]>; 2] {
+        let max_new_size = match self.scanned_trees.contains(&write.tree) {
+            true => MAX_SCANNED_RECORD_SIZE,
+            false => MAX_RECORD_SIZE,
+        };
+        [
+            (&write.old_record, MAX_RECORD_SIZE),
+            (&write.new_record, max_new_size),
+        ]
+        .map(|(record, max_size)| record.as_deref().map(|it| &it[..it.len().min(max_size)]))
+    }
+
+    /// Returns `writes` as it would record them. The copies share one allocation for their records, since freeing each
+    /// block later would miss the processor's cache.
+    pub fn copy_writes<'a>(
+        &self,
+        writes: impl Iterator<Item = &'a RowWrite> + Clone,
+    ) -> Vec<RowWrite> {
+        let records = (writes.clone())
+            .flat_map(|it| self.truncate_records(it))
+            .flatten();
+        let mut buffer = Vec::with_capacity(records.clone().map(<[u8]>::len).sum());
+        records.for_each(|record| buffer.extend_from_slice(record));
+        let mut buffer = Bytes::from(buffer);
+        let copy_write = |write: &RowWrite| {
+            let [old_record, new_record] = (self.truncate_records(write))
+                .map(|it| it.map(|record| buffer.split_to(record.len())));
+            RowWrite {
+                tree: write.tree,
+                key: write.key.clone(),
+                old_record,
+                new_record,
+                removal: None,
+            }
+        };
+        writes.map(copy_write).collect()
+    }
+
     /// `lsn` is at least that of every earlier call.
     pub fn record_commit<'a>(
         &mut self,
@@ -171,7 +190,7 @@ impl CommitIndex {
         self.add_commit(Arc::new(Commit {
             reads: reads.map(Box::new),
             lsn,
-            writes: copy_writes(writes.into_iter()),
+            writes: self.copy_writes(writes.into_iter()),
             key_locks: key_locks.into_iter().collect(),
         }));
     }

@@ -108,6 +108,10 @@ impl Scans {
     /// Returns whether `writes`, which include all those of a commit, may add a row to the result.
     fn may_gain_row(&self, writes: &[RowWrite]) -> bool {
         let is_skipped = |it: &RowWrite| self.skipped_rows.contains(&(it.tree, it.key.clone()));
+        // Later changes of another row with a skipped key would be exempt.
+        if (writes.iter()).any(|it| it.old_record.is_none() && is_skipped(it)) {
+            return true;
+        }
         // A filter has only some of a query's conditions, so a row that passes it before and after an update counts.
         let is_candidate = |write: &&RowWrite| {
             write.new_record.is_some()
@@ -213,6 +217,14 @@ impl SkippingScans {
 
     pub fn get_check_reads(&self) -> &ReadSet {
         &self.check_reads
+    }
+
+    /// Iterates over the trees whose records decide which commits it misses.
+    pub fn iter_trees(&self) -> impl Iterator<Item = TreeId> {
+        self.scans.iter().flat_map(|scans| {
+            (scans.reads.iter().map(|it| it.tree))
+                .chain(scans.bound.as_ref().map(SortBound::get_table))
+        })
     }
 
     pub fn iter_empty_scans(&self) -> impl Iterator<Item = &Read> {

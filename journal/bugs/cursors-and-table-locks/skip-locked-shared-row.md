@@ -38,15 +38,28 @@ Two additions give workers progress:
 
 **Wrong guess.** Keeping a worker's snapshot after a missed commit lets an empty poll and a later query commit. It also kept a routine that polls from ever seeing a job, so a volatile call advances the snapshot.
 
-**The same mistake elsewhere.** A delete from the nullable side of an outer join adds a row to the result too. PostgreSQL refuses a locking clause there. Its reads are now ordinary ones.
+**The same mistake elsewhere.** A delete from the nullable side of an outer join adds a row to the result too, as does one under a window. PostgreSQL refuses a locking clause in both cases. Those reads are now ordinary ones.
+A new job could also take the key of a skipped one, and so be exempt. Such an insert now always counts as missed. An independent tester of this fix (a model) found the last two.
+
+**Regression.** That tester stopped a queue by time whose sort key followed a payload of 3 KB: 0 of 12 attempts committed. The commit index kept 2 KiB of each record, so every job counted as missed, while the lock compared whole records and delayed nothing.
+Now the index keeps 64 KiB of the new records of a scanned tree, and the lock compares the same copies.
 
 **Tests.** `skipping_scans` has the cycles. `skipping_bounds` compares the misses with the change of the result, for each table layout, index, order and limit. `skipping_progress` runs queues beside a producer and a monitor.
 `skipping_histories` searches a serial order for each of 1,200 generated schedules with batches and handoffs.
 
-**Cost.** More workers get `40001`.
+**Cost.** More workers get `40001`. In that tester's runs, 42-52% of the claims of Solid Queue's queries failed and 20% of Oban's, against none before. A query without a bound also fails for a job that sorts after its last row, where a serial order exists.
+Two tests of progress with `ORDER BY -priority` therefore now use a plain column or expect `40001`.
 
 While a serializable transaction with `SKIP LOCKED` is open, autocommit queries record their reads, in a log of at most 2 MiB, and no batch of reads goes to a worker thread. That time was not measured.
 A worker that has missed a commit is committed outside a batch, and fails if it writes pages. A producer can wait for a third attempt. Version 6 transfers the log and the bounds.
 
-**Limits.** A lock on scans starts at the end of the claiming statement, so it does not cover a routine that claims and runs a job. As an autocommit statement, that takes the database after eight attempts.
-The lock also does not help a worker that updates a row which the waiting producer has locked. A handoff to or from fdb380dc transfers no scan that has claimed a row.
+**Still open.** Two kinds of worker without a bound can fail at every attempt, although fdb380dc committed them, at the risk of a write skew:
+
+- Its producer locks a row that the worker writes, such as a counter, and then waits for the worker's scans. The deadlock ends that wait (`known_issue_worker_without_a_bound_commits_beside_a_counting_producer`).
+- A routine in a block claims and runs the job, since the lock starts at the end of that statement (`known_issue_routine_without_a_bound_commits_its_job_in_a_block`). As an autocommit statement, it takes the database after eight attempts.
+
+Taking the database would help both, but would stop all writers for a whole job. It was not built.
+
+The tester also found that a serializable cursor omits a row which has changed since its `DECLARE`, although it is unlocked at the fetch (`known_issue_serializable_cursor_omits_no_row_that_is_unlocked_at_its_fetch`). fdb380dc does too. No fix was tried.
+
+**Limits.** A handoff to or from fdb380dc transfers no scan that has claimed a row.

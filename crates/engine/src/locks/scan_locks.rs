@@ -129,7 +129,8 @@ impl Locks {
             (!locked_scans.contains_key(&session)
                 && *deadline > Instant::now()
                 && !self.is_available(session, &request)
-                && scans.may_miss_writes(writes))
+                // The holder's commit compares its scans with truncated records.
+                && scans.may_miss_writes(&self.commits.borrow().copy_writes(writes.iter())))
             .then_some((request, *deadline))
         })
     }

@@ -165,7 +165,6 @@ async fn row_that_changes_the_result_is_missed_whatever_its_stored_sort_key() {
         claim_by("priority::text"),
         CLAIM.replace("LIMIT 1", "LIMIT NULL"),
         CLAIM.replace("LIMIT 1", "LIMIT 1 OFFSET 3"),
-        CLAIM.replace("SELECT id", "SELECT count(*) OVER ()"),
         format!("SELECT ({CLAIM}), ({})", claim_by("priority DESC")),
         format!(
             "SELECT ({CLAIM}), (SELECT id FROM job WHERE priority = 10 FOR UPDATE SKIP LOCKED)"
@@ -235,6 +234,20 @@ async fn portal_has_a_bound_only_if_its_first_fetch_reaches_the_limit() {
                 .await;
             assert_eq!(outcome, expected, "{index}; {limit}; {priority}");
         }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn sort_key_can_follow_a_payload() {
+    let table = "job (name text, id int PRIMARY KEY, state text, priority int)";
+    for (size, priority, expected) in [(30_000, 9, false), (30_000, 4, true), (100_000, 4, true)] {
+        let clients = &mut create_queue(table, "(state)").await.connect();
+        let change = format!("{ADD_JOBS} (50, 'new', {priority}, repeat('x', {size}))");
+        assert_eq!(
+            is_missed(clients, CLAIM, &change).await,
+            expected,
+            "{size}; {priority}"
+        );
     }
 }
 

@@ -158,3 +158,56 @@ async fn slow_job_locks_its_scan_although_other_jobs_commit() {
     let sql = format!("{ADD_JOB};; {COUNT_JOBS}");
     assert_eq!(tokio::join!(producer.query(&sql), finish_job).0, ["5"]);
 }
+
+/// Asserts that one of six attempts commits, each of which runs `job` while a producer runs `change`.
+async fn assert_progress(setup: &str, (claim, job): (&str, &str), change: &str) {
+    let [mut worker, mut producer] = Fixture::create(&format!("{SCHEMA};; {setup}"))
+        .await
+        .connect();
+    let mut outcomes = Vec::new();
+    for _ in 0..6 {
+        worker.query(&format!("BEGIN;; {claim}")).await;
+        let produce_job = async {
+            sleep(JOB_DURATION / 3).await;
+            producer.query(&format!("{change};; {COUNT_JOBS}")).await
+        };
+        let finish = format!("{job};; COMMIT");
+        outcomes.push(
+            tokio::join!(worker.try_query(&finish), produce_job)
+                .0
+                .is_ok(),
+        );
+    }
+    assert!(outcomes.contains(&true), "no attempt has committed");
+}
+
+const CLAIM_ALL: &str = "SELECT id FROM job WHERE NOT is_done FOR UPDATE SKIP LOCKED";
+const FINISH_JOB: &str = "UPDATE job SET is_done = true WHERE id = 1";
+
+#[tokio::test(start_paused = true)]
+async fn worker_commits_if_the_sort_key_follows_a_very_large_payload() {
+    let setup = "ALTER TABLE job ADD payload text;; ALTER TABLE job ADD priority int DEFAULT 0";
+    let claim = CLAIM_ALL.replace("FOR", "ORDER BY priority, id LIMIT 1 FOR");
+    let job = format!("SELECT pg_sleep(0.3);; {FINISH_JOB}");
+    let change = "INSERT INTO job (payload) VALUES (repeat('x', 100000))";
+    assert_progress(setup, (&claim, &job), change).await;
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "no attempt has committed")]
+async fn known_issue_worker_without_a_bound_commits_beside_a_counting_producer() {
+    let count_job = "UPDATE total SET n = n + 1";
+    let job = format!("SELECT pg_sleep(0.3);; {FINISH_JOB};; {count_job}");
+    let change = format!("BEGIN;; {count_job};; {ADD_JOB};; COMMIT");
+    assert_progress("SELECT 1", (CLAIM_ALL, &job), &change).await;
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "no attempt has committed")]
+async fn known_issue_routine_without_a_bound_commits_its_job_in_a_block() {
+    let claim = CLAIM_ALL.replace("SELECT", "PERFORM");
+    let setup = format!(
+        "CREATE FUNCTION run_job() RETURNS void LANGUAGE plpgsql AS $$ BEGIN {claim}; PERFORM pg_sleep(0.3); {FINISH_JOB}; END $$"
+    );
+    assert_progress(&setup, ("SELECT 1", "SELECT run_job()"), ADD_JOB).await;
+}

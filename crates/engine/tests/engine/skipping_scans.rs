@@ -7,6 +7,8 @@ use tenure_engine::{DatabaseConfig, TransferFormat};
 use tenure_protocol::statement::Request;
 use tenure_protocol::{ClusterVersion, ConcurrencyControl};
 
+use crate::cursor_snapshots::create_opening;
+use crate::locking_cursors::{fetch_rows, run_step};
 use crate::moves::{hand_off, open_candidate};
 use crate::support::*;
 
@@ -154,7 +156,7 @@ async fn worker_of_a_sorted_queue_commits_beside_counters_and_monitors() {
         (&monitor, finish),
     ] {
         assert_outcome_of_queries(&[SORTED_CLAIM], 1, (change, write), "ok").await;
-        // With the missed job, these have no serial order.
+        // These queries have no bound, and so count every new job as missed.
         assert_worker_outcome(1, change, write, "40001").await;
     }
 }
@@ -502,4 +504,58 @@ async fn delete_from_the_nullable_side_of_a_join_can_add_a_job() {
             .await;
         assert_eq!((&*delete, &*close), ("55P03", "ok"), "{source}");
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn delete_under_a_window_can_add_a_job() {
+    for query in [
+        "SELECT n FROM (SELECT n, row_number() OVER (ORDER BY n) AS rank FROM log) AS ranked WHERE rank = 1 AND n = 2",
+        "SELECT count(*) OVER () FROM log LIMIT 1",
+    ] {
+        let setup = format!("{SCHEMA};; INSERT INTO log VALUES (1), (2), (3)");
+        let [mut worker, mut other] = Fixture::create(&setup).await.connect();
+        worker
+            .query(&format!("BEGIN;; {query} FOR UPDATE SKIP LOCKED"))
+            .await;
+        other.timeouts.lock_ms = 1000;
+        let delete = other.query_outcome("DELETE FROM log WHERE n = 3").await;
+        assert_eq!(delete, "55P03", "{query}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn new_job_with_the_key_of_a_skipped_one_is_missed() {
+    let add_job = "INSERT INTO job SELECT 1, 'new' FROM queue WHERE is_open";
+    let resume_job = "INSERT INTO job VALUES (1, 'paused');; UPDATE job SET state = 'new' FROM queue WHERE is_open";
+    for change in [add_job, resume_job] {
+        let setup = format!("{SCHEMA};; UPDATE job SET state = 'new'");
+        let [mut worker, mut other] = Fixture::create(&setup).await.connect();
+        for client in [&mut other, &mut worker] {
+            client.query(&format!("BEGIN;; {}", QUERIES[0])).await;
+        }
+        other
+            .query(&format!("DELETE FROM job WHERE id = 1;; COMMIT;; {change}"))
+            .await;
+        let outcome = worker
+            .query_outcome(&format!("{CLOSE_QUEUE};; COMMIT"))
+            .await;
+        assert_eq!(outcome, "40001", "{change}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "left: \"3\"")]
+async fn known_issue_serializable_cursor_omits_no_row_that_is_unlocked_at_its_fetch() {
+    let setup = format!("{SCHEMA};; {ADD_JOB};; {ADD_JOB}");
+    let [mut worker, mut other] = Fixture::create(&setup).await.connect();
+    worker.query("BEGIN").await;
+    let query = "SELECT id FROM job ORDER BY id FOR UPDATE SKIP LOCKED";
+    assert_eq!(
+        run_step(&mut worker, create_opening(1, query, 1)).await,
+        "1"
+    );
+    other
+        .query("UPDATE job SET priority = 1 WHERE id = 2")
+        .await;
+    assert_eq!(fetch_rows(&mut worker, 1).await, "40001");
 }

@@ -46,7 +46,8 @@ pub(super) struct RowKeys {
     skipping_sources: Vec<SourceId>,
     /// Present if the values of its fields are the last of `keys`.
     claim_order: Option<ClaimOrder>,
-    /// An outer join can replace the current source by NULL. Its deletes then add rows too, so its reads are validated.
+    /// An outer join can replace the current source by NULL, or a window reads it. Its deletes then change other rows
+    /// of the result, so its reads are validated.
     is_nullable: bool,
 }
 
@@ -127,7 +128,10 @@ impl Resolver<'_> {
             }
             QueryBody::Select(select) => {
                 let mut required_sources = Vec::new();
-                if let Some(from) = select.from.as_ref().filter(|_| !is_nullable) {
+                let sort_keys = query.order.iter().map(|it| &it.key);
+                let has_window =
+                    (select.outputs.iter().chain(sort_keys)).any(|it| it.contains(is_window_call));
+                if let Some(from) = select.from.as_ref().filter(|_| !is_nullable && !has_window) {
                     list_required_sources(from, &mut required_sources);
                 }
                 for (source, origin) in select.from.iter_mut().flat_map(FromItem::list_sources_mut)
@@ -475,6 +479,10 @@ fn create_engine_call(name: &str, operands: Vec<Expression>, result_type: Type) 
     let mut routine = Routine::new(vec![Type::Any; operands.len()], result_type, template);
     routine.volatility = Volatility::Volatile;
     Expression::new(ExpressionKind::Call(routine.into()), operands, result_type)
+}
+
+fn is_window_call(part: &Expression) -> bool {
+    matches!(&part.kind, ExpressionKind::Aggregate(it) if it.window.is_some())
 }
 
 /// Appends the sources of `item` that no outer join replaces by NULL.
