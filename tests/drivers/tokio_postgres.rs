@@ -255,3 +255,18 @@ async fn prepared_query_fails_once_a_column_has_another_type_modifier() {
         assert_eq!(get_sqlstate(&result), expected, "{change}");
     }
 }
+
+#[tokio::test]
+#[should_panic(expected = "the query has kept its former modifier")]
+async fn known_issue_prepared_union_fails_once_its_column_has_another_type_modifier() {
+    let (cluster, database) = start_shop().await;
+    let client = cluster.connect(&database).await;
+    let schema = "CREATE TABLE prices (amount numeric(10, 2))";
+    client.batch_execute(schema).await.unwrap();
+    let sql = "SELECT amount FROM prices UNION ALL SELECT amount FROM prices";
+    let query = client.prepare(sql).await.unwrap();
+    let change = "ALTER TABLE prices ALTER amount TYPE numeric(12, 4)";
+    client.batch_execute(change).await.unwrap();
+    let result = client.query(&query, &[]).await;
+    assert!(result.is_err(), "the query has kept its former modifier");
+}

@@ -13,3 +13,6 @@
 **Test.** `prepared_query_fails_once_a_column_has_another_type_modifier`.
 
 **Cost.** That error, as in PostgreSQL, also after a `varchar` has been widened.
+
+**Still open.** So a column of a `UNION` or of `FULL JOIN ... USING` keeps its former modifier too, as an independent tester of the fix (a model) found
+(`known_issue_prepared_union_fails_once_its_column_has_another_type_modifier`). Its values are right. No code was attempted.
