@@ -172,9 +172,15 @@ async fn declared_cursor_that_reads_a_setting_sees_no_write_of_a_function() {
     let client = cluster.connect(&database).await;
     let script = "CREATE TEMP TABLE tally AS SELECT 1 AS n; SET app.tenant = 'a';
         CREATE FUNCTION add_row() RETURNS void LANGUAGE plpgsql AS 'BEGIN INSERT INTO tally VALUES (2); END'; COMMIT; BEGIN;
-        DECLARE c CURSOR FOR SELECT count(*) FROM tally WHERE current_setting('app.tenant') = 'a'; SELECT add_row()";
+        DECLARE c CURSOR FOR SELECT count(*) FROM tally, generate_series(1, 3) AS i WHERE current_setting('app.tenant') = 'a' GROUP BY i;
+        SELECT add_row()";
     client.batch_execute(script).await.unwrap();
-    assert_eq!(query_integer(&client, "FETCH c").await.unwrap(), 1);
+    for _ in 0..2 {
+        assert_eq!(query_integer(&client, "FETCH c").await.unwrap(), 1);
+    }
+    client.batch_execute("SET app.tenant = 'b'").await.unwrap();
+    let error = query_integer(&client, "FETCH c").await.unwrap_err();
+    assert_eq!(error.code().map(|it| it.code()), Some("0A000"));
 }
 
 #[tokio::test]

@@ -19,6 +19,7 @@ session's connection, and encodes them once the first fetch has chosen the forma
 **A missed case.** An independent tester of the core (a model) found that a `FOR UPDATE` cursor still saw a function's writes, because the writer read the values of no locking query. It now does, with their keys
 and the recheck of a fetch (`declared_locking_cursor_sees_no_write_of_a_function`). So a volatile call locks all rows of such a cursor early, as any other write does.
 It also discarded the values of a query that reads a setting. They now stay, and a fetch under other settings gets `0A000` (`declared_cursor_that_reads_a_setting_sees_no_write_of_a_function`).
+At first only the first fetch checked that, so a later one returned the old value, as an independent tester of the fix (a model) found.
 
 **Still open.** A cursor that starts at its first fetch sees the writes of a function that precedes it (`known_issue_declared_locking_cursor_with_a_volatile_call_sees_no_write_of_a_function`), as an independent tester of the fixes (a model) found.
 Beside a temp table, so does one whose values exceed 64 MiB or raise an error. Starting it before each volatile call would make its calls and take its locks early, and refuse the commit if it is then fetched only in part.

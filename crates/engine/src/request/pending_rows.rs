@@ -339,7 +339,10 @@ pub async fn encode_pending_rows(
     }
     Ok(StartedStatement {
         description: (execution.result_types.is_none()).then(|| describe_plan(plan, &columns)),
-        portal: Ok(Portal::with_rows(context.reserve_rows(rows), None)),
+        portal: Ok(Portal {
+            settings_checksum: pending_rows.input_checksum,
+            ..Portal::with_rows(context.reserve_rows(rows), None)
+        }),
     })
 }
 
