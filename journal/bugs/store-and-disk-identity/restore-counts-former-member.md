@@ -22,11 +22,12 @@ A marker for a lost journal did not suffice: an acceptor without logs joins the 
 And an acceptor that was removed before the backup and came back kept its old record, so it passed for removed. Its registration now renews the record, and the upgrade to cluster version 6 renews all.
 The first use of recorded zones counted the zones only in the backup. A tester moved the third zone's acceptor into the first, whose loss then passed for a minority. Any change of zone now ends that exemption.
 The tester also showed that an intact acceptor without any log looks new once it has joined the empty catalog. It was then no survivor, and lost if its disk had ever been replaced. Only the marker and the id decide that now.
+A third tester read that an earlier release writes no marker, so with its backup a replacement that has logs is still lost. And two acceptors without a zone passed for one zone, as in fdb380dc.
 
 **Rejected.** Recording each log's membership in the store would name the affected databases exactly. But it must precede the membership's first commit, so no acceptor could be replaced while the store is down.
 
 **Cost.** Two absent acceptors of different zones need `--trust-disks` even if they were spares, or drained but not removed, or removed in a cluster that never reached version 6. In that version: one request, `DiskStatus::is_damaged`, format 2 of the record, and its catalog rules.
 
 **Test.** `restore_does_not_count_members_that_were_replaced_while_they_were_down`, `restore_refuses_to_omit_two_added_acceptors`, `restore_does_not_count_a_disk_that_has_lost_its_journal`, `restore_refuses_a_sole_survivor_without_any_log`, `restore_refuses_a_sole_survivor_that_has_joined_the_empty_catalog`, `restore_counts_removed_acceptors_that_have_returned`,
-`restore_needs_no_acceptor_that_was_retired_after_the_backup` and `restore_needs_no_added_acceptor_of_the_one_lost_zone` in `tests/recovery`. The planner has `lost_zone_is_a_minority_only_while_three_zones_have_remained`, `upgrade_to_version_6_records_the_zones_removals_and_returns_of_acceptors`, `log_lacks_a_majority_whenever_two_members_may_be_absent`,
+`restore_needs_no_acceptor_that_was_retired_after_the_backup` and `restore_needs_no_added_acceptor_of_the_one_lost_zone` in `tests/recovery`. The planner has `acceptors_without_a_zone_are_not_in_one_zone`, `replacement_that_an_earlier_release_has_started_is_lost_until_it_has_caught_up`, `lost_zone_is_a_minority_only_while_three_zones_have_remained`, `upgrade_to_version_6_records_the_zones_removals_and_returns_of_acceptors`, `log_lacks_a_majority_whenever_two_members_may_be_absent`,
 `member_that_joined_and_left_after_the_backup_does_not_count` and `disk_that_has_not_caught_up_is_lost_unless_it_is_intact_and_recorded`.

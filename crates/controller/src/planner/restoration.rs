@@ -136,12 +136,13 @@ impl Inventory {
             |zones: &BTreeMap<_, _>| BTreeSet::from_iter(zones.values()).len() >= 3;
         let mut has_zone_redundancy =
             backup.get_version() >= ClusterVersion(5) && has_three_zones(&zones);
+        let has_recorded_zones = backup.get_version() >= ClusterVersion(6);
         // A restore gives a removed acceptor of its backup an entry again.
         zones.retain(|id, _| !backup.get_acceptor_records().is_removed(id));
         for (id, record) in &self.newer_acceptor_records {
             if record.is_removed {
                 zones.remove(id);
-            } else if record.zone.is_some() || !zones.contains_key(id) {
+            } else if record.zone.is_some() || has_recorded_zones || !zones.contains_key(id) {
                 let zone = record.zone.as_deref();
                 // A log can have two members in one zone after an acceptor has changed its zone.
                 has_zone_redundancy &= zones.insert(id, zone).is_none_or(|it| it == zone);
@@ -153,13 +154,9 @@ impl Inventory {
         let has_absent = zones.keys().any(|id| !self.disks.contains_key(id));
         let is_torn = |id| self.disks.get(id).is_some_and(|disk| disk.is_damaged);
         zones.retain(|id, _| self.has_lost_disk(backup, id) || has_absent && is_torn(*id));
-        // The zone of an acceptor that was added before cluster version 6 is unknown.
-        let is_zone_known = |(id, zone): (&&NodeId, &Option<&str>)| {
-            zone.is_some() || backup.get_nodes().get(id).is_some()
-        };
         LostAcceptors {
             is_one_zone: has_zone_redundancy
-                && zones.iter().all(is_zone_known)
+                && zones.values().all(Option::is_some)
                 && BTreeSet::from_iter(zones.values()).len() == 1,
             ids: Vec::from_iter(zones.into_keys()),
         }
@@ -199,16 +196,30 @@ impl Inventory {
     /// Returns whether `acceptor` is absent, or has not caught up since it started empty or corrupt. An
     /// intact disk without logs has to catch up too, because it has joined the empty catalog.
     fn has_lost_disk(&self, backup: &Catalog, acceptor: &NodeId) -> bool {
+        // Earlier releases do not mark a replacement as damaged.
+        let is_unmarked_replacement = || {
+            backup.get_version() < ClusterVersion(6)
+                && self.list_disk_ids(backup, acceptor).len() > 1
+                && self.find_acceptor_epoch(acceptor).is_some()
+        };
         (self.disks.get(acceptor)).is_none_or(|disk| {
-            disk.is_new && (disk.is_damaged || !self.has_recorded_disk(backup, acceptor))
+            disk.is_new
+                && (disk.is_damaged
+                    || !self.has_recorded_disk(backup, acceptor)
+                    || is_unmarked_replacement())
         })
     }
 
     fn has_recorded_disk(&self, backup: &Catalog, acceptor: &NodeId) -> bool {
+        let recorded_id = self.list_disk_ids(backup, acceptor).last();
+        (self.disks.get(acceptor)).is_some_and(|disk| disk.id != 0 && recorded_id == Some(&disk.id))
+    }
+
+    /// Returns the recorded disks of `acceptor`, the current one last.
+    fn list_disk_ids<'a>(&'a self, backup: &'a Catalog, acceptor: &NodeId) -> &'a [u64] {
         let newer_record = self.newer_acceptor_records.get(acceptor);
         let record = newer_record.or(backup.get_acceptor_records().by_node.get(acceptor));
-        (record.zip(self.disks.get(acceptor)))
-            .is_some_and(|(record, disk)| disk.id != 0 && record.disk_ids.last() == Some(&disk.id))
+        record.map_or(&[], |record| &record.disk_ids)
     }
 
     /// Fails if a restore test has extended or deleted a database that has no log to show that.

@@ -9,7 +9,7 @@ use tenure_controller::planner::{
 use tenure_protocol::messages::acceptor_control::{DiskStatus, FencedLog};
 use tenure_protocol::messages::append::LogPosition;
 use tenure_protocol::messages::page_server::{AcceptorRecord, StoredDatabase, StoredIndex};
-use tenure_protocol::{DatabaseId, Epoch, Lsn, NodeId, Seal, Term};
+use tenure_protocol::{DatabaseId, Epoch, Lsn, NodeId, Seal, Term, VersionRange};
 
 use crate::script::{NODES, Script, build_create_command, build_registration, list_names};
 
@@ -254,6 +254,56 @@ fn lost_zone_is_a_minority_only_while_three_zones_have_remained() {
         let logs = [None, log, log.filter(|_| !is_third_lost), None, log];
         let actual = lacks_majority(&backup, logs, &[(id, record)]);
         assert_eq!(actual, expected, "{id} {zone} {is_removed}");
+    }
+}
+
+/// The lost acceptors 1 and 4 have no zone, or one has dropped its zone since the backup.
+#[test]
+fn acceptors_without_a_zone_are_not_in_one_zone() {
+    for lost_zone in [None, Some("a")] {
+        let mut backup = Script::create_running();
+        for (number, zone) in (1..).zip([lost_zone, Some("b"), Some("c"), lost_zone, Some("c")]) {
+            let mut registration = build_registration(&format!("acceptor-{number}"), u64::MAX - 1);
+            registration.failure_domain = zone.map(str::to_owned);
+            backup
+                .apply_command(Command::Register(registration))
+                .unwrap();
+        }
+        let (log, records) = (
+            Some((4, 9, 12)),
+            [("acceptor-1", AcceptorRecord::default())],
+        );
+        assert!(
+            lacks_majority(&backup, [None, log, log, None, log], &records),
+            "{lost_zone:?}"
+        );
+    }
+}
+
+#[test]
+fn replacement_that_an_earlier_release_has_started_is_lost_until_it_has_caught_up() {
+    let mut backup = Catalog::default();
+    let mut registration = build_registration("acceptor-1", 1);
+    registration.build.versions = VersionRange::new(5, 5);
+    apply_command(&mut backup, Command::Register(registration)).unwrap();
+    let mut inventory = build_inventory(&Script::create_running(), &[(4, 0, 5)], None);
+    let id = NodeId::from("acceptor-1");
+    let record = AcceptorRecord {
+        disk_ids: vec![1, 2],
+        ..AcceptorRecord::default()
+    };
+    inventory.newer_acceptor_records.insert(id.clone(), record);
+    for is_new in [false, true] {
+        let disk = DiskStatus {
+            id: 2,
+            is_new,
+            is_damaged: false,
+        };
+        inventory.disks.insert(id.clone(), disk);
+        assert_eq!(
+            inventory.list_lost_acceptors(&backup).ids.contains(&&id),
+            is_new
+        );
     }
 }
 
