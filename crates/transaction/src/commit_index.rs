@@ -9,7 +9,7 @@ use std::ops::Bound;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use rustc_hash::{FxHashMap, FxHashSet};
+use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 use tenure_protocol::Lsn;
 use tenure_protocol::version::FieldSince;
@@ -17,15 +17,15 @@ use tenure_protocol::version::FieldSince;
 use crate::prefix_index::{KeyUse, PrefixIndex};
 use crate::removals::RemovalDelta;
 use crate::{
-    CommitReads, Key, LockMode, Read, ReadSet, RemovalHistory, RowLocation, RowWrite, TreeId,
-    TreeSchema,
+    CommitReads, Key, LockMode, Read, ReadSet, RecordFields, RemovalHistory, RowLocation, RowWrite,
+    SkippingScans, TreeId, TreeSchema,
 };
 
 /// Past this size, the oldest commits count as changes of their whole trees. The removals may take as much again.
 const MAX_SIZE: usize = 32 << 20;
 /// A filter takes the fields after this many bytes of a record as changed.
 const MAX_RECORD_SIZE: usize = 2048;
-/// The same for a new record of a job queue, whose sort keys often follow a payload.
+/// The same for a new record of a job queue whose sort key or condition follows a payload.
 const MAX_SCANNED_RECORD_SIZE: usize = 64 << 10;
 /// Adding a key to the ordered index and removing it costs as much as comparing this many with a read set.
 const INDEXING_COST: u64 = 16;
@@ -90,8 +90,8 @@ pub struct CommitIndex {
     pub removals: RemovalHistory,
     /// That of the last commit with a [`CommitReads::serial_lsn`].
     last_reordered_lsn: Lsn,
-    /// Those that a serializable query has scanned with `SKIP LOCKED`.
-    pub scanned_trees: FxHashSet<TreeId>,
+    /// For each tree, the index of the last field that a filter or a bound of `SKIP LOCKED` has compared.
+    scanned_fields: FxHashMap<TreeId, usize>,
 }
 
 impl Commit {
@@ -131,11 +131,22 @@ fn list_required_uses(mode: LockMode) -> &'static [KeyUse] {
 }
 
 impl CommitIndex {
+    /// Makes it keep enough of later records to tell whether `scans` miss them.
+    pub fn keep_scanned_fields(&mut self, scans: &SkippingScans) {
+        for (tree, index) in scans.iter_compared_fields() {
+            let last_index = self.scanned_fields.entry(tree).or_default();
+            *last_index = index.max(*last_index);
+        }
+    }
+
     /// Returns what it keeps of the old and the new record.
     fn truncate_records<'a>(&self, write: &'a RowWrite) -> [Option<&'a [u8]>; 2] {
-        let max_new_size = match self.scanned_trees.contains(&write.tree) {
-            true => MAX_SCANNED_RECORD_SIZE,
-            false => MAX_RECORD_SIZE,
+        let prefix = (write.new_record.as_deref()).and_then(|it| it.get(..MAX_RECORD_SIZE));
+        let max_new_size = match (prefix, self.scanned_fields.get(&write.tree)) {
+            (Some(prefix), Some(index)) if RecordFields::new(prefix).nth(*index).is_none() => {
+                MAX_SCANNED_RECORD_SIZE
+            }
+            _ => MAX_RECORD_SIZE,
         };
         [
             (&write.old_record, MAX_RECORD_SIZE),

@@ -219,12 +219,14 @@ impl SkippingScans {
         &self.check_reads
     }
 
-    /// Iterates over the trees whose records decide which commits it misses.
-    pub fn iter_trees(&self) -> impl Iterator<Item = TreeId> {
-        self.scans.iter().flat_map(|scans| {
-            (scans.reads.iter().map(|it| it.tree))
-                .chain(scans.bound.as_ref().map(SortBound::get_table))
-        })
+    /// Iterates over the tree and the index of each field whose value decides which commits it misses.
+    pub(crate) fn iter_compared_fields(&self) -> impl Iterator<Item = (TreeId, usize)> {
+        let filter_fields = (self.scans.iter().flat_map(|it| it.reads.iter())).flat_map(|read| {
+            let conditions = read.filter.conditions.iter().flat_map(|it| it.iter());
+            conditions.filter_map(|it| Some((read.tree, it.field_index?)))
+        });
+        let bounds = self.scans.iter().flat_map(|it| &it.bound);
+        filter_fields.chain(bounds.flat_map(SortBound::iter_fields))
     }
 
     pub fn iter_empty_scans(&self) -> impl Iterator<Item = &Read> {

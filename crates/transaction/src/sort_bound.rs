@@ -54,6 +54,11 @@ impl SortBound {
         self.table
     }
 
+    /// Iterates over the table and the index of each field of its order, other than the rowid.
+    pub(crate) fn iter_fields(&self) -> impl Iterator<Item = (TreeId, usize)> {
+        (self.order.fields.iter()).filter_map(|it| Some((self.table, it.field_index?)))
+    }
+
     /// Returns whether the row that `write` stores in the table may precede the bound.
     pub(crate) fn is_preceded_by(&self, write: &RowWrite) -> bool {
         let (Some(record), mut key) = (&write.new_record, Vec::new()) else {

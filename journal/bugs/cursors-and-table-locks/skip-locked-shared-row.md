@@ -42,7 +42,8 @@ Two additions give workers progress:
 A new job could also take the key of a skipped one, and so be exempt. Such an insert now always counts as missed. An independent tester of this fix (a model) found the last two.
 
 **Regression.** That tester stopped a queue by time whose sort key followed a payload of 3 KB: 0 of 12 attempts committed. The commit index kept 2 KiB of each record, so every job counted as missed, while the lock compared whole records and delayed nothing.
-Now the index keeps 64 KiB of the new records of a scanned tree, and the lock compares the same copies.
+Now the index keeps 64 KiB of a new record whose first 2 KiB lack a compared field, and the lock compares the same copies.
+At first it kept that much of every job, and the tester failed a queue by id by adding 42 MB of jobs during one job, which filled the index. That remains possible if the payload precedes a compared field.
 
 **Tests.** `skipping_scans` has the cycles. `skipping_bounds` compares the misses with the change of the result, for each table layout, index, order and limit. `skipping_progress` runs queues beside a producer and a monitor.
 `skipping_histories` searches a serial order for each of 1,200 generated schedules with batches and handoffs.

@@ -373,7 +373,7 @@ impl TransactionScope<'_> {
         let known = &mut self.start_skipping_scans().scans;
         (std::mem::take(&mut outcome.skipping_scans).into_scans(portal_lsn.unwrap_or(lsn)))
             .for_each(|scans| known.add_scans(scans));
-        (context.get_locks().commits.borrow_mut().scanned_trees).extend(known.iter_trees());
+        (context.get_locks().commits.borrow_mut()).keep_scanned_fields(known);
         (context.get_locks().scan_locks.borrow_mut()).update_lock(context.session, known);
     }
 

@@ -252,6 +252,18 @@ async fn sort_key_can_follow_a_payload() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn payloads_after_the_sort_key_do_not_fill_the_commit_index() {
+    let clients = &mut create_queue(TABLES[0], "(state)").await.connect();
+    let add_jobs = |index| {
+        format!(
+            "INSERT INTO job SELECT {index} * 100 + n, 'new', 9, repeat('x', 60000) FROM generate_series(1, 20) AS n"
+        )
+    };
+    let change = Vec::from_iter((1..=35).map(add_jobs)).join(";; ");
+    assert!(!is_missed(clients, CLAIM, &change).await);
+}
+
+#[tokio::test(start_paused = true)]
 async fn full_result_without_an_order_misses_no_row() {
     let claim = CLAIM.replace("ORDER BY priority, id", "");
     for index in INDEXES {
