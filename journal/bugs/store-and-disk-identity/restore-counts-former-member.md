@@ -24,6 +24,9 @@ The first use of recorded zones counted the zones only in the backup. A tester m
 The tester also showed that an intact acceptor without any log looks new once it has joined the empty catalog. It was then no survivor, and lost if its disk had ever been replaced. Only the marker and the id decide that now.
 A third tester read that an earlier release writes no marker, so with its backup a replacement that has logs is still lost. And two acceptors without a zone passed for one zone, as in fdb380dc.
 
+**Still open.** An acceptor that joins after the backup and then changes its zone counts with the last one. Until its logs have moved, the loss of that zone can take two members and pass for a minority.
+The record would need the earlier zones, which was not tried. `known_issue_added_acceptor_that_changes_its_zone_ends_the_exemption` shows it.
+
 **Rejected.** Recording each log's membership in the store would name the affected databases exactly. But it must precede the membership's first commit, so no acceptor could be replaced while the store is down.
 
 **Cost.** Two absent acceptors of different zones need `--trust-disks` even if they were spares, or drained but not removed, or removed in a cluster that never reached version 6. In that version: one request, `DiskStatus::is_damaged`, format 2 of the record, and its catalog rules.

@@ -280,6 +280,28 @@ fn acceptors_without_a_zone_are_not_in_one_zone() {
     }
 }
 
+/// After the backup, acceptor-4 joined zone `c`, took a log with acceptor-1, and changed to zone `a`. Its
+/// record has only the last zone.
+#[test]
+#[should_panic(expected = "the two members pass for a minority")]
+fn known_issue_added_acceptor_that_changes_its_zone_ends_the_exemption() {
+    let mut backup = Script::create_running();
+    for (number, zone) in (1..).zip(["a", "b", "c"]) {
+        let mut registration = build_registration(&format!("acceptor-{number}"), u64::MAX - 1);
+        registration.failure_domain = Some(zone.to_owned());
+        backup
+            .apply_command(Command::Register(registration))
+            .unwrap();
+    }
+    let record = AcceptorRecord {
+        zone: Some("a".to_owned()),
+        ..AcceptorRecord::default()
+    };
+    let logs = [None, Some((4, 9, 9)), Some(REMOVED), None, Some(REMOVED)];
+    let is_refused = lacks_majority(&backup, logs, &[("acceptor-4", record)]);
+    assert!(is_refused, "the two members pass for a minority");
+}
+
 #[test]
 fn replacement_that_an_earlier_release_has_started_is_lost_until_it_has_caught_up() {
     let mut backup = Catalog::default();
