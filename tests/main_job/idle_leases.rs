@@ -254,3 +254,26 @@ async fn block_that_gets_no_lease_runs_no_statement_outside_a_transaction() {
         [None, None, Some("53300")]
     );
 }
+
+#[tokio::test]
+async fn interrupted_wait_of_begin_fails_no_later_statement() {
+    let (cluster, database) = start_with_options(json!({"idle_lease_timeout_ms": 20})).await;
+    let client = cluster.connect(&database).await;
+    wait_for_lease_flags(&cluster, &[false]).await;
+    cluster.stop_writer("shop").await;
+    let compute_ids = cluster.list_node_ids("compute");
+    compute_ids.iter().for_each(|id| cluster.pause_node(id));
+    client
+        .batch_execute("SET statement_timeout = 10")
+        .await
+        .unwrap();
+    client.batch_execute("BEGIN").await.unwrap();
+    compute_ids.iter().for_each(|id| cluster.resume_node(id));
+    client
+        .batch_execute("SET statement_timeout = 0")
+        .await
+        .unwrap();
+    insert_item(&client, "undone").await.unwrap();
+    client.batch_execute("ROLLBACK").await.unwrap();
+    assert_eq!(count_items(&client).await, 0);
+}

@@ -13,6 +13,9 @@ cancel between the statements of a `Query` no longer hits a `BEGIN`.
 
 **Rejected.** Failing `BEGIN` into a failed block: a driver that sends no `ROLLBACK` after a failed `BEGIN` would keep that block.
 
+**Regression.** The final checker (a model) found that a cancel of such a `BEGIN` ended a statement of a later request. The error `57014` now lasts only until `ReadyForQuery`
+(`interrupted_wait_of_begin_fails_no_later_statement`).
+
 **Cost.** The error arrives one statement later.
 
 **Tests.** `block_that_gets_no_lease_runs_no_statement_outside_a_transaction`.

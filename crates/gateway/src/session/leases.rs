@@ -1,10 +1,12 @@
 //! Gives a transaction block a lease also while no writer has its transaction: before its first
 //! statement, and after an error.
 
+use tenure_protocol::SqlState;
 use tenure_protocol::statement::Step;
 
 use super::Session;
 use super::batch::StepOutput;
+use super::transaction::Transaction;
 use crate::wire::{Interrupt, Outcome};
 
 impl Session {
@@ -22,6 +24,14 @@ impl Session {
             outcome => outcome?,
         }
         Ok(())
+    }
+
+    /// Precedes `ReadyForQuery`. A cancel or a timeout of the wait in `BEGIN` fails no statement of a later request,
+    /// which acquires the lease itself.
+    pub(super) fn discard_cancel_of_begin(&mut self) {
+        if matches!(self.transaction, Transaction::Declared(_)) {
+            (self.transaction_loss).take_if(|it| it.state == SqlState::QUERY_CANCELED);
+        }
     }
 
     pub(super) fn update_lease_retention(&self) {

@@ -396,6 +396,7 @@ impl Session {
             (self.handle).update_prepared_pin(self.is_prepared_pin_reported);
         }
         self.update_lease_retention();
+        self.discard_cancel_of_begin();
         self.client.is_copying_in = false;
         self.error_source = Default::default();
         (self.has_implicit_cursor, self.has_implicit_lock) = (false, false);
