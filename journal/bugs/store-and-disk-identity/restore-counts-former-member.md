@@ -22,10 +22,10 @@ A marker for a lost journal did not suffice: an acceptor without logs joins the 
 And an acceptor that was removed before the backup and came back kept its old record, so it passed for removed. Its registration now renews the record, and the upgrade to cluster version 6 renews all.
 The first use of recorded zones counted the zones only in the backup. A tester moved the third zone's acceptor into the first, whose loss then passed for a minority. Any change of zone now ends that exemption.
 The tester also showed that an intact acceptor without any log looks new once it has joined the empty catalog. It was then no survivor, and lost if its disk had ever been replaced. Only the marker and the id decide that now.
-A third tester read that an earlier release writes no marker, so with its backup a replacement that has logs is still lost. And two acceptors without a zone passed for one zone, as in fdb380dc.
+A third tester read that an earlier release writes no marker, so a replacement that has logs is still lost. That first applied only to a backup of that release, and the tester lost a commit with one from after the upgrade. And two acceptors without a zone passed for one zone, as in fdb380dc.
 
 **Still open.** An acceptor that joins after the backup and then changes its zone counts with the last one. Until its logs have moved, the loss of that zone can take two members and pass for a minority.
-The record would need the earlier zones, which was not tried. `known_issue_added_acceptor_that_changes_its_zone_ends_the_exemption` shows it.
+The record would need the earlier zones, which was not tried. Ending the exemption for every added acceptor would refuse the restore after the loss of one zone. `known_issue_added_acceptor_that_changes_its_zone_ends_the_exemption` shows it.
 
 **Rejected.** Recording each log's membership in the store would name the affected databases exactly. But it must precede the membership's first commit, so no acceptor could be replaced while the store is down.
 

@@ -196,10 +196,9 @@ impl Inventory {
     /// Returns whether `acceptor` is absent, or has not caught up since it started empty or corrupt. An
     /// intact disk without logs has to catch up too, because it has joined the empty catalog.
     fn has_lost_disk(&self, backup: &Catalog, acceptor: &NodeId) -> bool {
-        // Earlier releases do not mark a replacement as damaged.
+        // Earlier releases do not mark a replacement as damaged, and it can still be catching up after an upgrade.
         let is_unmarked_replacement = || {
-            backup.get_version() < ClusterVersion(6)
-                && self.list_disk_ids(backup, acceptor).len() > 1
+            self.list_disk_ids(backup, acceptor).len() > 1
                 && self.find_acceptor_epoch(acceptor).is_some()
         };
         (self.disks.get(acceptor)).is_none_or(|disk| {

@@ -304,9 +304,15 @@ fn known_issue_added_acceptor_that_changes_its_zone_ends_the_exemption() {
 
 #[test]
 fn replacement_that_an_earlier_release_has_started_is_lost_until_it_has_caught_up() {
+    check_unmarked_replacement(VersionRange::new(5, 5));
+    check_unmarked_replacement(VersionRange::new(6, 6));
+}
+
+/// `versions` decides the backup's cluster version.
+fn check_unmarked_replacement(versions: VersionRange) {
     let mut backup = Catalog::default();
     let mut registration = build_registration("acceptor-1", 1);
-    registration.build.versions = VersionRange::new(5, 5);
+    registration.build.versions = versions;
     apply_command(&mut backup, Command::Register(registration)).unwrap();
     let mut inventory = build_inventory(&Script::create_running(), &[(4, 0, 5)], None);
     let id = NodeId::from("acceptor-1");
