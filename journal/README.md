@@ -221,12 +221,14 @@ The [docs](../docs) describe the present. The bugs' causes are model-labelled. `
 - [The last round of `CREATE INDEX` held all writers for seconds](bugs/cursors-and-table-locks/index-last-round-blocks-writers.md)
 - [A reader's `INSERT` got `40001` after a change under `LOCK TABLE`](bugs/cursors-and-table-locks/insert-fails-after-exclusive-change.md)
 - [A locking loop got 0A000 when memory was short](bugs/cursors-and-table-locks/locking-loop-hides-memory-limit.md)
+- [A long insert kept the lock of a duplicate that it had ignored](bugs/cursors-and-table-locks/long-insert-keeps-lock.md)
 - [A moved cursor ended its compute node](bugs/cursors-and-table-locks/moved-cursor-on-pooled-connection.md)
 - [A moved reader overwrote a change that was made under `LOCK TABLE`](bugs/cursors-and-table-locks/moved-reader-overwrites-exclusive-change.md)
 - [`REPEATABLE READ` referred to a parent that was newer than its snapshot](bugs/cursors-and-table-locks/newer-parent-after-key-reuse.md)
 - [A cursor with a volatile call returned rows from after its DECLARE](bugs/cursors-and-table-locks/postponed-start-sees-later-commits.md)
 - [A routine that raised `55P03` committed a write skew](bugs/cursors-and-table-locks/raised-lock-error-drops-reads.md)
 - [A reader overwrote a change that was made under `LOCK TABLE`](bugs/cursors-and-table-locks/reader-overwrites-exclusive-change.md)
+- [A `STABLE` function in a rechecked row sees later commits (open)](bugs/cursors-and-table-locks/recheck-gives-function-newer-snapshot.md)
 - [A routine got 40001 after it had waited for a migration](bugs/cursors-and-table-locks/restarted-routine-gets-conflict.md)
 - [A locking cursor omitted a row that a rollback had restored](bugs/cursors-and-table-locks/rollback-leaves-row-omitted.md)
 - [A routine's cursor locked all its rows when it opened](bugs/cursors-and-table-locks/routine-cursor-locks-unfetched-rows.md)
@@ -234,6 +236,7 @@ The [docs](../docs) describe the present. The bugs' causes are model-labelled. `
 - [A routine missed the commit of a lock's previous holder](bugs/cursors-and-table-locks/routine-misses-previous-lock-holder.md)
 - [A routine overwrote a change that was made under `LOCK TABLE`](bugs/cursors-and-table-locks/routine-overwrites-exclusive-change.md)
 - [Results that depend on PostgreSQL's row versions](bugs/cursors-and-table-locks/row-versions.md)
+- [Two schema changes beside a cursor differ from PostgreSQL](bugs/cursors-and-table-locks/schema-change-beside-cursor.md)
 - [`SERIALIZABLE` committed a write skew through `SKIP LOCKED`](bugs/cursors-and-table-locks/skip-locked-commits-write-skew.md)
 - [Write skews through SKIP LOCKED and a shared row or a third transaction](bugs/cursors-and-table-locks/skip-locked-shared-row.md)
 - [A row that a write had skipped delayed a duplicate insert](bugs/cursors-and-table-locks/skipped-row-delays-insert.md)

@@ -12,7 +12,7 @@ use tokio_postgres::NoTls;
 use tokio_postgres::binary_copy::{BinaryCopyInWriter, BinaryCopyOutStream};
 use tokio_postgres::types::{ToSql, Type};
 
-use crate::support::{get_sqlstate, query_integer};
+use crate::support::{get_sqlstate, query_integer, wait_until};
 use crate::{ENDLESS_QUERY, start_shop};
 
 #[tokio::test]
@@ -269,4 +269,36 @@ async fn known_issue_prepared_union_fails_once_its_column_has_another_type_modif
     client.batch_execute(change).await.unwrap();
     let result = client.query(&query, &[]).await;
     assert!(result.is_err(), "the query has kept its former modifier");
+}
+
+#[tokio::test]
+#[should_panic(expected = "0A000")]
+async fn known_issue_locking_cursor_is_declared_after_a_type_change_that_it_waits_for() {
+    let (cluster, database) = start_shop().await;
+    let (migration, client) = (
+        cluster.connect(&database).await,
+        cluster.connect(&database).await,
+    );
+    migration
+        .batch_execute("CREATE TABLE counts AS SELECT 1 AS n")
+        .await
+        .unwrap();
+    let process_id = query_integer(&client, "SELECT pg_backend_pid()::bigint")
+        .await
+        .unwrap();
+    migration
+        .batch_execute("BEGIN; ALTER TABLE counts ALTER n TYPE bigint")
+        .await
+        .unwrap();
+    let declaration = "BEGIN ISOLATION LEVEL READ COMMITTED; DECLARE c CURSOR FOR SELECT n FROM counts FOR UPDATE; FETCH c";
+    let commit_migration = async {
+        let sql = format!("SELECT cardinality(pg_blocking_pids({process_id}))::bigint");
+        wait_until("the cursor waits", async || {
+            query_integer(&migration, &sql).await.unwrap() > 0
+        })
+        .await;
+        migration.batch_execute("COMMIT").await.unwrap();
+    };
+    let (result, ()) = tokio::join!(client.batch_execute(declaration), commit_migration);
+    assert_eq!(get_sqlstate(&result), None);
 }

@@ -69,3 +69,17 @@ Testers of the operator's commands, of worker threads and of handoffs found thes
 | A sorting query that stays on the writer's thread took 3.5-5 s beside a busy neighbour, and 140 ms on a worker | Probably the stall budget |
 | Test clusters had no leader, without a fault, at a load average of about 150 | Not traced |
 | After a wake overtakes a stop, the controller can warn that the log ends before a committed LSN | The stop's flush arrives late. Nothing is lost |
+
+The last testers of the fixes left these, which have neither a confirmed cause nor a test:
+
+| Lead | What is known |
+| --- | --- |
+| `CREATE INDEX` beside repeated updates of the whole table took 20-55 s, once over 100 s, and postponed handoffs | Two testers saw it, both on a loaded machine |
+| An import's converted boolean changes `typeof`, `json_array` and a concatenated date modifier in a view | The import checks only comparisons and numeric uses |
+| `citext` ignores case without `public` in the `search_path` | PostgreSQL then compares it as `text` |
+| A pipelined `SET TRANSACTION READ ONLY` without `BEGIN` permits writes | Seen once |
+| An `INSTEAD OF` trigger can assign unchecked elements to an array of a domain | Seen once |
+| A cursor that moves after `cluster upgrade` changes the form of its `ctid` | That form is not transferred |
+| `RENAME` gets `42000` under some views with common tables. About 3.6% of generated queries with volatile calls get `42703` | fdb380dc refuses those queries too |
+| An interrupted restore in place can leave an extra `recovered-<id>` after a catalog restore | Nothing is lost |
+| An expired state gets 503 instead of 410 while the first page server is paused and not yet down | It ends with the pause |

@@ -20,3 +20,5 @@ another column. A tester of SQL (a model) found that. It is now written only fro
 
 **Cost.** A drop rewrites the table's stored text. Before version 6 it still renumbers.
 After 1,600 drops from one table, more than PostgreSQL allows, numbers shift again.
+
+**Still open.** `ALTER TYPE ... DROP ATTRIBUTE` renumbers, which no `RowDescription` shows. No fix was tried: `known_issue_dropped_attribute_of_a_type_keeps_its_number`.

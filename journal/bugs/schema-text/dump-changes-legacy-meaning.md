@@ -25,6 +25,6 @@ SQLite's order and expands the `*`. Joins after a comma, shifts, `~`, blob liter
 **Left.** The rules are a list, and no proof.
 A lost `ON CONFLICT` clause shows as an error at the first duplicate, and failing the key's restore instead would leave no key.
 
-**Cost.** Two more translations of each legacy view that the catalog shows. A view with `price / 2` fails its restore even if all prices have a fraction.
+**Cost.** Of a tester's 186 views, ten that had restored rightly now fail, mostly with `USING` after a comma. Two more translations of each legacy view that the catalog shows. A view with `price / 2` fails its restore even if all prices have a fraction.
 
 **Tests.** `legacy_dumps.rs` in the suite `postgres`, and `dumped_legacy_view_quotes_a_name_with_capitals`.

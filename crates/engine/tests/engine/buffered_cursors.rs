@@ -550,3 +550,14 @@ async fn fetch_fails_if_a_rollback_has_restored_a_row_that_it_omitted_early() {
         assert_eq!(fetch_rows(&mut client, 9).await, expected, "{sql}; {write}");
     }
 }
+
+#[tokio::test]
+#[should_panic(expected = "got <ok>")]
+async fn known_issue_table_of_an_own_open_cursor_is_not_truncated() {
+    let [mut client] = create_fixture(TABLES[0]).await.connect();
+    client.query("BEGIN").await;
+    declare_cursor(&mut client, 1, "SELECT id FROM job")
+        .await
+        .unwrap();
+    assert_outcomes_equal(&[client.query_outcome("TRUNCATE job").await], &["55006"]);
+}

@@ -71,3 +71,12 @@ async fn columns_have_the_numbers_of_the_last_release_before_cluster_version_6()
     client.query("ALTER TABLE t DROP b").await;
     assert_eq!(describe_table(&mut client).await, ["c2"]);
 }
+
+#[tokio::test]
+#[should_panic(expected = "got <1>")]
+async fn known_issue_dropped_attribute_of_a_type_keeps_its_number() {
+    let setup = "CREATE TYPE pair AS (a int, b int);; ALTER TYPE pair DROP ATTRIBUTE a";
+    let select =
+        "SELECT attnum FROM pg_attribute WHERE attrelid = 'pair'::regclass AND attname = 'b'";
+    assert_outcomes(setup, &[(select, "2")]).await;
+}

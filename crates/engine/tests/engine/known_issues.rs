@@ -189,3 +189,14 @@ async fn known_issue_view_with_column_aliases_follows_its_whole_row() {
         ALTER TABLE items RENAME x TO z";
     assert_result(setup, "TABLE documents", r#"{"z":1}"#).await;
 }
+
+#[tokio::test]
+#[should_panic(expected = "the result is float.")]
+async fn known_issue_parameter_of_dynamic_sql_chooses_an_overload_by_its_domain() {
+    let setup = "CREATE DOMAIN positive AS int CHECK (VALUE > 0);;
+        CREATE FUNCTION get_kind(positive) RETURNS text LANGUAGE sql RETURN 'domain';;
+        CREATE FUNCTION get_kind(float8) RETURNS text LANGUAGE sql RETURN 'float';;
+        CREATE FUNCTION call_overload() RETURNS text LANGUAGE plpgsql AS $$ DECLARE n positive := 1; kind text; BEGIN
+            EXECUTE 'SELECT get_kind($1)' INTO kind USING n; RETURN kind; END $$";
+    assert_result(setup, "SELECT call_overload()", "domain").await;
+}
