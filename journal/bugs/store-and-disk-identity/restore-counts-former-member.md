@@ -26,6 +26,7 @@ A third tester read that an earlier release writes no marker, so a replacement t
 
 **Still open.** An acceptor that joins after the backup and then changes its zone counts with the last one. Until its logs have moved, the loss of that zone can take two members and pass for a minority.
 The record would need the earlier zones, which was not tried. Ending the exemption for every added acceptor would refuse the restore after the loss of one zone. `known_issue_added_acceptor_that_changes_its_zone_ends_the_exemption` shows it.
+An acceptor that drops its zone after a backup of version 5 keeps that zone too, since its record then equals one of that release: `known_issue_acceptor_that_drops_its_zone_after_a_backup_of_version_5_ends_the_exemption`.
 
 **Rejected.** Recording each log's membership in the store would name the affected databases exactly. But it must precede the membership's first commit, so no acceptor could be replaced while the store is down.
 

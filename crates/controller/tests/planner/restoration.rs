@@ -302,6 +302,30 @@ fn known_issue_added_acceptor_that_changes_its_zone_ends_the_exemption() {
     assert!(is_refused, "the two members pass for a minority");
 }
 
+/// A record without a zone can also be one that the earlier release has written.
+#[test]
+#[should_panic(expected = "the lost acceptors pass for one zone")]
+fn known_issue_acceptor_that_drops_its_zone_after_a_backup_of_version_5_ends_the_exemption() {
+    let (mut backup, script) = (Catalog::default(), Script::create_running());
+    for (number, zone) in (1..).zip(["a", "b", "c", "a", "c"]) {
+        let mut registration = build_registration(&format!("acceptor-{number}"), number);
+        registration.build.versions = VersionRange::new(5, 5);
+        registration.failure_domain = Some(zone.to_owned());
+        apply_command(&mut backup, Command::Register(registration)).unwrap();
+    }
+    let mut inventory = build_inventory(&script, &[REMOVED; 5], Some(9));
+    let survivors = ["acceptor-2", "acceptor-3", "acceptor-5"];
+    inventory.disks = survivors
+        .map(|id| (id.into(), DiskStatus::default()))
+        .into();
+    (inventory.newer_acceptor_records).insert("acceptor-1".into(), AcceptorRecord::default());
+    let database = &plan_inventory(&script.catalog, &inventory).databases[0];
+    let lost = inventory.list_lost_acceptors(&backup);
+    assert_eq!(lost.ids.len(), 2);
+    let is_refused = inventory.lacks_majority(&backup, &lost, database);
+    assert!(is_refused, "the lost acceptors pass for one zone");
+}
+
 #[test]
 fn replacement_that_an_earlier_release_has_started_is_lost_until_it_has_caught_up() {
     check_unmarked_replacement(VersionRange::new(5, 5));
