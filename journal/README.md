@@ -157,6 +157,7 @@ The [docs](../docs) describe the present. The bugs' causes are model-labelled. `
 - [What the fixes after fdb380dc cost on the commit and handoff paths](measurements/cost-of-the-fixes.md)
 - [Measurements of earlier builds](measurements/earlier-measurements.md)
 - [The final check of cluster version 5](measurements/final-check-of-version-5.md)
+- [Final check of 5700839b](measurements/final-check-of-version-6.md)
 - [73034af7 against the last release and PostgreSQL 18](measurements/final-comparison.md)
 - [The promises at e82037e6, under faults and load](measurements/final-promise-check.md)
 - [The soak, and the fleet's latency targets](measurements/fleet-targets.md)
@@ -538,6 +539,8 @@ The [docs](../docs) describe the present. The bugs' causes are model-labelled. `
 - [A failed query behind another result caused a false 40001](bugs/replay-and-locks/failed-query-digest.md)
 - [Three errors without a reason](bugs/replay-and-locks/false-transaction-errors.md)
 - [A handoff dropped the row exclusion of a shared range](bugs/replay-and-locks/handoff-drops-shared-range.md)
+- [Frequent handoffs keep a dead gateway's advisory lock](bugs/replay-and-locks/handoffs-keep-dead-gateways-lock.md)
+- [`CREATE INDEX` lasts as long as repeated updates of its whole table](bugs/replay-and-locks/index-build-follows-updates.md)
 - [A read that outlasted an abandoned handoff lost its transaction](bugs/replay-and-locks/late-read-after-a-thaw.md)
 - [Two first statements deadlocked on one key range](bugs/replay-and-locks/listed-and-unlisted-deadlock.md)
 - [A first write got `40001` under `lock`](bugs/replay-and-locks/lock-mode-fails-first-write.md)

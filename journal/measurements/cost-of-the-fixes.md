@@ -72,3 +72,23 @@ A fourth series has 42b06454. The host delayed fdb380dc's third run for 23 s of 
 | 100 databases, commits/s | 135,705, 147,444, 155,625 | 126,926, 141,121, 154,254 |
 
 **Serializable transactions are now slower.** By the medians, order lost 14%, the peak on `large` 10% and the skewed one 8%, and their ranges do not overlap. No profile has shown which fixes cost that.
+
+A fifth series has 5700839b, the last commit that changed the product. The host delayed no run for more than 6 s of CPU time.
+
+| Load | fdb380dc | 5700839b |
+| --- | --- | --- |
+| Handoff, probes' median wait in ms | 8.5, 8.0, 8.6 | 8.9, 8.1, 7.4 |
+| Handoff, median duration in ms | 103, 104, 99 | 121, 132, 112 |
+| Handoff, all statements' median longest wait in ms | 48, 48, 44 | 62, 72, 77 |
+| The same without a handoff | 33, 28, 50 | 55, 57, 51 |
+| Application at 3,000 commits/s, p99 in ms | 4.7, 5.3, 5.7 | 10.4, 8.8, 5.1 |
+| Application on `small`, peak commits/s | 7,033, 6,997, 6,276 | 5,885, 4,977, 6,105 |
+| Application on `large` | 6,738, 7,742, 7,077 | 6,529, 6,336, 6,438 |
+| The same, skewed | 4,160, 4,434, 4,233 | 3,943, 3,650, 3,917 |
+| The same at `READ COMMITTED` | 7,195, 8,486, 6,841 | 7,721, 7,165, 7,129 |
+| Order transactions/s | 8,894, 8,960, 6,524 | 8,827, 7,623, 7,887 |
+| Point reads/s | 139,045, 110,456, 125,980 | 143,907, 139,050, 122,240 |
+| Autocommit writes/s | 83,787, 69,492, 90,144 | 94,703, 86,961, 85,208 |
+| 100 databases, commits/s | 136,980, 124,982, 145,882 | 151,340, 149,610, 133,289 |
+
+The serializable peaks lost 8-16%, a handoff takes 17% longer, and the longest waits rose by about 25 ms, with a handoff and without one. Those ranges do not overlap, and the others do. No profile was taken.

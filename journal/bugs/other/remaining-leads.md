@@ -74,7 +74,6 @@ The last testers of the fixes left these, which have neither a confirmed cause n
 
 | Lead | What is known |
 | --- | --- |
-| `CREATE INDEX` beside repeated updates of the whole table took 20-55 s, once over 100 s, and postponed handoffs | Two testers saw it, both on a loaded machine |
 | An import's converted boolean changes `typeof`, `json_array` and a concatenated date modifier in a view | The import checks only comparisons and numeric uses |
 | `citext` ignores case without `public` in the `search_path` | PostgreSQL then compares it as `text` |
 | A pipelined `SET TRANSACTION READ ONLY` without `BEGIN` permits writes | Seen once |
