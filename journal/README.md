@@ -161,6 +161,7 @@ The [docs](../docs) describe the present. The bugs' causes are model-labelled. `
 - [73034af7 against the last release and PostgreSQL 18](measurements/final-comparison.md)
 - [The promises at e82037e6, under faults and load](measurements/final-promise-check.md)
 - [The soak, and the fleet's latency targets](measurements/fleet-targets.md)
+- [Where the time goes at full size: 92af5969](measurements/full-size-of-version-6.md)
 - [Who times a handoff's phases](measurements/handoff-timeline.md)
 - [The fixed hot row against the last release](measurements/hot-row-comparison.md)
 - [Interfaces, database sizes and faults at the peak](measurements/interfaces-and-faults.md)
