@@ -328,6 +328,7 @@ The [docs](../docs) describe the present. The bugs' causes are model-labelled. `
 - [A follower that was cut off from the leader refused admin calls](bugs/fleet/cut-off-follower-refuses-admin-calls.md)
 - [A canceled large commit kept the object store full](bugs/fleet/discarded-run-keeps-store-full.md)
 - [No database woke while its only live page server was draining](bugs/fleet/draining-page-server-is-never-used.md)
+- [A failover waited for a page server that was down](bugs/fleet/failover-waits-for-a-down-page-server.md)
 - [A writer without autoscaling never returned to its size](bugs/fleet/fixed-size-is-not-restored.md)
 - [A former leader's probe gave a replaced acceptor its id back](bugs/fleet/former-leader-revives-replaced-node.md)
 - [A lost writer's large commit kept the object store full](bugs/fleet/lost-writer-keeps-store-full.md)

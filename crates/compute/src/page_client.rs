@@ -29,8 +29,6 @@ const MAX_HEDGE_DELAY: Duration = Duration::from_secs(1);
 const CALL_TIMEOUT: Duration = Duration::from_secs(10);
 /// How long a failover waits for a page server to say how much of the log it has.
 const LOG_END_TIMEOUT: Duration = Duration::from_secs(1);
-/// It does not ask one that has ignored pings for this long, as when it shared the lost writer's host.
-const MAX_PEER_SILENCE: Duration = Duration::from_millis(500);
 /// A read is repeated for this long before its statement fails.
 const READ_TIMEOUT: Duration = Duration::from_secs(60);
 
@@ -128,8 +126,13 @@ impl PageClient {
     async fn check_log_end(&self, writer: &WriterHandle, lsn: Lsn) -> Result<(), ReadError> {
         let request = &PageServerRequest::GetProgress(vec![writer.get_log_source()]);
         let check_peer = async |peer: Peer| {
-            if let Ok(PageServerResponse::Progress(reports)) =
-                self.call(&peer, request, LOG_END_TIMEOUT).await
+            // A page server in the lost writer's zone may be found silent only during the call.
+            let response = tokio::select! {
+                biased;
+                () = self.links.wait_until_unresponsive(&peer.id) => return Ok(()),
+                response = self.call(&peer, request, LOG_END_TIMEOUT) => response,
+            };
+            if let Ok(PageServerResponse::Progress(reports)) = response
                 && let Some(progress) = reports.first().filter(|it| it.ingested_lsn > lsn)
             {
                 return Err(ReadError::MissingCommits(
@@ -141,11 +144,7 @@ impl PageClient {
             Ok(())
         };
         let peers = writer.get_page_servers().into_iter();
-        let reachable_peers =
-            peers.filter(|peer| self.links.get_silence(&peer.id) < MAX_PEER_SILENCE);
-        try_join_all(reachable_peers.map(&check_peer))
-            .await
-            .map(drop)
+        try_join_all(peers.map(&check_peer)).await.map(drop)
     }
 
     pub async fn fetch_pages(

@@ -56,10 +56,15 @@ impl Links {
             .get_scheduling_delay(self.created_at.elapsed())
     }
 
-    /// Returns the age of the oldest ping that `peer` has not answered, if that is abnormal.
-    pub fn get_silence(&self, peer: &NodeId) -> Duration {
-        let mut links = self.list_abnormal_links().into_iter();
-        (links.find(|(id, _)| id == peer)).map_or(Duration::ZERO, |(_, status)| status.silence)
+    /// See [`LinkMonitor::is_responsive`].
+    pub fn is_responsive(&self, peer: &NodeId) -> bool {
+        self.monitor.lock().is_responsive(peer)
+    }
+
+    pub async fn wait_until_unresponsive(&self, peer: &NodeId) {
+        while self.is_responsive(peer) {
+            tokio::time::sleep(ROUND_INTERVAL).await;
+        }
     }
 
     pub fn is_degraded(&self, peer: &NodeId) -> bool {

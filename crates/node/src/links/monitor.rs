@@ -20,6 +20,8 @@ const SAMPLE_PING_PERIOD: u64 = 12;
 const LEADER_PING_PERIOD: u64 = 4;
 /// No path to the leader is advised once it, or the leader's probe, has been silent for this long.
 const MAX_LEADER_SILENCE: Duration = Duration::from_millis(500);
+/// A caller that has an alternative does not wait for a peer that has ignored pings for this long.
+const MAX_RESPONSIVE_SILENCE: Duration = Duration::from_millis(500);
 /// Without a leader for this long, the node itself decides when a fault has ended.
 const PLAN_LIFETIME: Duration = Duration::from_secs(5);
 /// A link is pinged for this many rounds after its last use, which is enough for any verdict.
@@ -151,6 +153,18 @@ impl LinkMonitor {
             .collect()
     }
 
+    /// Returns false if `peer`, which is no controller, is down or ignores pings. A node that is down
+    /// has left the directory and is no longer pinged, so its link has no silence.
+    pub fn is_responsive(&self, peer: &NodeId) -> bool {
+        let directory = &self.directory;
+        let is_down =
+            directory.revision > Revision::ZERO && directory.peers.iter().all(|it| it.id != *peer);
+        let is_silent = |(other, estimate): &(Peer, LinkEstimate)| {
+            other.id == *peer && estimate.get_status().silence >= MAX_RESPONSIVE_SILENCE
+        };
+        !is_down && !self.links.iter().any(is_silent)
+    }
+
     /// Returns a path that works, if the leader is known.
     pub fn get_leader_path(&self) -> Option<NetworkPath> {
         let direct = self
@@ -246,6 +260,31 @@ mod tests {
         assert_eq!(monitor.list_abnormal_links().len(), 1);
         monitor.record_used_peers(Vec::new());
         assert_eq!(monitor.iter_pinged_peers().count(), 0);
+    }
+
+    #[test]
+    fn silent_peer_stays_unresponsive_once_it_is_down() {
+        let mut monitor = LinkMonitor::default();
+        let list_responsive = |monitor: &LinkMonitor| {
+            ["paused", "running"].map(|id| monitor.is_responsive(&id.into()))
+        };
+        let set_directory = |monitor: &mut LinkMonitor, revision, ids: &[&str]| {
+            monitor.set_directory(PeerDirectory {
+                revision: Revision(revision),
+                peers: ids.iter().copied().map(create_peer).collect(),
+            });
+        };
+        assert_eq!(list_responsive(&monitor), [true, true]);
+        set_directory(&mut monitor, 1, &["paused", "running"]);
+        monitor.record_used_peers(vec!["paused".into()]);
+        for _ in 0..10 {
+            monitor.begin_round(Duration::ZERO);
+        }
+        assert_eq!(list_responsive(&monitor), [false, true]);
+        set_directory(&mut monitor, 2, &["running"]);
+        assert_eq!(list_responsive(&monitor), [false, true]);
+        set_directory(&mut monitor, 3, &["paused", "running"]);
+        assert_eq!(list_responsive(&monitor), [true, true]);
     }
 
     #[test]

@@ -15,8 +15,6 @@ use crate::context::Context;
 use crate::feed::{Link, open_link};
 
 const TRIM_RETRY_INTERVAL: Duration = Duration::from_secs(1);
-/// An acceptor that has ignored pings for this long is tried only after another has stalled.
-const MAX_PEER_SILENCE: Duration = Duration::from_millis(500);
 /// The stall timeout doubles each time that every acceptor was silent, at most this often.
 const MAX_STALL_DOUBLING_COUNT: usize = 3;
 /// Multiplies it on a link with a backlog. Leaving it would fetch the records in its queue twice.
@@ -102,8 +100,7 @@ impl Subscription {
 
     /// Otherwise a third of the failovers after a zone's loss would each wait for the stall timeout.
     fn skip_silent_acceptors(&mut self, context: &Context) {
-        let is_responsive =
-            |peer: &Peer| context.node.get_links().get_silence(&peer.id) < MAX_PEER_SILENCE;
+        let is_responsive = |peer: &Peer| context.node.get_links().is_responsive(&peer.id);
         let acceptor_count = self.acceptors.len();
         let acceptors = self
             .acceptors
