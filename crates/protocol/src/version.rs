@@ -12,6 +12,7 @@
 //! | 4 | Connections and calls that name the process which they are for |
 //! | 5 | Staged records. Peer directories in probes. Placements that the leader proposes. Page servers' last writes in the catalog. The stored SQL catalog, settings in statements, error diagnostics and column origins. Logins and restores in place |
 //! | 6 | The tables that a moved transaction has read. Revoked privileges, and domains in routines' signatures. Returns to a fixed size. Uploaders that reach a controller. The start of a moved `COPY`. The scans of `SKIP LOCKED` in a handoff. Startup images that end in a staged record. The list of the acceptors that the store records, with their zones and removals. Damaged journals in a restore. Transactions that move to a gateway's next connection |
+//! | 7 | Not released. The changelog has its features |
 
 use std::cell::Cell;
 use std::fmt;
@@ -30,9 +31,9 @@ impl ClusterVersion {
     pub const FIRST_WITH_STAGED_RECORDS: Self = Self(5);
     /// Earlier versions remain only in stored catalogs, which the leader upgrades.
     pub const OLDEST_SUPPORTED: Self = Self(4);
-    pub const NEWEST: Self = Self(6);
+    pub const NEWEST: Self = Self(7);
     /// The golden files of this version and earlier ones never change.
-    pub const LAST_RELEASED: Self = Self(5);
+    pub const LAST_RELEASED: Self = Self(6);
 }
 
 impl fmt::Display for ClusterVersion {
