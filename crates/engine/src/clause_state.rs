@@ -112,7 +112,7 @@ pub struct ClauseState {
     /// For a routine's cursor, the `locked_rows` of each finished row of the result.
     #[serde(skip)]
     pub result_locks: Vec<Box<[LockedRow]>>,
-    /// The same for temp tables, whose rows have no locks: the index of the result's row, that in
+    /// The selected rows of temp tables, which have no locks: the index of the result's row, the index in
     /// [`LockingClause::tables`], and the row.
     #[serde(skip)]
     pub temp_keys: Vec<(usize, usize, TempRow)>,

@@ -104,7 +104,7 @@ impl RowTracker {
     }
 }
 
-/// Those of one database.
+/// The row trackers of one database.
 #[derive(Default)]
 pub struct RowTrackers(RefCell<Vec<Weak<RowTracker>>>);
 

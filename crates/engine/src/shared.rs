@@ -24,7 +24,7 @@ use crate::workers::Dispatcher;
 pub struct Shared {
     pub config: DatabaseConfig,
     pub sessions: RefCell<SessionTable>,
-    /// Those of running requests that have paused, so that a handoff can send them ahead.
+    /// The transactions of running requests that have paused, so that a handoff can send them ahead.
     pub paused_transactions: RefCell<FxHashMap<SessionId, Box<Transaction>>>,
     pub pool: ConnectionPool,
     pub store: Rc<PageStore>,

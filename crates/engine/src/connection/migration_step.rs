@@ -22,7 +22,7 @@ pub struct MigrationStep {
 pub struct MigrationState {
     /// A writer attempts each of them once.
     pub requested: RefCell<HashSet<Migration>>,
-    /// Those of `requested` that read no rows, and that no statement has tried to run first.
+    /// The migrations in `requested` that read no rows, and that no statement has tried to run first.
     pub pending_definitions: RefCell<Vec<Migration>>,
     /// Present only while no client's request runs.
     pub step: RefCell<Option<Box<MigrationStep>>>,

@@ -73,9 +73,9 @@ pub struct Connection {
     /// Such changes have been rolled back.
     has_invalid_schema: bool,
     pragmas: PragmaSet,
-    /// That of the statement whose plan was looked up last.
+    /// The search path of the statement whose plan was looked up last.
     search_path: SearchPath,
-    /// Those from which `search_path` was parsed, if they are known.
+    /// The settings from which `search_path` was parsed, if they are known.
     settings: Option<Settings>,
     /// Cleared for good once the connection has held anything that another session must not see.
     is_shareable: bool,

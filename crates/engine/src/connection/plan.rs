@@ -50,7 +50,7 @@ pub struct Plan {
     pub(super) statement: Option<RefCell<Statement>>,
     /// One for each of [`Translation::get_steps`].
     pub steps: Vec<Rc<Plan>>,
-    /// Those of [`Translation::fetched_calls`], from its first cursor on.
+    /// The plans of [`Translation::fetched_calls`], from its first cursor on.
     pub(super) fetch_plans: [OnceCell<Rc<Plan>>; 2],
     /// The bytes of `statement` after its compilation.
     program_charge: Option<ProgramCharge>,

@@ -27,7 +27,7 @@ fn create_row_key(handler: u32, identity: &[u8]) -> RowKey {
 
 #[derive(Clone, Copy)]
 pub struct Event<'a> {
-    /// How deep its statement is nested in triggers. That of the client has depth 0.
+    /// How deep its statement is nested in triggers. The client's statement has depth 0.
     pub depth: usize,
     pub handler: u32,
     pub record: &'a [u8],
@@ -47,9 +47,9 @@ pub struct ChildWrite<'a> {
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum CheckKind {
-    /// That of a child, or `NO ACTION`.
+    /// The check of a child row, or of `NO ACTION`.
     Deferrable,
-    /// That which follows `SET DEFAULT`.
+    /// The check that follows `SET DEFAULT`.
     Immediate,
     Restrict,
 }

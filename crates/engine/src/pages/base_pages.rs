@@ -28,7 +28,7 @@ pub(super) struct BasePages<'a> {
     /// The head before the first staged record.
     version: Version,
     changed_pages: &'a PageBitmap,
-    /// Those of the last fetched window.
+    /// The pages of the last fetched window.
     pages: BTreeMap<PageNumber, Bytes>,
     /// The total size of the deltas from `pages`.
     delta_size: usize,

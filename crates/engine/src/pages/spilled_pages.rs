@@ -38,7 +38,7 @@ pub(super) struct SlotFile {
     free_slots: RefCell<VecDeque<Slot>>,
     /// The slots whose blocks are not written.
     cached_pages: RefCell<FxHashMap<Slot, Box<Page>>>,
-    /// That of the cache. It includes `cached_pages`.
+    /// The number of pages that are reserved in the cache. It includes `cached_pages`.
     reserved_count: Rc<Cell<usize>>,
     max_reserved_count: Cell<usize>,
 }
@@ -115,7 +115,7 @@ impl Drop for SlotFile {
 #[derive(Clone, Copy)]
 pub(super) struct SpilledPage {
     slot: Slot,
-    /// That of the private pages when they took it.
+    /// The epoch of the private pages when they took this page.
     pub epoch: u32,
 }
 

@@ -31,7 +31,7 @@ pub(super) struct StoredVersion {
 pub(super) struct VersionChain {
     /// In ascending order of their last LSNs.
     versions: VecDeque<StoredVersion>,
-    /// That of the head, if the last version is a delta.
+    /// The stamp of the head, if the last version is a delta.
     head_stamp: Option<PageStamp>,
     /// At least the number of deltas after the last whole version.
     delta_run_length: usize,

@@ -58,7 +58,7 @@ pub struct Attempts {
     miss_count: usize,
     /// How often the reads of an autocommit statement have changed before its commit.
     pub conflict_count: usize,
-    /// That of a [`Restart::RunAtHead`].
+    /// The last [`Restart::RunAtHead`] was requested to check a constraint.
     pub is_constraint_check: bool,
     pub index_preparation: IndexPreparation,
     /// Present if the statement continues a portal.

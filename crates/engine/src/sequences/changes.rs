@@ -14,7 +14,7 @@ use super::counters::{Counters, Marks, Values};
 pub(super) enum Source {
     #[default]
     Unchanged,
-    /// That of the committed `table`. Before it would exceed `max_value`, the transaction gets a copy, so that
+    /// The counter of the committed `table`. Before it would exceed `max_value`, the transaction gets a copy, so that
     /// the rollback of a wider type does not leave it exhausted.
     Committed {
         table: String,

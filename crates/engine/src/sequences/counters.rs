@@ -13,7 +13,7 @@ pub type Values = BTreeMap<String, StoredValue>;
 #[derive(Default)]
 pub struct Marks {
     pub values: Values,
-    /// Those of the counters from which `values` were chosen.
+    /// The versions of the counters from which `values` were chosen.
     versions: BTreeSet<u64>,
 }
 
@@ -34,7 +34,7 @@ pub struct Counters {
     last_version: u64,
     /// The ids that a writer of cluster version 4 has given without storing them, by [`hash_table_name`].
     floors: BTreeMap<u64, i64>,
-    /// Those of `floors` that a `setval` has left, which replace even a larger stored value.
+    /// The keys of `floors` that a `setval` has left, which replace even a larger stored value.
     #[serde(skip)]
     assigned_floors: BTreeSet<u64>,
 }

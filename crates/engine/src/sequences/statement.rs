@@ -37,7 +37,7 @@ type EarlyRead = Option<(Namespace, String)>;
 
 pub struct StatementSequences {
     pub session: SessionId,
-    /// That of the running attempt.
+    /// The snapshot LSN of the running attempt.
     pub snapshot_lsn: Lsn,
     /// The attempt may redefine their sequences, so SQLite generates their ids from `sqlite_sequence`.
     pub redefined_namespaces: &'static [Namespace],
@@ -47,7 +47,7 @@ pub struct StatementSequences {
     pub has_unlogged_value: bool,
     /// The attempt has taken a value after `currval` or `lastval` returned one of an earlier statement.
     pub has_outdated_read: bool,
-    /// That of the session's locks when the attempt last took a new value.
+    /// The position of the session's locks when the attempt last took a new value.
     pub lock_position: Option<LockPosition>,
     /// An undone attempt has taken a value after a lock, which may be meant to order the values.
     pub has_value_under_lock: bool,

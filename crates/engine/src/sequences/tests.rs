@@ -27,7 +27,7 @@ struct Writer {
     stored_value: i64,
     /// Each with the values of its last attempt.
     statements: Vec<(StatementSequences, Vec<i64>)>,
-    /// Those of a commit that waits for a page.
+    /// The high-water marks of a commit that waits for a page.
     pending_marks: Option<Marks>,
     record_count: usize,
 }

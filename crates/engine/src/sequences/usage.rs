@@ -20,7 +20,7 @@ pub struct Usage {
     /// The values that the sequence omits between two consecutive ones.
     pub skipped_count: i64,
     completed: VecDeque<Operation>,
-    /// Those of earlier attempts that this one has not repeated.
+    /// The operations of earlier attempts that this one has not repeated.
     undone: VecDeque<Operation>,
 }
 

@@ -56,7 +56,7 @@ pub struct Handle {
     pub(super) serial_keys: RefCell<[FxHashMap<String, bool>; 2]>,
     pub temp_types: Rc<super::TempTypes>,
     tree_hook: Rc<TreeHook>,
-    /// That of the last client statement that failed.
+    /// The `ON CONFLICT` action of the last client statement that failed.
     pub(super) conflict_action: Cell<ConflictAction>,
     pub(super) routine_runner: RunnerSlot,
     pub(super) key_pointers: Cell<KeyPointers>,

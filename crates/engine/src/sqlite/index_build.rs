@@ -106,7 +106,7 @@ pub struct IndexTree {
     _handle: Rc<Handle>,
     /// As in `sqlite_schema`.
     pub definition: CString,
-    /// Those of a row's record on which its entry depends.
+    /// The fields of a row's record on which its entry depends.
     pub fields: FieldSet,
     unique_field_count: usize,
 }

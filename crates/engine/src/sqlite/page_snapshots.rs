@@ -16,7 +16,7 @@ use crate::coroutine::report_failure;
 pub struct StatementSnapshot {
     /// How many writes of the transaction's buffer it sees.
     pub buffer_length: Option<usize>,
-    /// That of [`Handle::with_page_snapshot`], or 0.
+    /// The id from [`Handle::with_page_snapshot`], or 0.
     pub page_snapshot_id: u64,
 }
 
@@ -30,7 +30,7 @@ struct RawSnapshot {
 
 #[derive(Default)]
 pub(super) struct PageSnapshots {
-    /// Those of the main and of the temp database.
+    /// The saved pages of the main and of the temp database.
     databases: [RefCell<SavedPages>; 2],
     last_id: Cell<u64>,
     /// The id and the frame depth of each open snapshot of a sub-program's statement, from the oldest.

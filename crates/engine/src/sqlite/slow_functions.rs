@@ -34,7 +34,7 @@ const THREAD_NICE_INCREMENT: i32 = 5;
 /// The built-in functions to replace, all of two arguments.
 pub(super) const SLOW_BUILT_INS: [&str; 3] = ["json_patch", "jsonb_patch", "unhex"];
 
-/// Only its pool of blocking threads is used. That of a shard's runtime also resolves host names.
+/// Only its pool of blocking threads is used. The pool of a shard's runtime also resolves host names.
 static BACKGROUND_RUNTIME: LazyLock<Runtime> = LazyLock::new(|| {
     Builder::new_current_thread()
         .thread_name("sql-functions")

@@ -28,7 +28,7 @@ pub struct TaskContext {
     pub stall_budget: StallBudget,
     /// Admits one translation at a time to a background thread.
     pub translation_queue: Arc<Semaphore>,
-    /// The same for calls of slow functions.
+    /// Admits one call of a slow function at a time to a background thread.
     pub function_queue: Arc<Semaphore>,
     pub memory_account: Arc<MemoryAccount>,
     pub sqlite_account: Rc<SqliteAccount>,

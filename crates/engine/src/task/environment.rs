@@ -27,11 +27,11 @@ pub struct StatementEnvironment {
     pub session: Cell<Option<SessionId>>,
     /// The result of `pg_backend_pid()`.
     pub process_id: Cell<i32>,
-    /// Those of the statement that is running.
+    /// The settings of the statement that is running.
     pub settings: RefCell<Settings>,
     /// The connection from which SQL functions read the catalog.
     pub handle: RefCell<Weak<Handle>>,
-    /// That of the view of `handle` when its coroutine started.
+    /// The LSN of the view of `handle` when its coroutine started.
     pub view_lsn: Cell<Lsn>,
     /// A SQL function is loading the catalog, whose reads then count as those of `sqlite_schema`.
     pub is_loading_catalog: Cell<bool>,

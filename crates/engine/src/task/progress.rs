@@ -89,7 +89,7 @@ pub struct StepProgress {
     /// One for each attempt, each later part of a query, and each query of a built-in function.
     pub access_count: Cell<u32>,
     pub observation: Cell<Option<StatementObservation>>,
-    /// That of its transaction's snapshot, if the transaction is serializable.
+    /// The LSN of its transaction's snapshot, if the transaction is serializable.
     pub serializable_lsn: Cell<Option<Lsn>>,
     /// Present if the transaction can read no other tree at `serializable_lsn`.
     pub read_trees: RefCell<Option<Vec<TreeId>>>,

@@ -63,14 +63,14 @@ pub struct AccessOptions {
     pub snapshot_lsn: Lsn,
     /// Set if it is below `snapshot_lsn`, and the statement's reads show whether it depends on a later commit.
     pub durable_lsn: Option<Lsn>,
-    /// That of a `REPEATABLE READ` transaction whose statement runs at a newer snapshot.
+    /// The snapshot LSN of a `REPEATABLE READ` transaction whose statement runs at a newer snapshot.
     pub original_lsn: Option<Lsn>,
     /// See [`PageChanges::original_lsn`](super::PageChanges::original_lsn).
     pub page_original_lsn: Option<Lsn>,
     pub write_target: WriteTarget,
     /// How many writes of the buffer the statement sees.
     pub visible_length: usize,
-    /// The same for the transaction's [`PageRowLog`].
+    /// How many entries of the transaction's [`PageRowLog`] the statement sees.
     pub page_row_position: usize,
     /// The transaction has a locking cursor.
     pub records_page_rows: bool,
@@ -128,9 +128,9 @@ pub struct StatementAccess<'a> {
     initial_cpu_time: Duration,
     buffer: RefCell<WriteBuffer>,
     page_rows: &'a PageRowLog,
-    /// Those of the transaction's earlier statements.
+    /// The tables that the transaction's earlier statements have read.
     read_tables: &'a TableReads,
-    /// The same for the trees whose pages they have written.
+    /// The trees whose pages the transaction's earlier statements have written.
     written_trees: Option<&'a BTreeSet<TreeId>>,
     /// The size of the buffer that is counted against the node, and the part of it that this statement holds.
     reserved_growth: RefCell<(usize, Vec<Reservation>)>,

@@ -26,7 +26,7 @@ pub struct Portal {
     /// What a write reports instead of the number of rows returned.
     pub change_count: Option<u64>,
     pub query: Option<Box<PortalQuery>>,
-    /// That of the query's first request, once it has read a setting.
+    /// The checksum of the settings of the query's first request, once the query has read a setting.
     pub settings_checksum: Option<u32>,
     /// Present if a locking clause has produced `rows`, or the values of a declared query, ahead of their fetch.
     pub locks: Option<BufferedLocks>,
@@ -48,9 +48,9 @@ pub struct PendingRows {
     pub translation: Option<(Rc<Translation>, Lsn)>,
     /// The transaction had started locking by the last fetch, so the reads of `rows` need no further locks.
     pub has_locked_reads: bool,
-    /// That of the first fetch, with the settings of the last.
+    /// The execution of the first fetch, with the settings of the last.
     pub execution: Option<Execution>,
-    /// That of those settings.
+    /// The checksum of the settings of `execution`.
     pub settings_checksum: u32,
     /// They differ from those of `translation`, which may have another `search_path`.
     pub has_new_settings: bool,
@@ -104,7 +104,7 @@ pub struct BufferedLocks {
     pub next_index: usize,
     pub position: WritePosition,
     pub can_omit_row: bool,
-    /// Those of all [`RowLocks::temp_rows`].
+    /// The trees of all [`RowLocks::temp_rows`].
     pub temp_trees: BTreeSet<TreeId>,
     /// A rollback to a savepoint has followed.
     pub may_be_released: bool,
@@ -136,7 +136,7 @@ pub struct QueryDefinition {
     pub inputs: StepInputs,
     /// How many writes of its transaction's buffer it sees.
     pub buffer_length: usize,
-    /// The same for [`Transaction::page_rows`](super::Transaction::page_rows).
+    /// How many entries of [`Transaction::page_rows`](super::Transaction::page_rows) it sees.
     #[serde(skip)]
     pub page_row_position: usize,
     pub produced_row_count: u64,

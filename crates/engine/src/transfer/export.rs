@@ -20,7 +20,7 @@ use crate::transaction::Transaction;
 const MAX_BATCH_SIZE: usize = 256 << 10;
 /// Less of a transaction is left for the final part, since most end before the freeze.
 const MIN_AHEAD_SIZE: usize = 16 << 10;
-/// The same for a session's locks.
+/// Fewer locks of a session are left for the final part.
 const MIN_AHEAD_KEY_COUNT: usize = 64;
 /// If the transactions have more than this to send, they postpone the freeze.
 const MAX_FINAL_SIZE: usize = 4 << 20;
@@ -32,7 +32,7 @@ const MAX_SUPERSEDED_PAGE_COUNT: usize = 1024;
 /// Tracks what one candidate has been sent. The candidate must get all parts, in order.
 pub struct TransactionExporter {
     database: Database,
-    /// That of the encoding of its parts.
+    /// The cluster version in whose format the parts are encoded.
     version: ClusterVersion,
     transactions: FxHashMap<SessionId, SentTransaction>,
     /// Each keeps a lock waiter paused.

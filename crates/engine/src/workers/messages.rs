@@ -46,7 +46,7 @@ pub struct BatchedReads {
     pub translations: Vec<Arc<Translation>>,
     /// One for each request.
     pub translation_indexes: Vec<usize>,
-    /// That of a batch on the writer's thread. Runs on a coroutine.
+    /// The function that also executes a batch's plans on the writer's thread. Runs on a coroutine.
     pub execute_plan: PlanExecutor,
 }
 
@@ -96,7 +96,7 @@ pub struct PartRequest {
     pub pages: RemotePages,
     /// Closing it interrupts the query.
     pub events: mpsc::UnboundedSender<Event>,
-    /// Those of the worker, and of the database on that worker.
+    /// The load counters of the worker, and of the database on that worker.
     pub load: [LoadCounter; 2],
 }
 

@@ -37,7 +37,7 @@ pub struct Replica {
 struct OpenQuery {
     plan: Option<RunningPlan>,
     connection: Option<Box<Connection>>,
-    /// That of the last part.
+    /// The run time of the last part.
     run_time: Duration,
 }
 

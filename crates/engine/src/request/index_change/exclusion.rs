@@ -43,7 +43,7 @@ pub struct WriterExclusion<'a> {
     /// It grows only while longer transactions keep overlapping, since no attempt could succeed otherwise.
     timeout: Duration,
     started_at: Option<Instant>,
-    /// Those of the first attempt with this `timeout`.
+    /// The writers for which the first attempt with this `timeout` waited.
     awaited_writers: Vec<Writer>,
 }
 

@@ -19,7 +19,7 @@ pub struct CursorLocks {
     position: WritePosition,
     /// For each table of the first clause that is a temp table.
     temp_trackers: Vec<Option<Tracker>>,
-    /// That of the query's snapshot.
+    /// The LSN of the query's snapshot.
     lsn: Lsn,
 }
 

@@ -48,7 +48,7 @@ type Result<T> = std::result::Result<T, SqlError>;
 #[derive(Default)]
 struct StatementState {
     plan: Option<Rc<Plan>>,
-    /// That of its snapshot.
+    /// The LSN of the statement's snapshot.
     lsn: Option<Lsn>,
     /// Its own, or that of the caller of a function that is not volatile.
     snapshot: StatementSnapshot,
@@ -86,15 +86,15 @@ pub struct NestedRunner<'a> {
     postponed_scripts: Vec<Rc<Plan>>,
     /// A routine has written the planner's statistics, whose reload waits like those scripts.
     has_changed_statistics: bool,
-    /// Those of the cursor whose query has just ended.
+    /// The row locks of the cursor whose query has just ended.
     cursor_locks: Option<CursorLocks>,
     /// The input of the statement that starts next.
     fetched_rows: Option<Rc<RowSet>>,
-    /// Those of the cursors of routines. The client's statement fails unless they are empty at its end.
+    /// The unfetched writes of the cursors of routines. The client's statement fails unless they are empty at its end.
     pub unfetched_writes: UnfetchedWrites,
-    /// How many cursors have been added to those.
+    /// How many cursors have been added to `unfetched_writes`.
     cursor_count: u32,
-    /// That of the `COPY` whose `AFTER` row triggers are firing.
+    /// The snapshot of the `COPY` whose `AFTER` row triggers are firing.
     copy_snapshot: Option<StatementSnapshot>,
 }
 

@@ -87,7 +87,7 @@ pub(super) struct TableChanges {
     /// The index of the last part that asks for them.
     last_part_index: usize,
     by_parts: Tracker,
-    /// Those of the functions and triggers that the parts call.
+    /// The rows changed by the functions and triggers that the parts call.
     by_routines: Tracker,
 }
 

@@ -28,7 +28,7 @@ pub struct TreeHook {
     pub(super) statement_starts: RefCell<Vec<(c_int, usize)>>,
     /// The new key of the row that an update deletes next.
     pub(super) new_key: Cell<Option<Box<Bytes>>>,
-    /// Those of the innermost running statement with writes inside `WITH`.
+    /// The table changes of the innermost running statement with writes inside `WITH`.
     pub(super) earlier_parts: RefCell<Vec<TableChanges>>,
     /// See [`Handle::with_blind_page_writes`].
     pub(super) are_page_writes_blind: Cell<bool>,

@@ -46,7 +46,7 @@ pub enum KeyLookup {
     KeyChange,
     /// An update has found the row, and has yet to run its `BEFORE` triggers or to test an upsert's `WHERE`.
     UpdateTarget,
-    /// The same for a delete, or for an update that assigns a unique key.
+    /// Like [`Self::UpdateTarget`], for a delete or for an update that assigns a unique key.
     DeleteTarget,
 }
 

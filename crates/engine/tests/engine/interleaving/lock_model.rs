@@ -55,7 +55,7 @@ struct Session {
     held_locks: Vec<Lock>,
     /// The modes in which it certainly holds the schema's lock.
     schema_modes: Vec<Mode>,
-    /// Those of its running statement, which holds all but the one that it awaits.
+    /// The locks requested by its running statement, which holds all but the one that it awaits.
     requested_locks: Vec<Lock>,
     writes: Vec<Lock>,
     findings: Findings,
