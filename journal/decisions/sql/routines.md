@@ -5,7 +5,7 @@ engine must stay atomic through lock waits, page misses, escalation to an exclus
 
 ## Decision
 
-- **Nesting.** A call is a SQLite function that re-enters the same connection on the same coroutine (`engine/src/request/nested`).
+- **Nesting.** A call is a SQLite function that re-enters the same connection on the same coroutine (`engine/src/statement/nested`).
   Whatever a nested statement lacks ends the attempt, and `attempts.rs` repeats it. Handlers never see these errors.
 - **Interpreter.** `tenure-plpgsql` walks a tree behind the trait `Host`. Each expression is a cached SQLite statement, so there is one
   implementation of every operator and cast.

@@ -31,17 +31,17 @@ pub use self::plan::{HotStatement, Plan};
 pub use self::pool::ConnectionPool;
 use self::pool::PoolSlot;
 pub use self::running_plan::{Progress, RunningPlan};
+use tenure_pages::{PageStore, PageView};
+use tenure_runtime::limits::{Limits, create_limit_error};
+use tenure_runtime::memory::Reservation;
+
 use self::schema::{ConnectionSchema, RelationCache, SharedRelationCache};
 use self::sqlite_transaction::SqliteSavepoints;
 use self::temp::TempState;
 use self::templates::TemplateCache;
 use self::translation::translate_statement;
-use crate::config::create_limit_error;
-use crate::memory::Reservation;
-use crate::pages::{PageStore, PageView};
 use crate::sqlite::{Handle, TransactionState, check_pragma_change, format_pragma_changes};
-use crate::task::Task;
-use crate::{Limits, coroutine};
+use crate::task::{Task, run_coroutine};
 
 /// These read the schema, so they wait for the first snapshot. SQLite's own cache is small, because
 /// it duplicates the shared one.
@@ -123,7 +123,7 @@ impl Connection {
         function: impl FnOnce(&mut Self) -> Result<T, SqlError>,
     ) -> Result<T, SqlError> {
         self.view.check_base()?;
-        coroutine::run(task, || {
+        run_coroutine(task, || {
             (self.handle).set_last_insert_rowid(task.environment.state.get().last_insert_rowid);
             task.environment.handle.replace(Rc::downgrade(&self.handle));
             task.environment.view_lsn.set(self.view.get_lsn());

@@ -13,8 +13,8 @@ use tenure_sql::{BOUND_PATH_ENTRY, SearchPath, Translation, Value};
 use tenure_transaction::TreeId;
 
 use super::{Connection, Plan};
-use crate::coroutine::with_current_task;
 use crate::sqlite::{Statement, StatementSnapshot, StepResult, SystemEnvironment};
+use crate::task::with_current_task;
 use crate::transaction::WriteTracker;
 
 /// What a connection has loaded for routines since its schema last changed.

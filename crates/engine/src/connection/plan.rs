@@ -11,6 +11,7 @@ use hashlink::linked_hash_map::RawEntryMut;
 use serde::{Deserialize, Serialize};
 use tenure_protocol::statement::{Column, TypeOid, checksum_names};
 use tenure_protocol::{SqlError, SqlState};
+use tenure_runtime::memory::ProgramCharge;
 use tenure_sql::procedural::RowSet;
 use tenure_sql::procedural::Step;
 use tenure_sql::schema::{Namespace, Schema};
@@ -21,12 +22,10 @@ use tenure_sql::{
 use tenure_transaction::TreeId;
 
 use super::Connection;
-use crate::coroutine::with_current_task;
-use crate::memory::ProgramCharge;
 use crate::sqlite::{
     Effects, ProgramUse, SCHEMA_TREE, STATISTICS_PREFIX, Statement, TableUse, VIEW_AND_TRIGGER_TREE,
 };
-use crate::task::Placement;
+use crate::task::{Placement, with_current_task};
 
 /// A statement that is described without parameter types takes two entries.
 const MAX_CACHED_PLAN_COUNT: usize = 4096;

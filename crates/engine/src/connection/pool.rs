@@ -9,8 +9,10 @@ use std::cell::{Cell, RefCell};
 use std::rc::Rc;
 use std::time::Duration;
 
+use tenure_pages::PageStore;
 use tenure_protocol::statement::PragmaSet;
 use tenure_protocol::{Lsn, SqlError};
+use tenure_runtime::limits::Limits;
 use tokio::sync::{Mutex, Notify};
 use tokio::time::timeout;
 
@@ -18,8 +20,6 @@ use super::migration_step::MigrationState;
 use super::schema::SharedRelationCache;
 use super::table_scans::ScanCache;
 use super::{Connection, HotStatement};
-use crate::Limits;
-use crate::pages::PageStore;
 
 const MIN_CAPACITY: usize = 4;
 const MAX_CAPACITY: usize = 256;

@@ -9,17 +9,17 @@ use std::rc::Rc;
 
 use tenure_protocol::statement::{Column, Execution, Format, Settings, TypeOid};
 use tenure_protocol::{SqlError, SqlState};
+use tenure_runtime::coroutine::report_failure;
+use tenure_runtime::limits::create_limit_error;
+use tenure_runtime::memory::MIN_RESERVED_SIZE;
 use tenure_sql::procedural::RowSet;
 use tenure_sql::{
     CopyRow, Environment, Literals, ParameterSource, RowWriter, Value, decode_parameter, oid,
 };
 
 use super::Plan;
-use crate::config::create_limit_error;
-use crate::coroutine::{report_failure, with_current_task};
-use crate::memory::MIN_RESERVED_SIZE;
-use crate::sqlite::Handle;
-use crate::sqlite::{StepResult, SystemEnvironment};
+use crate::sqlite::{Handle, StepResult, SystemEnvironment};
+use crate::task::with_current_task;
 
 const MAX_SAMPLE_SIZE: usize = 256 << 10;
 /// The values of one row.

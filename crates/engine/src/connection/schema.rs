@@ -84,7 +84,7 @@ impl SchemaSource for Handle {
     }
 
     fn record_work(&self, cost: usize) -> Result<(), SqlError> {
-        crate::coroutine::record_work(cost)
+        tenure_runtime::coroutine::record_work(cost)
     }
 
     fn get_environment(&self) -> &dyn Environment {

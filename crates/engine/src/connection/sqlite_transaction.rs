@@ -9,7 +9,7 @@ use tenure_sql::schema::Namespace;
 use tenure_transaction::RowWrite;
 
 use super::Connection;
-use crate::sequences::Marks;
+use crate::sequences::SequenceHighWaterMarks;
 
 /// What the running statement has opened, and its failure therefore rolls back.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -164,7 +164,11 @@ impl Connection {
 
     /// Writes `changes` and `marks` to the head, which the view must have open for writes, and commits them together
     /// with any writes to temp objects. Runs on a coroutine.
-    pub fn commit_changes(&mut self, changes: &[RowWrite], marks: &Marks) -> Result<(), SqlError> {
+    pub fn commit_changes(
+        &mut self,
+        changes: &[RowWrite],
+        marks: &SequenceHighWaterMarks,
+    ) -> Result<(), SqlError> {
         self.synchronize_schema()?;
         self.check_kept_writes()?;
         if self.handle.is_autocommit() {

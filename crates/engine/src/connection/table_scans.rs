@@ -10,14 +10,14 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use hashlink::LinkedHashMap;
+use tenure_pages::{PageStore, PageView};
 use tenure_protocol::{Lsn, SqlError};
+use tenure_runtime::coroutine::suspend_until;
 use tenure_sql::schema::{FormRecord, Migration, Row, ScanResult, SchemaSource, StoredColumn};
 use tokio::sync::{Mutex, OwnedMutexGuard};
 use tokio::time::Instant;
 
 use super::{Connection, INITIAL_PRAGMAS};
-use crate::coroutine::suspend_until;
-use crate::pages::{PageStore, PageView};
 use crate::sqlite::Handle;
 
 /// An interrupted scan that no statement continues for this long releases its snapshot, and loses its parts.

@@ -10,8 +10,8 @@ use tenure_protocol::page::PageImage;
 use tenure_sql::iter_used_types;
 
 use super::Connection;
-use crate::coroutine::with_current_task;
 use crate::sqlite::TempCopy;
+use crate::task::with_current_task;
 
 /// The tables that SQLite creates for itself outlive the client's objects.
 const IS_CLIENT_OBJECT: &str = "substr(name, 1, 7) <> 'sqlite_'";

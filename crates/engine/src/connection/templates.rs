@@ -10,12 +10,12 @@
 use std::collections::HashSet;
 use std::rc::Rc;
 
+use tenure_runtime::memory::ProgramCharge;
 use tenure_sql::schema::Schema;
 use tenure_sql::{SearchPath, Template};
 
 use super::plan::{ProgramSize, StatementCache};
 use super::{Connection, Plan};
-use crate::memory::ProgramCharge;
 use crate::task::Task;
 
 pub(super) enum TemplateState {

@@ -7,6 +7,9 @@ use std::sync::Arc;
 
 use tenure_protocol::statement::TypeOid;
 use tenure_protocol::{ClusterVersion, SqlError, SqlState};
+use tenure_runtime::coroutine::{run_undivided, suspend_until};
+use tenure_runtime::coroutine_stack::STACK_SIZE;
+use tenure_runtime::memory::{MIN_RESERVED_SIZE, MemoryAccount, Reservation};
 use tenure_sql::schema::{
     FormRecord, Migration, Row, ScanResult, Schema, SchemaCache, SchemaSource, StoredColumn,
 };
@@ -14,9 +17,7 @@ use tenure_sql::{SearchPath, Translation, check_token_count, estimate_tree_size,
 use tokio::sync::{Semaphore, mpsc, oneshot};
 
 use super::HotStatement;
-use crate::coroutine::{run_undivided, suspend_until, with_current_task};
-use crate::coroutine_stack::STACK_SIZE;
-use crate::memory::{MIN_RESERVED_SIZE, MemoryAccount, Reservation};
+use crate::task::with_current_task;
 
 /// A shorter statement takes neither a time slice nor a deep stack.
 const MIN_UNDIVIDED_SQL_SIZE: usize = 128;

@@ -8,6 +8,7 @@ use hashlink::linked_hash_map::RawEntryMut;
 use serde::{Deserialize, Serialize};
 use tenure_protocol::version::FieldSince;
 use tenure_protocol::{SqlError, SqlState};
+use tenure_runtime::coroutine::record_instructions;
 use tenure_sql::schema::ConstraintMode;
 
 use super::copy_events::CopyStart;
@@ -17,7 +18,6 @@ use super::memory_charge::MemoryCharge;
 use super::postponed_copy::PostponedParts;
 use super::queue::{CheckKind, ChildWrite, Event, EventQueue};
 use super::updated_children::UpdatedChildren;
-use crate::coroutine::record_instructions;
 
 /// The handlers of the program that [`KeyChecker::check_key`] runs.
 const CHILD_HANDLER: u32 = 0;

@@ -38,7 +38,7 @@ impl DeferredChecks {
         for trigger in self.keys.values().filter(is_trigger) {
             let mut rest = &trigger.changes[..];
             while !rest.is_empty() {
-                crate::coroutine::record_instructions(1)?;
+                tenure_runtime::coroutine::record_instructions(1)?;
                 next_number = next_number.max(take_event::<(usize, Row)>(&mut rest)?.0 + 1);
             }
         }
@@ -83,7 +83,7 @@ impl DeferredChecks {
             let mut rest = &trigger.changes
                 [std::mem::replace(&mut trigger.checked_length, trigger.changes.len())..];
             while !rest.is_empty() {
-                crate::coroutine::record_instructions(1)?;
+                tenure_runtime::coroutine::record_instructions(1)?;
                 events.push(take_event(&mut rest)?);
             }
         }

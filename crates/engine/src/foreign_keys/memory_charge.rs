@@ -1,9 +1,9 @@
 //! Counts a growing collection of events against the memory of the running task's database.
 
 use tenure_protocol::SqlError;
+use tenure_runtime::memory::{MIN_RESERVED_SIZE, Reservation};
 
-use crate::coroutine::with_current_task;
-use crate::memory::{MIN_RESERVED_SIZE, Reservation};
+use crate::task::with_current_task;
 
 #[derive(Default)]
 pub struct MemoryCharge {

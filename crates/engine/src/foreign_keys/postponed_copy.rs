@@ -4,10 +4,11 @@ use std::rc::Rc;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
+use tenure_pages::File;
 use tenure_protocol::{SqlError, SqlState};
 
 use super::memory_charge::MemoryCharge;
-use crate::sqlite::{File, TempFile};
+use crate::sqlite::TempFile;
 
 /// Parts up to this total size stay in memory, and can move in a handoff.
 const MAX_RESIDENT_SIZE: usize = 2 << 20;

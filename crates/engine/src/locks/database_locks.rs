@@ -5,6 +5,7 @@ use std::rc::Rc;
 use std::sync::Arc;
 
 use tenure_protocol::{Lsn, SessionId, SqlError};
+use tenure_runtime::memory::{MemoryAccount, Reservation, free_memory};
 use tenure_transaction::{
     CommitIndex, CommitReads, LockMode, LockPosition, LockRequest, LockTable, LockTarget, RowWrite,
     TableMode, WriteBuffer,
@@ -15,7 +16,6 @@ use super::state::LockState;
 use super::table_changes::TableChanges;
 use super::unwritten_locks::UnwrittenLocks;
 use super::{Predictions, ReadRecorder, RecordingGuard, ReleaseHistory, WriteLock};
-use crate::memory::{MemoryAccount, Reservation, free_memory};
 
 /// A session with fewer locks is never refused for their memory.
 const MIN_CHECKED_LOCK_COUNT: usize = 128;
@@ -32,7 +32,7 @@ pub struct Locks {
     pub read_recorder: ReadRecorder,
     pub scan_locks: RefCell<ScanLocks>,
     pub write_lock: Rc<WriteLock>,
-    /// See `request/marks.rs`. It is taken before `write_lock`, except by a holder that can be bypassed.
+    /// See `statement/high_water_marks.rs`. It is taken before `write_lock`, except by a holder that can be bypassed.
     pub mark_lock: Rc<WriteLock>,
     pub predictions: RefCell<Predictions>,
     pub advisory_releases: RefCell<ReleaseHistory>,
@@ -233,8 +233,8 @@ impl Locks {
         self.update_state(|state| state.table.downgrade_unwritten_locks(session, is_written));
     }
 
-    pub fn overtake_initial_holders(&self, session: SessionId) {
-        self.update_state(|state| state.table.overtake_initial_holders(session));
+    pub fn bypass_lock_holders(&self, session: SessionId) {
+        self.update_state(|state| state.table.bypass_lock_holders(session));
     }
 
     /// Returns whether another session's transaction has written or locked rows.

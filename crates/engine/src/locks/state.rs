@@ -4,11 +4,11 @@ use std::task::Waker;
 
 use rustc_hash::FxHashMap;
 use tenure_protocol::SessionId;
+use tenure_runtime::memory::{MIN_RESERVED_SIZE, Reservation};
 use tenure_transaction::LockTable;
 
 use super::reads::ObservedReads;
 use super::timeouts::Timeouts;
-use crate::memory::{MIN_RESERVED_SIZE, Reservation};
 
 pub(super) struct LockState {
     pub table: LockTable,

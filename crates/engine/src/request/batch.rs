@@ -14,23 +14,24 @@ use std::rc::Rc;
 use futures::FutureExt;
 use tenure_protocol::statement::{Execution, Output, Reply, Request, SessionState, Step};
 use tenure_protocol::{IsolationLevel, SessionId, SqlError};
+use tenure_runtime::cpu_share::EXEMPT_TIME;
+use tenure_runtime::task::create_stop_error;
 use tenure_transaction::{
     CommitReads, Key, LockMode, LockRequest, Read, ReadSet, RowWrite, TableMode, TreeId,
     TreeSchema, WriteBuffer,
 };
 
 use super::commit_batch::{MAX_BATCH_BUFFER_SIZE, is_commit, run_commits, try_commit_changes};
-use super::output::describe_plan;
-use super::portal::INITIAL_ROWS_CAPACITY;
-use super::sequences::enable_sequences;
-use super::write::count_changes;
 use crate::Completion;
 use crate::connection::{Connection, Plan, Progress, RunningPlan};
-use crate::cpu_share::EXEMPT_TIME;
-use crate::sequences::{Marks, StatementSequences};
-use crate::shared::Shared;
+use crate::cursor::portal::INITIAL_ROWS_CAPACITY;
+use crate::sequences::{SequenceHighWaterMarks, StatementSequences};
 use crate::sqlite::{KeyLookup, TreeAccess};
-use crate::task::{Task, create_stop_error};
+use crate::state::DatabaseState;
+use crate::statement::output::describe_plan;
+use crate::statement::sequences::enable_sequences;
+use crate::statement::write::count_changes;
+use crate::task::Task;
 use crate::transaction::get_write_mode;
 
 /// Bounds the work that one failure discards.
@@ -50,7 +51,7 @@ struct BatchedStatement<'a> {
 }
 
 pub fn execute_batch(
-    shared: &Shared,
+    shared: &DatabaseState,
     requests: &[(SessionId, Request)],
 ) -> Vec<Option<Completion>> {
     let mut completions = vec![None; requests.len()];
@@ -97,7 +98,7 @@ pub fn execute_batch(
 
 /// Returns the statement of a request that has only one, from a session without state on the writer.
 pub fn find_execution<'a>(
-    shared: &Shared,
+    shared: &DatabaseState,
     session: SessionId,
     request: &'a Request,
 ) -> Option<&'a Execution> {
@@ -115,7 +116,7 @@ pub fn find_execution<'a>(
 }
 
 /// Returns only a connection that has loaded the head's schema.
-pub fn take_connection(shared: &Shared, state: &SessionState) -> Option<Box<Connection>> {
+pub fn take_connection(shared: &DatabaseState, state: &SessionState) -> Option<Box<Connection>> {
     if shared.is_closed.get()
         || shared.is_frozen.get()
         || shared.pool.get_idle_connection_count() == 0
@@ -154,7 +155,7 @@ fn find_batchable_plan(
 
 /// After a method has returned `None`, SQLite's transaction must be rolled back.
 struct Batch<'a> {
-    shared: &'a Shared,
+    shared: &'a DatabaseState,
     connection: &'a mut Connection,
     completions: &'a mut [Option<Completion>],
     /// One for each write that has run since the last commit.
@@ -248,7 +249,7 @@ impl Batch<'_> {
         if (shared.get_locks().find_scan_lock(session, &changes)).is_some() {
             return None;
         } else if changes.is_empty() && !self.sequence_uses.iter().any(|it| it.has_unlogged_value) {
-            shared.confirm_sequences(&sessions, Marks::default());
+            shared.confirm_sequences(&sessions, SequenceHighWaterMarks::default());
         } else if !try_commit_changes(shared, self.connection, &sessions, &changes) {
             return None;
         }
@@ -351,7 +352,7 @@ pub fn execute_plan(
 
 /// Collects the writes of a batch, and stops at one for which a statement would wait.
 struct BatchAccess<'a> {
-    shared: &'a Shared,
+    shared: &'a DatabaseState,
     /// Stands for all sessions of the batch, none of which holds a lock.
     session: SessionId,
     buffer: RefCell<WriteBuffer>,
@@ -361,7 +362,7 @@ struct BatchAccess<'a> {
 }
 
 impl<'a> BatchAccess<'a> {
-    fn new(shared: &'a Shared, session: SessionId) -> Self {
+    fn new(shared: &'a DatabaseState, session: SessionId) -> Self {
         Self {
             shared,
             session,

@@ -6,28 +6,27 @@
 use std::time::Duration;
 
 use bytes::Bytes;
+use tenure_pages::HEADER_PAGE;
 use tenure_protocol::SqlError;
 use tenure_protocol::statement::Execution;
+use tenure_runtime::memory::free_memory;
 use tenure_sql::schema::Namespace;
 use tenure_transaction::{LockRequest, RowWrite};
 use tokio::time::{Instant, sleep, timeout_at};
 
-use super::attempts::Attempts;
-use super::marks::write_private_marks;
 use super::notifications::{check_channel_actions, publish_channel_actions};
-use super::oids::keep_oid_floor;
 use super::reordering::{ReorderedCommit, has_inconsistent_reads};
-use super::scope::{RequestContext, TransactionScope};
-use super::sequences::{finish_sequence_use, log_statement_marks};
-use super::snapshots::{abort_for_conflict, are_reads_current};
-use super::statement::run_command;
-use super::statement::start_statement;
-use super::table_locks::list_rewritten_trees;
 use crate::connection::Connection;
-use crate::memory::free_memory;
-use crate::pages::HEADER_PAGE;
-use crate::sequences::Marks;
+use crate::ddl::oids::keep_oid_floor;
+use crate::sequences::SequenceHighWaterMarks;
 use crate::sqlite::SCHEMA_TREE;
+use crate::statement::attempts::Attempts;
+use crate::statement::execution::{run_command, start_statement};
+use crate::statement::high_water_marks::write_private_marks;
+use crate::statement::scope::{RequestContext, TransactionScope};
+use crate::statement::sequences::{finish_sequence_use, log_statement_marks};
+use crate::statement::snapshots::{abort_for_conflict, are_reads_current};
+use crate::statement::table_locks::list_rewritten_trees;
 use crate::transaction::{PageChanges, create_conflict_error};
 
 /// A commit waits for any further page under the write lock, which guarantees its progress.
@@ -87,7 +86,7 @@ pub async fn commit_transaction(
             context.suspend_if_frozen()?;
             context.task.begin_commit()?;
         } else if scope.transaction.is_autocommit {
-            context.task.keep_step()?;
+            context.task.record_irreversible_effect()?;
         }
     }
     let base_lsn = context.shared.store.get_head().lsn;
@@ -111,7 +110,7 @@ pub async fn commit_transaction(
         }
         context
             .shared
-            .confirm_sequences(&[context.session], Marks::default());
+            .confirm_sequences(&[context.session], SequenceHighWaterMarks::default());
     }
     if outcome == CommitOutcome::Committed && has_channel_action {
         publish_channel_actions(scope, base_lsn);
@@ -128,7 +127,7 @@ async fn fire_deferred_triggers(scope: &mut TransactionScope<'_>) -> Result<(), 
 }
 
 /// Follows a commit that has stored `marks`, which cover the values of its own statement.
-fn confirm_marks(context: &RequestContext<'_>, marks: Marks) {
+fn confirm_marks(context: &RequestContext<'_>, marks: SequenceHighWaterMarks) {
     context.shared.confirm_sequences(&[context.session], marks);
     (context.task.environment.sequences.borrow_mut().iter_mut())
         .for_each(|it| it.has_unlogged_value = false);

@@ -15,8 +15,7 @@ use super::commit::are_all_deletions;
 use super::running::RunningRequest;
 use crate::Completion;
 use crate::connection::Connection;
-use crate::session::SessionSlot;
-use crate::shared::Shared;
+use crate::state::{DatabaseState, SessionSlot};
 use crate::task::Task;
 
 /// Bounds one apply, which cannot yield.
@@ -27,7 +26,7 @@ type CommitDetails = (Option<CommitReads>, Vec<RemovedRow>);
 /// Writes the `changes` of `sessions` to the head, under the write lock. Returns false, with no
 /// effect, if that fails or would have to wait.
 pub fn try_commit_changes(
-    shared: &Shared,
+    shared: &DatabaseState,
     connection: &mut Connection,
     sessions: &[SessionId],
     changes: &[RowWrite],
@@ -66,7 +65,7 @@ pub fn is_commit(request: &Request) -> bool {
 
 /// Returns the changes that `request` commits, their details and its size, if they can follow `earlier_changes`.
 fn find_changes(
-    shared: &Shared,
+    shared: &DatabaseState,
     (id, request): &(SessionId, Request),
     earlier_changes: &[RowWrite],
 ) -> Option<(Vec<RowWrite>, CommitDetails, usize)> {
@@ -121,7 +120,7 @@ fn find_changes(
 
 /// Completes those of `requests` that only commit a small transaction.
 pub fn run_commits(
-    shared: &Shared,
+    shared: &DatabaseState,
     connection: &mut Connection,
     requests: &[(SessionId, Request)],
     completions: &mut [Option<Completion>],

@@ -5,7 +5,7 @@ use tenure_protocol::statement::SessionState;
 use tenure_protocol::{Lsn, SqlError, SqlState};
 use tenure_transaction::MAX_CHANNEL_COUNT;
 
-use super::scope::TransactionScope;
+use crate::statement::scope::TransactionScope;
 
 pub fn check_channel_actions(scope: &TransactionScope<'_>) -> Result<(), SqlError> {
     let (shared, actions) = (scope.context.shared, &scope.transaction.channel_actions);

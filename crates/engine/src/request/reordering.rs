@@ -6,18 +6,17 @@
 
 use std::rc::Rc;
 
+use tenure_pages::Snapshot;
 use tenure_protocol::{Lsn, SessionId, SqlError};
 use tenure_transaction::{LockMode, LockTarget, RowWrite};
 
-use super::scope::TransactionScope;
-use crate::pages::Snapshot;
-use crate::session::SessionSlot;
-use crate::shared::Shared;
+use crate::state::{DatabaseState, SessionSlot};
+use crate::statement::scope::TransactionScope;
 use crate::transaction::{Transaction, create_conflict_error};
 
 /// A commit that takes effect at `serial_lsn`.
 pub struct ReorderedCommit {
-    shared: Rc<Shared>,
+    shared: Rc<DatabaseState>,
     session: SessionId,
     pub serial_lsn: Lsn,
     changes: Vec<RowWrite>,
@@ -44,7 +43,7 @@ pub fn has_inconsistent_reads(scope: &TransactionScope<'_>) -> bool {
 
 /// Returns whether `transaction` may yet read at a snapshot after `serial_lsn`, and then end without validation.
 fn is_later_reader(
-    shared: &Shared,
+    shared: &DatabaseState,
     session: SessionId,
     transaction: &Transaction,
     serial_lsn: Lsn,

@@ -8,22 +8,22 @@ use std::rc::Rc;
 
 use tenure_protocol::statement::{Output, PragmaSet, Reply, Request, SchemaId, SessionState, Step};
 use tenure_protocol::{Revision, SessionId, SqlError, SqlState};
+use tenure_runtime::memory::{MIN_RESERVED_SIZE, Reservation};
+use tenure_runtime::task::{Interrupt, is_suspension_error};
 
-use super::observation::{RequestObservation, can_observe_data};
-use super::output::OutputBuffer;
-use super::pause::finish_pause;
-use super::portal::get_max_row_count;
-use super::scope::RequestContext;
 use super::step::{StepPhase, run_step};
+use crate::cursor::portal::get_max_row_count;
+use crate::handoff::pause::finish_pause;
 use crate::locks::{LockWaiter, wait_for_resumptions};
-use crate::memory::{MIN_RESERVED_SIZE, Reservation};
-use crate::session::{Session, SessionSlot};
-use crate::shared::Shared;
-use crate::task::{Interrupt, Task, is_suspension_error};
+use crate::state::{DatabaseState, Session, SessionSlot};
+use crate::statement::observation::{RequestObservation, can_observe_data};
+use crate::statement::output::OutputBuffer;
+use crate::statement::scope::RequestContext;
+use crate::task::Task;
 use crate::{Completion, OutputSink};
 
 pub async fn execute_request(
-    shared: &Shared,
+    shared: &DatabaseState,
     id: SessionId,
     request: Request,
     sink: &mut impl OutputSink,
@@ -89,7 +89,7 @@ pub struct RunningRequest<'a> {
 impl<'a> RunningRequest<'a> {
     /// Returns `None` if the database is frozen.
     pub fn start(
-        shared: &'a Shared,
+        shared: &'a DatabaseState,
         id: SessionId,
         request: &Request,
     ) -> Result<Option<Self>, SqlError> {
@@ -245,15 +245,17 @@ impl<'a> RunningRequest<'a> {
         let was_in_transaction = self.session.transaction.is_some();
         let opens_cursor =
             matches!(step, Step::Execute(it) if get_max_row_count(it.row_limit) < u64::MAX);
-        (task.progress.mobility)
-            .set((self.session.get_mobility()).with_cursor(opens_cursor && was_in_transaction));
+        (task.progress.transfer_readiness).set(
+            (self.session.get_transfer_readiness()).with_cursor(opens_cursor && was_in_transaction),
+        );
         let mut result = outputs.flush(task, &shared.store).await;
         let (output_position, state) = (outputs.get_position(), task.environment.state.get());
         result = result
             .and_then(|()| task.start_step(request.timeouts.statement_ms))
             .and_then(|()| context.suspend_if_frozen());
         // A gateway keeps no output of a step that it sends again.
-        (task.progress.is_kept).set(std::mem::take(&mut self.has_output_of_deferred_work));
+        (task.progress.has_irreversible_effect)
+            .set(std::mem::take(&mut self.has_output_of_deferred_work));
         if !was_in_transaction {
             task.environment
                 .set_transaction_time(matches!(step, Step::Begin(_)));
@@ -270,7 +272,9 @@ impl<'a> RunningRequest<'a> {
             )
             .await;
         }
-        if task.progress.is_kept.get() && result.as_ref().is_err_and(is_suspension_error) {
+        if task.progress.has_irreversible_effect.get()
+            && result.as_ref().is_err_and(is_suspension_error)
+        {
             // Running it again would repeat its effect.
             self.end_transaction();
             let message = "a handoff interrupted a statement that could not be undone";

@@ -4,11 +4,11 @@ use tenure_protocol::{ConcurrencyControl, SqlError, SqlState};
 use tenure_sql::truncate_savepoint_name;
 use tenure_transaction::{KeyRange, LockMode, LockPosition, LockTarget, Read, RowWrite};
 
-use super::exclusive::release_locks_after;
-use super::portal::close_queries;
-use super::read_locks::can_lock_reads;
-use super::scope::TransactionScope;
 use crate::connection::Connection;
+use crate::cursor::portal::close_queries;
+use crate::statement::exclusive::release_locks_after;
+use crate::statement::read_locks::can_lock_reads;
+use crate::statement::scope::TransactionScope;
 use crate::transaction::{RowOrigin, Savepoint};
 
 pub fn create_savepoint(scope: &mut TransactionScope<'_>, name: &str) -> Result<(), SqlError> {

@@ -2,29 +2,31 @@
 
 use tenure_protocol::statement::{Execution, Output, RowLimit, Step, TransactionMode};
 use tenure_protocol::{SqlError, SqlState};
+use tenure_runtime::task::is_suspension_error;
 
-use super::attempts::{Attempts, Stop};
 use super::commit::{CommitOutcome, commit_transaction, run_deferred_work};
-use super::exclusive::{become_exclusive, end_page_writes};
-use super::oids::log_oid_floor;
-use super::output::{OutputBuffer, describe_plan};
-use super::pending_rows::{
-    close_cursor, find_declared_snapshot, find_pending_execution, is_declaration,
-};
-use super::portal::{
-    check_origin, fetch_rows, get_max_row_count, keep_new_portal, open_stream, send_rows,
-};
 use super::reordering::has_inconsistent_reads;
 use super::savepoint::{
     create_savepoint, find_savepoint, release_savepoint, roll_back_to_savepoint,
 };
-use super::scope::{RequestContext, TransactionScope};
-use super::sequences::finish_sequence_use;
-use super::snapshots::abort_for_conflict;
-use super::statement::{StartedStatement, describe_statement, run_command, start_statement};
 use crate::OutputSink;
-use crate::session::Session;
-use crate::task::is_suspension_error;
+use crate::cursor::pending_rows::{
+    close_cursor, find_declared_snapshot, find_pending_execution, is_declaration,
+};
+use crate::cursor::portal::{
+    check_origin, fetch_rows, get_max_row_count, keep_new_portal, open_stream, send_rows,
+};
+use crate::ddl::oids::log_oid_floor;
+use crate::state::Session;
+use crate::statement::attempts::{AttemptFailure, Attempts};
+use crate::statement::exclusive::{become_exclusive, end_page_writes};
+use crate::statement::execution::{
+    StartedStatement, describe_statement, run_command, start_statement,
+};
+use crate::statement::output::{OutputBuffer, describe_plan};
+use crate::statement::scope::{RequestContext, TransactionScope};
+use crate::statement::sequences::finish_sequence_use;
+use crate::statement::snapshots::abort_for_conflict;
 use crate::transaction::{
     PendingRows, Portal, PortalQuery, Restart, RowOrigin, Stream, Transaction,
 };
@@ -131,7 +133,7 @@ pub async fn run_step(
     }
     if let Some(Err(error)) = scope.connection.as_ref().map(|it| it.check_kept_writes()) {
         scope.forbid_recovery();
-        context.task.progress.is_kept.set(true);
+        context.task.progress.has_irreversible_effect.set(true);
         result = result.and(Err(error));
     }
     if !scope.transaction.is_autocommit {
@@ -358,6 +360,6 @@ async fn run_and_autocommit(
         };
         // This undoes its writes to temp objects.
         (scope.connection.as_mut()).map_or(Ok(()), |it| it.release_snapshot())?;
-        Box::pin(attempts.handle_stop(scope, Stop::Restart(restart))).await?;
+        Box::pin(attempts.handle_attempt_failure(scope, AttemptFailure::Restart(restart))).await?;
     }
 }

@@ -8,6 +8,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::FutureExt;
+use tenure_pages::{PageProvider, Snapshot};
 use tenure_protocol::SessionId;
 use tenure_protocol::statement::{Reply, Request};
 use tokio::sync::oneshot;
@@ -16,8 +17,7 @@ use tokio::time::{Instant, timeout};
 use super::batch::{execute_plan, find_execution, take_connection};
 use crate::Completion;
 use crate::connection::{Connection, Plan};
-use crate::pages::{PageProvider, Snapshot};
-use crate::shared::Shared;
+use crate::state::DatabaseState;
 use crate::task::Task;
 use crate::workers::{BatchJob, BatchedReads, InterruptLog, Job};
 
@@ -29,7 +29,7 @@ const BACKOFF_TIME: Duration = Duration::from_millis(20);
 
 /// Short reads that are running on a worker thread.
 pub struct WorkerBatch {
-    shared: Rc<Shared>,
+    shared: Rc<DatabaseState>,
     snapshot: Rc<Snapshot>,
     provider: PageProvider,
     reads: Arc<BatchedReads>,
@@ -41,7 +41,7 @@ pub struct WorkerBatch {
 fn find_plans(
     connection: &mut Connection,
     requests: &[(SessionId, Request)],
-    shared: &Shared,
+    shared: &DatabaseState,
 ) -> Option<(Vec<Rc<Plan>>, Vec<usize>)> {
     let (mut plans, mut indexes) = (Vec::new(), Vec::new());
     for (session, request) in requests {
@@ -69,7 +69,7 @@ fn find_plans(
 
 impl WorkerBatch {
     pub(crate) fn try_start(
-        shared: &Rc<Shared>,
+        shared: &Rc<DatabaseState>,
         requests: &mut Vec<(SessionId, Request)>,
     ) -> Option<Self> {
         if requests.len() < shared.config.workers?.min_batch_length

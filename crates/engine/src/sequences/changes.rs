@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 use tenure_protocol::Lsn;
 
 use super::counter::Counter;
-use super::counters::{Counters, Marks, Values};
+use super::counters::{Counters, SequenceHighWaterMarks, Values};
 
 /// Which counter a table has in a transaction.
 #[derive(Clone, Default, Serialize, Deserialize)]
@@ -178,15 +178,15 @@ impl SequenceChanges {
     }
 
     /// For the commit of pages, whose `sqlite_sequence` may have outdated marks.
-    pub fn list_all_marks(&self, counters: &Counters) -> Marks {
-        let mut marks = Marks::default();
+    pub fn list_all_marks(&self, counters: &Counters) -> SequenceHighWaterMarks {
+        let mut marks = SequenceHighWaterMarks::default();
         (self.iter_final_counters(counters, counters.iter_tables()))
             .for_each(|(table, it)| marks.add_mark(table, &it));
         marks
     }
 
     /// For the commit of a buffer: adds the marks that its explicit ids make due.
-    pub fn add_due_marks(&self, counters: &Counters, marks: &mut Marks) {
+    pub fn add_due_marks(&self, counters: &Counters, marks: &mut SequenceHighWaterMarks) {
         for (table, counter) in self.iter_final_counters(counters, std::iter::empty()) {
             if counter.is_mark_due() {
                 marks.add_mark(table, &counter);

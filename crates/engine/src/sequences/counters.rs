@@ -11,13 +11,13 @@ pub type Values = BTreeMap<String, StoredValue>;
 
 /// The marks that one commit stores.
 #[derive(Default)]
-pub struct Marks {
+pub struct SequenceHighWaterMarks {
     pub values: Values,
     /// The versions of the counters from which `values` were chosen.
     versions: BTreeSet<u64>,
 }
 
-impl Marks {
+impl SequenceHighWaterMarks {
     pub(super) fn add_mark(&mut self, table: &str, counter: &Counter) {
         let mark = self.values.entry(table.to_owned()).or_default();
         *mark = counter.to_stored_value(counter.choose_mark().max(mark.value));
@@ -101,14 +101,14 @@ impl Counters {
             .any(|table| !self.counters[table].is_logged())
     }
 
-    pub fn list_due_marks(&self) -> Marks {
-        let mut marks = Marks::default();
+    pub fn list_due_marks(&self) -> SequenceHighWaterMarks {
+        let mut marks = SequenceHighWaterMarks::default();
         (self.due_tables.iter()).for_each(|table| marks.add_mark(table, &self.counters[table]));
         marks
     }
 
     /// Follows the commit that has stored `marks`. No other marks may have been stored since they were chosen.
-    pub fn confirm_marks(&mut self, marks: Marks) {
+    pub fn confirm_marks(&mut self, marks: SequenceHighWaterMarks) {
         for (table, mark) in marks.values {
             if let Some(counter) = self.counters.get_mut(&table)
                 && marks.versions.contains(&counter.version)

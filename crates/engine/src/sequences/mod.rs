@@ -4,7 +4,7 @@
 //! high-water *mark*, above which a writer without that counter starts. Three rules keep a value from being
 //! given twice:
 //!
-//! 1. Every commit stores the [`Marks`] that are due.
+//! 1. Every commit stores the [`SequenceHighWaterMarks`] that are due.
 //! 2. A statement that has passed a mark and does not commit logs a new one before it replies.
 //! 3. A writer that has exported its counters continues above their marks, since the candidate may have
 //!    given the values below them without logging anything.
@@ -24,7 +24,7 @@ mod statement;
 mod tests;
 mod usage;
 
-pub use self::counters::{Counters, Marks, Values};
+pub use self::counters::{Counters, SequenceHighWaterMarks, Values};
 pub use self::redefinition::{StoredTable, StoredTables};
 pub use self::rowids::find_free_rowid;
 pub use self::state::{SequencePosition, Sequences};

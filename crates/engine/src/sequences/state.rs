@@ -1,14 +1,15 @@
 //! The sequences of one database and of its sessions, which a handoff moves as one value.
 
+use std::collections::{BTreeMap, BTreeSet};
+
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
-use std::collections::{BTreeMap, BTreeSet};
 use tenure_protocol::page::PageNumber;
 use tenure_protocol::{Lsn, SessionId};
 use tenure_sql::schema::Namespace;
 
 use super::changes::SequenceChanges;
-use super::counters::{Counters, Marks};
+use super::counters::{Counters, SequenceHighWaterMarks};
 
 /// For one session.
 const MAX_CURRENT_VALUE_COUNT: usize = 10_000;
@@ -183,7 +184,7 @@ impl Sequences {
     }
 
     /// Returns the marks that the commit of the buffers of `sessions` must store.
-    pub fn list_commit_marks(&self, sessions: &[SessionId]) -> Marks {
+    pub fn list_commit_marks(&self, sessions: &[SessionId]) -> SequenceHighWaterMarks {
         let mut marks = self.counters.list_due_marks();
         for changes in sessions.iter().filter_map(|it| self.transactions.get(it)) {
             changes.main.add_due_marks(&self.counters, &mut marks);
@@ -192,7 +193,12 @@ impl Sequences {
     }
 
     /// Follows the commit of the transactions of `sessions`, which has stored `marks` and left the head at `lsn`.
-    pub fn confirm_commit(&mut self, sessions: &[SessionId], marks: Marks, lsn: Lsn) {
+    pub fn confirm_commit(
+        &mut self,
+        sessions: &[SessionId],
+        marks: SequenceHighWaterMarks,
+        lsn: Lsn,
+    ) {
         for session in sessions {
             let Some(changes) = self.transactions.remove(session) else {
                 continue;

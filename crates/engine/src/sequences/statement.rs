@@ -12,7 +12,7 @@ use super::redefinition::StoredTables;
 use super::rowids::find_free_rowid;
 use super::state::{CurrentValues, SequenceId, Sequences};
 use super::usage::Usage;
-use crate::coroutine::with_current_task;
+use crate::task::with_current_task;
 
 /// See [`is_sentinel_id`].
 const MIN_SENTINEL_DISTANCE: i64 = 10_000;

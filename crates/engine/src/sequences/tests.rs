@@ -7,7 +7,7 @@ use rand::{RngExt, SeedableRng};
 use tenure_protocol::{Lsn, Revision, SessionId};
 use tenure_sql::schema::Namespace;
 
-use super::{Marks, SequenceRow, Sequences, StatementSequences};
+use super::{SequenceHighWaterMarks, SequenceRow, Sequences, StatementSequences};
 
 const SESSION: SessionId = SessionId {
     gateway: Revision(1),
@@ -28,7 +28,7 @@ struct Writer {
     /// Each with the values of its last attempt.
     statements: Vec<(StatementSequences, Vec<i64>)>,
     /// The high-water marks of a commit that waits for a page.
-    pending_marks: Option<Marks>,
+    pending_marks: Option<SequenceHighWaterMarks>,
     record_count: usize,
 }
 

@@ -15,13 +15,13 @@ use rusqlite::ffi;
 use rusqlite::functions::Context;
 use tenure_protocol::page::PAGE_SIZE;
 use tenure_protocol::{SqlError, SqlState};
+use tenure_runtime::coroutine::{is_stack_exhausted, record_allocation};
+use tenure_runtime::memory::SqliteAccount;
+use tenure_runtime::task::create_stop_error;
 
 use super::pager_cache::install_pager_cache;
 use crate::EngineError;
-use crate::coroutine::{is_stack_exhausted, record_allocation, with_current_task};
-use crate::memory::SqliteAccount;
-use crate::task::Task;
-use crate::task::create_stop_error;
+use crate::task::{Task, with_current_task};
 
 /// A rollback needs no block larger than a cached page with its headers.
 const MAX_ROLLBACK_BLOCK_SIZE: usize = PAGE_SIZE + 1024;

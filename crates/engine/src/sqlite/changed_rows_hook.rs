@@ -4,10 +4,10 @@ use std::ffi::c_int;
 
 use rusqlite::ffi;
 use tenure_protocol::SqlError;
+use tenure_runtime::coroutine::report_failure;
 
-use super::scalar_calls::read_argument;
-use crate::changed_rows::{ChangedRows, Operation, RowKey};
-use crate::coroutine::report_failure;
+use super::functions::scalar_calls::read_argument;
+use crate::row_state::changed_rows::{ChangedRows, Operation, RowKey};
 
 /// `fields` must point to `field_count` values, and `field_count` must be positive.
 unsafe fn read_key(

@@ -4,9 +4,8 @@
 
 use std::cell::Cell;
 
+use tenure_pages::File;
 use tenure_protocol::{SqlError, SqlState};
-
-use super::File;
 
 #[derive(Default)]
 pub(super) struct DiscardedJournal {

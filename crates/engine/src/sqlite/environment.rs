@@ -7,10 +7,19 @@ use std::time::Duration;
 
 use rusqlite::ffi;
 use rusqlite::types::ValueRef;
+use tenure_pages::Storage;
 use tenure_protocol::ClusterVersion;
 use tenure_protocol::messages::activity::SessionActivity;
 use tenure_protocol::statement::{IntervalStyle, Settings, TypeOid};
 use tenure_protocol::{SessionIsolation, SqlError, SqlState};
+use tenure_runtime::clock::get_unix_time_us;
+use tenure_runtime::coroutine::{
+    check_heap, get_heap_growth, record_uninterruptible_work, record_work, report_failure,
+    suspend_until,
+};
+use tenure_runtime::limits::create_limit_error;
+use tenure_runtime::memory::{MIN_RESERVED_SIZE, Reservation};
+use tenure_runtime::task::create_stop_error;
 use tenure_sql::procedural::{MemoryReservation, RoutineRunner};
 use tenure_sql::schema::{Namespace, Row, SchemaSource, load_user_type};
 use tenure_sql::{
@@ -19,15 +28,7 @@ use tenure_sql::{
 };
 
 use super::Handle;
-use crate::config::create_limit_error;
-use crate::coroutine::{
-    check_heap, get_heap_growth, record_uninterruptible_work, record_work, report_failure,
-    suspend_until, with_current_task,
-};
-use crate::interface::Storage;
-use crate::memory::{MIN_RESERVED_SIZE, Reservation};
-use crate::task::create_stop_error;
-use crate::task::{Task, get_unix_time_us};
+use crate::task::{Task, with_current_task};
 
 /// The current task, or the system clock in UTC without limits outside one.
 pub struct SystemEnvironment;

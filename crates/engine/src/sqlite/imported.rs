@@ -5,6 +5,7 @@
 use rusqlite::limits::Limit;
 use rusqlite::{Connection, ffi};
 use tenure_protocol::SqlError;
+use tenure_runtime::limits::Limits;
 use tenure_sql::Type;
 use tenure_sql::portable::{FileTypes, apply_call_limits, find_module_name, list_called_functions};
 use tenure_sql::schema::{Row, Schema, SchemaCache, SchemaSource};
@@ -12,7 +13,6 @@ use tenure_sql::schema::{Row, Schema, SchemaCache, SchemaSource};
 use super::authorizer::Authorizer;
 use super::handle::{MAX_FUNCTION_ARGUMENT_COUNT, convert_error};
 use super::read_rows;
-use crate::config::Limits;
 
 /// Returns the text to store for the definition `sql`, or the error that creating it would give.
 pub fn confine_definition(sql: &str, is_export: bool) -> Result<String, SqlError> {

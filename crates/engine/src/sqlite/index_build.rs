@@ -5,6 +5,7 @@ use std::ptr::{self, NonNull};
 use std::rc::Rc;
 
 use rusqlite::ffi::{SQLITE_CONSTRAINT, SQLITE_NOMEM, SQLITE_OK, sqlite3, sqlite3_errstr};
+use tenure_pages::LeafScan;
 use tenure_protocol::page::PageNumber;
 use tenure_protocol::{SqlError, SqlState};
 use tenure_sql::map_error;
@@ -13,7 +14,7 @@ use tenure_transaction::{FieldFormat, FieldSet, TreeId};
 use super::statement::convert_string;
 use super::trees::find_collation;
 use super::{Handle, Statement};
-use crate::coroutine::with_current_task;
+use crate::task::with_current_task;
 
 /// What a statement has done before it excludes other commits.
 pub trait PreparedIndexChange {
@@ -25,6 +26,12 @@ pub trait PreparedIndexChange {
     /// Returns true, once, if the page is known to be an index leaf without overflow pages.
     fn take_plain_leaf(&self, _number: PageNumber) -> bool {
         false
+    }
+}
+
+impl PreparedIndexChange for LeafScan {
+    fn take_plain_leaf(&self, number: PageNumber) -> bool {
+        LeafScan::take_plain_leaf(self, number)
     }
 }
 

@@ -10,11 +10,11 @@ use std::{ptr, slice};
 
 use rusqlite::{Connection, ffi};
 use tenure_protocol::SqlError;
+use tenure_runtime::coroutine::report_failure;
 use tenure_sql::describe_violation;
 
 use super::statement::convert_string;
 use super::{Handle, SystemEnvironment};
-use crate::coroutine::report_failure;
 use crate::foreign_keys::{
     CheckKind, ChildWrite, DeferredChecks, Event, EventQueue, KeyChecker, KeyDescription,
     NextEvent, Violation,

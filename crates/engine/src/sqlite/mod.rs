@@ -3,11 +3,9 @@
 
 #![allow(unsafe_code)]
 
-mod aggregates;
 mod allocator;
 mod authorizer;
 mod changed_rows_hook;
-mod channel_functions;
 mod discarded_journal;
 mod environment;
 mod functions;
@@ -17,27 +15,20 @@ mod index_build;
 mod key_hook;
 mod page_snapshots;
 mod pager_cache;
-mod pattern;
 mod pragma;
 mod routine_hook;
 mod row_hook;
-mod row_source;
 mod rows;
 mod saved_pages;
-mod scalar_calls;
-mod sequence_functions;
 mod sequence_hook;
 mod sequence_table;
-mod slow_functions;
 mod statement;
 mod temp_copy;
 mod temp_file;
 mod temp_types;
 #[cfg(test)]
 mod tests;
-mod text_functions;
 mod trees;
-mod update_marks;
 mod vfs;
 mod zone_hook;
 
@@ -45,6 +36,7 @@ use std::sync::LazyLock;
 
 pub use authorizer::{Effects, STATISTICS_PREFIX, TableUse};
 pub use environment::SystemEnvironment;
+pub use functions::row_source::{StaticEnvironment, register_row_source};
 pub use functions::{convert_result, convert_value, register_dialect_functions};
 pub use handle::{Handle, TransactionState};
 pub use imported::{
@@ -55,7 +47,6 @@ pub use key_hook::enable_key_queue;
 pub use page_snapshots::StatementSnapshot;
 pub use pragma::{PragmaAssignment, check_pragma_change, format_pragma_changes};
 pub use routine_hook::RawSubtransaction;
-pub use row_source::{StaticEnvironment, register_row_source};
 pub use rows::read_rows;
 pub use statement::{ConflictAction, ProgramUse, Statement, StepResult};
 pub use temp_copy::{PageSet, TempCopy};
@@ -65,7 +56,6 @@ pub use trees::{
     ClauseOutcome, ClauseRow, KeyLookup, PageLogPosition, SCHEMA_TREE, Tracker, TreeAccess,
     VIEW_AND_TRIGGER_TREE, WritePosition,
 };
-pub use vfs::{BufferStamp, File};
 
 use crate::EngineError;
 

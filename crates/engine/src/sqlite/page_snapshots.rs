@@ -5,11 +5,11 @@ use std::ffi::{c_int, c_void};
 
 use rusqlite::ffi;
 use tenure_protocol::SqlError;
+use tenure_runtime::coroutine::report_failure;
 use tenure_transaction::TreeId;
 
 use super::Handle;
 use super::saved_pages::{SavedPages, TreeVersion};
-use crate::coroutine::report_failure;
 
 /// The writes that a statement's reads see. The default shows all of them.
 #[derive(Clone, Copy, Default)]

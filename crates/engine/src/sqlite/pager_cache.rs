@@ -11,9 +11,8 @@ use std::rc::Rc;
 use std::sync::OnceLock;
 
 use rusqlite::ffi;
+use tenure_pages::BufferStamp;
 use tenure_protocol::page::PageNumber;
-
-use super::BufferStamp;
 
 static DEFAULT_METHODS: OnceLock<Methods> = OnceLock::new();
 

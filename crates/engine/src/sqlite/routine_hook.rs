@@ -10,8 +10,7 @@ use tenure_sql::map_error;
 use tenure_sql::procedural::RoutineRunner;
 use tenure_transaction::TreeId;
 
-use super::Handle;
-use super::PageLogPosition;
+use super::{Handle, PageLogPosition};
 
 #[repr(C)]
 #[derive(Default)]

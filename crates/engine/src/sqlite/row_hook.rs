@@ -6,7 +6,7 @@ use std::ptr;
 use rusqlite::ffi;
 
 use super::Handle;
-use crate::coroutine::with_current_task;
+use crate::task::with_current_task;
 
 pub(super) fn set_row_hook(handle: &Handle, is_enabled: bool) {
     let hook = is_enabled.then_some(handle_row_write as _);

@@ -5,13 +5,13 @@
 use std::collections::hash_map::Entry;
 
 use rustc_hash::{FxHashMap, FxHashSet};
+use tenure_pages::File;
 use tenure_protocol::SqlError;
+use tenure_runtime::coroutine::record_uninterruptible_work;
 use tenure_sql::procedural::create_unsupported_error;
 use tenure_transaction::TreeId;
 
-use super::File;
 use super::temp_file::TempFile;
-use crate::coroutine::record_uninterruptible_work;
 
 /// Mirrors the C enum.
 #[repr(C)]

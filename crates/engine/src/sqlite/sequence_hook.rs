@@ -2,12 +2,12 @@
 
 use std::ffi::{CStr, c_char, c_int};
 
+use tenure_runtime::coroutine::{record_work, report_failure};
 use tenure_sql::schema::Namespace;
 use tenure_transaction::{Key, LockMode, LockRequest, TreeId};
 
-use crate::coroutine::{record_work, report_failure, with_current_task};
 use crate::sequences::{SequenceRow, StatementSequences, find_free_rowid};
-use crate::task::Task;
+use crate::task::{Task, with_current_task};
 
 /// The cost of one id and of SQLite's search for it, in the unit of [`record_work`].
 const ID_COST: usize = 256;

@@ -5,13 +5,13 @@ use std::collections::BTreeSet;
 
 use rusqlite::{Connection, OptionalExtension, Row};
 use tenure_protocol::SqlError;
+use tenure_runtime::coroutine::run_undivided;
 use tenure_sql::schema::{Namespace, defines_serial_key};
 use tenure_sql::sequence_calls::{
     COUNTER_DEFINITION_PREFIX, iter_counter_names, render_uncalled_count,
 };
 
 use super::Handle;
-use crate::coroutine::run_undivided;
 use crate::sequences::{StoredTable, StoredTables, Values};
 
 impl Handle {

@@ -1,20 +1,20 @@
 //! A prepared statement that keeps its connection open, so that a cache or a cursor can own it.
 
-use super::SystemEnvironment;
-use crate::coroutine::{report_failure, with_current_task};
 use std::ffi::{CStr, c_char, c_int};
 use std::ptr::{self, NonNull};
 use std::rc::Rc;
 use std::slice;
-use tenure_sql::describe_violation;
 
 use rusqlite::ffi;
 use tenure_protocol::{SqlError, SqlState};
+use tenure_runtime::coroutine::report_failure;
 use tenure_sql::Value;
+use tenure_sql::describe_violation;
 use tenure_transaction::TreeId;
 
 use super::routine_hook::collect_trees;
-use super::{Handle, StatementSnapshot};
+use super::{Handle, StatementSnapshot, SystemEnvironment};
+use crate::task::with_current_task;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum StepResult {

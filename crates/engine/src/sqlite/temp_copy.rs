@@ -12,12 +12,13 @@ use std::rc::Rc;
 
 use bytes::Bytes;
 use rusqlite::{Connection, ffi};
+use tenure_pages::File;
 use tenure_protocol::page::{PAGE_SIZE, PageImage, PageNumber};
 use tenure_protocol::{SqlError, SqlState};
 use tenure_sql::map_error;
 
+use super::Handle;
 use super::handle::{convert_error, open_connection};
-use super::{File, Handle};
 
 /// A database file that holds only the pages which are in transit.
 #[derive(Default)]

@@ -9,16 +9,15 @@ use std::rc::Rc;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
+use tenure_pages::File;
 use tenure_protocol::page::{PAGE_SIZE, ZERO_PAGE};
 use tenure_protocol::{SqlError, SqlState};
+use tenure_runtime::coroutine::{record_allocation, record_uninterruptible_work};
+use tenure_runtime::limits::{Limits, create_limit_error};
+use tenure_runtime::memory::{MemoryAccount, Reservation, free_memory};
+use tenure_runtime::spill_file::{SpillFile, SpillSpace};
 
-use super::File;
-use crate::Limits;
-use crate::config::create_limit_error;
-use crate::coroutine::{record_allocation, record_uninterruptible_work, with_current_task};
-use crate::memory::{MemoryAccount, Reservation, free_memory};
-use crate::spill_file::{SpillFile, SpillSpace};
-use crate::task::Task;
+use crate::task::{Task, with_current_task};
 
 /// A file grows by blocks, since moving a large one to a new allocation would stall the thread.
 const BLOCK_SIZE: usize = 16 << 10;

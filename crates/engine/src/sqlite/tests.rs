@@ -2,9 +2,10 @@
 
 use std::rc::Rc;
 
+use tenure_runtime::limits::Limits;
+
 use super::temp_file::TempFile;
 use super::{Handle, initialize_sqlite};
-use crate::Limits;
 
 #[test]
 fn authorizer_denies_files_and_transaction_control() {

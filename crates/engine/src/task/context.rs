@@ -5,19 +5,19 @@ use std::rc::{Rc, Weak};
 use std::sync::Arc;
 use std::sync::atomic::AtomicUsize;
 
+use tenure_pages::Storage;
+use tenure_runtime::cpu_share::CpuShare;
+use tenure_runtime::memory::{MemoryAccount, SqliteAccount};
+use tenure_runtime::spill_file::SpillSpace;
+use tenure_runtime::stall_budget::StallBudget;
 use tenure_sql::{OidFloor, TempOidCounter};
 use tokio::sync::Semaphore;
 
 use crate::DatabaseConfig;
-use crate::cpu_share::CpuShare;
-use crate::interface::Storage;
 use crate::locks::Locks;
-use crate::memory::{MemoryAccount, SqliteAccount};
-use crate::row_tracker::RowTrackers;
+use crate::row_state::row_tracker::RowTrackers;
 use crate::sequences::Sequences;
-use crate::spill_file::SpillSpace;
 use crate::sqlite::{TempSpace, TempTypeRegistry};
-use crate::stall_budget::StallBudget;
 
 pub struct TaskContext {
     pub storage: Option<Weak<dyn Storage>>,
@@ -85,7 +85,7 @@ impl TaskContext {
             function_queue: budgets.function_queue,
             temp_space: Rc::new(TempSpace::new(&memory_account, budgets.temp_bytes, limits)),
             temp_types: TempTypeRegistry::default(),
-            spill_space: Rc::new(SpillSpace::new(config)),
+            spill_space: Rc::new(SpillSpace::new(config.spill_directory, limits)),
             sqlite_account: SqliteAccount::new(&memory_account),
             memory_account,
             max_value_size_bytes: limits.max_value_size_bytes,

@@ -3,19 +3,19 @@
 use std::cell::{Cell, OnceCell, RefCell};
 use std::rc::Weak;
 use std::sync::Arc;
-use std::time::SystemTime;
 
 use tenure_protocol::statement::{Execution, SessionState, Settings, Step};
 use tenure_protocol::{Lsn, SessionId};
+use tenure_runtime::clock::get_unix_time_us;
 use tenure_sql::SystemCatalog;
 use tenure_sql::schema::CatalogCache;
 use tenure_sql::settings::TRANSACTION_AGE_ENTRY;
 use tenure_transaction::ChannelActions;
 
+use super::StepInputs;
 use super::nested::NestedRecord;
 use crate::sequences::StatementSequences;
 use crate::sqlite::{Handle, PreparedIndexChange};
-use crate::step_inputs::StepInputs;
 
 #[derive(Default)]
 pub struct StatementEnvironment {
@@ -92,10 +92,4 @@ impl StatementEnvironment {
             });
         }
     }
-}
-
-pub fn get_unix_time_us() -> u64 {
-    SystemTime::UNIX_EPOCH
-        .elapsed()
-        .map_or(0, |elapsed| elapsed.as_micros() as u64)
 }

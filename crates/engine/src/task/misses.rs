@@ -3,8 +3,9 @@
 use std::cell::Cell;
 use std::time::Duration;
 
+use tenure_pages::PageMiss;
+
 use super::Task;
-use crate::pages::PageMiss;
 
 #[derive(Default)]
 pub(super) struct MissDeferral {

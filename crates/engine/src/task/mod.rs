@@ -5,39 +5,33 @@
 //! decisions that depend on several of its parts.
 
 mod context;
-mod control;
+mod coroutine;
 mod environment;
-mod errors;
-mod failure;
 mod misses;
 mod nested;
+mod page_access;
 mod placement;
 mod progress;
-mod usage;
+mod step_inputs;
 
 use std::cell::{Cell, RefCell};
 use std::rc::Rc;
 
+use tenure_pages::RemotePages;
 use tenure_protocol::statement::SessionState;
 use tenure_protocol::{SqlError, SqlState};
+use tenure_runtime::task::{CallbackFailure, ResourceUsage, TaskControl, create_stop_error};
 
 pub use self::context::{SharedBudgets, TaskContext};
-pub use self::control::Interrupt;
-use self::control::TaskControl;
+pub use self::coroutine::{run_coroutine, with_current_task};
 use self::environment::StatementEnvironment;
-pub use self::environment::get_unix_time_us;
-pub use self::errors::{
-    create_stop_error, create_suspension_error, is_stop_error, is_suspension_error,
-};
-use self::failure::CallbackFailure;
 use self::misses::MissDeferral;
+pub use self::page_access::with_page_task;
 pub use self::placement::Placement;
 use self::placement::StepPlacement;
 use self::progress::StepProgress;
-pub use self::progress::{BlockReason, Mobility, StatementObservation};
-use self::usage::ResourceUsage;
-use crate::cpu_share::EXEMPT_TIME;
-use crate::pages::RemotePages;
+pub use self::progress::{BlockReason, StatementObservation, TransferReadiness};
+pub use self::step_inputs::StepInputs;
 
 pub type CommitCheck = Box<dyn Fn() -> Result<(), SqlError>>;
 
@@ -131,9 +125,9 @@ impl Task {
     }
 
     /// Precedes an effect that a suspension would not undo. A cancel can still fail the step afterwards.
-    pub fn keep_step(&self) -> Result<(), SqlError> {
+    pub fn record_irreversible_effect(&self) -> Result<(), SqlError> {
         self.check_interrupt()?;
-        self.progress.is_kept.set(true);
+        self.progress.has_irreversible_effect.set(true);
         Ok(())
     }
 
@@ -163,32 +157,5 @@ impl Task {
     pub fn defer_preemption(&self) {
         let duration = self.context.cpu_share.get_max_extension();
         (self.usage.min_preemption_time).set(self.usage.cpu_time.get() + duration);
-    }
-
-    pub fn must_wait_for_slice(&self) -> bool {
-        if self.context.cpu_share.yields_always.get() {
-            return self.usage.can_yield;
-        }
-        self.usage.can_yield
-            && self.usage.cpu_time.get() > EXEMPT_TIME.max(self.usage.min_preemption_time.get())
-            && !(self.context.cpu_share)
-                .can_continue(self.usage.cpu_time.get(), self.usage.has_priority.get())
-    }
-
-    /// A worker has no short requests whose latency that would protect.
-    pub fn must_pause_for_stalls(&self) -> bool {
-        self.usage.can_yield
-            && self.remote_pages.is_none()
-            && self.usage.has_large_value()
-            && self.context.stall_budget.is_exceeded()
-            && self.check_interrupt().is_ok()
-    }
-
-    /// SQLite continues after some failed allocations, such as those of its page caches.
-    pub fn check_refused_allocation(&self) -> Result<(), SqlError> {
-        match self.failure.is_refused_allocation.get() && !self.is_committing() {
-            true => Err(create_stop_error()),
-            false => Ok(()),
-        }
     }
 }

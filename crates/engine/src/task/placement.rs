@@ -4,8 +4,9 @@ use std::cell::Cell;
 use std::time::Duration;
 
 use tenure_protocol::SqlError;
+use tenure_runtime::task::create_stop_error;
 
-use super::{Task, create_stop_error};
+use super::Task;
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub enum Placement {

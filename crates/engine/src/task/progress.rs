@@ -24,7 +24,7 @@ pub enum BlockReason {
 
 /// What a freeze must know of a session whose request has taken it out of the session table.
 #[derive(Clone, Copy, Default)]
-pub struct Mobility {
+pub struct TransferReadiness {
     pub block_reason: Option<BlockReason>,
     pub transaction: Option<StateId>,
     /// The memory of all that can be sent ahead of a freeze.
@@ -40,7 +40,7 @@ pub struct Mobility {
     pub has_started_cursor: bool,
 }
 
-impl Mobility {
+impl TransferReadiness {
     pub fn with_cursor(self, opens_cursor: bool) -> Self {
         Self {
             is_tied_to_connection: self.is_tied_to_connection || opens_cursor,
@@ -59,7 +59,7 @@ pub struct StatementObservation {
 /// How far the current step of a request has come.
 #[derive(Default)]
 pub struct StepProgress {
-    pub mobility: Cell<Mobility>,
+    pub transfer_readiness: Cell<TransferReadiness>,
     /// A freeze has let it finish. Its transaction may then move without locks, also after a thaw.
     pub is_late: Cell<bool>,
     /// It has started to change anything but its outputs.
@@ -69,7 +69,7 @@ pub struct StepProgress {
     pub is_waiting_for_lock: Cell<bool>,
     pub has_sent_partial: Cell<bool>,
     /// It has an effect that a suspension would not undo, so it postpones a freeze until it ends.
-    pub is_kept: Cell<bool>,
+    pub has_irreversible_effect: Cell<bool>,
     /// The running attempt will be undone, and only goes on to collect its locks.
     pub is_attempt_stale: Cell<bool>,
     /// The start of the running attempt's first `pg_sleep`.
@@ -109,7 +109,7 @@ impl StepProgress {
         self.is_writing.set(false);
         self.is_vacuum.set(false);
         self.has_sent_partial.set(false);
-        self.is_kept.set(false);
+        self.has_irreversible_effect.set(false);
         self.restart_attempt();
         self.wait_count.set(0);
         self.check_count.set(0);
@@ -127,12 +127,13 @@ impl StepProgress {
         self.first_sleep_time.set(None);
     }
 
-    /// Postpones a freeze until the session's mobility is next computed.
+    /// Postpones a freeze until the session's transfer readiness is next computed.
     pub fn forbid_move(&self) {
-        self.mobility.update(|mobility| Mobility {
-            block_reason: Some(BlockReason::LargeTransaction),
-            ..mobility
-        });
+        self.transfer_readiness
+            .update(|transfer_readiness| TransferReadiness {
+                block_reason: Some(BlockReason::LargeTransaction),
+                ..transfer_readiness
+            });
     }
 
     pub fn record_sleep(&self) {

@@ -6,6 +6,9 @@ use std::rc::{Rc, Weak};
 use std::time::Duration;
 
 use tenure_protocol::{ErrorOrigin, IsolationLevel, Lsn, SessionId, SqlError, SqlState};
+use tenure_runtime::coroutine::{block_on, record_work};
+use tenure_runtime::memory::{MIN_RESERVED_SIZE, Reservation};
+use tenure_runtime::task::create_stop_error;
 use tenure_sql::{LockStrength, WaitPolicy};
 use tenure_transaction::{
     Key, KeyRange, LockMode, LockRequest, Read, ReadSet, RemovedRow, RowLocation, RowWrite,
@@ -14,14 +17,12 @@ use tenure_transaction::{
 
 use super::table_reads::create_overwrite_error;
 use super::{PageRemovals, PageRowLog, StatementScans, TableReads, create_update_conflict_error};
-use crate::clause_state::{ClaimId, CursorKeys};
-use crate::coroutine::{block_on, record_work};
 use crate::locks::{LockWaiter, RecordingGuard};
-use crate::memory::{MIN_RESERVED_SIZE, Reservation};
+use crate::row_state::clause_state::{ClaimId, CursorKeys};
 use crate::sqlite::{
     ClauseOutcome, ClauseRow, KeyLookup, PageLogPosition, SCHEMA_TREE, TreeAccess, WritePosition,
 };
-use crate::task::{Task, create_stop_error};
+use crate::task::Task;
 
 /// The cost of a lock and a buffer entry, in the unit of [`record_work`].
 const WRITE_COST: usize = 2048;

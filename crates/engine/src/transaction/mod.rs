@@ -41,10 +41,11 @@ pub use self::portal::{
 pub use self::statement_scans::StatementScans;
 pub use self::table_reads::TableReads;
 pub use self::unfetched_writes::{UnfetchedWrites, WriteTracker};
+use tenure_pages::Snapshot;
+use tenure_runtime::memory::{MemoryAccount, Reservation, free_memory};
+
 use crate::foreign_keys::{DeferredChecks, DeferredPosition};
 use crate::locks::{Locks, RecordingGuard};
-use crate::memory::{MemoryAccount, Reservation, free_memory};
-use crate::pages::Snapshot;
 use crate::sequences::SequencePosition;
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -56,7 +57,7 @@ pub struct Savepoint {
     pub deferred_position: DeferredPosition,
     pub sequence_position: SequencePosition,
     /// Present if the transaction was writing pages.
-    pub page_position: Option<crate::pages::UndoPosition>,
+    pub page_position: Option<tenure_pages::UndoPosition>,
     pub page_removal_count: usize,
     /// A handoff empties [`Transaction::page_rows`].
     #[serde(skip)]

@@ -6,17 +6,17 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
+use tenure_pages::Snapshot;
 use tenure_protocol::Lsn;
 use tenure_protocol::statement::{CursorId, Execution, SessionState};
 use tenure_sql::procedural::{InputPosition, RowSet};
 use tenure_sql::{Translation, Type};
 use tenure_transaction::TreeId;
 
-use crate::clause_state::{LockedRow, TempRow};
 use crate::connection::{Connection, RunningPlan};
-use crate::pages::Snapshot;
+use crate::row_state::clause_state::{LockedRow, TempRow};
 use crate::sqlite::WritePosition;
-use crate::step_inputs::StepInputs;
+use crate::task::StepInputs;
 use crate::workers::WorkerQuery;
 
 pub struct Portal {

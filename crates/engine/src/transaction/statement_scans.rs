@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use tenure_protocol::Lsn;
 use tenure_transaction::{Key, KeyRange, Read, ReadSet, Scans, SkippedRows, SortBound, TreeId};
 
-use crate::clause_state::ClaimId;
+use crate::row_state::clause_state::ClaimId;
 
 /// Each further read of a query covers its whole tree. From twice as many on, it also has no filter.
 const MAX_READ_COUNT: usize = 128;

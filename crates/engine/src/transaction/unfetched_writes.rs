@@ -7,7 +7,7 @@ use tenure_protocol::SqlError;
 use tenure_protocol::statement::CursorId;
 use tenure_sql::procedural::{CallTiming, create_unsupported_error};
 
-use crate::coroutine::with_current_task;
+use crate::task::with_current_task;
 
 /// Finds the last row of a running query for which one of its calls has written. Runs on a coroutine.
 pub struct WriteTracker {

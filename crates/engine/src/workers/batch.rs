@@ -1,4 +1,4 @@
-//! Runs a batch of short autocommit reads on a replica. It stops at the first that fails, waits or takes too long.
+//! Runs a batch of short autocommit reads on a worker database. It stops at the first that fails, waits or takes too long.
 
 use std::rc::Rc;
 use std::sync::atomic::Ordering::Relaxed;
@@ -8,14 +8,14 @@ use futures::FutureExt;
 use tenure_protocol::statement::{Reply, Request, SessionState, Step};
 use tenure_protocol::{SessionId, SqlError};
 
+use super::database::WorkerDatabase;
 use super::messages::{BatchJob, BatchedReads};
-use super::replica::Replica;
 use crate::connection::{Connection, Plan};
 use crate::task::Task;
 
 const MAX_READ_TIME: Duration = Duration::from_micros(200);
 
-impl Replica {
+impl WorkerDatabase {
     pub async fn run_batch(self: Rc<Self>, job: Box<BatchJob>) {
         self.context.database_name.replace(job.database_name);
         let (pages, cpu_share) = (Rc::new(job.pages), &self.context.cpu_share);

@@ -8,20 +8,21 @@ use std::time::Duration;
 
 use rustc_hash::FxHashMap;
 use tenure_protocol::SessionId;
+use tenure_runtime::task::Interrupt;
 use tokio::sync::mpsc;
 use tokio::time::Instant;
 
-use super::messages::{Job, LoadCounter, ReplicaSpec, WorkerUsage};
+use super::messages::{Job, LoadCounter, WorkerDatabaseSpec, WorkerUsage};
 use crate::DatabaseConfig;
-use crate::task::{Interrupt, TaskContext};
+use crate::task::TaskContext;
 
 /// The sessions of a batch have no task in the session table that could be interrupted.
 pub type InterruptLog = RefCell<FxHashMap<SessionId, Interrupt>>;
 
 /// The database's use of one worker.
 #[derive(Default)]
-struct ReplicaHandle {
-    /// `None` while the worker has no replica that takes new jobs.
+struct WorkerDatabaseHandle {
+    /// `None` while the worker has no worker database that takes new jobs.
     jobs: Option<mpsc::UnboundedSender<Job>>,
     load: LoadCounter,
 }
@@ -29,7 +30,7 @@ struct ReplicaHandle {
 #[derive(Default)]
 pub struct Dispatcher {
     /// Empty, or one for each worker of the pool.
-    replicas: RefCell<Vec<ReplicaHandle>>,
+    worker_databases: RefCell<Vec<WorkerDatabaseHandle>>,
     usage: Arc<WorkerUsage>,
     interrupt_logs: RefCell<Vec<Weak<InterruptLog>>>,
     pub next_batch_at: Cell<Option<Instant>>,
@@ -45,17 +46,21 @@ impl Dispatcher {
         self.usage.hit_count.load(Relaxed)
     }
 
-    /// Makes each worker free its replica, once the queries on that have ended.
-    pub fn release_replicas(&self) {
-        (self.replicas.borrow_mut().iter_mut()).for_each(|replica| replica.jobs = None);
+    /// Makes each worker free its worker database, once the queries on that have ended.
+    pub fn release_worker_databases(&self) {
+        (self.worker_databases.borrow_mut().iter_mut())
+            .for_each(|worker_database| worker_database.jobs = None);
     }
 
     /// Returns the index of the least loaded worker that the database may use. `config` must have workers.
     pub(super) fn choose_worker(&self, config: &DatabaseConfig) -> usize {
         let worker_config = config.workers.expect("the database has workers");
-        let (workers, mut replicas) = (&worker_config.pool.workers, self.replicas.borrow_mut());
-        replicas.resize_with(workers.len(), ReplicaHandle::default);
-        let is_used = |index: &usize| replicas[*index].load.count_parts() > 0;
+        let (workers, mut worker_databases) = (
+            &worker_config.pool.workers,
+            self.worker_databases.borrow_mut(),
+        );
+        worker_databases.resize_with(workers.len(), WorkerDatabaseHandle::default);
+        let is_used = |index: &usize| worker_databases[*index].load.count_parts() > 0;
         let mut indexes = Vec::from_iter((0..workers.len()).filter(is_used));
         if indexes.len() < worker_config.max_worker_count {
             indexes = Vec::from_iter(0..workers.len());
@@ -63,7 +68,7 @@ impl Dispatcher {
         let get_cost = |&index: &usize| {
             (
                 workers[index].load.count_parts(),
-                replicas[index].jobs.is_none(),
+                worker_databases[index].jobs.is_none(),
             )
         };
         (indexes.into_iter().min_by_key(get_cost)).expect("the database may use a worker")
@@ -100,17 +105,17 @@ impl Dispatcher {
     }
 
     pub fn send_job(&self, config: &DatabaseConfig, context: &TaskContext, index: usize, job: Job) {
-        let (workers, mut replicas) = (
+        let (workers, mut worker_databases) = (
             &config
                 .workers
                 .expect("the database has workers")
                 .pool
                 .workers,
-            self.replicas.borrow_mut(),
+            self.worker_databases.borrow_mut(),
         );
-        let start_replica = || {
+        let start_worker_database = || {
             let (sender, jobs) = mpsc::unbounded_channel();
-            let _ = workers[index].replicas.send(ReplicaSpec {
+            let _ = workers[index].worker_databases.send(WorkerDatabaseSpec {
                 config: *config,
                 budgets: context.share_budgets(),
                 usage: self.usage.clone(),
@@ -119,9 +124,9 @@ impl Dispatcher {
             sender
         };
         // A failure closes the job's channels.
-        let _ = replicas[index]
+        let _ = worker_databases[index]
             .jobs
-            .get_or_insert_with(start_replica)
+            .get_or_insert_with(start_worker_database)
             .send(job);
         self.query_count.update(|count| count + 1);
     }
@@ -131,7 +136,7 @@ impl Dispatcher {
         let pool = config.workers.expect("the database has workers").pool;
         [
             &pool.workers[index].load,
-            &self.replicas.borrow()[index].load,
+            &self.worker_databases.borrow()[index].load,
         ]
         .map(LoadCounter::clone)
     }

@@ -6,6 +6,7 @@ use std::sync::atomic::AtomicU64;
 use std::time::Duration;
 
 use bytes::Bytes;
+use tenure_pages::{RemotePages, Version};
 use tenure_protocol::statement::{Column, Execution, Output, Reply, Request, SessionState};
 use tenure_protocol::{SessionId, SqlError};
 use tenure_sql::Translation;
@@ -14,9 +15,7 @@ use tokio::sync::{mpsc, oneshot};
 
 use crate::DatabaseConfig;
 use crate::connection::{Connection, Plan};
-use crate::pages::{RemotePages, Version};
-use crate::step_inputs::StepInputs;
-use crate::task::{SharedBudgets, Task};
+use crate::task::{SharedBudgets, StepInputs, Task};
 
 /// What one database has used on all workers.
 #[derive(Default)]
@@ -25,8 +24,8 @@ pub struct WorkerUsage {
     pub hit_count: AtomicU64,
 }
 
-/// The replica lasts until `jobs` is closed and its jobs have ended.
-pub struct ReplicaSpec {
+/// The worker database lasts until `jobs` is closed and its jobs have ended.
+pub struct WorkerDatabaseSpec {
     pub config: DatabaseConfig,
     pub budgets: SharedBudgets,
     pub usage: Arc<WorkerUsage>,

@@ -1,23 +1,23 @@
 //! Runs queries on the node's worker threads, so that they delay no commit.
 //!
 //! A request stays on its writer's thread, with its snapshot, locks, interrupts and output. Only the run of its
-//! SQLite statement moves. A worker has a `replica` of each database that uses it: its own connections and plans,
+//! SQLite statement moves. A worker has its own instance of each database that uses it: its own connections and plans,
 //! over the pages that the writer's cache publishes. The threads share only immutable data, counters and channels.
 //!
 //! - `query` is the request's handle to a query on a worker.
 //! - `dispatcher` chooses the worker, within the database's limit.
 //! - `pool` is the node's threads.
-//! - `batch` runs short reads on a replica.
-//! - `replica` runs one database's queries on one thread, with `read_only` access.
+//! - `batch` runs short reads on a worker database.
+//! - `database` runs one database's queries on one thread, with `read_only` access.
 //! - `messages` is what the two sides send each other.
 
 mod batch;
+mod database;
 mod dispatcher;
 mod messages;
 mod pool;
 mod query;
 mod read_only;
-mod replica;
 
 pub use self::dispatcher::{Dispatcher, InterruptLog};
 pub use self::messages::{BatchJob, BatchedReads, Job, Part, PartOptions};

@@ -5,8 +5,8 @@ use std::time::Duration;
 
 use tokio::sync::mpsc;
 
-use super::messages::{Job, LoadCounter, ReplicaSpec};
-use super::replica::Replica;
+use super::database::WorkerDatabase;
+use super::messages::{Job, LoadCounter, WorkerDatabaseSpec};
 
 /// A writer then gets three quarters of a core that it shares with a worker.
 const NICE_INCREMENT: i32 = 5;
@@ -24,7 +24,7 @@ pub struct WorkerConfig {
 
 #[derive(Debug)]
 pub(super) struct WorkerHandle {
-    pub replicas: mpsc::UnboundedSender<ReplicaSpec>,
+    pub worker_databases: mpsc::UnboundedSender<WorkerDatabaseSpec>,
     pub load: LoadCounter,
 }
 
@@ -35,19 +35,19 @@ pub struct WorkerPool {
 
 /// The work of one thread.
 pub struct Worker {
-    replicas: mpsc::UnboundedReceiver<ReplicaSpec>,
+    worker_databases: mpsc::UnboundedReceiver<WorkerDatabaseSpec>,
 }
 
 impl WorkerPool {
     /// The caller must give each [`Worker`] a thread of its own.
     pub fn new(worker_count: usize) -> (Self, Vec<Worker>) {
         let create_worker = |_| {
-            let (sender, replicas) = mpsc::unbounded_channel();
+            let (sender, worker_databases) = mpsc::unbounded_channel();
             let handle = WorkerHandle {
-                replicas: sender,
+                worker_databases: sender,
                 load: LoadCounter::default(),
             };
-            (handle, Worker { replicas })
+            (handle, Worker { worker_databases })
         };
         let (workers, threads) = (0..worker_count).map(create_worker).unzip();
         (Self { workers }, threads)
@@ -60,18 +60,18 @@ impl Worker {
     pub async fn run_queries(mut self) {
         // On Linux this sets the priority of one thread.
         let _ = rustix::process::nice(NICE_INCREMENT);
-        while let Some(spec) = self.replicas.recv().await {
-            tokio::task::spawn_local(run_replica(spec));
+        while let Some(spec) = self.worker_databases.recv().await {
+            tokio::task::spawn_local(run_worker_database(spec));
         }
     }
 }
 
-async fn run_replica(mut spec: ReplicaSpec) {
-    let replica = Rc::new(Replica::new(&spec.config, spec.budgets, spec.usage));
+async fn run_worker_database(mut spec: WorkerDatabaseSpec) {
+    let worker_database = Rc::new(WorkerDatabase::new(&spec.config, spec.budgets, spec.usage));
     while let Some(job) = spec.jobs.recv().await {
         match job {
-            Job::Query(job) => tokio::task::spawn_local(replica.clone().run_query(job)),
-            Job::Batch(job) => tokio::task::spawn_local(replica.clone().run_batch(job)),
+            Job::Query(job) => tokio::task::spawn_local(worker_database.clone().run_query(job)),
+            Job::Batch(job) => tokio::task::spawn_local(worker_database.clone().run_batch(job)),
         };
     }
 }

@@ -2,6 +2,7 @@
 
 use std::rc::Rc;
 
+use tenure_pages::{PageProvider, Snapshot};
 use tenure_protocol::statement::Execution;
 use tenure_protocol::{SqlError, SqlState};
 use tokio::sync::mpsc;
@@ -10,7 +11,6 @@ use super::Dispatcher;
 use super::messages::{Event, Job, Part, PartOptions, PartRequest, QueryJob};
 use crate::DatabaseConfig;
 use crate::connection::Plan;
-use crate::pages::{PageProvider, Snapshot};
 use crate::task::Task;
 
 /// Dropping it ends the query.

@@ -5,11 +5,11 @@ use std::task::{Context, Poll};
 
 use bytes::Bytes;
 use futures::future::LocalBoxFuture;
+use tenure_pages::Storage;
 use tenure_protocol::page::PageNumber;
 use tenure_protocol::{Lsn, SqlError, SqlState};
 use tenure_transaction::{Key, Read, ReadSet, RowWrite, TreeId, TreeSchema, WriteBuffer};
 
-use crate::Storage;
 use crate::sqlite::{KeyLookup, TreeAccess};
 
 fn create_access_error(operation: &str) -> SqlError {
@@ -17,7 +17,7 @@ fn create_access_error(operation: &str) -> SqlError {
     SqlError::new(SqlState::INTERNAL_ERROR, message)
 }
 
-/// A worker's pages come from the [`RemotePages`](crate::pages::RemotePages) of each task.
+/// A worker's pages come from the [`RemotePages`](tenure_pages::RemotePages) of each task.
 pub struct NoStorage;
 
 impl Storage for NoStorage {

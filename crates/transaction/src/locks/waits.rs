@@ -102,7 +102,7 @@ impl LockTable {
     }
 
     /// Like [`Self::overtake_holders`], for those that have had their lock since before the wait started.
-    pub fn overtake_initial_holders(&mut self, session: SessionId) {
+    pub fn bypass_lock_holders(&mut self, session: SessionId) {
         if let Some(lock) = self.locks.get(&LockTarget::Database)
             && let Some(index) = lock.find_waiter_index(session)
         {

@@ -6,15 +6,16 @@ use std::ptr;
 
 use rusqlite::ffi::{SQLITE_INTERNAL, sqlite3_errstr};
 use tenure_protocol::SqlError;
+use tenure_runtime::coroutine::record_work;
 use tenure_sql::map_error;
 use tenure_transaction::{RowWrite, TreeId};
 
 use super::ffi::{self, BtCursor, KeyInfo};
 use super::hook::KnownTree;
 use super::stored::{CodeResult, StoredTree, check_code};
-use crate::coroutine::{record_work, with_current_task};
 use crate::sqlite::Handle;
 use crate::sqlite::statement::convert_string;
+use crate::task::with_current_task;
 
 /// The cost of one seek and one change of a page, in the unit of [`record_work`].
 const CHANGE_COST: usize = 2048;

@@ -11,6 +11,7 @@ use std::rc::Rc;
 
 use bytes::Bytes;
 use rusqlite::ffi::{SQLITE_MISUSE, SQLITE_NOTFOUND, SQLITE_OK};
+use tenure_runtime::coroutine::report_failure;
 use tenure_sql::map_error;
 use tenure_transaction::{
     Direction, FieldFormat, FieldSet, Key, KeyRange, LockMode, Position, Read, RemovedRow,
@@ -27,7 +28,6 @@ use super::filter::{FilterHint, ScanPurpose};
 use super::hook::TreeHook;
 use super::stored::{CodeResult, SearchFields, StoredTree, borrow_bytes};
 use super::{KeyLookup, SCHEMA_TREE, TreeAccess};
-use crate::coroutine::report_failure;
 
 /// The connection that owns the hook outlives its cursors.
 struct CursorState<'a> {

@@ -6,7 +6,7 @@ use tenure_transaction::{SortBound, TreeId};
 
 use super::hook::TreeHook;
 use super::lock_functions::{convert_key_value, with_clause_state};
-use crate::clause_state::{Claim, ClaimId, ClauseState};
+use crate::row_state::clause_state::{Claim, ClaimId, ClauseState};
 
 fn find_claim_order(state: &ClauseState, clause_index: usize) -> Option<&ClaimOrder> {
     state.clauses.get(clause_index)?.claim_order.as_ref()

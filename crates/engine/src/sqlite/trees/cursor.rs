@@ -7,6 +7,7 @@ use std::ffi::c_int;
 use bytes::Bytes;
 use rusqlite::ffi::{SQLITE_CORRUPT, SQLITE_LOCKED};
 use tenure_protocol::SqlError;
+use tenure_runtime::coroutine::report_failure;
 use tenure_transaction::{
     Direction, FieldSet, Key, KeyRange, KeyValue, MergingCursor, Position, Read, RecordFields,
     Removal, RowWrite, Scan, TreeId, TreeSchema, TreeWrites,
@@ -16,7 +17,6 @@ use super::filter::CursorFilter;
 use super::hook::TreeHook;
 use super::stored::{CodeResult, SearchFields, StoredTree};
 use super::{KeyLookup, TreeAccess};
-use crate::coroutine::report_failure;
 
 /// Gives `error` to the task, and returns a code at which SQLite fails only the running statement.
 pub fn report_access_error(error: SqlError) -> c_int {

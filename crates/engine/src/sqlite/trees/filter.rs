@@ -5,7 +5,7 @@ use std::sync::Arc;
 use tenure_transaction::{FieldCondition, Key, KeyRange, Read, RowFilter, TreeId};
 
 use super::TreeAccess;
-use crate::clause_state::ClaimId;
+use crate::row_state::clause_state::ClaimId;
 
 /// A condition with more values accepts every row. The C side has the same constant.
 const MAX_FILTER_VALUE_COUNT: usize = 1024;

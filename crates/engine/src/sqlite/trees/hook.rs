@@ -12,10 +12,10 @@ use rustc_hash::FxHashMap;
 use tenure_protocol::{SqlError, SqlState};
 use tenure_transaction::{Collation, FieldFormat, Key, Removal, TreeId, TreeSchema};
 
-use super::earlier_parts::TableChanges;
+use super::cte_write_conflicts::TableChanges;
 use super::ffi::{self, HookMode, TreeDescription};
 use super::{TreeAccess, WritePosition};
-use crate::clause_state::CursorKeys;
+use crate::row_state::clause_state::CursorKeys;
 use crate::sqlite::Handle;
 use crate::sqlite::statement::convert_string;
 

@@ -15,13 +15,13 @@ use tenure_sql::{
 use tenure_transaction::{Key, KeyValue, RecordFields, RowLocation, TreeSchema, encode_field};
 
 use super::claims::{count_claimed_row, start_claim};
-use super::earlier_parts::{create_row_key, find_earlier_change};
+use super::cte_write_conflicts::{create_row_key, find_earlier_change};
 use super::hook::TreeHook;
-use crate::clause_state::{ClauseState, LockedRow};
-use crate::coroutine::with_current_task;
+use crate::row_state::clause_state::{ClauseState, LockedRow};
 use crate::sqlite::Handle;
 use crate::sqlite::allocator::load_arguments;
 use crate::sqlite::functions::{convert_result, convert_value, encode_error};
+use crate::task::with_current_task;
 
 /// One table's part of a row that a locking clause is about to return.
 pub struct ClauseRow<'a> {

@@ -7,8 +7,8 @@
 mod apply;
 mod callbacks;
 mod claims;
+mod cte_write_conflicts;
 mod cursor;
-mod earlier_parts;
 mod ffi;
 mod filter;
 mod hook;
@@ -26,11 +26,11 @@ use tenure_transaction::{
     WriteBuffer,
 };
 
-pub use self::earlier_parts::Tracker;
+pub use self::cte_write_conflicts::Tracker;
 pub(super) use self::hook::{TreeHook, find_collation};
 pub(super) use self::lock_functions::register_lock_functions;
 pub use self::lock_functions::{ClauseOutcome, ClauseRow};
-use crate::clause_state::{ClaimId, CursorKeys};
+use crate::row_state::clause_state::{ClaimId, CursorKeys};
 
 /// The tree of `sqlite_schema`.
 pub const SCHEMA_TREE: TreeId = TreeId(1);

@@ -8,15 +8,16 @@ use std::rc::Rc;
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
 use tenure_protocol::SqlError;
+use tenure_runtime::limits::Limits;
 use tenure_sql::schema::{Row, SchemaSource};
 use tenure_transaction::{Key, Read, RowWrite, TreeId, TreeSchema, WriteBuffer};
 
 use self::workload::{SCHEMA, TABLES, Workload};
 use super::{KeyLookup, TreeAccess};
+use crate::DatabaseConfig;
 use crate::sqlite::temp_file::TempFile;
 use crate::sqlite::{Handle, initialize_sqlite};
-use crate::task::{Task, TaskContext};
-use crate::{DatabaseConfig, Limits, coroutine};
+use crate::task::{Task, TaskContext, run_coroutine};
 
 /// The rows, and the number of changes.
 type Outcome = (Result<Vec<Row>, SqlError>, u64);
@@ -176,7 +177,7 @@ async fn run_with_seeds(test: impl Fn(&mut Comparison)) {
             Ok(())
         };
         let task = Task::new(context.clone(), Default::default());
-        coroutine::run(&task, run_test).await.unwrap();
+        run_coroutine(&task, run_test).await.unwrap();
     }
 }
 

@@ -1,0 +1,28 @@
+//! Runs one statement in a transaction.
+//!
+//! - `execution` runs it. `write`, `advisory`, `table_locks` and `read_locks` are parts of that.
+//! - `nested` runs the statements inside one: those of routines, triggers and writes in `WITH`.
+//! - `observation` finds the commits that a reply reveals.
+//! - `sequences` gives a statement their values, and `high_water_marks` logs those that no commit has stored.
+//! - `attempts` undoes a statement that must restart, and waits for what it lacked.
+//! - `latest_snapshot_retry` runs a `REPEATABLE READ` statement at the head, for its constraints.
+//! - `exclusive` gives a transaction the whole database, and `snapshots` chooses what it sees.
+//! - `placement` chooses between the writer's thread and a worker for a query.
+//! - `scope` gives a transaction a connection, and `output` collects what the client gets.
+
+pub mod advisory;
+pub mod attempts;
+pub mod exclusive;
+pub mod execution;
+pub mod high_water_marks;
+pub mod latest_snapshot_retry;
+pub mod nested;
+pub mod observation;
+pub mod output;
+pub mod placement;
+pub mod read_locks;
+pub mod scope;
+pub mod sequences;
+pub mod snapshots;
+pub mod table_locks;
+pub mod write;

@@ -1,0 +1,442 @@
+//! A transaction while one of its steps runs, and the connection that it uses meanwhile.
+
+use std::cell::RefMut;
+use std::future::poll_fn;
+use std::rc::Rc;
+
+use bytes::Bytes;
+use tenure_pages::Snapshot;
+use tenure_protocol::statement::Step;
+use tenure_protocol::{IsolationLevel, Lsn, SessionId, SqlError, SqlState};
+use tenure_runtime::memory;
+use tenure_runtime::task::{Interrupt, is_stop_error};
+use tenure_transaction::SkippingScans;
+
+use crate::connection::Connection;
+use crate::foreign_keys::DeferredChecks;
+use crate::locks::{AdvisoryLocks, LockWaiter, Locks, WriteGuard};
+use crate::sequences::{SequencePosition, Sequences};
+use crate::sqlite::SCHEMA_TREE;
+use crate::state::DatabaseState;
+use crate::task::Task;
+use crate::transaction::{
+    AccessOptions, AccessOutcome, Portal, Restart, SkippingState, StatementAccess, Transaction,
+    WriteTarget,
+};
+
+/// The limit on a write buffer while its database or node is short of memory.
+const MAX_SMALL_BUFFER_SIZE: usize = 256 << 10;
+
+/// What stays the same throughout one request.
+pub struct RequestContext<'a> {
+    pub shared: &'a DatabaseState,
+    pub session: SessionId,
+    pub task: Rc<Task>,
+    pub waiter: LockWaiter,
+}
+
+impl<'a> RequestContext<'a> {
+    pub fn get_locks(&self) -> &'a Locks {
+        self.shared.get_locks()
+    }
+
+    pub fn get_sequences(&self) -> RefMut<'a, Sequences> {
+        self.shared.get_sequences()
+    }
+
+    pub async fn acquire_mark_lock(&self) -> Result<WriteGuard, SqlError> {
+        self.task
+            .control
+            .wait(self.get_locks().mark_lock.acquire(self.session))
+            .await
+    }
+
+    pub async fn wait_for_log_capacity(&self) -> Result<(), SqlError> {
+        let storage = &self.shared.store.storage;
+        let capacity = poll_fn(|context| storage.poll_write_capacity(context));
+        self.task.control.wait(capacity).await
+    }
+
+    /// A long read that the freeze let finish may not go on to another step, a lock or a write.
+    pub fn suspend_if_frozen(&self) -> Result<(), SqlError> {
+        // A suspension outlasts a thaw.
+        if !self.shared.is_frozen.get()
+            && !self.task.progress.is_late.get()
+            && self.task.control.get_interrupt() != Some(Interrupt::Suspend)
+        {
+            return Ok(());
+        }
+        self.task.control.interrupt(Interrupt::Suspend);
+        self.task.check_interrupt()
+    }
+
+    /// Returns whether the transaction has started to write or to lock rows.
+    pub fn has_started_locking(&self) -> bool {
+        self.get_locks().holds_database_lock(self.session, false)
+    }
+
+    pub fn reserve_rows(&self, rows: Vec<u8>) -> Bytes {
+        memory::reserve_rows(&self.task.context.memory_account, rows)
+    }
+
+    /// Takes a connection from the pool, if possible one that has the schema of `schema_lsn`.
+    pub async fn take_connection(&self, schema_lsn: Lsn) -> Result<Box<Connection>, SqlError> {
+        let (pool, task) = (&self.shared.pool, &self.task);
+        let cpu_share = &task.context.cpu_share;
+        // A preempted request keeps its connection. Taking a colder one would compile the statement again,
+        // which spends the slice and so preempts the next request.
+        if cpu_share.has_unfinished_short_request()
+            && !task.usage.has_priority.get()
+            && self.get_locks().write_lock.get_holder() != Some(self.session)
+            && pool.has_many_statements()
+        {
+            Box::pin(task.control.wait(cpu_share.wait_for_short_requests())).await?;
+        }
+        let pragmas = task.environment.state.get().pragmas;
+        match pool.try_take_connection(pragmas, schema_lsn)? {
+            Some(connection) => Ok(connection),
+            None => {
+                Box::pin(
+                    task.control
+                        .wait(pool.wait_for_connection(pragmas, schema_lsn)),
+                )
+                .await?
+            }
+        }
+    }
+}
+
+pub struct TransactionScope<'a> {
+    pub context: &'a RequestContext<'a>,
+    pub transaction: &'a mut Transaction,
+    /// The session's.
+    pub connection: &'a mut Option<Box<Connection>>,
+    pub advisory_locks: &'a mut AdvisoryLocks,
+    /// The steps that follow in the same request.
+    pub later_steps: &'a [Step],
+}
+
+impl TransactionScope<'_> {
+    /// Returns the transaction's snapshot, which is the head if it had none.
+    pub fn get_snapshot(&mut self) -> Rc<Snapshot> {
+        (self.transaction.snapshot.clone()).unwrap_or_else(|| self.move_to_head())
+    }
+
+    /// Replaces the transaction's snapshot, without validating its reads.
+    pub fn move_to_head(&mut self) -> Rc<Snapshot> {
+        let snapshot = Snapshot::open_at_head(&self.context.shared.store);
+        self.transaction.snapshot = Some(snapshot.clone());
+        (self.context.task.progress).set_serializable_lsn(self.transaction.get_serializable_lsn());
+        snapshot
+    }
+
+    /// Gives the session a connection, unless it has one.
+    pub async fn acquire_connection(
+        &mut self,
+        schema_lsn: Lsn,
+    ) -> Result<&mut Connection, SqlError> {
+        if self.connection.is_none() {
+            *self.connection = Some(self.context.take_connection(schema_lsn).await?);
+        }
+        let has_changed_schema = (self.transaction.page_writes.as_ref())
+            .is_some_and(|it| it.changes.written_trees.contains(&SCHEMA_TREE));
+        let connection = self.get_connection();
+        if has_changed_schema {
+            connection.adopt_uncommitted_schema();
+        }
+        Ok(connection)
+    }
+
+    /// Gives the session a connection whose view is at `snapshot`.
+    pub async fn open_connection(
+        &mut self,
+        snapshot: &Rc<Snapshot>,
+    ) -> Result<&mut Connection, SqlError> {
+        let can_write = self.transaction.page_writes.is_some();
+        let connection = self
+            .acquire_connection(snapshot.get_version().schema_lsn)
+            .await?;
+        connection.end_read();
+        connection
+            .view
+            .open_transaction_snapshot(snapshot, can_write);
+        Ok(connection)
+    }
+
+    /// Returns a connection at `snapshot` for a portal: the session's if `is_private`, and otherwise a new
+    /// `own_connection`.
+    pub async fn open_portal_connection<'c>(
+        &'c mut self,
+        snapshot: &Rc<Snapshot>,
+        is_private: bool,
+        own_connection: &'c mut Option<Box<Connection>>,
+    ) -> Result<&'c mut Connection, SqlError> {
+        let version = snapshot.get_version();
+        if !is_private {
+            let connection =
+                own_connection.insert(self.context.take_connection(version.schema_lsn).await?);
+            connection.view.open_transaction_snapshot(snapshot, false);
+            return Ok(connection);
+        }
+        for other in self
+            .transaction
+            .portals
+            .iter_mut()
+            .flat_map(|it| &mut it.query)
+        {
+            if other.definition.is_private
+                && other.snapshot.get_version().content_lsn != version.content_lsn
+            {
+                self.context.shared.close_stream(other.stream.take());
+            }
+        }
+        self.open_connection(snapshot).await
+    }
+
+    pub fn get_connection(&mut self) -> &mut Connection {
+        self.connection
+            .as_mut()
+            .expect("the step has opened a connection")
+    }
+
+    /// Precedes a wait and the end of a step. The session keeps a connection that has private state.
+    pub fn release_connection(&mut self) {
+        let is_shareable = |connection: &mut Box<Connection>| {
+            !connection.has_private_state() && self.transaction.page_writes.is_none()
+        };
+        match (self.connection.take_if(is_shareable), &*self.connection) {
+            (Some(connection), _) => {
+                // No statement may be running on a connection of the pool.
+                let queries = (self.transaction.portals.iter_mut()).flat_map(|it| &mut it.query);
+                (queries.filter(|it| it.definition.is_private))
+                    .for_each(|it| self.context.shared.close_stream(it.stream.take()));
+                self.context.shared.return_connection(connection)
+            }
+            (None, Some(connection)) => connection.end_read(),
+            (None, None) => {}
+        }
+    }
+
+    /// Returns how many more bytes of rows the transaction may hold.
+    pub fn get_free_row_size(&self) -> usize {
+        let max_size = self
+            .context
+            .shared
+            .config
+            .limits
+            .max_buffered_rows_size_bytes;
+        max_size.saturating_sub(self.transaction.get_unsent_size())
+    }
+
+    /// The position stays valid until the next call, or for as long as a savepoint has it.
+    pub fn save_sequence_position(&self) -> SequencePosition {
+        let last_savepoint = self
+            .transaction
+            .savepoints
+            .last()
+            .map(|it| it.sequence_position);
+        (self.context.get_sequences())
+            .save_position(self.context.session, last_savepoint.unwrap_or_default())
+    }
+
+    /// Makes the step's error end the whole transaction.
+    pub fn forbid_recovery(&mut self) {
+        self.transaction.savepoints.clear();
+    }
+
+    /// Returns the options for a statement at the transaction's snapshot.
+    pub fn create_access_options(&mut self, is_query: bool) -> AccessOptions {
+        let snapshot_lsn = self.get_snapshot().get_version().lsn;
+        let (transaction, shared) = (&*self.transaction, self.context.shared);
+        let mut max_size = shared
+            .config
+            .limits
+            .get_max_buffer_size(transaction.buffer.get_size());
+        if !is_query && !shared.task_context.memory_account.has_spare_memory() {
+            max_size = max_size.min(MAX_SMALL_BUFFER_SIZE);
+        }
+        let compares_reads =
+            !transaction.has_statement_snapshots() && transaction.page_writes.is_none();
+        AccessOptions {
+            snapshot_lsn,
+            durable_lsn: (compares_reads.then(|| shared.store.storage.get_durable_lsn()))
+                .filter(|lsn| *lsn < snapshot_lsn),
+            original_lsn: transaction.get_original_lsn(),
+            page_original_lsn: (transaction.page_writes.as_ref())
+                .and_then(|it| it.changes.original_lsn),
+            write_target: match transaction.page_writes {
+                Some(_) => WriteTarget::Pages,
+                None => WriteTarget::Buffer { max_size },
+            },
+            visible_length: usize::MAX,
+            page_row_position: usize::MAX,
+            records_page_rows: transaction.page_writes.is_some()
+                && transaction.portals.iter().any(Portal::locks_rows),
+            // `REPEATABLE READ` needs its reads only if it goes on to write pages.
+            records_reads: match transaction.is_autocommit {
+                true => {
+                    transaction.is_serializable()
+                        && (!is_query || shared.get_locks().read_recorder.is_recording())
+                }
+                false => transaction.isolation != IsolationLevel::ReadCommitted,
+            },
+            records_tables: transaction.isolation == IsolationLevel::ReadCommitted
+                && !transaction.is_autocommit
+                && !transaction.is_read_only
+                && transaction.page_writes.is_none(),
+            records_check_reads: transaction.is_serializable()
+                && (!transaction.savepoints.is_empty() || transaction.skipping_scans.is_some()),
+            records_catalog_use: true,
+            is_query,
+            can_restart: true,
+            isolation: transaction.isolation,
+            can_refresh: transaction.has_statement_snapshots() || transaction.is_serializable(),
+        }
+    }
+
+    /// Even an error shows data, unless it is an interrupt, a restart or that of a lock.
+    pub fn shows_data<T>(&self, result: &Result<T, SqlError>) -> bool {
+        result.as_ref().err().is_none_or(|error| {
+            let is_lock_error = [SqlState::LOCK_NOT_AVAILABLE, SqlState::DEADLOCK_DETECTED]
+                .contains(&error.state)
+                && !error.has_explicit_program_origin();
+            !is_stop_error(error) && !is_lock_error && self.context.task.check_interrupt().is_ok()
+        })
+    }
+
+    /// Keeps what the last attempt of a statement has read and written.
+    pub fn record_outcome<T>(&mut self, mut outcome: AccessOutcome, result: &Result<T, SqlError>) {
+        if self.shows_data(result) {
+            self.record_skipping_scans(&mut outcome, None);
+            self.transaction.read_set.append(outcome.reads);
+            self.transaction.read_tables.append(outcome.read_tables);
+            if let Some(state) = &mut self.transaction.skipping_scans {
+                state.scans.add_check_reads(&outcome.check_reads);
+            }
+            if !self.transaction.savepoints.is_empty() {
+                self.transaction.check_reads.extend(outcome.check_reads);
+            }
+        }
+        if let Some(page_writes) = &mut self.transaction.page_writes {
+            page_writes
+                .changes
+                .written_trees
+                .extend(outcome.written_trees);
+            if result.is_ok() {
+                page_writes.changes.removals.append(outcome.page_removals);
+                if self.transaction.portals.iter().any(Portal::locks_rows) {
+                    self.transaction.page_rows.append(outcome.page_rows);
+                }
+            }
+        }
+    }
+
+    /// Precedes a serializable query with `SKIP LOCKED`.
+    pub fn start_skipping_scans(&mut self) -> &mut SkippingState {
+        let (version, context) = (self.get_snapshot().get_version(), self.context);
+        self.transaction.skipping_scans.get_or_insert_with(|| {
+            Box::new(SkippingState {
+                scans: SkippingScans::default(),
+                snapshot: Snapshot::open(&context.shared.store, version),
+                _recording_guard: context.get_locks().start_recording_reads(),
+            })
+        })
+    }
+
+    /// Returns whether a query with `SKIP LOCKED` has missed a commit.
+    pub fn has_missed_commit(&mut self) -> bool {
+        let (store, has_portal) = (
+            &self.context.shared.store,
+            self.transaction.has_unfinished_query(),
+        );
+        let (Some(state), Some(snapshot)) = (
+            &mut self.transaction.skipping_scans,
+            &self.transaction.snapshot,
+        ) else {
+            return false;
+        };
+        let commits = self.context.get_locks().commits.borrow();
+        let has_miss = state
+            .scans
+            .update_valid_lsns(&commits, store.get_head().lsn);
+        if !has_miss && !has_portal {
+            state.snapshot = Snapshot::open(store, snapshot.get_version());
+        }
+        has_miss
+    }
+
+    /// `portal_lsn` is the snapshot of a portal whose query has continued.
+    fn record_skipping_scans(&mut self, outcome: &mut AccessOutcome, portal_lsn: Option<Lsn>) {
+        if outcome.skipping_scans.is_empty() {
+            return;
+        }
+        let (context, lsn) = (self.context, self.get_snapshot().get_version().lsn);
+        let known = &mut self.start_skipping_scans().scans;
+        (std::mem::take(&mut outcome.skipping_scans).into_scans(portal_lsn.unwrap_or(lsn)))
+            .for_each(|scans| known.add_scans(scans));
+        (context.get_locks().commits.borrow_mut()).keep_scanned_fields(known);
+        (context.get_locks().scan_locks.borrow_mut()).update_lock(context.session, known);
+    }
+
+    /// Runs `function` on a coroutine, where SQL sees and extends the transaction's writes. It uses
+    /// `connection`, or else the session's.
+    pub async fn run_with_access<T>(
+        &mut self,
+        connection: Option<&mut Connection>,
+        options: AccessOptions,
+        function: impl FnOnce(&mut Connection, &mut DeferredChecks) -> Result<T, SqlError>,
+    ) -> (Result<T, SqlError>, AccessOutcome) {
+        let (
+            RequestContext {
+                task,
+                waiter,
+                session,
+                ..
+            },
+            transaction,
+        ) = (self.context, &mut *self.transaction);
+        let connection = (connection.or(self.connection.as_deref_mut()))
+            .expect("the step has opened a connection");
+        task.progress.count_access();
+        let channel_actions = &task.environment.channel_actions;
+        if !options.is_query {
+            channel_actions.replace(Some(std::mem::take(&mut transaction.channel_actions)));
+        }
+        let access = StatementAccess::new(
+            task,
+            waiter,
+            *session,
+            options,
+            std::mem::take(&mut transaction.buffer),
+            (&transaction.page_rows, &transaction.read_tables),
+            (transaction.page_writes.as_ref()).map(|it| &it.changes.written_trees),
+        );
+        let run_function = |connection: &mut Connection| {
+            let handle = connection.handle.clone();
+            handle.with_tree_access(&access, || {
+                function(connection, &mut transaction.deferred_checks)
+            })
+        };
+        let result = connection.run(task, run_function).await;
+        if let Some(actions) = channel_actions.take() {
+            transaction.channel_actions = actions;
+        }
+        let mut outcome;
+        (transaction.buffer, outcome) = access.finish();
+        if let Some(page_writes) = &mut transaction.page_writes {
+            (page_writes.changes.original_lsn).take_if(|_| outcome.has_read_newer_page);
+        }
+        if !options.can_restart {
+            self.record_skipping_scans(&mut outcome, Some(options.snapshot_lsn));
+        }
+        // The child may have left its parent.
+        if outcome.has_found_outdated_row
+            && (result.as_ref()).is_err_and(|error| error.state == SqlState::FOREIGN_KEY_VIOLATION)
+        {
+            outcome.restart.get_or_insert(Restart::RunAtHead {
+                is_constraint_check: true,
+            });
+        }
+        (result, outcome)
+    }
+}

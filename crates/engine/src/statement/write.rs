@@ -1,0 +1,288 @@
+//! Runs the SQLite statements of one write to their end. Everything here runs on a coroutine.
+
+use std::rc::Rc;
+
+use tenure_protocol::SqlError;
+use tenure_protocol::statement::{Column, Execution, Format};
+use tenure_sql::ParameterSource;
+use tenure_sql::procedural::{CallTiming, FetchedCalls};
+
+use super::nested::{NestedRunner, insert_copy_parts};
+use super::scope::RequestContext;
+use super::sequences::check_read_order;
+use crate::connection::{Plan, Progress, RunningPlan};
+use crate::cursor::pending_rows::RowSelection;
+use crate::cursor::row_locks::write_locked_rows;
+use crate::foreign_keys::DeferredChecks;
+use crate::sqlite::{Handle, SystemEnvironment};
+use crate::task::Task;
+use crate::transaction::{PendingRows, RowLocks, WriteTracker};
+
+/// The result of a write.
+#[derive(Default)]
+pub struct ReturnedRows {
+    pub columns: Rc<[Column]>,
+    pub rows: Vec<u8>,
+    pub row_count: u64,
+    /// See [`WriteTracker::get_required_count`]. Only a query under a row limit has it.
+    pub required_count: u64,
+    /// Present if the query has read a setting for rows that PostgreSQL would compute at a later fetch.
+    pub settings_checksum: Option<u32>,
+    /// The session's `change_count` is the number to report, instead of that of `rows`.
+    pub is_row_change: bool,
+    /// The write has stopped, because `rows` exceeds its limit.
+    pub is_too_large: bool,
+    /// Present if the result may have more rows.
+    pub pending_rows: Option<Box<PendingRows>>,
+    /// Those that a cursor's first fetch has taken for each of its `pending_rows`, or else for each of `rows`.
+    pub locks: Vec<RowLocks>,
+}
+
+/// Stops once the rows that it returns exceed `max_size` bytes.
+pub fn run_write(
+    runner: &mut NestedRunner<'_>,
+    task: &Task,
+    checks: &mut DeferredChecks,
+    (plan, execution): (&Rc<Plan>, &Execution),
+    (selection, max_size): (RowSelection<'_>, usize),
+) -> Result<ReturnedRows, SqlError> {
+    let (handle, translation) = (runner.connection.handle.clone(), &plan.translation);
+    let context = runner.context;
+    let max_size = if plan.is_script() {
+        usize::MAX
+    } else {
+        max_size
+    };
+    let run_statement = |runner: &mut NestedRunner<'_>, plan: &Rc<Plan>| {
+        let fetch = match selection {
+            RowSelection::Next(row_count, pending_rows) => Some((row_count, pending_rows.cloned())),
+            RowSelection::Input => Some((0, None)),
+            _ => None,
+        };
+        if let Some((row_count, pending_rows)) = fetch {
+            let input = match pending_rows {
+                None => read_input(runner, task, plan, execution)?,
+                Some(rows) => Some((rows, Vec::new())),
+            };
+            if let Some((rows, locks)) = input {
+                let mut returned =
+                    run_fetch(runner, task, (plan, execution), rows, (max_size, row_count))?;
+                if returned.pending_rows.is_some() {
+                    returned.locks = locks;
+                }
+                return Ok(returned);
+            } else if matches!(selection, RowSelection::Input) {
+                // The first fetch starts the query.
+                return Ok(ReturnedRows {
+                    columns: plan.columns.clone(),
+                    ..ReturnedRows::default()
+                });
+            }
+        }
+        runner.run_outermost(plan, execution, || {
+            let run = || run_plan(&handle, context, plan, execution, (selection, max_size));
+            match plan.effects.alters_table {
+                // It checks constraints with other cursors.
+                true => handle.with_blind_page_writes(run),
+                false => run(),
+            }
+        })
+    };
+    let returned =
+        handle.collect_deferred_checks(checks, || match &translation.constraint_mode {
+            Some(mode) => {
+                runner.replace_settings(execution.settings.clone());
+                runner
+                    .set_constraint_mode(mode)
+                    .map(|()| ReturnedRows::default())
+            }
+            None if translation.is_definition => handle
+                .run_schema_change(&translation.statements, || {
+                    runner.run_each_statement(plan, run_statement)
+                }),
+            None => runner.run_each_statement(plan, run_statement),
+        })?;
+    // A script returns no rows.
+    Ok(match plan.is_script() {
+        true => ReturnedRows {
+            is_row_change: returned.is_row_change,
+            ..ReturnedRows::default()
+        },
+        false => returned,
+    })
+}
+
+/// Returns the checksum of the session's settings, if the step has read one.
+fn find_settings_checksum(task: &Task) -> Option<u32> {
+    let has_read_setting = task.environment.inputs.borrow().has_read_setting;
+    has_read_setting.then(|| task.environment.state.get().settings_checksum)
+}
+
+/// Returns `None` if the input of the calls of `plan` is too large.
+fn read_input(
+    runner: &mut NestedRunner<'_>,
+    task: &Task,
+    plan: &Plan,
+    execution: &Execution,
+) -> Result<Option<(PendingRows, Vec<RowLocks>)>, SqlError> {
+    let calls = (plan.translation.fetched_calls.as_ref()).expect("the selection needs them");
+    let max_size = match calls.is_projection {
+        true => usize::MAX,
+        false => FetchedCalls::MAX_INPUT_SIZE,
+    };
+    let input_plan = runner.connection.prepare_input_plan(plan, calls)?;
+    let (rows, locks) = runner.read_input_rows(&input_plan, execution, max_size)?;
+    let pending_rows = (rows.get_size() <= max_size).then(|| PendingRows {
+        has_locks: !plan.translation.locks.clauses.is_empty(),
+        input_checksum: find_settings_checksum(task),
+        position: calls.get_initial_position(&rows),
+        ..PendingRows::new(rows, Some(calls.input_types[..].into()))
+    });
+    Ok(pending_rows.map(|it| (it, locks)))
+}
+
+/// Makes the calls of `plan` for `pending_rows`, until they have produced `max_row_count` rows.
+fn run_fetch(
+    runner: &mut NestedRunner<'_>,
+    task: &Task,
+    (plan, execution): (&Rc<Plan>, &Execution),
+    mut pending_rows: PendingRows,
+    (max_size, max_row_count): (usize, u64),
+) -> Result<ReturnedRows, SqlError> {
+    let calls = (plan.translation.fetched_calls.as_ref()).expect("the selection needs them");
+    let schema_lsn = runner.connection.view.get_schema_lsn();
+    if !(pending_rows.translation.as_ref()).is_some_and(|it| Rc::ptr_eq(&it.0, &plan.translation)) {
+        pending_rows.translation = Some((plan.translation.clone(), schema_lsn));
+    }
+    let (handle, mut execution) = (runner.connection.handle.clone(), execution.clone());
+    let (input, position) = (&pending_rows.rows, &mut pending_rows.position);
+    let (context, mut returned) = (runner.context, ReturnedRows::default());
+    let output_plan = runner.connection.prepare_output_plan(plan, calls)?;
+    let has_more = loop {
+        let missing_count = max_row_count - returned.row_count;
+        let batch = position.take_rows(input, missing_count, &SystemEnvironment)?;
+        let limits = (
+            RowSelection::All,
+            max_size.saturating_sub(returned.rows.len()),
+        );
+        let mut part = runner.run_fetched_calls(&output_plan, batch, || {
+            run_plan(&handle, context, &output_plan, &execution, limits)
+        })?;
+        (returned.columns, returned.is_too_large) = (part.columns, part.is_too_large);
+        if position.accept_output(part.row_count) {
+            match returned.rows.is_empty() {
+                true => returned.rows = part.rows,
+                false => returned.rows.append(&mut part.rows),
+            }
+            returned.row_count += part.row_count;
+        }
+        let has_more = max_row_count == 0 || position.next_index < input.len();
+        let is_done = !has_more || returned.is_too_large || returned.row_count == max_row_count;
+        // All rows have the same types.
+        if is_done || returned.row_count > 0 {
+            execution.result_types = Some(returned.columns.iter().map(|it| it.type_oid).collect());
+        }
+        if is_done {
+            break has_more;
+        }
+    };
+    pending_rows.execution = Some(execution);
+    pending_rows.settings_checksum = task.environment.state.get().settings_checksum;
+    Ok(ReturnedRows {
+        pending_rows: has_more.then(|| pending_rows.into()),
+        ..returned
+    })
+}
+
+fn run_plan(
+    handle: &Handle,
+    context: &RequestContext<'_>,
+    plan: &Rc<Plan>,
+    execution: &Execution,
+    (selection, max_size): (RowSelection<'_>, usize),
+) -> Result<ReturnedRows, SqlError> {
+    let (max_row_count, mut tracker) = match selection {
+        RowSelection::All => (u64::MAX, None),
+        RowSelection::First(row_count) => (row_count, None),
+        _ => (u64::MAX, Some(WriteTracker::start())),
+    };
+    let (task, mut locks) = (&*context.task, Vec::new());
+    let has_clause = !plan.translation.locks.clauses.is_empty();
+    count_changes(handle, task, plan.is_row_change(), || {
+        let (mut running_plan, mut rows) = (
+            RunningPlan::start_with_limit(plan.clone(), execution, max_row_count)?,
+            Vec::new(),
+        );
+        let mut row_count = 0;
+        let timing = match plan.translation.call_timing {
+            CallTiming::SameRow if running_plan.has_read_ahead() => CallTiming::LaterRow,
+            timing => timing,
+        };
+        let progress = match (plan.translation.parameter_source, &mut tracker) {
+            (ParameterSource::CopyRows, _) => {
+                let format = Format::select(&execution.parameter_formats, 0);
+                insert_copy_parts(handle, execution, |it| {
+                    running_plan.copy_rows(it, format, handle)
+                })
+                .and_then(|count| running_plan.write_skipped_count(count, &mut rows))
+                .map(|()| Progress::Done)
+            }
+            (_, None) => {
+                running_plan.write_rows(&mut rows, max_size, &mut row_count, max_row_count)
+            }
+            (_, Some(tracker)) => loop {
+                let row_number = row_count + 1;
+                let output = (&mut rows, has_clause.then_some(&mut locks));
+                let progress = write_locked_rows(
+                    context,
+                    &mut running_plan,
+                    output,
+                    max_size,
+                    &mut row_count,
+                    row_number,
+                );
+                tracker.record_step(row_number);
+                if row_count < row_number {
+                    break progress;
+                }
+            },
+        };
+        if plan.is_row_change() && progress.is_ok() {
+            check_read_order(task)?;
+        }
+        Ok(ReturnedRows {
+            columns: running_plan.get_columns(),
+            rows,
+            row_count,
+            settings_checksum: find_settings_checksum(task)
+                .filter(|_| tracker.is_some() && timing != CallTiming::FirstRow),
+            required_count: tracker.map_or(0, |it| it.get_required_count(timing, row_count)),
+            is_row_change: plan.is_row_change(),
+            is_too_large: progress? == Progress::Paused && row_count < max_row_count,
+            pending_rows: (row_count == max_row_count).then(Box::default),
+            locks,
+        })
+    })
+}
+
+/// Runs a write with the session's `last_insert_rowid()`, and updates the session's counters.
+pub fn count_changes<T>(
+    handle: &Handle,
+    task: &Task,
+    is_row_change: bool,
+    write: impl FnOnce() -> T,
+) -> T {
+    let mut state = task.environment.state.get();
+    handle.set_last_insert_rowid(state.last_insert_rowid);
+    let previous_total = handle.get_total_change_count();
+    let result = write();
+    let added_count = handle.get_total_change_count().wrapping_sub(previous_total);
+    state.last_insert_rowid = handle.get_last_insert_rowid();
+    state.total_change_count = state.total_change_count.wrapping_add(added_count);
+    if is_row_change {
+        // A statement that fails before it starts leaves another session's count in SQLite.
+        state.change_count = handle.get_change_count().min(added_count);
+    }
+    task.environment.state.set(state);
+    result
+}

@@ -1,0 +1,502 @@
+//! The versioned page cache: the database as of its head, and as of every open snapshot.
+//!
+//! Each cached page is current from its `first_lsn` through the head. A commit moves the version
+//! that it replaces to the [`History`]. Nothing here is dirty, because a commit is in the log before
+//! anything can evict its pages, so the least recently used page can always go.
+
+use std::cell::Cell;
+use std::ops::RangeInclusive;
+use std::rc::Rc;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use hashlink::LinkedHashMap;
+use hashlink::linked_hash_map::RawEntryMut;
+use rustc_hash::FxBuildHasher;
+use serde::{Deserialize, Serialize};
+use tenure_protocol::page::{PAGE_SIZE, Page, PageNumber, ZERO_PAGE};
+use tenure_protocol::record::{Base, Record, RecordError};
+use tenure_protocol::staging::{PageBitmap, RecordKind};
+use tenure_protocol::{Lsn, SqlError, SqlState};
+use tenure_runtime::memory::{CacheShare, NodeMemory, free_memory};
+use tokio::sync::mpsc::UnboundedReceiver;
+
+use crate::header::{HEADER_PAGE, has_schema_change};
+use crate::history::{History, PageVersion};
+use crate::last_written::LastWrittenLsns;
+use crate::published::{PageDirectory, PagePublisher, SupersededPage};
+use crate::stamped_page::{StampedPage, copy_page};
+
+const MIN_CAPACITY: usize = 8;
+/// A cache that is being filled then grows to its final size, since a rehash cannot yield.
+const MAX_REHASHED_PAGE_COUNT: usize = 10_000;
+/// Bounds the time of one eviction.
+const MAX_SPARED_PAGE_COUNT: usize = 64;
+/// The history keeps the further pages of a commit whole, since comparing them cannot yield.
+const MAX_COMPARED_PAGE_COUNT: usize = 512;
+
+/// The state of the database after one record.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct Version {
+    pub lsn: Lsn,
+    pub page_count: u32,
+    /// The last record that may have changed the schema, or anything else on page 1 but its counters.
+    pub schema_lsn: Lsn,
+    /// The last record that may have changed any page.
+    pub content_lsn: Lsn,
+}
+
+impl Version {
+    /// Fails unless the pages at `base_lsn` are those of this version. Only a bug causes that.
+    pub fn check_base(self, base_lsn: Lsn) -> Result<(), SqlError> {
+        if (self.content_lsn..=self.lsn).contains(&base_lsn) {
+            return Ok(());
+        }
+        let lsn = self.lsn;
+        let message = format!(
+            "a transaction at LSN {lsn} holds pages of LSN {base_lsn}, and was rolled back"
+        );
+        Err(SqlError::new(SqlState::INTERNAL_ERROR, message))
+    }
+}
+
+struct CachedPage {
+    /// At or after the page's last write.
+    first_lsn: Lsn,
+    data: StampedPage,
+}
+
+pub struct PageCache {
+    head: Version,
+    /// From least to most recently used.
+    pages: LinkedHashMap<PageNumber, CachedPage, FxBuildHasher>,
+    /// The limit on `pages` and the history's versions together.
+    capacity: usize,
+    share: CacheShare,
+    /// The part of `capacity` that holds spilled pages instead.
+    reserved_count: Rc<Cell<usize>>,
+    history: History,
+    /// For the pages that are not cached.
+    last_written_lsns: LastWrittenLsns,
+    /// For all pages, since there last was no open snapshot. A candidate extends it with that of its
+    /// predecessor, and so knows which of its pages an older snapshot can read.
+    recent_writes: LastWrittenLsns,
+    /// Present from the first query on a worker thread until the database is idle.
+    publisher: Option<Box<PagePublisher>>,
+}
+
+impl PageCache {
+    pub fn new(
+        lsn: Lsn,
+        page_count: u32,
+        size_bytes: usize,
+        node_memory: &'static NodeMemory,
+    ) -> Self {
+        let capacity = (size_bytes / PAGE_SIZE).max(MIN_CAPACITY);
+        Self {
+            head: Version {
+                lsn,
+                page_count,
+                schema_lsn: lsn,
+                content_lsn: lsn,
+            },
+            pages: LinkedHashMap::default(),
+            capacity,
+            share: CacheShare::new(node_memory),
+            reserved_count: Rc::default(),
+            history: History::new(capacity / 4),
+            last_written_lsns: LastWrittenLsns::new(lsn),
+            recent_writes: LastWrittenLsns::new(lsn),
+            publisher: None,
+        }
+    }
+
+    pub fn get_head(&self) -> Version {
+        self.head
+    }
+
+    pub fn get_capacity(&self) -> usize {
+        self.capacity
+    }
+
+    pub fn get_cached_page_count(&self) -> usize {
+        self.pages.len() + self.history.get_version_count()
+    }
+
+    /// Returns how many more pages fit without an eviction.
+    pub fn get_free_page_count(&self) -> usize {
+        (self.get_max_page_count()).saturating_sub(self.get_cached_page_count())
+    }
+
+    fn get_max_page_count(&self) -> usize {
+        let total_count = self.share.get_max_page_count().min(self.capacity);
+        (total_count.saturating_sub(self.reserved_count.get())).max(MIN_CAPACITY)
+    }
+
+    pub(crate) fn get_reserved_count(&self) -> &Rc<Cell<usize>> {
+        &self.reserved_count
+    }
+
+    pub(crate) fn get_max_reserved_count(&self) -> usize {
+        self.share.get_max_page_count().min(self.capacity) / 2
+    }
+
+    pub fn get_oldest_snapshot_lsn(&self) -> Option<Lsn> {
+        self.history.get_oldest_snapshot_lsn()
+    }
+
+    pub fn find_snapshot_lsn_from(&self, min_lsn: Lsn) -> Option<Lsn> {
+        self.history.find_snapshot_lsn_from(min_lsn)
+    }
+
+    pub fn open_snapshot(&mut self, lsn: Lsn) {
+        self.history.add_snapshot(lsn);
+    }
+
+    pub fn close_snapshot(&mut self, lsn: Lsn) {
+        self.history.remove_snapshot(lsn);
+    }
+
+    /// Returns the page as of `lsn`, and marks it as recently used.
+    pub fn read_page(&mut self, number: PageNumber, lsn: Lsn) -> Option<&StampedPage> {
+        match self.pages.raw_entry_mut().from_key(&number) {
+            RawEntryMut::Occupied(mut entry)
+                if entry.get().first_lsn <= lsn || self.recent_writes.get(number) <= lsn =>
+            {
+                entry.to_back();
+                Some(&entry.into_mut().data)
+            }
+            RawEntryMut::Occupied(entry) => {
+                self.history.read_page(number, lsn, Some(&entry.get().data))
+            }
+            RawEntryMut::Vacant(_) => self.history.read_page(number, lsn, None),
+        }
+    }
+
+    /// Returns what a worker thread needs to read the snapshot at `lsn`.
+    pub(crate) fn add_remote_reader(
+        &mut self,
+        lsn: Lsn,
+    ) -> (Arc<PageDirectory>, UnboundedReceiver<SupersededPage>) {
+        let publisher =
+            (self.publisher).get_or_insert_with(|| Box::new(PagePublisher::new(self.capacity)));
+        (publisher.directory.clone(), publisher.add_reader(lsn))
+    }
+
+    /// Gives the remote readers at `lsn` those of `numbers` that are cached.
+    pub(crate) fn publish_pages(&mut self, numbers: RangeInclusive<PageNumber>, lsn: Lsn) {
+        let Some(publisher) = &self.publisher else {
+            return;
+        };
+        for number in numbers {
+            if let Some(page) = self.pages.get(&number) {
+                let first_lsn = page.first_lsn.min(self.recent_writes.get(number));
+                publisher
+                    .directory
+                    .insert_page(number, first_lsn, &page.data);
+                if first_lsn <= lsn {
+                    continue;
+                }
+            }
+            let head = self.pages.get(&number).map(|page| &page.data);
+            if let Some(page) = self.history.read_page(number, lsn, head) {
+                publisher.send_superseded_page(number, lsn..=lsn, page);
+            }
+        }
+    }
+
+    /// Frees the directory of published pages, unless a worker thread is reading it.
+    pub fn stop_publishing(&mut self) {
+        self.publisher.take_if(|publisher| !publisher.has_readers());
+    }
+
+    /// Follows the replacement or removal of `previous` by the record after the head.
+    fn republish_page(&self, number: PageNumber, previous: &CachedPage) {
+        let Some(publisher) =
+            (self.publisher.as_ref()).filter(|it| it.directory.remove_page(number))
+        else {
+            return;
+        };
+        let first_lsn = previous.first_lsn.min(self.recent_writes.get(number));
+        publisher.send_superseded_page(number, first_lsn..=self.head.lsn, &previous.data);
+        if let Some(page) = self.pages.get(&number) {
+            publisher
+                .directory
+                .insert_page(number, page.first_lsn, &page.data);
+        }
+    }
+
+    fn unpublish_page(&self, number: PageNumber) {
+        if let Some(publisher) = &self.publisher {
+            publisher.directory.remove_page(number);
+        }
+    }
+
+    pub fn get_head_page(&self, number: PageNumber) -> Option<&Page> {
+        self.get_stamped_head_page(number).map(|page| &**page)
+    }
+
+    pub fn get_stamped_head_page(&self, number: PageNumber) -> Option<&StampedPage> {
+        let page = self.pages.get(&number)?;
+        (number <= self.head.page_count).then_some(&page.data)
+    }
+
+    /// Returns an LSN after which the page has not been written.
+    pub fn get_last_written_lsn(&self, number: PageNumber) -> Lsn {
+        self.pages
+            .get(&number)
+            .map_or_else(|| self.last_written_lsns.get(number), |page| page.first_lsn)
+            .min(self.recent_writes.get(number))
+    }
+
+    pub fn get_recent_writes(&self) -> &LastWrittenLsns {
+        &self.recent_writes
+    }
+
+    /// `writes` are the recent writes of the predecessor as of `lsn`.
+    pub fn add_older_writes(&mut self, writes: LastWrittenLsns, lsn: Lsn) {
+        self.recent_writes.add_older_writes(writes, lsn);
+    }
+
+    /// In ascending order.
+    pub fn iter_snapshot_lsns(&self) -> impl Iterator<Item = Lsn> {
+        self.history.iter_snapshot_lsns()
+    }
+
+    pub fn list_superseded_pages(&self, max_count: usize) -> Vec<(PageNumber, Lsn)> {
+        self.history.list_visible_versions(max_count)
+    }
+
+    /// Returns `None` unless an open snapshot can read that version.
+    pub fn copy_superseded_page(&self, number: PageNumber, lsn: Lsn) -> Option<PageVersion> {
+        let head = self.pages.get(&number).map(|page| &page.data);
+        self.history.copy_version(number, lsn, head)
+    }
+
+    pub fn install_superseded_page(&mut self, version: PageVersion) {
+        if let Ok(page) = <&Page>::try_from(&*version.data) {
+            let head = self.pages.get(&version.number).map(|page| &page.data);
+            (self.history).insert(
+                version.number,
+                version.lsns,
+                StampedPage::copy_from(page),
+                head,
+            );
+        }
+    }
+
+    /// From now on, only the superseded versions that an open snapshot can read are kept.
+    pub fn stop_following(&mut self) {
+        self.history.is_following = false;
+    }
+
+    pub fn discard_history(&mut self) {
+        self.history.discard_versions();
+    }
+
+    /// Returns the last-written LSN of every page that has not been written lately.
+    pub fn get_last_written_floor(&self) -> Lsn {
+        self.last_written_lsns.get_floor()
+    }
+
+    pub fn contains_page(&self, number: PageNumber, lsn: Lsn) -> bool {
+        self.pages.contains_key(&number) && self.get_last_written_lsn(number) <= lsn
+            || self.history.mark_used(number, lsn)
+    }
+
+    /// Returns the cached pages from most to least recently used, after page 1.
+    pub fn iter_hot_pages(&self) -> impl Iterator<Item = PageNumber> {
+        let others = self.pages.keys().rev().copied();
+        std::iter::once(HEADER_PAGE)
+            .chain(others.filter(|number| *number != HEADER_PAGE))
+            .filter(|number| self.get_head_page(*number).is_some())
+    }
+
+    /// Adds a copy of the page as of `lsn`, which commits may have superseded since it was requested.
+    pub fn install_page(&mut self, number: PageNumber, lsn: Lsn, data: &Page) {
+        if self.contains_page(number, lsn) {
+            return;
+        }
+        let (first_lsn, data) = (
+            self.get_last_written_lsn(number),
+            StampedPage::copy_from(data),
+        );
+        if first_lsn <= lsn {
+            self.pages.insert(number, CachedPage { first_lsn, data });
+        } else {
+            let head = self.pages.get(&number).map(|page| &page.data);
+            self.history.insert(number, lsn..=lsn, data, head);
+        }
+        self.evict_excess_pages();
+    }
+
+    /// Adds the page as of `lsn` as the least recently used one, if it is current and there is room.
+    /// It takes over the allocation of `data`, unless that is shared.
+    pub fn install_unused_page(&mut self, number: PageNumber, lsn: Lsn, data: Bytes) {
+        let first_lsn = self.get_last_written_lsn(number);
+        if self.get_free_page_count() > 0
+            && !self.pages.contains_key(&number)
+            && first_lsn <= lsn
+            && let Ok(data) = Vec::from(data).try_into()
+        {
+            if self.pages.len() == MAX_REHASHED_PAGE_COUNT {
+                let max_count = self.get_max_page_count().min(self.head.page_count as usize);
+                self.pages
+                    .reserve(max_count.saturating_sub(self.pages.len()));
+            }
+            let data = StampedPage::new(data);
+            self.pages.insert(number, CachedPage { first_lsn, data });
+            self.pages.to_front(&number);
+            self.evict_excess_pages();
+        }
+    }
+
+    /// Makes `lsn` the head. `changes` has each page written since the previous head, with its
+    /// contents if they are known.
+    pub fn advance(
+        &mut self,
+        lsn: Lsn,
+        page_count: u32,
+        changes: impl IntoIterator<Item = (PageNumber, Option<StampedPage>)>,
+    ) {
+        let has_snapshots = self.history.is_following || self.get_oldest_snapshot_lsn().is_some();
+        for (index, (number, data)) in changes.into_iter().enumerate() {
+            self.head.content_lsn = lsn;
+            if number == HEADER_PAGE {
+                let versions = self.get_head_page(number).zip(data.as_deref());
+                if versions.is_none_or(|(previous, current)| has_schema_change(previous, current)) {
+                    self.head.schema_lsn = lsn;
+                }
+            }
+            let previous = match data {
+                Some(data) => self.pages.insert(
+                    number,
+                    CachedPage {
+                        first_lsn: lsn,
+                        data,
+                    },
+                ),
+                None => {
+                    self.last_written_lsns.insert(number, lsn);
+                    self.pages.remove(&number)
+                }
+            };
+            previous
+                .iter()
+                .for_each(|page| self.republish_page(number, page));
+            if let Some(CachedPage { first_lsn, data }) = previous {
+                let lsns = first_lsn.min(self.recent_writes.get(number))..=self.head.lsn;
+                let head = self
+                    .pages
+                    .get(&number)
+                    .filter(|_| index < MAX_COMPARED_PAGE_COUNT);
+                (self.history).replace_head(number, lsns, data, head.map(|page| &page.data));
+            }
+            match has_snapshots {
+                true => self.recent_writes.insert(number, lsn),
+                false => self.recent_writes.reset(lsn),
+            }
+        }
+        self.head.lsn = lsn;
+        self.head.page_count = page_count;
+        self.evict_excess_pages();
+    }
+
+    /// Drops `staged_pages`, which change at `lsn`. [`Self::advance`] must then make that the head.
+    pub fn remove_staged_pages(&mut self, lsn: Lsn, staged_pages: PageBitmap<&[u8]>) {
+        let numbers: Vec<_> = match staged_pages.count_pages() < self.pages.len() {
+            true => staged_pages.iter_pages().collect(),
+            false => (self
+                .pages
+                .keys()
+                .copied()
+                .filter(|it| staged_pages.contains(*it)))
+            .collect(),
+        };
+        let removed_pages = Vec::from_iter(numbers.iter().filter_map(|it| self.remove_page(*it)));
+        let removed_count = removed_pages.len();
+        free_memory(removed_pages, removed_count);
+        self.last_written_lsns.reset(lsn);
+        self.recent_writes.reset(lsn);
+        self.head.content_lsn = lsn;
+    }
+
+    fn remove_page(&mut self, number: PageNumber) -> Option<CachedPage> {
+        let page = self.pages.remove(&number)?;
+        self.unpublish_page(number);
+        self.history.remove_head(number, &page.data);
+        Some(page)
+    }
+
+    pub fn evict_page(&mut self, number: PageNumber) {
+        if let Some(page) = self.remove_page(number) {
+            self.last_written_lsns.insert(number, page.first_lsn);
+        }
+    }
+
+    /// Applies the record that follows the head. An error leaves the cache unchanged.
+    pub fn apply_record(&mut self, record: &Record<'_>) -> Result<(), RecordError> {
+        let mut changes = Vec::new();
+        for delta in record
+            .iter_deltas()
+            .take_while(|_| !record.kind.is_staged())
+        {
+            let delta = delta?;
+            let base = match delta.base {
+                Base::Zero => Some(&ZERO_PAGE),
+                Base::Previous => self.get_head_page(delta.page_number),
+            };
+            let mut data = base.map(copy_page);
+            if let Some(data) = &mut data {
+                delta.apply(data)?;
+                delta.verify(data)?;
+            }
+            changes.push((delta.page_number, data.map(StampedPage::new)));
+        }
+        self.history.is_following = true;
+        if let RecordKind::Commit { .. } = record.kind {
+            self.remove_staged_pages(self.head.lsn.next(), record.staged_pages);
+        }
+        self.advance(self.head.lsn.next(), record.page_count, changes);
+        Ok(())
+    }
+
+    /// Moves the head over records of another writer, which changed `changed_pages`.
+    pub fn skip_to(&mut self, lsn: Lsn, page_count: u32, changed_pages: &[PageNumber]) {
+        self.history.is_following = true;
+        let changes = changed_pages.iter().map(|number| (*number, None));
+        self.advance(lsn, page_count, changes);
+    }
+
+    /// Page 1 stays, since every transaction reads it and every commit compares it.
+    pub fn evict_excess_pages(&mut self) {
+        let max_count = self.get_max_page_count();
+        self.history.set_capacity(max_count / 4);
+        let mut spared_count = 0;
+        while self.get_cached_page_count() > max_count
+            && let Some((number, page)) = self.pages.pop_front()
+        {
+            if number == HEADER_PAGE {
+                self.pages.insert(number, page);
+            } else if spared_count < MAX_SPARED_PAGE_COUNT.min(max_count / 4)
+                && (self.publisher.as_ref()).is_some_and(|it| it.directory.take_use(number))
+            {
+                spared_count += 1;
+                self.pages.insert(number, page);
+            } else {
+                self.unpublish_page(number);
+                self.history.remove_head(number, &page.data);
+                self.last_written_lsns.insert(number, page.first_lsn);
+            }
+        }
+        self.share
+            .set_page_count(self.get_cached_page_count() + self.reserved_count.get());
+    }
+}
+
+impl Drop for PageCache {
+    fn drop(&mut self) {
+        let page_count = self.pages.len();
+        free_memory(std::mem::take(&mut self.pages), page_count);
+    }
+}

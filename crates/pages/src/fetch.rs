@@ -1,0 +1,150 @@
+//! The page requests in flight.
+//!
+//! A miss joins a request that already has its page. Otherwise it adds the page to a request that is
+//! not sent yet, so the misses of one turn of the event loop share a message and a slot on the page
+//! server.
+
+use std::cell::{Cell, RefCell};
+use std::rc::Rc;
+
+use bytes::Bytes;
+use futures::FutureExt;
+use futures::future::{LocalBoxFuture, Shared, WeakShared};
+use tenure_protocol::messages::page_server::MAX_PAGES_PER_REQUEST;
+use tenure_protocol::page::PageNumber;
+use tenure_protocol::{Lsn, SqlError};
+
+use crate::Storage;
+use crate::cache::{PageCache, Version};
+
+/// Every miss of a request waits for the slowest of its pages.
+const MAX_BATCHED_MISS_COUNT: usize = 32;
+
+type FetchFuture = LocalBoxFuture<'static, Result<Rc<[Bytes]>, SqlError>>;
+
+#[derive(Clone, Copy)]
+pub struct PageMiss {
+    pub number: PageNumber,
+    pub version: Version,
+    /// A new request also covers the missing pages among this many that follow.
+    pub read_ahead_count: u32,
+}
+
+pub struct PageRequest {
+    pub version: Version,
+    pub page_numbers: RefCell<Vec<PageNumber>>,
+    /// Set by the first miss that receives the response.
+    pub is_installed: Cell<bool>,
+    /// The page server must have ingested the log through this LSN.
+    required_lsn: Cell<Lsn>,
+    accepts_misses: Cell<bool>,
+}
+
+/// It ends with its last waiter.
+struct Fetch {
+    request: Rc<PageRequest>,
+    future: WeakShared<FetchFuture>,
+}
+
+#[derive(Default)]
+pub struct FetchTable {
+    fetches: RefCell<Vec<Fetch>>,
+    /// The highest `required_lsn` that a page server has answered.
+    ingested_lsn: Cell<Lsn>,
+}
+
+impl FetchTable {
+    pub fn record_response(&self, request: &PageRequest) {
+        (self.ingested_lsn).update(|lsn| lsn.max(request.required_lsn.get()));
+    }
+
+    /// Returns a request that has the page, and the future of its response, whose first poll sends it.
+    pub fn request_page(
+        &self,
+        cache: &PageCache,
+        storage: &Rc<dyn Storage>,
+        miss: PageMiss,
+    ) -> (Rc<PageRequest>, Shared<FetchFuture>) {
+        let PageMiss {
+            number,
+            version,
+            read_ahead_count,
+        } = miss;
+        let mut fetches = self.fetches.borrow_mut();
+        fetches.retain(|fetch| fetch.future.upgrade().is_some());
+        let last_written_lsn = cache.get_last_written_lsn(number);
+        let floor_lsn = cache.get_last_written_floor();
+        let required_lsn = last_written_lsn.max(floor_lsn).min(version.lsn);
+        let mut candidates = fetches.iter().filter(|fetch| {
+            let Version {
+                lsn, page_count, ..
+            } = fetch.request.version;
+            lsn == version.lsn || last_written_lsn <= lsn.min(version.lsn) && number <= page_count
+        });
+        let has_page = |fetch: &&Fetch| fetch.request.page_numbers.borrow().contains(&number);
+        let fetch = candidates.clone().find(has_page).or_else(|| {
+            candidates.find(|fetch| {
+                read_ahead_count == 0 && self.try_add_miss(&fetch.request, number, required_lsn)
+            })
+        });
+        if let Some(fetch) = fetch
+            && let Some(future) = fetch.future.upgrade()
+        {
+            return (fetch.request.clone(), future);
+        }
+
+        let max_count = (cache.get_capacity() / 8).min(MAX_PAGES_PER_REQUEST - 1) as u32;
+        let last_number = (version.page_count).min(number + read_ahead_count.min(max_count));
+        // Reading ahead must not make the miss itself wait longer for ingest.
+        let required_lsn = match read_ahead_count {
+            0 => required_lsn,
+            _ => required_lsn.max(self.ingested_lsn.get().min(version.lsn)),
+        };
+        let following_numbers = (number + 1..=last_number).filter(|&number| {
+            !cache.contains_page(number, version.lsn)
+                && cache.get_last_written_lsn(number).min(version.lsn) <= required_lsn
+        });
+        let request = Rc::new(PageRequest {
+            version,
+            page_numbers: RefCell::new([number].into_iter().chain(following_numbers).collect()),
+            is_installed: Cell::new(false),
+            required_lsn: Cell::new(required_lsn),
+            accepts_misses: Cell::new(read_ahead_count == 0),
+        });
+        let future = (send_request(request.clone(), storage.clone()).boxed_local()).shared();
+        fetches.extend(future.downgrade().map(|future| Fetch {
+            request: request.clone(),
+            future,
+        }));
+        (request, future)
+    }
+
+    /// Refuses a miss if it, or those of `request`, might then wait longer for ingest.
+    fn try_add_miss(&self, request: &PageRequest, number: PageNumber, required_lsn: Lsn) -> bool {
+        let (other_lsn, ingested_lsn) = (request.required_lsn.get(), self.ingested_lsn.get());
+        let mut page_numbers = request.page_numbers.borrow_mut();
+        let can_add = request.accepts_misses.get()
+            && page_numbers.len() < MAX_BATCHED_MISS_COUNT
+            && required_lsn <= request.version.lsn
+            && required_lsn.max(ingested_lsn) == other_lsn.max(ingested_lsn);
+        if can_add {
+            page_numbers.push(number);
+            request.required_lsn.set(required_lsn.max(other_lsn));
+        }
+        can_add
+    }
+}
+
+async fn send_request(
+    request: Rc<PageRequest>,
+    storage: Rc<dyn Storage>,
+) -> Result<Rc<[Bytes]>, SqlError> {
+    request.accepts_misses.set(false);
+    let page_numbers = request.page_numbers.borrow().clone();
+    let pages = storage.fetch_pages(
+        page_numbers,
+        request.version.lsn,
+        request.required_lsn.get(),
+    );
+    pages.await.map(Rc::from)
+}

@@ -1,0 +1,75 @@
+//! Enforces a database's `max_size_bytes`.
+//!
+//! The limit applies to the pages in use, so a database that exceeds it can still shrink.
+
+use tenure_protocol::page::{PAGE_SIZE, PageNumber};
+use tenure_protocol::{SqlError, SqlState};
+use tenure_runtime::limits::create_limit_error;
+
+use super::PageView;
+use crate::header::COUNTERS;
+
+const FREE_PAGE_COUNT_OFFSET: usize = COUNTERS.end - 4;
+/// A deletion may split pages before it frees any.
+const MAX_TRANSIENT_PAGE_COUNT: u64 = 256;
+
+#[derive(Clone, Copy)]
+pub(super) struct SizeLimit {
+    max_size_bytes: u64,
+    /// At least the number of pages that were in use before the write.
+    max_used_page_count: u64,
+}
+
+impl SizeLimit {
+    fn check_page_count(self, used_page_count: u64) -> Result<(), SqlError> {
+        if used_page_count <= self.max_used_page_count {
+            return Ok(());
+        }
+        let error = create_limit_error(SqlState::DISK_FULL, "the database", self.max_size_bytes);
+        Err(error
+            .with_hint("Delete rows or drop tables, or ask the operator to raise max_size_bytes."))
+    }
+}
+
+impl PageView {
+    /// Precedes the write of page `number`, and stops a statement that is far beyond the limit.
+    pub(super) fn check_growth(&self, number: PageNumber) -> Result<(), SqlError> {
+        if self.added_page_count.get() == 0
+            && self.size_limit.get().is_none()
+            && let Some(max_size_bytes) = self
+                .store
+                .with_task(|task| task.get_max_size_bytes())
+                .flatten()
+        {
+            self.size_limit.set(Some(SizeLimit {
+                max_size_bytes,
+                max_used_page_count: (self.count_used_pages()?)
+                    .max(max_size_bytes / PAGE_SIZE as u64),
+            }));
+        }
+        match self.size_limit.get() {
+            Some(limit) if number > self.version.get().page_count => {
+                limit.check_page_count(u64::from(number).saturating_sub(MAX_TRANSIENT_PAGE_COUNT))
+            }
+            _ => Ok(()),
+        }
+    }
+
+    /// Precedes the commit of the overlay.
+    pub(super) fn check_final_size(&self) -> Result<(), SqlError> {
+        match self.size_limit.get() {
+            Some(limit) => limit.check_page_count(self.count_used_pages()?),
+            None => Ok(()),
+        }
+    }
+
+    fn count_used_pages(&self) -> Result<u64, SqlError> {
+        let free_page_count = u32::from_be_bytes(self.read_header_field(FREE_PAGE_COUNT_OFFSET)?);
+        Ok((self
+            .version
+            .get()
+            .page_count
+            .saturating_sub(free_page_count))
+        .into())
+    }
+}
