@@ -42,7 +42,7 @@ use tenure_protocol::messages::page_server::StoreWrite;
 use tenure_protocol::messages::probe::LiveGateways;
 use tenure_protocol::{
     ClusterVersion, DatabaseId, IsolationLevel, NodeId, Revision, Role, SessionStatePolicy,
-    StoreOwner,
+    StoreOwner, WriterId,
 };
 
 pub use acceptor_records::AcceptorRecords;
@@ -341,6 +341,12 @@ impl Catalog {
         self.get_database(id)
             .and_then(|database| database.uploader.as_ref())
             .is_some_and(|uploader| uploader.generation == generation)
+    }
+
+    /// An id is the revision that created the writer, and a dropped writer never returns. So a true
+    /// result is final, even from an outdated catalog.
+    pub fn has_dropped_writer(&self, id: DatabaseId, writer: WriterId) -> bool {
+        writer.0 <= self.revision.0 && !self.get_entry(id).is_some_and(|it| it.has_writer(writer))
     }
 
     pub fn is_gateway_revoked(&self, incarnation: Revision) -> bool {

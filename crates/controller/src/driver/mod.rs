@@ -39,7 +39,8 @@ use rustc_hash::{FxHashMap, FxHashSet};
 use tenure_node::{Node, get_unix_time_us};
 use tenure_protocol::messages::page_server::StoreWrite;
 use tenure_protocol::{DatabaseId, NodeId, Revision};
-use tokio::sync::Notify;
+use tokio::runtime::Handle;
+use tokio::sync::{Notify, Semaphore};
 use tokio::task::JoinSet;
 use tokio::time::Instant;
 
@@ -61,11 +62,15 @@ pub(crate) use usage::LoadSample;
 
 /// The pause before the leader's own work is repeated after Raft has refused it.
 const PROPOSAL_RETRY_DELAY: Duration = Duration::from_millis(50);
+/// Raft commits in order, so this many requests of writers can delay a verdict or a wake.
+const MAX_WRITER_PROPOSAL_COUNT: usize = 256;
 /// A scan of this many entries takes under a millisecond.
 const MAX_INLINE_SCAN_COUNT: usize = 256;
 
 pub(crate) struct Controller {
     pub replica: Replica<Catalog>,
+    pub request_runtime: Handle,
+    writer_proposal_permits: Arc<Semaphore>,
     pub clients: NodeClients,
     pub acceptors_per_database: usize,
     pub operator_key: OperatorKey,
@@ -108,11 +113,14 @@ impl Controller {
         node: &Node,
         options: &Options,
         admin_token: &str,
+        request_runtime: Handle,
     ) -> Self {
         let replace_after = Duration::from_millis(options.replace_after_ms);
         Self {
             clients: NodeClients::new(node.get_secret(), &replica),
             replica,
+            request_runtime,
+            writer_proposal_permits: Arc::new(Semaphore::new(MAX_WRITER_PROPOSAL_COUNT)),
             node: node.clone(),
             acceptors_per_database: options.acceptors_per_database.into(),
             operator_key: OperatorKey::new(node.get_secret(), admin_token),
@@ -166,9 +174,10 @@ impl Controller {
                 });
                 *self.load_sample.lock() = Arc::default();
                 self.work_queue.request_scan();
+                tasks.spawn(monitor::monitor_nodes(Arc::clone(self)));
+                let _context = self.request_runtime.enter();
                 tasks.spawn(versions::upgrade_outdated_catalog(Arc::clone(self)));
                 tasks.spawn(reconciler::reconcile_databases(Arc::clone(self)));
-                tasks.spawn(monitor::monitor_nodes(Arc::clone(self)));
                 tasks.spawn(collector::run_collections(Arc::clone(self)));
                 tasks.spawn(orphans::run_sweeps(Arc::clone(self)));
                 tasks.spawn(access_repair::repair_access_records(Arc::clone(self)));
@@ -254,16 +263,25 @@ impl Controller {
         reader(&self.failure_detector.lock())
     }
 
-    /// Commits `command` and schedules its consequences, even if the caller stops waiting.
+    /// Commits `command` and schedules its consequences, even if the caller stops waiting. A writer's
+    /// request first waits for a permit, so one that times out in an overload leaves no work behind.
     pub async fn propose_command(
         self: &Arc<Self>,
         command: Command,
     ) -> Result<(Revision, Effect), RequestError> {
         self.admit_call()?;
         self.check_proposal_version(&command)?;
+        let permit = match command {
+            Command::Database(_, DatabaseCommand::Writer(..)) => {
+                let permits = Arc::clone(&self.writer_proposal_permits);
+                permits.acquire_owned().await.ok()
+            }
+            _ => None,
+        };
         let controller = Arc::clone(self);
         let task = tokio::spawn(async move {
             let result = controller.commit_with_placement(&command).await;
+            drop(permit);
             match &result {
                 Ok((revision, outcome)) => {
                     tracing::debug!(%revision, ?command, ?outcome, "applied");

@@ -129,7 +129,8 @@ impl Monitor {
                     .remove(&node.incarnation)
                     .unwrap_or_else(|| {
                         let sweep = sweep_node(Arc::clone(&self.controller), node.clone());
-                        self.sweep_tasks.spawn(sweep)
+                        self.sweep_tasks
+                            .spawn_on(sweep, &self.controller.request_runtime)
                     });
                 self.sweeps.insert(node.incarnation, sweep);
             }
@@ -205,14 +206,8 @@ async fn sweep_shard(controller: &Controller, endpoint: Endpoint) -> Result<bool
     else {
         return Ok(true);
     };
-    // An id is the revision that created the writer, and a writer that the catalog has dropped
-    // never returns. So even an outdated catalog condemns only writers that are truly stale.
     controller.read_catalog(|catalog| {
-        writers.retain(|(database, writer)| {
-            let entry = catalog.get_entry(*database);
-            writer.0 <= catalog.get_revision().0
-                && !entry.is_some_and(|entry| entry.has_writer(*writer))
-        });
+        writers.retain(|(database, writer)| catalog.has_dropped_writer(*database, *writer));
     });
     let mut is_complete = true;
     for (_, writer) in writers {

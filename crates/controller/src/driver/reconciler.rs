@@ -23,6 +23,8 @@ use crate::planner::{Call, CallId, Planner, RepairQueue, Reply, ScanQueue};
 /// Work on stopped databases starts only below this many subtasks. Replacing an acceptor under all
 /// of them thus never queues far ahead of a wake or failover.
 const MAX_BACKGROUND_SUBTASK_COUNT: usize = 512;
+/// Further commands wait outside Raft, where they delay no verdict or wake.
+const MAX_PROPOSAL_COUNT: usize = 256;
 const MAX_CALLS_PER_NODE: usize = 1024;
 /// Uploads have their own limit, so that hung ones delay no other call.
 const MAX_STORAGE_CALLS_PER_NODE: usize = 64;
@@ -71,6 +73,7 @@ struct Reconciler {
     scans: ScanQueue,
     repairs: RepairQueue,
     subtasks: JoinSet<(DatabaseId, Completion)>,
+    proposal_permits: Arc<Semaphore>,
     call_limits: FxHashMap<(NodeId, bool), Arc<Semaphore>>,
     /// A storage call can queue for long. It is sent only if its token is still here by then.
     storage_call_tokens: FxHashMap<DatabaseId, Vec<(CallId, Arc<()>)>>,
@@ -87,6 +90,7 @@ pub(super) async fn reconcile_databases(controller: Arc<Controller>) -> Infallib
         scans: ScanQueue::default(),
         repairs: RepairQueue::default(),
         subtasks: JoinSet::new(),
+        proposal_permits: Arc::new(Semaphore::new(MAX_PROPOSAL_COUNT)),
         call_limits: FxHashMap::default(),
         storage_call_tokens: FxHashMap::default(),
         call_failures: FxHashMap::default(),
@@ -232,8 +236,9 @@ impl Reconciler {
     }
 
     fn spawn_command(&mut self, id: DatabaseId, command: DatabaseCommand) {
-        let controller = Arc::clone(&self.controller);
+        let (permits, controller) = (self.proposal_permits.clone(), self.controller.clone());
         self.subtasks.spawn(async move {
+            let _permit = permits.acquire().await;
             if let DatabaseCommand::FailOver(writer) = command {
                 metrics::counter!("tenure_controller_failovers_total").increment(1);
                 tracing::info!(database = %id, %writer, "replacing a lost writer");

@@ -6,12 +6,12 @@ use std::time::Duration;
 use futures::future::join_all;
 use tenure_protocol::messages::controller::{ControllerResponse, WriterRequest};
 use tenure_protocol::messages::gateway_control::{GatewayRequest, GatewayResponse, SessionInfo};
-use tenure_protocol::{DatabaseId, Revision, Role, WriterId};
+use tenure_protocol::{DatabaseId, Revision, Role, Term, WriterId};
 
 use super::candidate_check::check_candidate;
 use super::routes::publish_early_route;
 use super::{Decision, Leader, convert_effect, read_database, run_until};
-use crate::catalog::{Command, DatabaseCommand, Effect, Health, NodeEntry};
+use crate::catalog::{CatalogError, Command, DatabaseCommand, Effect, Health, NodeEntry};
 use crate::planner::{Call, Reply};
 
 const LIST_SESSIONS_TIMEOUT: Duration = Duration::from_millis(500);
@@ -24,6 +24,15 @@ pub(super) async fn decide_request(
 ) -> Decision {
     match &request {
         WriterRequest::ListSessions => return leader.list_session_ids(id).await,
+        // Each writer of a node that returns from a pause asks for a term.
+        _ if leader.read_catalog(|catalog| catalog.has_dropped_writer(id, writer)) => {
+            return Err(CatalogError::Deposed.into());
+        }
+        WriterRequest::ReportServing { term, phases: None }
+            if is_serving_recorded(leader, id, writer, *term) =>
+        {
+            return Ok(ControllerResponse::Done);
+        }
         WriterRequest::ReportIdle if is_idle_report_redundant(leader, id, writer) => {
             return Ok(ControllerResponse::Done);
         }
@@ -44,6 +53,14 @@ pub(super) async fn decide_request(
         effect = leader.commit_command(command).await?;
     }
     convert_effect(leader, effect)
+}
+
+/// A writer repeats a report whose answer has timed out, although its proposal may have committed.
+fn is_serving_recorded(leader: &impl Leader, id: DatabaseId, writer: WriterId, term: Term) -> bool {
+    read_database(leader, id, |_, database| {
+        database.get_assignment()?.get_route()
+    })
+    .is_some_and(|route| route.writer.id == writer && route.term >= term)
 }
 
 /// A writer repeats the report each second, so an outdated catalog only delays its stop.

@@ -152,7 +152,7 @@ impl Cluster {
             let runtime = builder.worker_threads(2).enable_all().build().unwrap();
             runtime.block_on(async {
                 tokio::select! {
-                    Err(error) = tenure_controller::serve_controller(options) => panic!("{error}"),
+                    Err(error) = tenure_controller::serve_controller(options, runtime.handle().clone()) => panic!("{error}"),
                     _ = stopped => {}
                 }
             });

@@ -8,8 +8,10 @@ use tenure_controller::catalog::{Catalog, Command, Effect, Health};
 use tenure_controller::planner::{Call, Reply};
 use tenure_controller::requests::{Leader, ProvenLinks, RequestError, Watchers, answer_request};
 use tenure_protocol::messages::acceptor_control::{AcceptorResponse, LogStatus};
-use tenure_protocol::messages::controller::{ControllerRequest, ControllerResponse, WriterRequest};
-use tenure_protocol::{DatabaseId, Lsn, NodeId, Peer, Revision, Size};
+use tenure_protocol::messages::controller::{
+    ControllerError, ControllerRequest, ControllerResponse, WriterRequest,
+};
+use tenure_protocol::{DatabaseId, Lsn, NodeId, Peer, Revision, Size, Term, WriterId};
 
 use crate::script::{Script, build_handoff_command};
 
@@ -140,4 +142,57 @@ fn released_lsns_do_not_wait_for_an_acceptor_that_is_down() {
     };
     assert_eq!(released.lsns, [(id, TRIM_LSN)]);
     assert_eq!(released.unreachable_log, None);
+}
+
+/// Returns the answer to `request`, and whether it needed a proposal.
+fn send_writer_request(
+    leader: &MockLeader,
+    writer: WriterId,
+    request: WriterRequest,
+) -> (Result<ControllerResponse, ControllerError>, bool) {
+    let (database, revision) = (
+        leader.script.borrow().id,
+        leader.read_catalog(Catalog::get_revision),
+    );
+    let request = ControllerRequest::Writer {
+        database,
+        writer,
+        request,
+    };
+    let response = answer_request(leader, request).now_or_never().unwrap();
+    (
+        response,
+        leader.read_catalog(Catalog::get_revision) > revision,
+    )
+}
+
+#[test]
+fn only_a_writer_that_the_catalog_has_dropped_is_deposed_without_a_proposal() {
+    let mut script = Script::create_running();
+    let lost_writer = script.get_writer();
+    script.set_health("small-1", Health::Down);
+    let later_writer = WriterId(script.catalog.get_revision().0 + 100);
+    let leader = MockLeader::new(script);
+    for (writer, needs_proposal) in [(lost_writer, false), (later_writer, true)] {
+        let request = WriterRequest::RenewTerm {
+            held_term: Term(1),
+            is_final_lsn_outstanding: false,
+        };
+        let expected = (Err(ControllerError::Deposed), needs_proposal);
+        assert_eq!(send_writer_request(&leader, writer, request), expected);
+    }
+}
+
+#[test]
+fn repeated_serving_report_needs_no_proposal() {
+    let mut script = Script::create_running();
+    script.renew_term(Term(1), false).unwrap();
+    let writer = script.get_writer();
+    let leader = MockLeader::new(script);
+    for needs_proposal in [true, false] {
+        let (term, phases) = (Term(2), None);
+        let request = WriterRequest::ReportServing { term, phases };
+        let expected = (Ok(ControllerResponse::Done), needs_proposal);
+        assert_eq!(send_writer_request(&leader, writer, request), expected);
+    }
 }

@@ -125,11 +125,7 @@ impl Leader {
         let ComputeResponse::Writers(mut writers) = response else {
             return None;
         };
-        writers.retain(|(database, writer)| {
-            let catalog = self.catalog.borrow();
-            let entry = catalog.get_entry(*database);
-            writer.0 <= catalog.get_revision().0 && !entry.is_some_and(|it| it.has_writer(*writer))
-        });
+        writers.retain(|(id, writer)| self.catalog.borrow().has_dropped_writer(*id, *writer));
         let mut is_complete = true;
         for (_, writer) in writers {
             let request = ComputeRequest::Writer(writer, WriterCommand::Remove);
