@@ -57,6 +57,10 @@ pub struct Options {
     /// credentials from the AWS_* variables [default: object-store in the data directory]
     #[arg(long, value_name = "DIR|URL")]
     object_store: Option<String>,
+    /// Simulate a remote object store, for benchmarks: each request takes this much longer, and
+    /// transfers at most 100 MB/s. S3 takes about 30
+    #[arg(long, value_name = "MS")]
+    store_delay_ms: Option<u16>,
     /// Declare that an --object-store of version 0.1.0, which names no cluster, is this cluster's or a
     /// copy of it, and that no node of 0.1.0 uses it
     #[arg(long)]
@@ -133,12 +137,13 @@ async fn supervise_cluster(directory: &ClusterDirectory, options: Options) -> an
         &object_store,
         options.deletion_grace_seconds,
     )?;
-    if options.adopt_store || has_unowned_default_store {
-        let page_servers = plan
-            .nodes
-            .iter_mut()
-            .filter(|it| it.role == Role::PageServer);
-        page_servers.for_each(|node| node.argv.push("--adopt-store".into()));
+    for node in (plan.nodes.iter_mut()).filter(|it| it.role == Role::PageServer) {
+        if options.adopt_store || has_unowned_default_store {
+            node.argv.push("--adopt-store".into());
+        }
+        if let Some(delay_ms) = options.store_delay_ms {
+            node.argv.push(format!("--store-delay-ms={delay_ms}"));
+        }
     }
     startup::check_ports(&plan).await?;
     // A mistyped location must not become the one that later starts insist on.

@@ -13,6 +13,8 @@ pub struct Config {
     pub object_directory: Option<PathBuf>,
     /// The absolute path or the URL of the object store.
     pub object_location: String,
+    /// The simulated latency of each request to the object store.
+    pub store_delay: Duration,
     /// Whether the operator has declared a store without an owner to be this cluster's.
     pub adopts_store: bool,
     /// A database is uploaded once its records in memory reach this size in bytes.
@@ -53,6 +55,7 @@ impl Default for Config {
         Self {
             object_directory: None,
             object_location: String::new(),
+            store_delay: Duration::ZERO,
             adopts_store: false,
             // Its layer fits one part of an object.
             upload_size: 14 << 20,

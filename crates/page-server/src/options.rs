@@ -25,6 +25,10 @@ pub struct Options {
     /// A directory or an s3://bucket/prefix URL, the same for every page server
     #[arg(long, value_name = "DIR|URL")]
     pub object_store: String,
+    /// Simulate a remote store, for benchmarks: each request takes this much longer, and transfers
+    /// at most 100 MB/s
+    #[arg(long, value_name = "MS", default_value_t = 0)]
+    pub store_delay_ms: u16,
     /// Declare that a store of version 0.1.0, which names no cluster, is this cluster's or a copy
     /// of it, and that no node of 0.1.0 uses it
     #[arg(long)]
@@ -68,6 +72,7 @@ impl Options {
                 _ => self.object_store.trim_end_matches('/').to_owned(),
             },
             object_directory,
+            store_delay: Duration::from_millis(self.store_delay_ms.into()),
             adopts_store: self.adopt_store,
             upload_size: (self.upload_size_mib as usize) << 20,
             upload_interval: Duration::from_millis(self.upload_interval_ms),

@@ -158,7 +158,7 @@ impl Storage {
             config.block_cache_size,
             BlockWeighter,
         );
-        let client = StoreClient::new(object_store, config.object_directory.clone());
+        let client = StoreClient::new(object_store, config);
         Ok(Arc::new(Self {
             ownership: Ownership::new(client.clone(), &config.object_location),
             client,
@@ -289,6 +289,8 @@ impl Storage {
     ) -> Result<Vec<Bytes>, StorageError> {
         let (store, path) = (&self.client.object_store, &part.get_path());
         if self.client.object_directory.is_some() {
+            let size: u64 = ranges.iter().map(|range| range.end - range.start).sum();
+            self.client.simulate_request(size as usize).await;
             let _permit = self.file_read_permits.acquire().await;
             let blocks = store.get_ranges(path, &ranges).await?;
             blocks.iter().for_each(|it| self.count_received_bytes(it));
@@ -296,6 +298,8 @@ impl Storage {
         }
         // S3 shortens a range that passes the end of its object, and `get_ranges` then panics.
         let fetch_range = |range: Range<u64>| async move {
+            let size = (range.end - range.start) as usize;
+            self.client.simulate_request(size).await;
             let options = GetOptions::new().with_range(Some(range.clone()));
             let chunks = store.get_opts(path, options).await?.into_stream();
             let chunks = chunks.inspect_ok(|chunk| self.count_received_bytes(chunk));

@@ -514,3 +514,20 @@ async fn bucket_gets_its_released_reserve_back_before_an_ordinary_write() {
         .unwrap();
     assert!(storage.client.has_object(&"reserve".into()).await.unwrap());
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_simulated_store_delays_each_kind_of_request() {
+    let config = Config {
+        store_delay: std::time::Duration::from_millis(30),
+        ..Config::default()
+    };
+    let client = StoreClient::new(Arc::new(object_store::memory::InMemory::new()), &config);
+    let (path, started_at) = ("a/b".into(), tokio::time::Instant::now());
+    let write = client.put_object(&path, vec![0; 1_000_000].into(), Default::default());
+    write.await.unwrap();
+    client.read_object(&path).await.unwrap();
+    assert!(client.has_object(&path).await.unwrap());
+    client.list_names("a".into(), |_| Some(())).await.unwrap();
+    client.delete_paths(vec![path]).await.unwrap();
+    assert_eq!(started_at.elapsed().as_millis(), 5 * 30 + 2 * 10);
+}

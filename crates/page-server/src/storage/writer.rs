@@ -72,8 +72,7 @@ impl Storage {
 impl ObjectWriter {
     /// Also writes the blocks to the disk cache if `is_cached`, unless the store is a directory.
     pub fn with_caching(mut self, is_cached: bool) -> Self {
-        let is_remote = self.storage.client.object_directory.is_none();
-        self.cached_pointers = (is_cached && is_remote).then(Vec::new);
+        self.cached_pointers = (is_cached && self.storage.client.is_remote()).then(Vec::new);
         self
     }
 

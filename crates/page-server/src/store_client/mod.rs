@@ -10,6 +10,7 @@ mod reserve;
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
+use std::time::Duration;
 
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt};
@@ -19,7 +20,7 @@ use parking_lot::Mutex;
 use tenure_protocol::DatabaseId;
 use tenure_protocol::messages::page_server::StoreUsage;
 
-use crate::StorageError;
+use crate::{Config, StorageError};
 #[cfg(test)]
 pub use durability::SYNCED_PATHS;
 pub use files::delete_staged_files;
@@ -28,6 +29,8 @@ pub use location::{is_object_store_used, open_object_store};
 
 /// The most names that one request to S3 lists.
 const NAMES_PER_LISTING: usize = 1000;
+/// About what S3 transfers on one connection.
+const SIMULATED_BYTES_PER_SECOND: f64 = 100e6;
 
 /// Clones share their state.
 #[derive(Clone, Debug)]
@@ -35,25 +38,43 @@ pub struct StoreClient {
     pub object_store: Arc<dyn ObjectStore>,
     pub object_directory: Option<PathBuf>,
     pub usage: Arc<Mutex<StoreUsage>>,
+    simulated_delay: Duration,
     can_use_reserve: bool,
     /// Whether this process has deleted the reserve of a bucket.
     is_reserve_released: Arc<AtomicBool>,
 }
 
 impl StoreClient {
-    pub fn new(object_store: Arc<dyn ObjectStore>, object_directory: Option<PathBuf>) -> Self {
+    pub fn new(object_store: Arc<dyn ObjectStore>, config: &Config) -> Self {
         Self {
             object_store,
-            object_directory,
+            object_directory: config.object_directory.clone(),
+            simulated_delay: config.store_delay,
             usage: Arc::default(),
             can_use_reserve: false,
             is_reserve_released: Arc::default(),
         }
     }
 
+    /// Returns whether a request takes much longer than a read of the local disk.
+    pub fn is_remote(&self) -> bool {
+        self.object_directory.is_none() || !self.simulated_delay.is_zero()
+    }
+
+    /// Waits for as long as a request that transfers `size` bytes would take on the simulated store.
+    pub async fn simulate_request(&self, size: usize) {
+        if !self.simulated_delay.is_zero() {
+            let transfer_time = Duration::from_secs_f64(size as f64 / SIMULATED_BYTES_PER_SECOND);
+            tokio::time::sleep(self.simulated_delay + transfer_time).await;
+        }
+    }
+
     pub async fn read_object(&self, path: &Path) -> Result<Bytes, StorageError> {
         self.usage.lock().read_count += 1;
-        Ok(self.object_store.get(path).await?.bytes().await?)
+        let result = async { self.object_store.get(path).await?.bytes().await }.await;
+        self.simulate_request(result.as_ref().map_or(0, Bytes::len))
+            .await;
+        Ok(result?)
     }
 
     pub async fn put_object(
@@ -62,6 +83,7 @@ impl StoreClient {
         contents: Bytes,
         mode: PutMode,
     ) -> Result<(), StorageError> {
+        self.simulate_request(contents.len()).await;
         match (&self.object_directory, mode) {
             (Some(root), PutMode::Overwrite) if contents.len() > SYNC_CHUNK_SIZE => {
                 write_large_file(root.clone(), path.to_string(), contents).await
@@ -77,6 +99,9 @@ impl StoreClient {
 
     pub async fn delete_paths(&self, paths: Vec<Path>) -> Result<(), StorageError> {
         self.usage.lock().deleted_object_count += paths.len() as u64;
+        if !paths.is_empty() {
+            self.simulate_request(0).await;
+        }
         let mut results = self
             .object_store
             .delete_stream(futures::stream::iter(paths.clone()).map(Ok).boxed());
@@ -95,6 +120,7 @@ impl StoreClient {
         parse: impl Fn(&str) -> Option<T>,
     ) -> Result<Vec<T>, StorageError> {
         self.usage.lock().list_count += 1;
+        self.simulate_request(0).await;
         let count_further_requests = |name_count: usize| {
             self.usage.lock().list_count += (name_count / NAMES_PER_LISTING) as u64
         };
@@ -116,6 +142,7 @@ impl StoreClient {
     }
 
     pub async fn has_object(&self, path: &Path) -> Result<bool, StorageError> {
+        self.simulate_request(0).await;
         match self.object_store.head(path).await {
             Ok(_) => Ok(true),
             Err(object_store::Error::NotFound { .. }) => Ok(false),
